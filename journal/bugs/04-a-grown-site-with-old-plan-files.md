@@ -39,5 +39,3 @@ On real processes, a site on one host was restarted with one eject station of tw
 So did removing the eject station, but only after closing it, which the runbook now says. A state folder and plan from before this fix opened with all of its 21 tasks.
 A plan could stop a working small site with no warning, which is [bug 123](123-a-plan-stops-a-small-site.md) and is fixed.
 The checker excused a 503 until most eject stations were there at one time, though a station needs to hear each only once. It now goes by that.
-
-Since [bug 373](373-a-small-site-waits-for-ever.md), a ledger moves only once more than half of the eject stations have been heard.

@@ -18,3 +18,6 @@ The `PlanPort` has one more method. A robot that is passing through a closed ais
 
 ## What was tried and failed
 Nothing failed. A robot still has the old plan while it drives out, and for as long as it can't drive, as in an emergency stop. That is left under [bug 330](330-a-bid-under-the-old-key.md).
+
+## Attempt to break it
+A second tester closed a dead-end aisle of 12 cells together with its station. Promise 3 was broken for 4 s, while the robots drove out. So the bug is shortened to that drive, and the rest is listed with [330](330-a-bid-under-the-old-key.md).

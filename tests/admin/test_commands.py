@@ -19,6 +19,7 @@ from skerry.admin import wire_client
 from skerry.admin.new_site import write_site
 from skerry.admin.site_folder import SiteFolder
 from skerry.cli import skerry
+from skerry.cli.plan_change import _could_allow_what_was_revoked
 from skerry.model.errors import BadInput, RunFailed
 from skerry.model.node_names import Kind, id_of, name_of
 from skerry.model.ports import Datagram
@@ -277,15 +278,19 @@ def test_a_token_s_revocation_is_not_done_while_a_station_could_believe_the_old_
     assert site.run("plan", "apply", "--yes")[0] == 0
 
 
-def test_on_one_host_a_revocation_is_not_done_while_one_eject_station_of_two_lacks_it(site):
-    """The other may come back with an empty disk, and a restored induct station then goes by this one."""
+def test_a_revocation_is_not_done_while_most_of_an_earlier_plan_s_eject_stations_lack_it(site):
+    """The others may come back with empty disks, and a restored induct station then goes by these."""
     site.run("plan", "add", "eject", "--at", "1", "1")
     wires = {int(member.wire.partition(":")[2]) for member in site.members.values()}
     sock = wire_client.socket.socket()
     with patch.object(sock, "sendto", lambda data, to: to[1] in wires and site.sendto(data, to)):
         assert site.run("plan", "apply", "--yes")[0] == 0
-        status, said = site.revoke()
-    assert (status, "may work until eject-1 " in said) == (3, True)
+        assert site.revoke()[0] == 0
+    plan = site.folder.plan().plan
+    assert [_could_allow_what_was_revoked(plan, [name]) for name in ("eject-0", "eject-1")] == [
+        ["eject-0"],
+        [],
+    ]
 
 
 def test_a_robot_s_revocation_is_not_done_while_an_induct_station_could_load_it(site):

@@ -322,7 +322,8 @@ class TestCannotSave:
 
         assert after_a_power_cut(1, ["old"]) == NEEDLESS
         assert not after_a_power_cut(1, ["old"], Note(EJECT, "disk_is_new", {}, t=60))
-        assert after_a_power_cut(2, ["empty"]) == NEEDLESS
+        assert after_a_power_cut(3, ["empty"]) == NEEDLESS
+        assert not after_a_power_cut(2, ["empty"])
         assert not after_a_power_cut(2, ["empty"], *crashed(EJECT + 1, 50, 900))
         assert not after_a_power_cut(2, ["empty"] * 2) and not after_a_power_cut(3, ["empty"] * 2)
         assert after_a_power_cut(4, [], *added_to(1, 4)) == NEEDLESS

@@ -18,6 +18,7 @@ from skerry.cli.plan_change import SiteChange
 from skerry.model.floor import read_floor
 from skerry.runtime.config_files import Bench
 from skerry.runtime.launch import _bench_cell
+from tests.known_issues import expect, known_issue
 from tests.runtime.bench import FOUR_INDUCTS, MAP, bench, eventually, own_address, skerry
 
 
@@ -308,6 +309,26 @@ def test_a_request_that_waits_gets_its_503_before_the_station_restarts_for_a_pla
         accepted = ("--accept", "off:induct-1", "--accept", "stop:induct-0")
         skerry("plan", "apply", "--yes", *accepted, "--site", site.folder)
         assert waiting.result().status_code == 503
+
+
+@known_issue(367, "the restart closes every connection")
+def test_so_does_a_request_that_is_still_on_its_way(tmp_path):
+    with bench(tmp_path, inducts=1) as site:
+        site.start("induct-0", "eject-0")
+        site.await_ready()
+        with site.editing("site") as config:
+            config["radio"]["mtu"] = 1000
+        address, answer = httpx.URL(site.urls["induct-0"]), b""
+        with socket.create_connection((address.host, address.port), timeout=90) as slow:
+            slow.sendall(b"GET /healthz HTTP/1.1\r\nHost: a\r\n\r\n")
+            while b"alive" not in answer:
+                answer += slow.recv(1000)
+            plan(site, "apply", "--yes", "--accept", "stop:induct-0")
+            answer = b""
+            with suppress(ConnectionError):
+                slow.sendall(b"GET /healthz HTTP/1.1\r\nHost: a\r\n\r\n")
+                answer = slow.recv(1000)
+        expect(answer, "it got no answer")
 
 
 def test_a_bench_robot_with_no_disk_starts_though_a_plan_has_closed_its_first_cell():

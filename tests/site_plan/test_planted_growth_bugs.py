@@ -46,7 +46,7 @@ def test_asking_the_same_32_every_time(monkeypatch):
 def test_moving_before_the_eject_stations_know(monkeypatch):
     monkeypatch.setattr(PlanWitnesses, "awaited_to_move", lambda *_: [])
     with pytest.raises(AssertionError, match="it moved"):
-        stories.test_a_ledger_stays_until_most_of_the_earlier_eject_stations_know_of_the_growth(1, ())
+        stories.test_a_ledger_stays_until_half_of_the_earlier_eject_stations_know_of_the_growth(1, ())
 
 
 def test_adopting_a_growth_in_place(monkeypatch):

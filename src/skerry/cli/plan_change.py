@@ -26,7 +26,6 @@ from skerry.admin.plan_review import NEVER_STARTED, Objection, Review, objection
 from skerry.admin.site_folder import SiteFolder
 from skerry.admin.wire_client import over_the_wire
 from skerry.client.transport import Transport
-from skerry.ledger.quorum import LOST_DISKS_BORNE
 from skerry.ledger.witnesses import ejects_by_plan
 from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, NodeId, id_of, name_of
@@ -224,16 +223,15 @@ class SiteChange:
 
 def _could_allow_what_was_revoked(plan: SitePlan, lacking: Sequence[str]) -> list[str]:
     """Of the stations that lack the plan. An induct station may be running behind a cut, and a majority of
-    the eject stations would confirm an old plan (`induct/plan_confirmation.py`). On one or two hosts, half of
-    an earlier plan's would do, if others got new disks (`ledger/witnesses.py`)."""
+    the eject stations would confirm an old plan (`induct/plan_confirmation.py`). So would most of an earlier
+    plan's, if that was on one or two hosts and others got new disks (`ledger/witnesses.py`)."""
     inducts, ejects = ({*map(name_of, plan.existing(kind))} for kind in (Kind.INDUCT, Kind.EJECT))
     lacking = [name for name in lacking if id_of(name) in plan.stations_at_last_revocation()]
     ejects_count = len(ejects.intersection(lacking)) >= majority(len(ejects))
-    if len(set(plan.hosts().values())) <= LOST_DISKS_BORNE:
-        groups = ejects_by_plan(plan.existing(Kind.EJECT), plan.earlier_eject_counts)
-        ejects_count |= any(
-            2 * len(group.intersection(map(id_of, lacking))) >= len(group) for group in groups
-        )
+    groups = ejects_by_plan(plan.existing(Kind.EJECT), plan.earlier_eject_counts)
+    ejects_count |= any(
+        len(group.intersection(map(id_of, lacking))) >= majority(len(group)) for group in groups
+    )
     return [name for name in lacking if name in inducts or ejects_count]
 
 

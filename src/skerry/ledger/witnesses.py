@@ -62,12 +62,12 @@ class PlanWitnesses:
 
     On one or two hosts, all the disks and plan files may be from that time, and nothing on them shows it.
     So such a station starts only once more than half of its plan's eject stations have been heard, and a
-    ledger leaves such hosts only once more than half of every earlier plan's have. Whoever is heard holds the
-    same plan. The sets share an eject station, which gives an old station the newer plan and no answer.
+    ledger leaves such hosts only once half of every earlier plan's have. Whoever is heard holds the same
+    plan. The sets share an eject station, which gives an old station the newer plan and no answer.
 
     An eject station on a new disk may have lost that plan. So it is no witness until an induct station has
     vouched for the plan that it has now (`LocalReplicas.can_vouch`). A start also needs witnesses that make
-    up half of the eject stations of its plan, or of any earlier one. One of them would know of a growth.
+    up most of the eject stations of its plan, or of any earlier one. One of them would know of a growth.
     """
 
     def __init__(self, context: NodeContext, wire: Wire, placement: Placement, retired: Set[NodeId]) -> None:
@@ -109,8 +109,8 @@ class PlanWitnesses:
             return []
         ejects, unheard = set(self._context.floor.eject_ids), self._unheard.keys()
         most_answer = 2 * len(unheard - self._on_new_disks) < len(ejects)
-        half_know = any(2 * len(unheard & group) <= len(group) for group in (ejects, *self._earlier_ejects()))
-        return [] if most_answer and half_know else sorted(unheard)
+        most_know = any(2 * len(unheard & group) < len(group) for group in (ejects, *self._earlier_ejects()))
+        return [] if most_answer and most_know else sorted(unheard)
 
     def awaited_to_move(self, current: Collection[NodeId], wanted: Collection[NodeId]) -> list[NodeId]:
         """Replicas that share a host may be from such a site too, if the growth has moved some of them."""
@@ -119,7 +119,7 @@ class PlanWitnesses:
         if is_spread or set(wanted) <= set(current):
             return []
         for ejects in self._earlier_ejects():
-            if 2 * len(unheard := self._unheard.keys() & ejects) >= len(ejects):
+            if 2 * len(unheard := self._unheard.keys() & ejects) > len(ejects):
                 return sorted(unheard)
         return []
 

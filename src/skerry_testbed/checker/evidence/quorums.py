@@ -110,7 +110,7 @@ class Quorums:
     def _find_plan_checks(self, station: NodeId) -> list[Span]:
         """On one or two hosts, a station that starts waits until it has reached most of its plan's eject
         stations, or an operator has confirmed that plan. A new plan meanwhile makes it ask again.
-        Half of the eject stations of that plan, or of an earlier one, must also have been vouched for."""
+        Most of the eject stations of that plan, or of an earlier one, must also have been vouched for."""
         held = self._ejects_in_plan.get(station) or [(0.0, list(self._ejects))]
         crashes = (outage for outage in self._outages.of(station) if outage.kind == "crash")
         starts = [held[0][0], *(crash.end for crash in crashes)] if self._signed_plans else []
@@ -129,7 +129,7 @@ class Quorums:
             plans = (plan for its in self._ejects_in_plan.values() for plan in its)
             ejects, lasts = asked(t), {max(earlier) for since, earlier in plans if since <= t}
             groups = [set(ejects), *({eject for eject in ejects if eject <= last} for last in lasts)]
-            return bool(ejects) and all(2 * len(group & useless) > len(group) for group in groups if group)
+            return bool(ejects) and all(2 * len(group & useless) >= len(group) for group in groups if group)
 
         confirmations = self._confirmations.get(station, [])
         absences = {eject: self._outages.away(eject, [station]) for eject in self._ejects if starts}
@@ -176,8 +176,10 @@ class Quorums:
                     yield t
         outages = self._outages.of(eject)
         yield from (outage.start for outage in outages if outage.disk == "empty")
-        restored_s = min((outage.start for outage in outages if outage.disk == "old"), default=math.inf)
-        yield from (t for t in self._starts_on_new_disks.get(eject, []) if t >= restored_s)
+        for t in self._starts_on_new_disks.get(eject, []):
+            crashes = [outage for outage in outages if outage.kind == "crash" and outage.start <= t]
+            if crashes and max(crashes, key=lambda outage: outage.start).disk == "old":
+                yield t
 
     @cached_property
     def _founding(self) -> Span:
