@@ -17,3 +17,6 @@ See 274.
 
 ## What was tried and failed
 See 274.
+
+## Attempt to break it
+A tester ran restarts, splits, short absences and old files on real sites, and no parcel was lost. The long wait held robots, though: see bugs 368 and 369. A clock that is set back was only thought through.

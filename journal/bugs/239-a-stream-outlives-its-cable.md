@@ -21,3 +21,6 @@ A lone station off loopback, all of whose clients are on its own computer, behin
 
 ## What was tried and failed
 Nothing else was run. If no request from the station's own computer counted, even on loopback, a site on one computer would wait an hour at a dead chute, which is bug 50 again.
+
+## Attempt to break it
+A tester ran it with a real second network, and it held. The test of the remote client is weaker than the expected failure that it replaced: it checks the predicate, and not that `launch.py` passes the wire's address.

@@ -21,3 +21,6 @@ One halted vehicle anywhere can make `no_robot` take 90 minutes, for a missing p
 
 ## What was tried and failed
 The news was first passed on without its age, so a stop was believed for up to 50 s too long, and that used up the limit on such waiting. If such a report put off carriers too, one halted vehicle would delay every lost parcel's outcome by half an hour.
+
+## Attempt to break it
+A tester only read the fix, and found nothing.

@@ -18,3 +18,6 @@ The `Belt` port has one more method, `has_handed_over`. If a lone station's disk
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+A tester only read the fix, and found nothing.

@@ -32,3 +32,6 @@ that is older than the plan's `hosts_since`, and whose members have all restarte
 
 **Cost.** A new field in the replica's metadata. A shrunken ledger says `lost` though it lacks nothing if it has formed no generation since the write-off under this release, and all its members then restart with a plan that changes the hosts.
 That was [bug 374](374-lost-after-a-change-of-hosts.md), and is fixed.
+
+## Attempt to break the latest fix
+A tester ran about 45 real sites against the fixes of 71, 262, 263 and 285. That found bugs 373 to 376. The fix of 285 held, and the race of 262 could not be hit even without its fix.

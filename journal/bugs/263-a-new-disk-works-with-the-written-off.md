@@ -35,3 +35,6 @@ That also mends a case that nobody had listed: the *owner* is among the three, a
 **What is left** is [bug 6](06-stations-written-off-behind-a-cut.md): until the cut heals, the other side knows nothing of such a task, and says 404.
 
 A tester then broke this fix with a later plan ([375](375-a-later-plan-lifts-a-fork.md)) and a second write-off ([376](376-a-second-write-off-hides-a-fork.md)). The note has moved from the header to a page.
+
+## Attempt to break the latest fix
+A tester ran about 45 real sites against the fixes of 71, 262, 263 and 285. That found bugs 373 to 376. The fix of 285 held, and the race of 262 could not be hit even without its fix.

@@ -27,3 +27,6 @@ It is told three commits later, and gets 503 if the ledger can't make them, as d
 Two simpler rules were thought through, and not built.
 *The first committed row fixes the times.* Two replicas can write a delivery at once, and either may be committed and told while the other waits behind a cut. They join to the same row in both cases, so no join can keep the one that was told.
 *Only the station's own row is told.* Mirrors could then tell no delivery while their station is down.
+
+## Attempt to break it
+A tester ran it on real sites through a retirement, an emptied mirror and restarts, and it held. Two receipts with different times broke it: see bug 370.

@@ -38,3 +38,6 @@ The void is as safe as the ledger. A site's only induct station that is restored
 
 ## What was tried and failed
 At first the deck's file recorded that the vehicle had agreed to an unloading, in place of the ledger's permits. An older file lacks that, so the robot could reject the parcel, and then unload it from a newer file.
+
+## Attempt to break it
+A tester ran restarts, splits, short absences and old files on real sites, and no parcel was lost. The long wait held robots, though: see bugs 368 and 369. A clock that is set back was only thought through.

@@ -17,3 +17,6 @@ Up to 256 rows that are never pruned, each with 64 digests, in a ledger that has
 
 ## What was tried and failed
 Two ways were thought through and not built. Noting the epoch would silence the alarm for a task of that epoch that really is lost. A note at the sender would not cover a station that was off while the others gave their rows back.
+
+## Attempt to break it
+A tester ran about 45 real sites against the fixes of 71, 262, 263 and 285. That found bugs 373 to 376. The fix of 285 held, and the race of 262 could not be hit even without its fix.

@@ -17,3 +17,6 @@ If a receipt was written behind a cut while its carrier's report was numbered, t
 
 ## What was tried and failed
 A join that keeps the greater cursor, and the numbered time unless that is missing, is not associative. The ledger rests on that, so the cursor now goes with its time.
+
+## Attempt to break it
+A tester showed with state folders of 17072dd that this only turned the bug round: see bug 370.

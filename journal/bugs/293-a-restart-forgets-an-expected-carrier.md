@@ -18,3 +18,6 @@ Idle robots step aside while such a carrier waits, and for up to 20 s more. A fa
 
 ## What was tried and failed
 Nothing failed. Making way for an hour after every start was not tried, since it would cost every idle site charge.
+
+## Attempt to break it
+A tester only read the fix, and found nothing.

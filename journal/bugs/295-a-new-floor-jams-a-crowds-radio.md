@@ -53,3 +53,6 @@ The second rule alone left 6 of 6 broken. So did asking at the usual pace with o
 
 Those rows are from before the tables were kept. Afterwards, having all who lack the plan ask the holder with the highest number broke 10 seeds of 32.
 With the questions paced and the requests not, a change of key broke 3 seeds of 32. With the requests paced and the questions not, it broke 9 of 10, though the plan's share was then reckoned from the wrong rate.
+
+## Attempt to break it
+A tester applied about 88 plans to real sites of 8 to 24 robots, whose radio had no limit on airtime. That found bugs 418 and 419.

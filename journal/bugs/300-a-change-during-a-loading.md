@@ -17,3 +17,6 @@ None. A loading that is in doubt for all of `answer_s` still gives 503, as it do
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+A tester only read the fix, and found nothing.

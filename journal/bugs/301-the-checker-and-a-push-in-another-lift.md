@@ -19,3 +19,6 @@ None.
 
 ## What was tried and failed
 Nothing failed.
+
+## Attempt to break it
+A tester only read the fix, and found nothing.

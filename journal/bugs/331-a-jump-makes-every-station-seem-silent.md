@@ -19,3 +19,6 @@ After such a jump, a station whose radio is dead can wait a few minutes longer f
 
 ## What was tried and failed
 Nothing failed.
+
+## Attempt to break it
+A tester made the clock of a real site jump by 100,000 s. Nothing broke. A station with a dead radio was first served after 143 s, against 50 s before.

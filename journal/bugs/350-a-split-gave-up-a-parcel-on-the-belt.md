@@ -23,3 +23,7 @@ A row has one more field, and the `Belt` port one more method. A ledger that tak
 
 ## What was tried and failed
 At first the parcel went back on offer at once. On real processes the robot then never left the station ([381](381-a-closed-station-kept-its-robots.md)).
+
+## Attempt to break it
+A tester ran 841 tasks through 55 call-offs, with cuts, kills and old disks, and ten rounds with two live copies of a station. Those broke nothing, but aimed stories found bugs 425 to 427.
+On slow disks the call-off costs time: with 2 s a sync the first pickup came after 47 and 80 s, against 21 s before, and with 4 s at every station after over 240 s, against 48 s.

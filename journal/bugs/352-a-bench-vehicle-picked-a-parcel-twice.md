@@ -17,3 +17,6 @@ A `bench` robot that is killed between its `Held` and the `Go` leaves that task 
 
 ## What was tried and failed
 Nothing. Writing `begun` into the belt's file would not cover a lost `Begun`.
+
+## Attempt to break it
+A second tester read the fix, and ran the first tester's script again. Nothing was found.

@@ -17,3 +17,6 @@ If the vehicle is really gone, its task ends up to `give_up_s` after the heal, a
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+A second tester read the fix, and ran the first tester's script again. Nothing was found.

@@ -19,3 +19,6 @@ While a ledger can't commit, each row that is in doubt is sent to each living re
 
 ## What was tried and failed
 Nothing. A value that the mirrors write after the station's death still gives 503, which is [385](385-mirrors-hold-a-change-that-they-cannot-commit.md).
+
+## Attempt to break it
+A second tester ran 14,000 requests through 92 kills on three and six stations. No answer was undone.

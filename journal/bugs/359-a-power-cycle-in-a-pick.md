@@ -21,3 +21,6 @@ So the setting must be true of the vehicle. The virtual AGV's load exists only i
 
 ## What was tried and failed
 Nothing failed.
+
+## Attempt to break it
+A second tester read the fix, and ran the first tester's script again. Nothing was found.

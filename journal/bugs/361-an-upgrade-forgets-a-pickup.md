@@ -18,3 +18,6 @@ One byte a row. While the station of such an old task is down, a robot in false 
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+A tester only read the fix, and found nothing.

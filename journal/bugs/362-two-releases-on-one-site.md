@@ -19,3 +19,6 @@ An upgrade from 17072dd stops the site. A frame of the other format counts as `r
 
 ## What was tried and failed
 The script still loses its undoing, which the old station now acknowledges with no word from any other. That is [386](386-a-station-that-is-left-on-the-earlier-release.md).
+
+## Attempt to break it
+A tester only read the fix, and found nothing.

@@ -31,3 +31,6 @@ Four incarnations whose requests were all committed still fill the list. That is
 
 ## What was tried and failed
 Nothing failed. Listing a request only while the ledger seems able to commit was considered. A replica learns otherwise only from a write that gets no answer, and that may be this very one.
+
+## Attempt to break it
+A second tester ran both cases again, and found bug 430.

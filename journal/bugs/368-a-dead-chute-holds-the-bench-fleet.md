@@ -35,3 +35,6 @@ The test of [179](179-an-old-deck-file-after-a-reject.md) for a rejected parcel 
 The robot used to reject the parcel before the ledger gave the chute up, and the test brought the chute back in time to void the token. Now the reject comes after the outcome, and a chute that is back by then gets its parcel.
 So in that test the eject station has been gone for all of `give_up_s`, for which promise 1 names `unconfirmed`. It also lets that outcome change only by a late receipt, so it can't become `carrier_lost` afterwards.
 To have `carrier_lost` again, the robot would have to get an open task voided, and reject a parcel that could still be delivered.
+
+## Attempt to break it
+A second tester ran eleven cases with the chute's orders blocked, through restarts, splits and old files. None gave a false outcome or held a robot.

@@ -18,3 +18,6 @@ See 368. The void is as safe as the ledger: stations that were written off, and 
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+A second tester ran eleven cases with the chute's orders blocked, through restarts, splits and old files. None gave a false outcome or held a robot.

@@ -19,3 +19,6 @@ A null `picked_up_at` that the earlier release has told can still be filled in a
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+A second tester ran both scripts again, and checked the times of 841 tasks under random faults. Nothing was found.

@@ -17,3 +17,6 @@ A full ledger can refuse for up to a minute after a restart.
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+A second tester read the fix, and ran the first tester's script again. Nothing was found.

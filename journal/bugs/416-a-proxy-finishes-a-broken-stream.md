@@ -17,3 +17,6 @@ The client can't finish such a stream from a station of the earlier release.
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+A tester only read the fix, and found nothing.

@@ -40,3 +40,4 @@ What is left is [bug 330](330-a-bid-under-the-old-key.md).
 
 ## Attempt to break it
 The new request let a stranger [stop every node](253-a-long-stamp-stops-every-node.md) and [fill the air](254-a-crowd-answers-a-stranger.md), and could [name the wrong pieces](256-a-request-names-another-plans-pieces.md). The slower way [could fill the air too](257-a-whole-crowd-insists.md). With 330 parked robots, some still lacked the plan after 11 s in one seed of three.
+A tester sent nine kinds of old-key, cut, grown and late frame to a real site after a revocation, and none had an effect. Six rotations with 24 robots passed. Two changes within a second did not, in the simulator: see bug 420.

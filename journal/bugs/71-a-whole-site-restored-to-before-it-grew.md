@@ -49,3 +49,6 @@ A test in `tests/runtime/test_revoked_tokens.py` had let empty disks stand for o
 The checker excuses a 503 during that wait, and `tests/checker/test_undeliverable.py` holds it to no more. At first it took a mirror that was waiting too for one that served, as seed 730357 showed with no late copies. A first start on one or two hosts takes one more round trip and one sync at the eject stations.
 
 The new messages changed the history of seed 298, which alone of 100 had caught a planted bug that revives a token. The fuzzer's operator now tries to bring back every token that it revokes, and 11 of the same 100 seeds catch it.
+
+## Attempt to break it
+A tester ran about 45 real sites against the fixes of 71, 262, 263 and 285. That found bugs 373 to 376. The fix of 285 held, and the race of 262 could not be hit even without its fix.
