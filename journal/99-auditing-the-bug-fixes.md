@@ -1,6 +1,6 @@
 # 99. Auditing the bug fixes, and what they cost
 
-`python -m audit.site` was run seven times against [the list of promises](../audit/PROMISES.md), each time by somebody who had written none of the fixes.
+`python -m audit.site` was run eight times against [the list of promises](../audit/PROMISES.md), each time by somebody who had written none of the fixes.
 Stories were added between the runs, so the counts are not of the same cases.
 
 | | commit | sites | requests | promises broken, of 64 that it judges |
@@ -9,7 +9,7 @@ Stories were added between the runs, so the counts are not of the same cases.
 | second | 82b5f1a and 2fab046 | 96 | 110,133 | 14 |
 | third | efcca47 | 66 | 89,947 | 4 |
 
-These are the failed cases of each promise that had one in the first three. The [fourth](#the-fourth-run), the [fifth](#the-fifth-run), the [sixth](#the-sixth-run) and the [seventh](#the-seventh-run-2027-01-06) are below. B14 is not judged on such a site, and B4, B15 and S5 only in the seventh.
+These are the failed cases of each promise that had one in the first three. The [fourth](#the-fourth-run), the [fifth](#the-fifth-run), the [sixth](#the-sixth-run), the [seventh](#the-seventh-run-2027-01-06) and the [eighth](#the-eighth-run-2027-01-06) are below. B14 is not judged on such a site, and B4, B15 and S5 only from the seventh on.
 
 | promise | first | second | third | cases judged in the third |
 | --- | --- | --- | --- | --- |
@@ -149,6 +149,31 @@ Of the 67 promises that it now judges, 17 had a failed case.
 Two faults of the audit were mended. `random-faults` now accepts `stop:NAME` for a new key on a small site, so plans took effect at every size, and O15 had no failure in 3,408 cases.
 C5 counts a lift from the robot's last kill, if the deck's file then showed it as under way. C14 counts as before.
 B15 was judged with 18 robots, and not whether the best bid won. B14 needs a quiet machine and a full fleet. No story delays or duplicates datagrams, since the kernel had no `netem`.
+
+## The eighth run, 2027-01-06
+It judged commit 7d541f47: 132 sites of 1, 2, 3, 6 and 10 induct stations, 505,263 requests and 6,458 saved tasks. The machine was overloaded, with up to ten threads a core, though the audit's own timer never stalled.
+All 91 earlier stories ran with `--seed 901 --seconds 150 --size 6`, and `random-faults` twice, for 240 to 400 s, at each of the sizes 1, 2, 3 and 10. The other 33 sites had new or mended stories, or other seeds and sizes. Their seeds were up to 951.
+Of the 67 promises that it judges, 14 had a failed case. No task was lost, and nothing of bugs 273, 274 and 340 showed.
+
+| promise | failed | of | cause, and its story |
+| --- | --- | --- | --- |
+| B3, B11, C12 | 1, 4 and 1 | 4,898, 25,461 and 9,674 | 79, `lone-station-restored` |
+| B5, B6 | 53 and 33 | 14,462 and 10,791 | 225, `slow-disks` |
+| B9 | 66 | 455,189 | 225, `slow-disks` (65); what is left of 367, `settings-that-restart` (1) |
+| S5, C7 | 1 and 1 | 663 and 24 | 341, `false-rejection-after-a-crash` |
+| C14 | 7 | 40 | 382, `killed-while-loading` (1), `kills-in-loading` (2), `belt-forgets` (3) and a power cut of `random-faults` (1) |
+| C16 | 24 | 151,585 | 275, `no-such-task-at-mirrors` and random faults |
+| C21, C25 | 11 and 3 | 13,225 and 118,038 | the story's, `shared-hosts` |
+| C5 | 1 | 2,994 | the check's, `lossy-docks` |
+| B10 | 14 | 10,060 | those of C21 (11) and C5 (1); 79 (1); 341 (1) |
+
+- **A restart for a plan still drops a request that comes in that moment,** as [367](bugs/367-a-restart-for-a-plan-drops-requests.md) admits. Ten changes of `mtu` left 15, and then 20, of about 5,400 reads unanswered. Ten of `kbit_s` left none of 6,321.
+- **`shared-hosts` lost two of a ledger's three disks,** since it took its bound from the stations and not the hosts. The station rightly said `lost`. The bound now goes by the hosts, and the same seed then broke nothing.
+- **C5 allows a station 0.5 s to learn of a lift's end.** With 40% of the docks' datagrams lost it took 0.7 s, and answered 429 meanwhile. The check has not been changed.
+- **`belt-forgets` once could not be set up.** The audit took a hold whose last byte was 0xC0 for a refusal. It now decodes the signal.
+
+The captured robot still reaches its cases. Its stories now fail to set up unless its lies are answered and its flood fills the store, and it also sets the new fields of `Arrived` and `AskOutcome`.
+Two stories are new, and broke nothing: `loadings-called-off` (3 sites) and `times-in-doubt` (4). With `--falsify`, each of the 67 checks found a lie. B14 was not judged, and B15, O13 and R2 had one or two cases.
 
 ## What the fixes cost at full size
 real-burst.toml with seed 101 and `--drain 15`, as real processes on a quiet machine of 32 cores. The two commits took turns, three times each.

@@ -28,6 +28,8 @@ from audit.site.stories import STORIES, Stage
 SLOW_FIRST = (
     "random-faults",
     "random-records",
+    "loadings-called-off",
+    "times-in-doubt",
     "clocks-jump",
     "refusals-in-outages",
     "belt-forgets",

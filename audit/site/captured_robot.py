@@ -27,7 +27,7 @@ from audit.site.deployment import SetupFailed, Site
 Label = dict[str, Any]
 
 READY, WELCOME, LEAVING, ASK_TOKEN, GRANT, ARRIVED, HOLD = 1, 2, 3, 4, 5, 6, 7
-DROPPED, RECEIPT_COMMITTED, REJECTED, ASK_OUTCOME = 9, 10, 13, 14
+DROPPED, RECEIPT_COMMITTED, REJECTED, ASK_OUTCOME, OUTCOME = 9, 10, 13, 14, 15
 
 _HEADER = struct.Struct("<HHBBQQQ")  # sender, addressee, format, kind, incarnation, ticket, counter
 _FORMAT = 2

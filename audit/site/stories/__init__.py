@@ -16,6 +16,7 @@ from audit.site.stories import (
     records,
     refusals,
     shortages,
+    slow_commits,
     strangers,
     transfers,
 )
@@ -37,6 +38,7 @@ __all__ = [
     "records",
     "refusals",
     "shortages",
+    "slow_commits",
     "strangers",
     "transfers",
 ]

@@ -10,6 +10,7 @@ from typing import Any
 
 from audit.site import captured_robot as dock
 from audit.site.captured_robot import CapturedRobot, Label, id_of, label_of, read_grant
+from audit.site.deployment import rows_of
 from audit.site.stories.random_faults import Nemesis
 from audit.site.stories.stage import Stage, need, story
 
@@ -81,12 +82,13 @@ def _tell_lies(stage: Stage, robot: CapturedRobot, tokens: dict[str, str], over:
             label = label | {dice.choice(list(label)): dice.choice([*odd, *map(id_of, stations)])}
         own = [node for node in stations if id_of(node) in (label["induct"], label["eject"])]
         station, token = dice.choice(own * 6 + stations), dice.choice(["", tokens.get(label["task"], "")])
+        yes_or_no = dice.random() < 0.5
         messages: list[list[Any]] = [
             [dock.DROPPED, label],
             [dock.REJECTED, label],
-            [dock.ASK_OUTCOME, label],
+            [dock.ASK_OUTCOME, label, yes_or_no],
             [dock.ASK_TOKEN, label["task"]],
-            [dock.ARRIVED, label, token, 0, 0, dice.randbytes(dice.randrange(30)), False, 1.0],
+            [dock.ARRIVED, label, token, 0, 0, dice.randbytes(dice.randrange(30)), False, 1.0, yes_or_no],
             [dock.READY, 3.0, b"", False, dice.randbytes(dice.randrange(30)), 1],
             [dock.LEAVING],
         ]
@@ -117,7 +119,8 @@ def false_robot(stage: Stage) -> None:
                 fault()
             if stage.settle():
                 nemesis.lost.clear()
-        need(liar.is_alive() and robot.heard, "no station heard the lies")
+        answers = {dock.WELCOME, dock.HOLD, dock.RECEIPT_COMMITTED, dock.OUTCOME}
+        need(liar.is_alive() and answers <= {one[0] for _, one in robot.heard}, "some lies were never heard")
         over.set()
         liar.join()
 
@@ -170,7 +173,12 @@ def _drop_while_the_owner_is_down(stage: Stage, *, lies: bool) -> None:
                 if lies:
                     robot.say("eject-0", dock.REJECTED, label)
                 time.sleep(0.01)
+            is_heard = any(heard[0] == dock.RECEIPT_COMMITTED for _, heard in robot.heard)
+            need(is_heard or not lies, "its report was not heard")
             _fill_the_store(robot, "eject-0")
+            need(
+                len(rows_of(site.home("eject-0") / "state/eject-0.db")) >= ENTRIES_MAX, "the flood left room"
+            )
             site.start("induct-0")
         stage.settle()
 

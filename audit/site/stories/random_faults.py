@@ -19,7 +19,8 @@ class Nemesis:
 
     def __init__(self, stage: Stage) -> None:
         self.stage, self.site, self.dice, self.size = stage, stage.site, stage.dice, stage.size
-        self.bound = 0 if self.size == 1 else 1 if self.size < 4 else 2
+        hosts = len({self.site.machine(node) for node in self.site.nodes("induct")})  # one replica on each
+        self.bound = 0 if hosts == 1 else 1 if hosts < 4 else 2
         self.backups: dict[str, list[Backup]] = {}
         self.lost: set[str] = set()
         self.rekeyed: set[str] = set()

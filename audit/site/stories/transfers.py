@@ -8,9 +8,21 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from itertools import product
 
+from msgspec import msgpack
+
 from audit.site.clients import Parcel, Writer
 from audit.site.deployment import SetupFailed, Site
 from audit.site.stories.stage import Stage, carried, need, story
+
+_SEAL_BYTES = 27  # the mark, the tag and the sender
+
+
+def _is_signal(packet: bytes, name: str) -> bool:
+    """Whether an IP packet holds that signal of the interlock. A `Held` with no hold is a refusal."""
+    if not packet[28:].startswith(b"interlock"):
+        return False
+    kind, _, *rest = msgpack.decode(packet[28 + _SEAL_BYTES :])
+    return kind == name and (kind, rest) != ("Held", [None])
 
 
 def _mid_transfer(stage: Stage, station: str, how: str) -> None:
@@ -30,12 +42,7 @@ def _mid_transfer(stage: Stage, station: str, how: str) -> None:
             end = site.now() + 20
             while site.now() < end and not hit:
                 packet = tap.recv(2048)
-                if (
-                    packet[16:20] == to
-                    and b"interlock" in packet
-                    and b"Held" in packet
-                    and packet[-1] != 0xC0
-                ):
+                if packet[16:20] == to and _is_signal(packet, "Held"):
                     robot.send_signal(signal.SIGSTOP)  # the calls below would be too late
                     hit = True
             getattr(site, how)("robot-0")
@@ -78,13 +85,12 @@ def tapped(machine: str) -> Iterator[socket.socket]:
 
 
 def overhear(site: Site, tap: socket.socket, station: str, name: str) -> bytes | None:
-    """The next signal of that name to or from the station. A `Held` that ends in nil is a refusal."""
+    """The next signal of that name to or from the station."""
     address, end = socket.inet_aton(site.address(station)), site.now() + 25
     while site.now() < end:
         with suppress(TimeoutError):
             packet = tap.recv(2048)
-            is_signal = address in (packet[12:16], packet[16:20]) and packet[28:].startswith(b"interlock")
-            if is_signal and name.encode() in packet and not (name == "Held" and packet[-1] == 0xC0):
+            if address in (packet[12:16], packet[16:20]) and _is_signal(packet, name):
                 return packet[28:]
     return None
 
