@@ -250,6 +250,19 @@ def test_nor_one_that_the_other_missed():
     assert site.read("P").status.state == "cancelled"
 
 
+@known_issue(439, "a ledger whose move waits for an eject station goes on saving on one disk")
+def test_a_grown_site_loses_no_task_to_one_old_disk_while_its_first_eject_station_is_off():
+    site = GrowingSite(3, "eject-1", "eject-2")
+    site.stop(EJECT, for_s=20)
+    site.grow(unknown_to=[EJECT])
+    is_saved = site.submit("P", OTHER_EJECT) is StatusCode.SAVED
+    site.ask(lambda station, now, reply: station.requests.cancel("P", now, reply))  # so no scan finds it
+    site.stop(HOME, for_s=1)
+    site.simulation.fleet.disks[HOME], site.machines[HOME].plan_file = site.backups[HOME], site.plans[-1]
+    site.run(40)
+    expect(not is_saved or site.read("P").code is not StatusCode.NOT_FOUND, "a saved task reads 404")
+
+
 def test_two_emptied_eject_stations_of_three_hide_no_growth_that_the_third_missed():
     site = GrowingSite(3)
     site.stop(EJECT, for_s=20)
