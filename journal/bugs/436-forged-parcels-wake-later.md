@@ -1,4 +1,4 @@
-# 436. Forged parcels still drew the fleet, at a time of the forger's choosing
+# 436. Forged parcels still drew the fleet, at a time of the forger's choosing (partly fixed)
 
 ## How it showed
 A tester who attacked the fix of [418](418-forged-parcels-return-with-a-new-floor.md) found it, on real processes. Ranks 130 s ahead drew all robots for a minute, after a revocation and a change of the floor.
@@ -18,3 +18,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+A second tester showed both remainders on real processes. Robots claimed the forged parcels for 6 to over 20 s, and real pickups took 3 to 13 s against 1 to 10. It is a known issue: `test_a_forged_parcel_draws_no_robot_that_has_restarted_since_the_revocation` is expected to fail.

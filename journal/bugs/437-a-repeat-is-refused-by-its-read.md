@@ -17,3 +17,6 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+A second tester showed that an answer about any other attempt ended the doubt, so that a later repeat cancelled a third. Now only an answer about the attempt in doubt does. Until then that call needs `attempt=`.

@@ -183,3 +183,22 @@ def test_parcels_of_stations_that_the_plan_lacks_are_relayed_draw_no_bid_and_end
     revoke(rig)
     rig.run(5)
     assert honest._table.epochs.keys() <= {INDUCT, OTHER_INDUCT}
+
+
+@known_issue(436, "a robot that restarts doesn't know when the key last changed")
+def test_a_forged_parcel_draws_no_robot_that_has_restarted_since_the_revocation() -> None:
+    rig = hall(90, 50, halted=False)
+    gossip = rig.members[CAPTURED].participant._gossip
+    now_s = gossip.clock.at(rig.members[CAPTURED].now)
+    forged = Claim(OTHER_INDUCT, 0, 1, 1, eject=EJECT, rank=int(now_s + 55) * TENTHS)
+    rig.tasks[forged.task_key] = "made up"
+    gossip.publish(forged, now_s)
+    rig.run(5)
+    revoke(rig)
+    rig.run(20)
+    member = rig.members[HONEST]
+    member.participant = rig.strategy.bidder(member.context, member)
+    rig.place(HONEST, 90, halted=False)
+    for _ in range(45):
+        rig.run(1)
+        expect(rig.view(HONEST) == {}, "it has bid for the forged parcel")

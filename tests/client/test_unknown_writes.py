@@ -170,6 +170,8 @@ def test_a_change_that_may_be_a_repeat_does_not_guess_between_two_attempts(hub, 
     with pytest.raises(Unknown):
         hub.cancel("P", "induct-0")
     newest, is_lost = 2, False
+    hub.cancel("P", "induct-0", attempt=3)  # that settles nothing about the first
+    cancelled.pop()
     with pytest.raises(BadInput, match="say which"):
         hub.cancel("P", "induct-0")
     assert (hub.cancel("P", "induct-0", attempt=1).attempt, set(cancelled)) == (1, {1})

@@ -134,6 +134,21 @@ def test_a_ledger_that_is_slower_than_a_hold_still_loads(monkeypatch):
     assert site.follow("P", for_s=60) == ["delivered"]
 
 
+@known_issue(440, "the check of the robot's drain needs five stations of six")
+def test_so_does_one_of_whose_six_stations_two_are_down(monkeypatch):
+    site = Site(monkeypatch, inducts=6, robots=1)
+    for station in site.inducts[-2:]:
+        site.crash(station)
+
+    def delay(site):
+        site.cut_off(for_s=4)
+        site.once(HOME, "Held", delay)
+
+    site.once(HOME, "Held", delay)
+    assert site.submit("P") is StatusCode.SAVED
+    expect(site.follow("P", for_s=120) == ["delivered"], "it was never loaded")
+
+
 def test_rows_agree_on_the_carrier_that_came_after_a_call_off():
     first = Row("P", Terms(EJECT), 1, b"", carrier=0, speed_m_s=2.0)
     called_off = replace(first, carrier=NOBODY, speed_m_s=0.0, call_offs=1)

@@ -195,10 +195,10 @@ class Client:
                 "since: say which you mean with attempt="
             )
         reply = self.transport.insist(induct, method, task_path(barcode, meant, action), body or None)
-        if not reply.unknown:
-            self._attempts_in_doubt.pop(call, None)
-        elif not attempt:
+        if reply.unknown and not attempt:
             self._attempts_in_doubt[call] = meant
+        elif not reply.unknown and self._attempts_in_doubt.get(call) == meant:
+            self._attempts_in_doubt.pop(call, None)
         return reply.as_type(Task)
 
     def _read(self, induct: str, path: str, among: Among, *, is_search: bool = False) -> Reply:
