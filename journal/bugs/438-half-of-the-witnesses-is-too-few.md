@@ -22,3 +22,7 @@ One emptied eject disk of two, in a power cut, needs `confirm-plan` again.
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+Two testers ran the first's scripts again, and they pass. One found [439](439-a-move-that-waits-leaves-one-disk.md). The other noted that the checker excuses the wait of open bug 373, so the fuzzer doesn't show that bug,
+and that the test of the revocation asks the helper function and not the command.

@@ -8,6 +8,7 @@ from skerry.model.task_id import TaskId, parse_task
 from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, SECOND, UNIX_S, FakeSite
 from tests.induct.fakes import DiskFate, Point, PowerCut
+from tests.known_issues import expect, known_issue
 
 
 @pytest.mark.parametrize("barcode", ["p", "a#1@0", "a#2@1/0abc", " /@#"])
@@ -172,6 +173,21 @@ def test_pruning_keeps_up_though_a_barcode_s_attempts_keep_ending_out_of_order()
         site.ask(HOME, "cancel", f"q{first}")
         site.run(2)
     assert site.nodes[HOME]._own.ledger.task_count <= 36
+
+
+@known_issue(441, "every later attempt is rewritten in one step")
+def test_the_end_of_a_task_is_little_work_however_many_later_attempts_have_ended() -> None:
+    site = FakeSite(robots=0)
+    site.submit("p")
+    for attempt in range(2, 202):
+        site.ask(HOME, "submit", TaskRequest("p", EJECT, attempt=attempt))
+        assert site.ask(HOME, "cancel", "p", attempt=attempt).code is StatusCode.OK
+    rows = site.nodes[HOME]._own.ledger.rows
+    before = dict(rows)
+    site.send(HOME, "cancel", "p", attempt=1)
+    site.run(0.002)
+    assert sum(row.open for row in rows.values()) == 0
+    expect(sum(row != before.get(task) for task, row in rows.items()) < 100, "all were rewritten at once")
 
 
 def test_a_full_ledger_whose_station_keeps_restarting_goes_on_taking_tasks() -> None:
