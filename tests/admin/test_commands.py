@@ -293,6 +293,21 @@ def test_a_revocation_is_not_done_while_most_of_an_earlier_plan_s_eject_stations
     ]
 
 
+@pytest.mark.parametrize(("silent", "ending"), [("eject-0", 3), ("eject-1", 0)])
+def test_and_the_command_says_so(site, silent, ending):
+    """Either is only half of today's eject stations, but the first was all of the earlier plan's."""
+    site.run("plan", "add", "eject", "--at", "1", "1")
+    site.folder.save(site.folder.sign(site.folder.next_plan([site.folder.plan()]), None))
+    site.members = site.folder.plan().plan.existing(Kind.INDUCT, Kind.EJECT)
+    site.start()
+    station = site.stations[id_of(silent)]
+    station.hear = lambda *_: None
+    status, said = site.revoke()
+    assert (status, f"may work until {silent} " in said) == (ending, ending == 3)
+    del station.hear
+    assert (site.run("plan", "apply", "--yes")[0], site.versions()) == (0, {3})
+
+
 def test_a_robot_s_revocation_is_not_done_while_an_induct_station_could_load_it(site):
     station = site.stations[id_of("induct-2")]
     station.hear = lambda *_: None

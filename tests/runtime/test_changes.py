@@ -3,6 +3,7 @@
 import shutil
 import signal
 import socket
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
@@ -18,7 +19,6 @@ from skerry.cli.plan_change import SiteChange
 from skerry.model.floor import read_floor
 from skerry.runtime.config_files import Bench
 from skerry.runtime.launch import _bench_cell
-from tests.known_issues import expect, known_issue
 from tests.runtime.bench import FOUR_INDUCTS, MAP, bench, eventually, own_address, skerry
 
 
@@ -311,7 +311,6 @@ def test_a_request_that_waits_gets_its_503_before_the_station_restarts_for_a_pla
         assert waiting.result().status_code == 503
 
 
-@known_issue(367, "the restart closes every connection")
 def test_so_does_a_request_that_is_still_on_its_way(tmp_path):
     with bench(tmp_path, inducts=1) as site:
         site.start("induct-0", "eject-0")
@@ -328,12 +327,69 @@ def test_so_does_a_request_that_is_still_on_its_way(tmp_path):
             with suppress(ConnectionError):
                 slow.sendall(b"GET /healthz HTTP/1.1\r\nHost: a\r\n\r\n")
                 answer = slow.recv(1000)
-        expect(answer, "it got no answer")
+        assert answer, "it got no answer"
+
+
+def test_no_request_is_reset_or_refused_while_a_station_restarts_for_plans(tmp_path):
+    """Bug 367. One client keeps its connection, and the other makes a new one for each request."""
+    with bench(tmp_path, inducts=1) as site, ThreadPoolExecutor() as threads:
+        site.start("induct-0", "eject-0")
+        site.await_ready()
+        done = threading.Event()
+
+        def keep_asking(connection):
+            statuses = set()
+            with httpx.Client(headers=site.http.headers, trust_env=False, timeout=90) as client:
+                while not done.wait(0.002):
+                    url = site.urls["induct-0"] + "/v1/tasks"
+                    statuses.add(client.get(url, headers={"Connection": connection}).status_code)
+            return statuses
+
+        clients = [threads.submit(keep_asking, connection) for connection in ("keep-alive", "close")]
+        try:
+            for mtu in (1000, 1100):
+                with site.editing("site") as config:
+                    config["radio"]["mtu"] = mtu
+                plan(site, "apply", "--yes", "--accept", "stop:induct-0")
+                site.await_ready()
+        finally:
+            done.set()
+        assert all({200} <= client.result() <= {200, 503} for client in clients)
+        assert site.log("induct-0").count("restarting_for_plan") == 2
+
+
+def test_a_station_whose_api_moves_serves_only_at_the_new_address(tmp_path):
+    with bench(tmp_path, inducts=1) as site:
+        site.start("induct-0", "eject-0")
+        site.await_ready()
+        first, second = site.urls["induct-0"], "http://{}:{}".format(*own_address())
+        for old, new in ((first, second), (second, first)):
+            with site.editing("site") as config:
+                config["nodes"]["induct-0"]["http"] = new.removeprefix("http://")
+            plan(site, "apply", "--yes", "--accept", "stop:induct-0")
+            site.urls["induct-0"] = new
+            site.await_ready()
+            with pytest.raises(httpx.ConnectError):
+                httpx.get(old + "/healthz", trust_env=False)
 
 
 def test_a_bench_robot_with_no_disk_starts_though_a_plan_has_closed_its_first_cell():
     floor = read_floor(MAP)
     assert floor.reachable[_bench_cell(floor, Bench(start=(3, 2)), None, plan_version=2)]
+
+
+def test_and_it_delivers_a_parcel(tmp_path):
+    """Bug 366, on real processes."""
+    with bench(tmp_path, inducts=1) as site:
+        with site.editing("robot-0") as robot:
+            robot["vehicle"]["start"] = [4, 1]
+        site.start("induct-0", "eject-0")
+        site.await_ready()
+        plan(site, "close", "--aisle", 3, 1, 5, 1)
+        plan(site, "apply", "--yes")
+        site.start("robot-0")
+        site.submit("P")
+        assert site.await_state("P", "delivered")["robot"] == "robot-0"
 
 
 def move_the_api_ports(site):

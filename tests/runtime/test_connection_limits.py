@@ -34,6 +34,10 @@ async def app(scope, receive, send):
         if path == "/echo":
             await PlainTextResponse(await Request(scope, receive).body())(scope, receive, send)
             return
+        if path == "/unfinished":
+            await send({"type": "http.response.start", "status": 200})
+            await send({"type": "http.response.body", "body": b"some", "more_body": True})
+            return
         while path == "/body" and (await receive()).get("more_body"):
             pass
         if path.startswith(("/slow", "/never")):
@@ -308,3 +312,14 @@ def test_a_request_that_offers_another_protocol_keeps_its_body(protocol, body):
         assert b" 400 " in await say(b"CONNECT a:1 HTTP/1.1\r\nHost: a\r\n\r\n")
 
     talk(story)
+
+
+def test_an_answer_that_is_broken_off_never_passes_for_whole_and_is_no_error(caplog):
+    """Bug 454."""
+
+    async def story(say):
+        reader, _ = await say.connect(REQUEST.replace(b"/ ", b"/unfinished ") + REQUEST)
+        assert (await rest(reader)).endswith(b"chunked\r\n\r\n4\r\nsome\r\n")
+
+    talk(story)
+    assert [record.message for record in caplog.records if record.levelname == "ERROR"] == []

@@ -1,12 +1,15 @@
 """Bug 225. A node does nothing else while it syncs, so it must make few syncs, however far behind it is."""
 
 import asyncio
+import json
 import sys
+import time
 from unittest.mock import Mock
 
 import httpx
 import pytest
 
+from skerry.model.node_names import NOBODY, id_of
 from skerry.model.tasks import StatusCode, TaskRequest
 from skerry.runtime.async_station import AsyncStation
 from skerry.runtime.drivers import sqlite_disk
@@ -91,7 +94,6 @@ def test_a_vehicle_writes_its_cell_only_when_it_stands():
     assert len(memory.earlier) == before + 1
 
 
-@known_issue(225, "a node does nothing else while it syncs")
 def test_a_station_whose_sync_does_not_return_answers_503(tmp_path):
     with bench(tmp_path, inducts=1) as site:
         with site.editing("site") as config:
@@ -111,4 +113,34 @@ def test_a_station_whose_sync_does_not_return_answers_503(tmp_path):
             status = None
         stall.unlink()
         assert status in (None, 503) and site.submit("b").is_success
-        expect(status, "no answer came in 15 times `answer_s`")
+        assert status, "no answer came in 15 times `answer_s`"
+
+
+@pytest.mark.full
+@known_issue(225, "a node's logic does nothing else while it syncs")
+def test_and_its_view_of_the_claims_keeps_up(tmp_path):
+    with bench(tmp_path, inducts=1) as site:
+        with site.editing("induct-0") as node:
+            node["log_level"] = "debug"
+        with site.editing("robot-0") as robot:
+            robot["vehicle"] |= {"start": [4, 1], "speed_m_s": 0.05}
+        stall, config = tmp_path / "stall", site.folder / "induct-0.toml"
+        site.spawn(
+            "induct-0", [sys.executable, "-c", WITH_A_DISK_THAT_STALLS, str(stall), "node", str(config)]
+        )
+        site.start("eject-0", "robot-0")
+
+        def claimant():
+            views = [line for line in site.log("induct-0").split("\n")[:-1] if '"ev": "view"' in line]
+            return json.loads(views[-1])["claimant"] if views else NOBODY
+
+        eventually(lambda: site.submit("a").is_success)
+        eventually(lambda: claimant() == id_of("robot-0"))
+        stall.touch()
+        assert site.ask("POST", "/v1/tasks", json={"id": "b", "eject": "eject-0"}).status_code == 503
+        site.kill("robot-0")
+        time.sleep(12)  # a lease, and the time to agree
+        during_the_sync = claimant()
+        stall.unlink()
+        eventually(lambda: claimant() == NOBODY)
+        expect(during_the_sync == NOBODY, "it still names the dead robot")

@@ -11,10 +11,13 @@ import shutil
 import socket
 import subprocess
 import sys
+import tempfile
 import time
-from contextlib import suppress
+from contextlib import redirect_stdout, suppress
+from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
+import httpx
 import pytest
 from starlette.responses import StreamingResponse
 
@@ -24,6 +27,7 @@ from skerry.runtime.api.middleware import AccessMiddleware
 from skerry.runtime.drivers.udp_link import UdpLink, bind_udp
 from skerry.runtime.drivers.udp_radio import UdpRadio
 from skerry.runtime.induct_process import client_vouches
+from tests.runtime import bench
 from tests.runtime.bench import ENV, ROOT
 
 pytestmark = pytest.mark.full
@@ -177,3 +181,40 @@ def clients_that_vouch():
 
 def test_only_a_client_that_is_reached_by_the_wire_shows_that_it_works():
     assert in_a_namespace(clients_that_vouch) == ["on the wire"]
+
+
+def fates_at_a_lone_station_whose_chute_is_dead():
+    """The clients' addresses are second ones of the two interfaces, so each is routed as its network is."""
+    make_interface()
+    ip("link add name second type veth peer name office", "addr add 10.88.0.1/16 dev second")
+    ip("link set second up", "link set office up")
+    ip("addr add 10.88.0.9/16 dev second", "addr add 10.77.0.9/16 dev near")
+    bench.own_address = lambda: (OWN, 7400)
+    with (
+        redirect_stdout(sys.stderr),
+        tempfile.TemporaryDirectory() as folder,
+        bench.bench(Path(folder), inducts=1) as site,
+    ):
+        with site.editing("site") as config:
+            config["induct"]["give_up_s"] = 1.0
+        site.start("induct-0", "eject-0")
+        site.await_ready()
+        site.submit("P")
+        site.kill("eject-0")
+
+        def fate_as_polled_from(host, for_s):
+            deadline = time.monotonic() + for_s
+            transport = httpx.HTTPTransport(local_address=host)
+            with httpx.Client(transport=transport, headers=site.http.headers, timeout=30) as client:
+                while True:
+                    task = client.get(site.urls["induct-0"] + "/v1/tasks/P").json()
+                    if task.get("reason") or time.monotonic() > deadline:
+                        return task.get("reason") or task.get("state")
+                    time.sleep(0.2)
+
+        return [fate_as_polled_from("10.88.0.9", 35), fate_as_polled_from("10.77.0.9", 60)]
+
+
+def test_and_only_such_a_client_makes_a_real_station_give_up_its_chute():
+    """Bug 239. With a client on the wire that takes about 20 s."""
+    assert in_a_namespace(fates_at_a_lone_station_whose_chute_is_dead) == ["waiting", "eject_down"]

@@ -188,6 +188,15 @@ class BoundedConnection(HttpToolsProtocol):
             if not self._ended:  # so it is the event loop that ends
                 self.tasks.clear()
                 self.drop()
+        else:
+            self._close_if_broken_off(scope)
+
+    def _close_if_broken_off(self, scope: Scope) -> None:
+        """An application leaves an answer unfinished to tell the client that it is not whole. Uvicorn would
+        close the connection too, but log an error."""
+        if self._unanswered and (request := self._unanswered[0]).scope is scope and request.response_started:
+            request.disconnected = True
+            self.transport.close()
 
     def _is_stalled(self) -> bool:
         return not self.caller.has_token and self.flow is not None and self.flow.write_paused

@@ -1,4 +1,4 @@
-"""An induct station's logic on asyncio, in the same thread as the HTTP server.
+"""An induct station's logic on asyncio, in the same thread as the routes of its API.
 
 It does for an induct station what `event_loop` does for the other nodes, and it also turns the station's
 callbacks into something that a request can await. All that arrives in one turn of the event loop is followed

@@ -1,4 +1,4 @@
-"""An induct station as a process: its logic and its HTTP API in one thread."""
+"""An induct station as a process: its logic and the routes of its HTTP API in one thread."""
 
 import asyncio
 from collections.abc import Mapping
@@ -18,6 +18,7 @@ from skerry.runtime.api.middleware import CLIENT_HOST, CLIENT_VOUCHES
 from skerry.runtime.async_station import AsyncStation
 from skerry.runtime.drivers.interfaces import Clock, LinkDriver, RadioDriver, node_clock
 from skerry.runtime.event_loop import Feed
+from skerry.runtime.server_thread import Incarnation, ServerThread
 from skerry.runtime.wire_routes import shares_the_wire
 from skerry.site_plan import PlanChanged
 
@@ -43,9 +44,15 @@ class InductProcess:
         clock: Clock = node_clock,
     ) -> None:
         context.recorder = metrics = Metrics(context, config)
+        self._metrics = metrics
         self._backend = Backend(AsyncStation(clock), context, strategy, config)
         self.app = build_app(self._backend, metrics, tokens)
         self._tokens, self._tokens_before = tokens, set(tokens.values())
+
+    @property
+    def incarnation(self) -> Incarnation:
+        config = self._backend.config
+        return Incarnation(self.app, lambda: config.answer_s, self._metrics.answered)
 
     @property
     def plan_confirmed(self) -> bool:
@@ -59,7 +66,7 @@ class InductProcess:
 
     def run(
         self,
-        server: HttpServer,
+        server: HttpServer | ServerThread,
         *,
         radio: RadioDriver,
         belt: Belt,

@@ -22,6 +22,7 @@ from skerry.model.requests import Health
 
 MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 
+_METHODS = frozenset({"GET", "POST", "PUT", "PATCH", "DELETE"})  # bounds the labels
 _GAUGES = {
     "ready": "1 if the station can save a task, given room.",
     "drained": "1 if an operator has drained the station.",
@@ -66,7 +67,8 @@ class Metrics:
         self._recorder.count(counter, by)
 
     def answered(self, method: str, code: int, took_s: float) -> None:
-        self._answers.labels(method, code).inc()
+        """Any thread may call this, since Prometheus's counters have locks."""
+        self._answers.labels(method if method in _METHODS else "other", code).inc()
         if code == 201:
             self._ack_s.observe(took_s)
 
