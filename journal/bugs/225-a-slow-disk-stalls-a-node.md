@@ -31,7 +31,7 @@ These are the requests to one slow station of three that got no answer within 4.
 Views still differ for too long.
 
 ## Test
-`tests/runtime/test_slow_disks.py` has one for each of the five, which fails without the fix. What is left is `test_a_station_whose_sync_does_not_return_answers_503`.
+`tests/runtime/test_slow_disks.py` has one for each of the five, which fails without the fix. What is left is `test_and_its_view_of_the_claims_keeps_up`.
 
 ## Cost
 A bench vehicle that is restarted on its way starts again from where it last stood.
@@ -43,7 +43,38 @@ Letting every commit take all ledgers' changes along also altered the order of m
 That was no worse than before: with 20 seeds, 13 of 800 starts were late with it, and 15 without. But recovery gains nothing from it, so only rows that await an answer share a commit.
 
 The count file's sync and the belt's were left, since a lone station needs them to notice or survive the loss of its ledger.
-A 503 during a sync needs the logic in another thread than the server, whose routes read the station directly. That was not tried, and it would not mend the views.
+A 503 during a sync needs the logic in another thread than the server, whose routes read the station directly. That came later, and is described below.
 
 ## Attempt to break it
 The group commit was put through random faults on eight stations that take in messages in batches and whose disks fail (`tests/ledger/test_group_commit.py`). In over 100 seeds no row was sent or committed before it was written, and no answer was wrong.
+
+## The 503 during a sync
+The listener, TLS and the parsing of HTTP now run in a thread of their own, which touches no state of the station (`runtime/server_thread.py`). The middleware and the routes stay in the station's thread, so the logic is still single-threaded.
+If no answer has begun a second after `answer_s`, the server's thread answers 503. The second lets the station's own 503 come first, which says what is missing.
+
+- That 503 has no stamp, since the station may still act on a request that it has begun. To the protocol that is a late copy, and the client already waits for a drain or a retirement to expire when an answer has no stamp.
+- It has the station's name and the phase `stalled`, so that `skerry retire` does not take a slow station for dead.
+- A request that is given up before the station has begun it is forgotten, so a long stall leaves no backlog.
+- An answer's head is held until the first of its body, so a stall can't leave half an answer.
+
+`test_a_station_whose_sync_does_not_return_answers_503` was an expected failure, and `tests/runtime/test_server_thread.py` holds each of those rules.
+In one run of the audit's `slow-disks` with three stations, B9 was kept, and about 125 requests got this 503.
+
+It costs time. These are the medians of a submission at a lone station, in one run of 5 s each on a busy machine:
+
+| meanwhile, 100 connections with no token | before | after |
+| --- | --- | --- |
+| are absent | 5.0 ms | 5.4 ms |
+| connect and close | 6 ms | 12 ms |
+| send requests without pause | 9 ms | 43 ms |
+| send bodies in chunks of one byte | 11 ms | 68 ms |
+
+A shorter switch interval for Python's threads gained nothing there, and was undone. A request that would have been answered after over 3 s now gets 503.
+
+## What is still open
+The views lag as before: that run broke B5 and B6. A robot or a station would have to hear the radio and change its table during a sync, so either its logic would have two threads, or every commit would become asynchronous. Neither was tried.
+
+A stalled station can't check a token or a body, so a request that it would refuse gets the 503 too. The audit did not judge such a probe while it got no answer.
+It now reports 22 of them in that run, under C19, C22, S2 and R1. Its checks were left as they are.
+
+The test bed's stations still serve HTTP in the thread of their logic, since the new one has not been measured with 600 robots. Only sites, the audit and `tests/runtime` use the new thread.

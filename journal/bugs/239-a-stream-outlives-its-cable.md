@@ -24,3 +24,4 @@ Nothing else was run. If no request from the station's own computer counted, eve
 
 ## Attempt to break it
 A tester ran it with a real second network, and it held. The test of the remote client is weaker than the expected failure that it replaced: it checks the predicate, and not that `launch.py` passes the wire's address.
+`test_and_only_such_a_client_makes_a_real_station_give_up_its_chute` now does that with a real station on two networks, and was seen to fail when `launch.py` left the address out.

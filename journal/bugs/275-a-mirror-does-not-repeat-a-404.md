@@ -37,3 +37,18 @@ It was weighed again against the code, and is neither small nor certain.
 - It would mend only the reads of barcodes that the station has denied before. Any other barcode would still get 503.
 
 A slip in any of these gives a 404 for a task that is then saved. The 503 is never wrong, and ends when the station is back or retired.
+
+## Why no fix is possible under the present protocol
+A third look asked whether any 404 could be given that is never gone back on. Take two runs that are the same until the station falls silent.
+
+1. In the first it dies, and has no row for the barcode.
+2. In the second it admits a submission, writes the row to its own disk, and is cut off or killed before a datagram leaves. Later it returns.
+
+The mirrors hold and hear the same in both, for as long as the silence lasts, and no timeout tells them apart. So they give the same answer in both.
+In the second, the station's recovery joins the rows of all replicas that answer, its own among them, and the task is saved and carried. It must keep that row, since it can't tell it from one that was committed and whose other copies are on lost or silent disks.
+So a 404 in the first run is a 404 for a task that is then carried in the second. A client that took it as final has sent the parcel elsewhere, against C17.
+
+An earlier denial doesn't separate the runs, since a refused barcode may be submitted anew. That is `test_but_not_if_the_station_may_be_saving_a_new_submission_behind_a_cut`.
+
+This does not show that no protocol could do it. One would have to break the second run: either the station commits a notice before it writes any such row, which is the protocol above, and for every barcode doubles the commits of each submission;
+or the mirrors commit a mark that makes a returning station discard a row, which is a new way to lose a saved task when disks are lost too. Neither was built, since the 503 is true and ends with the station's return or retirement.

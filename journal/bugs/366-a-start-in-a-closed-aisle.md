@@ -11,6 +11,7 @@ Once the plan has changed, `start` is pushed clear too.
 
 ## Test
 `test_a_bench_robot_with_no_disk_starts_though_a_plan_has_closed_its_first_cell` in `tests/runtime/test_changes.py`, which was seen to fail without the fix. The tester's script passes too.
+On the old code it fails only by a function's signature. So `test_and_it_delivers_a_parcel` starts a real robot in a closed aisle, and was seen to fail when `start` was refused again.
 
 ## Cost
 On such a plan a mistyped `start` is no longer refused, since a plan doesn't tell a closed aisle from a shelf.

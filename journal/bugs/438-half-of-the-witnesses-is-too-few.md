@@ -26,3 +26,4 @@ Nothing.
 ## Attempt to break it
 Two testers ran the first's scripts again, and they pass. One found [439](439-a-move-that-waits-leaves-one-disk.md). The other noted that the checker excuses the wait of open bug 373, so the fuzzer doesn't show that bug,
 and that the test of the revocation asks the helper function and not the command.
+`test_and_the_command_says_so` in `tests/admin/test_commands.py` now asks the command, and was seen to fail without the rule about earlier plans.

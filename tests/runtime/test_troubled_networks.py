@@ -212,9 +212,9 @@ def fates_at_a_lone_station_whose_chute_is_dead():
                         return task.get("reason") or task.get("state")
                     time.sleep(0.2)
 
-        return [fate_as_polled_from("10.88.0.9", 35), fate_as_polled_from("10.77.0.9", 60)]
+        return [fate_as_polled_from("10.88.0.9", 40), fate_as_polled_from("10.77.0.9", 60)]
 
 
 def test_and_only_such_a_client_makes_a_real_station_give_up_its_chute():
-    """Bug 239. With a client on the wire that takes about 20 s."""
+    """Bug 239. With a client on the wire that takes about 27 s."""
     assert in_a_namespace(fates_at_a_lone_station_whose_chute_is_dead) == ["waiting", "eject_down"]

@@ -78,6 +78,7 @@ class InductProcess:
     ) -> NoReturn:
         """`server` is to serve `app`. `plan_confirmed` is for a restart within the process.
 
+        The test bed gives a plain `HttpServer`, which runs in the station's thread and stalls with it.
         `wire_host` is the address of `wire`, unless that is emulated.
         """
         backend, context = self._backend, self._backend.context
