@@ -39,6 +39,7 @@ _UNLISTED = 1 << 56
 _LISTED_WAIT_MAX_S = 1800.0
 """No priority counts for more against another belt, which would give its parcels up after an hour."""
 _UNTOLD_AWARD_S = 0.05
+_TICK_S = 0.001
 _REORDER_EVERY_S = 0.2
 _LATE_DOCK_SYNC_S = 4.0
 _LAST_SECONDS = 5.0
@@ -226,7 +227,9 @@ class DefaultAuctioneer:
         else:
             self._list_at = inf
         # What is not urgent waits for the step that the next beacon brings.
-        return min(self._list_at, self._gossip.send(now, logical_now_s))
+        wake_at = min(self._list_at, self._gossip.send(now, logical_now_s))
+        held_s = self._admission.held_until_s - logical_now_s
+        return min(wake_at, now + held_s + _TICK_S) if self._holding_back and held_s > 0 else wake_at
 
     # Epochs
 

@@ -5,13 +5,14 @@ unclaimed, and a flood of parcels costs the radio no more than the robots have r
 
 If every station lists that many at once, a fleet that is short of processors can't agree on them in the two
 seconds of promise 3. A station's *backlog* is its parcels that are not listed, with those that are still
-being saved. A large backlog is the first sign of a flood, so it is *paced*: listed one parcel at a time. If
-the saving is soon over, it was only a burst, and the rest are listed together.
+being saved. Saving a flood fills the processors by itself, and its start looks like any burst. So while tasks
+arrive in a *run*, one upon another, nothing is listed. If the run is soon over, it was only a burst, and its
+parcels are listed together. A large backlog that lasts is *paced*: listed one parcel at a time.
 
 When islands meet, every node has to learn all that the other side has listed. So once the table is large,
 a station lists only the head of its belt.
 
-None of this delays a pickup, since the parcels at the head of the belt are listed first.
+None of this delays a pickup: a robot in a berth is awarded a parcel whether that is listed or not.
 
 The views of a fleet that stands still must come to rest, so there listing ends soon after the last arrival.
 """
@@ -23,10 +24,16 @@ from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.model.node_names import NOBODY, NodeId
 
 _HALTED_LISTING_S = 6.0
-_BETWEEN_SAVES_S = 0.2
-"""Tasks are saved in batches, so the saving is over only after a pause this long."""
+_SMALL_BACKLOG = 2
+_BETWEEN_SAVES_S = 0.15
+"""Tasks are saved in batches, so a run is over only after a pause this long."""
+_FLOOD = 1.6
+_AFTER_FLOOD_S = 1.5
+"""The pause that ends a run with so many times a large backlog, since other stations may still be saving."""
+_LONGEST_RUN_S = 6.0
+"""Tasks that keep coming, or can't be saved, hold listings back for no longer than this."""
 _BURST_S = 0.7
-"""A large backlog that has lasted longer than this stays paced when the saving is over."""
+"""A large backlog that has lasted longer than this is paced."""
 
 
 class Admission:
@@ -35,28 +42,40 @@ class Admission:
         self._table = table
         self._config = config
         self._waiting = 0
-        self._belt_changed_s = self._listed_s = self._saving_until_s = 0.0
+        self._was_saving = False
+        self._belt_changed_s = self._listed_s = self._run_began_s = self._run_ends_s = 0.0
         self._flooded_since_s = inf
 
     def observe(self, waiting: int, saving: int, logical_now_s: float) -> None:
         """Called at every step, with the numbers of parcels that are on the belt and that are being saved."""
-        if saving or waiting > self._waiting:
-            self._saving_until_s = logical_now_s + _BETWEEN_SAVES_S
+        listing = self._table.listings.get(self._induct)
+        backlog = waiting + saving - (listing.count if listing else 0)
+        if (saving or waiting > self._waiting) and backlog > _SMALL_BACKLOG:
+            if logical_now_s > self._run_ends_s and not self._was_saving:
+                self._run_began_s = logical_now_s
+            pause_s = _AFTER_FLOOD_S if backlog > _FLOOD * self._config.large_backlog else _BETWEEN_SAVES_S
+            self._run_ends_s = max(self._run_ends_s, logical_now_s + pause_s)
+        self._was_saving = saving > 0 and backlog > _SMALL_BACKLOG
         if waiting != self._waiting:
             self._waiting, self._belt_changed_s = waiting, logical_now_s
-        listing = self._table.listings.get(self._induct)
-        is_flooded = waiting + saving - (listing.count if listing else 0) > self._config.large_backlog
+        is_flooded = backlog > self._config.large_backlog
         self._flooded_since_s = min(self._flooded_since_s, logical_now_s) if is_flooded else inf
 
     def on_listed(self, logical_now_s: float) -> None:
         self._listed_s = logical_now_s
 
+    @property
+    def held_until_s(self) -> float:
+        """When the latest run of arrivals no longer holds listings back."""
+        return min(self._run_ends_s, self._run_began_s + _LONGEST_RUN_S)
+
     def allows(self, logical_now_s: float) -> bool:
         """Whether the station may list one more parcel now."""
+        if logical_now_s < self.held_until_s:
+            return False
         if (listing := self._table.listings.get(self._induct)) is None:
             return True
-        grace_s = 0.0 if logical_now_s < self._saving_until_s else _BURST_S
-        is_paced = logical_now_s >= self._flooded_since_s + grace_s
+        is_paced = logical_now_s >= self._flooded_since_s + _BURST_S
         if is_paced and logical_now_s < self._listed_s + self._config.pace_s:
             return False
         if listing.count >= self._config.most_unclaimed and self._is_table_full():
