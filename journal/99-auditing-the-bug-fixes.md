@@ -1,6 +1,6 @@
 # 99. Auditing the bug fixes, and what they cost
 
-`python -m audit.site` was run eight times against [the list of promises](../audit/PROMISES.md), each time by somebody who had written none of the fixes.
+`python -m audit.site` was run nine times against [the list of promises](../audit/PROMISES.md), each time by somebody who had written none of the fixes.
 Stories were added between the runs, so the counts are not of the same cases.
 
 | | commit | sites | requests | promises broken, of 64 that it judges |
@@ -9,7 +9,7 @@ Stories were added between the runs, so the counts are not of the same cases.
 | second | 82b5f1a and 2fab046 | 96 | 110,133 | 14 |
 | third | efcca47 | 66 | 89,947 | 4 |
 
-These are the failed cases of each promise that had one in the first three. The [fourth](#the-fourth-run), the [fifth](#the-fifth-run), the [sixth](#the-sixth-run), the [seventh](#the-seventh-run-2027-01-06) and the [eighth](#the-eighth-run-2027-01-06) are below. B14 is not judged on such a site, and B4, B15 and S5 only from the seventh on.
+These are the failed cases of each promise that had one in the first three. The [fourth](#the-fourth-run), the [fifth](#the-fifth-run), the [sixth](#the-sixth-run), the [seventh](#the-seventh-run-2027-01-06), the [eighth](#the-eighth-run-2027-01-06) and the [ninth](#the-ninth-run-2027-01-06) are below. B14 is not judged on such a site, and B4, B15 and S5 only from the seventh on.
 
 | promise | first | second | third | cases judged in the third |
 | --- | --- | --- | --- | --- |
@@ -174,6 +174,46 @@ Of the 67 promises that it judges, 14 had a failed case. No task was lost, and n
 
 The captured robot still reaches its cases. Its stories now fail to set up unless its lies are answered and its flood fills the store, and it also sets the new fields of `Arrived` and `AskOutcome`.
 Two stories are new, and broke nothing: `loadings-called-off` (3 sites) and `times-in-doubt` (4). With `--falsify`, each of the 67 checks found a lie. B14 was not judged, and B15, O13 and R2 had one or two cases.
+
+## The ninth run, 2027-01-06
+It judged commit f6a3745: 169 sites that began with 1, 2, 3, 5, 6 or 10 induct stations, 607,426 requests and 10,584 saved tasks. The machine was overloaded, though the audit's own timer never stalled.
+All 93 earlier stories ran with `--seed 7001 --seconds 120 --size 6`, and eight of them for 180 s at each of the sizes 1, 2, 3 and 10 (seeds 7011 to 7020). The other 44 sites had seeds 7101 to 7108, and all but one had one of 19 new stories.
+Of the 67 promises that it judges, 28 had a failed case. The earlier stories showed no new bug.
+
+| promise | failed | of | cause, and its story |
+| --- | --- | --- | --- |
+| B2 | 9 | 10,563 | **new:** a fork, `fork-with-a-parcel-on-its-way` (1); 373 (8) |
+| O5, C20 | 1 and 1 | 60 and 15,250 | **new:** a fork, that story and `fork-heals-on-a-lossy-wire` |
+| C21, C25 | 92 and 11 | 16,393 and 140,265 | **new:** a fork, those two and `fork-under-a-later-plan` (7 and 6); 373 (85 and 5) |
+| C8, B12 | 3 and 3 | 21,142 and 4,615 | **not listed:** `lone-station-restored-to-a-hold` |
+| B11, C12 | 6 and 4 | 26,719 and 13,083 | the same (3 and 3); 79, `lone-station-restored` (3 and 1) |
+| B3 | 1 | 6,659 | 79 |
+| C19, C22, C23, O7 | 29, 29, 1 and 2 | 6,140, 230,697, 1,936 and 1,791 | 373: a power cut emptied two of three eject stations, in `late-datagrams` on two stations and `pruning-under-faults` on one |
+| S1, S2, R1 | 10, 38 and 14 | 2,580, 7,191 and 4,317 | 373 too: a bad request got 503 to the end |
+| B5, B6, B9 | 55, 35 and 71 | 21,443, 16,161 and 544,586 | 225, `slow-disks` (43, 35 and 70); a starved machine (12 of B5 and 1 of B9) |
+| S5, C7 | 1 and 1 | 241 and 36 | 341, `false-rejection-after-a-crash` |
+| C14 | 5 | 42 | 382, `killed-while-loading`, `kills-in-loading` and `belt-forgets` |
+| C16 | 14 | 139,949 | 275 |
+| C18 | 23 | 4,892 | the check's, `two-disks-of-three` |
+| R2 | 30 | 894 | the check's, `pruning-under-faults` |
+| O1 | 1 | 1,884 | the story's, `restored-to-a-held-loading` |
+| B10 | 123 | 15,182 | made up of those above |
+
+- **A task that was saved in a fork can be lost for good.** In the story of [263](bugs/263-a-new-disk-works-with-the-written-off.md), the station with the new disk restarts as the cut heals. If a parcel is on its way then, or a cancel has just been answered,
+  the written-off offer an open row, which is not taken. The station says `lost`, the task reads 404 once that is accepted, and the parcel goes to the reject lane. With 8 s between cancel and restart (`fork-at-rest`), nothing is lost.
+- **A restored lone station shows a delivered task as `waiting`,** though its roll call has shown that its files are old. It orders no second pickup, which is all that bug 79 lists.
+- **The starved cases** are in four sites, at two moments at which other sites' answers took seconds too. They were not repeated.
+- **Two checks are too strict, and have not been changed.** C18 doesn't know that every bare write gets 428 for ten minutes after a ledger has said `lost`. R2 counts the 404 of a station that holds no replica and was asked with no `induct=`, which B1 doesn't.
+- **Two new stories were wrong at first.** One let a robot dock 0.1 s after its drain, before the news had reached its station. The forks let news cross as the cut was moved, so three sites could not be set up. Those sites are counted.
+
+Nine of the new stories also ran on commit 7d541f47, which lacks the fixes of 373 to 376, 419 and 425 to 427, and eight failed there. The ninth, `power-cut-with-no-permit`, aims at 363 and does not show 430.
+No story aims at 411, 428, 436 or 437. `late-datagrams` is the first to deliver datagrams late and twice, some 74,000 in six sites, and gave no wrong answer.
+
+### A second reading of two earlier changes
+- **C5, which counts a lift from its robot's last kill, is a little less strict than it was.** A bench does begin an interrupted lift anew, so the change is right for that. But it also forgets a lift that had long had the time to end before the kill, if the deck's file still showed it.
+  To be as strict, `_known_to_have_left` should ask `could_tell` of each stretch between the pick, the kills and the 429, and take any. All three forms pass the 4,369 cases of this run's finished sites.
+- **`shared-hosts` became less strict when its bound went by hosts.** It no longer lost two disks at once: neither those of one computer, which is within the bound, nor two of a ledger's three, after which no answer may be wrong.
+  `computer-loses-its-disks` and `two-disks-of-three` now do that, and neither lost a task.
 
 ## What the fixes cost at full size
 real-burst.toml with seed 101 and `--drain 15`, as real processes on a quiet machine of 32 cores. The two commits took turns, three times each.

@@ -28,6 +28,13 @@ from audit.site.stories import STORIES, Stage
 SLOW_FIRST = (
     "random-faults",
     "random-records",
+    "late-datagrams",
+    "pruning-under-faults",
+    "totes-out-of-order",
+    "computer-loses-its-disks",
+    "two-disks-of-three",
+    "chute-restarts-with-no-permit",
+    "power-cut-with-no-permit",
     "loadings-called-off",
     "times-in-doubt",
     "clocks-jump",

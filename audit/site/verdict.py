@@ -26,6 +26,7 @@ def judged_record(events: list[Event]) -> Judge:
             tasks.check_progress(judge, task)
             tasks.check_reasons(judge, task)
     for check in (
+        tasks.check_permits,
         tasks.check_decks,
         tasks.check_tokens,
         answers.check_surveys,
@@ -41,6 +42,7 @@ def judged_record(events: list[Event]) -> Judge:
         answers.check_availability,
         answers.check_ends,
         operations.check_drains,
+        operations.check_barred,
         operations.check_commands,
         operations.check_refused_retirements,
         operations.check_nodes,

@@ -84,6 +84,17 @@ def check_drains(judge: Judge) -> None:
                     )
 
 
+def check_barred(judge: Judge) -> None:
+    """A robot was drained when no station can have told it to lift, and its station had to hear of it."""
+    for bar in judge.of["barred"]:
+        picks = [
+            one["t"]
+            for one in judge.of["lift"]
+            if (one["robot"], one["action"]) == (bar["robot"], "pick") and bar["t0"] < one["t"] < bar["t"]
+        ]
+        judge.case("O1", not picks, bar["t"], f"got a parcel at {picks}, though {bar['why']}", bar["robot"])
+
+
 def check_commands(judge: Judge) -> None:
     surveys = [one for one in judge.of["command"] if "survey" in one]
     changes = [one for one in judge.of["command"] if one.get("change") not in (None, "retire", "rival")]

@@ -289,6 +289,15 @@ def check_reasons(judge: Judge, task: Task) -> None:
         )
 
 
+def check_permits(judge: Judge) -> None:
+    """A chute that has long had no answer can't be taking the parcel, so its crash excuses nothing."""
+    for one in judge.of["never_permitted"]:
+        task = judge.tasks[one["task"]]
+        reasons = {end.task["reason"] for end in task.ends}
+        text = f"unconfirmed, though {task.eject} kept its disk and never had a permit"
+        judge.case("C14", "unconfirmed" not in reasons, task.ended_by, text, task.name)
+
+
 def check_decks(judge: Judge) -> None:
     """A robot that picks a parcel up has put the last one down, or else never had it."""
     aboard: dict[str, Event] = {}

@@ -344,3 +344,23 @@ def _await_operator(site: Site, tap: socket.socket, datagrams: int) -> None:
         with suppress(TimeoutError):
             packet = tap.recv(2048)
             datagrams -= packet[9] == socket.IPPROTO_UDP and packet[12:16] == socket.inet_aton(OPERATOR)
+
+
+@story("O7")
+def cell_closed_under_robots(stage: Stage) -> None:
+    """A station dies as robots come for its parcels. One plan removes it, and closes its cell."""
+    site, warehouse, writer = stage.open(6, robots=8)
+    with stage.episode("a station is removed, and its cell closed"):
+        site.command("plan", "remove", "induct-5", quiet=True)
+        site.command("plan", "close", "--aisle", 10, 0, 10, 0, quiet=True)
+        for _ in range(10):
+            stage.save(writer, "induct-5")
+        time.sleep(3)
+        site.kill("induct-5")
+        time.sleep(6)
+        status, _ = site.apply("--accept", "stranded:induct-5", change="remove", removed="induct-5")
+        need(status == 0, "the station could not be removed")
+        site.retired.add("induct-5")
+    stage.settle()
+    warehouse.start_load(writers=3, pause_s=3, extras=False)
+    time.sleep(25)

@@ -1,0 +1,140 @@
+"""What comes after stations have been written off: new disks behind the cut, new plans and moves."""
+
+import time
+
+from audit.site.clients import Parcel, Writer
+from audit.site.stories.stage import Stage, inducts, need, story
+
+FAR, NEAR, LEFT = inducts(0, 1, 2), inducts(3, 4), "induct-5"
+
+
+def _cancelled(stage: Stage, writer: Writer, station: str) -> Parcel:
+    parcel = stage.save(writer, station)
+    need(writer.insist(parcel.cancel()) == 200, "a task could not be cancelled")
+    parcel.ended = True  # so that nobody asks the other side about it, which is bug 6
+    return parcel
+
+
+def _fork(stage: Stage, new_plan: bool) -> tuple[Writer, Parcel]:
+    """Three of six are written off behind a cut. Another gets a new disk there, and works on with them."""
+    site, _, writer = stage.open(6, robots=2, without=["robot"])
+    site.record.add("unsettled")
+    site.cut(FAR, [*NEAR, LEFT])
+    site.cut_operator(FAR)
+    time.sleep(4)
+    for station in FAR:
+        need(site.retire(station, "--accept-loss") == 0, f"{station} could not be written off")
+    need(stage.ready(site.in_service(), 40), "the others did not go on")
+    if new_plan:
+        site.command("plan", "close", "--aisle", 3, 1, 3, 1, quiet=True)
+        site.apply(*(f"--accept=off:{station}" for station in FAR), change="setting")
+    for station in site.in_service():
+        _cancelled(stage, writer, station)
+    stage.save(writer, NEAR[0])
+    site.kill(LEFT)
+    site.replace_disk(LEFT, "empty", newest_plan=True)
+    site.pause(*NEAR)  # or news of the write-offs would cross as the cut is moved
+    site.heal()
+    site.cut([*FAR, LEFT], NEAR)
+    site.resume(*NEAR)
+    site.start(LEFT)
+    need(stage.ready([LEFT], 40), "the new disk did not work with the written-off")
+    return writer, _cancelled(stage, writer, LEFT)
+
+
+def _heal(stage: Stage, parcel: Parcel) -> None:
+    stage.site.heal()
+    time.sleep(30)
+    stage.warehouse.read_anywhere(parcel)
+    stage.settle()
+
+
+@story("O5")
+def fork_under_a_later_plan(stage: Stage) -> None:
+    _, parcel = _fork(stage, new_plan=True)
+    stage.site.kill(*NEAR, LEFT)
+    stage.site.start(*NEAR, LEFT)
+    _heal(stage, parcel)
+
+
+@story("O5")
+def fork_written_off_too(stage: Stage) -> None:
+    _, parcel = _fork(stage, new_plan=stage.seed % 2 == 0)
+    stage.site.cut_operator([*FAR, LEFT])
+    need(stage.site.retire(LEFT, "--accept-loss") == 0, f"{LEFT} could not be written off")
+    stage.ready(NEAR, 30)
+    _heal(stage, parcel)
+
+
+@story("O5")
+def fork_heals_on_a_lossy_wire(stage: Stage) -> None:
+    """The station with the new disk restarts as the cut heals, and may hear of the write-offs late."""
+    _, parcel = _fork(stage, new_plan=stage.seed % 2 == 0)
+    site = stage.site
+    site.heal()
+    site.lose_datagrams(50)
+    for _ in range(3):
+        site.kill(LEFT)
+        site.start(LEFT)
+        time.sleep(5)
+    _heal(stage, parcel)
+
+
+@story("O5")
+def fork_at_rest(stage: Stage) -> None:
+    """As those above, but the written-off have had the time to hear that the last change is committed."""
+    _, parcel = _fork(stage, new_plan=True)
+    site = stage.site
+    time.sleep(8)
+    site.kill(*NEAR, LEFT)
+    site.heal()
+    site.lose_datagrams(50)
+    site.start(*NEAR)
+    for _ in range(3):
+        site.kill(LEFT)
+        site.start(LEFT)
+        time.sleep(5)
+    _heal(stage, parcel)
+
+
+@story("O5")
+def fork_with_a_parcel_on_its_way(stage: Stage) -> None:
+    """The station with the new disk has handed a parcel over, and restarts as the cut heals."""
+    writer, _ = _fork(stage, new_plan=False)
+    site, parcel = stage.site, stage.save(writer, LEFT)
+    site.cut(["robot-0"], NEAR)
+    site.split_radio(NEAR)
+    site.start("robot-0")
+    need(stage.warehouse.wait_for(parcel, ["picked_up"]), "no pickup")
+    site.pause("robot-0")
+    parcel.ended = True  # as in `_cancelled`
+    time.sleep(8)
+    site.kill(LEFT)
+    site.heal()
+    site.start(LEFT)
+    site.resume("robot-0")
+    _heal(stage, parcel)
+
+
+@story()
+def moved_after_a_write_off(stage: Stage) -> None:
+    """A computer with two stations is written off. The site is then stopped, and a station moves."""
+    site, _, writer = stage.open(5, robots=2, hosts=[0, 1, 2, 3, 3])
+    stage.save(writer, "induct-0")
+    with stage.episode("a computer is written off"):
+        site.kill(*inducts(3, 4))
+        time.sleep(3)
+        for station in inducts(3, 4):
+            need(site.retire(station, "--accept-loss") == 0, f"{station} could not be written off")
+    stage.settle()
+    stage.warehouse.wait_for(stage.save(writer, "induct-1"))
+    with stage.episode("a station moves"):
+        nodes = site.running()
+        site.kill(*nodes)
+        site.move("induct-1", "induct-20")
+        need(site.apply("--accept", "site-stopped", change="setup")[0] in (0, 3), "the move was refused")
+        for node in nodes:
+            site.install(node)
+        site.start(*nodes)
+    stage.settle()
+    writer.submit(stage.warehouse.parcel("induct-0"))
