@@ -1,7 +1,10 @@
 """A task is not its barcode: each use of one has its own pickup and its own true outcome."""
 
+from unittest.mock import patch
+
 import pytest
 
+from skerry.ledger.replication import Replication
 from skerry.model.ledger_rows import Row
 from skerry.model.requests import Query
 from skerry.model.task_id import TaskId, parse_task
@@ -160,6 +163,30 @@ def test_a_barcode_never_reads_as_an_older_attempt_because_its_newest_was_pruned
         read.append(status and status.task_request.attempt)
     assert list(dict.fromkeys(read)) == [2, None]
     assert site.ask(HOME, "read", HOME, "q0").code is StatusCode.NOT_FOUND
+
+
+def test_nor_because_its_renewal_was_lost_with_the_sequencer_s_disk() -> None:
+    """Bug 445. The ledger is nearly full, so it prunes only its oldest row."""
+    site = FakeSite(robots=0, rows_max=10)
+    for attempt in (1, 2):
+        assert site.ask(HOME, "submit", TaskRequest("p", EJECT, attempt=attempt)).code is StatusCode.SAVED
+    site.ask(HOME, "cancel", "p")
+    for number in range(8):
+        site.submit(f"q{number}")
+        site.ask(HOME, "cancel", f"q{number}")
+    send = Replication.send
+
+    def lose_the_renewal(replication: Replication, task: str) -> None:
+        if not task.startswith("p#2"):
+            send(replication, task)
+
+    with patch.object(Replication, "send", lose_the_renewal):
+        site.send(HOME, "cancel", "p", attempt=1)
+        site.run(0.01)
+    site.restart(HOME, "empty")
+    site.run(90)
+    assert site.nodes[HOME]._own.ledger.task_count < 10
+    assert site.ask(HOME, "read", HOME, "p").status.task_request.attempt == 2
 
 
 def test_pruning_keeps_up_though_a_barcode_s_attempts_keep_ending_out_of_order() -> None:

@@ -5,7 +5,10 @@ Before the cut heals, the plan changes, or more stations are written off.
 
 import pytest
 
+from skerry.induct import InductNode
+from skerry.ledger.forks import BALLOTS_A_WRITE_OFF
 from skerry.model.tasks import StatusCode, TaskRequest
+from skerry.net.wire.replication import Ballot
 from tests.induct.fake_site import EJECT, HOME, FakeSite
 from tests.ledger.test_changed_sites import cut, grow, retire, site_of
 from tests.ledger.test_saved_retirements import losing_service_states
@@ -187,3 +190,135 @@ def test_a_write_off_at_a_station_with_an_old_plan_does_not_outrank_the_ledger_o
         site.restart(station)
     heal(site)
     assert read(site, HOME, "p") == "cancelled"
+
+
+def add_stations_behind_the_cut(site: FakeSite, count: int, *, near_restart: bool = True) -> None:
+    """`LEFT` gets a new disk, and starts with them and the written-off. The ledgers move there."""
+    site.crash(LEFT, "empty")
+    site.parted.clear()
+    site.inducts += range(LEFT + 1, LEFT + 1 + count)
+    site.replan("")
+    site.plan.version = site.plan.hosts_since = 1
+    cut(site, NEAR)
+    for station in NEAR:
+        if near_restart:
+            site.restart(station)
+        else:
+            site.nodes[station]._config = site.config
+            site.auctioneers[station].on_plan = lambda now: None
+            site.call(station, InductNode._on_plan)
+    for station in range(LEFT, LEFT + 1 + count):
+        site.start(station)
+        site.run(3)
+    site.run(30)
+
+
+def set_aside_on_disks(site: FakeSite) -> list[str]:
+    disks = (site.hardware[station].table for station in site.inducts[3:])
+    return [key for disk in disks for key in disk if key.startswith("aside/")]
+
+
+def test_a_task_is_kept_though_a_new_plan_adds_stations_behind_the_cut() -> None:
+    """Bug 412."""
+    site = three_written_off()
+    save(site, LEFT, "p")
+    add_stations_behind_the_cut(site, 3)
+    heal(site)
+    assert read(site, LEFT, "p") == "cancelled"
+
+
+@pytest.mark.parametrize(
+    ("added", "near_restart", "then"),
+    [(3, False, "nothing"), (6, False, "restarts"), (6, True, "nothing"), (3, True, "a long cut")],
+)
+def test_both_sides_keep_their_tasks_whichever_wins(added: int, near_restart: bool, then: str) -> None:
+    site = site_of(6, room_for=12, retention_s=200.0)
+    save(site, LEFT, "shared", cancel=False)
+    cut(site, FAR)
+    write_off(site, FAR)
+    assert site.ask(LEFT, "cancel", "shared").code is StatusCode.OK
+    near = [f"near-{number}" for number in range(12)]
+    for barcode in near:
+        save(site, LEFT, barcode)
+    save(site, NEAR[0], "own")
+    add_stations_behind_the_cut(site, added, near_restart=near_restart)
+    if then == "a long cut":
+        save(site, LEFT, "pruned")
+        site.run(250)
+    save(site, LEFT, "far")
+    site.parted.clear()
+    for _ in range(4) if then == "restarts" else ():
+        site.run(0.3)
+        for station in NEAR:
+            site.restart(station)
+    heal(site)
+    told = {barcode: site.ask(LEFT, "read", LEFT, barcode) for barcode in (*near, "far")}
+    assert {b: a.code for b, a in told.items() if not a.status or a.status.state != "cancelled"} == {}
+    assert read(site, NEAR[0], "own") == "cancelled"
+    assert phases(site, site.inducts[3:]) == {"serving"} and not set_aside_on_disks(site)
+
+
+def test_an_open_task_of_the_losing_side_ends_unconfirmed_and_is_taken_back_once() -> None:
+    site = three_written_off(retention_s=90.0)
+    save(site, LEFT, "p", cancel=False)
+    site.hardware[LEFT].parcels.clear()  # as if a robot had fetched it
+    add_stations_behind_the_cut(site, 3)
+    site.back_up(NEAR[1])
+    heal(site)
+    assert site.ask(LEFT, "read", LEFT, "p").status.reason == "unconfirmed"
+    site.run(100)
+    site.restart(NEAR[1], "old")
+    site.run(20)
+    assert read(site, LEFT, "p") == "NOT_FOUND" and not set_aside_on_disks(site)
+
+
+@pytest.mark.parametrize("added", [1, 2])
+def test_an_old_disk_that_outranks_the_grown_ledger_by_its_write_offs_costs_no_task(added: int) -> None:
+    """Bug 443. The write-offs leave the grown ledger too few members to commit, so it loses."""
+    site = site_of(3, room_for=8)
+    site.back_up()
+    small = site.config
+    site.plan.version = site.plan.hosts_since = 1
+    grow(site, added)
+    save(site, HOME, "p")
+    for station in FAR:
+        site.crash(station, "old")
+    cut(site, [HOME])
+    grown, site.config = site.config, small
+    site.plan.version = site.plan.hosts_since = 0
+    site.start(HOME)
+    for station in FAR[1:]:
+        assert retire(site, station, HOME, accept_loss=True).code is StatusCode.OK
+    site.run(10)
+    site.config = grown
+    site.plan.version = site.plan.hosts_since = 1
+    for station in (HOME, *site.inducts[3:]):
+        site.restart(station)
+    heal(site)
+    assert read(site, HOME, "p") == "cancelled"
+
+
+@pytest.mark.parametrize("ranges", [1, 3])
+@pytest.mark.parametrize("plan", ["the same", "other hosts"])
+def test_no_task_is_lost_though_a_ledger_has_used_up_whole_ranges_of_ballots(ranges: int, plan: str) -> None:
+    """Bug 444. Each such range looks like a write-off."""
+    site = site_of(6, room_for=9)
+    for replica in site.nodes[LEFT]._ledgers.replicas.values():
+        replica._storage.promise(Ballot(ranges * BALLOTS_A_WRITE_OFF))
+        replica._storage.flush()
+    site.restart(LEFT)
+    site.run(10)
+    cut(site, FAR)
+    write_off(site, FAR)
+    save(site, NEAR[0], "near")
+    save(site, LEFT, "before")
+    fork(site, plan=plan)
+    for _ in range(3):
+        site.restart(LEFT)
+        site.run(5)
+    save(site, LEFT, "far")
+    for station in NEAR:
+        site.restart(station)
+    heal(site)
+    told = read(site, NEAR[0], "near"), read(site, LEFT, "before"), read(site, LEFT, "far")
+    assert told == ("cancelled",) * 3

@@ -3,7 +3,6 @@
 from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, FakeSite
 from tests.known_issues import expect, known_issue
-from tests.ledger import test_forks
 from tests.ledger.test_changed_sites import cut
 from tests.ledger.test_salvage import (
     FAR,
@@ -61,23 +60,3 @@ def disks_that_are_left(*, saved: bool) -> list[dict[str, bytes]]:
 def test_the_disks_that_are_left_in_bug_150_are_the_same_as_if_the_task_had_been_saved() -> None:
     """So no rule can leave the refused task out, and take the saved one back."""
     assert disks_that_are_left(saved=True) == disks_that_are_left(saved=False)
-
-
-@known_issue(412, "the far side has moved the ledger to new stations, and outranks the side in service")
-def test_a_task_is_kept_though_a_new_plan_adds_stations_behind_the_cut() -> None:
-    site = test_forks.three_written_off()
-    test_forks.save(site, LEFT, "p")
-    site.crash(LEFT, "empty")
-    site.parted.clear()
-    site.inducts += [LEFT + 1, LEFT + 2, LEFT + 3]
-    site.replan("")
-    site.plan.version = site.plan.hosts_since = 1
-    cut(site, test_forks.NEAR)
-    for station in test_forks.NEAR:
-        site.restart(station)
-    for station in range(LEFT, LEFT + 4):
-        site.start(station)
-        site.run(3)
-    site.run(30)
-    test_forks.heal(site)
-    expect((state := test_forks.read(site, LEFT, "p")) == "cancelled", f"it reads {state}")

@@ -6,7 +6,7 @@ import pytest
 
 from skerry.model.ports import DISK_NEW
 from skerry.model.requests import Protection
-from skerry.model.tasks import StatusCode
+from skerry.model.tasks import StatusCode, TaskRequest
 from skerry_testbed.world.scenario import FaultSpec
 from tests.known_issues import expect, known_issue
 from tests.site_plan.test_on_virtual_time import EJECT, HOME, OTHER_EJECT, Site
@@ -115,9 +115,9 @@ def test_a_ledger_stays_until_half_of_the_earlier_eject_stations_know_of_the_gro
     site.grow(unknown_to=[EJECT])
     health = site.health()
     assert (health.mirrors, health.protection) == ((), Protection.DEGRADED), "it moved"
-    assert health.ready and "start or remove eject-0" in health.detail
+    assert not health.ready and "start or remove eject-0" in health.detail
     site.run(15)
-    assert len(site.health().mirrors) == len(ADDED)
+    assert len(site.health().mirrors) == len(ADDED) and site.health().ready
 
 
 def test_a_station_that_was_wrongly_let_start_stops_answering_when_the_newer_plan_comes():
@@ -250,7 +250,6 @@ def test_nor_one_that_the_other_missed():
     assert site.read("P").status.state == "cancelled"
 
 
-@known_issue(439, "a ledger whose move waits for an eject station goes on saving on one disk")
 def test_a_grown_site_loses_no_task_to_one_old_disk_while_its_first_eject_station_is_off():
     site = GrowingSite(3, "eject-1", "eject-2")
     site.stop(EJECT, for_s=20)
@@ -260,7 +259,60 @@ def test_a_grown_site_loses_no_task_to_one_old_disk_while_its_first_eject_statio
     site.stop(HOME, for_s=1)
     site.simulation.fleet.disks[HOME], site.machines[HOME].plan_file = site.backups[HOME], site.plans[-1]
     site.run(40)
-    expect(not is_saved or site.read("P").code is not StatusCode.NOT_FOUND, "a saved task reads 404")
+    assert not is_saved or site.read("P").code is not StatusCode.NOT_FOUND, "a saved task reads 404"
+
+
+def grown_while_its_first_eject_station_is_off():
+    site = GrowingSite(3, "eject-1", "eject-2")
+    assert site.submit("BEFORE", EJECT) is StatusCode.SAVED
+    assert site.ask(lambda station, now, reply: station.requests.cancel("BEFORE", now, reply)).status
+    site.stop(EJECT, for_s=40)
+    site.grow(unknown_to=[EJECT])
+    return site
+
+
+def test_a_ledger_that_has_yet_to_move_refuses_new_tasks_and_says_why():
+    site, request = grown_while_its_first_eject_station_is_off(), TaskRequest("P", OTHER_EJECT)
+    answer = site.ask(lambda station, now, reply: station.requests.submit(request, now, reply))
+    assert answer.code is StatusCode.UNAVAILABLE and "start or remove eject-0" in answer.detail
+    assert site.read("BEFORE").status.state == "cancelled"
+    site.run(30)
+    assert site.submit("P", OTHER_EJECT) is StatusCode.SAVED
+
+
+def test_so_does_one_whose_added_stations_have_stopped_before_it_could_move():
+    site = grown_while_its_first_eject_station_is_off()
+    site.stop(*ADDED, for_s=60)
+    site.run(40)
+    assert site.submit("P", OTHER_EJECT) is StatusCode.UNAVAILABLE
+    assert not site.health().ready and "start or retire induct-1, induct-2" in site.health().detail
+    site.run(25)
+    assert site.submit("P", OTHER_EJECT) is StatusCode.SAVED
+
+
+def test_an_ordinary_growth_refuses_no_task_once_the_station_has_restarted():
+    site = GrowingSite(1)
+    site.apply()
+    site.run(1.2)
+    assert site.submit("P", EJECT) is StatusCode.SAVED and len(site.health().mirrors) == len(ADDED)
+
+
+def restored_before_its_ledger_has_moved():
+    site = grown_while_its_first_eject_station_is_off()
+    site.stop(HOME, for_s=1)
+    site.simulation.fleet.disks[HOME], site.machines[HOME].plan_file = site.backups[HOME], site.plans[-1]
+    site.run(40)
+    return site
+
+
+def test_a_station_that_is_restored_before_its_ledger_has_moved_says_that_it_has_lost_tasks():
+    site = restored_before_its_ledger_has_moved()
+    assert (site.read("BEFORE").code, site.health().phase) == (StatusCode.UNAVAILABLE, "lost")
+
+
+@known_issue(442, "it is still on the one disk on which it was saved")
+def test_a_task_from_before_the_growth_outlasts_an_old_disk_though_its_ledger_has_not_moved():
+    expect(restored_before_its_ledger_has_moved().read("BEFORE").code is StatusCode.OK, "it is lost")
 
 
 def test_two_emptied_eject_stations_of_three_hide_no_growth_that_the_third_missed():

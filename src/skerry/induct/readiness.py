@@ -17,6 +17,7 @@ from skerry.model.requests import DRAINED, Health, LedgerHealth, Protection
 RETIRED = "this station has been retired; its mirrors answer for its tasks"
 DISK_FAILING = "the disk is full or failing"
 
+_MUST_GROW = "no task is saved until the ledger has moved to the stations that the plan gives it"
 _NAMED_MAX = 6
 
 
@@ -100,6 +101,8 @@ class Readiness:
             return f"catching up: waiting for {silent or 'the other replicas'}"
         if held is self._own and self._fence.up:
             return "woken from a pause: waiting for the mirrors"
+        if held is self._own and ledger.must_grow and ledger.in_touch:
+            return _why_it_has_not_grown(ledger)
         whom = f": waiting for {silent}" if silent else ""
         return f"too few replicas of the ledger have answered in time{whom}"
 
@@ -107,6 +110,8 @@ class Readiness:
         own, ledger = self._own, self._own.ledger
         protection, lacks = self._protection(ledger)
         obstacle = self.obstacle() if self.serving else self.trouble(own)
+        if not obstacle and ledger.must_grow:  # `lacks` names the eject stations
+            obstacle = _MUST_GROW if ledger.awaited_to_move else _why_it_has_not_grown(ledger)
         # An idle ledger makes no write that could fail, and a drained station is still a mirror.
         if obstacle in (None, DRAINED) and not self._disk.is_writable():
             obstacle = DISK_FAILING
@@ -156,6 +161,14 @@ class Readiness:
         if len(generation.replicas) == 1:
             return Protection.NONE, lacks
         return Protection.REDUCED if lacks else Protection.FULL, lacks
+
+
+def _why_it_has_not_grown(ledger: Replica) -> str:
+    if ejects := ledger.awaited_to_move:
+        return f"{_MUST_GROW}. Eject stations must have the plan first: start or remove {in_words(ejects)}"
+    if silent := ledger.awaited_to_grow:
+        return f"{_MUST_GROW}: start or retire {in_words(silent)}"
+    return _MUST_GROW
 
 
 def in_words(stations: Iterable[NodeId]) -> str:

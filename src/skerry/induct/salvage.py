@@ -15,6 +15,7 @@ that (`ledger/forks.py`), and the ledger is then marked after all.
 """
 
 from collections import deque
+from collections.abc import Iterable
 from hashlib import blake2b
 from math import inf
 
@@ -114,7 +115,8 @@ class SalvageReceiver:
         if not self._has_its_turn(sender, batch, now):
             return False
         _take(ledger, batch, sequencer.position, fork)
-        return _is_committed(ledger, batch) and _note_as_taken(ledger, sequencer, batch, fork)
+        beyond_horizon = (row for row in batch.rows if _is_beyond_horizon(ledger, row, fork))
+        return _is_committed(ledger, batch) and note_as_taken(ledger, sequencer, beyond_horizon)
 
     def _has_its_turn(self, sender: NodeId, batch: Salvage, now: float) -> bool:
         """A sender with a later epoch holds the others up until it has finished, or has fallen silent."""
@@ -149,7 +151,7 @@ def _take(ledger: Replica, batch: Salvage, position: int, fork: Abandonment | No
                 _take_from_another_line(ledger, unnumbered, epoch)
             elif _may_be_missing(row, header):
                 _take_in_doubt(ledger, unnumbered)
-        elif known and _corrects(row, known, owner_is_retired=is_retired):
+        elif known and corrects(row, known, owner_is_retired=is_retired):
             ledger.write(unnumbered)
     if not batch.rows and is_retired and header.gap_epoch:  # the gap is filled up to the sender's epoch
         accepted = 0 if header.has_gap else batch.epoch
@@ -175,7 +177,7 @@ def _take_from_another_line(ledger: Replica, row: Row, epoch: int) -> None:
     once the owner is retired and can hand nothing over. But if this ledger has saved the same request, its
     own task stands.
     """
-    if _row_of_same_request(ledger, row) or _was_taken(ledger, row):
+    if row_of_same_request(ledger, row) or was_taken(ledger, row):
         return
     if not row.open and row.end.kind is not OutcomeKind.INDUCT_RETIRED:
         ledger.write(row)
@@ -185,28 +187,33 @@ def _take_from_another_line(ledger: Replica, row: Row, epoch: int) -> None:
         ledger.write_header(marked_damaged(ledger.header, gap=True).join(LedgerHeader(doubt_epoch=epoch)))
 
 
-def _row_of_same_request(ledger: Replica, row: Row) -> Row | None:
+def row_of_same_request(ledger: Replica, row: Row) -> Row | None:
     parts = parse_task(row.task)
     return ledger.rows.get(ledger.index.find(parts.barcode, parts.attempt) or "") if parts else None
 
 
-def _note_as_taken(ledger: Replica, sequencer: Sequencer, batch: Salvage, fork: Abandonment | None) -> bool:
+def _is_beyond_horizon(ledger: Replica, row: Row, fork: Abandonment | None) -> bool:
     """The horizon doesn't show that a task was pruned if it is offered with a serial that is ahead, or from
-    after a fork. So the ledger keeps the digests of such tasks on pages. True when those are committed."""
+    after a fork."""
+    known = row_of_same_request(ledger, row)
+    return known is not None and (known.serial < row.serial or (fork is not None and fork.precedes(row)))
+
+
+def note_as_taken(ledger: Replica, sequencer: Sequencer, rows: Iterable[Row]) -> bool:
+    """Keeps their digests on pages, so that none is taken twice. True when those pages are committed."""
     pages = []
-    for row in batch.rows:
-        known = _row_of_same_request(ledger, row)
-        is_since_fork = fork is not None and fork.precedes(row)
-        if known and (known.serial < row.serial or is_since_fork) and known.task in ledger.committed:
+    for row in rows:
+        known = row_of_same_request(ledger, row)
+        if known and known.task in ledger.committed:
             page, digest = _page_and_digest(row)
             pages.append(page)
-            if not _was_taken(ledger, row):
+            if not was_taken(ledger, row):
                 digests = ledger.rows[page].salt if page in ledger.rows else b""
                 sequencer.write_page(page, (digests + digest)[-_PAGE_BYTES:])
     return all(ledger.rows[page] == ledger.committed.get(page) for page in pages)
 
 
-def _was_taken(ledger: Replica, row: Row) -> bool:
+def was_taken(ledger: Replica, row: Row) -> bool:
     page, digest = _page_and_digest(row)
     return page in ledger.rows and digest in ledger.rows[page].salt
 
@@ -216,7 +223,7 @@ def _page_and_digest(row: Row) -> tuple[str, bytes]:
     return f"taken/{digest[0]}", digest[1:]
 
 
-def _corrects(row: Row, known: Row, *, owner_is_retired: bool) -> bool:
+def corrects(row: Row, known: Row, *, owner_is_retired: bool) -> bool:
     """The other side of a cut gave up without knowing of this side's permits, or that the owner works on."""
     kind = row.end.kind
     if not known.end.kind <= OutcomeKind.UNCONFIRMED < kind:

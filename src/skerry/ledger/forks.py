@@ -5,10 +5,11 @@ never falls from one generation of a ledger to the next. So a generation with a 
 write-offs than another does not follow from it.
 
 A ledger also keeps a page for each generation that it has abandoned. A ballot that an abandoned member shows
-later is judged against all of them.
+later is judged against all of them. And rows that have such a page are from another side than a ledger that
+lacks it.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from msgspec import msgpack
@@ -37,6 +38,7 @@ class Abandonment(NamedTuple):
     epoch: int  # the ledger's, at that time
     kept_owner: bool  # the owner was still in service
     write_offs: int  # so many stations had been written off
+    last_serial: int = 0  # the highest of its tasks at that time; 0 on the pages of earlier versions
 
     def was_continued_by(self, ballot_number: int) -> bool:
         """Whether the written-off members have gone on too, if a station has installed this ballot."""
@@ -55,3 +57,21 @@ def abandonments(rows: Mapping[str, Row], pages: Iterable[str]) -> list[Abandonm
     """All that a ledger has noted, the earliest first."""
     keys = (key for key in pages if key.startswith(_PREFIX))
     return sorted(msgpack.decode(rows[key].salt, type=Abandonment) for key in keys)
+
+
+class Lineage(NamedTuple):
+    """Where a replica's rows come from."""
+
+    ballot_number: int  # of the generation that they belong to
+    successor: int = 0  # these two are those of their latest abandonment, if they have had one
+    last_serial: int = 0
+
+    def may_have_forked_from(self, ballot_number: int) -> bool:
+        """For a replica that knows only the ballot of the generation that goes on."""
+        return bool(self.successor) or write_offs_in(self.ballot_number) < write_offs_in(ballot_number)
+
+    def last_serial_shared_with(self, noted: Collection[Abandonment]) -> int | None:
+        """If a ledger with these abandonments is on the other side of a fork, the last serial before it."""
+        if self.successor and all(one.successor != self.successor for one in noted):
+            return self.last_serial
+        return next((one.last_serial for one in noted if one.was_continued_by(self.ballot_number)), None)

@@ -7,7 +7,7 @@ the next stations round the ring, skipping those that are unavailable and hosts 
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Set
 
-from skerry.ledger.quorum import commit_size
+from skerry.ledger.quorum import LOST_DISKS_BORNE, commit_size
 from skerry.model.node_names import NodeId
 
 Hosts = Mapping[NodeId, str]
@@ -80,6 +80,14 @@ class Placement:
         others = [station for station in self.ring_from(owner) if station not in planned]
         start = (tries - EVERYWHERE) * _FURTHER_A_TRY % max(len(others), 1)
         return (*planned, *(others[start:] + others[:start])[:_FURTHER_A_TRY])
+
+    def falls_short(self, replicas: Collection[NodeId], retired: Set[NodeId]) -> bool:
+        """Whether two disks or two hosts can commit by themselves, though the plan allows for more."""
+        if len(replicas) <= LOST_DISKS_BORNE:
+            return len(replicas) < self.size(retired)
+        fullest = Counter(self.hosts.get(node, node) for node in replicas).most_common(LOST_DISKS_BORNE)
+        two_hosts_commit = sum(count for _, count in fullest) >= commit_size(len(replicas))
+        return two_hosts_commit and not self._must_share(retired)
 
     def shortfall(self, replicas: Collection[NodeId]) -> str:
         """What a ledger on these stations gives up, in words. Empty if it gives up nothing."""

@@ -105,7 +105,8 @@ def is_damaged(
 
 
 def lost_disks(generation: Generation, statuses: Mapping[NodeId, ReplicaStatus]) -> set[NodeId]:
-    """Members whose disk is newer than the generation, or behind what another replica has seen of it."""
+    """Members whose disk is newer than the generation, or behind what another replica has seen of it. An only
+    member installs a generation before any other station hears of that."""
     return {
         node
         for node, status in statuses.items()
@@ -113,6 +114,7 @@ def lost_disks(generation: Generation, statuses: Mapping[NodeId, ReplicaStatus])
         and not status.recovered
         and (
             (status.installed == NO_BALLOT and status.first_promise > generation.ballot)
+            or (generation.members == (node,) and status.installed < generation.ballot)
             or any(other.seen.get(node, status.version) > status.version for other in statuses.values())
         )
     }

@@ -10,6 +10,7 @@ site's plan has changed, a ledger that has had time to grow to its planned size 
 """
 
 import math
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import cache, cached_property
 from itertools import pairwise
@@ -70,7 +71,8 @@ class Quorums:
         """The station takes a task if it is in service itself, and enough of its mirrors are."""
         own = self._own
         drains = [outage.span for outage in self._outages.of(own) if outage.kind == "drain"]
-        return union([*self._out(own, own), *drains, *self._unable_to_commit(own), *self._damaged()])
+        unable = [*self._out(own, own), *self._unable_to_commit(own), *self._unable_to_grow()]
+        return union([*unable, *drains, *self._damaged()])
 
     def unable_to_clear(self, eject: NodeId) -> list[Span]:
         """An unloading needs one replica that the eject station can reach, and a quorum that this one can."""
@@ -93,6 +95,33 @@ class Quorums:
 
     def _unable_to_commit(self, viewer: NodeId) -> list[Span]:
         return self._too_few(TO_COMMIT, lambda node: self._out(node, viewer))
+
+    def _unable_to_grow(self) -> list[Span]:
+        """A ledger that is still as a smaller site had it takes no task. It can't move while most of an
+        earlier plan's eject stations are away, or too many of the induct stations that are to hold it."""
+        own = self._own
+        if len(self._plans) == 1 and not self._granted_s:
+            return []
+
+        def is_stuck(t: float, away: set[NodeId]) -> bool:
+            planned = next((hosts for since, hosts in reversed(self._plans) if since <= t), {})
+            hosts = {node: host for node, host in planned.items() if node not in self._granted(t)}
+            replicas = self._groups_at(t)[0]
+            present = {*replicas, *(hosts.keys() - away)}
+            if not _falls_short(replicas, hosts):
+                return False
+            if min(_size(hosts, present), _HOSTS_KEPT_APART) < min(_size(hosts, hosts), _HOSTS_KEPT_APART):
+                return True
+            held = [plan for since, plan in self._ejects_in_plan.get(own, []) if since <= t]
+            lasts = {max(plan) for its in self._ejects_in_plan.values() for since, plan in its if since <= t}
+            groups = ({eject for eject in held[-1] if eject <= last} for last in lasts if held)
+            return any(2 * len(group & away) > len(group) for group in groups)
+
+        nodes = {*self._ejects, *(node for _, hosts in self._plans for node in hosts)}
+        changes = [t for t, _ in (*self._plans, *self._generations, *self._ejects_in_plan.get(own, []))]
+        changes += self._granted_s.values()
+        stuck = _when(is_stuck, {node: self._outages.away(node, [own]) for node in nodes}, changes)
+        return [(start, end + _CATCH_UP_S) for start, end in stuck]
 
     def _out(self, replica: NodeId, viewer: NodeId) -> list[Span]:
         retired = self._retired_s.get(replica, math.inf) - _RETIRING_S, math.inf
@@ -271,12 +300,16 @@ class Quorums:
 
         def too_many(t: float, lost: set[NodeId]) -> bool:
             lost = lost & {node for group in self._groups_at(t) for node in group}
+            planned = next((hosts for since, hosts in reversed(self._plans) if since <= t), {})
+            if self._groups_at(t) == [(self._own,)] and len(planned.keys() - self._granted(t)) > 1:
+                return bool(lost)  # its only disk, before it has moved to the stations that were added
             if len(self._planned) <= _LOSSES_THAT_MAY_STOP_IT:
                 return self._own in lost and len(lost) > 1
             return len(lost) >= _LOSSES_THAT_MAY_STOP_IT
 
         losses = {node: self._disk_lost(node) for node in self.nodes}
-        return [(start, math.inf) for start, _ in _when(too_many, losses, (t for t, _ in self._generations))]
+        changes = (t for t, _ in (*self._generations, *self._plans))
+        return [(start, math.inf) for start, _ in _when(too_many, losses, changes)]
 
     def _disk_lost(self, replica: NodeId) -> list[Span]:
         """From each loss until the replica has had the chance to catch up, and from its retirement on."""
@@ -292,6 +325,20 @@ class Quorums:
 def _are_enough(hosts: list[str]) -> bool:
     """Whether stations on these hosts give a ledger five replicas."""
     return (len(hosts) if len(set(hosts)) < _HOSTS_KEPT_APART else len(set(hosts))) >= _ENOUGH_REPLICAS
+
+
+def _size(hosts: Mapping[NodeId, str], stations: Iterable[NodeId]) -> int:
+    """How many replicas a ledger can have on these stations of a site."""
+    theirs = [hosts[station] for station in stations if station in hosts]
+    return len(theirs if len(set(hosts.values())) < _HOSTS_KEPT_APART else set(theirs))
+
+
+def _falls_short(replicas: tuple[NodeId, ...], hosts: Mapping[NodeId, str]) -> bool:
+    """Two disks or two hosts are enough for it to commit, on a site that can do better."""
+    if len(replicas) < _HOSTS_KEPT_APART:
+        return len(replicas) < _size(hosts, hosts)
+    on_two_hosts = sum(count for _, count in Counter(map(hosts.get, replicas)).most_common(2))
+    return on_two_hosts >= TO_COMMIT[len(replicas)] and len(set(hosts.values())) >= _HOSTS_KEPT_APART
 
 
 def _first_chance(hindered: list[Span], start: float) -> float:
