@@ -20,5 +20,5 @@ A new rule for ranking generations, with no new message. Ballots of earlier vers
 `generations.pml` has no written-off stations that still run, so it doesn't check this rule.
 
 ## What was tried and failed
-Letting the count of write-offs always outrank the plan: see [412](412-a-fork-moves-to-new-stations.md), which is what is left.
+Letting the count of write-offs always outrank the plan: see [412](412-a-fork-moves-to-new-stations.md), which was left, and has been fixed since.
 Two ways were thought through and not built. Having the near side form a generation for each plan fails when its third replica is the one behind the cut. Raising ballots only for plans that change hosts leaves those plans.

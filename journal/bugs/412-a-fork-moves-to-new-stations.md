@@ -1,14 +1,25 @@
-# 412. A fork that moves to new stations outranks the true ledger (open)
+# 412. A fork that moves to new stations cost the true ledger its tasks
 
-## How it shows
+## How it showed
 It was found while testing the fix of [375](375-a-later-plan-lifts-a-fork.md). Three stations of six are written off behind a cut. A fourth loses its disk, so the two that are left can form no generation.
 A plan adds three stations, which start behind the cut with the fourth. They know of no write-off, and the ledger moves to them. After the heal, a task that was saved on the near side since the write-off reads 404.
 
 ## Cause
 The far generation has the later plan, and four members in service. So it can commit, and wins.
 
+## Fix
+The far generation still wins, but the losing side's rows are no longer deleted. A replica sets them aside on its disk, in the commit that replaces them, and offers them until the sequencer has committed what it lacked (`induct/set_aside_rows.py`).
+It knows that side by the page of an abandonment that the winner lacks, or by a ballot that the winner's pages show to be a fork. [The ledger](../../docs/ledger.md#stations-that-were-written-off-and-return) has the rules.
+This also mends [443](443-write-offs-lift-an-old-disk.md) and [444](444-a-range-of-ballots-looks-like-a-write-off.md).
+
 ## Test
-`test_a_task_is_kept_though_a_new_plan_adds_stations_behind_the_cut` in `tests/ledger/test_open_losses.py`, which is expected to fail.
+`test_a_task_is_kept_though_a_new_plan_adds_stations_behind_the_cut` in `tests/ledger/test_forks.py`, and the two after it, which were seen to fail without the fix. They add restarts during the heal, a cut that outlasts `retention_s`, a ledger that leaves the near side altogether, and an open task.
+
+## Cost
+Two new messages, and a new field on an abandonment's page. After a write-off, a replica that a ledger leaves keeps its rows until the sequencer has seen them all.
+
+What the two sides say meanwhile is [bug 6](06-stations-written-off-behind-a-cut.md): the tasks read 404 until they are taken back, at about a dozen a second, and one that was open ends `unconfirmed`.
+An outcome is offered as the disk has it, so one that was never committed can be taken, unless the parcel has had another carrier since.
 
 ## What was tried and failed
 The generation with more write-offs was made to win always. That passed this test, and lost a task in the opposite story: a station is restored with a plan from before the site grew, and its two dead mirrors are written off at it.
@@ -16,5 +27,5 @@ There the generation with the later plan and fewer write-offs is the true one, a
 
 The two stories have the same ballots, and in both each side may have saved tasks. So no ranking mends both.
 
-## What is left to try
-The losing side's stations in service could keep their rows and offer them, as the written-off do. That was not built: their replicas are replaced when they join the winning generation, so they would need a second store.
+Two ways to prevent the fork were thought through and not built. A plan could carry the write-offs, but one that is signed for a stopped site can't know of those that were asked for by the API.
+And an added station could join no ledger until it has heard all the others, but then one dead station would hold up every growth.
