@@ -560,3 +560,25 @@ def test_or_while_robots_fetch_parcels_that_came_over_half_an_hour_later(
 ) -> None:
     other = Submit("b", MIRRORS[0], EJECT, t=submitted_s), Handover("b", 0, "token", t=3000)
     assert (unfetched(3700, *fleet_down(0.5)[1:], *other) >= FETCHABLE) == starved
+
+
+def test_a_ledger_that_has_yet_to_grow_is_excused_only_while_it_cannot_move() -> None:
+    """Bug 439. The site has grown from one station to four."""
+
+    def signed(t: float, *stations: NodeId) -> Note:
+        return Note(INDUCT, "plan_signed", {"hosts": {name: name for name in map(name_of, stations)}}, t=t)
+
+    def held(t: float, *replicas: NodeId) -> Note:
+        fields = {"induct": name_of(INDUCT), "groups": [list(map(name_of, replicas))]}
+        return Note(INDUCT, "replicas", fields, t=t)
+
+    def grown(*more: Event) -> Broken:
+        plans = Note(INDUCT, "replanned", {}, t=0), signed(0, INDUCT), signed(40, INDUCT, *MIRRORS)
+        ejects = Note(INDUCT, "plan_held", {"ejects": [name_of(EJECT)]}, t=0)
+        return refused(*plans, ejects, held(1, INDUCT), held(41, INDUCT), *more)
+
+    moved, lost = held(45, INDUCT, *MIRRORS), crashed(INDUCT, 60, 61, "old")
+    assert not grown(*crashed(EJECT, 30, 900)) and not grown(*lost)
+    assert not grown(*(event for mirror in MIRRORS for event in crashed(mirror, 50, 900)))
+    assert grown() == grown(*crashed(EJECT, 30, 90)) == grown(*crashed(MIRRORS[0], 50, 900)) == NEEDLESS
+    assert grown(moved, *crashed(EJECT, 50, 900)) == grown(moved, *lost) == NEEDLESS

@@ -98,7 +98,8 @@ class Quorums:
 
     def _unable_to_grow(self) -> list[Span]:
         """A ledger that is still as a smaller site had it takes no task. It can't move while most of an
-        earlier plan's eject stations are away, or too many of the induct stations that are to hold it."""
+        earlier plan's eject stations are away, or too many of the induct stations that are to hold it.
+        It has formed a generation since the growth, or else it is still catching up from its restart."""
         own = self._own
         if len(self._plans) == 1 and not self._granted_s:
             return []
@@ -108,7 +109,9 @@ class Quorums:
             hosts = {node: host for node, host in planned.items() if node not in self._granted(t)}
             replicas = self._groups_at(t)[0]
             present = {*replicas, *(hosts.keys() - away)}
-            if not _falls_short(replicas, hosts):
+            formed_s = max(since for since, _ in self._generations if since <= t)
+            had_then = next((hosts for since, hosts in reversed(self._plans) if since <= formed_s), {})
+            if not (_falls_short(replicas, hosts) and _falls_short(replicas, had_then)):
                 return False
             if min(_size(hosts, present), _HOSTS_KEPT_APART) < min(_size(hosts, hosts), _HOSTS_KEPT_APART):
                 return True
