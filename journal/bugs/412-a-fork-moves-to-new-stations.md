@@ -15,6 +15,9 @@ This also mends [443](443-write-offs-lift-an-old-disk.md) and [444](444-a-range-
 ## Test
 `test_a_task_is_kept_though_a_new_plan_adds_stations_behind_the_cut` in `tests/ledger/test_forks.py`, and the two after it, which were seen to fail without the fix. They add restarts during the heal, a cut that outlasts `retention_s`, a ledger that leaves the near side altogether, and an open task.
 
+Three tests in `tests/ledger/test_salvage.py` held that a task is missing which a station in service had saved with the written-off. That station now gives it back itself, which `test_a_station_that_has_kept_that_disk_gives_the_task_back_itself` holds.
+So in those three it now loses its disk once more, and their assertions are as they were.
+
 ## Cost
 Two new messages, and a new field on an abandonment's page. After a write-off, a replica that a ledger leaves keeps its rows until the sequencer has seen them all.
 

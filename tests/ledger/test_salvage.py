@@ -364,8 +364,8 @@ def test_and_says_lost_if_they_no_longer_know_what_was_committed() -> None:
     site = cancelled_with_the_written_off(FAR)
     for station in FAR:
         site.crash(station, for_s=1)
-    site.start(LEFT)
     site.parted.clear()
+    site.restart(LEFT, "empty")  # or it would give the task back itself
     site.run(60)
     assert (site.ask(LEFT, "read", LEFT, "p").code, site.get(LEFT, "health").phase) == (503, "lost")
     assert site.ask(LEFT, "accept_loss").code is StatusCode.OK
@@ -424,7 +424,7 @@ def test_a_task_that_is_taken_back_does_not_replace_one_that_has_been_saved_sinc
     site = cancelled_with_the_written_off(FAR)
     site.parted.clear()
     cut(site, FAR)
-    site.start(LEFT)
+    site.restart(LEFT, "empty")  # or it would give the task back itself
     site.run(20)
     saved = site.ask(LEFT, "submit", TaskRequest("p", EJECT))
     assert saved.code is StatusCode.SAVED
@@ -447,10 +447,26 @@ def test_and_its_station_says_lost_if_the_three_have_restarted() -> None:
     site = cancelled_with_the_written_off(FAR[:3])
     for station in FAR[:3]:
         site.crash(station, for_s=1)
+    site.parted.clear()
+    site.restart(LEFT, "empty")  # or it would give the task back itself
+    site.run(60)
+    assert (site.ask(LEFT, "read", LEFT, "p").code, site.get(LEFT, "health").phase) == (503, "lost")
+
+
+@pytest.mark.parametrize("far", [FAR[:3], FAR])
+@pytest.mark.parametrize("they_return", [False, True])
+def test_a_station_that_has_kept_that_disk_gives_the_task_back_itself(
+    far: list[int], they_return: bool
+) -> None:
+    site = cancelled_with_the_written_off(far)
+    for station in far:
+        site.crash(station, for_s=1 if they_return else 1000)
     site.start(LEFT)
     site.parted.clear()
     site.run(60)
-    assert (site.ask(LEFT, "read", LEFT, "p").code, site.get(LEFT, "health").phase) == (503, "lost")
+    answer = site.ask(LEFT, "submit", TaskRequest("p", EJECT))
+    assert (answer.code, answer.status.state) == (StatusCode.OK, "cancelled")
+    assert site.get(LEFT, "health").phase == "serving"
 
 
 def three_written_off_with_an_unsaved_row() -> FakeSite:
