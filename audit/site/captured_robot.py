@@ -189,6 +189,8 @@ class CapturedRobot:
         agrees = self.lifts_at == station and bool(self.aboard) == station.startswith("eject")
         if kind == "Ask":
             answer = ["Held", nonce, (rest[-1] or nonce) if agrees else None]
+        elif kind == "Confirm":
+            answer = ["Confirmed", nonce]
         elif kind == "Go" and (agrees or rest[0] in self._begun):
             hold, deck, uid = rest[:3]
             if hold not in self._begun:

@@ -8,7 +8,6 @@ from skerry.model.task_id import TaskId, parse_task
 from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, SECOND, UNIX_S, FakeSite
 from tests.induct.fakes import DiskFate, Point, PowerCut
-from tests.known_issues import expect, known_issue
 
 
 @pytest.mark.parametrize("barcode", ["p", "a#1@0", "a#2@1/0abc", " /@#"])
@@ -175,8 +174,8 @@ def test_pruning_keeps_up_though_a_barcode_s_attempts_keep_ending_out_of_order()
     assert site.nodes[HOME]._own.ledger.task_count <= 36
 
 
-@known_issue(441, "every later attempt is rewritten in one step")
 def test_the_end_of_a_task_is_little_work_however_many_later_attempts_have_ended() -> None:
+    """Bug 441, as is the next."""
     site = FakeSite(robots=0)
     site.submit("p")
     for attempt in range(2, 202):
@@ -187,7 +186,26 @@ def test_the_end_of_a_task_is_little_work_however_many_later_attempts_have_ended
     site.send(HOME, "cancel", "p", attempt=1)
     site.run(0.002)
     assert sum(row.open for row in rows.values()) == 0
-    expect(sum(row != before.get(task) for task, row in rows.items()) < 100, "all were rewritten at once")
+    assert sum(row != before.get(task) for task, row in rows.items()) == 2
+
+
+def test_an_open_attempt_keeps_only_the_newest_from_being_pruned() -> None:
+    site = FakeSite(robots=0, retention_s=10.0)
+    for attempt in range(1, 21):
+        site.ask(HOME, "submit", TaskRequest("p", EJECT, attempt=attempt))
+        if attempt not in (1, 7):
+            assert site.ask(HOME, "cancel", "p", attempt=attempt).code is StatusCode.OK
+    site.run(60)
+    assert list(site.nodes[HOME]._own.ledger.index.attempts("p")) == [1, 7, 20]
+    assert site.ask(HOME, "submit", TaskRequest("p", EJECT, attempt=5)).code is StatusCode.CONFLICT
+    read = []
+    for second in range(90):
+        if attempt := {0: 7, 30: 1}.get(second, 0):
+            assert site.ask(HOME, "cancel", "p", attempt=attempt).code is StatusCode.OK
+        site.run(1)
+        status = site.ask(HOME, "read", HOME, "p").status
+        read.append(status and status.task_request.attempt)
+    assert list(dict.fromkeys(read)) == [20, None]
 
 
 def test_a_full_ledger_whose_station_keeps_restarting_goes_on_taking_tasks() -> None:

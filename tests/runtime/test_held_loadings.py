@@ -8,6 +8,8 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
+from skerry.induct.robot_drains import quorum_size, read_size
+from skerry.ledger.quorum import LOST_DISKS_BORNE
 from skerry.model.ledger_rows import Row, Terms
 from skerry.model.node_names import NOBODY
 from skerry.model.tasks import StatusCode
@@ -134,8 +136,8 @@ def test_a_ledger_that_is_slower_than_a_hold_still_loads(monkeypatch):
     assert site.follow("P", for_s=60) == ["delivered"]
 
 
-@known_issue(440, "the check of the robot's drain needs five stations of six")
 def test_so_does_one_of_whose_six_stations_two_are_down(monkeypatch):
+    """Bug 440."""
     site = Site(monkeypatch, inducts=6, robots=1)
     for station in site.inducts[-2:]:
         site.crash(station)
@@ -146,7 +148,28 @@ def test_so_does_one_of_whose_six_stations_two_are_down(monkeypatch):
 
     site.once(HOME, "Held", delay)
     assert site.submit("P") is StatusCode.SAVED
-    expect(site.follow("P", for_s=120) == ["delivered"], "it was never loaded")
+    assert site.follow("P", for_s=120) == ["delivered"]
+
+
+@pytest.mark.parametrize("stations", range(1, 40))
+def test_its_check_meets_every_drain_on_a_disk_that_was_kept(stations):
+    shared = read_size(stations) + quorum_size(stations) - stations
+    assert shared == min(stations, LOST_DISKS_BORNE + 1)
+
+
+@pytest.mark.parametrize(
+    ("request_", "arguments"), [("cancel", ()), ("prioritise", (5,)), ("redirect", (EJECT + 1,))]
+)
+def test_a_503_during_a_loading_does_not_blame_the_replicas(monkeypatch, request_, arguments):
+    """Bug 449."""
+    site = Site(monkeypatch, robots=1)
+    site.once(HOME, "Begun", lambda site: site.silence(20))
+    site.submit("P")
+    site.run(10, until=lambda: site.when is None)
+    answer = site.ask(HOME, request_, "P", *arguments)
+    assert (answer.code, "being loaded" in answer.detail) == (StatusCode.UNAVAILABLE, True)
+    site.cut.update(set(site.inducts) - {HOME})
+    assert "too few replicas" in site.ask(HOME, request_, "P", *arguments).detail
 
 
 def test_rows_agree_on_the_carrier_that_came_after_a_call_off():
@@ -186,6 +209,53 @@ def test_a_bench_vehicle_on_an_old_file_picks_no_parcel_again(monkeypatch, stati
     site.crash(0, for_s=2)
     vehicle.memory.table, vehicle.lifted = tables[0], set()
     assert (site.follow("P", for_s=60), vehicle.lifted) == (["unconfirmed"], set())
+
+
+@pytest.mark.parametrize("inducts", [1, 3, 6])
+@pytest.mark.parametrize("moment", ["Held", "before Confirm"])
+@pytest.mark.parametrize("away_s", [0.3, 4, inf])
+def test_one_that_is_killed_while_its_loading_is_held_loses_no_parcel(monkeypatch, inducts, moment, away_s):
+    """Bug 382."""
+    monkeypatch.setattr(transfer_site, "ChassisVehicle", partial(ChassisVehicle, bench=True))
+    site = Site(monkeypatch, inducts=inducts, sensor=False, late=[1])
+    site.once(HOME, moment, lambda site: site.kill(site.robot, for_s=away_s))
+    site.submit("P")
+    site.run(10)
+    site.start(1)
+    assert (site.when, site.follow("P", for_s=60)) == (None, ["delivered"])
+
+
+def test_nor_does_one_that_restarts_during_a_longer_hold(monkeypatch):
+    """Bug 382. Its hold has lapsed by then, so nothing puts a planned stop off."""
+    monkeypatch.setattr(transfer_site, "ChassisVehicle", partial(ChassisVehicle, bench=True))
+    site = Site(monkeypatch, inducts=6, sensor=False, robots=1, late=[0])
+    site.submit("P")
+    ledger = site.nodes[HOME]._own.ledger
+    ledger.write(replace(ledger.rows[task_of(site)], call_offs=4))
+    site.run(1)
+    site.once(HOME, "Held", lambda site: site.cut_off(for_s=12))
+    site.start(0)
+    site.run(10, until=lambda: site.when is None)
+    site.run(5)
+    site.restart(0)
+    assert site.follow("P", for_s=35) == ["delivered"]
+
+
+def test_a_vehicle_that_has_picked_the_parcel_before_has_no_loading_called_off(monkeypatch):
+    """Bug 382. Its station has forgotten that pick, and would give the parcel to another robot."""
+    site = Site(monkeypatch, inducts=1, late=[0, 1])
+    site.submit("P")
+    site.back_up(HOME)
+    table = site.belt_memory.table
+    site.start(0)
+    assert site.follow("P") == ["delivered"]
+    site.crash(0)
+    site.belt_memory.table = table
+    site.restart(HOME, "old")
+    site.once(HOME, "Held", lambda site: (site.kill(0, for_s=inf), site.at(site.now, partial(site.start, 1))))
+    site.start(0)
+    site.run(90)
+    assert (site.when, site.vehicles[1].lifted) == (None, set())
 
 
 @known_issue(382, "a sound file looks just like one from before a pick whose `Begun` was lost")

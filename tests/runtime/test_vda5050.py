@@ -175,6 +175,39 @@ def test_one_that_restarts_empty_in_a_pick_is_told_to_pick_again():
     assert (carrier.decks[-1], read_deck(carrier.memory).lift) == (PARCEL, None)
 
 
+def dropping():
+    carrier = Carrier(Deck(PARCEL, last_lift="7"), load_sensor=True)
+    carrier.hear(orderId="to-0-1.7", loads=[{}])
+    carrier.vehicle._begin(Deck(PARCEL, DROP, DROP.cell, holds=((b"hold", True),)))
+    order_id = carrier.hear(orderId="to-0-1.7", loads=[{}])[-1]
+    running = [{"actionId": order_id, "actionStatus": "RUNNING"}]
+    carrier.hear(orderId=order_id, actionStates=running, loads=[{}])
+    return carrier, order_id
+
+
+@pytest.mark.parametrize("keeps_its_order_id", [False, True])
+def test_one_that_says_nothing_of_its_load_as_it_restarts_in_a_drop_has_not_dropped_it(keeps_its_order_id):
+    """Bug 448."""
+    carrier, order_id = dropping()
+    carrier.pilot.on_lost()
+    carrier.hear(orderId=order_id if keeps_its_order_id else "", operatingMode="SERVICE")
+    assert read_deck(carrier.memory).dropped is None
+    assert carrier.decks[-1] == (PARCEL if keeps_its_order_id else UNKNOWN_PARCEL)
+
+
+def test_one_that_leaves_loads_out_whenever_it_is_empty_still_ends_its_drops():
+    carrier, order_id = dropping()
+    carrier.hear(orderId=order_id, actionStates=[{"actionId": order_id, "actionStatus": "FINISHED"}])
+    assert (carrier.decks[-1], read_deck(carrier.memory).dropped) == (None, PARCEL)
+
+
+def test_and_one_that_restarts_empty_in_a_drop_is_free_once_it_has_been_to_a_reject_lane():
+    carrier, _ = dropping()
+    carrier.hear()
+    carrier.vehicle._begin(Deck(None, replace(DROP, id="9", station="reject"), DROP.cell))
+    assert (carrier.hear(), carrier.decks[-1], read_deck(carrier.memory).lift) == ([], None, None)
+
+
 def test_one_that_gives_its_first_pick_up_is_empty():
     carrier, order_id = picking()
     for _ in range(20):

@@ -2,6 +2,7 @@
 
 A state is *settled* once a quorum has it on disk, and none of them has a later one. Any two quorums share
 more stations than may have lost their disks, so settling finds every state that was settled before.
+To find those and settle nothing, it is enough to hear `read_size` stations.
 
 A write settles, and then posts the next version and settles that, *twice*. An earlier write that ended with
 503 may have left its word on a few disks, but only one round above a settled one. The first post may tie
@@ -12,7 +13,7 @@ A robot follows the highest version that it has heard. If the stations have lost
 follow them again. So a station that it contradicts settles its state, and then *overrules* it.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import count
 from math import inf
 
@@ -30,6 +31,11 @@ _ASK_AGAIN_S = 0.2
 
 def quorum_size(stations: int) -> int:
     return min(stations, (stations + LOST_DISKS_BORNE) // 2 + 1)
+
+
+def read_size(stations: int) -> int:
+    """So many share with any quorum more stations than may have lost their disks."""
+    return min(stations, stations - quorum_size(stations) + LOST_DISKS_BORNE + 1)
 
 
 class RobotDrains:
@@ -93,6 +99,13 @@ class RobotDrains:
             )
 
     def settle(self, robot: NodeId) -> Iterator[None]:
+        return self._share(robot, quorum_size)
+
+    def read(self, robot: NodeId) -> Iterator[None]:
+        """When it ends, this station knows every state that was settled before it began."""
+        return self._share(robot, read_size)
+
+    def _share(self, robot: NodeId, needed: Callable[[int], int]) -> Iterator[None]:
         nonce = self._wire.incarnation ^ next(self._numbers)
         replies = self._replies[nonce] = {}
         asked, ask_at = None, -inf
@@ -102,7 +115,7 @@ class RobotDrains:
                 if self._registry.write():
                     replies[self._me] = state
                 lacking = [voter for voter in sorted(voters) if replies.get(voter) != state]
-                if len(voters) - len(lacking) >= quorum_size(len(voters)):
+                if len(voters) - len(lacking) >= needed(len(voters)):
                     return
                 if state != asked or self._wire.now >= ask_at:
                     asked, ask_at = state, self._wire.now + _ASK_AGAIN_S

@@ -1,7 +1,8 @@
 """Finds a ledger's tasks by what a client knows of them: a barcode, and perhaps an attempt."""
 
-from bisect import insort
+from bisect import bisect_left, insort
 from collections.abc import Iterator
+from itertools import takewhile
 from typing import NamedTuple
 
 from skerry.model.ledger_rows import Row
@@ -12,6 +13,11 @@ class _Use(NamedTuple):
     attempt: int
     serial: int
     task: str
+
+
+def _span(uses: list[_Use], attempt: int) -> slice:
+    """Where the tasks of this attempt are. A barcode may have thousands of others."""
+    return slice(bisect_left(uses, (attempt,)), bisect_left(uses, (attempt + 1,)))
 
 
 class TaskIndex:
@@ -27,18 +33,17 @@ class TaskIndex:
             self.pages.add(row.task)
         elif parts := parse_task(row.task):
             uses = self._uses.setdefault(parts.barcode, [])
-            if all(use.task != row.task for use in uses):
+            if all(use.task != row.task for use in uses[_span(uses, parts.attempt)]):
                 insort(uses, _Use(parts.attempt, row.serial, row.task))
 
     def discard(self, task: str) -> None:
         if task in self.pages:
             self.pages.remove(task)
-            return
-        barcode = barcode_of(task)
-        if uses := [use for use in self._uses.get(barcode, ()) if use.task != task]:
-            self._uses[barcode] = uses
-        else:
-            self._uses.pop(barcode, None)
+        elif (parts := parse_task(task)) and (uses := self._uses.get(parts.barcode)):
+            span = _span(uses, parts.attempt)
+            uses[span] = [use for use in uses[span] if use.task != task]
+            if not uses:
+                del self._uses[parts.barcode]
 
     def listed(self, after: str) -> Iterator[str]:
         """Tasks in the order of their barcodes and attempts, from after a task's id or a whole barcode."""
@@ -52,11 +57,10 @@ class TaskIndex:
         """The task of each attempt, lowest first. Of two rows for one attempt, the later one counts."""
         return {use.attempt: use.task for use in self._uses.get(barcode, ())}
 
-    def other_attempts(self, task: str) -> tuple[list[str], list[str]]:
-        """The tasks of its barcode that come before it, and those that come after it, lowest first."""
-        tasks = [use.task for use in self._uses.get(barcode_of(task), ())]
-        place = tasks.index(task) if task in tasks else len(tasks)
-        return tasks[:place], tasks[place + 1 :]
+    def later_attempts(self, task: str) -> Iterator[str]:
+        """The tasks of its barcode that come after it, newest first."""
+        tasks = (use.task for use in reversed(self._uses.get(barcode_of(task), ())))
+        return takewhile(lambda other: other != task, tasks)
 
     def find(self, barcode: str, attempt: int = NEWEST) -> str | None:
         uses = reversed(self._uses.get(barcode, ()))

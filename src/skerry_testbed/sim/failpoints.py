@@ -9,7 +9,7 @@ from skerry_testbed.world.load_client import Request
 from skerry_testbed.world.physical_events import FaultChange
 from skerry_testbed.world.scenario import OLD_DISK_S, DiskFate, FaultSpec
 
-TransferStep = Literal["Ask", "Held", "Go", "Begun", "Ended", "lift", "file"]
+TransferStep = Literal["Ask", "Held", "Confirm", "Confirmed", "Go", "Begun", "Ended", "lift", "file"]
 Port = Literal[
     "radio", "dock", "wire", "vehicle", "belt", "chute", "disk", "client", "interlock", TransferStep
 ]
