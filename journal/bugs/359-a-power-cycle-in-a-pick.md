@@ -16,7 +16,7 @@ A vehicle without the setting is treated as before, which keeps 234, 235, 282 an
 `test_one_that_restarts_empty_in_a_pick_is_told_to_pick_again` and the two after it, in `tests/runtime/test_vda5050.py`. They fail without the fix. The tester's script now delivers both parcels in 24 s.
 
 ## Cost
-Such a vehicle is now like one that says `loads: []`. It logs `deck_not_true` whenever it is switched on with its robot, but makes no trip for that. If it restarts in a drop and then reports no load, the drop counts as done.
+Such a vehicle is now like one that says `loads: []`. It logs `deck_not_true` whenever it is switched on with its robot, but makes no trip for that. If it restarts in a drop and then reports no load, the drop counts as done, which was bug [448](448-a-starting-vehicle-passes-for-empty.md).
 So the setting must be true of the vehicle. The virtual AGV's load exists only in its process, and goes with it.
 
 ## What was tried and failed

@@ -17,3 +17,5 @@ No fix has been built.
 - A longer list only moves the bound, and refusing permits at the bound would cost the parcel.
 - The station's own list of its incarnations can't stand in for the row's. An old disk lacks the one that took the parcel, and `carrier_lost` would be false.
 - A row could drop the incarnations that are accounted for. But incarnations are random numbers with no order, so a join would bring them back. That needs a new field in the row, and in the request.
+- A counter in the row could clear the list once a request accounts for all of it, as `call_offs` clears the carrier. But any replica grants permits. One that is slow with a dead incarnation's request can raise the counter past a permit that the living one has got meanwhile.
+  If that permit is used and its receipt lost, the task ends with a false `carrier_lost`, which is final and worse than this bug. To prevent it, the eject station would have to read the committed counter first and name it in its request, which is a new round of the protocol.

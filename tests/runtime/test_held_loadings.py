@@ -163,12 +163,13 @@ def test_its_check_meets_every_drain_on_a_disk_that_was_kept(stations):
 def test_a_503_during_a_loading_does_not_blame_the_replicas(monkeypatch, request_, arguments):
     """Bug 449."""
     site = Site(monkeypatch, robots=1)
-    site.once(HOME, "Begun", lambda site: site.silence(20))
+    site.once(HOME, "Begun", lambda site: site.silence(inf))
     site.submit("P")
     site.run(10, until=lambda: site.when is None)
     answer = site.ask(HOME, request_, "P", *arguments)
     assert (answer.code, "being loaded" in answer.detail) == (StatusCode.UNAVAILABLE, True)
     site.cut.update(set(site.inducts) - {HOME})
+    site.run(10)
     assert "too few replicas" in site.ask(HOME, request_, "P", *arguments).detail
 
 
