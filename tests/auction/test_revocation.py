@@ -120,7 +120,6 @@ def test_a_robot_that_lacks_the_new_key_still_learns_of_the_others_claims() -> N
     assert rig.agreed() == {"a": 0}
 
 
-@known_issue(420, "a frame has a tag under only the last key before the newest")
 def test_so_does_a_robot_that_lacks_two_new_keys() -> None:
     rig = hall(10, 190)
     for key in (b"new key", b"newer key"):
@@ -130,7 +129,7 @@ def test_so_does_a_robot_that_lacks_two_new_keys() -> None:
     rig.offer("a")
     rig.run(2.5)
     assert rig.view(INDUCT) == {"a": 0}
-    expect(rig.view(1) == rig.view(INDUCT), "it has not heard of the claim")
+    assert rig.view(1) == rig.view(INDUCT), "it has not heard of the claim"
 
 
 def test_the_nearest_robot_agrees_with_the_others_though_the_new_key_is_slow_to_reach_it() -> None:

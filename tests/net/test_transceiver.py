@@ -7,7 +7,7 @@ import pytest
 from skerry.model.floor import parse_floor
 from skerry.model.ports import NodeContext
 from skerry.net.radio import Transceiver
-from skerry.net.radio.transceiver import TWO_TAGS_S
+from skerry.net.radio.transceiver import FORMER_KEY_S
 
 FLOOR = parse_floor("type octile\nheight 1\nwidth 2\nmap\nES")
 
@@ -70,8 +70,32 @@ def test_a_node_that_lacks_the_new_key_hears_one_that_has_it_for_a_while_but_is_
     assert a.hear([frame, frame[:-8]], 1.0) == [(2, b"news")] and a.link.with_newer_key == {2}
     assert b.hear([a.say(b"revoked", 1.0)], 1.0) == []
     assert a.hear([b.say(bytes(b.link.payload_bytes), 2.0)], 2.0) and len(b.sent[-1]) == b.mtu
-    assert a.hear([b.say(b"late", 1.0 + TWO_TAGS_S)], 1.0 + TWO_TAGS_S) == []
+    assert a.hear([b.say(b"late", 1.0 + FORMER_KEY_S)], 1.0 + FORMER_KEY_S) == []
     assert b.link.payload_bytes == a.link.payload_bytes
+
+
+@pytest.mark.parametrize("changes", [2, 8])
+def test_each_recent_key_hears_a_node_that_has_had_several_and_none_of_them_is_heard(changes: int) -> None:
+    keys = [b"site", *(b"key %d" % number for number in range(changes))]
+    for behind in keys[:-1]:
+        a, b = acquainted()
+        a.context.site_key = behind
+        for key in keys:
+            b.context.site_key = key
+            b.link.follow_key(1.0)
+        assert a.hear([b.say(bytes(b.link.payload_bytes), 2.0)], 2.0) and len(b.sent[-1]) == b.mtu
+        assert a.link.with_newer_key == {2} and b.hear([a.say(b"revoked", 2.0)], 2.0) == []
+
+
+def test_no_changed_byte_of_a_frame_with_several_tags_passes_under_the_newest_key() -> None:
+    a, b = acquainted()
+    for key in (b"new", b"newer"):
+        a.context.site_key = b.context.site_key = key
+        frame = a.say(b"news", 1.0)
+    changed = [frame[:at] + bytes([frame[at] ^ 1]) + frame[at + 1 :] for at in range(len(frame))]
+    as_former = frame[:-25] + frame[-8:] * 2 + frame[-9:-8] + bytes(8)
+    assert b.hear([*changed, as_former, *(frame[:at] for at in range(len(frame)))], 1.0) == []
+    assert b.hear([frame], 1.0) == [(1, b"news")] and not b.link.with_newer_key
 
 
 def test_no_bytes_that_are_added_to_a_frame_pass_for_a_second_tag() -> None:

@@ -64,11 +64,13 @@ class KeyedSite(Deployment):
         self.draft = Draft(Layout.of(fleet_setup.floor), members, settings)
         at_first = {node: member for node, member in members.items() if node not in later}
         self._first = self._sign(self.draft._replace(nodes=at_first), [])
+        self._plans = [self._first.plan]
         machines = {node: Machine(self._first, member.dock) for node, member in members.items()}
         super().__init__(simulation, machines, lambda node, error: 1.0)
 
     def apply(self, draft):
-        signed = self._sign(draft, [self._first.plan])
+        signed = self._sign(draft, self._plans)
+        self._plans.append(signed.plan)
         for machine in self.machines.values():
             machine.plan_file = signed
         for station in self._simulation.fleet_setup.stations:

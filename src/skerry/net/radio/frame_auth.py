@@ -3,11 +3,12 @@
 The head holds the sender, its logical time in milliseconds, a serial number within that millisecond and a
 bit that marks a greeting. No sender uses a head twice, so the head also identifies the frame.
 
-Just after a change of key a frame has *two tags*, the former key's and then the new one's.
-A hearer checks whichever its own key makes, so no node accepts more than one key. Each of the two is
-made in its own way, so that nobody can turn an ordinary frame into such a one by adding bytes to it.
+Just after a change of key a frame has *several tags*: one under each former key, then a byte that counts
+those, and then one under the newest key. A hearer checks only what its own key makes, so no node accepts
+more than one key. Each tag is made in its own way, so that nobody can add bytes to a frame or reorder them.
 """
 
+from collections.abc import Sequence
 from functools import lru_cache
 from hashlib import blake2b
 from hmac import compare_digest
@@ -16,9 +17,11 @@ from skerry.model.node_names import NodeId
 
 _FORMAT = b"skerry radio 2"  # it goes into the key, so nodes of different formats don't hear each other
 _HEAD_BYTES = 8
-TAG_BYTES = _TAG_BYTES = 8
+_TAG_BYTES = 8
 OVERHEAD_BYTES = _HEAD_BYTES + _TAG_BYTES
 SERIAL_BITS = 6
+MOST_FORMER_KEYS = 8
+"""One hash has enough bytes for a tag in each of this many places."""
 _AS_FORMER, _AS_NEW = b"former key", b"new key"
 _STAMP_MASK = (1 << 47) - 1
 _TIME_MASK, _TIME_SHIFT = _STAMP_MASK << 1, SERIAL_BITS + 1
@@ -50,23 +53,33 @@ class FrameMac:
         tag.update(body)
         return body + tag.digest()
 
-    def with_former_tag(self, frame: bytes, former: "FrameMac") -> bytes:
-        body = frame[:-_TAG_BYTES]
-        body += former._one_of_two_tags(body, _AS_FORMER)
-        return body + self._one_of_two_tags(body, _AS_NEW)
+    def with_former_tags(self, frame: bytes, formers: Sequence["FrameMac"]) -> bytes:
+        body, count = frame[:-_TAG_BYTES], bytes([len(formers)])
+        tags = [former._tags_as_former(body + count)[place] for place, former in enumerate(formers)]
+        body += b"".join(tags) + count
+        return body + self._tag_as_new(body)
 
-    def open_two_tags(self, frame: bytes) -> Opened | None:
-        if len(frame) < OVERHEAD_BYTES + _TAG_BYTES:
+    def open_several_tags(self, frame: bytes) -> Opened | None:
+        count = frame[-_TAG_BYTES - 1 : -_TAG_BYTES]
+        keys = int.from_bytes(count)
+        tags_at = len(frame) - _TAG_BYTES - former_tags_bytes(keys)
+        if not 0 < keys <= MOST_FORMER_KEYS or tags_at < _HEAD_BYTES:
             return None
-        for role, tagged in ((_AS_NEW, frame), (_AS_FORMER, frame[:-_TAG_BYTES])):
-            if compare_digest(self._one_of_two_tags(tagged[:-_TAG_BYTES], role), tagged[-_TAG_BYTES:]):
-                opened = Opened(int.from_bytes(frame[:_HEAD_BYTES]), frame[_HEAD_BYTES : -2 * _TAG_BYTES])
-                opened.has_newer_key = role == _AS_FORMER
-                return opened
-        return None
+        opened = Opened(int.from_bytes(frame[:_HEAD_BYTES]), frame[_HEAD_BYTES:tags_at])
+        if compare_digest(self._tag_as_new(frame[:-_TAG_BYTES]), frame[-_TAG_BYTES:]):
+            return opened
+        opened.has_newer_key = True
+        expected = self._tags_as_former(frame[:tags_at] + count)
+        found = _split_tags(frame[tags_at : -_TAG_BYTES - 1])
+        return opened if any(map(compare_digest, expected, found)) else None
 
-    def _one_of_two_tags(self, body: bytes, role: bytes) -> bytes:
-        return blake2b(body, key=self._key, person=role, digest_size=_TAG_BYTES).digest()
+    def _tag_as_new(self, body: bytes) -> bytes:
+        return blake2b(body, key=self._key, person=_AS_NEW, digest_size=_TAG_BYTES).digest()
+
+    def _tags_as_former(self, body: bytes) -> list[bytes]:
+        """One for each place that this key may have among the former ones."""
+        size = MOST_FORMER_KEYS * _TAG_BYTES
+        return _split_tags(blake2b(body, key=self._key, person=_AS_FORMER, digest_size=size).digest())
 
     def open(self, frame: bytes) -> Opened | None:
         if len(frame) < OVERHEAD_BYTES:
@@ -80,6 +93,15 @@ class FrameMac:
         if not compare_digest(tag.digest(), data[tag_at : tag_at + _TAG_BYTES]):
             return None
         return Opened(int.from_bytes(data[:_HEAD_BYTES]), data[_HEAD_BYTES:tag_at])
+
+
+def _split_tags(tags: bytes) -> list[bytes]:
+    return [tags[at : at + _TAG_BYTES] for at in range(0, len(tags), _TAG_BYTES)]
+
+
+def former_tags_bytes(keys: int) -> int:
+    """What the tags under so many former keys add to a frame."""
+    return keys * _TAG_BYTES + 1 if keys else 0
 
 
 @lru_cache(maxsize=4)

@@ -12,19 +12,27 @@ merge. So nonces also ride on the end of every frame that leaves within FRESH_S,
 Replays cost each hearer at most two more frames a second, and 265 more bytes in each frame.
 
 A new key comes in a plan, which takes seconds to cross a hall. From the moment that a node has it, it accepts
-no other, since the former may be stolen. But for TWO_TAGS_S it tags its frames under both, so that the nodes
-which lack the plan still hear it. What those say meanwhile comes across with each of them that gets the plan.
+no other, since the former may be stolen. But it also tags its frames under each key that it has given up in
+the last FORMER_KEY_S, so that the nodes which lack a plan still hear it. What those say meanwhile comes
+across with each of them that gets the plan.
 """
 
 from collections.abc import Sequence
 
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext, Radio
-from skerry.net.radio.frame_auth import OVERHEAD_BYTES, SERIAL_BITS, TAG_BYTES, FrameMac, mac_for
+from skerry.net.radio.frame_auth import (
+    MOST_FORMER_KEYS,
+    OVERHEAD_BYTES,
+    SERIAL_BITS,
+    FrameMac,
+    former_tags_bytes,
+    mac_for,
+)
 from skerry.net.radio.logical_clock import LAST_TIME_S, LogicalClock
 
 FRESH_S = 1.0
-TWO_TAGS_S = 30.0
+FORMER_KEY_S = 30.0
 """Longer than a plan takes to reach a neighbour, even by the slower way (see `site_plan.exchange`)."""
 _GREETING_GAP_S = 0.02
 _GREETING_COST_S = 0.5
@@ -51,8 +59,8 @@ class Transceiver:
         self._count = context.recorder.count
         self._context = context
         self._take_key()
-        self._former_mac: FrameMac | None = None
-        self._former_until = 0.0
+        self._former_macs: dict[FrameMac, float] = {}
+        """Each with the time until which frames are tagged under it, the oldest first."""
         self._stamp = 0
         self._random = context.random
         self._greeted = False
@@ -70,17 +78,18 @@ class Transceiver:
         self._key = self._context.site_key
         self._mac = mac_for(self._key)
         self._open = self._context.memo(self._mac.open)
-        self._open_two_tags = self._context.memo(self._mac.open_two_tags)
+        self._open_several = self._context.memo(self._mac.open_several_tags)
 
     def follow_key(self, now: float) -> None:
         """A new plan may change the key at any step, and with it `payload_bytes`. `send` and `receive` call
-        this themselves. A payload that leaves no room for a second tag goes without."""
+        this themselves. A payload that leaves no room for more tags goes without."""
         if self._key != self._context.site_key:
-            self._former_mac, self._former_until = self._mac, now + TWO_TAGS_S
+            self._former_macs[self._mac] = now + FORMER_KEY_S
             self._take_key()
-            self.payload_bytes = self._mtu - OVERHEAD_BYTES - TAG_BYTES
-        elif self._former_mac is not None and now >= self._former_until:
-            self._former_mac, self.payload_bytes = None, self._mtu - OVERHEAD_BYTES
+        if self._former_macs:
+            recent = [(mac, until) for mac, until in self._former_macs.items() if now < until]
+            self._former_macs = dict(recent[-MOST_FORMER_KEYS:])
+            self.payload_bytes = self._mtu - OVERHEAD_BYTES - former_tags_bytes(len(self._former_macs))
 
     def send(self, payload: bytes, now: float) -> None:
         """Until a neighbour has answered, a greeting goes out in the payload's place."""
@@ -104,7 +113,7 @@ class Transceiver:
             self._older_heads, self._heads = self._heads, set()
             self._forget_at_s = logical_now_s + FRESH_S
         for frame in frames:
-            opened = self._open(frame) or self._open_two_tags(frame) if len(frame) <= self._mtu else None
+            opened = self._open(frame) or self._open_several(frame) if len(frame) <= self._mtu else None
             if opened is None:
                 self._count("radio_oversized" if len(frame) > self._mtu else "radio_forged")
                 self._context.plan_port.on_unauthentic_frame(now)
@@ -188,6 +197,6 @@ class Transceiver:
     def _transmit(self, payload: bytes, now: float, *, greeting: bool) -> None:
         self._stamp = max(self._stamp + 1, int(self.clock.at(now) * 1000) << SERIAL_BITS)
         frame = self._mac.close(self._me, self._stamp, payload, greeting=greeting)
-        if self._former_mac is not None and len(frame) + TAG_BYTES <= self._mtu:
-            frame = self._mac.with_former_tag(frame, self._former_mac)
+        if self._former_macs and len(payload) <= self.payload_bytes:
+            frame = self._mac.with_former_tags(frame, list(self._former_macs))
         self._radio.send(frame)
