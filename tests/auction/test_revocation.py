@@ -184,7 +184,6 @@ def test_parcels_of_stations_that_the_plan_lacks_are_relayed_draw_no_bid_and_end
     assert honest._table.epochs.keys() <= {INDUCT, OTHER_INDUCT}
 
 
-@known_issue(436, "a robot that restarts doesn't know when the key last changed")
 def test_a_forged_parcel_draws_no_robot_that_has_restarted_since_the_revocation() -> None:
     rig = hall(90, 50, halted=False)
     gossip = rig.members[CAPTURED].participant._gossip
@@ -200,4 +199,78 @@ def test_a_forged_parcel_draws_no_robot_that_has_restarted_since_the_revocation(
     rig.place(HONEST, 90, halted=False)
     for _ in range(45):
         rig.run(1)
-        expect(rig.view(HONEST) == {}, "it has bid for the forged parcel")
+        assert rig.view(HONEST) == {}, "it has bid for the forged parcel"
+
+
+def forge_a_parcel(rig: Rig) -> None:
+    gossip = rig.members[CAPTURED].participant._gossip
+    now_s = gossip.clock.at(rig.members[CAPTURED].now)
+    forged = Claim(OTHER_INDUCT, 0, 100, 1, eject=EJECT, rank=int(now_s) * TENTHS)
+    rig.tasks[forged.task_key] = "made up"
+    gossip.publish(forged, now_s)
+
+
+@pytest.mark.parametrize("halted", [False, True])
+def test_a_forged_parcel_draws_no_robot_that_is_bound_for_its_station_or_halted(halted: bool) -> None:
+    rig = hall(190, 50, halted=False)
+    rig.members[HONEST].running = False
+    forge_a_parcel(rig)
+    rig.run(1)
+    revoke(rig)
+    rig.run(12)
+    rig.robot(HONEST, 190, halted=halted)
+    rig.members[HONEST].context.site_key = b"new key"
+    for _ in range(300):
+        rig.run(0.5)
+        assert rig.view(HONEST) == {}
+    assert halted or rig.members[HONEST].participant.goal == OTHER_INDUCT, "it has gone to look"
+
+
+def test_a_robot_gives_up_its_claim_on_a_forged_parcel_though_the_forger_has_confirmed_it() -> None:
+    rig = hall(190, 50, halted=False)
+    captured = rig.members[CAPTURED]
+    gossip, table = captured.participant._gossip, captured.participant._table
+    now_s = gossip.clock.at(captured.now)
+    table.on_new_key(now_s)
+    gossip.merge(table.confirmations.confirmation(OTHER_INDUCT), now_s, relay=True)
+    forge_a_parcel(rig)
+    rig.run(1)
+    assert rig.agreed() == {"made up": HONEST}
+    revoke(rig)
+    rig.run(8)
+    assert rig.agreed() == {}
+
+
+@pytest.mark.parametrize("by_radio", [True, False])
+def test_a_station_that_was_down_when_the_key_changed_gets_bids_once_it_is_back(by_radio: bool) -> None:
+    rig = hall(190, 50, halted=False)
+    revoke(rig)
+    rig.run(20)
+    if not by_radio:
+        rig.split({OTHER_INDUCT})
+    station, robot = rig.station(OTHER_INDUCT), rig.members[HONEST]
+    rig.members[OTHER_INDUCT].context.site_key = b"new key"
+    rig.run(1)
+    rig.offer("a", at=OTHER_INDUCT)
+    for _ in range(15):
+        rig.run(0.2)
+        if not by_radio:
+            station.on_dock_sync(robot.participant.dock_sync(robot.now), rig.members[OTHER_INDUCT].now)
+            robot.participant.on_dock_sync(station.dock_sync(rig.members[OTHER_INDUCT].now), robot.now)
+    assert rig.view(HONEST) == rig.view(OTHER_INDUCT) == {"a": HONEST}
+
+
+@known_issue(460, "the station has confirmed its listing without having heard what was forged")
+def test_a_forged_parcel_draws_no_robot_if_its_station_went_down_after_the_revocation() -> None:
+    rig = hall(190, 50, halted=False)
+    rig.station(OTHER_INDUCT)
+    rig.run(1)
+    rig.split({INDUCT, CAPTURED})
+    forge_a_parcel(rig)
+    rig.run(1)
+    revoke(rig)
+    rig.run(1)
+    rig.members[OTHER_INDUCT].running = False
+    rig.split(())
+    rig.run(20)
+    expect(rig.view(HONEST) == {}, "it has bid for the forged parcel")

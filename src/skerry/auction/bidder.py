@@ -72,7 +72,7 @@ class DefaultBidder:
         """On another floor it plans afresh, as after a start, but keeps its claims and drives on."""
         if self._basis != basis_of_bids(self._context, self._radio):
             floor = self._context.floor
-            self._adverts = self._adverts.for_floor(floor, self._context.random)
+            self._adverts = Adverts(floor, self._context.random)
             self._gossip.on_plan(self._adverts)
             self._take_plan()
             self._bundle.take_up_all()
@@ -106,6 +106,7 @@ class DefaultBidder:
     def dock_sync(self, now: float) -> bytes:
         me = self._context.me
         records = self._table.heartbeats.blocks_of(me) + [claim.pack() for claim in self._bundle.claims()]
+        records += self._table.confirmations.doubts(len(self._context.floor.inducts))
         return write_dock_sync(me, records, self._adverts.own(me), self._gossip.clock.at(now))
 
     def on_dock_sync(self, dock_sync: bytes, now: float) -> None:

@@ -49,6 +49,8 @@ class Selection:
         self._halted_s = 0.0
         self._trading = False
         self._lost_s = 0.0
+        self._passed_over: set[NodeId] = set()
+        """Stations that might have had a bid, but for a doubt about their listings."""
         self._longest_backoff_s = _LONGEST_BACKOFF_S * (0.5 + context.random.random())
         self._me = context.me
         self._random = context.random
@@ -68,6 +70,13 @@ class Selection:
     def on_lost(self, logical_now_s: float) -> None:
         """An outbid robot backs off anew, or all losers would rush at the parcels that are left."""
         self._lost_s = logical_now_s
+
+    def take_confirmed(self) -> list[NodeId]:
+        """The stations that were passed over, and have confirmed their listings since."""
+        doubted_since = self._table.confirmations.doubted_since
+        confirmed = [induct for induct in self._passed_over if doubted_since(induct) is None]
+        self._passed_over.difference_update(confirmed)
+        return confirmed
 
     def tradable_from_s(self, claim: Claim) -> float:
         return self._damping.tradable_from_s(self._table.named_s(claim), self._now_s, halted=self._halted)
@@ -98,6 +107,9 @@ class Selection:
                 continue
             if induct != bound and not self._in_touch(induct):
                 continue
+            if self._table.confirmations.doubted_since(induct) is not None:
+                self._passed_over.add(induct)
+                continue
             parcels = listing.in_order()
             if parcels[-1].rank > (self._now_s + _RANK_AHEAD_MAX_S) * TENTHS:
                 continue  # it is forged, and its station is not there to overrule it
@@ -121,11 +133,8 @@ class Selection:
 
     def _in_touch(self, induct: NodeId) -> bool:
         """Otherwise every island would send its own robots after parcels that left long ago."""
-        since_s, heard_s = self._now_s - self._config.stale_s, self._adverts.heard_s(induct)
-        if self._halted or heard_s > since_s:
+        if self._halted or self._adverts.heard_s(induct) > self._now_s - self._config.stale_s:
             return True
-        if heard_s < self._adverts.forgotten_s:
-            return False  # its listing may be forged, and a station that is down can't overrule that
         newest_s = self._table.listings[induct].in_order()[-1].rank / TENTHS
         return abs(newest_s - self._now_s) < self._config.stale_s
 

@@ -118,8 +118,6 @@ class Adverts:
         """One of a station's adverts in each period of this length goes to the whole site."""
         self.listening_since_s = 0.0
         """A robot takes no station for unheard because of a silence before this time."""
-        self.forgotten_s = 0.0
-        """When `forget` was last called."""
         self._inducts = floor.induct_ids
         self._random = random
         self._chargers = chargers_of(floor)
@@ -130,12 +128,6 @@ class Adverts:
         self._near: frozenset[NodeId] = frozenset()
         self._first_heard_s = 0.0
         self._carrying = 0.0
-
-    def for_floor(self, floor: Floor, random: Random) -> "Adverts":
-        """Empty ones for a new plan. What was listed before the last `forget` is still not believed."""
-        adverts = Adverts(floor, random)
-        adverts.forgotten_s = self.forgotten_s
-        return adverts
 
     def start_listening(self, logical_now_s: float) -> None:
         self.listening_since_s = logical_now_s
@@ -235,7 +227,6 @@ class Adverts:
     def forget(self, logical_now_s: float) -> None:
         """Keeps only when each station was last heard, so that no robot gives up a claim over this. A node
         that finds its own advert gone makes a new one."""
-        self.forgotten_s = logical_now_s
         for table in (self.current, self.intents, self.unusable, self._packed, self._inbound):
             table.clear()
         for induct, demand in self.demands.items():

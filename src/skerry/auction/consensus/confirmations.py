@@ -1,0 +1,74 @@
+"""Which stations have spoken since the radio's key changed, so that their listings can be believed.
+
+A revoked robot may have listed parcels in any station's name. A station that runs overrules those, but one
+that is down can't. So a node that gets a new key *doubts* every station: it writes an empty bitmap, with the
+present heartbeat interval. A station that hears of this *confirms* its listing by setting its bit. Of two
+bitmaps the later wins, and those of one interval merge by OR.
+
+The bitmaps are records like any other. So a robot that restarts gets them from the same neighbours that give
+it the listings. A site whose key has never changed has none, and doubts no station.
+"""
+
+import struct
+
+from skerry.auction.consensus.records import KEY_BYTES, RECORD_BYTES, RecordStore
+from skerry.model.node_names import CAPACITY, Kind, NodeId
+
+_HEAD = struct.Struct(">HxI")  # the block's owner, and the interval in which the doubt began
+_BLOCK_BYTES = RECORD_BYTES - _HEAD.size
+_BLOCK_STATIONS = 8 * _BLOCK_BYTES
+_BLOCKS = CAPACITY[Kind.INDUCT] // _BLOCK_STATIONS + 1
+FIRST_OWNER = 1024
+"""The blocks' keys sort after those of heartbeats, and before every claim's."""
+
+
+class Confirmations:
+    def __init__(self, store: RecordStore) -> None:
+        self._store = store
+
+    def doubt_all(self, inducts: int, interval: int, logical_now_s: float) -> list[bytes]:
+        """Replaces all that is held, since that may be forged too. Returns the keys of the new records."""
+        keys = []
+        for block in range(_BLOCKS):
+            record = _HEAD.pack(FIRST_OWNER + block, interval) + bytes(_BLOCK_BYTES)
+            if block * _BLOCK_STATIONS < inducts:
+                self._store.put(record, record, logical_now_s)
+                keys.append(record[:KEY_BYTES])
+            elif self._store.held(record):
+                self._store.put(record, b"", logical_now_s)
+        return keys
+
+    def doubted_since(self, induct: NodeId) -> int | None:
+        """The interval in which the doubt began, if the station has not confirmed its listing since."""
+        block, bit = divmod(induct - Kind.INDUCT, _BLOCK_STATIONS)
+        record = self._store.held(_HEAD.pack(FIRST_OWNER + block, 0))
+        return None if not record or int.from_bytes(record) >> bit & 1 else _HEAD.unpack_from(record)[1]
+
+    def doubts(self, inducts: int) -> list[bytes]:
+        """The blocks with no station's bit, for a station that has only the dock link to hear of them."""
+        keys = (_HEAD.pack(FIRST_OWNER + block, 0) for block in range(inducts // _BLOCK_STATIONS + 1))
+        return [
+            record[: _HEAD.size] + bytes(_BLOCK_BYTES) for record in map(self._store.held, keys) if record
+        ]
+
+    def confirmation(self, induct: NodeId) -> list[bytes]:
+        """A block with only this station's bit, to be merged. There is none if the key has never changed."""
+        block, bit = divmod(induct - Kind.INDUCT, _BLOCK_STATIONS)
+        record = self._store.held(_HEAD.pack(FIRST_OWNER + block, 0))
+        return [record[: _HEAD.size] + (1 << bit).to_bytes(_BLOCK_BYTES)] if record else []
+
+    def merge(self, record: bytes, interval: int, logical_now_s: float) -> bool:
+        """Says whether the block was news."""
+        owner, since = _HEAD.unpack_from(record)
+        if (
+            owner >= FIRST_OWNER + _BLOCKS
+            or since > interval
+            or not record.startswith(_HEAD.pack(owner, since))
+        ):
+            return False
+        held = self._store.held(record)
+        if held[: _HEAD.size] == record[: _HEAD.size]:
+            record = (int.from_bytes(held) | int.from_bytes(record)).to_bytes(RECORD_BYTES)
+        if record > held:
+            self._store.put(record, record, logical_now_s)
+        return record > held
