@@ -1,8 +1,11 @@
 """What a captured robot has forged by radio does no more harm once the robot is revoked."""
 
+from copy import copy
+
 import pytest
 
 from skerry.auction.consensus.claim import LAST_COUNT, TENTHS, UNBEATABLE, Claim
+from skerry.auction.consensus.leases import INTERVAL_S
 from skerry.auction.rebalancing.adverts import USUAL_RATE, RobotIntent, StationDemand, Unusable
 from skerry.model.node_names import NOBODY
 from tests.auction.rig import EJECT, INDUCT, OTHER_INDUCT, Rig
@@ -153,19 +156,67 @@ def test_a_robot_bids_at_once_at_a_station_that_lacks_the_new_key_too() -> None:
     assert rig.view(INDUCT) == {"a": 0}
 
 
-@known_issue(330, "nobody who has the new key believes a lease that is renewed under the old")
-def test_a_robot_that_holds_a_claim_agrees_with_the_others_though_the_new_key_is_slow_to_reach_it() -> None:
-    rig = hall(10, 190)
+def longest_difference_s(rig: Rig, robot: int) -> float:
+    """Between its view and the station's, in the next 20 s."""
+    longest_s = differed_s = 0.0
+    for _ in range(200):
+        rig.run(0.1)
+        differed_s = differed_s + 0.1 if rig.view(robot) != rig.view(INDUCT) else 0.0
+        longest_s = max(longest_s, differed_s)
+    return longest_s
+
+
+@pytest.mark.parametrize("halted", [True, False])
+def test_a_robot_that_holds_a_claim_agrees_with_the_others_though_the_new_key_is_slow_to_reach_it(
+    halted: bool,
+) -> None:
+    rig = hall(10, 190, halted=halted)
     rig.offer("a")
     rig.run(1)
     assert rig.agreed() == {"a": 0}
     for node in (INDUCT, 1):
         rig.members[node].context.site_key = b"new key"
-    differed_s = 0.0
-    for _ in range(200):
-        rig.run(0.1)
-        differed_s = differed_s + 0.1 if rig.view(0) != rig.view(INDUCT) else 0.0
-        expect(differed_s <= 2, "it names itself, and the others name another")
+    assert longest_difference_s(rig, 0) <= 2, "it names itself, and the others name another"
+
+
+def test_a_robot_that_gets_the_new_key_just_in_time_keeps_its_claim() -> None:
+    rig = hall(10, 190)
+    rig.offer("a")
+    rig.run(1)
+    robot, changes = rig.members[0], rig.view_changes
+    for node in (INDUCT, 1):
+        rig.members[node].context.site_key = b"new key"
+    (claim,) = robot.participant._bundle.claims()
+    rig.run(claim.expiry * INTERVAL_S - robot.participant._gossip.clock.at(robot.now) - 0.3)
+    robot.context.site_key = b"new key"
+    rig.run(10)
+    assert rig.agreed() == {"a": 0} and rig.view_changes == changes
+
+
+def test_a_robot_that_lacks_the_new_key_makes_no_bid_though_it_hears_only_another_that_lacks_it() -> None:
+    rig = hall(10, 150, 190)
+    line = [INDUCT, 2, 1, 0]
+    rig.hears = lambda sender, hearer: abs(line.index(sender) - line.index(hearer)) == 1
+    rig.run(3)
+    for node in (INDUCT, 2):
+        rig.members[node].context.site_key = b"new key"
+        rig.members[node].context.plan_port = copy(rig.members[node].context.plan_port)
+        rig.members[node].context.plan_port.version += 1
+    rig.run(0.5)
+    rig.offer("a")
+    rig.run(2.5)
+    assert rig.agreed() == {"a": 2}
+
+
+@known_issue(330, "nobody who has the new key believes a lease that is renewed under the old")
+def test_two_neighbours_that_lack_the_new_key_agree_with_the_others_about_their_claims() -> None:
+    rig = hall(10, 190, 150)
+    rig.offer("a")
+    rig.run(1)
+    assert rig.agreed() == {"a": 0}
+    for node in (INDUCT, 1):
+        rig.members[node].context.site_key = b"new key"
+    expect(longest_difference_s(rig, 0) <= 2, "it names itself, and the others name another")
 
 
 def test_parcels_of_stations_that_the_plan_lacks_are_relayed_draw_no_bid_and_end_with_the_key() -> None:
@@ -231,7 +282,7 @@ def test_a_robot_gives_up_its_claim_on_a_forged_parcel_though_the_forger_has_con
     captured = rig.members[CAPTURED]
     gossip, table = captured.participant._gossip, captured.participant._table
     now_s = gossip.clock.at(captured.now)
-    table.on_new_key(now_s)
+    table.on_new_key(0, now_s)
     gossip.merge(table.confirmations.confirmation(OTHER_INDUCT), now_s, relay=True)
     forge_a_parcel(rig)
     rig.run(1)

@@ -6,7 +6,8 @@ present heartbeat interval. A station that hears of this *confirms* its listing 
 bitmaps the later wins, and those of one interval merge by OR.
 
 The bitmaps are records like any other. So a robot that restarts gets them from the same neighbours that give
-it the listings. A site whose key has never changed has none, and doubts no station.
+it the listings. A site whose key has never changed has none, and doubts no station. A bitmap also names its
+writer's plan, which tells the nodes that still lack that plan, however far off, that they are not believed.
 """
 
 import struct
@@ -14,7 +15,7 @@ import struct
 from skerry.auction.consensus.records import KEY_BYTES, RECORD_BYTES, RecordStore
 from skerry.model.node_names import CAPACITY, Kind, NodeId
 
-_HEAD = struct.Struct(">HxI")  # the block's owner, and the interval in which the doubt began
+_HEAD = struct.Struct(">HBII")  # the block's owner, slot 0, the interval of the doubt, the plan's version
 _BLOCK_BYTES = RECORD_BYTES - _HEAD.size
 _BLOCK_STATIONS = 8 * _BLOCK_BYTES
 _BLOCKS = CAPACITY[Kind.INDUCT] // _BLOCK_STATIONS + 1
@@ -26,45 +27,46 @@ class Confirmations:
     def __init__(self, store: RecordStore) -> None:
         self._store = store
 
-    def doubt_all(self, inducts: int, interval: int, logical_now_s: float) -> list[bytes]:
+    def doubt_all(self, inducts: int, interval: int, plan_version: int, logical_now_s: float) -> list[bytes]:
         """Replaces all that is held, since that may be forged too. Returns the keys of the new records."""
         keys = []
         for block in range(_BLOCKS):
-            record = _HEAD.pack(FIRST_OWNER + block, interval) + bytes(_BLOCK_BYTES)
+            record = _HEAD.pack(FIRST_OWNER + block, 0, interval, plan_version) + bytes(_BLOCK_BYTES)
             if block * _BLOCK_STATIONS < inducts:
                 self._store.put(record, record, logical_now_s)
                 keys.append(record[:KEY_BYTES])
-            elif self._store.held(record):
+            elif self._held(block):
                 self._store.put(record, b"", logical_now_s)
         return keys
 
     def doubted_since(self, induct: NodeId) -> int | None:
         """The interval in which the doubt began, if the station has not confirmed its listing since."""
         block, bit = divmod(induct - Kind.INDUCT, _BLOCK_STATIONS)
-        record = self._store.held(_HEAD.pack(FIRST_OWNER + block, 0))
-        return None if not record or int.from_bytes(record) >> bit & 1 else _HEAD.unpack_from(record)[1]
+        record = self._held(block)
+        return None if not record or int.from_bytes(record) >> bit & 1 else _HEAD.unpack_from(record)[2]
+
+    def tells_of_later_plan(self, plan_version: int, since_interval: int) -> bool:
+        """Whether a node has got a new key since that interval, with a plan that is later than this one."""
+        if not (record := self._held(0)):
+            return False
+        _, _, interval, version = _HEAD.unpack_from(record)
+        return bool(interval >= since_interval and version > plan_version)
 
     def doubts(self, inducts: int) -> list[bytes]:
         """The blocks with no station's bit, for a station that has only the dock link to hear of them."""
-        keys = (_HEAD.pack(FIRST_OWNER + block, 0) for block in range(inducts // _BLOCK_STATIONS + 1))
-        return [
-            record[: _HEAD.size] + bytes(_BLOCK_BYTES) for record in map(self._store.held, keys) if record
-        ]
+        held = map(self._held, range(inducts // _BLOCK_STATIONS + 1))
+        return [record[: _HEAD.size] + bytes(_BLOCK_BYTES) for record in held if record]
 
     def confirmation(self, induct: NodeId) -> list[bytes]:
         """A block with only this station's bit, to be merged. There is none if the key has never changed."""
         block, bit = divmod(induct - Kind.INDUCT, _BLOCK_STATIONS)
-        record = self._store.held(_HEAD.pack(FIRST_OWNER + block, 0))
+        record = self._held(block)
         return [record[: _HEAD.size] + (1 << bit).to_bytes(_BLOCK_BYTES)] if record else []
 
     def merge(self, record: bytes, interval: int, logical_now_s: float) -> bool:
         """Says whether the block was news."""
-        owner, since = _HEAD.unpack_from(record)
-        if (
-            owner >= FIRST_OWNER + _BLOCKS
-            or since > interval
-            or not record.startswith(_HEAD.pack(owner, since))
-        ):
+        owner, slot, since, _ = _HEAD.unpack_from(record)
+        if owner >= FIRST_OWNER + _BLOCKS or slot or since > interval:
             return False
         held = self._store.held(record)
         if held[: _HEAD.size] == record[: _HEAD.size]:
@@ -72,3 +74,6 @@ class Confirmations:
         if record > held:
             self._store.put(record, record, logical_now_s)
         return record > held
+
+    def _held(self, block: int) -> bytes:
+        return self._store.held((FIRST_OWNER + block << 8).to_bytes(KEY_BYTES))

@@ -1,6 +1,6 @@
 """Gossip: how a node keeps its state equal to its neighbours'. `broadcast` has the theory of operation."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from typing import Protocol
 
 from skerry.auction.consensus.claim import Claim
@@ -14,9 +14,11 @@ class Publisher(Protocol):
     def round_trip_s(self) -> float:
         """About how long a neighbour takes to answer, as things stand."""
 
-    @property
-    def newer_key_heard_s(self) -> Mapping[NodeId, float]:
-        """When each neighbour was last heard under a radio key that this node lacks."""
+    def is_unheard(self) -> bool:
+        """Whether every neighbour has a radio key that this node lacks."""
+
+    def would_be_believed(self, induct: NodeId, logical_now_s: float) -> bool:
+        """Not by a station that has a radio key which this node lacks."""
 
     def publish(self, claim: Claim, logical_now_s: float) -> None: ...
 

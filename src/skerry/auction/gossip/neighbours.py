@@ -16,6 +16,7 @@ A full air hides hellos. Were that taken for an empty air, everyone would send a
 counts the *strangers*: relays from which it has heard frames, but no hello.
 """
 
+from collections.abc import Collection
 from random import Random
 from typing import NamedTuple
 
@@ -71,6 +72,9 @@ class Neighbours:
 
     def on_hello(self, sender: NodeId, hello: bytes, quiet: bool, now: float) -> None:
         self._known[sender] = tuple.__new__(_Neighbour, (now, hello[0], hello[1:], quiet))
+
+    def known(self) -> Collection[NodeId]:
+        return self._known.keys()
 
     def is_quiet(self, neighbour: NodeId) -> bool:
         known = self._known.get(neighbour)
