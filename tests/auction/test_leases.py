@@ -303,15 +303,40 @@ def test_a_jump_moves_the_leases_at_a_station_that_only_a_later_plan_has() -> No
     assert views == {bid.task_key: 7}
 
 
-@known_issue(210, "a node can't tell that its own clock stood still from a jump of the others'")
-def test_a_node_whose_clock_stood_still_revives_no_claim() -> None:
-    rig = hall(50, 190, bundle=1)
+def frozen_while_the_claimant_died(frozen: int, frozen_s: float, *, halted: bool = True) -> Rig:
+    rig = hall(50, 190, 180, bundle=1, halted=halted)
     rig.offer("a")
     rig.run(1)
     assert rig.agreed() == {"a": 0}
-    rig.members[0].running = rig.members[1].running = False
-    rig.run(30)
-    rig.members[1].origin -= 30
-    rig.members[1].running = True
-    rig.run(2.5)
-    expect(0 not in rig.agreed().values(), "the dead robot is named again")
+    rig.members[0].running = rig.members[frozen].running = False
+    rig.run(frozen_s)
+    rig.members[frozen].origin -= frozen_s
+    rig.members[frozen].running = True
+    return rig
+
+
+@pytest.mark.parametrize("halted", [False, True])
+@pytest.mark.parametrize("frozen", [1, INDUCT])
+@pytest.mark.parametrize("frames_wait", [False, True])
+def test_a_node_whose_clock_stood_still_revives_no_claim(
+    frames_wait: bool, frozen: int, halted: bool
+) -> None:
+    rig = frozen_while_the_claimant_died(frozen, 30, halted=halted)
+    if not frames_wait:
+        rig.members[frozen].inbox.clear()
+    for _ in range(200):
+        rig.run(0.01)
+        assert all(0 not in rig.view(node).values() for node in {1, 2, INDUCT} - {frozen})
+    for _ in range(10):
+        assert 0 not in rig.view(frozen).values(), "the dead robot is still named"
+        rig.run(1)
+    assert rig.agreed()["a"] != 0
+
+
+@known_issue(210, "a node that hears nobody can't know that its clock stood still")
+def test_a_node_whose_clock_stood_still_names_no_dead_robot_though_it_hears_nobody() -> None:
+    rig = frozen_while_the_claimant_died(1, 30)
+    rig.members[1].inbox.clear()
+    rig.split({1})
+    rig.run(2.1)
+    expect(0 not in rig.view(1).values(), "the dead robot is still named")

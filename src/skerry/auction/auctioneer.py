@@ -200,6 +200,7 @@ class DefaultAuctioneer:
         records = self._table.heartbeats.blocks_of(JUMPED)
         records += self._table.confirmations.confirmation(self._me) if self._slots.records else []
         records += [held for record in self._slots.records if (held := self._table.store.held(record.key))]
+        records = [record for record in records if record not in self._table.unproven]
         return write_dock_sync(self._me, records, self._adverts.own(self._me), self._gossip.clock.at(now))
 
     def on_dock_sync(self, dock_sync: bytes, now: float) -> None:

@@ -12,6 +12,7 @@ cdef class Transceiver:
     cdef public bint _greeted, _asking
     cdef public double _nonce_until, _greet_after, _greetings_paid_until, _forget_at_s
     cdef public dict _to_echo, _former_macs
+    cdef public list stale_times_s
     cdef public set with_newer_key, _heads, _older_heads
 
     cpdef follow_key(self, double now)

@@ -53,6 +53,8 @@ class Transceiver:
         self.payload_bytes = radio.mtu - OVERHEAD_BYTES
         self.with_newer_key: set[NodeId] = set()
         """Those of the senders just received that can't hear this node, since it lacks their key."""
+        self.stale_times_s: list[float] = []
+        """The logical times of the authentic frames just received that were too far behind to be heard."""
         self._me = context.me
         self._radio = radio
         self._mtu = radio.mtu
@@ -107,6 +109,7 @@ class Transceiver:
     def receive(self, frames: Sequence[bytes], now: float) -> list[Heard]:
         self.follow_key(now)
         self.with_newer_key.clear()
+        self.stale_times_s.clear()
         heard, greeted_by_some = [], False
         logical_now_s = self.clock.at(now)
         if logical_now_s >= self._forget_at_s:
@@ -124,6 +127,8 @@ class Transceiver:
             if sent_s >= LAST_TIME_S:
                 self._count("radio_impossible_time")
                 continue
+            if sent_s <= logical_now_s - FRESH_S:
+                self.stale_times_s.append(sent_s)
             if opened.greeting:
                 nonces_at = max(0, len(payload) - 1 - _NONCE_BYTES * int.from_bytes(payload[-1:]))
                 payload, nonces = payload[:nonces_at], payload[nonces_at:-1]
