@@ -55,6 +55,7 @@ def fuzz(
     For each odd seed below that, the seed 100,000,000 higher is run as well.
     Those from 200,000,000 on have harsher clients, floors and faults, and one is run for every four.
     Those from 300,000,000 on are harsher on the auction, and are run only if asked for.
+    From 350,000,000 on, their plans also change the radio's key.
     """
     chosen, tally = any_strategy(strategy), CampaignTotals()
     flag = " --fixed-site" * fixed_site + " --no-late-copies" * no_late_copies

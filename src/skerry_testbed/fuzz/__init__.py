@@ -3,8 +3,10 @@
 A seed gives a `random_scenario`: a floor, a radio, a load and faults. The `nemesis` adds power cuts between
 any two effects, failing disks and bad links, and the `task_operator` cancels, hurries and drains. In half of
 the seeds the site is also changed, by the `site_operator` or, with the commands' own code, the
-`plan_command_operator`; only promises 1, 2 and 6 are judged there. Some other seeds have a `backup_operator`
-or a split wire. `harsh_cases` has the seeds from 100,000,000 on. In those the `transfer_nemesis` strikes at
+`plan_command_operator`; below seed 300,000,000 only promises 1, 2 and 6 are judged there. Some other seeds
+have a `backup_operator` or a split wire.
+
+`harsh_cases` has the seeds from 100,000,000 on. In those the `transfer_nemesis` strikes at
 each step of the shipped drivers' transfers, the `answer_witness` holds each answer against the earlier ones,
 and the `drain_operator` drains robots. `disk_loss_limit` keeps lost disks within what the promises cover. A
 `trial` runs one seed, and a `campaign` many.

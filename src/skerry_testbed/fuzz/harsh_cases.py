@@ -6,6 +6,7 @@ from 200,000,000   every answer is cross-examined, and robots are drained throug
                    faults that never heal, or a few robots on a large floor
 from 300,000,000   promises 3, 4 and 5 are judged while the site is changed too. Some cases have a crowd,
                    or logical clocks that are far apart
+from 350,000,000   as those, and the operator's plans also change the radio's key
 """
 
 import dataclasses
@@ -20,6 +21,7 @@ from skerry_testbed.world.scenario import FaultKind, FaultSpec, Target
 
 FIRST_HARSH_SEED = 200_000_000
 FIRST_AUCTION_SEED = 300_000_000
+FIRST_NEW_KEY_SEED = 350_000_000
 
 # An induct station's radio may die, but not the station: `draw_case` already loses the one that may be lost.
 _FOR_GOOD: tuple[tuple[FaultKind, Target], ...] = (
@@ -44,7 +46,7 @@ def with_harsh_cases(seeds: Sequence[int]) -> list[int]:
 def draw_any_case(seed: int) -> Case:
     case, rng = draw_case(seed), Random(f"harshness/{seed}")
     if seed >= FIRST_AUCTION_SEED:
-        return _for_the_auction(case, rng)
+        return dataclasses.replace(_for_the_auction(case, rng), changes_radio_key=seed >= FIRST_NEW_KEY_SEED)
     if seed >= FIRST_HARSH_SEED:
         return _for_the_stations(case, rng)
     return dataclasses.replace(case, slow_transfers=seed >= FIRST_SEED)

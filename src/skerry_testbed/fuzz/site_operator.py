@@ -75,6 +75,7 @@ class SiteOperator:
         """Every version that it has signed for the site."""
         machines = {node: Machine(self.plans[0], "") for node in fleet_setup.nodes}
         self._deployment = Deployment(simulation, machines, self._on_refusal)
+        self._deployment.key_follows_plan = case.changes_radio_key
         self.counts = self._deployment.counts
         self.complaints: list[tuple[str, str]] = []
         """A clause and a story for each fault that it has seen and the checker can't."""
@@ -333,6 +334,9 @@ class SiteOperator:
 
     def _sign(self, earlier: list[SignedPlan], settings: Settings | None = None) -> SignedPlan:
         draft = Draft(self._layout, self._nodes, settings or self._settings)
+        if earlier and self._case.changes_radio_key and self._rng.random() < 0.5:
+            draft = draft._replace(new_radio_key=True)
+            self._count("change the radio's key")
         plan = site_plan.successor(draft, [signed.plan for signed in earlier])
         self._record(plan)
         return SignedPlan.sign(plan, self._key)

@@ -57,6 +57,8 @@ class Deployment:
     ) -> None:
         self.machines = machines
         self.counts: Counter[str] = Counter()
+        self.key_follows_plan = False
+        """Whether that one key changes whenever a plan changes the radio's."""
         self._simulation = simulation
         self._on_refusal = on_refusal
         self._processes: dict[NodeId, _Process] = {}
@@ -145,6 +147,8 @@ class Deployment:
         if (key := plan.floor_key()) not in self._floors:
             self._floors[key] = plan.floor()
         context.floor, context.robots = self._floors[key], plan.existing(Kind.ROBOT).keys()
+        if self.key_follows_plan:
+            context.site_key = plan.radio_key_id
         parts.induct_config.hosts = parts.eject_config.hosts = plan.hosts()
         ejects = [name_of(eject) for eject in context.floor.eject_ids]
         self._simulation.writer.write(events.Note(context.me, "plan_held", {"ejects": ejects}))
