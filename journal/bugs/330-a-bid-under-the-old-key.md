@@ -21,14 +21,14 @@ Eight robots and a station were run 60 times in the auction's test rig, with two
 
 With 330 parked robots at Hallbrook, the longest disagreement fell in 4 seeds of 12 and was the same in the others. The worst went from 1.40 s to 1.34 s. With 30 robots its mean over 20 seeds went from 0.20 s to 0.16 s. Neither fleet broke a promise before or after.
 
-## What is left
+## What that left
 - A claim that the robot already holds lapses among the others, and not in its own view. Nor do they believe it if it changes or withdraws that claim.
 - A robot that is out of the station's range still bids.
 - The parcels that a station lists while it lacks the key itself are not seen by those that have it.
 
 ## Test
 In `tests/auction/test_revocation.py`, `test_the_nearest_robot_agrees_with_the_others_though_the_new_key_is_slow_to_reach_it` was the expected failure, and now passes.
-`test_a_robot_that_holds_a_claim_agrees_with_the_others_though_the_new_key_is_slow_to_reach_it` is expected to fail.
+`test_a_robot_that_holds_a_claim_agrees_with_the_others_though_the_new_key_is_slow_to_reach_it` passes since the second mend, below.
 
 ## Cost
 None was measured. The station would not have believed such a bid, and it named a claimant as soon as before. While its best choice waits, the robot bids at no other station either.
@@ -41,3 +41,19 @@ Accepting the old key for a while would end the bug, and was not built. A revoke
 
 ## A test that changed with it
 `test_a_node_asks_nothing_of_a_neighbour_whose_key_it_lacks` in `tests/auction/test_gossip.py` relied on such a bid to make two tables differ. It now makes that bid by hand. Its assertions are the same, and it still fails if the node asks.
+
+## The second mend
+- A robot whose neighbours all have a newer key writes nothing: no renewal, withdrawal or correction. Nobody would have believed it. Its claims now lapse in its own view when they do in the others'. If the key comes in time, it renews them at once.
+- The bitmap of [bug 436](436-forged-parcels-wake-later.md) names the plan that brought the key, and reaches the nodes that lack it from hop to hop. For up to 9 s after such word, a robot makes no new bid at a station that is out of its range.
+
+Each has a test in `tests/auction/test_revocation.py` that was seen to fail without it. The cost is that a parcel may go to a farther robot that has the key, or wait for one.
+
+## What is still left, and why
+- Two neighbours that both lack the key go on renewing. Either may be about to get it and carry the renewal across, as happens all along the front of a spreading plan. If they stopped, claims would lapse at each change of key, also in a halt.
+  `test_two_neighbours_that_lack_the_new_key_agree_with_the_others_about_their_claims` is expected to fail.
+- So does a robot in the quarter of a second before it hears of the newer key.
+- A station that lacks the key is not heard, and a robot that lacks it relays nothing to those who have it.
+
+No rule of the auction can end the last. Take two nodes with the new key, and between them one robot without it. All that this robot can make, the revoked one can make too, so nothing of its own may be believed.
+It could repeat others' frames unchanged ([bug 420](420-two-new-keys-at-once.md) has that trial), but a station that lacks the key has no such frame to tell of a pickup.
+The remaining way is to send the key ahead of the plan, in one frame. A node's wrapped key is already authentic, but says nothing of its age, so a recorded one would bring a revoked key back. It needs the plan's version in the wrapping, and a place on the disk. That was not built.

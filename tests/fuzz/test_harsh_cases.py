@@ -20,6 +20,7 @@ from skerry_testbed.fuzz import run_trial
 from skerry_testbed.fuzz.harsh_cases import (
     FIRST_AUCTION_SEED,
     FIRST_HARSH_SEED,
+    FIRST_NEW_KEY_SEED,
     draw_any_case,
     with_harsh_cases,
 )
@@ -145,6 +146,12 @@ def test_a_changed_site_with_clocks_far_apart_is_judged_on_every_promise():
     trial = run_trial(seed, STRATEGY, site_changes=True)
     assert not trial.failures and trial.reached["logical clock: far ahead"]
     assert {what[0] for what in trial.judged} == set("123456")
+
+
+def test_a_site_whose_radio_key_changes_is_judged_on_every_promise():
+    trial = run_trial(small_seed(FIRST_NEW_KEY_SEED, changes_the_site), STRATEGY, site_changes=True)
+    assert not trial.failures and trial.reached["site operator: change the radio's key"]
+    assert trial.reached["radio_forged"] and {what[0] for what in trial.judged} == set("123456")
 
 
 def test_a_seed_that_is_run_on_fails_if_a_task_never_ends(monkeypatch):
