@@ -264,13 +264,13 @@ def forge_a_parcel(rig: Rig) -> None:
 @pytest.mark.parametrize("halted", [False, True])
 def test_a_forged_parcel_draws_no_robot_that_is_bound_for_its_station_or_halted(halted: bool) -> None:
     rig = hall(190, 50, halted=False)
-    rig.members[HONEST].running = False
     forge_a_parcel(rig)
     rig.run(1)
     revoke(rig)
     rig.run(12)
-    rig.robot(HONEST, 190, halted=halted)
-    rig.members[HONEST].context.site_key = b"new key"
+    member = rig.members[HONEST]
+    member.participant = rig.strategy.bidder(member.context, member)
+    rig.place(HONEST, 190, halted=halted)
     for _ in range(300):
         rig.run(0.5)
         assert rig.view(HONEST) == {}
@@ -299,15 +299,18 @@ def test_a_station_that_was_down_when_the_key_changed_gets_bids_once_it_is_back(
     rig.run(20)
     if not by_radio:
         rig.split({OTHER_INDUCT})
-    station, robot = rig.station(OTHER_INDUCT), rig.members[HONEST]
-    rig.members[OTHER_INDUCT].context.site_key = b"new key"
+    rig.station(OTHER_INDUCT)
+    member, robot = rig.members[OTHER_INDUCT], rig.members[HONEST]
+    member.context.site_key = b"new key"
+    member.participant = station = rig.strategy.auctioneer(member.context, member)  # it starts with that key
+    station.open(1, member.now)
     rig.run(1)
     rig.offer("a", at=OTHER_INDUCT)
     for _ in range(15):
         rig.run(0.2)
         if not by_radio:
-            station.on_dock_sync(robot.participant.dock_sync(robot.now), rig.members[OTHER_INDUCT].now)
-            robot.participant.on_dock_sync(station.dock_sync(rig.members[OTHER_INDUCT].now), robot.now)
+            station.on_dock_sync(robot.participant.dock_sync(robot.now), member.now)
+            robot.participant.on_dock_sync(station.dock_sync(member.now), robot.now)
     assert rig.view(HONEST) == rig.view(OTHER_INDUCT) == {"a": HONEST}
 
 

@@ -149,7 +149,7 @@ def test_a_changed_site_with_clocks_far_apart_is_judged_on_every_promise():
 
 
 def test_a_site_whose_radio_key_changes_is_judged_on_every_promise():
-    trial = run_trial(small_seed(FIRST_NEW_KEY_SEED, changes_the_site), STRATEGY, site_changes=True)
+    trial = run_trial(FIRST_NEW_KEY_SEED + 84, STRATEGY, site_changes=True)
     assert not trial.failures and trial.reached["site operator: change the radio's key"]
     assert trial.reached["radio_forged"] and {what[0] for what in trial.judged} == set("123456")
 
