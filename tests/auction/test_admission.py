@@ -40,26 +40,58 @@ def test_a_burst_is_listed_as_fast_as_it_is_claimed() -> None:
     assert listed(rig) == FLOOD[:24]
 
 
-def test_a_flood_is_paced_from_its_first_parcels_while_the_rest_are_being_saved() -> None:
+def test_nothing_is_listed_while_a_flood_is_being_saved_and_it_is_paced_afterwards() -> None:
+    """Bug 64."""
     rig = hall(*range(10, 70), halted=False)
     station = rig.members[INDUCT].participant
     station.expect(40)
     rig.offer(*FLOOD[:6])
     rig.run(CONFIG.pace_s / 2)
-    assert listed(rig) == FLOOD[:1]
     rig.offer(*FLOOD[6:46])
     rig.run(CONFIG.pace_s)
     station.expect(0)
-    rig.run(2 * CONFIG.pace_s)
-    assert len(listed(rig)) in (3, 4)
+    rig.run(1.2)
+    assert not rig.tasks
+    rig.run(2 * CONFIG.pace_s + 0.4)
+    assert len(listed(rig)) in (2, 3)
 
 
-def test_a_few_tasks_that_are_being_saved_hold_nothing_back() -> None:
+def test_a_flood_that_is_saved_one_task_at_a_time_is_not_listed_meanwhile() -> None:
+    """Bug 64. Until its backlog is large, nothing tells it from a burst."""
+    rig = hall(*range(10, 70), halted=False)
+    rig.run(1)
+    for task in FLOOD[:50]:
+        rig.members[INDUCT].participant.expect(2)
+        rig.offer(task)
+        rig.run(0.03)
+    assert not rig.tasks
+
+
+def test_a_task_that_is_being_saved_holds_nothing_back() -> None:
+    rig = hall(*range(10, 40), halted=False)
+    rig.members[INDUCT].participant.expect(1)
+    rig.offer(FLOOD[0])
+    rig.run(0.02)
+    assert listed(rig) == FLOOD[:1]
+
+
+def test_a_few_tasks_are_listed_together_just_after_the_last_has_been_saved() -> None:
+    rig = hall(*range(10, 40), halted=False)
+    rig.run(1)
+    rig.offer(*FLOOD[:6])
+    rig.run(0.17)
+    assert listed(rig) == FLOOD[:6]
+
+
+def test_tasks_that_cannot_be_saved_hold_listings_back_only_for_a_while() -> None:
     rig = hall(*range(10, 40), halted=False)
     rig.members[INDUCT].participant.expect(6)
     rig.offer(*FLOOD[:6])
-    rig.run(0.02)
+    rig.run(6.1)
     assert listed(rig) == FLOOD[:6]
+    rig.offer(FLOOD[6])
+    rig.run(0.02)
+    assert listed(rig) == FLOOD[:7]
 
 
 @pytest.mark.parametrize("after_s", [0.0, 1.0, 2.0])

@@ -29,7 +29,7 @@ _BETWEEN_SAVES_S = 0.15
 """Tasks are saved in batches, so a run is over only after a pause this long."""
 _FLOOD = 1.6
 _AFTER_FLOOD_S = 1.5
-"""The pause that ends a run with so many times a large backlog, since other stations may still be saving."""
+"""The pause after saving so many times a large backlog, since other stations may still be saving theirs."""
 _LONGEST_RUN_S = 6.0
 """Tasks that keep coming, or can't be saved, hold listings back for no longer than this."""
 _BURST_S = 0.7
@@ -53,7 +53,8 @@ class Admission:
         if (saving or waiting > self._waiting) and backlog > _SMALL_BACKLOG:
             if logical_now_s > self._run_ends_s and not self._was_saving:
                 self._run_began_s = logical_now_s
-            pause_s = _AFTER_FLOOD_S if backlog > _FLOOD * self._config.large_backlog else _BETWEEN_SAVES_S
+            is_saving_flood = saving and backlog > _FLOOD * self._config.large_backlog
+            pause_s = _AFTER_FLOOD_S if is_saving_flood else _BETWEEN_SAVES_S
             self._run_ends_s = max(self._run_ends_s, logical_now_s + pause_s)
         self._was_saving = saving > 0 and backlog > _SMALL_BACKLOG
         if waiting != self._waiting:
