@@ -508,7 +508,9 @@ def test_a_move_is_recorded_as_soon_as_it_binds(monkeypatch: pytest.MonkeyPatch)
     """Were the stations to crash before it is established, the history would not say whom they wait for."""
     site, said = FakeSite(7, robots=0), []
     site.run(2)
-    monkeypatch.setattr(site.hardware[HOME], "event", lambda ev, **fields: said.append(fields))
+    monkeypatch.setattr(
+        site.hardware[HOME], "event", lambda ev, **fields: ev == "replicas" and said.append(fields)
+    )
     site.replan("aabcdef")
     site.crash(HOME)
     site.start(HOME)

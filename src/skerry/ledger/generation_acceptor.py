@@ -11,6 +11,7 @@ from skerry.net.wire import replication as wired
 from skerry.net.wire.replication import NO_BALLOT, Ballot, Generation, ReplicaMessage, ReplicaStatus
 
 _PATIENCE_S = (1.0, 1.0, 2.0, 4.0, 8.0)  # by the number of promises that have come to nothing
+LONGEST_PATIENCE_S = _PATIENCE_S[-1]
 
 
 class Acceptor:
@@ -48,9 +49,10 @@ class Acceptor:
         metadata = self._storage.metadata
         self._send(node, wired.Polled(self._owner, metadata.generation, metadata.promised, False, 0, refused))
 
-    def on_poll(self, sender: NodeId, nonce: int, now: float) -> None:
+    def on_poll(self, sender: NodeId, nonce: int, now: float, *, working: bool) -> None:
         metadata, busy = self._storage.metadata, now < self.busy_until and sender != self._proposer
-        self._send(sender, wired.Polled(self._owner, metadata.generation, metadata.promised, busy, nonce))
+        generation, promised = metadata.generation, metadata.promised
+        self._send(sender, wired.Polled(self._owner, generation, promised, busy, nonce, working=working))
 
     def accept(self, sender: NodeId, prepare: wired.Prepare, now: float) -> bool:
         """If it returns True, the caller is to leave its generation, sync the disk, and call `promise`."""
@@ -103,8 +105,11 @@ class Acceptor:
 
     def on_page(self, page: wired.RowPage, now: float) -> None:
         if self._installing and self._holds(page.ballot):
-            self.busy_until = now + self.patience_s
-            self._installing[1].on_page(page)
+            transfer = self._installing[1]
+            before = transfer.progress
+            transfer.on_page(page)
+            if transfer.progress != before:
+                self.busy_until = now + self.patience_s
 
     def step(self, now: float) -> float:
         if self._ballot == NO_BALLOT:

@@ -115,6 +115,11 @@ class Transfer:
         self._span = len(base.rows)
         self._early: dict[Position, RowPage] = {}  # pages that overtook the one before them
 
+    @property
+    def progress(self) -> tuple[Position, int]:
+        """A page that leaves this as it was is no sign of life: a bad link may pass only the small ones."""
+        return self._after, self._span
+
     def request(self, now: float) -> FetchRows:
         self.due = now + _RETRY_S
         upto = self._base.reach(self._after, self._span)

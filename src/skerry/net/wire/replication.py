@@ -80,6 +80,7 @@ class _About(_Message, frozen=True):
 
 class Poll(_About, frozen=True, tag=52):
     nonce: int = 0
+    outside: Ballot = NO_BALLOT  # the sender is outside this generation, and asks the addressee to propose
 
 
 class Polled(_About, frozen=True, tag=53):
@@ -90,6 +91,7 @@ class Polled(_About, frozen=True, tag=53):
     busy: bool  # another proposer's change of generation is under way
     nonce: int = 0
     refused: Ballot = NO_BALLOT
+    working: bool = False  # the sender works in that generation, which can commit without the addressee
 
 
 class Prepare(_About, frozen=True, tag=54):
