@@ -18,6 +18,7 @@ RETIRED = "this station has been retired; its mirrors answer for its tasks"
 DISK_FAILING = "the disk is full or failing"
 
 _MUST_GROW = "no task is saved until the ledger has moved to the stations that the plan gives it"
+_LOOKING = "looking for this station's ledger: waiting for"
 _NAMED_MAX = 6
 
 
@@ -88,8 +89,9 @@ class Readiness:
         if held is not self._own and not ledger.is_member:
             return f"catching up: the ledger of {name_of(ledger.owner)} is on its way here"
         if ledger.generation is None:
-            awaited = in_words(self._ledgers.awaited) or "its mirrors"
-            return f"looking for this station's ledger: waiting for {awaited}"
+            if awaited := in_words(self._ledgers.awaited):
+                return f"{_LOOKING} {awaited}. Start them, or retire any that is gone for good"
+            return f"{_LOOKING} its mirrors"
         silent = in_words(ledger.silent_peers or self._ledgers.awaited)
         if missed := ledger.indispensable_retired:
             return (

@@ -2,6 +2,8 @@
 
 A state is *settled* once a quorum has it on disk, and none of them has a later one. Any two quorums share
 more stations than may have lost their disks, so settling finds every state that was settled before.
+A quorum of a site that has grown need share no station with an earlier one. So a station answers only once
+it has a ledger, which it founds only after it has caught up with the others (`ledger/witnesses.py`).
 
 A write settles, and then posts the next version and settles that, *twice*. An earlier write that ended with
 503 may have left its word on a few disks, but only one round above a settled one. The first post may tie
@@ -18,7 +20,7 @@ from math import inf
 
 from skerry.induct.pending_requests import PendingRequests, Steps
 from skerry.induct.service_registry import ServiceRegistry
-from skerry.ledger.placement import Placement
+from skerry.ledger.local_replicas import LocalReplicas
 from skerry.ledger.quorum import LOST_DISKS_BORNE
 from skerry.model.ledger_rows import ServiceMode, ServiceState
 from skerry.model.node_names import NodeId
@@ -38,13 +40,13 @@ class RobotDrains:
         me: NodeId,
         wire: Wire,
         registry: ServiceRegistry,
-        placement: Placement,
+        ledgers: LocalReplicas,
         pending: PendingRequests,
     ) -> None:
         self._me = me
         self._wire = wire
         self._registry = registry
-        self._placement = placement
+        self._ledgers = ledgers
         self._pending = pending
         self._numbers = count()
         self._replies: dict[int, dict[NodeId, ServiceState]] = {}  # by nonce, while its request waits
@@ -53,7 +55,7 @@ class RobotDrains:
 
     @property
     def voters(self) -> set[NodeId]:
-        return self._placement.hosts.keys() - self._registry.retired
+        return self._ledgers.placement.hosts.keys() - self._registry.retired
 
     def is_drained(self, robot: NodeId) -> bool:
         """As far as this station knows."""
@@ -87,7 +89,7 @@ class RobotDrains:
         registry.learn(message.state)
         if message.is_reply:
             self._replies.get(message.nonce, {})[sender] = message.state
-        elif registry.write():
+        elif registry.write() and self._ledgers.own.generation:
             self._wire.send(
                 sender, ShareServiceState(True, message.nonce, registry.about(message.state.node))
             )

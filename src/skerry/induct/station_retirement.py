@@ -23,6 +23,7 @@ from skerry.induct.readiness import in_words
 from skerry.induct.service_registry import ServiceRegistry
 from skerry.ledger.local_replicas import LocalReplicas
 from skerry.ledger.quorum import can_commit, commit_size
+from skerry.ledger.witnesses import first_replicas, is_regrouped
 from skerry.model.ledger_rows import ServiceMode, ServiceState
 from skerry.model.node_names import NodeId, name_of
 from skerry.model.ports import NodeContext
@@ -43,7 +44,7 @@ _EJECTS_A_PING = 2
 
 class LedgerReport(NamedTuple):
     owner: NodeId
-    generation: Generation  # the latest that anybody knows of, or else where the plan puts the ledger
+    generation: Generation  # the latest that anybody knows of, or else a place where the ledger may be
     heard: set[NodeId]  # the stations in service that have answered about it
 
 
@@ -99,12 +100,20 @@ class LedgerCensus:
         return {node for node in self.in_service() if not self._has_answered(node, owner, since)}
 
     def reports(self, since: float) -> Iterator[LedgerReport]:
-        stations, placement = self.in_service(), self._ledgers.placement
+        stations = set(self.in_service())
         for owner in self._owners():
-            generation = self._latest.get(owner) or Generation(
-                NO_BALLOT, placement.choose(owner, self._registry.retired, stations.__contains__)
-            )
-            yield LedgerReport(owner, generation, set(stations) - self.silent_about(owner, since))
+            silent, known = self.silent_about(owner, since), self._latest.get(owner)
+            for generation in [known] if known else self._places_of_unknown(owner, silent):
+                yield LedgerReport(owner, generation, stations - silent)
+
+    def _places_of_unknown(self, owner: NodeId, silent: set[NodeId]) -> list[Generation]:
+        """Nobody knows of this ledger. It may be where the plan puts it, or where an earlier plan did."""
+        plan, placement, retired = self._context.plan_port, self._ledgers.placement, self._registry.retired
+        places = [placement.choose(owner, retired, lambda station: station not in retired)]
+        if owner not in retired:  # or else this was settled when it was retired
+            places.append(first_replicas(plan, placement.hosts, owner, retired))
+            places.append(tuple(sorted(silent)) if is_regrouped(plan, owner) else ())
+        return [Generation(NO_BALLOT, replicas) for replicas in places if replicas]
 
     def _ask_next(self, station: NodeId) -> None:
         unanswered = (

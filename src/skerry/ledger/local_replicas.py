@@ -2,12 +2,13 @@
 
 A disk may be old or empty, so at its start a station greets every other. Each answers with the generations
 that name the newcomer, and says whether it knows the newcomer's own ledger. That ledger is founded only if
-nobody does: the plan says where a ledger ought to be, never that it doesn't exist.
+nobody does: the plan says where a ledger ought to be, never that it doesn't exist. Nor is it founded before
+they have passed on their drains and retirements, so a station that has a ledger has caught up with its site.
 
 `witnesses.py` says whose word counts. On one or two hosts, no replica starts without the eject stations'.
 """
 
-from collections.abc import Mapping, Set
+from collections.abc import Callable, Mapping, Set
 from math import inf
 
 from skerry.ledger.environment import ReplicaEnvironment
@@ -15,7 +16,7 @@ from skerry.ledger.failure_detector import FailureDetector
 from skerry.ledger.placement import Hosts, Placement
 from skerry.ledger.replica import Replica
 from skerry.ledger.storage import LedgerStorage, owners_in
-from skerry.ledger.witnesses import PlanWitnesses, one_may_be_silent
+from skerry.ledger.witnesses import PlanWitnesses, is_covered, is_regrouped, one_may_be_silent
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Disk, NodeContext
 from skerry.net.wire.messages import Wire
@@ -37,7 +38,10 @@ class LocalReplicas:
         stored: Mapping[str, bytes],
         hosts: Hosts,
         replace_after_s: float,
+        has_told_all: Callable[[NodeId], bool],
     ) -> None:
+        """`has_told_all` says whether a station has echoed the drains and retirements that this one has."""
+        self._has_told_all = has_told_all
         self.placement = Placement(hosts)
         detector = FailureDetector(wire, replace_after_s)
         retired: set[NodeId] = set()
@@ -72,6 +76,7 @@ class LocalReplicas:
         # Those that have not answered the greeting, the nearest in the ring first.
         self._awaited = dict.fromkeys(node for node in others if node not in self._env.retired)
         self._greeted_back: set[NodeId] = set()
+        self._founded: set[NodeId] = set()  # those that have answered, and have ledgers of their own
         self._greet_at = -inf
         self._consider_founding()
 
@@ -165,8 +170,10 @@ class LocalReplicas:
             self._on_hello(sender)
         elif isinstance(message, HelloReply):
             env.detector.clear(sender)
-            if self.own.generation or not message.knows_your_ledger:
+            if self.own.generation or (message.has_told_you_all and not message.knows_your_ledger):
                 self._awaited.pop(sender, None)
+                if message.has_own_ledger:
+                    self._founded.add(sender)
                 self._consider_founding()
         elif env.context.floor.knows(owner := message.owner):
             env.detector.clear(sender)
@@ -203,7 +210,8 @@ class LocalReplicas:
         wire, theirs = self._env.wire, self._replicas.get(sender)
         for replica in self._replicas.values():
             replica.on_greeting(sender)
-        wire.send(sender, HelloReply(theirs is not None and theirs.generation is not None))
+        knows_theirs = theirs is not None and theirs.generation is not None
+        wire.send(sender, HelloReply(knows_theirs, self._has_told_all(sender), bool(self.own.generation)))
         if sender in self._awaited and sender not in self._greeted_back:
             self._greeted_back.add(sender)  # it has only just started: no need to wait for the timer
             wire.send(sender, Hello())
@@ -225,8 +233,15 @@ class LocalReplicas:
     def _nobody_knows_own_ledger(self) -> bool:
         if self.own.generation or len(self._awaited) > 1:
             return False
-        as_old = self._env.context.plan_port.inducts_as_old_as(self._env.me)
-        return not self._awaited or one_may_be_silent(self.placement.hosts, as_old, self._env.retired)
+        return all(map(self._can_do_without, self._awaited))
+
+    def _can_do_without(self, silent: NodeId) -> bool:
+        env, plan = self._env, self._env.context.plan_port
+        return (
+            one_may_be_silent(self.placement.hosts, plan.inducts_as_old_as(env.me), env.retired)
+            and not is_regrouped(plan, env.me)
+            and is_covered(plan, silent, env.in_service() - {env.me, silent}, self._founded)
+        )
 
     def _open(self, owner: NodeId, stored: Mapping[str, bytes]) -> Replica:
         storage = self._storages[owner] = LedgerStorage(self._env.context.recorder, self._disk, stored, owner)

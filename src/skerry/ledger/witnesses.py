@@ -8,11 +8,14 @@
     to conclude that            it takes
     a mirror is in step         its acknowledgement, since its last greeting (`Replication.doubt`)
     a ledger never existed      every station in service, or all but one (`one_may_be_silent`)
+    an added station has every  those same stations, of which three knew all that the silent one knew
+    drain and retirement        (`is_covered`)
     a generation is the latest  a recovery quorum (`quorum.py`) of its witnesses (`witnesses_among`), or else
                                 every station in service
     the site has not grown      on one or two hosts, most of the eject stations (`PlanWitnesses`)
 
-A station that lacks the evidence waits for it, however long that takes, and says for whom.
+A new plan moves no data by itself, so a station is no witness of the time before it came. A station that
+lacks the evidence waits for it, however long that takes, and says for whom.
 """
 
 from collections.abc import Collection, Iterable, Mapping, Set
@@ -21,7 +24,7 @@ from itertools import islice
 from skerry.ledger.placement import ENOUGH_REPLICAS, Hosts, Placement
 from skerry.ledger.quorum import LOST_DISKS_BORNE, lost_disks
 from skerry.model.node_names import NodeId, number_of
-from skerry.model.ports import NodeContext
+from skerry.model.ports import NodeContext, PlanPort
 from skerry.net.wire.messages import Ping, Wire
 from skerry.net.wire.replication import NO_BALLOT, Generation, ReplicaStatus
 
@@ -37,6 +40,28 @@ def one_may_be_silent(hosts: Hosts, as_old: Collection[NodeId], retired: Set[Nod
     """
     placement = Placement({station: hosts[station] for station in hosts if station in as_old})
     return min(placement.size(), placement.size(retired)) >= ENOUGH_REPLICAS
+
+
+def is_regrouped(plan: PlanPort, owner: NodeId) -> bool:
+    """Its ledger may still be on fewer stations than the present hosts suggest, and on any of them."""
+    return number_of(owner) < plan.inducts_regrouped
+
+
+def is_covered(plan: PlanPort, silent: NodeId, answered: Set[NodeId], founded: Set[NodeId]) -> bool:
+    """Whether those that have answered know of every drain and retirement that the silent station knows of.
+
+    It may have saved those in the smallest site that it was in. A station that was added later has them only
+    once it has `founded` its ledger, for which it needed this same evidence.
+    """
+    as_old = plan.inducts_as_old_as(silent)
+    return sum(node in as_old or node in founded for node in answered) > LOST_DISKS_BORNE
+
+
+def first_replicas(plan: PlanPort, hosts: Hosts, owner: NodeId, retired: Set[NodeId]) -> tuple[NodeId, ...]:
+    """Where a ledger is that has never moved to the stations which were added after its owner."""
+    as_old = plan.inducts_as_old_as(owner)
+    first = {station: host for station, host in hosts.items() if station in as_old}
+    return Placement(first).choose(owner, retired, lambda station: station not in retired)
 
 
 def witnesses_among(

@@ -72,6 +72,8 @@ class Hello(_Message, frozen=True, tag=50):
 
 class HelloReply(_Message, frozen=True, tag=51):
     knows_your_ledger: bool
+    has_told_you_all: bool = True  # the greeter has echoed every drain and retirement that this one knows of
+    has_own_ledger: bool = False
 
 
 class _About(_Message, frozen=True):
