@@ -582,3 +582,22 @@ def test_a_ledger_that_has_yet_to_grow_is_excused_only_while_it_cannot_move() ->
     assert not grown(*(event for mirror in MIRRORS for event in crashed(mirror, 50, 900)))
     assert grown() == grown(*crashed(EJECT, 30, 90)) == grown(*crashed(MIRRORS[0], 50, 900)) == NEEDLESS
     assert grown(moved, *crashed(EJECT, 50, 900)) == grown(moved, *lost) == NEEDLESS
+
+
+def test_a_new_station_is_excused_only_while_a_silent_one_may_alone_know_of_something() -> None:
+    """Bugs 467 and 469. Each plan has a letter for each station's host, or a space if it lacks that one."""
+
+    def founding(silent: int, *plans: str, founded: tuple[int, ...] = ()) -> Broken:
+        events: list[Event] = [Note(INDUCT, "replanned", {}, t=0)]
+        for t, letters in enumerate(plans):
+            hosts = {name_of(INDUCT + number): host for number, host in enumerate(letters) if host != " "}
+            events.append(Note(INDUCT, "plan_signed", {"hosts": hosts}, t=t))
+        for name in (name_of(INDUCT + number) for number in founded):
+            events.append(Note(INDUCT, "replicas", {"induct": name, "groups": [[name]]}, t=5))
+        return refused(*events, *crashed(INDUCT + silent, 0, 900))
+
+    assert not founding(5, "     f", "abcdef") and not founding(5, "   def", "abcdef")
+    assert founding(5, "  cdef", "abcdef") == founding(4, "     f", "abcdef", founded=(5, 1, 2)) == NEEDLESS
+    assert founding(5, "     f", "abcdef", founded=(1, 2, 3)) == NEEDLESS
+    assert not founding(5, "abcabc", "abcdef")
+    assert founding(5, "aaaaaa", "abcdef") == founding(5, "abcdeg", "abcdef") == NEEDLESS

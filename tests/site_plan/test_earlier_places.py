@@ -55,7 +55,7 @@ def spread_while_stopped():
     for station in site.inducts:
         site.crash(station, "empty" if station in (HOME, emptied) else "kept", inf if station == late else 1)
     move(site, "abcdef")
-    site.plan.inducts_regrouped = plan_after("abcabc", "abcdef").inducts_regrouped
+    site.plan.inducts_regrouped = len(site.inducts)
     site.run(15)
     return site, late
 
@@ -68,6 +68,11 @@ def test_a_station_founds_no_second_ledger_after_its_site_has_got_more_hosts():
     site.start(late)
     site.run(10)
     assert site.outcome("p") == "cancelled"
+
+
+def test_nor_is_the_silent_one_retired_meanwhile():
+    site, late = spread_while_stopped()
+    assert retire(site, late).code is StatusCode.CONFLICT
 
 
 def test_a_station_is_not_retired_while_it_may_hold_the_only_copy_of_its_ledger():
@@ -124,6 +129,23 @@ def test_added_stations_wait_for_the_only_one_that_knows_the_drains(then):
         assert retire(site, HOME, FIRST, accept_loss=True).code is StatusCode.OK
     site.run(3)
     assert saves(site, FIRST) and knows_the_drain(site, FIRST) == (then == "returns")
+
+
+@pytest.mark.parametrize("first", [2, 3])
+def test_they_wait_for_one_of_two_or_three_since_the_others_may_be_on_old_disks(first):
+    site = site_of(first, room_for=6)
+    site.back_up()
+    site.vehicles[ROBOT] = None
+    assert site.ask(HOME, "drain_robot", ROBOT, True).code is StatusCode.OK
+    site.crash(HOME)
+    for station in site.inducts[1:]:
+        site.crash(station, "old", 0.1)
+    site.run(1)
+    grow(site, 6 - first)
+    assert not saves(site, HOME + 5), "it would load a drained robot"
+    site.start(HOME)
+    site.run(3)
+    assert saves(site, HOME + 5) and knows_the_drain(site, HOME + 5)
 
 
 def test_nor_does_a_second_growth_make_witnesses_of_those_that_still_wait():

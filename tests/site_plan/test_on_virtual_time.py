@@ -160,9 +160,11 @@ def test_stations_that_were_added_later_cannot_vouch_that_a_ledger_never_existed
     assert site.submit("P", EJECT) is StatusCode.OK and site.read("P").status.state == "delivered"
 
 
-def test_a_station_that_is_added_as_one_of_five_founds_its_ledger_while_another_is_silent():
-    site, newest = Site("EEEEE..S", "induct-2", "induct-3", "induct-4"), HOME + 4
-    site.simulation.inject(FaultSpec(kind="crash", for_s=60), [HOME + 1])
+@pytest.mark.parametrize(("first", "silent"), [(2, 2), (4, 1)], ids=["an added one", "one of the first four"])
+def test_a_station_that_is_added_as_one_of_five_founds_its_ledger_while_another_is_silent(first, silent):
+    """It does wait for one of the first two, which may be all that knows of a drain (bug 469)."""
+    site, newest = Site("EEEEE..S", *(f"induct-{number}" for number in range(first, 5))), HOME + 4
+    site.simulation.inject(FaultSpec(kind="crash", for_s=60), [HOME + silent])
     site.apply()
     site.run(15)
     answer = site.ask(

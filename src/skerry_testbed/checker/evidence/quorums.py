@@ -218,7 +218,8 @@ class Quorums:
         """A station with a new disk can't tell a new ledger from one that it has forgotten, so it waits
         until all the others in the plan have answered. One may be silent if any earlier ledger had five
         replicas: if the stations of the first plan that had this one are on five hosts, with and without
-        the retired. But a ledger that is now planned on fewer than five needs each of those."""
+        the retired. But a ledger that is now planned on fewer than five needs each of those.
+        Nor is one spared that `_may_alone_know` of something."""
         own = self._own
         absences = {node: self._outages.away(node, [own]) for _, hosts in self._plans for node in hosts}
         first = next((hosts for _, hosts in self._plans if own in hosts), {})
@@ -236,11 +237,25 @@ class Quorums:
             one_is_spared = all(map(_are_enough, (as_old, left))) and (
                 _are_enough(in_service) or not is_mirror
             )
-            return cannot_ask or len(silent) > one_is_spared
+            is_missed = any(self._may_alone_know(node, t) for node in silent)
+            return cannot_ask or is_missed or len(silent) > one_is_spared
 
         changes = [*(since for since, _ in self._plans), *(t + _RETIRING_S for t in self._granted_s.values())]
-        changes += self._granted_s.values()
+        changes += [*self._granted_s.values(), *(moves[0][0] for moves in self._all_moves if moves)]
         return 0.0, _first_chance([*_when(hindered, absences, changes), *self._checking_plan(own)], 0.0)
+
+    def _may_alone_know(self, silent: NodeId, t: float) -> bool:
+        """Of this ledger, if its owner has been on other hosts, three or more, that stations shared. Or of a
+        drain, unless three others were in the silent station's first plan or have founded their ledgers."""
+        plans = [hosts for since, hosts in self._plans if since <= t]
+        for old, new in pairwise(plans):
+            were_shared = _HOSTS_KEPT_APART <= len(set(old.values())) < len(old)
+            if self._own in old and were_shared and not old.items() <= new.items():
+                return True
+        first = next(hosts for hosts in plans if silent in hosts)
+        founded = {owner for owner, moves in self._moves_of.items() if moves and moves[0][0] <= t}
+        others = plans[-1].keys() - self._granted(t) - {self._own, silent}
+        return len(others & {*first, *founded}) < _LOSSES_THAT_MAY_STOP_IT
 
     def _too_few(self, sizes: Mapping[int, int], out: Callable[[NodeId], list[Span]]) -> list[Span]:
         def short(t: float, gone: set[NodeId]) -> bool:
