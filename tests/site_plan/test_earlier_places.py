@@ -6,6 +6,7 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
+from skerry.induct.station_retirement import LedgerCensus
 from skerry.model.ledger_rows import ServiceMode
 from skerry.model.tasks import StatusCode, TaskRequest
 from skerry.net.authenticated_channel import Channel
@@ -72,7 +73,8 @@ def test_a_station_founds_no_second_ledger_after_its_site_has_got_more_hosts():
 
 def test_nor_is_the_silent_one_retired_meanwhile():
     site, late = spread_while_stopped()
-    assert retire(site, late).code is StatusCode.CONFLICT
+    with patch.object(LedgerCensus, "_owners", lambda census: [HOME]):  # other ledgers need it too
+        assert retire(site, late).code is StatusCode.CONFLICT
 
 
 def test_a_station_is_not_retired_while_it_may_hold_the_only_copy_of_its_ledger():
