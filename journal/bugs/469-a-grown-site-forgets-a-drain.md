@@ -20,6 +20,7 @@ Once three of the added stations have ledgers, the first station is needed no mo
 
 `test_a_station_that_is_added_as_one_of_five_founds_its_ledger_while_another_is_silent` required that a site of two which grows to five serves while one of the two is silent. That gives this bug if the other is on an old disk, which no station can tell.
 It now has an added station silent, or one of a first four. The checker's rule for a needless 503 excuses the new wait, and no more.
+`is_covered` also prevents [bug 3](03-a-second-founding-after-retirements.md), so `tests/ledger/test_planted_witnesses.py` now takes out both rules to plant that.
 
 ## Cost
 Stations that are added to a site of up to three answer 503 while one of those is down, until it is back or written off. The ledgers of such a site stand still then anyway.

@@ -25,6 +25,7 @@ def retired_stations_count_at_a_founding(patch: pytest.MonkeyPatch) -> None:
         "one_may_be_silent",
         lambda hosts, old, _: witnesses.one_may_be_silent(hosts, old, set()),
     )
+    patch.setattr(local_replicas, "is_covered", lambda *_: True)  # it leaves the retired out too
 
 
 @pytest.mark.full
