@@ -95,13 +95,19 @@ class Station(_Record):
     ] = None
     epoch: int = 0
     queue: Annotated[int, _doc("How many waiting parcels it holds before it refuses.")] = 0
-    waiting: int = 0
-    carried: int = 0
+    waiting: Annotated[int | None, _doc("Null while it is catching up, and so doesn't know.")] = None
+    carried: Annotated[int | None, _doc("Likewise.")] = None
     overdue: Annotated[int, _doc("Also those of retired stations whose ledgers it has taken over.")] = 0
     unfetched: Annotated[int, _doc("Waiting parcels whose line has not moved for `give_up_s`.")] = 0
     mirrors: Annotated[tuple[str, ...], _doc("The stations that answer for this one while it is down.")] = ()
     mirrors_in_step: int = 0
     ledgers: Annotated[tuple[Ledger, ...], _doc("All that this station holds, its own among them.")] = ()
+    retired: Annotated[tuple[str, ...], _doc("The induct stations that it knows to be retired.")] = ()
+    written_off: Annotated[tuple[str, ...], _doc("Those of them whose loss was accepted.")] = ()
+
+    @property
+    def is_full(self) -> bool:
+        return self.waiting is not None and self.waiting >= self.queue > 0
 
     @property
     def down(self) -> bool:

@@ -379,3 +379,34 @@ def test_a_stopped_site_whose_disks_are_elsewhere_is_not_taken_for_one_that_neve
         site.run("plan", "apply", "--yes", "--accept", one)[0] for one in ("site-stopped", "never-started")
     ]
     assert statuses == [1, 0]
+
+
+def test_an_old_copy_of_the_folder_makes_no_key_file_that_lacks_the_key_in_use(site, tmp_path):
+    old = shutil.copytree(site.folder.path, tmp_path / "old")
+    assert site.run("keys", "new", "eject-0")[0] == site.run("plan", "apply", "--yes")[0] == 0
+    status, said = site.run("keys", "new", "eject-0", folder=old)
+    assert (status, "lacks the key" in said) == (2, True)
+    shutil.copy(site.folder.path / "eject-0.key", old)
+    assert site.run("keys", "new", "eject-0", folder=old)[0] == 0
+
+
+@pytest.mark.parametrize("goes_on", [False, True])
+def test_two_commands_that_make_one_edit_in_other_bytes_sign_one_plan(site, tmp_path, monkeypatch, goes_on):
+    other, agree = shutil.copytree(site.folder.path, tmp_path / "other"), Rollout.agree
+    for folder, lines in ((site.folder.path, "{0}{1}"), (other, "{1}{0}")):
+        text = (folder / "site.toml").read_text()
+        edit = lines.format("grace_s = 15\n", "overdue_s = 8\n")
+        (folder / "site.toml").write_text(text.replace("[induct]\n", f"[induct]\n{edit}"))
+
+    def after_the_other(*arguments):
+        monkeypatch.setattr(Rollout, "agree", agree)
+        assert site.run("plan", "apply", "--yes", folder=other)[0] == 0
+        if goes_on:
+            assert site.run("plan", "close", "eject-0", folder=other)[0] == 0
+            assert site.run("plan", "apply", "--yes", folder=other)[0] == 0
+        return agree(*arguments)
+
+    monkeypatch.setattr(Rollout, "agree", after_the_other)
+    assert site.run("plan", "apply", "--yes")[0] == 0
+    assert site.folder.plan().data == SiteFolder(other).plan().data
+    assert ("would undo somebody's change" in site.run("plan", "diff")[1]) == goes_on

@@ -4,7 +4,7 @@ from unittest.mock import Mock
 from urllib.parse import parse_qs, urlsplit
 
 from skerry.cli.plan_change import SiteChange
-from skerry.client.transport import Reply
+from skerry.client.transport import HeldLedgers, Reply
 from skerry.model.node_names import Kind
 
 
@@ -12,7 +12,9 @@ def find_task(answer):
     change = SiteChange(Mock())
     change._rollout, change.running = Mock(answering=list), Mock()
     change._transport = Mock(
-        inducts=[], insist_at_any=lambda _, __, path: answer(parse_qs(urlsplit(path).query))
+        inducts=[],
+        held_ledgers=lambda _: HeldLedgers([], are_all=False),
+        insist_at_any=lambda _, __, path: answer(parse_qs(urlsplit(path).query)),
     )
     return change._find_task([Kind.INDUCT + 0], ("waiting", "claimed"), {})
 

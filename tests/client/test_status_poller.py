@@ -16,12 +16,18 @@ class Hub:
         self.heard = {name: {} for name in self.started}
         self.down, self.drained = set(), []
         self.details = {}
+        self.overrides = {}  # fields of an answer, by station and path
         self.poller = StatusPoller(self, lambda: self.now)
 
     def each(self, call):
         return {name: call(name) for name in self.started}
 
     def ask(self, name, method, path, *_):
+        reply = self._usual_answer(name, path)
+        override = self.overrides.get((name, path.partition("?")[0]), {})
+        return override if isinstance(override, Reply) else Reply(reply.status, reply.body | override)
+
+    def _usual_answer(self, name, path):
         if name in self.down:
             return Reply(0, {"detail": "no answer"})
         heard, listening = self.heard[name], {"listening_s": self.now - self.started[name]}
@@ -139,3 +145,23 @@ def test_a_drain_hides_no_other_trouble_of_its_station():
 def test_parcels_that_no_robot_fetches_are_a_problem() -> None:
     station = Station(name="induct-0", phase="serving", ready=True, unfetched=2)
     assert [one.text for one in problems_of([station], [], [])] == ["has 2 parcels that no robot fetches"]
+
+
+def test_a_retired_station_s_old_drain_hides_no_dead_robot():
+    hub = Hub()
+    hub.overrides["induct-0", "/v1/station"] = {"retired": ["induct-1"]}
+    hub.overrides["induct-1", "/v1/robots"] = {"drained": ["robot-1"]}
+    assert hub.at(100, ["robot-0", "eject-0"]) == [("robot_silent", "robot-1")]
+
+
+def test_a_station_that_was_retired_before_it_ever_started_is_not_down():
+    hub = Hub()
+    hub.overrides["induct-0", "/v1/station"] = {"retired": ["induct-1"]}
+    hub.down = {"induct-1"}
+    assert hub.at(100, ALL) == []
+
+
+def test_it_is_a_problem_if_nobody_could_be_checked_for_want_of_the_floor():
+    hub = Hub()
+    hub.overrides["induct-0", "/v1/floor"] = Reply.problem(0, "no answer")
+    assert hub.at(100) == [("station_down", "induct-0")]

@@ -42,9 +42,9 @@ def list_stations(folder, *numbers):
     (folder / "endpoints.json").write_text(json.dumps({"inducts": inducts, "token": "t"}))
 
 
-def station(name, *ledgers):
+def station(name, *ledgers, **more):
     held = [{"induct": induct, "replicas": replicas} for induct, replicas in ledgers]
-    return httpx.Response(200, json={"name": name, "phase": "serving", "ledgers": held})
+    return httpx.Response(200, json={"name": name, "phase": "serving", "ledgers": held, **more})
 
 
 @pytest.fixture
@@ -257,3 +257,110 @@ def test_a_refused_read_says_nothing_of_a_change_that_is_being_repeated(hub, ans
     for answers["induct-0"] in (lambda request: found if request.method == "GET" else LOST, 401):
         with pytest.raises(Unknown):
             hub.cancel("P", "induct-0")
+
+
+def holding(newest, written):
+    """A station with so many attempts of the barcode. It notes the attempt of each write."""
+
+    def answer(request):
+        attempt = int(request.url.params["attempt"]) or newest
+        if request.method == "GET":
+            return httpx.Response(200, json=task("induct-0", "waiting", attempt))
+        written.append(attempt)
+        return httpx.Response(200, json=task("induct-0", "cancelled", attempt))
+
+    return answer
+
+
+def test_a_change_that_met_an_outage_does_not_guess_between_two_attempts_either(hub, answers):
+    with pytest.raises(Unknown):
+        hub.cancel("P", "induct-0")
+    answers["induct-0"] = holding(2, written := [])
+    for _ in range(2):
+        with pytest.raises(BadInput, match="say which"):
+            hub.cancel("P", "induct-0")
+    hub.cancel("P", "induct-0", attempt=1)
+    hub.cancel("P", "induct-0")
+    assert written == [1, 2]
+
+
+def test_its_repeat_goes_ahead_if_there_is_only_one_attempt_or_none(hub, answers):
+    for barcode in "PQ":
+        with pytest.raises(Unknown):
+            hub.cancel(barcode, "induct-0")
+    answers["induct-0"] = holding(1, [])
+    assert hub.cancel("P", "induct-0").state == "cancelled"
+    answers["induct-0"] = 404
+    with pytest.raises(Refused, match="404"):
+        hub.cancel("Q", "induct-0")
+
+
+@pytest.mark.parametrize("first", [0, 1])
+def test_a_change_is_not_refused_because_its_task_has_been_forgotten_since_an_earlier_try(
+    hub, answers, first
+):
+    found = httpx.Response(200, json=task("induct-0", "waiting"))
+    answers["induct-0"] = lambda request: found if request.method == "GET" else LOST
+    with pytest.raises(Unknown):
+        hub.cancel("P", "induct-0", attempt=first)
+    answers["induct-0"] = 404
+    for _ in range(2):
+        with pytest.raises(Unknown):
+            hub.cancel("P", "induct-0", attempt=1)
+    with pytest.raises(Refused, match="404"):
+        hub.cancel("P", "induct-0", attempt=2)
+
+
+def test_nor_is_it_if_that_happens_within_one_call(hub, answers, tmp_path):
+    found = httpx.Response(200, json=task("induct-0", "waiting"))
+    answers["induct-0"] = lambda request: found if request.method == "GET" else 404
+    with pytest.raises(Unknown, match="forgotten"):
+        hub.cancel("P", "induct-0", attempt=1)
+    words = ["cancel", "P", "--induct", "induct-0", "--patience", "0", "--site", str(tmp_path)]
+    assert CliRunner().invoke(skerry, words).exit_code == 3
+
+
+def serve_after_retirements(answers, running, ledgers, **more):
+    """These stations hold those ledgers, which have no task. They are no mirrors of any other."""
+    replicas, owners = ([f"induct-{number}" for number in numbers] for numbers in (running, ledgers))
+
+    def answer(request):
+        if request.url.path == "/v1/station":
+            return station(request.url.host, *((owner, replicas) for owner in owners), **more)
+        if request.url.params["induct"] not in owners:
+            return 422
+        return httpx.Response(200, text=CAUGHT_UP) if request.url.path == "/v1/outcomes" else 404
+
+    answers |= dict.fromkeys(replicas, answer)
+
+
+def test_retired_stations_are_not_taken_for_silent_ones_that_may_hide_a_ledger(answers, tmp_path):
+    list_stations(tmp_path, *range(6))
+    serve_after_retirements(answers, range(3), range(6), retired=["induct-3", "induct-4", "induct-5"])
+    hub = Client(tmp_path, patience_s=0)
+    assert (hub.find("P"), list(hub.outcomes(follow=False))) == (([], []), [])
+
+
+def test_a_station_that_was_retired_before_it_ever_started_has_no_task(hub, answers):
+    serve_after_retirements(answers, range(3), range(3), retired=["induct-3"])
+    assert (hub.find("P"), list(hub.outcomes(follow=False))) == (([], []), [])
+    change = SiteChange(Mock())
+    change._transport, change.running = hub.transport, Mock()
+    change._rollout = Mock(answering=lambda: map(id_of, hub.inducts[:3]))
+    assert change._find_task([id_of("induct-3")], ("waiting",), {}) == ""
+
+
+@pytest.mark.parametrize(("running", "written_off"), [(2, []), (3, ["induct-3"])])
+def test_that_is_not_assumed_if_its_holders_may_be_silent_or_written_off(hub, answers, running, written_off):
+    serve_after_retirements(answers, range(running), range(3), retired=["induct-3"], written_off=written_off)
+    assert "induct-3" in hub.find("P").unanswered
+
+
+def test_one_station_that_lacks_a_new_token_holds_back_only_its_own_outcomes(hub, answers):
+    serve_after_retirements(answers, range(3), range(3))
+    answers["induct-3"] = 401
+    with pytest.raises(Unknown, match="outcomes of induct-3"):
+        list(hub.outcomes(follow=False))
+    answers |= {"induct-1": 401, "induct-2": 401}  # it has been revoked, and one station lacks that plan
+    with pytest.raises(Refused, match="401"):
+        list(hub.outcomes(follow=False))

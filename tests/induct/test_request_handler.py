@@ -118,6 +118,20 @@ def test_priority_goes_first_then_a_near_cutoff_then_the_order_of_arrival() -> N
     assert site.ask(HOME, "prioritise", "raised", 2).code is StatusCode.CONFLICT
 
 
+def test_a_cutoff_that_draws_near_while_its_parcel_waits_brings_it_forward() -> None:
+    site = FakeSite(late=[0])
+    site.submit("first")
+    site.run(1)
+    site.submit("near", cutoff=UNIX_S + 250)
+    site.submit("far", cutoff=UNIX_S + 900)
+    site.run(100)
+    assert site.auctioneers[HOME].offers == ["first", "near", "far"], "the views change with no robot there"
+    site.start(0)
+    site.run(120)
+    assert site.delivered == ["near", "first", "far"]
+    assert site.auctioneers[HOME].offers == ["first", "near", "far", "near"]
+
+
 def test_a_wrong_wall_clock_moves_a_parcel_by_a_minute_at_most() -> None:
     site = FakeSite(robots=0)
     site.submit("before", cutoff=UNIX_S + 900)

@@ -1,7 +1,15 @@
 """What stations and robots report, from which `skerry status`, the console and the metrics are made."""
 
+from datetime import UTC, datetime
+from unittest.mock import Mock
+
+from msgspec import to_builtins
+
+from skerry.cli.site_status import hub_in_words
+from skerry.client import HubStatus, Station
 from skerry.model.tasks import StatusCode
 from skerry.model.telemetry import Activity, unpack_report
+from skerry.runtime.api.metrics import Metrics
 from tests.induct.fake_site import EJECT, FIRST, HOME, FakeSite
 
 
@@ -40,3 +48,19 @@ def test_a_belt_from_which_no_robot_fetches_is_shown_until_one_does() -> None:
     site.start(0)
     site.run(5)
     assert site.get(HOME, "health").unfetched == 0
+
+
+def test_a_station_that_is_catching_up_does_not_say_that_its_belt_is_empty() -> None:
+    site = FakeSite(late=[0])
+    assert site.submit("p") is StatusCode.SAVED
+    site.crash(FIRST)
+    site.restart(HOME)
+    site.run(10)
+    health = site.get(HOME, "health")
+    assert (health.phase, health.waiting, health.carried) == ("catching_up", None, None)
+    assert b"skerry_tasks_waiting" not in Metrics(Mock(), site.config).page(health, {})
+    station = Station(name="induct-0", phase=health.phase, time=datetime.now(UTC), waiting=health.waiting)
+    assert "waiting" not in hub_in_words(to_builtins(HubStatus([station], [], [], [])))
+    site.start(FIRST)
+    site.run(10)
+    assert site.get(HOME, "health").waiting == 1

@@ -103,6 +103,16 @@ def writes_that_name_another_task(site):
         assert_problem(site.insist(method, f"{path}?induct=induct-1", json=body), 422, "ask induct-1")
         assert_problem(site.insist(method, f"{path}?atempt=2", json=body), 422, "query.atempt")
     assert_problem(site.insist("POST", "/v1/tasks?attempt=2", json=body), 422, "query.attempt")
+    assert_problem(site.insist_stamped("POST", "/v1/tasks/twice/cancel", json={"attempt": 2}), 422, "body")
+    for method, path in [
+        ("PUT", "/v1/nodes/induct-0/drain?"),
+        ("DELETE", "/v1/nodes/induct-0/drain?"),
+        ("POST", "/v1/nodes/induct-1/retire?"),
+        ("POST", "/v1/station/accept-loss?"),
+        ("POST", "/v1/station/confirm-plan?version=1&"),
+    ]:
+        assert_problem(site.insist_stamped(method, f"{path}undo=true"), 422, "query.undo")
+        assert_problem(site.insist_stamped(method, path, json={"undo": True}), 422, "body")
     task = site.insist("GET", "/v1/tasks/twice").json()
     assert (task["state"], task["eject"], task["priority"]) == ("waiting", "eject-0", 0)
     assert site.insist("POST", "/v1/tasks/twice/cancel?induct=induct-0&attempt=1").is_success

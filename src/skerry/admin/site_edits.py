@@ -22,7 +22,7 @@ from skerry.model.errors import BadInput
 from skerry.model.floor import Floor, map_text, read_floor
 from skerry.model.node_names import Kind, id_of, kind_of, name_of
 from skerry.runtime.config_files import SiteFile, read_file
-from skerry.site_plan import MemberStatus, SignedPlan
+from skerry.site_plan import MemberStatus, SignedPlan, SitePlan
 
 Aisle = tuple[int, int, int, int]
 
@@ -67,10 +67,11 @@ def add_token(folder: SiteFolder, name: str, role: Role) -> str:
     return token
 
 
-def give_new_key(folder: SiteFolder, name: str, *, without_old_key: bool = False) -> None:
+def give_new_key(folder: SiteFolder, name: str, running: SitePlan, *, without_old_key: bool = False) -> None:
+    """`running` is the stations' plan, which is newer than the folder's if that is an old copy."""
     with editing(folder, unfinished=True) as site:
         table = _table(folder, site, name)
-        if not (without_old_key or folder.has_key_in_use(id_of(name))):
+        if not (without_old_key or folder.has_key_in_use(id_of(name), running)):
             raise BadInput(
                 f"{folder.path / name}.key lacks the key that {name} runs on, so copying the new file to its "
                 "machine would stop it. Copy the machine's file here first, or use --without-old-key"

@@ -107,9 +107,9 @@ class SiteFolder:
         }
         return json.dumps(endpoints, indent=2).encode()
 
-    def has_key_in_use(self, node: NodeId) -> bool:
+    def has_key_in_use(self, node: NodeId, plan: SitePlan) -> bool:
         """Whether the node's key file here has the key that the plan lists for it, if the plan lists one."""
-        plan, path = self.plan().plan, self.path / f"{name_of(node)}.key"
+        path = self.path / f"{name_of(node)}.key"
         held = map(public_key_of, read_keys(path) if path.exists() else ())
         return not plan.has(node) or plan.nodes[node].public_key in held
 

@@ -75,7 +75,7 @@ def _in_words(body: Any) -> str:
 def _change(client: Client, found: Found, action: str, body: dict[str, str] | None = None) -> Reply:
     if isinstance(task := the_one_meant(found), Reply):
         return task
-    reply = client.transport.insist(task.induct, "POST", task_path(task.id, task.attempt, action), body)
+    reply = client.transport.change(task.induct, "POST", task_path(task.id, task.attempt, action), body)
     if reply.unknown:  # by the time of a repeat, the barcode may have come again
         return Reply.problem(reply.status, f"{reply.detail}. Repeat it with {_options_for(task)}")
     return reply

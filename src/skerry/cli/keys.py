@@ -47,7 +47,7 @@ def rotate(change: SiteChange) -> None:
 @click.option("--without-old-key", is_flag=True, help="The key in use is lost, or stays on its machine.")
 def new(node: str, folder: SiteFolder, without_old_key: bool) -> None:
     """Make a new key for one node, and write its public half into site.toml."""
-    give_new_key(folder, node, without_old_key=without_old_key)
+    give_new_key(folder, node, SiteChange(folder).running.plan, without_old_key=without_old_key)
     file = f"{folder.path / node}.key"
     step = f"add the lines of {file} to the key file on" if without_old_key else f"copy {file} to"
     click.echo(f"Next: {step} its machine, and then run `skerry plan apply`")

@@ -87,6 +87,7 @@ class SiteChange:
     patience_s: float = 0.0
     accepted: Sequence[str] = ()
     has_begun: bool = field(default=False, init=False)  # the stations may have been asked to change something
+    _own_draft_id: str = field(default="", init=False)  # the site's plan may already have later edits
 
     @cached_property
     def running(self) -> SignedPlan:
@@ -104,7 +105,7 @@ class SiteChange:
         return found
 
     def decide(self, draft: Draft, question: str | None) -> SignedPlan:
-        """Every step but the last. If it returns, the plan that it gives is the site's."""
+        """Every step but the last. The plan that it returns is the site's, and has this change."""
         found = self.check(draft)
         if found.proposed is None:
             return self.running
@@ -133,11 +134,12 @@ class SiteChange:
             theirs = "; ".join(describe(self.running.plan, chosen.plan))
             why = f"another command came first, with version {chosen.version} ({theirs})"
             _fail(REFUSED, f"{why}. Your change was not made: repeat it")
-        return own
+        self._own_draft_id = own.plan.draft_id
+        return chosen  # not `own`, since another command may have signed the same edit in other bytes
 
     def publish(self, signed: SignedPlan, edited_from: str = "") -> None:
         """`edited_from` is as for `SiteFolder.save`."""
-        self.folder.save(signed, edited_from)
+        self.folder.save(signed, edited_from or self._own_draft_id)
         spread = self._rollout.spread(signed, self.patience_s)
         behind = over_the_wire(self._rollout, spread, min(_HEAD_START_S, self.patience_s / 2))
         stations = signed.plan.existing(Kind.INDUCT, Kind.EJECT)
@@ -190,11 +192,11 @@ class SiteChange:
             _refuse_if_any(objections, UNFINISHED if own_was_proposed else REFUSED)
 
     def _find_task(self, inducts: Collection[NodeId], states: Sequence[str], only: Mapping[str, str]) -> str:
+        held = self._transport.held_ledgers(self._answering())
         for induct in map(name_of, inducts):
-            if not self.running.plan.has(id_of(induct)):
-                held = self._transport.held_ledgers(self._answering())
-                if held.are_all and induct not in held.inducts:
-                    continue
+            is_gone = not self.running.plan.has(id_of(induct)) and held.are_all and induct not in held.inducts
+            if is_gone or induct in held.never_started:
+                continue
             stations = sorted(self._answering(), key=lambda name: name != induct)  # a mirror can answer too
             after: str | None = ""
             while after is not None:  # a list for each state would miss a task that changes between them

@@ -62,10 +62,10 @@ def _lines(status: HubStatus) -> Iterator[str]:
 def _station_in_words(station: Station, shared: str) -> str:
     if not station.answers:
         return f"{station.name}: {station.phase}; {station.detail}"
-    line = (
-        f"{station.name}: {station.phase}, {station.waiting} of {station.queue} waiting, "
-        f"{station.carried} carried, {station.overdue} overdue"
-    )
+    line = f"{station.name}: {station.phase}"
+    if station.waiting is not None:
+        line += f", {station.waiting} of {station.queue} waiting, "
+        line += f"{station.carried} carried, {station.overdue} overdue"
     return "; ".join(filter(None, [line, "" if station.detail == shared else station.detail]))
 
 

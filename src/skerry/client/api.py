@@ -20,6 +20,9 @@ from skerry.model.node_names import Kind, id_of, kind_of
 from skerry.model.task_id import NEWEST
 
 _PAGE = 500
+_NOT_READ = range(0)  # a call ended before it had read which attempt was the newest
+
+_Call = tuple[str | int, ...]  # a change's arguments, but for its attempt
 
 ANY_REMOVED = "any station that was removed"
 """Among those that are unanswered, if too few stations say which ledgers they hold."""
@@ -45,7 +48,8 @@ class Client:
         token: str | None = None,
     ) -> None:
         self.transport = Transport(site, ca_file, patience_s, token)
-        self._attempts_in_doubt: dict[tuple[str | int, ...], int] = {}  # by the call that ended `Unknown`
+        self._may_mean: dict[_Call, range] = {}  # the attempts, if a call that named none ended `Unknown`
+        self._writes_in_doubt: set[tuple[_Call, int]] = set()  # each with its attempt
 
     def __enter__(self) -> Self:
         return self
@@ -100,6 +104,7 @@ class Client:
         if inducts is None:  # only now, since those reads have waited for stations that were starting
             held = self.transport.held_ledgers(among)
             replies |= self.transport.each(read, [name for name in held.inducts if name not in replies])
+            replies = {name: reply for name, reply in replies.items() if name not in held.never_started}
             if not held.are_all:
                 found.unanswered.append(ANY_REMOVED)
         is_found = any(reply.ok for reply in replies.values())
@@ -181,25 +186,54 @@ class Client:
     def _change(
         self, barcode: str, induct: str, attempt: int, method: str, action: str, **body: str | int
     ) -> Task:
-        """A write names its attempt, or a repeat of it might find a newer one than its first try did."""
+        """A write names its attempt, or a repeat of it might find a newer one than its first try did.
+
+        The task is read first even if its attempt is given, since only that tells a task that never was from
+        one that an earlier try has changed and the station has since forgotten.
+        """
         call = (barcode, induct, action, *body.values())
-        try:
-            meant = attempt or self.task(barcode, induct, among=[induct]).attempt
-        except Refused as refusal:
-            if call in self._attempts_in_doubt:
-                raise Unknown(f"an earlier try may have taken effect, though {refusal.detail}") from None
-            raise
-        if not attempt and (first := self._attempts_in_doubt.get(call, meant)) != meant:
-            raise BadInput(
-                f"{barcode}: this call for attempt {first} had no clear answer, and attempt {meant} has come "
-                "since: say which you mean with attempt="
-            )
-        reply = self.transport.insist(induct, method, task_path(barcode, meant, action), body or None)
-        if reply.unknown and not attempt:
-            self._attempts_in_doubt[call] = meant
-        elif not reply.unknown and self._attempts_in_doubt.get(call) == meant:
-            self._attempts_in_doubt.pop(call, None)
+        meant = self._attempt_meant(call, barcode, induct, attempt)
+        reply = self.transport.change(induct, method, task_path(barcode, meant, action), body or None)
+        if not reply.unknown:
+            self._writes_in_doubt.discard((call, meant))
+            self._settle(call, meant)
+        else:
+            self._writes_in_doubt.add((call, meant))
+            if not attempt:
+                self._may_mean[call] = range(meant, meant + 1)
         return reply.as_type(Task)
+
+    def _attempt_meant(self, call: _Call, barcode: str, induct: str, attempt: int) -> int:
+        try:
+            newest = self.task(barcode, induct, attempt, among=[induct]).attempt
+        except Unknown:
+            if not attempt:
+                self._may_mean.setdefault(call, _NOT_READ)
+            raise
+        except Refused as refusal:
+            first = attempt or self._may_mean.get(call, _NOT_READ).start
+            if refusal.status == HTTPStatus.NOT_FOUND and attempt:
+                self._settle(call, attempt)
+            if (call, first) in self._writes_in_doubt:
+                raise Unknown(f"an earlier try may have taken effect, though {refusal.detail}") from None
+            if refusal.status == HTTPStatus.NOT_FOUND and not attempt:
+                self._may_mean.pop(call, None)
+            raise
+        if attempt:
+            return attempt
+        if self._may_mean.get(call) is _NOT_READ:
+            self._may_mean[call] = range(1, newest + 1)
+        if self._may_mean.get(call) not in (None, range(newest, newest + 1)):
+            raise BadInput(
+                f"{barcode}: this call had no clear answer before, and attempt {newest} may have come since: "
+                "say which you mean with attempt="
+            )
+        return newest
+
+    def _settle(self, call: _Call, attempt: int) -> None:
+        """An answer about any other attempt says nothing of the one that an unanswered call meant."""
+        if attempt in self._may_mean.get(call, ()):
+            self._may_mean.pop(call, None)
 
     def _read(self, induct: str, path: str, among: Among, *, is_search: bool = False) -> Reply:
         ask = partial(self.transport.ask_ledger, induct, path, among, self.transport.stop_at())

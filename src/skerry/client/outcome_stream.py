@@ -56,9 +56,13 @@ def ledger_outcomes(
                 connected = True
                 yield event and (event[0], msgspec.json.decode(event[1], type=Task))
         except (Refused, Unknown) as error:
-            if connected or (isinstance(error, Refused) and error.status != HTTPStatus.UNPROCESSABLE_ENTITY):
+            status = error.status if isinstance(error, Refused) else None
+            if status == HTTPStatus.UNAUTHORIZED and transport.token_is_accepted():
+                failure = Unknown(f"{station} does not know this token, and so may lack the newest plan")
+            elif connected or status not in (None, HTTPStatus.UNPROCESSABLE_ENTITY):
                 raise
-            failure = failure if isinstance(failure, Unknown) else error
+            elif not isinstance(failure, Unknown):
+                failure = error
         else:
             transport.remember_replica(induct, station)
             return
@@ -143,6 +147,8 @@ class _Follower:
                 raise
             except Unknown as error:
                 if not follow and time.monotonic() >= deadline:
+                    if self.induct in self.transport.held_ledgers().never_started:
+                        return
                     raise Unknown(f"the outcomes of {self.induct} can't be read now: {error}") from None
             self.stopped.wait(retry_s)
             retry_s = min(2 * retry_s, _LAST_RETRY_S)

@@ -95,7 +95,7 @@ def _of_station(station: Station) -> Iterator[Problem]:
     elif station.mirrors_in_step < len(station.mirrors):
         text = f"has only {station.mirrors_in_step} of its {len(station.mirrors)} mirrors in step"
         yield Problem(Trouble.REPLICA_BEHIND, name, text)
-    if station.waiting >= station.queue > 0:
+    if station.is_full:
         yield Problem(Trouble.STATION_FULL, name, "is full, and turns parcels away")
     if station.unfetched:
         parcels = "1 parcel" if station.unfetched == 1 else f"{station.unfetched} parcels"

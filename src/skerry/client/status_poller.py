@@ -72,6 +72,9 @@ class StatusPoller:
         answers = self._transport.each(self._ask)
         self._stations = {name: a.station if isinstance(a, _Answers) else a for name, a in answers.items()}
         heard = {name: answer for name, answer in answers.items() if isinstance(answer, _Answers)}
+        said_retired = {name for answer in heard.values() for name in answer.station.retired}
+        held = {ledger.induct for answer in heard.values() for ledger in answer.station.ledgers}
+        self._retired |= said_retired - held  # one that never started has no ledger to show it
         for answer in heard.values():
             for ledger in answer.station.ledgers:
                 if ledger.induct not in ledger.replicas:
@@ -87,7 +90,9 @@ class StatusPoller:
         # A robot that a later plan adds has been expected only from now on.
         since = min(a.robots_at - a.robots.listening_s for a in heard.values()) if is_first else self._clock()
         self._expected_since = {name: self._expected_since.get(name, since) for name in self.floor.robots}
-        self._drained = {robot for answer in heard.values() for robot in answer.robots.drained}
+        # A retired station is told of no drain or undoing, and may not even know that it is retired.
+        if in_service := [heard[name] for name in heard.keys() - self._retired - said_retired]:
+            self._drained = {robot for answer in in_service for robot in answer.robots.drained}
         for name, answer in heard.items():
             self.answered_at[name] = answer.robots_at
             self._learn_robots(answer)
@@ -130,6 +135,8 @@ class StatusPoller:
             name = list(heard)[versions.index(version)]
             if (reply := self._transport.ask(name, "GET", "/v1/floor")).ok:
                 self.floor = reply.as_type(FloorPlan)
+            elif self.floor is None:  # no robot or eject station can be checked, which must not go unsaid
+                self._stations[name] = Station(name=name, phase="down", detail=reply.detail)
 
     def _learn_robots(self, answer: _Answers) -> None:
         self._robots_silent_after_s = answer.robots.silent_after_s

@@ -95,6 +95,7 @@ class Endpoints(msgspec.Struct, frozen=True):
 class HeldLedgers(NamedTuple):
     inducts: list[str]  # whose ledgers the stations hold
     are_all: bool  # too few are silent, or catching up, to hold another among themselves
+    never_started: Sequence[str] = ()  # retired stations that are known to have no ledger, and so no task
 
 
 class Reply(NamedTuple):
@@ -187,6 +188,13 @@ class Transport:
         if induct not in self._endpoints.inducts:
             raise self._no_such_station(induct)
         return self.insist_at_any([induct], method, path, body)
+
+    def change(self, induct: str, method: str, path: str, body: Mapping[str, object] | None = None) -> Reply:
+        """As `insist`, about a task that has just been read. A 404 then means that it has been forgotten."""
+        reply = self.insist(induct, method, path, body)
+        if reply.status == HTTPStatus.NOT_FOUND:
+            return Reply.problem(NO_ANSWER, "it may have taken effect, and the task has since been forgotten")
+        return reply
 
     def submit(self, induct: str, barcode: str, attempt: int, fields: Mapping[str, object]) -> Reply:
         """As `insist`, but no repeat saves a task again that the station has forgotten."""
@@ -345,15 +353,25 @@ class Transport:
 
     def held_ledgers(self, among: Sequence[str] | None = None) -> HeldLedgers:
         """A station that was removed is no longer among `inducts`, but its tasks go on."""
-        replies = self.each(lambda station: self.ask(station, "GET", "/v1/station", None, _SURVEY_S), among)
-        stations = [reply.as_type(Station) for reply in replies.values() if reply.ok]
-        witnesses = [station for station in stations if station.phase in ("serving", "lost")]
+        stations = [reply.as_type(Station) for reply in self._survey(among).values() if reply.ok]
+        retired = {name for station in stations for name in station.retired}
+        witnesses = [one for one in stations if one.phase in ("serving", "lost") and one.name not in retired]
+        silent = set(self.inducts) - retired - {one.name for one in witnesses}
         # A site's ledgers are all of one size, which goes by its hosts and not by its stations.
-        size = min((len(ledger.replicas) for one in witnesses for ledger in one.ledgers), default=1)
+        size = min((len({*held.replicas} - retired) for one in witnesses for held in one.ledgers), default=1)
+        inducts = {ledger.induct for station in stations for ledger in station.ledgers}
+        # A ledger that was founded has a holder, unless its holders were written off or lost their disks.
+        is_whole = not silent and all(one.phase == "serving" and not one.written_off for one in witnesses)
         return HeldLedgers(
-            sorted({ledger.induct for station in stations for ledger in station.ledgers}),
-            are_all=len(self.inducts) - len(witnesses) < min(size, _SURE_HOLDERS),
+            sorted(inducts),
+            are_all=bool(witnesses) and len(silent) < min(max(size, 1), _SURE_HOLDERS),
+            never_started=sorted(retired - inducts) if size > 1 and is_whole else (),
         )
+
+    def token_is_accepted(self) -> bool:
+        """By no fewer stations than refuse it. Those that are cut from the wire may not know a new one."""
+        statuses = [reply.status for reply in self._survey().values()]
+        return statuses.count(HTTPStatus.OK) >= max(statuses.count(HTTPStatus.UNAUTHORIZED), 1)
 
     def candidates(self, induct: str, among: Sequence[str] | None = None) -> list[str]:
         """The stations that may hold a ledger, the likeliest first: replicas mostly follow their station."""
@@ -398,6 +416,9 @@ class Transport:
         names = self.inducts if inducts is None else list(inducts)
         with ThreadPoolExecutor(_AT_ONCE) as threads:
             return dict(zip(names, threads.map(call, names), strict=True))
+
+    def _survey(self, among: Sequence[str] | None = None) -> dict[str, Reply]:
+        return self.each(lambda station: self.ask(station, "GET", "/v1/station", None, _SURVEY_S), among)
 
     def _is_retired(self, induct: str, mirror: str) -> bool:
         reply = self.ask(mirror, "GET", "/v1/station")

@@ -58,7 +58,7 @@ def frame_of(
         charges=[UNKNOWN if robot.charge is None else round(100 * robot.charge) for robot in robots],
         activities=[robot.activity or "" for robot in robots],
         ages_s=[_whole(robot.age_s) for robot in robots],
-        queues=[station.waiting if station.answers else queues[station.name] for station in stations],
+        queues=[queues[station.name] if station.waiting is None else station.waiting for station in stations],
         stations=[_state_of(station) for station in stations],
         down=_down(stations, status),
         out_of_service=_out_of_service(stations, status),
@@ -115,7 +115,7 @@ def _state_of(station: Station) -> StationState:
         return StationState(phase if station.phase == "retired" else "drained", "off", station.detail)
     if not station.ready:
         return StationState("not ready" if station.phase == "serving" else phase, "bad", station.detail)
-    if station.waiting >= station.queue:
+    if station.is_full:
         return StationState("full", "bad", station.detail)
     if station.mirrors_in_step < len(station.mirrors):
         return StationState("mirror behind", "warn", station.detail)

@@ -110,7 +110,7 @@ class Readiness:
         # An idle ledger makes no write that could fail, and a drained station is still a mirror.
         if obstacle in (None, DRAINED) and not self._disk.is_writable():
             obstacle = DISK_FAILING
-        rows = self._tracked_rows(own)
+        rows, knows_rows = self._tracked_rows(own), self.serving or self.retired
         with_inherited = (row for held in self._held.values() for row in self._tracked_rows(held))
         phase = "lost" if ledger.header.has_gap else "serving" if self.serving else "catching_up"
         return Health(
@@ -120,8 +120,8 @@ class Readiness:
             protection=protection,
             drained=self.drained,
             epoch=own.role.sequencer.epoch if isinstance(own.role, Primary | TakingOver) else 0,
-            waiting=sum(not row.picked for row in rows),
-            carried=sum(row.picked for row in rows),
+            waiting=sum(not row.picked for row in rows) if knows_rows else None,
+            carried=sum(row.picked for row in rows) if knows_rows else None,
             overdue=sum(row.carrier_status.overdue for row in with_inherited),
             unfetched=own.unfetched,
             mirrors=tuple(ledger.peers),
@@ -131,6 +131,8 @@ class Readiness:
                 for owner, held in sorted(self._ledgers.replicas.items())
                 if held.generation and held.is_member
             ),
+            retired=tuple(sorted(self._registry.retired)),
+            written_off=tuple(sorted(self._registry.written_off)),
         )
 
     def _tracked_rows(self, held: HeldLedger) -> list[Row]:

@@ -85,10 +85,12 @@ class Health(Struct, frozen=True, kw_only=True):
     protection: Protection
     drained: bool
     epoch: int
-    waiting: int
-    carried: int
+    waiting: int | None  # None while it is catching up, and so doesn't know
+    carried: int | None
     overdue: int  # also those of retired stations whose ledgers it has taken over
     unfetched: int = 0  # of those waiting: no robot has come for them, or for any ahead, for `give_up_s`
     mirrors: tuple[NodeId, ...]
     mirrors_in_step: int
     ledgers: tuple[LedgerHealth, ...]  # all that this station holds
+    retired: tuple[NodeId, ...]  # the induct stations that it knows to be
+    written_off: tuple[NodeId, ...]  # some of those

@@ -44,7 +44,7 @@ class Backend:
         health = self.station.requests.health(self.now())
         if health.phase == "retired" or not (doubt := self.station.plan_confirmation.doubt()):
             return health
-        return replace(health, ready=False, phase="catching_up", detail=doubt)
+        return replace(health, ready=False, phase="catching_up", detail=doubt, waiting=None, carried=None)
 
     def place_of(self, cell: Cell) -> Place:
         return Place(*self.context.floor.xy(cell))

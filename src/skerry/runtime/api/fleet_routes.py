@@ -74,12 +74,13 @@ async def list_robots(
         for _, (report, made_by) in sorted(backend.station.telemetry.robots.items())
         if made_by >= since
     ]
+    is_retired = backend.health().phase == "retired"  # it is then told of no drain or undoing
     return RobotList(
         listening_s=round(backend.station.telemetry.listening_s(now), 2),
         silent_after_s=backend.robots_silent_after_s,
         floor_version=_floor_plan(backend).version,
         robots=robots,
-        drained=[name_of(robot) for robot in backend.station.drained_robots()],
+        drained=[] if is_retired else [name_of(robot) for robot in backend.station.drained_robots()],
     )
 
 

@@ -28,8 +28,6 @@ _GAUGES = {
     "drained": "1 if an operator has drained the station.",
     "epoch": "Rises at every start.",
     "queue_limit": "Waiting parcels at which the station refuses.",
-    "tasks_waiting": "Parcels on the belt.",
-    "tasks_carried": "Parcels picked up that have no outcome yet.",
     "tasks_overdue": "Carried parcels whose robot has been silent for too long.",
     "tasks_unfetched": "Waiting parcels that no robot has come for, for too long.",
     "mirrors": "Stations that should hold a copy of this ledger.",
@@ -48,6 +46,11 @@ class Metrics:
         self._registry = registry = CollectorRegistry()
         ProcessCollector(registry=registry)
         self._gauges = {key: Gauge(f"skerry_{key}", text, registry=registry) for key, text in _GAUGES.items()}
+        self._task_counts = counts = CollectorRegistry()  # left out while the station doesn't know them
+        self._waiting = Gauge("skerry_tasks_waiting", "Parcels on the belt.", registry=counts)
+        self._carried = Gauge(
+            "skerry_tasks_carried", "Parcels picked up that have no outcome yet.", registry=counts
+        )
         self._gauges["queue_limit"].set_function(lambda: config.queue)
         self._tables = Gauge("skerry_table_entries", "Entries in a table.", ["table"], registry=registry)
         self._events = Counter("skerry_events", "What the logic counted.", ["event"], registry=registry)
@@ -77,8 +80,6 @@ class Metrics:
             "ready": health.ready,
             "drained": health.drained,
             "epoch": health.epoch,
-            "tasks_waiting": health.waiting,
-            "tasks_carried": health.carried,
             "tasks_overdue": health.overdue,
             "tasks_unfetched": health.unfetched,
             "mirrors": len(health.mirrors),
@@ -91,4 +92,8 @@ class Metrics:
         for event, times in self._uncollected.items():
             self._events.labels(event).inc(times)
         self._uncollected.clear()
-        return generate_latest(self._registry)
+        if health.waiting is None or health.carried is None:
+            return generate_latest(self._registry)
+        self._waiting.set(health.waiting)
+        self._carried.set(health.carried)
+        return generate_latest(self._registry) + generate_latest(self._task_counts)

@@ -6,14 +6,14 @@ A barcode may hold a slash, so the rest of the path is the id.
 import asyncio
 from collections.abc import Awaitable
 from functools import partial
-from typing import Annotated, Any
+from typing import Annotated
 from urllib.parse import quote
 
-from fastapi import APIRouter, Depends, Query, Request, Response
+from fastapi import APIRouter, Query, Request, Response
 
 from skerry.api_schema import Task, TaskAndEarlier, TaskPage
 from skerry.model import requests
-from skerry.model.node_names import NodeId, id_of, name_of
+from skerry.model.node_names import NodeId, id_of
 from skerry.model.requests import PAGE_MAX
 from skerry.model.task_id import ATTEMPT_MAX, ID_CHARS, NEWEST
 from skerry.model.tasks import BARE, STAMP_HEADER, State, StatusCode, TaskResponse
@@ -32,6 +32,7 @@ from skerry.runtime.api.request_bodies import (
     TaskId,
     node_or_none,
 )
+from skerry.runtime.api.unused_input import accepting
 
 Whose = Annotated[InductName | None, Query(description="Ask about a station that this one mirrors.")]
 Attempt = Annotated[int, Query(ge=0, le=ATTEMPT_MAX, description="Which use of the barcode. 0: the newest.")]
@@ -45,23 +46,9 @@ def _task_in(backend: Backend, answer: TaskResponse) -> Task:
     return backend.task_of(answer.status)
 
 
-def _accepting(*parameters: str) -> list[Any]:
-    """A write refuses a query that it would ignore, since the client may then mean another task."""
-
-    async def check(backend: GivenBackend, request: Request) -> None:
-        me = name_of(backend.context.me)
-        for name, value in request.query_params.multi_items():
-            if name == "induct" and value != me:
-                require(StatusCode.INVALID, f"query.induct: {me} changes only its own tasks; ask {value}")
-            elif name not in ("induct", *parameters):
-                require(StatusCode.INVALID, f"query.{name}: this request has no such parameter")
-
-    return [Depends(check)]
-
-
 @router.post(
     "/tasks",
-    dependencies=_accepting(),
+    dependencies=accepting("induct", has_body=True),
     status_code=201,
     response_description="Saved.",
     responses={200: {"model": Task, "description": "Saved earlier."}, **documented(409, 412, 428, 429)},
@@ -132,7 +119,9 @@ async def read_task(
 
 
 @router.patch(
-    "/tasks/{id:path}", responses=documented(404, 409, 412, 428), dependencies=_accepting("attempt")
+    "/tasks/{id:path}",
+    responses=documented(404, 409, 412, 428),
+    dependencies=accepting("induct", "attempt", has_body=True),
 )
 async def prioritise_task(
     backend: GivenBackend, id: TaskId, change: NewPriority, attempt: Attempt = NEWEST, stamp: Stamp = BARE
@@ -143,7 +132,9 @@ async def prioritise_task(
 
 
 @router.post(
-    "/tasks/{id:path}/cancel", responses=documented(404, 409, 412, 428), dependencies=_accepting("attempt")
+    "/tasks/{id:path}/cancel",
+    responses=documented(404, 409, 412, 428),
+    dependencies=accepting("induct", "attempt"),
 )
 async def cancel_task(
     backend: GivenBackend, id: TaskId, attempt: Attempt = NEWEST, stamp: Stamp = BARE
@@ -154,7 +145,9 @@ async def cancel_task(
 
 
 @router.post(
-    "/tasks/{id:path}/redirect", responses=documented(404, 409, 412, 428), dependencies=_accepting("attempt")
+    "/tasks/{id:path}/redirect",
+    responses=documented(404, 409, 412, 428),
+    dependencies=accepting("induct", "attempt", has_body=True),
 )
 async def redirect_task(
     backend: GivenBackend, id: TaskId, change: NewRoute, attempt: Attempt = NEWEST, stamp: Stamp = BARE
