@@ -10,7 +10,7 @@ It checked the file against the folder's plan, and asked no station.
 It surveys the stations, and checks against the newest plan. If none answers, it can still go only by the folder's, which the runbook says.
 
 ## Test
-`test_an_old_copy_of_the_folder_makes_no_key_file_that_lacks_the_key_in_use` in `tests/admin/test_commands.py`, which was seen to fail without the fix. The tester's script passes too.
+`test_an_old_copy_of_the_folder_makes_no_key_file_that_lacks_the_key_in_use` in `tests/admin/test_commands.py`, which was seen to fail without the fix. In the tester's script the command now refuses, with exit status 2.
 
 ## Cost
 The command takes 2 s if a station is silent.
