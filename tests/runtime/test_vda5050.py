@@ -11,6 +11,7 @@ from skerry.model.floor import parse_floor, read_floor
 from skerry.model.ports import UNKNOWN_PARCEL, Docking, Label
 from skerry.runtime.config_files import Vda5050
 from skerry.runtime.drivers.chassis_interface import Lift, Pose
+from skerry.runtime.drivers.interlock import Ended, Go
 from skerry.runtime.drivers.vda5050 import Pilot
 from skerry.runtime.drivers.vehicle_on_chassis import ChassisVehicle, Deck, read_deck
 from tests.runtime.bench import MAP
@@ -122,7 +123,8 @@ class Carrier(Talk):
 
 
 PARCEL = Label("P", 0, 0)
-DROP = Lift("8", "drop", 0, "eject-0")
+DROP_HOLD = b"hold"
+DROP = Lift(DROP_HOLD.hex(), "drop", 0, "eject-0")
 
 
 def after_a_drop(**state):
@@ -178,7 +180,7 @@ def test_one_that_restarts_empty_in_a_pick_is_told_to_pick_again():
 def dropping():
     carrier = Carrier(Deck(PARCEL, last_lift="7"), load_sensor=True)
     carrier.hear(orderId="to-0-1.7", loads=[{}])
-    carrier.vehicle._begin(Deck(PARCEL, DROP, DROP.cell, holds=((b"hold", True),)))
+    carrier.vehicle._begin(Deck(PARCEL, DROP, DROP.cell, holds=((DROP_HOLD, True),)))
     order_id = carrier.hear(orderId="to-0-1.7", loads=[{}])[-1]
     running = [{"actionId": order_id, "actionStatus": "RUNNING"}]
     carrier.hear(orderId=order_id, actionStates=running, loads=[{}])
@@ -193,6 +195,76 @@ def test_one_that_says_nothing_of_its_load_as_it_restarts_in_a_drop_has_not_drop
     carrier.hear(orderId=order_id if keeps_its_order_id else "", operatingMode="SERVICE")
     assert read_deck(carrier.memory).dropped is None
     assert carrier.decks[-1] == (PARCEL if keeps_its_order_id else UNKNOWN_PARCEL)
+
+
+def action(action_id, status):
+    return {"actionId": action_id, "actionStatus": status}
+
+
+ELSEWHERE = {"agvPosition": {"x": 0.0, "y": -3.0, "positionInitialized": True}}
+
+
+@pytest.mark.parametrize("how", ["after a power cut", "with its drop failed", "on its way back"])
+def test_one_that_is_found_empty_away_from_the_chute_has_not_dropped_its_parcel(how):
+    """Bug 493."""
+    carrier, order_id = dropping()
+    state = {
+        "after a power cut": {},
+        "with its drop failed": {"orderId": order_id, "actionStates": [action(order_id, "FAILED")]},
+        "on its way back": {"orderId": order_id, "actionStates": [action(order_id, "WAITING")]},
+    }[how]
+    carrier.hear(loads=[], **state, **ELSEWHERE)
+    carrier.hear(loads=[], orderId=order_id, actionStates=[action(order_id, "FAILED")])
+    assert carrier.vehicle.account_for(Go(b"nonce", DROP_HOLD, None, "P")) is None
+    assert carrier.decks[-1] is None
+
+
+def test_nor_has_one_that_is_found_loaded_away_from_the_belt_picked_its_parcel():
+    """Bug 493."""
+    carrier, _ = picking()
+    carrier.hear(loads=[{}], **ELSEWHERE)
+    assert carrier.decks[-1] == UNKNOWN_PARCEL
+
+
+def test_one_that_leaves_the_cell_in_the_course_of_its_drop_has_made_it():
+    carrier, order_id = dropping()
+    for status in ("RUNNING", "FINISHED"):
+        carrier.hear(orderId=order_id, actionStates=[action(order_id, status)], loads=[], **ELSEWHERE)
+    assert carrier.vehicle.account_for(Go(b"nonce", DROP_HOLD, None, "P")) == Ended(b"nonce", True)
+
+
+def restarted_in_a_cancelled_pick():
+    """The last will has cancelled the pick, and the robot has started again."""
+    carrier = Carrier(Deck(PARCEL, replace(PICK, id="50"), PICK.cell, holds=((b"P", True),)))
+    order_id = "pick-50-1.50"
+    cancelled = [action(order_id, "FAILED"), action("cancelOrder-1", "FINISHED")]
+    return carrier, order_id, {"orderId": order_id, "actionStates": cancelled, "loads": []}
+
+
+def test_a_pick_that_begins_just_after_it_was_reported_as_cancelled_counts():
+    """Bug 494. vda-5050-lib's vehicle does that if the cancel comes within a tick of the order."""
+    carrier, order_id, cancelled = restarted_in_a_cancelled_pick()
+    carrier.pilot.on_message("state", json.dumps(IDLE | cancelled).encode(), carrier.now)
+    for _ in range(40):
+        carrier.now += 0.05
+        carrier.vehicle.drain()
+    assert carrier.vehicle.standing_at is None
+    carrier.hear(orderId=order_id, actionStates=[action(order_id, "RUNNING")], loads=[])
+    carrier.hear(orderId=order_id, actionStates=[action(order_id, "FINISHED")], loads=[{}])
+    assert (carrier.decks[-1], carrier.vehicle.used_holds) == (PARCEL, (b"P",))
+
+
+def test_one_that_is_made_later_still_is_not_made_again_nor_taken_for_the_next():
+    """Bug 494."""
+    carrier, first, cancelled = restarted_in_a_cancelled_pick()
+    carrier.hear(**cancelled)
+    assert (carrier.decks[-1], carrier.vehicle.confirms(b"P")) == (None, True)
+    holds = ((b"P", False), (b"Q", True))
+    carrier.vehicle._begin(Deck(Label("Q", 0, 0), replace(PICK, id="51"), PICK.cell, holds=holds))
+    second = carrier.hear(**cancelled)[-1]
+    both = [action(first, "FINISHED"), action(second, "FINISHED")]
+    carrier.hear(orderId=second, actionStates=both, loads=[{}])
+    assert (carrier.decks[-1], carrier.vehicle.confirms(b"P")) == (UNKNOWN_PARCEL, False)
 
 
 def test_one_that_leaves_loads_out_whenever_it_is_empty_still_ends_its_drops():
