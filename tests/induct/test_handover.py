@@ -1,11 +1,14 @@
 """Promise 2, and a dock that never idles. Times are virtual: they count round trips, not speed."""
 
 import math
+from itertools import pairwise
 
 import pytest
 
+from skerry.auction.bidding.config import BiddingConfig
 from tests.induct.fake_site import FIRST, HANDLING_S, HOME, SECOND, FakeSite
 from tests.induct.fakes import PowerCut
+from tests.runtime.transfer_site import Site
 
 
 def starts(site: FakeSite) -> list[float]:
@@ -95,3 +98,47 @@ def test_a_crash_in_the_act_of_handing_over_leads_to_no_second_handover() -> Non
         "delivered",
         1,
     )
+
+
+def offered(site: FakeSite) -> list[str]:
+    """In the order in which they are to leave. No two may be tied."""
+    ranks = site.auctioneers[HOME].ranks
+    assert all(later - sooner > BiddingConfig().tie_s for sooner, later in pairwise(sorted(ranks.values())))
+    return sorted(ranks, key=ranks.__getitem__)
+
+
+@pytest.mark.parametrize("wall_error_s", [0.0, -1e6, 1e6])
+def test_a_belt_that_has_lost_its_list_keeps_its_order_whatever_the_clock_says(
+    monkeypatch: pytest.MonkeyPatch, wall_error_s: float
+) -> None:
+    """Bug 496, as are the next two."""
+    site = Site(monkeypatch, late=[0, 1])
+    for task in "cadb":
+        site.submit(task)
+    site.belt_memory.table, site.wall_error_s = {}, wall_error_s
+    site.restart(HOME, "empty")
+    site.run(5)
+    assert offered(site) == list("cadb")
+
+
+def test_a_restart_does_not_forget_how_long_a_parcel_has_waited() -> None:
+    site = FakeSite(late=[0])
+    site.submit("old")
+    site.run(site.config.priority_s + 30)
+    site.submit("new", priority=1)
+    site.submit("urgent", priority=2)
+    site.restart(HOME)
+    site.run(5)
+    assert offered(site) == ["urgent", "old", "new"]
+
+
+def test_a_lone_station_that_has_lost_its_ledger_takes_the_order_from_its_belt(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    site = Site(monkeypatch, inducts=1, late=[0, 1])
+    for task in "cadb":
+        site.submit(task)
+    site.belt_memory.table = dict(sorted(site.belt_memory.table.items()))
+    site.restart(HOME, "empty")
+    site.run(5)
+    assert offered(site) == list("cadb")

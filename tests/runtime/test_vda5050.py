@@ -63,6 +63,14 @@ def test_a_new_goal_cancels_first_and_a_restarted_pilot_knows_its_own_order():
     assert talk.turn(2.1, 4, orderId=busy["orderId"])["orderId"].startswith("to-4-")
 
 
+def test_a_paused_vehicles_order_is_cancelled_only_once_it_has_been_resumed():
+    """Bug 497. A `cancelOrder` ends the pause of vda-5050-lib's vehicle."""
+    talk = Talk()
+    busy = {"orderId": talk.turn(0, FAR)["orderId"], "nodeStates": [{}]}
+    assert talk.turn(2, 4, paused=True, **busy) is None
+    assert talk.turn(3, 4, **busy)["actions"][0]["actionType"] == "cancelOrder"
+
+
 def test_it_is_not_standing_while_an_order_may_be_on_its_way():
     talk = Talk()
     talk.turn(0, FAR)
@@ -252,6 +260,19 @@ def test_a_pick_that_begins_just_after_it_was_reported_as_cancelled_counts():
     carrier.hear(orderId=order_id, actionStates=[action(order_id, "RUNNING")], loads=[])
     carrier.hear(orderId=order_id, actionStates=[action(order_id, "FINISHED")], loads=[{}])
     assert (carrier.decks[-1], carrier.vehicle.used_holds) == (PARCEL, (b"P",))
+
+
+def test_a_restarted_robot_waits_a_moment_for_an_order_that_its_vehicle_has_yet_to_read():
+    """Bug 494."""
+    lift = replace(PICK, id="50")
+    carrier = Carrier(Deck(PARCEL, lift, PICK.cell, holds=((b"P", True),), last_lift="6"))
+    carrier.pilot.on_message("state", json.dumps(IDLE | {"orderId": "to-0-1.6", "loads": []}).encode(), 0)
+    for _ in range(10):
+        carrier.now += 0.05
+        carrier.vehicle.drain()
+    assert carrier.vehicle.standing_at is None
+    carrier.hear(orderId="to-0-1.6", loads=[])
+    assert (carrier.decks[-1], carrier.vehicle.standing_at) == (None, PICK.cell)
 
 
 def test_one_that_is_made_later_still_is_not_made_again_nor_taken_for_the_next():
