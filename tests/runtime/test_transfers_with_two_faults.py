@@ -416,4 +416,4 @@ def test_a_belt_entry_of_the_earlier_release_gets_its_serial_at_the_first_start(
     site.crash(HOME, for_s=1)
     site.belt_memory.table = {task: msgpack.encode((label, 0, NOBODY, None))}
     site.run(5)
-    assert msgpack.decode(site.belt_memory.table[task])[-1] == site.nodes[HOME]._own.ledger.rows[task].serial
+    assert msgpack.decode(site.belt_memory.table[task])[4] == site.nodes[HOME]._own.ledger.rows[task].serial
