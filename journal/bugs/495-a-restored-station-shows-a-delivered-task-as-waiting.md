@@ -15,6 +15,7 @@ The station's files were then the only record of them, since a vehicle knows onl
 
 ## Test
 `test_it_does_not_show_as_waiting_what_its_roll_call_has_shown_to_be_gone` in `tests/runtime/test_transfers.py`. It fails without the fix, and so does the test after it. Where the eject station has lost its receipt, that one is still expected to fail.
+The audit's story now reads `delivered` again. Its C8 and B11 still object that `picked_up_at` is gone, which only the lost files had.
 
 ## Cost
 That task, and each page of a list that has it, gets 503 until the parcel reaches its chute, or for `give_up_s`. A captured robot that has been asked to load a waiting parcel can cause that at a station's restart.
