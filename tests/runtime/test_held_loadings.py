@@ -17,11 +17,11 @@ from skerry.runtime.drivers.interlock import HOLD_S, Ask, Go
 from skerry.runtime.drivers.transfer_stand import StandBelt
 from skerry.runtime.drivers.vehicle_on_chassis import ChassisVehicle
 from tests.induct.fake_site import EJECT, FIRST
-from tests.induct.fakes import HOME
+from tests.induct.fakes import HOME, FakeAuctioneer
 from tests.known_issues import expect, known_issue
 from tests.runtime import transfer_site
 from tests.runtime.test_vehicle_on_chassis import INDUCT, LABEL, LOAD, ROBOT, Rig
-from tests.runtime.transfer_site import MOMENTS, Memory, Site
+from tests.runtime.transfer_site import MOMENTS, ONLY_IN_A_LOADING, Memory, Site
 
 
 def cut_as_a_robot_agrees(monkeypatch, **more):
@@ -87,6 +87,68 @@ def test_a_station_that_is_paused_before_it_sees_the_commit_loads_no_drained_rob
     site.run(10)
     site.start(1)
     assert (site.follow("P"), site.vehicles[0].lifted) == (["delivered"], set())
+
+
+@pytest.mark.parametrize("moment", ["Held", *ONLY_IN_A_LOADING])
+def test_nor_does_one_that_is_paused_while_it_waits_for_the_vehicle(monkeypatch, moment):
+    """Bugs 358 and 507. It wakes in the middle of a step, and finds the answer in its socket."""
+    site = Site(monkeypatch, inducts=6, late=[0, 1])
+
+    def pause(site):
+        site.pause(HOME)
+        site.run(10)
+        drain(site, 0)
+        site.at(site.now, partial(site.resume, HOME))
+
+    site.once(HOME, moment, pause)
+    site.submit("P")
+    site.start(0)
+    site.run(40)
+    site.start(1)
+    assert (site.when, site.follow("P"), site.vehicles[0].lifted) == (None, ["delivered"], set())
+
+
+@pytest.mark.parametrize("robots", [1, 3])
+@pytest.mark.parametrize("delay_s", [0.07, 0.3, 0.6, 0.9])
+def test_a_slow_dock_link_costs_only_time(monkeypatch, delay_s, robots):
+    """Bug 508."""
+    site = Site(monkeypatch, robots=robots)
+    site.dock_delay_s = delay_s
+    for parcel in "PQR":
+        site.submit(parcel)
+    assert site.follow(*"PQR") == ["delivered"] * 3
+
+
+def test_so_it_does_for_carriers_that_wait_at_one_chute_together(monkeypatch):
+    """Bug 508. The station asks them by turns."""
+    site = Site(monkeypatch)
+    site.crash(EJECT, for_s=8)
+    site.submit("P")
+    site.submit("Q")
+    site.run(7)
+    assert {site.places["P"], site.places["Q"]} == {0, 1}
+    site.dock_delay_s = 0.4
+    assert site.follow("P", "Q", for_s=30) == ["delivered"] * 2
+
+
+@known_issue(510, "a station waits 2 s for each round trip, since a hold and a ticket last only 3 s")
+def test_even_if_its_round_trip_takes_over_two_seconds(monkeypatch):
+    site = Site(monkeypatch, robots=1)
+    site.dock_delay_s = 1.1
+    site.submit("P")
+    expect(site.follow("P", for_s=60) == ["delivered"], "the parcel was never loaded")
+
+
+@pytest.mark.parametrize("silent", [1, 2])
+def test_robots_that_agree_and_never_confirm_do_not_starve_a_belt(monkeypatch, silent):
+    """Bug 509. The auction names them whenever they are candidates."""
+    award = FakeAuctioneer.award
+    monkeypatch.setattr(FakeAuctioneer, "award", lambda self, ready, now: award(self, sorted(ready), now))
+    site = Site(monkeypatch, robots=silent + 1)
+    for robot in range(silent):
+        site.vehicles[robot].driver.confirms = lambda hold: False
+    site.submit("P")
+    assert site.follow("P", for_s=60) == ["delivered"]
 
 
 def test_a_parcel_whose_loading_was_called_off_can_be_cancelled(monkeypatch):

@@ -14,6 +14,7 @@ from skerry.runtime.drivers.chassis_interface import Lift, Pose
 from skerry.runtime.drivers.interlock import Ended, Go
 from skerry.runtime.drivers.vda5050 import Pilot
 from skerry.runtime.drivers.vehicle_on_chassis import ChassisVehicle, Deck, read_deck
+from tests.known_issues import expect, known_issue
 from tests.runtime.bench import MAP
 from tests.runtime.transfer_site import Memory
 
@@ -299,6 +300,31 @@ def test_and_one_that_restarts_empty_in_a_drop_is_free_once_it_has_been_to_a_rej
     carrier.hear()
     carrier.vehicle._begin(Deck(None, replace(DROP, id="9", station="reject"), DROP.cell))
     assert (carrier.hear(), carrier.decks[-1], read_deck(carrier.memory).lift) == ([], None, None)
+
+
+@pytest.mark.parametrize("robot_restarts", [False, True])
+def test_so_is_one_whose_drop_keeps_failing_while_it_says_nothing_of_its_load(robot_restarts):
+    """Bug 506. Its drop was cut short after the parcel had left, or it has yet to find out what it has."""
+    carrier, order_id = dropping()
+    if robot_restarts:
+        carrier = Carrier(read_deck(carrier.memory), load_sensor=True)
+    for _ in range(20):
+        orders = carrier.hear(orderId=order_id, actionStates=[action(order_id, "FAILED")])
+        order_id = orders[-1] if orders else order_id
+    assert (orders, carrier.decks[-1], read_deck(carrier.memory).dropped) == ([], UNKNOWN_PARCEL, None)
+    assert carrier.vehicle.account_for(Go(b"nonce", DROP_HOLD, None, "P")) is None
+    carrier.vehicle._begin(Deck(None, replace(DROP, id="9", station="reject"), DROP.cell))
+    assert (carrier.hear(orderId=order_id), carrier.decks[-1], carrier.vehicle._can_lift) == ([], None, True)
+
+
+@known_issue(511, "a vehicle that is starting, with the parcel still aboard, may send the same states")
+def test_such_a_drop_counts_as_made_if_the_parcel_had_left_when_the_robot_was_killed():
+    carrier, order_id = dropping()
+    carrier = Carrier(read_deck(carrier.memory), load_sensor=True)
+    for _ in range(20):
+        orders = carrier.hear(orderId=order_id, actionStates=[action(order_id, "FAILED")])
+        order_id = orders[-1] if orders else order_id
+    expect(read_deck(carrier.memory).dropped == PARCEL, "a parcel in its chute ends `unconfirmed`")
 
 
 def test_one_that_gives_its_first_pick_up_is_empty():
