@@ -71,6 +71,8 @@ It costs time. These are the medians of a submission at a lone station, in one r
 
 A shorter switch interval for Python's threads gained nothing there, and was undone. A request that would have been answered after over 3 s now gets 503.
 
+A tester then found five bugs that the thread had caused. All were fixed: [512](512-a-stream-falls-behind.md), [513](513-strangers-lock-clients-out.md), [514](514-a-flood-ends-a-station-at-its-restart.md), [515](515-ended-connections-wait-for-the-collector.md) and [516](516-a-token-counts-late.md).
+
 ## What is still open
 The views lag as before: that run broke B5 and B6. A robot or a station would have to hear the radio and change its table during a sync, so either its logic would have two threads, or every commit would become asynchronous. Neither was tried.
 

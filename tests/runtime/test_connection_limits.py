@@ -2,8 +2,11 @@
 
 import asyncio
 import errno
+import gc
+import resource
 import socket
 import ssl
+import weakref
 from contextlib import suppress
 
 import pytest
@@ -323,3 +326,36 @@ def test_an_answer_that_is_broken_off_never_passes_for_whole_and_is_no_error(cap
 
     talk(story)
     assert [record.message for record in caplog.records if record.levelname == "ERROR"] == []
+
+
+def test_connections_leave_the_process_its_other_descriptors(monkeypatch):
+    """Bug 514. This limit has room for two."""
+    monkeypatch.setattr(resource, "getrlimit", lambda _: (50, 50))
+
+    async def story(say):
+        assert [(await say(data))[9:12] for data in (REQUEST, REQUEST, b"")] == [b"200", b"200", b"503"]
+
+    talk(story)
+
+
+def test_a_connection_that_has_ended_is_freed_without_the_garbage_collector(monkeypatch):
+    """Bug 515."""
+    alive, made = weakref.WeakSet(), connection_limits.BoundedConnection.connection_made
+
+    def note(connection, transport):
+        alive.add(connection)
+        made(connection, transport)
+
+    async def story(say):
+        reader, writer = await say.connect(REQUEST)
+        await reader.readuntil(b" headers")
+        assert alive
+        writer.close()
+        await asyncio.wait_for(until(lambda: not alive), 20)
+
+    monkeypatch.setattr(connection_limits.BoundedConnection, "connection_made", note)
+    gc.disable()
+    try:
+        talk(story)
+    finally:
+        gc.enable()

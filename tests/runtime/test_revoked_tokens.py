@@ -84,6 +84,24 @@ def test_waiting_requests_are_given_up_when_a_plan_revokes_a_token(monkeypatch):
     assert (len(pending), given_up) == (0, [True])
 
 
+def test_the_servers_thread_knows_the_tokens_of_the_newest_plan(monkeypatch):
+    """Bug 516."""
+    for part in ("build_app", "Metrics"):
+        monkeypatch.setattr(induct_process, part, Mock())
+    tokens = {"one": ApiToken.of("one", Role.READ)}
+    process = induct_process.InductProcess(SimpleNamespace(), None, None, tokens)
+    process._backend.runner.station, has_token = Mock(), process.incarnation.has_token
+
+    def known():
+        shown = (b"Bearer one", b"Bearer two", b"Basic one", b"")
+        return [one for one in shown if has_token({"headers": [(b"authorization", one)]})]
+
+    assert known() == [b"Bearer one"]
+    tokens["one"] = ApiToken.of("two", Role.READ)
+    process.on_plan()
+    assert known() == [b"Bearer two"]
+
+
 def test_only_somebody_on_the_stations_machine_can_confirm_its_plan():
     assert ask("/v1/station/confirm-plan", doubt="why") == ask(doubt="why", host="10.0.0.1") == (503, False)
     assert ask("/v1/station/confirm-plan", doubt="why", host="10.0.0.1") == (201, True)

@@ -14,7 +14,7 @@ import pytest
 from starlette.requests import Request
 from starlette.responses import PlainTextResponse
 
-from skerry.http_server import HttpServer
+from skerry.http_server import HttpServer, server
 from skerry.model.errors import RunFailed
 from skerry.model.tasks import STAMP_HEADER
 from skerry.runtime import server_thread
@@ -29,7 +29,12 @@ class Station:
         self.begun, self.cancelled, self.counted = [], [], []
         self.server = ServerThread("induct-0", listener)
         self.server.attach(
-            Incarnation(self.app, lambda: self.answer_s, lambda *answer: self.counted.append(answer[:2]))
+            Incarnation(
+                self.app,
+                lambda scope: b"stranger" not in dict(scope["headers"]),
+                lambda: self.answer_s,
+                lambda *answer: self.counted.append(answer[:2]),
+            )
         )
         self.start()
 
@@ -161,3 +166,40 @@ def test_a_station_stops_if_its_server_fails(monkeypatch):
     with closing(station.server), station.runner:
         station.run_until(station.serving.done)
         assert isinstance(station.serving.exception(), RunFailed)
+
+
+def test_strangers_go_to_the_station_one_at_a_time_and_a_client_with_a_token_passes_them(station):
+    """Bug 513."""
+    strangers = [station.send("/refused", Stranger="1") for _ in range(20)]
+    client = station.send("/echo", b"parcel")
+    eventually(lambda: any(one.scope["path"] == "/echo" for one in list(station.server._waiting)))
+    assert len(station.server._waiting) <= 2
+    assert station.answer(client) == (200, b"parcel")
+    assert [station.answer(one)[0] for one in strangers] == 20 * [401]
+
+
+def test_a_stranger_who_withholds_a_body_holds_up_no_other(station):
+    with closing(station.send("/echo", b"par", Stranger="1", **{"Content-Length": "6"})):
+        station.run_until(lambda: station.begun)
+        assert station.answer(station.send("/refused", Stranger="1"))[0] == 401
+
+
+def test_strangers_in_line_at_a_station_that_stalls_do_not_each_wait_anew(station):
+    station.answer_s = 1.0  # in all, that would be longer than a client's timeout
+    strangers = [station.send("/refused", Stranger="1") for _ in range(80)]
+    assert {one.getresponse().status for one in reversed(strangers)} == {503}
+
+
+def test_a_token_keeps_its_connection_from_a_flood_before_the_station_has_seen_it(monkeypatch):
+    """Bug 516."""
+    monkeypatch.setattr(server, "_CONNECTIONS", 2)
+    station = Station()
+    with closing(station.server), station.runner:
+        client = station.send("/echo", b"parcel")
+        eventually(lambda: station.server._waiting)
+        with (
+            socket.create_connection(station.address, 60) as oldest,
+            socket.create_connection(station.address),
+        ):
+            assert station.answer(client) == (200, b"parcel")
+            assert oldest.recv(12) == b"HTTP/1.1 503"

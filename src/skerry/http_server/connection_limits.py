@@ -117,6 +117,8 @@ class BoundedConnection(HttpToolsProtocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self._end_requests()
         self._tcp, self.app = None, self._app  # or only the garbage collector could free its buffers
+        if self.cycle:  # likewise, since its last request refers back to it
+            self.cycle.on_response = lambda: None
         super().connection_lost(exc)
 
     def data_received(self, data: bytes | memoryview) -> None:

@@ -5,6 +5,7 @@ token makes room: the oldest, of the host that has the most. So a flood pushes o
 """
 
 import asyncio
+import resource
 import socket
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -19,9 +20,18 @@ from skerry.http_server.connection_limits import BoundedConnection
 _CONNECTIONS = 512
 _HANDSHAKES = 128  # of them; OpenSSL makes room for whatever length a hello announces, up to 128 kB
 _ACCEPTED_AT_ONCE = 16
+_OTHER_DESCRIPTORS = 32  # a station has about 22, and makes most of them anew when it restarts for a plan
 _KERNEL_BUFFER_BYTES = 65_536  # for each connection and direction; Linux doubles it
 _ACCEPT_AGAIN_S = 0.1
 _UNACKNOWLEDGED_S = 75  # or a stream would outlive a dead cable by a quarter of an hour
+
+
+def _most_connections() -> int:
+    """Connections must never take the descriptors that the rest of the process needs."""
+    limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if limit == resource.RLIM_INFINITY:
+        return _CONNECTIONS
+    return max(1, min(_CONNECTIONS, limit - _OTHER_DESCRIPTORS - _ACCEPTED_AT_ONCE))
 
 
 class HttpServer(uvicorn.Server):
@@ -50,6 +60,7 @@ class HttpServer(uvicorn.Server):
         self._listener = listener
         self._new_connection = connection
         self._connections: list[BoundedConnection] = []  # the oldest first
+        self._most = _most_connections()
         # Connections inherit these. asyncio sets the first only on sockets that were made with IPPROTO_TCP,
         # and without it an answer's body waits 40 ms.
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -99,8 +110,9 @@ class HttpServer(uvicorn.Server):
             self._forget_closed()
             while len(in_handshake := [one for one in self._connections if not one.transport]) > _HANDSHAKES:
                 self._make_room(in_handshake)
-            while len(self._connections) > _CONNECTIONS:
+            while len(self._connections) > self._most:
                 self._make_room(self._connections)
+            await asyncio.sleep(0)  # the sockets of those that were dropped are then closed
 
     async def _open(self, sock: socket.socket, host: str) -> None:
         connection = self._new_connection(host, config=self.config, server_state=self.server_state)

@@ -5,6 +5,8 @@ from collections.abc import Mapping
 from functools import partial
 from typing import NoReturn
 
+from starlette.types import Scope
+
 from skerry.http_server import HttpServer
 from skerry.induct import InductConfig, InductNode
 from skerry.model.api_tokens import ApiToken
@@ -14,7 +16,7 @@ from skerry.model.strategy import Strategy
 from skerry.runtime.api.app import build_app, warm_up
 from skerry.runtime.api.backend import Backend
 from skerry.runtime.api.metrics import Metrics
-from skerry.runtime.api.middleware import CLIENT_HOST, CLIENT_VOUCHES
+from skerry.runtime.api.middleware import CLIENT_HOST, CLIENT_VOUCHES, shown_hash
 from skerry.runtime.async_station import AsyncStation
 from skerry.runtime.drivers.interfaces import Clock, LinkDriver, RadioDriver, node_clock
 from skerry.runtime.event_loop import Feed
@@ -52,7 +54,12 @@ class InductProcess:
     @property
     def incarnation(self) -> Incarnation:
         config = self._backend.config
-        return Incarnation(self.app, lambda: config.answer_s, self._metrics.answered)
+        return Incarnation(self.app, self._has_token, lambda: config.answer_s, self._metrics.answered)
+
+    def _has_token(self, scope: Scope) -> bool:
+        """Any thread may call this, since a plan replaces that set and never changes it."""
+        shown = shown_hash(dict(scope["headers"]).get(b"authorization", b""))
+        return any(token.sha256 == shown for token in self._tokens_before)
 
     @property
     def plan_confirmed(self) -> bool:

@@ -27,7 +27,7 @@ from typing import Any, NamedTuple, NoReturn
 
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from skerry.http_server import HttpServer, problem
+from skerry.http_server import HttpServer, note_token, problem
 from skerry.model.errors import RunFailed
 
 GRACE_S = 1.0
@@ -54,9 +54,9 @@ class _Request:
     """It is made in the server's thread, and its methods are for the station's."""
 
     scope: Scope
-    unread: Message | None
     server_loop: asyncio.AbstractEventLoop
     calls: asyncio.Queue[_Call | None] = field(default_factory=asyncio.Queue)  # None: there are no more
+    unread: Message | None = None
     task: asyncio.Task[None] | None = None
     _has_body: bool = False
     _head: tuple[Message, ...] = ()
@@ -91,9 +91,10 @@ class _Request:
 
 
 class Incarnation(NamedTuple):
-    """What the server is given of a station. Its thread calls the last two, so they must be safe there."""
+    """What the server is given of a station. Its thread calls the last three, so they must be safe there."""
 
     app: ASGIApp
+    has_token: Callable[[Scope], bool]  # the middleware alone decides what the request may do
     answer_s: Callable[[], float]
     count_answer: Callable[[str, int, float], None]  # the method, the status, and how long it took
 
@@ -107,6 +108,8 @@ class ServerThread:
         self._server = HttpServer(self._relay, listener, **options)
         self._thread = threading.Thread(target=self._run, name="http", daemon=True)
         self._closing: Future[None] = Future()
+        self._strangers_turn = asyncio.Lock()
+        self._stranger_served_at = time.monotonic()
         self._lock = threading.Lock()  # for the next three, and each request's `task`
         self._waiting: dict[_Request, None] = {}  # the oldest first, and at most one for each connection
         self._wake: Callable[[], object] | None = None  # only while the station's side sleeps
@@ -173,12 +176,16 @@ class ServerThread:
 
     async def _relay(self, scope: Scope, receive: Receive, send: Send) -> None:
         began = time.monotonic()
-        request = _Request(scope, await _early_body(scope, receive), asyncio.get_running_loop())
+        if has_token := self._incarnation.has_token(scope):
+            note_token(scope)
+        request = _Request(scope, asyncio.get_running_loop())
         try:
-            with self._lock:
-                self._waiting[request] = None
-                self._wake_station()
-            is_answered = not self._closing.done() and await self._carry_out(request, receive, send)
+            if has_token:
+                request.unread = await _early_body(scope, receive, _BODY_WAIT_S)
+                first = await self._hand_over(request, began)
+            else:
+                first = await self._hand_over_in_turn(request, receive, began)
+            is_answered = await self._carry_out(request, first, receive, send)
         finally:
             with self._lock:
                 self._waiting.pop(request, None)
@@ -190,29 +197,49 @@ class ServerThread:
             self._incarnation.count_answer(scope["method"], 503, time.monotonic() - began)
             await self._no_answer(scope, receive, send)
 
-    async def _carry_out(self, request: _Request, receive: Receive, send: Send) -> bool:
+    async def _hand_over(self, request: _Request, since: float) -> _Call | None:
+        """Returns the station's first call, if that comes in time."""
+        if self._closing.done():
+            return None
+        with self._lock:
+            self._waiting[request] = None
+            self._wake_station()
+        return await self._next_call(request, since)
+
+    async def _hand_over_in_turn(self, request: _Request, receive: Receive, since: float) -> _Call | None:
+        """Strangers go one at a time, so their answers don't pile up, and neither do the requests that those
+        set off. A line that moves is no stall. The turn ends before anything waits for the client."""
+        async with self._strangers_turn:
+            await asyncio.sleep(0)
+            request.unread = await _early_body(request.scope, receive, 0.0)
+            if call := await self._hand_over(request, max(since, self._stranger_served_at)):
+                self._stranger_served_at = time.monotonic()
+            return call
+
+    async def _next_call(self, request: _Request, since: float) -> _Call | None:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(since + self._incarnation.answer_s() + GRACE_S - time.monotonic()):
+                return await request.calls.get()
+        return None
+
+    async def _carry_out(self, request: _Request, call: _Call | None, receive: Receive, send: Send) -> bool:
         """Whether an answer has begun. Time that the client takes over its body is not the station's."""
         has_begun = False
-        while True:
-            try:
-                async with asyncio.timeout(None if has_begun else self._incarnation.answer_s() + GRACE_S):
-                    call = await request.calls.get()
-            except TimeoutError:
-                return False
-            if call is None:
-                return has_begun
+        while call:
             for message in call.messages:
                 has_begun = True
                 await send(message)
             call.done.set_result({} if call.messages else await receive())
             if call.messages and _is_last(call.messages[-1]):
-                return True
+                break
+            call = await (request.calls.get() if has_begun else self._next_call(request, time.monotonic()))
+        return has_begun
 
 
-async def _early_body(scope: Scope, receive: Receive) -> Message | None:
+async def _early_body(scope: Scope, receive: Receive, wait_s: float) -> Message | None:
     """A client that waits for leave to send its body gets that only once its token has been checked."""
     if not any(name == b"expect" for name, _ in scope["headers"]):
         with suppress(TimeoutError):
-            async with asyncio.timeout(_BODY_WAIT_S):
+            async with asyncio.timeout(wait_s):
                 return await receive()
     return None

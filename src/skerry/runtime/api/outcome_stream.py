@@ -18,7 +18,7 @@ from fastapi.responses import StreamingResponse
 from starlette.types import Send
 
 from skerry.model.node_names import NodeId
-from skerry.model.requests import OutcomeListing
+from skerry.model.requests import NumberedOutcome, OutcomeListing
 from skerry.model.tasks import CAUGHT_UP, StatusCode
 from skerry.runtime.api.backend import Backend, GivenBackend
 from skerry.runtime.api.errors import require
@@ -56,17 +56,21 @@ async def _ask(backend: Backend, cursor: int, induct: NodeId | None) -> OutcomeL
     return await backend.runner.ask_for(OutcomeListing, call)
 
 
+def _event(backend: Backend, outcome: NumberedOutcome) -> str:
+    task = msgspec.json.encode(backend.task_of(outcome.status)).decode()
+    return f"id: {outcome.cursor}\nevent: outcome\ndata: {task}\n\n"
+
+
 async def _events(
     backend: Backend, batch: OutcomeListing, cursor: int, induct: NodeId | None, follow: bool
 ) -> AsyncIterator[str]:
     yield "retry: 1000\n\n"
     spoke_at = backend.now()
     while batch.code is StatusCode.OK:
-        for outcome in batch.outcomes:
-            cursor = outcome.cursor
-            task = msgspec.json.encode(backend.task_of(outcome.status)).decode()
-            yield f"id: {cursor}\nevent: outcome\ndata: {task}\n\n"
-        if not (batch.outcomes or follow):
+        if batch.outcomes:  # as one part, since each part waits for the server's thread
+            cursor = batch.outcomes[-1].cursor
+            yield "".join(_event(backend, outcome) for outcome in batch.outcomes)
+        elif not follow:
             yield f"{CAUGHT_UP}\n\n"
             return
         if backend.now() - spoke_at > _KEEP_ALIVE_S:
