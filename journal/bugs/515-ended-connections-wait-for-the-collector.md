@@ -4,7 +4,7 @@
 A tester opened connections from 1,000 addresses. Each sent a large request and 30 more ahead of its answer, and read nothing. The station grew by 90 MB in 200 s, against R3. Before [225](225-a-slow-disk-stalls-a-node.md)'s thread it grew by 60 MB.
 
 ## Cause
-A connection and its last request referred to each other, so only a full garbage collection freed them, and over a thousand that had ended waited for one. That was so before the thread too.
+A connection and its last request, if that had been sent ahead and not begun, referred to each other, so only a full garbage collection freed them, and over a thousand that had ended waited for one. That was so before the thread too.
 The rest went with the fix of [513](513-strangers-lock-clients-out.md), presumably as the answers that the station had made ahead of the server.
 
 ## Fix

@@ -339,7 +339,7 @@ def test_connections_leave_the_process_its_other_descriptors(monkeypatch):
 
 
 def test_a_connection_that_has_ended_is_freed_without_the_garbage_collector(monkeypatch):
-    """Bug 515."""
+    """Bug 515. Its last request, which was sent ahead, has not begun."""
     alive, made = weakref.WeakSet(), connection_limits.BoundedConnection.connection_made
 
     def note(connection, transport):
@@ -347,8 +347,8 @@ def test_a_connection_that_has_ended_is_freed_without_the_garbage_collector(monk
         made(connection, transport)
 
     async def story(say):
-        reader, writer = await say.connect(REQUEST)
-        await reader.readuntil(b" headers")
+        _, writer = await say.connect(REQUEST.replace(b"/ ", b"/never ") + REQUEST)
+        await until(lambda: "/never" in running)
         assert alive
         writer.close()
         await asyncio.wait_for(until(lambda: not alive), 20)
