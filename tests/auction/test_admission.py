@@ -142,3 +142,23 @@ def test_a_still_fleet_comes_to_rest_though_its_robots_have_room_for_more(seed: 
     rig.run(10)
     assert (rig.agreed(), rig.view_changes) == (claims, changes)
     assert 8 <= len(claims) < len(FLOOD)
+
+
+@pytest.mark.parametrize("is_saved", [True, False])
+@pytest.mark.parametrize("parcels", [6, 40, 100])
+def test_a_still_fleet_comes_to_rest_in_time_though_listings_were_held_back(
+    parcels: int, is_saved: bool
+) -> None:
+    """Bug 64. The hold lasts as long as it can, and the last parcel arrives at its start."""
+    rig = hall(*range(10, 40))
+    rig.run(1)
+    station = rig.members[INDUCT].participant
+    station.expect(40)
+    rig.offer(*FLOOD[:parcels])
+    rig.run(4)
+    assert not rig.tasks, "nothing was held back"
+    station.expect(0 if is_saved else 40)
+    rig.run(LEASE_S + 2 - 4)
+    changes, claims = rig.view_changes, rig.agreed()
+    rig.run(10)
+    assert claims and (rig.agreed(), rig.view_changes) == (claims, changes)

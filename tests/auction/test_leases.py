@@ -327,10 +327,51 @@ def test_a_node_whose_clock_stood_still_revives_no_claim(
     for _ in range(200):
         rig.run(0.01)
         assert all(0 not in rig.view(node).values() for node in {1, 2, INDUCT} - {frozen})
+    assert 0 not in rig.view(frozen).values(), "the dead robot is still named"
+    rig.run(0.5)
     for _ in range(10):
-        assert 0 not in rig.view(frozen).values(), "the dead robot is still named"
+        assert 0 not in rig.agreed().values(), "the dead robot is named again"
         rig.run(1)
     assert rig.agreed()["a"] != 0
+
+
+@pytest.mark.parametrize("halted", [False, True])
+def test_frames_that_waited_through_a_freeze_prove_no_jump_that_came_over_the_dock_link(halted: bool) -> None:
+    """Bug 519."""
+    rig = frozen_while_the_claimant_died(INDUCT, 30, halted=halted)
+    station, robot = rig.members[INDUCT], rig.members[1]
+    station.participant.on_dock_sync(robot.participant.dock_sync(robot.now), station.now)
+    for _ in range(200):
+        rig.run(0.01)
+        assert 0 not in [*rig.view(1).values(), *rig.view(2).values()]
+    assert 0 not in rig.view(INDUCT).values()
+
+
+@pytest.mark.parametrize("halted", [False, True])
+def test_a_jump_that_comes_over_the_dock_link_ends_no_lease(halted: bool) -> None:
+    rig = hall(50, 60, 190, halted=halted)
+    rig.split({2})
+    rig.offer(*"ab")
+    rig.run(4)
+    jump(rig, 2, 3600)
+    claims, station, robot = rig.view(INDUCT), rig.members[INDUCT], rig.members[2]
+    station.participant.on_dock_sync(robot.participant.dock_sync(robot.now), station.now)
+    for _ in range(300):
+        rig.run(0.01)
+        assert len(claims) == 2 and rig.view(INDUCT) == rig.view(0) == rig.view(1) == claims
+
+
+def test_an_unproven_claim_gives_way_to_a_neighbours_copy_with_an_earlier_lease() -> None:
+    """Bug 520. Two jumps in a row are rounded otherwise than one, and a withheld copy is never matched."""
+    views: list[int] = []
+    table = ClaimTable(CORRIDOR, lambda task_key, robot: views.append(robot))
+    bid = Claim(INDUCT, 0, 1, 1, eject=EJECT).claimed(7, 1, interval_at(NOW_S) + 2)
+    table.merge([bid.pack()], NOW_S)
+    table.carry_over(60.0, NOW_S + 60)
+    assert not table.merge([bid.pack()], NOW_S + 60) and table.unproven, "that copy has lapsed"
+    copy = bid._replace(expiry=interval_at(NOW_S + 60) + 1)
+    assert table.merge([copy.pack()], NOW_S + 60) == [bid.key]
+    assert (table.parcel(bid.key), table.unproven, views) == (copy, set(), [7])
 
 
 @known_issue(210, "a node that hears nobody can't know that its clock stood still")

@@ -6,9 +6,12 @@ import pytest
 
 from skerry.auction.consensus.claim import LAST_COUNT, TENTHS, UNBEATABLE, Claim
 from skerry.auction.consensus.leases import INTERVAL_S
+from skerry.auction.gossip import codec
 from skerry.auction.rebalancing.adverts import USUAL_RATE, RobotIntent, StationDemand, Unusable
 from skerry.model.node_names import NOBODY
+from skerry.net.radio.frame_auth import SERIAL_BITS, mac_for
 from tests.auction.rig import EJECT, INDUCT, OTHER_INDUCT, Rig
+from tests.auction.test_leases import jump
 from tests.auction.test_stories import hall
 from tests.known_issues import expect, known_issue
 
@@ -328,3 +331,57 @@ def test_a_forged_parcel_draws_no_robot_if_its_station_went_down_after_the_revoc
     rig.split(())
     rig.run(20)
     expect(rig.view(HONEST) == {}, "it has bid for the forged parcel")
+
+
+def test_forged_word_of_a_newer_key_silences_no_robot_for_long() -> None:
+    """Bug 518."""
+    rig = hall(10, 50, halted=False)
+    rig.run(2)
+    robot, made_up = rig.members[HONEST], mac_for(b"made up")
+    gossip = robot.participant._gossip
+    stamp = (int(gossip.clock.at(robot.now) * 1000) << SERIAL_BITS) + 63
+    for node in (INDUCT, CAPTURED):
+        frame = made_up.close(node, stamp, codec.encode(codec.Message(digest=1)))
+        robot.inbox.append(made_up.with_former_tags(frame, [mac_for(b"key")]))
+    rig.run(0.5)
+    assert not gossip.is_unheard()
+    rig.offer("a")
+    rig.run(1)
+    assert [claim.robot for claim in robot.participant._bundle.claims()] == [HONEST]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_merge_with_an_island_that_got_the_new_key_at_a_later_time_ends_no_claim(seed: int) -> None:
+    """Bug 521. That island's doubt is old, but the station has had no time to answer it."""
+    rig = hall(10, 190, halted=False, seed=seed)
+    rig.split({1})
+    jump(rig, 1, 3600)
+    rig.offer("a")
+    rig.run(1)
+    for member in rig.members.values():
+        member.context.site_key = b"new key"
+    rig.run(7)
+    rig.hears = lambda sender, hearer: hearer != INDUCT
+    for tick in range(400):
+        if tick == 150:
+            rig.split(())
+        rig.place(0, 10, halted=False)
+        rig.run(0.01)
+        assert rig.view(0) == {"a": 0}
+
+
+def test_a_deaf_station_overrules_a_forged_epoch_without_parcels_once_a_robot_docks() -> None:
+    """Bug 522."""
+    rig = hall(10, 50, halted=False)
+    rig.hears = lambda sender, hearer: hearer != INDUCT
+    gossip = rig.members[CAPTURED].participant._gossip
+    gossip.publish(Claim(INDUCT, 0, 100, 0), gossip.clock.at(rig.members[CAPTURED].now))
+    rig.run(1)
+    revoke(rig)
+    rig.offer("a")
+    station, robot = rig.members[INDUCT], rig.members[HONEST]
+    for _ in range(15):
+        rig.run(0.2)
+        station.participant.on_dock_sync(robot.participant.dock_sync(robot.now), station.now)
+        robot.participant.on_dock_sync(station.participant.dock_sync(station.now), robot.now)
+    assert robot.participant._table.epochs[INDUCT] > 100 and rig.agreed() == {"a": HONEST}

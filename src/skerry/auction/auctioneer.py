@@ -263,7 +263,7 @@ class DefaultAuctioneer:
     def _confirm_listing(self, logical_now_s: float) -> None:
         """Not while it has no epoch, since it can overrule nothing then."""
         confirmations = self._table.confirmations
-        if self._slots.records and confirmations.doubted_since(self._me) is not None:
+        if self._slots.records and confirmations.is_doubted(self._me):
             self._gossip.merge(confirmations.confirmation(self._me), logical_now_s, relay=True)
 
     def _begin_epoch(self, now: float) -> None:

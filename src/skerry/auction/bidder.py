@@ -5,6 +5,7 @@ from math import inf
 
 from skerry.auction.bidding.bundle import Bundle
 from skerry.auction.config import AuctionConfig
+from skerry.auction.consensus.claim import Claim
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.gossip.broadcast import Gossip
 from skerry.auction.gossip.dock_sync import read_dock_sync, write_dock_sync
@@ -12,7 +13,7 @@ from skerry.auction.planner import Planner
 from skerry.auction.rebalancing.adverts import Adverts
 from skerry.auction.trip_times import basis_of_bids
 from skerry.model.floor import Cell
-from skerry.model.node_names import NodeId
+from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext, Radio
 from skerry.model.strategy import Availability
 from skerry.net.radio.logical_clock import LAST_TIME_S
@@ -33,6 +34,7 @@ class DefaultBidder:
         self._availability: Availability | None = None
         self._availability_at = 0.0
         self._started = inf
+        self._docked_at = NOBODY
         self._start()
 
     def _start(self) -> None:
@@ -107,10 +109,13 @@ class DefaultBidder:
         me = self._context.me
         records = self._table.heartbeats.blocks_of(me) + [claim.pack() for claim in self._bundle.claims()]
         records += self._table.confirmations.doubts(len(self._context.floor.inducts))
+        if epoch := self._table.epochs.get(self._docked_at):  # a deaf station may not know of it
+            records.append(Claim(self._docked_at, 0, epoch, 0).pack())
         return write_dock_sync(me, records, self._adverts.own(me), self._gossip.clock.at(now))
 
     def on_dock_sync(self, dock_sync: bytes, now: float) -> None:
-        read_dock_sync(self._gossip, dock_sync, now)
+        if written := read_dock_sync(self._gossip, dock_sync, now):
+            self._docked_at = written[0]
 
     def _review(self, now: float, logical_now_s: float) -> None:
         if self._availability is None or now < self._started + _LISTEN_S:

@@ -73,8 +73,8 @@ class Selection:
 
     def take_confirmed(self) -> list[NodeId]:
         """The stations that were passed over, and have confirmed their listings since."""
-        doubted_since = self._table.confirmations.doubted_since
-        confirmed = [induct for induct in self._passed_over if doubted_since(induct) is None]
+        is_doubted = self._table.confirmations.is_doubted
+        confirmed = [induct for induct in self._passed_over if not is_doubted(induct)]
         self._passed_over.difference_update(confirmed)
         return confirmed
 
@@ -107,7 +107,7 @@ class Selection:
                 continue
             if induct != bound and not self._in_touch(induct):
                 continue
-            if self._table.confirmations.doubted_since(induct) is not None:
+            if self._table.confirmations.is_doubted(induct):
                 self._passed_over.add(induct)
                 continue
             parcels = listing.in_order()

@@ -25,11 +25,13 @@ FIRST_OWNER = 1024
 
 class Confirmations:
     def __init__(self, store: RecordStore) -> None:
+        self.age = 0
+        """How often a new interval has begun since this node learnt of the doubt. A jump counts once."""
         self._store = store
 
     def doubt_all(self, inducts: int, interval: int, plan_version: int, logical_now_s: float) -> list[bytes]:
         """Replaces all that is held, since that may be forged too. Returns the keys of the new records."""
-        keys = []
+        keys, self.age = [], 0
         for block in range(_BLOCKS):
             record = _HEAD.pack(FIRST_OWNER + block, 0, interval, plan_version) + bytes(_BLOCK_BYTES)
             if block * _BLOCK_STATIONS < inducts:
@@ -39,11 +41,11 @@ class Confirmations:
                 self._store.put(record, b"", logical_now_s)
         return keys
 
-    def doubted_since(self, induct: NodeId) -> int | None:
-        """The interval in which the doubt began, if the station has not confirmed its listing since."""
+    def is_doubted(self, induct: NodeId) -> bool:
+        """Whether the station has not confirmed its listing since the latest doubt."""
         block, bit = divmod(induct - Kind.INDUCT, _BLOCK_STATIONS)
         record = self._held(block)
-        return None if not record or int.from_bytes(record) >> bit & 1 else _HEAD.unpack_from(record)[2]
+        return bool(record) and not int.from_bytes(record) >> bit & 1
 
     def tells_of_later_plan(self, plan_version: int, since_interval: int) -> bool:
         """Whether a node has got a new key since that interval, with a plan that is later than this one."""
@@ -71,6 +73,8 @@ class Confirmations:
         held = self._store.held(record)
         if held[: _HEAD.size] == record[: _HEAD.size]:
             record = (int.from_bytes(held) | int.from_bytes(record)).to_bytes(RECORD_BYTES)
+        elif record > held:
+            self.age = 0
         if record > held:
             self._store.put(record, record, logical_now_s)
         return record > held

@@ -28,8 +28,7 @@ def read_dock_sync(gossip: Gossip, dock_sync: bytes, now: float) -> tuple[NodeId
     if (message := codec.decode(dock_sync[_HEAD.size :])) is None:
         return None
     writer, written_ms = _HEAD.unpack_from(dock_sync)
-    gossip.clock.catch_up(written_ms / 1000, now)
-    logical_now_s = gossip.advance(now)
+    logical_now_s = gossip.catch_up_at_dock(written_ms / 1000, now)
     gossip.merge_rows(message.records, logical_now_s)
     gossip.merge_adverts(message.adverts, logical_now_s, relay=True)
     return writer, written_ms / 1000
