@@ -38,6 +38,7 @@ After a second with neither, it ends those claims. Any neighbour that truly hold
 
 The test was the expected failure, and now has eight cases: a robot or a station, halted or not, with or without the frames that waited. It also holds that no other node names the dead robot at any step.
 It costs a lone node, which meets a fleet with a later clock, the claims that only it knew of. Their robots were in another island.
+[Bug 519](519-a-radios-backlog-passes-for-proof-of-a-jump.md) was a hole in this fix, and [bug 520](520-withheld-claims-slow-a-merge.md) a further cost of it.
 
 ## Why the rest can't be fixed
 Take a node that hears nobody, or a group of nodes on one frozen host that hear only each other. In one run they are frozen for 30 s, while a claimant elsewhere dies. In another they are not frozen, and the claimant is only out of range.

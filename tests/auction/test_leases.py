@@ -374,6 +374,44 @@ def test_an_unproven_claim_gives_way_to_a_neighbours_copy_with_an_earlier_lease(
     assert (table.parcel(bid.key), table.unproven, views) == (copy, set(), [7])
 
 
+def test_a_withdrawal_needs_no_proof_of_a_jump() -> None:
+    """Bug 520. It names nobody, and its robot may be the only node that has it."""
+    table = empty_table()
+    withdrawal = Claim(INDUCT, 0, 1, 1, round=1, expiry=interval_at(NOW_S) + 2, eject=EJECT)
+    table.merge([withdrawal.pack()], NOW_S)
+    table.carry_over(60.0, NOW_S + 60)
+    assert table.parcel(withdrawal.key) != withdrawal and not table.unproven
+
+
+@pytest.mark.parametrize("halted", [False, True])
+def test_a_relay_whose_jump_is_unproven_passes_on_the_claims_of_both_sides(halted: bool) -> None:
+    """Bug 520. It holds more than either side, so its digest equals no neighbour's."""
+    rig, relay = Rig(), 1
+    rig.station()
+    rig.station(OTHER_INDUCT)
+    rig.robot(0, 10, halted=halted)
+    rig.robot(2, 190, halted=halted)
+    rig.robot(relay, 90).on_availability(
+        Availability(90, 1.0, 90, 0.0, halted, False), rig.members[relay].now
+    )
+    rig.run(2)
+    side = {0, INDUCT}
+    rig.hears = lambda sender, hearer: (
+        hearer == relay or (sender != relay and (sender in side) == (hearer in side))
+    )
+    rig.offer("a")
+    rig.offer("b", at=OTHER_INDUCT)
+    rig.run(2)
+    assert rig.view(relay) == {"a": 0, "b": 2} and rig.view(0) == {"a": 0}
+    rig.in_flight.clear()
+    for node, member in rig.members.items():
+        member.inbox.clear()
+        jump(rig, node, 60)
+    rig.hears = lambda sender, hearer: relay in (sender, hearer) or (sender in side) == (hearer in side)
+    rig.run(0.7)
+    assert rig.agreed() == {"a": 0, "b": 2}
+
+
 @known_issue(210, "a node that hears nobody can't know that its clock stood still")
 def test_a_node_whose_clock_stood_still_names_no_dead_robot_though_it_hears_nobody() -> None:
     rig = frozen_while_the_claimant_died(1, 30)

@@ -107,6 +107,15 @@ class RecordStore:
         return folded.to_bytes(width)
 
 
+def asking_for(records: list[bytes], summary: bytes) -> bytes:
+    """The summary, spoilt so that a store which has the same records sends them all the same."""
+    spoilt = bytearray(summary)
+    for record in records:
+        at = 1 + _bucket_of(record[0] << 8 | record[1], record[2]) % (len(summary) - 1)
+        spoilt[at] = summary[at] ^ 0xFF
+    return bytes(spoilt)
+
+
 def _bucket_of(owner: int, slot: int) -> int:
     return (owner + 41 * (slot >> 2)) % _BUCKETS
 
