@@ -376,7 +376,7 @@ def test_an_unproven_claim_gives_way_to_a_neighbours_copy_with_an_earlier_lease(
 
 def test_a_withdrawal_needs_no_proof_of_a_jump() -> None:
     """Bug 520. It names nobody, and its robot may be the only node that has it."""
-    table = empty_table()
+    table = ClaimTable(CORRIDOR, lambda task_key, robot: None, me=7)
     withdrawal = Claim(INDUCT, 0, 1, 1, round=1, expiry=interval_at(NOW_S) + 2, eject=EJECT)
     table.merge([withdrawal.pack()], NOW_S)
     table.carry_over(60.0, NOW_S + 60)
