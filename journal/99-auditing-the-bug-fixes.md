@@ -215,6 +215,10 @@ No story aims at 411, 428, 436 or 437. `late-datagrams` is the first to deliver 
 - **`shared-hosts` became less strict when its bound went by hosts.** It no longer lost two disks at once: neither those of one computer, which is within the bound, nor two of a ledger's three, after which no answer may be wrong.
   `computer-loses-its-disks` and `two-disks-of-three` now do that, and neither lost a task.
 
+## Fresh fuzz seeds at f6a3745
+`skerry fuzz --first 7100000 --seeds 1200` ran 2,100 cases, and 2,099 passed. Seed 7100992 had tasks open at its deadline, and they all end if it is run on.
+Its four robots start with 2 to 30 s of charge and share one charger. Three are flat within half a minute, and the last can't clear the belts in time. Under `central` two run flat, and it just passes.
+
 ## What the fixes cost at full size
 real-burst.toml with seed 101 and `--drain 15`, as real processes on a quiet machine of 32 cores. The two commits took turns, three times each.
 

@@ -18,6 +18,17 @@ All six runs broke promise 3 too. The second row also had the rules of [64](64-a
 
 At 203b809, on 16 quiet cores, with seeds 8224 to 8229, no promise broke. The merge of `moving-storm.toml` took 1.84, 1.76, 1.65, 1.57, 1.54 and 1.89 s, and that of `other/storm.toml` 1.90, 1.60, 1.42, 1.64, 0.93 and 1.07 s.
 
+Those figures did not hold on another day, on a host that other tenants were using. These runs were on 16 cores too, with seeds from 8224, and give the longest disagreement in seconds. Bold ones broke promise 3.
+
+| scenario | commit | |
+| --- | --- | --- |
+| `moving-storm.toml` | a8a2957 | **2.59**, 0.95, 0.94, 1.00, 1.25, 1.69 |
+| `other/storm.toml` | a8a2957 | **5.21**, **2.63**, 1.63, **2.30**, 1.51, 1.63 |
+| `other/storm.toml` | f6a3745 | **2.46**, **2.33**, **2.33**, 1.02 |
+| `other/storm.toml`, in turn with that row | f6e5e72 | **2.44**, **2.84**, **2.82**, 1.61 |
+
+In the first run of each of the first two rows, the host kept the processors waiting for 994 s in all, and promise 4 broke too. Some of the storm's breaches come at the merge, and some while its 80 tasks a second are being listed.
+
 ## Test
 `tests/auction/test_admission.py` holds the rule. What is left has a test in `tests/process/test_few_processors.py`, which is expected to fail.
 

@@ -77,7 +77,7 @@ def expect_kept(promise, violations, from_s=0.0):
     expect(not broken, broken[:3])
 
 
-@known_issue(64, "in a flood, stations list parcels while they are still saving", strict=False)
+@known_issue(64, "each station lists the first parcels of a flood while all are still saving", strict=False)
 def test_a_fleet_agrees_within_two_seconds_in_a_flood(violations_in):
     expect_kept(3, violations_in(FLOOD, "hallbrook.map", seed=9301, cores=8))
 
