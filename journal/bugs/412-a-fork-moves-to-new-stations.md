@@ -24,6 +24,9 @@ Two new messages, and a new field on an abandonment's page. After a write-off, a
 What the two sides say meanwhile is [bug 6](06-stations-written-off-behind-a-cut.md): the tasks read 404 until they are taken back, at about a dozen a second, and one that was open ends `unconfirmed`.
 An outcome is offered as the disk has it, so one that was never committed can be taken, unless the parcel has had another carrier since.
 
+## Attempt to break it
+A tester found [500](500-a-station-serves-before-it-has-its-rows-back.md), [501](501-a-fork-loses-changes-to-an-open-task.md), [502](502-an-adopted-task-comes-back.md), [503](503-a-carried-task-that-only-the-written-off-hold.md) and [505](505-a-task-between-two-abandonments.md).
+
 ## What was tried and failed
 The generation with more write-offs was made to win always. That passed this test, and lost a task in the opposite story: a station is restored with a plan from before the site grew, and its two dead mirrors are written off at it.
 There the generation with the later plan and fewer write-offs is the true one, and the operator has used the flag rightly. So the change was undone, and `test_a_write_off_at_a_station_with_an_old_plan_does_not_outrank_the_ledger_of_the_grown_site` in `tests/ledger/test_forks.py` holds that story.

@@ -566,7 +566,8 @@ def test_a_ledger_that_has_yet_to_grow_is_excused_only_while_it_cannot_move() ->
     """Bug 439. The site has grown from one station to four."""
 
     def signed(t: float, *stations: NodeId) -> Note:
-        return Note(INDUCT, "plan_signed", {"hosts": {name: name for name in map(name_of, stations)}}, t=t)
+        hosts = {name: name for name in map(name_of, stations)}
+        return Note(INDUCT, "plan_signed", {"hosts": hosts, "ejects": [name_of(EJECT)]}, t=t)
 
     def held(t: float, *replicas: NodeId) -> Note:
         fields = {"induct": name_of(INDUCT), "groups": [list(map(name_of, replicas))]}
@@ -582,6 +583,33 @@ def test_a_ledger_that_has_yet_to_grow_is_excused_only_while_it_cannot_move() ->
     assert not grown(*(event for mirror in MIRRORS for event in crashed(mirror, 50, 900)))
     assert grown() == grown(*crashed(EJECT, 30, 90)) == grown(*crashed(MIRRORS[0], 50, 900)) == NEEDLESS
     assert grown(moved, *crashed(EJECT, 50, 900)) == grown(moved, *lost) == NEEDLESS
+
+
+def grown_at_the_start(ejects: list[NodeId], *more: Event) -> Broken:
+    """The first plan had one station and `EJECT`. The ledger stays on that station."""
+
+    def signed(t: float, stations: list[NodeId], named: list[NodeId]) -> list[Note]:
+        hosts, names = {name: name for name in map(name_of, stations)}, list(map(name_of, named))
+        held = Note(INDUCT, "plan_held", {"ejects": names}, t=t)
+        formed = Note(INDUCT, "replicas", {"induct": name_of(INDUCT), "groups": [[name_of(INDUCT)]]}, t=t + 1)
+        return [Note(INDUCT, "plan_signed", {"hosts": hosts, "ejects": names}, t=t), held, formed]
+
+    plans = *signed(0, [INDUCT], [EJECT]), *signed(5, [INDUCT, *MIRRORS], ejects)
+    setup = replace(FOUR_REPLICAS, rows=["EEEEESSS"])
+    return refused(Note(INDUCT, "replanned", {}, t=0), *plans, *more, setup=setup)
+
+
+def test_eject_stations_that_came_with_the_growth_do_not_hold_a_ledger_back() -> None:
+    ejects = [EJECT, EJECT + 1, EJECT + 2]
+    assert not grown_at_the_start(ejects, *crashed(EJECT, 3, 900))
+    assert grown_at_the_start(ejects, *crashed(EJECT + 1, 3, 900), *crashed(EJECT + 2, 3, 900)) == NEEDLESS
+
+
+def test_an_only_disk_is_excused_only_if_it_may_lack_a_generation() -> None:
+    assert not grown_at_the_start([EJECT], *crashed(INDUCT, 60, 61, "old"))
+    assert not grown_at_the_start([EJECT], *crashed(INDUCT, 80, 81, "empty"))
+    assert not grown_at_the_start([EJECT], *crashed(INDUCT, 50, 51), *crashed(INDUCT, 80, 81, "old"))
+    assert grown_at_the_start([EJECT], *crashed(INDUCT, 80, 81, "old")) == NEEDLESS
 
 
 def test_a_new_station_is_excused_only_while_a_silent_one_may_alone_know_of_something() -> None:

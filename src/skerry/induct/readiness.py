@@ -56,8 +56,9 @@ class Readiness:
 
     @property
     def serving(self) -> bool:
+        """Not while it has rows set aside: they may hold tasks, cancels and pickups that it has told of."""
         return self._own.intake is not None and not (
-            self._fence.up or self._ledgers.is_listening or self.retired
+            self._fence.up or self._ledgers.is_listening or self.retired or self._own.ledger.set_aside
         )
 
     def obstacle(self) -> str | None:
@@ -103,6 +104,8 @@ class Readiness:
             return f"catching up: waiting for {silent or 'the other replicas'}"
         if held is self._own and self._fence.up:
             return "woken from a pause: waiting for the mirrors"
+        if held is self._own and ledger.set_aside and ledger.in_touch:
+            return "catching up: taking back what this station saved on the other side of a cut"
         if held is self._own and ledger.must_grow and ledger.in_touch:
             return _why_it_has_not_grown(ledger)
         whom = f": waiting for {silent}" if silent else ""

@@ -16,13 +16,13 @@ that (`ledger/forks.py`), and the ledger is then marked after all.
 
 from collections import deque
 from collections.abc import Iterable
-from hashlib import blake2b
 from math import inf
 
 from msgspec.structs import replace
 
 from skerry.induct.ledger_roles import HeldLedger, Primary
 from skerry.induct.service_registry import ServiceRegistry
+from skerry.induct.taken_tasks import note_taken, was_taken
 from skerry.ledger.forks import Abandonment
 from skerry.ledger.generation_proposer import marked_damaged
 from skerry.ledger.local_replicas import LocalReplicas
@@ -31,14 +31,12 @@ from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
 from skerry.ledger.state_transfer import in_batches
 from skerry.model.ledger_rows import EPOCH_SHIFT, LedgerHeader, OutcomeKind, Row, RowOutcome
-from skerry.model.node_names import NodeId
+from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.task_id import parse_task
 from skerry.net.wire.messages import Salvage, Salvaged, Wire
 
 _RETRY_S = 0.5
 _GATHER_S = 5.0  # for the others behind a cut that has healed to learn that they are retired
-_DIGEST_BYTES = 8
-_PAGE_BYTES = 64 * _DIGEST_BYTES
 
 
 class SalvageSender:
@@ -173,16 +171,19 @@ def _may_be_missing(row: Row, header: LedgerHeader) -> bool:
 def _take_from_another_line(ledger: Replica, row: Row, epoch: int) -> None:
     """An owner that has lost its disk doesn't know who is written off, and may have saved tasks with them.
 
-    An outcome proves that. An open row only suggests it, if it is from after the damage, and is taken only
-    once the owner is retired and can hand nothing over. But if this ledger has saved the same request, its
-    own task stands.
+    An outcome proves that, and so does a carrier, since a parcel is offered only after its commit. This copy
+    may lack permits, so such a task ends `unconfirmed`, which a receipt may yet correct. Any other open row
+    only suggests it, if it is from after the damage, and is taken only once the owner is retired and can hand
+    nothing over. But if this ledger has saved the same request, its own task stands.
     """
-    if row_of_same_request(ledger, row) or was_taken(ledger, row):
+    if row_of_same_request(ledger, row) or was_taken(ledger, row.task):
         return
     if not row.open and row.end.kind is not OutcomeKind.INDUCT_RETIRED:
         ledger.write(row)
     elif ledger.owner_is_retired:
         _take_in_doubt(ledger, row)
+    elif row.picked or row.carrier != NOBODY:
+        ledger.write(replace(row, end=RowOutcome(OutcomeKind.UNCONFIRMED)))
     elif epoch > ledger.header.doubt_epoch:
         ledger.write_header(marked_damaged(ledger.header, gap=True).join(LedgerHeader(doubt_epoch=epoch)))
 
@@ -205,22 +206,8 @@ def note_as_taken(ledger: Replica, sequencer: Sequencer, rows: Iterable[Row]) ->
     for row in rows:
         known = row_of_same_request(ledger, row)
         if known and known.task in ledger.committed:
-            page, digest = _page_and_digest(row)
-            pages.append(page)
-            if not was_taken(ledger, row):
-                digests = ledger.rows[page].salt if page in ledger.rows else b""
-                sequencer.write_page(page, (digests + digest)[-_PAGE_BYTES:])
+            pages.append(note_taken(ledger, sequencer, row.task))
     return all(ledger.rows[page] == ledger.committed.get(page) for page in pages)
-
-
-def was_taken(ledger: Replica, row: Row) -> bool:
-    page, digest = _page_and_digest(row)
-    return page in ledger.rows and digest in ledger.rows[page].salt
-
-
-def _page_and_digest(row: Row) -> tuple[str, bytes]:
-    digest = blake2b(row.task.encode(), digest_size=1 + _DIGEST_BYTES).digest()
-    return f"taken/{digest[0]}", digest[1:]
 
 
 def corrects(row: Row, known: Row, *, owner_is_retired: bool) -> bool:

@@ -342,11 +342,12 @@ class SiteOperator:
         return SignedPlan.sign(plan, self._key)
 
     def _record(self, plan: SitePlan) -> None:
-        """Tells the checker which induct stations the site has from now on."""
+        """Tells the checker which stations the site has from now on."""
         hosts = {name_of(station): host for station, host in plan.hosts().items()}
         mirrors = planned_mirrors(plan.hosts())
         mirrors_of = {name_of(station): list(map(name_of, mirrors[station])) for station in mirrors}
-        fields = {"hosts": hosts, "mirrors_of": mirrors_of}
+        ejects = [name_of(node) for node in plan.nodes if kind_of(node) is Kind.EJECT]
+        fields = {"hosts": hosts, "mirrors_of": mirrors_of, "ejects": ejects}
         self._simulation.writer.write(events.Note(min(plan.hosts()), "plan_signed", fields))
 
     def _push(self, signed: SignedPlan, stations: list[NodeId]) -> None:

@@ -75,6 +75,12 @@ class Evidence:
             if note.what == "plan_signed"
         ]
 
+    @cached_property
+    def ejects_named(self) -> list[tuple[float, list[NodeId]]]:
+        """When each plan was signed, and the eject stations that it names."""
+        signed = (note for note in self.history.of(Note) if note.what == "plan_signed")
+        return [(note.t, list(map(id_of, note.fields.get("ejects", ())))) for note in signed]
+
     def planned_mirrors(self, induct: NodeId, t: float) -> set[NodeId]:
         """By the last plan that was signed. Empty if that was not recorded."""
         signed = [note for note in self.history.of(Note) if note.what == "plan_signed" and note.t <= t]

@@ -26,6 +26,7 @@ Generation = tuple[float, list[tuple[NodeId, ...]]]
 _CATCH_UP_S = 3.0
 _GROWING_S = 10.0
 _RETIRING_S = 5.0  # from an operator's request until the replicas know of it
+_OLD_DISK_S = 60.0  # no fault puts a disk further back
 _LOSSES_THAT_MAY_STOP_IT = 3
 _ENOUGH_REPLICAS = 5
 _HOSTS_KEPT_APART = 3  # with fewer hosts, replicas share them
@@ -60,7 +61,7 @@ class Quorums:
         self._granted_s = {event.node: event.t for event in reversed(evidence.history.of(events.Retired))}
         self._signed_plans, self._ejects = evidence.plans, evidence.floor.eject_ids if evidence.floor else ()
         self._ejects_in_plan, self._confirmations = evidence.ejects_in_plan, evidence.plan_confirmations
-        self._starts_on_new_disks = evidence.starts_on_new_disks
+        self._starts_on_new_disks, self._ejects_named = evidence.starts_on_new_disks, evidence.ejects_named
         self._mirrors_of = evidence.planned_mirrors
         self._checking_plan = cache(self._find_plan_checks)
         self._catching_up = cache(self._find_catching_up)
@@ -116,7 +117,8 @@ class Quorums:
             if min(_size(hosts, present), _HOSTS_KEPT_APART) < min(_size(hosts, hosts), _HOSTS_KEPT_APART):
                 return True
             held = [plan for since, plan in self._ejects_in_plan.get(own, []) if since <= t]
-            lasts = {max(plan) for its in self._ejects_in_plan.values() for since, plan in its if since <= t}
+            earlier = [named for since, named in self._ejects_named if since <= t][:-1]
+            lasts = {max(named) for named in earlier if named}
             groups = ({eject for eject in held[-1] if eject <= last} for last in lasts if held)
             return any(2 * len(group & away) > len(group) for group in groups)
 
@@ -320,7 +322,8 @@ class Quorums:
             lost = lost & {node for group in self._groups_at(t) for node in group}
             planned = next((hosts for since, hosts in reversed(self._plans) if since <= t), {})
             if self._groups_at(t) == [(self._own,)] and len(planned.keys() - self._granted(t)) > 1:
-                return bool(lost)  # its only disk, before it has moved to the stations that were added
+                # Its only disk, before it has moved to the stations that were added.
+                return bool(lost) and not self._has_latest_generation(t)
             if len(self._planned) <= _LOSSES_THAT_MAY_STOP_IT:
                 return self._own in lost and len(lost) > 1
             return len(lost) >= _LOSSES_THAT_MAY_STOP_IT
@@ -328,6 +331,18 @@ class Quorums:
         losses = {node: self._disk_lost(node) for node in self.nodes}
         changes = (t for t, _ in (*self._generations, *self._plans))
         return [(start, math.inf) for start, _ in _when(too_many, losses, changes)]
+
+    def _has_latest_generation(self, t: float) -> bool:
+        """Whether the owner's last lost disk came back with a generation from after the growth, and with the
+        latest. No added station can then tell that it is old. Any start may have formed a generation."""
+        crashes = [one for one in self._outages.of(self._own) if one.kind == "crash" and one.start <= t]
+        loss = next((crash for crash in reversed(crashes) if crash.disk != "kept"), None)
+        if loss is None or loss.disk == "empty":
+            return False
+        formed_s = max(since for since, _ in self._generations if since <= loss.start)
+        changed_s = max([formed_s, *(crash.end for crash in crashes if crash.end <= loss.start)])
+        had_then = next((hosts for since, hosts in reversed(self._plans) if since <= formed_s), {})
+        return len(had_then) > 1 and changed_s < loss.start - _OLD_DISK_S
 
     def _disk_lost(self, replica: NodeId) -> list[Span]:
         """From each loss until the replica has had the chance to catch up, and from its retirement on."""

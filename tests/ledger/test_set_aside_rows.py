@@ -1,0 +1,201 @@
+"""What the losing side of a fork has told its clients, and what they are told once the cut has healed."""
+
+import pytest
+
+from skerry.model.tasks import StatusCode, TaskRequest, TaskStatus
+from tests.induct.fake_site import EJECT, OTHER_EJECT, FakeSite
+from tests.known_issues import expect, known_issue
+from tests.ledger.test_changed_sites import cut
+from tests.ledger.test_forks import (
+    FAR,
+    LEFT,
+    NEAR,
+    add_stations_behind_the_cut,
+    fork,
+    heal,
+    read,
+    save,
+    set_aside_on_disks,
+    three_written_off,
+    write_off,
+)
+
+ROBOT = 0
+
+
+def site_with_a_robot() -> FakeSite:
+    """The robot is off."""
+    return FakeSite(6, late=[ROBOT], trip_m=60)
+
+
+def forked(site: FakeSite) -> None:
+    cut(site, FAR)
+    write_off(site, FAR)
+    fork(site)
+
+
+def pick_up(site: FakeSite) -> None:
+    """The robot then stands still with the parcel."""
+    site.start(ROBOT)
+    site.bidders[ROBOT].goal = LEFT
+    site.vehicles[ROBOT].report()
+    site.run(60, until=lambda: site.handovers)
+    site.run(1)
+    site.pause(ROBOT)
+    assert status(site, "p").state == "picked_up"
+    site.run(2)
+
+
+def restart_as_the_cut_heals(site: FakeSite) -> None:
+    """It returns at the first moment at which `LEFT` serves."""
+    site.crash(LEFT)
+    site.parted.clear()
+    site.run(5)
+    site.start(LEFT)
+    site.run(30, until=lambda: site.nodes[LEFT]._readiness.serving)
+
+
+def status(site: FakeSite, barcode: str) -> TaskStatus:
+    answer = site.ask(LEFT, "read", LEFT, barcode)
+    assert answer.status, answer
+    return answer.status
+
+
+def test_a_station_answers_nothing_until_it_has_taken_its_own_rows_back() -> None:
+    """Bug 500."""
+    site = site_with_a_robot()
+    save(site, LEFT, "shared", cancel=False)
+    forked(site)
+    for number in range(30):
+        save(site, LEFT, f"history-{number}")
+    save(site, LEFT, "far")
+    assert site.ask(LEFT, "cancel", "shared").code is StatusCode.OK
+    told = status(site, "far")
+    restart_as_the_cut_heals(site)
+    repeat = site.ask(LEFT, "submit", TaskRequest("far", EJECT))
+    assert (repeat.code, repeat.status) == (StatusCode.OK, told)
+    assert status(site, "shared").state == "cancelled"
+
+
+def test_nor_does_it_hand_over_a_parcel_that_it_has_cancelled() -> None:
+    """Bug 500."""
+    site = site_with_a_robot()
+    for number in range(100):
+        save(site, LEFT, f"history-{number}")
+    save(site, LEFT, "p", cancel=False)
+    forked(site)
+    for barcode in (*(f"far-{number}" for number in range(100)), "p"):
+        assert site.ask(LEFT, "submit", TaskRequest(barcode, EJECT)).status
+        assert site.ask(LEFT, "cancel", barcode).code is StatusCode.OK
+    restart_as_the_cut_heals(site)
+    assert not site.hardware[LEFT].parcels
+
+
+def test_a_redirect_and_a_priority_of_the_losing_side_are_kept() -> None:
+    """Bug 501."""
+    site = site_with_a_robot()
+    save(site, LEFT, "p", cancel=False)
+    forked(site)
+    assert site.ask(LEFT, "redirect", "p", OTHER_EJECT).code is StatusCode.OK
+    assert site.ask(LEFT, "prioritise", "p", 7).code is StatusCode.OK
+    restart_as_the_cut_heals(site)
+    site.run(10)
+    request = status(site, "p").task_request
+    assert (request.eject, request.priority) == (OTHER_EJECT, 7)
+    assert [label.eject for label in site.hardware[LEFT].scan()] == [OTHER_EJECT]
+
+
+def test_so_is_a_pickup() -> None:
+    """Bug 501."""
+    site = site_with_a_robot()
+    save(site, LEFT, "p", cancel=False)
+    forked(site)
+    pick_up(site)
+    told = status(site, "p")
+    restart_as_the_cut_heals(site)
+    site.run(2)
+    assert status(site, "p") == told
+    site.resume(ROBOT)
+    site.run(120)
+    assert (read(site, LEFT, "p"), site.delivered) == ("delivered", ["p"])
+
+
+def test_an_adopted_task_does_not_come_back_once_it_has_been_pruned() -> None:
+    """Bug 502."""
+    site = three_written_off(retention_s=90.0)
+    save(site, LEFT, "p", cancel=False)
+    add_stations_behind_the_cut(site, 3)
+    assert site.ask(LEFT, "accept_loss").code is StatusCode.OK
+    assert site.ask(LEFT, "cancel", "p").code is StatusCode.OK
+    site.run(150)
+    assert site.ask(LEFT, "read", LEFT, "p").code is StatusCode.NOT_FOUND
+    heal(site)
+    assert site.ask(LEFT, "read", LEFT, "p").code is StatusCode.NOT_FOUND and not set_aside_on_disks(site)
+
+
+@pytest.mark.parametrize("disk", ["kept", "empty"])
+def test_a_carried_task_of_the_losing_side_is_delivered(disk: str) -> None:
+    """Bugs 504 and 503."""
+    site = site_with_a_robot()
+    forked(site)
+    save(site, LEFT, "p", cancel=False)
+    pick_up(site)
+    site.crash(LEFT, "kept" if disk == "kept" else "empty", for_s=1)
+    heal(site)
+    assert status(site, "p").reason == "unconfirmed"
+    site.resume(ROBOT)
+    site.run(120)
+    assert (read(site, LEFT, "p"), site.delivered) == ("delivered", ["p"])
+
+
+def test_a_cancel_just_before_the_restart_is_kept() -> None:
+    """Bug 504. The mirrors have yet to hear that it was committed."""
+    site = site_with_a_robot()
+    forked(site)
+    save(site, LEFT, "p", cancel=False)
+    assert site.ask(LEFT, "cancel", "p").code is StatusCode.OK
+    site.crash(LEFT, for_s=1)
+    heal(site)
+    assert status(site, "p").state == "cancelled"
+
+
+def test_a_task_that_was_saved_between_two_write_offs_is_taken_back() -> None:
+    """Bug 505. The winner has pruned later numbers than that task's."""
+    site = three_written_off(retention_s=200.0)
+    save(site, LEFT, "between")
+    site.crash(NEAR[1])
+    write_off(site, NEAR[1:])
+    assert len(site.nodes[LEFT]._ledgers.own.abandonments) == 2
+    add_stations_behind_the_cut(site, 3)
+    site.crash(NEAR[1])
+    for _ in range(3):
+        site.restart(LEFT)
+        site.run(10)
+    save(site, LEFT, "pruned")
+    site.run(250)
+    heal(site)
+    assert status(site, "between").state == "cancelled"
+
+
+@known_issue(6, "the station can't know that its mirrors hold rows from the other side")
+def test_a_repeat_saves_no_second_task_while_only_mirrors_hold_the_first() -> None:
+    site = three_written_off()
+    fork(site)
+    save(site, LEFT, "p")
+    site.crash(LEFT, "empty")
+    site.parted.clear()
+    site.start(LEFT)
+    site.run(30, until=lambda: site.nodes[LEFT]._readiness.serving)
+    expect((code := site.ask(LEFT, "submit", TaskRequest("p", EJECT)).code) is not StatusCode.SAVED, code)
+
+
+@known_issue(6, "a written-off station's open row may never have been committed, so it is not taken")
+def test_a_waiting_task_of_the_losing_side_is_kept_though_its_disk_and_its_parcel_are_gone() -> None:
+    site = three_written_off()
+    fork(site)
+    save(site, LEFT, "p", cancel=False)
+    site.hardware[LEFT].parcels.clear()
+    site.crash(LEFT, "empty", for_s=1)
+    heal(site)
+    assert site.ask(LEFT, "accept_loss").code is StatusCode.OK
+    expect((state := read(site, LEFT, "p")) != "NOT_FOUND", f"it reads {state}")
