@@ -11,7 +11,7 @@ The other side's generation replaced the station's own copy at its start. The wr
 That of [412](412-a-fork-moves-to-new-stations.md): the station sets its rows aside, and takes them back itself. A tester reran the audit's script on it, and both cases passed. [503](503-a-carried-task-that-only-the-written-off-hold.md) is the same story without that disk.
 
 ## Test
-`test_a_carried_task_of_the_losing_side_is_delivered[kept]` and `test_a_cancel_just_before_the_restart_is_kept` in `tests/ledger/test_set_aside_rows.py`. They were written after the fix. The second was seen to fail when no rows are set aside.
+`test_a_carried_task_of_the_losing_side_is_delivered[kept]` and `test_a_cancel_just_before_the_restart_is_kept` in `tests/ledger/test_set_aside_rows.py`. They were written after the fix. Both were seen to fail when no rows are set aside.
 
 ## Cost
 The carried task reads `unconfirmed` until it is delivered.
