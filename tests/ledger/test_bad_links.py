@@ -1,4 +1,4 @@
-"""Bug 475: one station whose link half worked stopped the ledgers of all the others."""
+"""Bug 475: one station whose link half worked stopped the ledgers of all the others. 535 is the rest."""
 
 import math
 from collections import Counter
@@ -11,6 +11,7 @@ from skerry.model.node_names import NodeId
 from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, FakeSite
 from tests.induct.fakes import FakeLink, Point
+from tests.known_issues import expect, known_issue
 
 FAULTS = ("large datagrams", "delay", "loss", "cut one way", "cut from two")
 
@@ -121,6 +122,30 @@ def test_sound_stations_restart_while_another_has_a_bad_link(
         site.crash(station, for_s=0.1)
     site.run(30 if fault == "large datagrams" else 10)
     assert site.save_at(site.sound, rounds=40).keys() == {StatusCode.SAVED}
+
+
+def _saves_through_a_restart(monkeypatch: pytest.MonkeyPatch, bad: NodeId) -> Counter[StatusCode]:
+    """A running station falls behind and then loses large datagrams. Then a sound one restarts."""
+    site, restarted = BadLinkSite(6, monkeypatch), HOME + 3
+    site.bad, site.sound = bad, [station for station in site.inducts if station != bad]
+    site.cut.add(bad)
+    site.save_at(site.sound, rounds=40, pause_s=0)
+    site.fault, site.cut = "large datagrams", set()
+    assert site.save_at(site.sound, rounds=5).keys() == {StatusCode.SAVED}
+    site.crash(restarted, for_s=0.1)
+    return site.save_at([station for station in site.sound if station != restarted], rounds=10)
+
+
+def test_a_restart_stops_nobody_if_the_station_with_a_bad_link_is_polled_last(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    assert _saves_through_a_restart(monkeypatch, bad=HOME + 5).keys() == {StatusCode.SAVED}
+
+
+@known_issue(535, "the station with a bad link is asked to propose")
+def test_nor_if_it_is_polled_first(monkeypatch: pytest.MonkeyPatch) -> None:
+    codes = _saves_through_a_restart(monkeypatch, bad=HOME)
+    expect(codes.keys() == {StatusCode.SAVED}, codes)
 
 
 @pytest.mark.parametrize("fault", FAULTS)
