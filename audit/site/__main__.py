@@ -47,6 +47,7 @@ SLOW_FIRST = (
     "old-deck-after-reject",
     "retired-with-its-mirror",
     "kills-in-loading",
+    "kills-in-confirming",
     "kills-in-unloading",
     "pauses-in-loading",
     "pauses-in-unloading",

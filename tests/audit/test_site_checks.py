@@ -269,6 +269,62 @@ def test_a_lift_begins_anew_if_its_robot_is_killed_in_it(interrupted, refused_at
     assert ("C5" in broken(events)) == found
 
 
+def test_a_kill_does_not_undo_a_lift_that_has_had_the_time_to_end():
+    middle = [
+        PICK,
+        line(5, "kill", node="robot-0", dead_by=5),
+        line(5, "pick_interrupted", robot="robot-0", uid=UID),
+        request(6, "submit", 429, {}, task="Q#1@0", retry_after="1", **PROBLEM),
+        line(7, "started", node="robot-0"),
+        lift(9, "drop", "eject-0"),
+    ]
+    events = record(middle, "delivered")
+    events[1]["rules"]["queue"] = 1
+    assert "C5" in broken(events)
+
+
+@pytest.mark.parametrize(
+    ("lost", "t", "stamp", "found"),
+    [
+        ("induct-0", 30, None, False),
+        ("induct-0", 30, "1", True),
+        ("induct-0", 10, None, True),
+        ("induct-0", 621, None, True),
+        ("induct-1", 30, None, True),
+    ],
+)
+def test_any_bare_write_may_get_428_for_ten_minutes_after_its_station_has_said_lost(lost, t, stamp, found):
+    events = [
+        line(20, "said_lost", node=lost),
+        request(t, "submit", 428, {}, task="Q#1@0", stamp=stamp, body={}, **PROBLEM),
+    ]
+    assert ("C18" in broken(delivery() + events)) == found
+
+
+@pytest.mark.parametrize(
+    ("name_station", "holds_before", "holds_after", "found"),
+    [
+        (True, False, False, True),
+        (False, True, True, True),
+        (False, True, False, False),
+        (False, False, False, False),
+    ],
+)
+def test_only_a_station_with_no_replica_may_deny_a_retained_task(
+    name_station, holds_before, holds_after, found
+):
+    events = [
+        *delivery(),
+        line(0.5, "start", node="induct-6"),
+        request(100, "read", 404, {}, at="induct-6", name_station=name_station, **PROBLEM),
+    ]
+    for t, holds in ((99, holds_before), (101, holds_after)):
+        answer = {"phase": "serving", "ledgers": [{"induct": "induct-0"}] * holds}
+        events.append(request(t, "station", 200, answer, task=None, at="induct-6"))
+    events[1]["rules"]["retention_s"] = 200
+    assert ("R2" in broken(events)) == found
+
+
 GRANT = line(4, "grant", robot="robot-0", uid=UID, token="a")
 
 

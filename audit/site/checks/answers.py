@@ -16,6 +16,8 @@ from audit.site.checks.evidence import (
 )
 from audit.site.record import Event
 
+_LATE_S = 600  # no copy of a request is taken to be later
+
 
 def check_newest(judge: Judge) -> None:
     for read in judge.http:
@@ -40,6 +42,7 @@ def _known_to_have_left(judge: Judge, task: Task, t: float) -> bool:
     """Until its station can know that the lift has ended, a parcel may still be on the belt.
 
     A lift begins anew if its robot is killed while the deck's file still shows it as under way.
+    One that had already had the time to end is not forgotten for that.
     """
     if any(one.task["state"] == "picked_up" and one.event["t"] < t - SLACK_S for one in task.sightings):
         return True
@@ -47,8 +50,8 @@ def _known_to_have_left(judge: Judge, task: Task, t: float) -> bool:
         losses = [one["t"] for one in judge.of["disk"] if one.get("deck") and one["node"] == pick["robot"]]
         until = min([t, *(lost for lost in losses if lost > pick["t"])])
         anew = [one["t"] for one in judge.of["pick_interrupted"] if one["uid"] == pick["uid"]]
-        began = max([pick["t"], *(kill for kill in anew if kill < until)])
-        if judge.could_tell(pick["robot"], task.induct, began, until):
+        stretches = pairwise([pick["t"], *(kill for kill in anew if pick["t"] < kill < until), until])
+        if any(judge.could_tell(pick["robot"], task.induct, *stretch) for stretch in stretches):
             return True
     return False
 
@@ -167,13 +170,23 @@ def check_put_off(judge: Judge) -> None:
         judge.case(one["promise"], name in refused, one["t"], text)
 
 
+def _has_lately_said_lost(judge: Judge, event: Event) -> bool:
+    return any(
+        one["node"] == event["at"] and one["t"] < event["t"] and event["t0"] < one["t"] + _LATE_S
+        for one in judge.of["said_lost"]
+    )
+
+
 def check_bare_writes(judge: Judge) -> None:
-    """Only a write with no stamp gets 428, and never the first request that names a barcode."""
+    """Only a write with no stamp gets 428, and never the first request that names a barcode.
+
+    A station that has said `lost` may have lost a refusal of any barcode, and asks for a stamp for a while.
+    """
     for event in judge.http:
         if event["status"] != 428:
             continue
         needless = bool(event["stamp"])
-        if event["op"] == "submit":
+        if event["op"] == "submit" and not _has_lately_said_lost(judge, event):
             barcode = judge.tasks[event["task"]].barcode
             needless |= not any(
                 one is not event and one["t0"] < event["t"]

@@ -54,7 +54,8 @@ def check_saved(judge: Judge, task: Task) -> None:
     if judge.rules["retention_s"] < 3600 and task.ends:
         late = [one for one in task.made("read") if task.ended_by + 15 < one["t0"] and one["t"] < kept_until]
         if late:
-            judge.none_of("R2", task, [one for one in late if one["status"] == 404], "forgotten early")
+            denied = [one for one in late if one["status"] == 404 and judge.holds(one, task)]
+            judge.none_of("R2", task, denied, "forgotten early")
 
 
 def check_submissions(judge: Judge, task: Task) -> None:

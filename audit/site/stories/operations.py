@@ -187,7 +187,7 @@ def shrink(stage: Stage) -> None:
         remove("eject-2")
         remove("robot-4")
         end = site.now() + 60
-        while send(site, "induct-5", "GET", "/v1/station")[1].get("waiting") and site.now() < end:
+        while send(site, "induct-5", "GET", "/v1/station")[1].get("waiting") != 0 and site.now() < end:
             time.sleep(0.5)
         site.kill("induct-5", "eject-2", "robot-4")
         remove("induct-5")

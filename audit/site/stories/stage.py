@@ -70,6 +70,9 @@ class Stage:
             self.states = {
                 name: send(self.site, name, "GET", "/v1/station", timeout=2)[1] for name in stations
             }
+            for name, state in self.states.items():
+                if state.get("phase") == "lost":
+                    self.record.add("said_lost", node=name)
             if all(
                 (state.get("ready") or (state.get("drained") and state["phase"] == "serving"))
                 and not (whole and any(ledger["protection"] == "degraded" for ledger in state["ledgers"]))

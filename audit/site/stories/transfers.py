@@ -4,7 +4,7 @@ import signal
 import socket
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from itertools import product
 
@@ -113,10 +113,10 @@ def stop_at(stage: Stage, writer: Writer, station: str, moment: str, nodes: list
     return parcel
 
 
-def _at_every_moment(stage: Stage, station: str, kill: bool) -> None:
+def _at_every_moment(stage: Stage, station: str, kill: bool, moments: Sequence[str] = MOMENTS) -> None:
     """The robot, the station or both stop at each moment of a transfer, and are soon back."""
     site, warehouse, writer = stage.open(min(stage.size, 3), robots=1, ejects=1)
-    cases = list(product(MOMENTS, (["robot-0"], [station], ["robot-0", station])))
+    cases = list(product(moments, (["robot-0"], [station], ["robot-0", station])))
     hits = 0
     for moment, nodes in stage.dice.sample(cases, len(cases)):
         with stage.episode("a fault in a transfer", nodes, moment=moment):
@@ -140,6 +140,15 @@ def _at_every_moment(stage: Stage, station: str, kill: bool) -> None:
 @story()
 def kills_in_loading(stage: Stage) -> None:
     _at_every_moment(stage, "induct-0", kill=True)
+
+
+@story()
+def kills_in_confirming(stage: Stage) -> None:
+    """The round trip between the commit of a loading and its `Go`. An unloading has none.
+
+    It is faster than the tap, so a robot that is stopped at `Confirm` has usually answered.
+    """
+    _at_every_moment(stage, "induct-0", kill=True, moments=("Confirm", "Confirmed"))
 
 
 @story()
