@@ -215,6 +215,37 @@ No story aims at 411, 428, 436 or 437. `late-datagrams` is the first to deliver 
 - **`shared-hosts` became less strict when its bound went by hosts.** It no longer lost two disks at once: neither those of one computer, which is within the bound, nor two of a ledger's three, after which no answer may be wrong.
   `computer-loses-its-disks` and `two-disks-of-three` now do that, and neither lost a task.
 
+## The tenth run, 2027-01-06
+It judged commit f6e5e723: 94 sites that began with 1 to 10 induct stations, 178,015 requests and 3,092 saved tasks. The machine was busy, though the audit's own timer never stalled.
+Each site had its own seed, from 8001 to 8095, and `--seconds 120 --size 6`. `random-faults` also ran at the sizes 1, 2, 3 and 10, and `settings-that-restart` at 3. Every site could be set up.
+There was time for 86 of the 113 stories. Those left out are mostly about outages, strangers and unloadings, so B15 and C28 were not judged, nor B14. Of the other 65 promises, 17 had a failed case. No task was lost for good.
+
+| promise | failed | of | cause, and its story |
+| --- | --- | --- | --- |
+| B1, O5 | 1 and 1 | 3,080 and 44 | 6, `fork-with-a-parcel-on-its-way`: a 404 in the half second before the row was taken back |
+| C14 | 13 | 19 | **not listed:** that story (2), and `full-disks-in-transfers` (1); 382, `kills-in-confirming` (7), `belt-forgets` (2) and `kills-in-loading` (1) |
+| B3, C12, B11 | 1, 1 and 4 | 2,134, 4,236 and 8,384 | 79, `lone-station-restored`; one of B11 is that of C8 |
+| C8 | 1 | 6,184 | 79, `lone-station-restored-to-a-hold`: the time of the pickup is lost |
+| S5, C7 | 1 and 1 | 130 and 22 | 341, `false-rejection-after-a-crash` |
+| B5, B6 | 58 and 35 | 6,000 and 4,732 | 225, `slow-disks` |
+| S2, C22, C19 | 16, 2 and 1 | 824, 43,707 and 783 | 225 too: a bad request got the 503 of a stalled station, and not its 4xx |
+| C16 | 8 | 58,763 | 275 (7); the 404 of B1 (1) |
+| C18 | 15 | 1,511 | the check's, in a record of `two-disks-of-three` from before its mend |
+| B10 | 19 | 4,045 | made up of those above |
+
+- **The heal of a fork ends a parcel that is on its way `unconfirmed`,** though carrier and chute are sound. It was corrected to `delivered` 3 s later, in both runs. [ledger.md](../docs/ledger.md#stations-that-were-written-off-and-return) says so, but bug 6 lists it only where a plan adds stations.
+- **A `bench` robot whose disk fills up after `Held`, and which is restarted 5 s later, leaves the task `unconfirmed`.** It repeated with the same seed. Bug 382 lists only a round trip, but this lasts for as long as the disk is full.
+- **B9 had no failure in 158,572 cases,** not even in `slow-disks`.
+- **`kills-in-confirming` is new.** The round trip takes under a millisecond, so the robot has usually answered before it is stopped. In a run with a second tap, each of the three `unconfirmed` had had its `Confirmed`, and the one loading that had none was called off, so that its task could be cancelled.
+
+### Changes to the audit
+- **C5** now takes any stretch between the pick, the kills and the 429, as the second reading above asks.
+- **C18 was too strict, and is mended.** It excuses the 428 of a first, bare submission only at a station that has said `lost` in the last ten minutes. The stories now record that.
+  A second site then passed, and fails 3 times without those lines. The first passes if they are added where its operator accepted a loss.
+- **R2 was too strict, and is mended.** `judge.holds` alone would have excused every mirror of a site that has grown, so it now also counts a station that listed the ledger before and after the read. That makes B1 stricter too. Only unit tests show the excuse, since `pruning-under-faults` passed without it this time.
+- **`shrink`** waits for a `waiting` of 0, and no longer takes null for that.
+- **The mend of `restored-to-a-held-loading` is sound.** Its pause only gives the drain the time to spread that O1 allows, and the robot is barred from the drain on. The story still fails O1 on commit 7d541f47, which lacks the fix of 427. That site is not counted.
+
 ## What the fixes cost at full size
 real-burst.toml with seed 101 and `--drain 15`, as real processes on a quiet machine of 32 cores. The two commits took turns, three times each.
 
