@@ -31,3 +31,7 @@ Each loading takes one more round trip on the dock link. A robot that doesn't an
 
 ## What was tried and failed
 Nothing failed. A flag on `Go` was weighed and not built: a vehicle that didn't know the flag would lift a parcel whose loading is then called off.
+
+## A longer window
+The audit found one more, in `full-disks-in-transfers`. A vehicle confirms a loading with a full disk, and then can't write the lift down. If its robot is restarted before there is room, the task ends `unconfirmed`.
+**A fix is left to try:** a vehicle could confirm only once it has written to its disk.
