@@ -364,3 +364,70 @@ def test_one_station_that_lacks_a_new_token_holds_back_only_its_own_outcomes(hub
     answers |= {"induct-1": 401, "induct-2": 401}  # it has been revoked, and one station lacks that plan
     with pytest.raises(Refused, match="401"):
         list(hub.outcomes(follow=False))
+
+
+def test_replicas_that_the_clients_file_lacks_may_hold_a_retired_stations_ledger(answers, tmp_path):
+    """Bug 528."""
+    list_stations(tmp_path, 0, 1, 2)
+    serve_after_retirements(answers, [0, 1, *range(3, 7)], [0, 1], retired=["induct-2"])
+    assert Client(tmp_path, patience_s=0).find("P") == ([], [ANY_REMOVED, "induct-2"])
+
+
+def answering_writes(*replies, **fields):
+    """A station with one waiting task. Its writes get these replies in turn."""
+    found, left = httpx.Response(200, json=task("induct-0", "waiting") | fields), iter(replies)
+    return lambda request: found if request.method == "GET" else next(left)
+
+
+FOREIGN = httpx.Response(200, json={"detail": "a gateway's own page"})
+
+
+@pytest.mark.parametrize("attempt", [0, 1])
+@pytest.mark.parametrize("unclear", [LOST, FOREIGN], ids=["lost", "foreign"])
+def test_a_repeat_leaves_alone_a_new_task_that_has_its_forgotten_tasks_number(hub, answers, attempt, unclear):
+    """Bugs 529 and 533."""
+    answers["induct-0"] = answering_writes(unclear, uid="the forgotten one")
+    with pytest.raises(Unknown):
+        hub.cancel("P", "induct-0", attempt)
+    answers["induct-0"] = holding(1, written := [])
+    for _ in range(2):
+        with pytest.raises(Unknown, match="forgotten"):
+            hub.cancel("P", "induct-0", attempt)
+    assert written == []
+
+
+@pytest.mark.parametrize("words", [["cancel", "P"], ["submit", "P", "--eject", "eject-0"]])
+def test_a_command_does_not_take_a_gateways_200_for_a_stations(hub, answers, tmp_path, words):
+    """Bug 533."""
+    answers["induct-0"] = answering_writes(FOREIGN)
+    options = ["--induct", "induct-0", "--patience", "0", "--site", str(tmp_path)]
+    assert CliRunner().invoke(skerry, [*words, *options]).exit_code == 3
+
+
+@pytest.mark.parametrize("words", [["cancel", "P"], ["redirect", "P", "eject-1"]])
+def test_a_command_that_could_read_nothing_says_that_its_repeat_needs_the_attempt(
+    hub, answers, tmp_path, words
+):
+    """Bug 530."""
+    done = CliRunner().invoke(skerry, [*words, "--patience", "0", "--site", str(tmp_path)])
+    assert (done.exit_code, "--attempt" in done.output) == (3, True)
+
+
+@pytest.mark.parametrize("within_one_call", [False, True])
+def test_a_409_does_not_say_that_an_earlier_try_of_a_redirect_changed_nothing(hub, answers, within_one_call):
+    """Bug 531. Somebody else may have replaced it before the pickup."""
+    hub.transport.patience_s = 60 * within_one_call
+    answers["induct-0"] = answering_writes(LOST, 409, 409, 409, 409)
+    for _ in range(3):
+        with pytest.raises(Unknown):
+            hub.redirect("P", "induct-0", "eject-1")
+    with pytest.raises(Refused, match="409"):
+        hub.redirect("P", "induct-0", "eject-2")
+
+
+def test_a_409_does_say_so_of_a_cancel_since_nothing_can_replace_one(hub, answers):
+    answers["induct-0"] = answering_writes(LOST, 409)
+    with pytest.raises(Unknown):
+        hub.cancel("P", "induct-0")
+    with pytest.raises(Refused, match="409"):
+        hub.cancel("P", "induct-0")

@@ -72,8 +72,13 @@ def _in_words(body: Any) -> str:
     return tasks_in_words(body)
 
 
-def _change(client: Client, found: Found, action: str, body: dict[str, str] | None = None) -> Reply:
+def _change(
+    client: Client, found: Found, attempt: int, action: str, body: dict[str, str] | None = None
+) -> Reply:
     if isinstance(task := the_one_meant(found), Reply):
+        if task.unknown and attempt == NEWEST:
+            advice = "Repeat it with --attempt and the number that you mean, since the barcode may come again"
+            return Reply.problem(task.status, f"{task.detail}. {advice}")
         return task
     reply = client.transport.change(task.induct, "POST", task_path(task.id, task.attempt, action), body)
     if reply.unknown:  # by the time of a repeat, the barcode may have come again
@@ -114,7 +119,7 @@ def status(client: Client, task: str | None, induct: str | None, attempt: int) -
 @_which
 def cancel(client: Client, task: str, induct: str | None, attempt: int) -> Reply:
     """Cancel a task whose parcel has not been picked up."""
-    return _change(client, find_tasks(client, task, induct, attempt), "/cancel")
+    return _change(client, find_tasks(client, task, induct, attempt), attempt, "/cancel")
 
 
 @_client_command
@@ -124,7 +129,8 @@ def cancel(client: Client, task: str, induct: str | None, attempt: int) -> Reply
 @_which
 def redirect(client: Client, task: str, eject: str, induct: str | None, attempt: int) -> Reply:
     """Send a parcel that has not been picked up to another eject station."""
-    return _change(client, find_tasks(client, task, induct, attempt), "/redirect", {"eject": eject})
+    found = find_tasks(client, task, induct, attempt)
+    return _change(client, found, attempt, "/redirect", {"eject": eject})
 
 
 @_client_command

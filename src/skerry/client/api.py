@@ -49,7 +49,7 @@ class Client:
     ) -> None:
         self.transport = Transport(site, ca_file, patience_s, token)
         self._may_mean: dict[_Call, range] = {}  # the attempts, if a call that named none ended `Unknown`
-        self._writes_in_doubt: set[tuple[_Call, int]] = set()  # each with its attempt
+        self._writes_in_doubt: dict[tuple[_Call, int], str] = {}  # by call and attempt, the task's uid
 
     def __enter__(self) -> Self:
         return self
@@ -192,20 +192,28 @@ class Client:
         one that an earlier try has changed and the station has since forgotten.
         """
         call = (barcode, induct, action, *body.values())
-        meant = self._attempt_meant(call, barcode, induct, attempt)
-        reply = self.transport.change(induct, method, task_path(barcode, meant, action), body or None)
+        task = self._task_meant(call, barcode, induct, attempt)
+        meant = attempt or task.attempt
+        tried = self._writes_in_doubt.get((call, meant))
+        if tried not in (None, task.uid):
+            raise Unknown(
+                "an earlier try may have taken effect on a task that has since been forgotten. "
+                f"{task.uid} is another task, and was left alone: change it with a new client"
+            )
+        path = task_path(barcode, meant, action)
+        reply = self.transport.change(induct, method, path, body or None, was_tried=tried is not None)
         if not reply.unknown:
-            self._writes_in_doubt.discard((call, meant))
+            self._writes_in_doubt.pop((call, meant), None)
             self._settle(call, meant)
         else:
-            self._writes_in_doubt.add((call, meant))
+            self._writes_in_doubt[call, meant] = task.uid
             if not attempt:
                 self._may_mean[call] = range(meant, meant + 1)
         return reply.as_type(Task)
 
-    def _attempt_meant(self, call: _Call, barcode: str, induct: str, attempt: int) -> int:
+    def _task_meant(self, call: _Call, barcode: str, induct: str, attempt: int) -> Task:
         try:
-            newest = self.task(barcode, induct, attempt, among=[induct]).attempt
+            task = self.task(barcode, induct, attempt, among=[induct])
         except Unknown:
             if not attempt:
                 self._may_mean.setdefault(call, _NOT_READ)
@@ -220,7 +228,8 @@ class Client:
                 self._may_mean.pop(call, None)
             raise
         if attempt:
-            return attempt
+            return task
+        newest = task.attempt
         if self._may_mean.get(call) is _NOT_READ:
             self._may_mean[call] = range(1, newest + 1)
         if self._may_mean.get(call) not in (None, range(newest, newest + 1)):
@@ -228,7 +237,7 @@ class Client:
                 f"{barcode}: this call had no clear answer before, and attempt {newest} may have come since: "
                 "say which you mean with attempt="
             )
-        return newest
+        return task
 
     def _settle(self, call: _Call, attempt: int) -> None:
         """An answer about any other attempt says nothing of the one that an unanswered call meant."""

@@ -26,7 +26,7 @@ from urllib.parse import quote
 import httpx
 import msgspec
 
-from skerry.api_schema import Station
+from skerry.api_schema import Station, Task
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.task_id import NEWEST
 from skerry.model.tasks import (
@@ -189,9 +189,26 @@ class Transport:
             raise self._no_such_station(induct)
         return self.insist_at_any([induct], method, path, body)
 
-    def change(self, induct: str, method: str, path: str, body: Mapping[str, object] | None = None) -> Reply:
-        """As `insist`, about a task that has just been read. A 404 then means that it has been forgotten."""
-        reply = self.insist(induct, method, path, body)
+    def change(
+        self, induct: str, method: str, path: str, body: Mapping[str, object] | None, was_tried: bool = False
+    ) -> Reply:
+        """As `insist`, about a task that has just been read. A 404 then means that it has been forgotten.
+
+        A cancel, which has no body, is final. Any other change can be replaced, so a 409 says nothing of an
+        earlier try of it. `was_tried` says that an earlier call has left one unanswered.
+        """
+        if induct not in self._endpoints.inducts:
+            raise self._no_such_station(induct)
+
+        def send() -> Reply:
+            nonlocal was_tried
+            reply = self.ask(induct, method, path, body)
+            was_tried |= (induct, _subject(path)) in self._in_doubt
+            return self.unless_in_doubt(reply, [induct], _subject(path))
+
+        reply = self.patiently(send)
+        if reply.status == HTTPStatus.CONFLICT and body and was_tried:
+            return Reply.problem(NO_ANSWER, f"an earlier try may have taken effect, though {reply.detail}")
         if reply.status == HTTPStatus.NOT_FOUND:
             return Reply.problem(NO_ANSWER, "it may have taken effect, and the task has since been forgotten")
         return reply
@@ -309,6 +326,8 @@ class Transport:
                 if stamp or answer.status_code != HTTPStatus.PRECONDITION_FAILED:
                     break
             reply = _reply_of(answer)
+            if reply.ok and method != "GET" and path.startswith("/v1/tasks"):
+                msgspec.convert(reply.body, Task)  # a gateway's own 200 raises, and so counts as no answer
             self._silent_at.pop(induct, None)
         except (*_NETWORK_ERRORS, msgspec.DecodeError) as error:
             reply, sent = _no_answer(induct, error), not isinstance(error, _NEVER_SENT)
@@ -356,7 +375,9 @@ class Transport:
         stations = [reply.as_type(Station) for reply in self._survey(among).values() if reply.ok]
         retired = {name for station in stations for name in station.retired}
         witnesses = [one for one in stations if one.phase in ("serving", "lost") and one.name not in retired]
-        silent = set(self.inducts) - retired - {one.name for one in witnesses}
+        # The site may have grown since this client's file was written.
+        replicas = {name for one in witnesses for held in one.ledgers for name in held.replicas}
+        silent = {*self.inducts, *replicas} - retired - {one.name for one in witnesses}
         # A site's ledgers are all of one size, which goes by its hosts and not by its stations.
         size = min((len({*held.replicas} - retired) for one in witnesses for held in one.ledgers), default=1)
         inducts = {ledger.induct for station in stations for ledger in station.ledgers}

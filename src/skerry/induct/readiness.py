@@ -118,6 +118,7 @@ class Readiness:
         if obstacle in (None, DRAINED) and not self._disk.is_writable():
             obstacle = DISK_FAILING
         rows, knows_rows = self._tracked_rows(own), self.serving or self.retired
+        carried = sum(row.picked or own.is_out_of_date(row.task) for row in rows)
         with_inherited = (row for held in self._held.values() for row in self._tracked_rows(held))
         phase = "lost" if ledger.header.has_gap else "serving" if self.serving else "catching_up"
         return Health(
@@ -127,8 +128,8 @@ class Readiness:
             protection=protection,
             drained=self.drained,
             epoch=own.role.sequencer.epoch if isinstance(own.role, Primary | TakingOver) else 0,
-            waiting=sum(not row.picked for row in rows) if knows_rows else None,
-            carried=sum(row.picked for row in rows) if knows_rows else None,
+            waiting=len(rows) - carried if knows_rows else None,
+            carried=carried if knows_rows else None,
             overdue=sum(row.carrier_status.overdue for row in with_inherited),
             unfetched=own.unfetched,
             mirrors=tuple(ledger.peers),
