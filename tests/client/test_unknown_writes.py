@@ -160,7 +160,8 @@ def test_a_change_that_may_be_a_repeat_does_not_guess_between_two_attempts(hub, 
 
     def own(request):
         if request.method == "GET":
-            return httpx.Response(200, json=task("induct-0", "waiting", newest))
+            asked = int(request.url.params["attempt"]) or newest
+            return httpx.Response(200, json=task("induct-0", "waiting", asked))
         cancelled.append(attempt := int(request.url.params["attempt"]))
         return LOST if is_lost else httpx.Response(200, json=task("induct-0", "cancelled", attempt))
 
