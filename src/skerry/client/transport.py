@@ -183,16 +183,10 @@ class Transport:
             self._addresses = self._addresses | endpoints.inducts
             self._endpoints = endpoints
 
-    def insist(self, induct: str, method: str, path: str, body: Mapping[str, object] | None = None) -> Reply:
-        """Repeats a request while its outcome is unknown, for as long as its patience lasts."""
-        if induct not in self._endpoints.inducts:
-            raise self._no_such_station(induct)
-        return self.insist_at_any([induct], method, path, body)
-
     def change(
         self, induct: str, method: str, path: str, body: Mapping[str, object] | None, was_tried: bool = False
     ) -> Reply:
-        """As `insist`, about a task that has just been read. A 404 then means that it has been forgotten.
+        """Repeats a write about a task that has just been read. A 404 then means that it was forgotten.
 
         A cancel, which has no body, is final. Any other change can be replaced, so a 409 says nothing of an
         earlier try of it. `was_tried` says that an earlier call has left one unanswered.
@@ -214,7 +208,7 @@ class Transport:
         return reply
 
     def submit(self, induct: str, barcode: str, attempt: int, fields: Mapping[str, object]) -> Reply:
-        """As `insist`, but no repeat saves a task again that the station has forgotten."""
+        """Repeats it while its outcome is unknown. No repeat saves a task that the station has forgotten."""
         if induct not in self._endpoints.inducts:
             raise self._no_such_station(induct)
         path, body = task_path(barcode, attempt), {"id": barcode, "attempt": attempt, **fields}
