@@ -11,6 +11,7 @@ A founding may do without one silent station if the ledger would have had five r
 ## Fix
 The plan remembers how many stations it had named when three or more shared hosts were last changed (`inducts_regrouped`). Those stations spare nobody at a founding.
 Other earlier hosts need no record, since on one or two hosts, or with a host each, a ledger is as large as the stations allow.
+At first a plan that only added stations left no record either, which was [bug 524](524-founded-again-after-added-hosts.md).
 
 ## Test
 `test_a_station_founds_no_second_ledger_after_its_site_has_got_more_hosts` in `tests/site_plan/test_earlier_places.py`, and the test before it. The tester's script was run again.

@@ -600,4 +600,6 @@ def test_a_new_station_is_excused_only_while_a_silent_one_may_alone_know_of_some
     assert founding(5, "  cdef", "abcdef") == founding(4, "     f", "abcdef", founded=(5, 1, 2)) == NEEDLESS
     assert founding(5, "     f", "abcdef", founded=(1, 2, 3)) == NEEDLESS
     assert not founding(5, "abcabc", "abcdef")
+    assert not founding(5, "aaaaa", "aaaaabc", "aaaaabcde")  # bug 524
+    assert founding(5, "aaaaa", "aaaaabcde") == NEEDLESS
     assert founding(5, "aaaaaa", "abcdef") == founding(5, "abcdeg", "abcdef") == NEEDLESS

@@ -24,7 +24,7 @@ ROBOT = 0
 
 def plan_after(*hosts):
     """Each version has a letter for each induct station's host."""
-    everyone, plans = draft_of(signed(**{f"induct_{n}": n for n in range(8)}).plan), []
+    everyone, plans = draft_of(signed(**{f"induct_{n}": n for n in range(9)}).plan), []
     for letters in hosts:
         nodes = {node: member for node, member in everyone.nodes.items() if not HOME <= node < EJECT}
         for number, host in enumerate(letters):
@@ -40,7 +40,9 @@ def plan_after(*hosts):
         (["abcabc", "abcdef", "abcdefgh"], 6),
         (["aaabbc", "aaabb"], 6),
         (["aaaaaa", "abcdef", "abcdeg"], 0),
-        (["abcabc", "abcabcde"], 0),
+        (["abcabc", "abcabc"], 0),
+        (["abcabc", "abcabcde"], 6),
+        (["aaaaa", "aaaaabc", "aaaaabcde"], 7),
     ],
 )
 def test_a_plan_says_which_stations_may_have_smaller_ledgers_than_their_hosts_suggest(hosts, regrouped):
@@ -75,6 +77,47 @@ def test_nor_is_the_silent_one_retired_meanwhile():
     site, late = spread_while_stopped()
     with patch.object(LedgerCensus, "_owners", lambda census: [HOME]):  # other ledgers need it too
         assert retire(site, late).code is StatusCode.CONFLICT
+
+
+def with_hosts_added_while_stopped():
+    """The third host made the ledger smaller. Two of its three disks are lost, and the third is still off."""
+    versions = ["aaaaa", "aaaaabc", "aaaaabcde"]
+    site = FakeSite(9, robots=0, late=range(HOME, HOME + 9))
+
+    def adopt(*hosts):
+        site.inducts = [HOME + number for number in range(len(hosts[-1]))]
+        site.plan.sizes = [len(letters) for letters in hosts]
+        site.plan.inducts_regrouped = plan_after(*hosts).inducts_regrouped
+        site.config = replace(site.config, hosts=dict(zip(site.inducts, hosts[-1], strict=True)))
+
+    adopt(*versions[:2])
+    for station in site.inducts:
+        site.start(station)
+    site.run(3)
+    save_and_cancel(site)
+    emptied, late = sorted(replicas(site, HOME) - {HOME})
+    for station in site.inducts:
+        site.crash(station, "empty" if station in (HOME, emptied) else "kept", inf if station == late else 1)
+    adopt(*versions)
+    for station in site.inducts[7:]:
+        site.start(station)
+    site.run(15)
+    return site, late
+
+
+def test_a_station_founds_no_second_ledger_after_hosts_have_only_been_added():
+    """Bug 524."""
+    site, late = with_hosts_added_while_stopped()
+    assert code(site, HOME, "p") is StatusCode.UNAVAILABLE, "it founded a second ledger"
+    site.start(late)
+    site.run(10)
+    assert site.outcome("p") == "cancelled"
+
+
+def test_nor_is_the_last_holder_of_that_ledger_retired():
+    site, late = with_hosts_added_while_stopped()
+    with patch.object(LedgerCensus, "_owners", lambda census: [HOME]):  # other ledgers need it too
+        assert retire(site, late, FIRST).code is StatusCode.CONFLICT
 
 
 def test_a_station_is_not_retired_while_it_may_hold_the_only_copy_of_its_ledger():
@@ -195,3 +238,15 @@ def test_once_a_site_has_grown_its_first_station_is_needed_no_more_than_any_othe
     grow(site, 1)
     assert all(saves(site, station) and knows_the_drain(site, station) for station in site.inducts[1:])
     assert site.ask(FIRST, "drain_robot", ROBOT, False).code is StatusCode.OK
+
+
+def test_an_added_station_learns_that_others_have_founded_their_ledgers_since_they_answered_it():
+    """Bug 525."""
+    site = with_a_drain(3, room_for=6)
+    with patch.object(site, "start", lambda node, start=site.start: node > HOME + 3 or start(node)):
+        grow(site, 3)
+    site.crash(HOME)
+    for station in site.inducts[4:]:
+        site.start(station)
+        site.run(6)
+    assert all(saves(site, station) and knows_the_drain(site, station) for station in site.inducts[3:])

@@ -25,6 +25,7 @@ from skerry.net.wire.replication import NO_BALLOT, Generation, Hello, HelloReply
 _GREETINGS_AT_ONCE = 32
 _GREET_AGAIN_S = 0.05
 _GREET_WHILE_WORKING_S = 0.5  # once its own ledger no longer waits for the answers
+_ASK_WHO_HAS_FOUNDED_S = 1.0
 
 
 class LocalReplicas:
@@ -77,7 +78,7 @@ class LocalReplicas:
         self._awaited = dict.fromkeys(node for node in others if node not in self._env.retired)
         self._greeted_back: set[NodeId] = set()
         self._founded: set[NodeId] = set()  # those that have answered, and have ledgers of their own
-        self._greet_at = -inf
+        self._greet_at = self._ask_who_has_founded_at = -inf
         self._consider_founding()
 
     @property
@@ -225,6 +226,16 @@ class LocalReplicas:
             self._env.wire.send(station, Hello())
             self._env.detector.expect(station, now)
         self._greet_at = now + (_GREET_WHILE_WORKING_S if self.own.recovered and not many else _GREET_AGAIN_S)
+        if not self.own.generation and len(self._awaited) == 1 and now >= self._ask_who_has_founded_at:
+            self._ask_who_has_founded_at = now + _ASK_WHO_HAS_FOUNDED_S
+            self._ask_who_has_founded(*self._awaited)
+
+    def _ask_who_has_founded(self, silent: NodeId) -> None:
+        """Those that had no ledger when they answered may have one by now, and so cover the silent one."""
+        answered = self._env.in_service() - {self._env.me, silent}
+        if not is_covered(self._env.context.plan_port, silent, answered, self._founded):
+            for station in sorted(answered - self._founded):
+                self._env.wire.send(station, Hello())
 
     def _consider_founding(self) -> None:
         if self._nobody_knows_own_ledger() and not self.awaited_to_start:

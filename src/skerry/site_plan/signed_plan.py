@@ -118,7 +118,7 @@ class SitePlan(Struct, frozen=True, kw_only=True):
     induct_counts: tuple[int, ...] = ()  # how many induct stations had been named, in each version so far
     earlier_eject_counts: tuple[int, ...] = ()  # likewise for eject stations, in the versions before this
     hosts_since: int = 0  # the version since which the induct stations and their hosts have been these
-    inducts_regrouped: int = 0  # the first so many have had other hosts, some of which they shared
+    inducts_regrouped: int = 0  # the first so many were in a plan with other hosts, some of them shared
     draft_id: str = ""  # a hash of all that `site.toml` and the map say (see `succession.id_of_draft`)
     replaces: tuple[tuple[int, bytes], ...] = ()  # the `identity` of each recent plan that came before it
     revoked: tuple[bytes, ...] = ()  # a hash of each token and node's key that the site has ever given up

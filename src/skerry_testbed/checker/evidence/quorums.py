@@ -245,12 +245,12 @@ class Quorums:
         return 0.0, _first_chance([*_when(hindered, absences, changes), *self._checking_plan(own)], 0.0)
 
     def _may_alone_know(self, silent: NodeId, t: float) -> bool:
-        """Of this ledger, if its owner has been on other hosts, three or more, that stations shared. Or of a
+        """Of this ledger, if its owner was in an earlier plan with three or more shared hosts. Or of a
         drain, unless three others were in the silent station's first plan or have founded their ledgers."""
         plans = [hosts for since, hosts in self._plans if since <= t]
         for old, new in pairwise(plans):
             were_shared = _HOSTS_KEPT_APART <= len(set(old.values())) < len(old)
-            if self._own in old and were_shared and not old.items() <= new.items():
+            if self._own in old and were_shared and old != new:
                 return True
         first = next(hosts for hosts in plans if silent in hosts)
         founded = {owner for owner, moves in self._moves_of.items() if moves and moves[0][0] <= t}
