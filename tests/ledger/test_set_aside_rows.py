@@ -1,7 +1,12 @@
 """What the losing side of a fork has told its clients, and what they are told once the cut has healed."""
 
-import pytest
+from unittest.mock import Mock
 
+import pytest
+from msgspec.structs import replace
+
+from skerry.induct import salvage
+from skerry.model.ledger_rows import OutcomeKind, RowOutcome
 from skerry.model.tasks import StatusCode, TaskRequest, TaskStatus
 from tests.induct.fake_site import EJECT, OTHER_EJECT, FakeSite
 from tests.known_issues import expect, known_issue
@@ -175,6 +180,52 @@ def test_a_task_that_was_saved_between_two_write_offs_is_taken_back() -> None:
     site.run(250)
     heal(site)
     assert status(site, "between").state == "cancelled"
+
+
+def test_a_delivery_corrects_a_task_that_was_taken_back_under_a_new_number() -> None:
+    """Bug 538."""
+    site = site_with_a_robot()
+    forked(site)
+    save(site, LEFT, "p", cancel=False)
+    pick_up(site)
+    carried = site.nodes[LEFT]._ledgers.own.rows[status(site, "p").task]
+    site.crash(LEFT, for_s=1)
+    heal(site)
+    ledger = site.nodes[LEFT]._ledgers.own
+    known = ledger.rows[carried.task]
+    assert status(site, "p").reason == "unconfirmed"
+    delivered = replace(carried, serial=known.serial - 1, end=RowOutcome(OutcomeKind.DELIVERED))
+    salvage._take(ledger, Mock(rows=(delivered,)), known.serial, None)
+    site.run(10)
+    assert status(site, "p").state == "delivered"
+
+
+@known_issue(539, "the losing side's delivery is joined with the winning side's route")
+def test_a_delivery_of_the_losing_side_names_the_chute_that_the_parcel_reached() -> None:
+    site = site_with_a_robot()
+    save(site, LEFT, "p", cancel=False)
+    cut(site, FAR)
+    write_off(site, FAR)
+    assert site.ask(LEFT, "redirect", "p", OTHER_EJECT).code is StatusCode.OK
+    fork(site)
+    pick_up(site)
+    site.resume(ROBOT)
+    site.run(120)
+    told = status(site, "p")
+    assert (told.state, told.task_request.eject) == ("delivered", EJECT)
+    restart_as_the_cut_heals(site)
+    site.run(10)
+    expect(status(site, "p").task_request.eject == EJECT, status(site, "p"))
+
+
+@known_issue(540, "the parcel is adopted from the belt before the rows that were set aside are looked at")
+def test_a_waiting_task_of_the_losing_side_keeps_its_terms() -> None:
+    site = site_with_a_robot()
+    forked(site)
+    assert site.ask(LEFT, "submit", TaskRequest("p", EJECT, priority=7)).code is StatusCode.SAVED
+    restart_as_the_cut_heals(site)
+    site.run(10)
+    expect(status(site, "p").task_request.priority == 7, status(site, "p"))
 
 
 @known_issue(6, "the station can't know that its mirrors hold rows from the other side")

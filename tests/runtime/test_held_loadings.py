@@ -131,6 +131,46 @@ def test_so_it_does_for_carriers_that_wait_at_one_chute_together(monkeypatch):
     assert site.follow("P", "Q", for_s=30) == ["delivered"] * 2
 
 
+def test_an_answer_from_a_carriers_earlier_visit_orders_no_unloading(monkeypatch):
+    """Bug 541. The robot may have restarted since, and then knows nothing of that hold."""
+    site = Site(monkeypatch, robots=1)
+    site.submit("P")
+
+    def arrive_again(node, now):
+        visit = node._visits[0]
+        node._end_visit(0, now)
+        node._arrived(0, visit.label, visit.token, 0, now)
+
+    def end_visit(site):
+        site.dock_delay_s = 1.7  # for this answer, and then nothing more gets through for a while
+        site.at(site.now + 0.001, partial(site.silence, 5))
+        site.at(site.now + 0.1, partial(site.call, EJECT, arrive_again))
+        site.at(site.now + 3, lambda: ordered.append(dict(site.nodes[EJECT]._doubts)))
+        site.at(site.now + 4, partial(setattr, site, "dock_delay_s", 0.0))
+
+    ordered = []
+    site.once(EJECT, "Held", end_visit)
+    assert (site.follow("P", for_s=60), ordered) == (["delivered"], [{}])
+
+
+def test_a_robot_that_is_drained_while_it_is_asked_to_confirm_is_not_loaded(monkeypatch):
+    """Bug 543."""
+    site = Site(monkeypatch, late=[0, 1])
+    site.dock_delay_s = 0.45
+    answers = []
+
+    def request(node, now):
+        node.requests.drain_robot(0, True, now, answers.append)
+
+    site.once(HOME, "before Confirm", lambda site: site.at(site.now + 0.3, partial(site.call, HOME, request)))
+    site.submit("P")
+    site.start(0)
+    site.run(40)
+    assert ([one.code for one in answers], site.vehicles[0].lifted) == ([StatusCode.OK], set())
+    site.start(1)
+    assert site.follow("P") == ["delivered"]
+
+
 @known_issue(510, "a station waits 2 s for each round trip, since a hold and a ticket last only 3 s")
 def test_even_if_its_round_trip_takes_over_two_seconds(monkeypatch):
     site = Site(monkeypatch, robots=1)

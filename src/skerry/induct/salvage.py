@@ -150,7 +150,8 @@ def _take(ledger: Replica, batch: Salvage, position: int, fork: Abandonment | No
             elif _may_be_missing(row, header):
                 _take_in_doubt(ledger, unnumbered)
         elif known and corrects(row, known, owner_is_retired=is_retired):
-            ledger.write(unnumbered)
+            # The task may have got a new number here, and a row with a lower one would be ignored.
+            ledger.write(replace(unnumbered, serial=max(serial, known.serial)))
     if not batch.rows and is_retired and header.gap_epoch:  # the gap is filled up to the sender's epoch
         accepted = 0 if header.has_gap else batch.epoch
         ledger.write_header(LedgerHeader(gap_epoch=batch.epoch, accepted_epoch=accepted))
