@@ -1,6 +1,7 @@
 """What the client reports while a try of a write may still be on its way. The stations are scripted."""
 
 import json
+from contextlib import suppress
 from unittest.mock import Mock
 
 import httpx
@@ -15,6 +16,7 @@ from skerry.client.outcome_stream import ledger_outcomes
 from skerry.model.errors import BadInput
 from skerry.model.node_names import id_of
 from skerry.model.tasks import CAUGHT_UP, NOT_SAVED_SO_FAR, STAMP_HEADER
+from tests.known_issues import expect, known_issue
 
 LOST, DOWN = httpx.ReadTimeout("timed out"), httpx.ConnectError("refused")
 
@@ -432,3 +434,33 @@ def test_a_409_does_say_so_of_a_cancel_since_nothing_can_replace_one(hub, answer
         hub.cancel("P", "induct-0")
     with pytest.raises(Refused, match="409"):
         hub.cancel("P", "induct-0")
+
+
+def test_nor_does_a_422_say_it_of_a_redirect(hub, answers):
+    """Bug 546. Somebody may have replaced it, and then closed that eject station."""
+    answers["induct-0"] = answering_writes(LOST, 422)
+    for _ in range(2):
+        with pytest.raises(Unknown):
+            hub.redirect("P", "induct-0", "eject-1")
+
+
+def test_a_command_that_could_read_nothing_also_asks_for_the_station(hub, answers, tmp_path):
+    """Bug 545. Each station counts a barcode's attempts for itself."""
+    done = CliRunner().invoke(skerry, ["cancel", "P", "--patience", "0", "--site", str(tmp_path)])
+    assert (done.exit_code, "--induct and --attempt" in done.output) == (3, True)
+
+
+@known_issue(547, "a call sends its write again without reading which task has that attempt by then")
+def test_a_call_that_outlasts_its_task_leaves_the_next_one_alone(hub, answers):
+    hub.transport.patience_s, written = 60, []
+
+    def first(request):
+        if request.method == "GET":
+            return httpx.Response(200, json=task("induct-0", "waiting") | {"uid": "the forgotten one"})
+        answers["induct-0"] = holding(1, written)
+        return LOST
+
+    answers["induct-0"] = first
+    with suppress(Unknown):
+        hub.cancel("P", "induct-0", 1)
+    expect(not written, "it cancelled the new task")

@@ -14,6 +14,7 @@ from skerry.net.wire.messages import ServiceStates
 from skerry.site_plan import successor
 from skerry.site_plan.succession import draft_of
 from tests.induct.fake_site import EJECT, FIRST, HOME, FakeSite
+from tests.known_issues import expect, known_issue
 from tests.ledger.test_changed_sites import cut, grow, retire, site_of
 from tests.ledger.test_generations import all_take_tasks, code, replicas
 from tests.ledger.test_witnesses import move, save_and_cancel
@@ -118,6 +119,28 @@ def test_nor_is_the_last_holder_of_that_ledger_retired():
     site, late = with_hosts_added_while_stopped()
     with patch.object(LedgerCensus, "_owners", lambda census: [HOME]):  # other ledgers need it too
         assert retire(site, late, FIRST).code is StatusCode.CONFLICT
+
+
+@known_issue(544, "every station of an earlier plan with shared hosts needs all the others to found a ledger")
+def test_a_station_that_was_added_a_plan_ago_does_not_wait_for_one_dead_station_of_six():
+    versions = ["aabcde", "aabcdef", "aabcdefg"]
+    site = FakeSite(8, robots=0, late=range(HOME, HOME + 8))
+
+    def start(hosts, stations):
+        site.inducts = [HOME + number for number in range(len(hosts[-1]))]
+        site.plan.sizes = [len(letters) for letters in hosts]
+        site.plan.inducts_regrouped = plan_after(*hosts).inducts_regrouped
+        site.config = replace(site.config, hosts=dict(zip(site.inducts, hosts[-1], strict=True)))
+        for number in stations:
+            site.start(HOME + number)
+        site.run(15)
+
+    start(versions[:1], range(6))
+    for station in site.inducts:
+        site.crash(station)
+    start(versions, {*range(8)} - {2})
+    assert saves(site, HOME + 7)
+    expect(saves(site, HOME + 6), site.get(HOME + 6, "health").detail)
 
 
 def test_a_station_is_not_retired_while_it_may_hold_the_only_copy_of_its_ledger():

@@ -77,7 +77,7 @@ def _change(
 ) -> Reply:
     if isinstance(task := the_one_meant(found), Reply):
         if task.unknown and attempt == NEWEST:
-            advice = "Repeat it with --attempt and the number that you mean, since the barcode may come again"
+            advice = "Repeat it with the --induct and --attempt that you mean: the barcode may come again"
             return Reply.problem(task.status, f"{task.detail}. {advice}")
         return task
     reply = client.transport.change(task.induct, "POST", task_path(task.id, task.attempt, action), body)

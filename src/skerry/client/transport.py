@@ -188,8 +188,8 @@ class Transport:
     ) -> Reply:
         """Repeats a write about a task that has just been read. A 404 then means that it was forgotten.
 
-        A cancel, which has no body, is final. Any other change can be replaced, so a 409 says nothing of an
-        earlier try of it. `was_tried` says that an earlier call has left one unanswered.
+        A cancel, which has no body, is final. Any other change can be replaced, so a 409 or 422 says
+        nothing of an earlier try of it. `was_tried` says that an earlier call has left one unanswered.
         """
         if induct not in self._endpoints.inducts:
             raise self._no_such_station(induct)
@@ -201,7 +201,7 @@ class Transport:
             return self.unless_in_doubt(reply, [induct], _subject(path))
 
         reply = self.patiently(send)
-        if reply.status == HTTPStatus.CONFLICT and body and was_tried:
+        if reply.status in (HTTPStatus.CONFLICT, HTTPStatus.UNPROCESSABLE_ENTITY) and body and was_tried:
             return Reply.problem(NO_ANSWER, f"an earlier try may have taken effect, though {reply.detail}")
         if reply.status == HTTPStatus.NOT_FOUND:
             return Reply.problem(NO_ANSWER, "it may have taken effect, and the task has since been forgotten")
