@@ -200,6 +200,19 @@ def test_a_delivery_corrects_a_task_that_was_taken_back_under_a_new_number() -> 
     assert status(site, "p").state == "delivered"
 
 
+def test_a_cancel_under_an_older_number_does_not_end_a_trip() -> None:
+    """Bug 548. The parcel was adopted from the belt after that cancel, and has been picked up."""
+    site = site_with_a_robot()
+    save(site, LEFT, "p", cancel=False)
+    ledger = site.nodes[LEFT]._ledgers.own
+    waiting = ledger.rows[status(site, "p").task]
+    pick_up(site)
+    cancelled = replace(waiting, serial=waiting.serial - 1, end=RowOutcome(OutcomeKind.CANCELLED))
+    salvage._take(ledger, Mock(rows=(cancelled,)), waiting.serial, None)
+    site.run(2)
+    assert status(site, "p").state == "picked_up"
+
+
 @known_issue(539, "the losing side's delivery is joined with the winning side's route")
 def test_a_delivery_of_the_losing_side_names_the_chute_that_the_parcel_reached() -> None:
     site = site_with_a_robot()

@@ -150,8 +150,9 @@ def _take(ledger: Replica, batch: Salvage, position: int, fork: Abandonment | No
             elif _may_be_missing(row, header):
                 _take_in_doubt(ledger, unnumbered)
         elif known and corrects(row, known, owner_is_retired=is_retired):
-            # The task may have got a new number here, and a row with a lower one would be ignored.
-            ledger.write(replace(unnumbered, serial=max(serial, known.serial)))
+            # A row with a lower number than the task has here is ignored, but a delivery is always true.
+            is_delivery = row.end.kind is OutcomeKind.DELIVERED
+            ledger.write(replace(unnumbered, serial=max(serial, known.serial) if is_delivery else serial))
     if not batch.rows and is_retired and header.gap_epoch:  # the gap is filled up to the sender's epoch
         accepted = 0 if header.has_gap else batch.epoch
         ledger.write_header(LedgerHeader(gap_epoch=batch.epoch, accepted_epoch=accepted))
