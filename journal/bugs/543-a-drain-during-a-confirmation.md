@@ -17,3 +17,7 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Attempt to break it
+A tester drained robots at that moment in five ways, and none was loaded. One lead has not been tried. A restored station that missed a vehicle at its roll call learns of the earlier pickup only from that vehicle's `Held`.
+If the robot is drained just then, the loading is called off, and another robot might be told to pick the parcel ([79](../../README.md#known-issues)).
