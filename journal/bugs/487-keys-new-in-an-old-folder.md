@@ -7,7 +7,7 @@ The tester who played the operator found it, on real processes. The file lacked 
 It checked the file against the folder's plan, and asked no station.
 
 ## Fix
-It surveys the stations, and checks against the newest plan. If none answers, it can still go only by the folder's, which the runbook says.
+It surveys the stations, and checks against the newest plan. If none answers, it can still go only by the folder's: see [562](562-keys-new-with-no-station-to-ask.md).
 
 ## Test
 `test_an_old_copy_of_the_folder_makes_no_key_file_that_lacks_the_key_in_use` in `tests/admin/test_commands.py`, which was seen to fail without the fix. In the tester's script the command now refuses, with exit status 2.

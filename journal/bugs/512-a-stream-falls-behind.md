@@ -22,4 +22,4 @@ Nothing.
 ## Why the follower was not told
 A cursor that the ledger no longer has gets all that is retained, with no error. That is also the cursor of every client of a station that has been quiet for an hour, who has missed nothing.
 To tell the two apart the ledger would have to keep the highest cursor that it has pruned, in its replicated header, and the stream would need a new event. Neither was built.
-So a follower that is more than `retention_s` behind, whether it was away or reads too slowly, misses outcomes without a word. The documents promise none only within that time.
+So a follower that is more than `retention_s` behind, whether it was away or reads too slowly, misses outcomes without a word. That is [563](563-pruned-outcomes-are-skipped-without-a-word.md).

@@ -19,5 +19,4 @@ None.
 Nothing.
 
 ## Attempt to break it
-A tester drained robots at that moment in five ways, and none was loaded. One lead has not been tried. A restored station that missed a vehicle at its roll call learns of the earlier pickup only from that vehicle's `Held`.
-If the robot is drained just then, the loading is called off, and another robot might be told to pick the parcel ([79](../../README.md#known-issues)).
+A tester drained robots at that moment in five ways, and none was loaded. The tester also left a lead, a second pickup after such a call-off at a restored station. It was real, and is [560](560-a-call-off-forgot-an-earlier-pickup.md).

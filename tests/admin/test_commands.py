@@ -390,6 +390,16 @@ def test_an_old_copy_of_the_folder_makes_no_key_file_that_lacks_the_key_in_use(s
     assert site.run("keys", "new", "eject-0", folder=old)[0] == 0
 
 
+def test_nor_does_it_say_to_replace_the_machines_file_while_no_station_answers(site, tmp_path):
+    """Bug 562."""
+    old = shutil.copytree(site.folder.path, tmp_path / "old")
+    assert "Next: copy" in site.run("keys", "new", "eject-0")[1]
+    assert site.run("plan", "apply", "--yes")[0] == 0
+    site.stations.update(dict.fromkeys(site.stations, Mock()))
+    status, said = site.run("keys", "new", "eject-0", folder=old)
+    assert (status, "Next: add the lines" in said) == (0, True)
+
+
 @pytest.mark.parametrize("goes_on", [False, True])
 def test_two_commands_that_make_one_edit_in_other_bytes_sign_one_plan(site, tmp_path, monkeypatch, goes_on):
     other, agree = shutil.copytree(site.folder.path, tmp_path / "other"), Rollout.agree

@@ -10,6 +10,7 @@ from click.testing import CliRunner
 
 from skerry.cli import skerry as command_line
 from skerry.client import Client, Full, Refused, Unknown
+from skerry.client.transport import task_path
 from tests.console.test_site_server import stamped, start_console
 from tests.known_issues import expect, known_issue
 from tests.runtime.bench import bench, eventually, skerry
@@ -186,3 +187,57 @@ def test_no_repeat_saves_a_forgotten_task_again(site, monkeypatch, setting, is_n
     with suppress(Refused, Unknown):
         hub.submit("a", HOME, "eject-0")
     expect(site.insist("GET", "/v1/tasks/a").status_code == 404, "the ended task is saved anew")
+
+
+def forget_and_submit_again(site, hub, barcode):
+    """Returns the uid of the forgotten task. The next one has the same attempt, and waits."""
+    forgotten = hub.submit(barcode, HOME, "eject-0").uid
+    hub.cancel(barcode, HOME)
+    site.kill(*(names := list(site.running)))
+    with site.editing("site") as config:
+        config["induct"]["retention_s"] = 1.0
+    site.start(*names)
+    eventually(lambda: site.insist("GET", task_path(barcode)).status_code == 404)
+    with Client(site.folder, patience_s=90) as scanner:
+        assert scanner.submit(barcode, HOME, "eject-0").attempt == 1
+    return forgotten
+
+
+def test_a_write_that_names_a_forgotten_task_leaves_the_barcodes_next_one_alone(site, hub):
+    """Bug 547."""
+    barcode = "a/b &#+"
+    uid = forget_and_submit_again(site, hub, barcode)
+    before = hub.task(barcode, HOME)
+    writes = (
+        ("PATCH", "", {"priority": 5}),
+        ("POST", "/redirect", {"eject": "eject-1"}),
+        ("POST", "/cancel", None),
+    )
+    for method, action, body in writes:
+        reply = hub.transport.change(HOME, method, task_path(barcode, 1, action, uid), body)
+        assert reply.unknown and "forgotten" in reply.detail, reply
+
+    options = ["--induct", HOME, "--site", str(site.folder), "--patience", "90", "--uid"]
+    for words in (["cancel", barcode], ["redirect", barcode, "eject-1"]):
+        done = CliRunner().invoke(command_line, [*words, *options, uid])
+        assert (done.exit_code, "404" in done.output) == (1, True), done.output
+
+    console, token = start_console(site), {"Authorization": f"Bearer {site.token}"}
+    command = {"command": "cancel", "barcode": barcode, "induct": HOME, "attempt": 1, "uid": uid}
+    assert (
+        eventually(
+            lambda: (code := console.send(stamped(console, command, token)).status_code) != 503 and code
+        )
+        == 404
+    )
+
+    assert hub.task(barcode, HOME) == before
+    assert CliRunner().invoke(command_line, ["cancel", barcode, *options, before.uid]).exit_code == 0
+
+
+@known_issue(34, "without the uid, a new client's repeat looks just like a cancel of the next task")
+def test_nor_does_a_new_clients_repeat_of_a_cancel(site, hub):
+    forget_and_submit_again(site, hub, "a")
+    with Client(site.folder, patience_s=90) as restarted, suppress(Refused, Unknown):
+        restarted.cancel("a", HOME, attempt=1)
+    expect(hub.task("a", HOME).state == "waiting", "the repeat has cancelled the next task")

@@ -1,7 +1,6 @@
 """What the client reports while a try of a write may still be on its way. The stations are scripted."""
 
 import json
-from contextlib import suppress
 from unittest.mock import Mock
 
 import httpx
@@ -16,7 +15,6 @@ from skerry.client.outcome_stream import ledger_outcomes
 from skerry.model.errors import BadInput
 from skerry.model.node_names import id_of
 from skerry.model.tasks import CAUGHT_UP, NOT_SAVED_SO_FAR, STAMP_HEADER
-from tests.known_issues import expect, known_issue
 
 LOST, DOWN = httpx.ReadTimeout("timed out"), httpx.ConnectError("refused")
 
@@ -450,17 +448,40 @@ def test_a_command_that_could_read_nothing_also_asks_for_the_station(hub, answer
     assert (done.exit_code, "--induct and --attempt" in done.output) == (3, True)
 
 
-@known_issue(547, "a call sends its write again without reading which task has that attempt by then")
 def test_a_call_that_outlasts_its_task_leaves_the_next_one_alone(hub, answers):
+    """Bug 547."""
     hub.transport.patience_s, written = 60, []
+
+    def later(request):
+        names_another = request.url.params.get("uid") not in (None, task("induct-0", "waiting")["uid"])
+        return 404 if names_another else holding(1, written)(request)
 
     def first(request):
         if request.method == "GET":
             return httpx.Response(200, json=task("induct-0", "waiting") | {"uid": "the forgotten one"})
-        answers["induct-0"] = holding(1, written)
+        answers["induct-0"] = later
         return LOST
 
     answers["induct-0"] = first
-    with suppress(Unknown):
+    with pytest.raises(Unknown, match="forgotten"):
         hub.cancel("P", "induct-0", 1)
-    expect(not written, "it cancelled the new task")
+    assert not written, "it cancelled the new task"
+
+
+def test_a_command_names_the_uid_in_its_write_and_in_its_advice(hub, answers, tmp_path):
+    """Bug 547."""
+    named, own = [], answering_writes(LOST)
+    answers["induct-0"] = lambda request: named.append(request.url.params.get("uid")) or own(request)
+    words = ["cancel", "P", "--induct", "induct-0", "--patience", "0", "--site", str(tmp_path)]
+    assert "--attempt 1 --uid 'P#1@induct-0'" in CliRunner().invoke(skerry, words).output
+    assert named[-1] == "P#1@induct-0"
+
+
+def test_a_gateways_200_is_not_taken_for_a_drain_or_a_retirement(hub, answers, monkeypatch):
+    """Bug 561."""
+    monkeypatch.setattr("skerry.client.transport.WRITE_LIFE_S", 0.0)
+    answers["induct-0"] = FOREIGN
+    with pytest.raises(Unknown):
+        hub.drain("robot-0")
+    with pytest.raises(Unknown):
+        hub.retire("induct-3")

@@ -11,6 +11,7 @@ from skerry.model.task_id import TaskId, parse_task
 from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, SECOND, UNIX_S, FakeSite
 from tests.induct.fakes import DiskFate, Point, PowerCut
+from tests.known_issues import expect, known_issue
 
 
 @pytest.mark.parametrize("barcode", ["p", "a#1@0", "a#2@1/0abc", " /@#"])
@@ -122,6 +123,35 @@ def test_a_task_that_stays_open_neither_fills_the_ledger_nor_loses_its_outcome_e
         assert site.submit(f"p{number}") is StatusCode.SAVED
         site.ask(HOME, "cancel", f"p{number}")
     assert [site.outcome("old", at) for at in site.inducts] == ["cancelled"] * 3
+
+
+def test_a_uid_names_its_own_attempt_and_no_other_task() -> None:
+    """Bug 547."""
+    site = FakeSite(robots=0)
+    site.submit("p")
+    site.submit("q")
+    first = site.status("p").task
+    assert site.ask(HOME, "cancel", "p", uid=first).code is StatusCode.OK
+    site.submit("p", attempt=2)
+    assert site.ask(HOME, "cancel", "p", uid=first).code is StatusCode.OK
+    assert site.ask(HOME, "cancel", "p", attempt=2, uid=first).code is StatusCode.NOT_FOUND
+    assert site.ask(HOME, "cancel", "q", uid=first).code is StatusCode.NOT_FOUND
+    assert [site.outcome("p"), site.outcome("q")] == ["waiting"] * 2
+
+
+@known_issue(563, "the ledger doesn't keep the highest cursor that it has pruned")
+@pytest.mark.parametrize("setting", [{"retention_s": 60.0}, {"rows_max": 10}], ids=["slow", "at its bound"])
+def test_a_follower_is_told_that_outcomes_were_pruned_before_it_read_them(setting: dict[str, float]) -> None:
+    site = FakeSite(robots=0, **setting)
+    for number in range(10):
+        site.submit(f"p{number}")
+        site.ask(HOME, "cancel", f"p{number}")
+    [first] = site.get(HOME, "outcomes", 0, 1).outcomes
+    site.run(90)
+    assert site.submit("q") is StatusCode.SAVED
+    site.run(5)
+    rest = site.get(HOME, "outcomes", first.cursor, 50)
+    expect(rest.code is not StatusCode.OK or len(rest.outcomes) == 9, "outcomes were skipped without a word")
 
 
 def test_a_flooded_ledger_refuses_sooner_than_forget_a_fresh_outcome() -> None:

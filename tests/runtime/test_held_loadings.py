@@ -518,3 +518,80 @@ def test_a_parcel_is_not_given_up_while_its_robot_waits_at_a_chute_with_another(
     assert site.places["Q"] == 0 and site.read("P") == "waiting"
     site.start(1)
     expect(site.follow("P") == ["delivered"], "the parcel was given up on the belt")
+
+
+@pytest.mark.parametrize(
+    "then",
+    [
+        "its robot is drained",
+        "the ledger is slow",
+        "the belt's disk is full",
+        pytest.param(
+            "its robot is drained before that arrives",
+            marks=known_issue(79, "the station has stopped asking that robot, and hears of no pickup"),
+        ),
+    ],
+)
+def test_a_pickup_that_only_a_vehicles_held_has_shown_is_not_forgotten_again(monkeypatch, then):
+    """Bug 560. The carrier was off when the restored station called the roll."""
+    site = Site(monkeypatch, inducts=1, late=[0, 1])
+    site.submit("P")
+    site.back_up(HOME)
+    table = site.belt_memory.table
+    site.start(0)
+    assert site.follow("P") == ["delivered"]
+    site.crash(0)
+    site.belt_memory.table = table
+    site.restart(HOME, "old")
+
+    def request(node, now):
+        node.requests.drain_robot(0, True, now, lambda answer: None)
+
+    def strike(site):
+        if then == "its robot is drained":  # the drain and the carrier are then saved together
+            site.hardware[HOME].failing = "unwritten"
+            site.at(site.now + 0.5, partial(setattr, site.hardware[HOME], "failing", ""))
+        if "drained" in then:
+            site.at(site.now, partial(site.call, HOME, request))
+        else:
+            site.fail(site.hardware[HOME] if then == "the ledger is slow" else site.belt_memory, "unwritten")
+        site.at(site.now + 1, partial(site.crash, 0))
+        site.at(site.now + 1, partial(site.start, 1))
+
+    site.dock_delay_s = 0.05 * then.endswith("arrives")
+    site.once(HOME, "Held", strike)
+    site.start(0)
+    until = site.now + 90
+    while site.now < until:
+        site.run(0.1)
+        told = site.running(1) and site.vehicles[1].driver._deck.lift
+        expect(not told, "a second robot has begun to pick it")
+    assert site.when is None
+    assert site.read("P") in ("delivered", "unconfirmed")
+
+
+@pytest.mark.parametrize("inducts", [1, 3, 6])
+@pytest.mark.parametrize("moment", ["Held", "before Confirm"])
+def test_a_bench_robot_whose_disk_has_filled_confirms_no_loading(monkeypatch, inducts, moment):
+    """Bug 382. After its restart it could not say that it never made the pick."""
+    monkeypatch.setattr(transfer_site, "ChassisVehicle", partial(ChassisVehicle, bench=True))
+    site = Site(monkeypatch, inducts=inducts, sensor=False, robots=1)
+
+    def fill(site):
+        site.fail(site.vehicles[0].memory, "unwritten")
+        site.at(site.now + 5, partial(site.crash, 0, for_s=4))
+
+    site.once(HOME, moment, fill)
+    site.submit("P")
+    assert (site.follow("P", for_s=60), site.when) == (["delivered"], None)
+
+
+def test_a_vehicle_syncs_once_however_often_it_is_asked_to_confirm_a_hold():
+    """Bug 382. The station repeats its question faster than a slow disk syncs."""
+    rig = Rig(memory := Mock(wraps=Memory()))
+    for nonce in (b"first", b"after a call-off"):
+        hold = rig.ask(replace(LOAD, nonce=nonce, hold=b"its name")).hold
+        before = memory.commit.call_count
+        assert all(rig.vehicle.confirms(hold) for _ in range(40))
+        assert memory.commit.call_count == before + 1
+        rig.run(HOLD_S + 1)

@@ -8,6 +8,7 @@ The token is that of endpoints.json, unless SKERRY_TOKEN holds another.
 import functools
 import json
 import os
+import shlex
 import sys
 from collections.abc import Callable
 from pathlib import Path
@@ -26,6 +27,7 @@ _BAD_INPUT = (401, 403, 413, 422)
 
 _whose = click.option("--induct", metavar="NAME", help="The task's station. Default: look for it.")
 _which = click.option("--attempt", default=0, show_default=False, help="Which use of the barcode.")
+_only = click.option("--uid", help="Change no task but the one with this uid.")
 
 _ON_THE_BELT = (State.WAITING, State.CLAIMED)
 
@@ -73,16 +75,26 @@ def _in_words(body: Any) -> str:
 
 
 def _change(
-    client: Client, found: Found, attempt: int, action: str, body: dict[str, str] | None = None
+    client: Client,
+    found: Found,
+    attempt: int,
+    uid: str | None,
+    action: str,
+    body: dict[str, str] | None = None,
 ) -> Reply:
+    if uid is not None:
+        found = Found([task for task in found.tasks if task.uid == uid], found.unanswered)
     if isinstance(task := the_one_meant(found), Reply):
         if task.unknown and attempt == NEWEST:
             advice = "Repeat it with the --induct and --attempt that you mean: the barcode may come again"
             return Reply.problem(task.status, f"{task.detail}. {advice}")
         return task
-    reply = client.transport.change(task.induct, "POST", task_path(task.id, task.attempt, action), body)
+    reply = client.transport.change(
+        task.induct, "POST", task_path(task.id, task.attempt, action, task.uid), body
+    )
     if reply.unknown:  # by the time of a repeat, the barcode may have come again
-        return Reply.problem(reply.status, f"{reply.detail}. Repeat it with {_options_for(task)}")
+        options = f"{_options_for(task)} --uid {shlex.quote(task.uid)}"
+        return Reply.problem(reply.status, f"{reply.detail}. Repeat it with {options}")
     return reply
 
 
@@ -117,9 +129,10 @@ def status(client: Client, task: str | None, induct: str | None, attempt: int) -
 @click.argument("task")
 @_whose
 @_which
-def cancel(client: Client, task: str, induct: str | None, attempt: int) -> Reply:
+@_only
+def cancel(client: Client, task: str, induct: str | None, attempt: int, uid: str | None) -> Reply:
     """Cancel a task whose parcel has not been picked up."""
-    return _change(client, find_tasks(client, task, induct, attempt), attempt, "/cancel")
+    return _change(client, find_tasks(client, task, induct, attempt), attempt, uid, "/cancel")
 
 
 @_client_command
@@ -127,10 +140,13 @@ def cancel(client: Client, task: str, induct: str | None, attempt: int) -> Reply
 @click.argument("eject")
 @_whose
 @_which
-def redirect(client: Client, task: str, eject: str, induct: str | None, attempt: int) -> Reply:
+@_only
+def redirect(
+    client: Client, task: str, eject: str, induct: str | None, attempt: int, uid: str | None
+) -> Reply:
     """Send a parcel that has not been picked up to another eject station."""
     found = find_tasks(client, task, induct, attempt)
-    return _change(client, found, attempt, "/redirect", {"eject": eject})
+    return _change(client, found, attempt, uid, "/redirect", {"eject": eject})
 
 
 @_client_command

@@ -47,9 +47,11 @@ def rotate(change: SiteChange) -> None:
 @click.option("--without-old-key", is_flag=True, help="The key in use is lost, or stays on its machine.")
 def new(node: str, folder: SiteFolder, without_old_key: bool) -> None:
     """Make a new key for one node, and write its public half into site.toml."""
-    give_new_key(folder, node, SiteChange(folder).running.plan, without_old_key=without_old_key)
+    change = SiteChange(folder)
+    give_new_key(folder, node, change.running.plan, without_old_key=without_old_key)
+    may_lack_key_in_use = without_old_key or change.may_be_behind
     file = f"{folder.path / node}.key"
-    step = f"add the lines of {file} to the key file on" if without_old_key else f"copy {file} to"
+    step = f"add the lines of {file} to the key file on" if may_lack_key_in_use else f"copy {file} to"
     click.echo(f"Next: {step} its machine, and then run `skerry plan apply`")
 
 

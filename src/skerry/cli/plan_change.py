@@ -94,6 +94,11 @@ class SiteChange:
         """The newest plan that the folder or any station held at the survey."""
         return self._rollout.heads()[0]
 
+    @property
+    def may_be_behind(self) -> bool:
+        """No station answered the survey, so they may have a newer plan than `running`."""
+        return not self._rollout.answering() and not looks_new(self.folder)
+
     def check(self, draft: Draft) -> Review:
         """Prints the changes, and ends the command if any objection to them stands."""
         running, found = self.running, self._review(draft)

@@ -200,7 +200,7 @@ class Client:
                 "an earlier try may have taken effect on a task that has since been forgotten. "
                 f"{task.uid} is another task, and was left alone: change it with a new client"
             )
-        path = task_path(barcode, meant, action)
+        path = task_path(barcode, meant, action, task.uid)
         reply = self.transport.change(induct, method, path, body or None, was_tried=tried is not None)
         if not reply.unknown:
             self._writes_in_doubt.pop((call, meant), None)

@@ -188,6 +188,7 @@ class Transport:
     ) -> Reply:
         """Repeats a write about a task that has just been read. A 404 then means that it was forgotten.
 
+        The path names the task's `uid`, since its barcode may come again with the same attempt meanwhile.
         A cancel, which has no body, is final. Any other change can be replaced, so a 409 or 422 says
         nothing of an earlier try of it. `was_tried` says that an earlier call has left one unanswered.
         """
@@ -322,6 +323,8 @@ class Transport:
             reply = _reply_of(answer)
             if reply.ok and method != "GET" and path.startswith("/v1/tasks"):
                 msgspec.convert(reply.body, Task)  # a gateway's own 200 raises, and so counts as no answer
+            elif reply.ok and method != "GET" and STAMP_HEADER not in answer.headers:
+                raise ValueError("a success with no stamp is not a Skerry station's")
             self._silent_at.pop(induct, None)
         except (*_NETWORK_ERRORS, msgspec.DecodeError) as error:
             reply, sent = _no_answer(induct, error), not isinstance(error, _NEVER_SENT)
@@ -465,9 +468,10 @@ class Transport:
         return endpoints
 
 
-def task_path(barcode: str, attempt: int = NEWEST, action: str = "") -> str:
+def task_path(barcode: str, attempt: int = NEWEST, action: str = "", uid: str = "") -> str:
     # A barcode that is only dots would be taken for a relative path.
-    return f"/v1/tasks/{quote(barcode, safe='').replace('.', '%2E')}{action}?attempt={attempt}"
+    path = f"/v1/tasks/{quote(barcode, safe='').replace('.', '%2E')}{action}?attempt={attempt}"
+    return f"{path}&uid={quote(uid, safe='')}" if uid else path
 
 
 def _subject(path: str, body: Mapping[str, object] | None = None) -> str:

@@ -39,10 +39,11 @@ class _Drain(Struct, tag="drain", tag_field="command"):
     on: bool
 
 
-class _Cancel(Struct, tag="cancel", tag_field="command"):
+class _Cancel(Struct, tag="cancel", tag_field="command", kw_only=True):
     barcode: Annotated[str, Meta(min_length=1)]
     induct: str
     attempt: int
+    uid: str = ""
 
 
 class _Redirect(_Cancel, tag="redirect"):
@@ -120,7 +121,7 @@ class _Visitors:
                 raise BadInput(f"{command.node}: expected a robot or an induct station")
             station = self._view.fittest if kind is Kind.ROBOT else command.node
             return station, "PUT" if command.on else "DELETE", f"/v1/nodes/{command.node}/drain", None
-        path = partial(task_path, command.barcode, command.attempt)
+        path = partial(task_path, command.barcode, command.attempt, uid=command.uid)
         if isinstance(command, _Redirect):
             return command.induct, "POST", path("/redirect"), {"eject": command.eject}
         return command.induct, "POST", path("/cancel"), None

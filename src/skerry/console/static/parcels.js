@@ -22,7 +22,7 @@ export class Parcels {
     });
     $("close").addEventListener("click", () => this.follow(null));
     $("eject-names").replaceChildren(...Object.keys(plan.ejects).map((value) => element("option", { value })));
-    const which = () => (({ barcode, induct, attempt }) => ({ barcode, induct, attempt }))(this.#standing);
+    const which = () => (({ id, barcode, induct, attempt }) => ({ uid: id, barcode, induct, attempt }))(this.#standing);
     $("cancel").addEventListener("click", () => {
       const task = which();
       if (confirm(`Cancel ${title(this.#standing)} at ${task.induct}? There is no undo.`)) operate({ command: "cancel", ...task });

@@ -36,6 +36,10 @@ from skerry.runtime.api.unused_input import accepting
 
 Whose = Annotated[InductName | None, Query(description="Ask about a station that this one mirrors.")]
 Attempt = Annotated[int, Query(ge=0, le=ATTEMPT_MAX, description="Which use of the barcode. 0: the newest.")]
+Uid = Annotated[
+    str | None,
+    Query(min_length=1, max_length=ID_CHARS, description="The task's `uid`. No other task is changed: 404."),
+]
 
 router = APIRouter()
 
@@ -121,37 +125,51 @@ async def read_task(
 @router.patch(
     "/tasks/{id:path}",
     responses=documented(404, 409, 412, 428),
-    dependencies=accepting("induct", "attempt", has_body=True),
+    dependencies=accepting("induct", "attempt", "uid", has_body=True),
 )
 async def prioritise_task(
-    backend: GivenBackend, id: TaskId, change: NewPriority, attempt: Attempt = NEWEST, stamp: Stamp = BARE
+    backend: GivenBackend,
+    id: TaskId,
+    change: NewPriority,
+    attempt: Attempt = NEWEST,
+    uid: Uid = None,
+    stamp: Stamp = BARE,
 ) -> Task:
     """Changes the priority of a parcel that is still on the belt."""
-    call = partial(backend.station.requests.prioritise, id, change.priority, attempt=attempt, stamp=stamp)
+    call = partial(
+        backend.station.requests.prioritise, id, change.priority, attempt=attempt, stamp=stamp, uid=uid
+    )
     return _task_in(backend, await backend.runner.ask(call))
 
 
 @router.post(
     "/tasks/{id:path}/cancel",
     responses=documented(404, 409, 412, 428),
-    dependencies=accepting("induct", "attempt"),
+    dependencies=accepting("induct", "attempt", "uid"),
 )
 async def cancel_task(
-    backend: GivenBackend, id: TaskId, attempt: Attempt = NEWEST, stamp: Stamp = BARE
+    backend: GivenBackend, id: TaskId, attempt: Attempt = NEWEST, uid: Uid = None, stamp: Stamp = BARE
 ) -> Task:
     """200: no robot will ever get this parcel. 409: too late."""
-    call = partial(backend.station.requests.cancel, id, attempt=attempt, stamp=stamp)
+    call = partial(backend.station.requests.cancel, id, attempt=attempt, stamp=stamp, uid=uid)
     return _task_in(backend, await backend.runner.ask(call))
 
 
 @router.post(
     "/tasks/{id:path}/redirect",
     responses=documented(404, 409, 412, 428),
-    dependencies=accepting("induct", "attempt", has_body=True),
+    dependencies=accepting("induct", "attempt", "uid", has_body=True),
 )
 async def redirect_task(
-    backend: GivenBackend, id: TaskId, change: NewRoute, attempt: Attempt = NEWEST, stamp: Stamp = BARE
+    backend: GivenBackend,
+    id: TaskId,
+    change: NewRoute,
+    attempt: Attempt = NEWEST,
+    uid: Uid = None,
+    stamp: Stamp = BARE,
 ) -> Task:
     """Sends a parcel that is still on the belt to another eject station. 409: too late."""
-    call = partial(backend.station.requests.redirect, id, id_of(change.eject), attempt=attempt, stamp=stamp)
+    call = partial(
+        backend.station.requests.redirect, id, id_of(change.eject), attempt=attempt, stamp=stamp, uid=uid
+    )
     return _task_in(backend, await backend.runner.ask(call))
