@@ -5,6 +5,7 @@ import httpx
 import pytest
 
 from skerry.client import Client, Unknown
+from skerry.model.tasks import STAMP_HEADER
 
 
 @pytest.mark.parametrize("call", [("task", "P-1", "induct-0"), ("drain", "robot-0")], ids=["read", "drain"])
@@ -32,7 +33,7 @@ def test_a_repeated_call_goes_on_to_the_stations_for_which_there_was_no_time(tmp
 
     def only_the_last_answers(self, request, **more):
         if request.url.port == len(urls):
-            return httpx.Response(200, json={"detail": "drained"})
+            return httpx.Response(200, json={"detail": "drained"}, headers={STAMP_HEADER: "a stamp"})
         waits_s.append(request.extensions["timeout"]["connect"])
         raise httpx.ConnectTimeout("packets vanish")
 

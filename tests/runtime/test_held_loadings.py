@@ -566,8 +566,9 @@ def test_a_pickup_that_only_a_vehicles_held_has_shown_is_not_forgotten_again(mon
         site.run(0.1)
         told = site.running(1) and site.vehicles[1].driver._deck.lift
         expect(not told, "a second robot has begun to pick it")
-    assert site.when is None
-    assert site.read("P") in ("delivered", "unconfirmed")
+        if site.hardware[HOME].driver.in_doubt():
+            assert site.read("P") != "waiting", "the station knows that the parcel has left"
+    assert (site.when, site.read("P")) == (None, "delivered")
 
 
 @pytest.mark.parametrize("inducts", [1, 3, 6])

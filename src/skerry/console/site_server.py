@@ -39,11 +39,14 @@ class _Drain(Struct, tag="drain", tag_field="command"):
     on: bool
 
 
-class _Cancel(Struct, tag="cancel", tag_field="command", kw_only=True):
+class _AboutATask(Struct, tag_field="command", kw_only=True):
+    uid: str = ""
+
+
+class _Cancel(_AboutATask, tag="cancel"):
     barcode: Annotated[str, Meta(min_length=1)]
     induct: str
     attempt: int
-    uid: str = ""
 
 
 class _Redirect(_Cancel, tag="redirect"):
