@@ -566,7 +566,7 @@ def test_a_pickup_that_only_a_vehicles_held_has_shown_is_not_forgotten_again(mon
         site.run(0.1)
         told = site.running(1) and site.vehicles[1].driver._deck.lift
         expect(not told, "a second robot has begun to pick it")
-        if site.hardware[HOME].driver.in_doubt():
+        if 0 in site.hardware[HOME].driver.in_doubt().values():
             assert site.read("P") != "waiting", "the station knows that the parcel has left"
     assert (site.when, site.read("P")) == (None, "delivered")
 
