@@ -9,6 +9,7 @@ from skerry.model.floor import parse_floor
 from skerry.model.ports import LEASE_S
 from skerry.model.strategy import Availability
 from tests.auction.rig import EJECT, INDUCT, OTHER_INDUCT, Member, Rig
+from tests.known_issues import expect, known_issue
 
 
 def hall(*cells: int, halted: bool = True, **options: object) -> Rig:
@@ -292,6 +293,17 @@ def test_only_a_parcel_that_is_tied_with_the_first_may_leave_before_it(gap_s: fl
         rig.run(gap_s)
     assert rig.agreed() == {"a": 0, "b": 1}
     assert station.participant.award([1], station.now) == (first, 1)
+
+
+@known_issue(585, "parcels that came within a second of each other can leave in either order")
+def test_parcels_leave_in_the_order_of_their_arrival_however_near_together_they_came() -> None:
+    rig = hall(20, 24, halted=False)
+    station = rig.members[INDUCT]
+    for task in "ab":
+        rig.offer(task)
+        rig.run(0.5)
+    assert rig.agreed() == {"a": 0, "b": 1}
+    expect(station.participant.award([1], station.now) == ("a", 1), "the later parcel left first")
 
 
 @pytest.mark.parametrize(("gap_s", "order"), [(0.2, [0, 1]), (1.2, [1, 0])])

@@ -1,6 +1,8 @@
 """What the client reports while a try of a write may still be on its way. The stations are scripted."""
 
 import json
+import time
+from contextlib import closing
 from unittest.mock import Mock
 
 import httpx
@@ -485,3 +487,40 @@ def test_a_gateways_200_is_not_taken_for_a_drain_or_a_retirement(hub, answers, m
         hub.drain("robot-0")
     with pytest.raises(Unknown):
         hub.retire("induct-3")
+
+
+@pytest.mark.parametrize("command", [["cancel", "P"], ["redirect", "P", "eject-1"]])
+def test_a_command_that_names_only_the_attempt_is_asked_for_the_station_too(hub, answers, tmp_path, command):
+    """Bug 580."""
+    done = CliRunner().invoke(skerry, [*command, "--attempt", "1", "--patience", "0", "--site", tmp_path])
+    assert (done.exit_code, "--induct and --attempt" in done.output) == (3, True)
+
+
+def test_no_refusal_says_that_an_earlier_try_of_a_redirect_changed_nothing(hub, answers):
+    """Bug 581. The token's role is lowered after the station has refused a repeat."""
+    answers["induct-0"] = answering_writes(LOST, 422, 403)
+    for _ in range(3):
+        with pytest.raises(Unknown):
+            hub.redirect("P", "induct-0", "eject-1")
+
+
+def test_a_stream_follows_a_station_that_its_file_names_only_later(answers, tmp_path, monkeypatch):
+    """Bug 582. No station of the old file keeps that ledger, just as if its station had been removed."""
+    monkeypatch.setattr(outcome_stream, "_RELOAD_S", 0.01)
+    asked, deadline = [], time.monotonic() + 10
+
+    def old(request):
+        if request.url.path == "/v1/station":
+            return station("induct-0", ("induct-0", ["induct-0"]))
+        if request.url.params["induct"] == "induct-1":
+            asked.append(time.monotonic())
+            return 422
+        if asked and time.monotonic() > asked[0] + 0.2:
+            list_stations(tmp_path, 0, 1)
+        return httpx.Response(200, text="") if time.monotonic() < deadline else 403
+
+    event = f"id: 1\nevent: outcome\ndata: {json.dumps(task('induct-1', 'delivered'))}\n\n"
+    answers |= {"induct-0": old, "induct-1": lambda _: httpx.Response(200, text=event)}
+    list_stations(tmp_path, 0)
+    with closing(Client(tmp_path).outcomes("1:0")) as stream:
+        assert next(stream).task.induct == "induct-1"

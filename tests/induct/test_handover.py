@@ -6,7 +6,7 @@ from itertools import pairwise
 import pytest
 
 from skerry.auction.bidding.config import BiddingConfig
-from tests.induct.fake_site import FIRST, HANDLING_S, HOME, SECOND, FakeSite
+from tests.induct.fake_site import FIRST, HANDLING_S, HOME, SECOND, UNIX_S, FakeSite
 from tests.induct.fakes import PowerCut
 from tests.runtime.transfer_site import Site
 
@@ -115,6 +115,7 @@ def test_a_belt_that_has_lost_its_list_keeps_its_order_whatever_the_clock_says(
     site = Site(monkeypatch, late=[0, 1])
     for task in "cadb":
         site.submit(task)
+        site.run(BiddingConfig().tie_s + 0.1)  # parcels that come closer together are tied (bug 585)
     site.belt_memory.table, site.wall_error_s = {}, wall_error_s
     site.restart(HOME, "empty")
     site.run(5)
@@ -142,3 +143,30 @@ def test_a_lone_station_that_has_lost_its_ledger_takes_the_order_from_its_belt(
     site.restart(HOME, "empty")
     site.run(5)
     assert offered(site) == list("cadb")
+
+
+@pytest.mark.parametrize("wall_error_s", [0.0, -5.0, 1e6])
+def test_a_restart_keeps_a_bursts_order_and_the_lead_that_a_cutoff_gave(wall_error_s: float) -> None:
+    """Bug 583."""
+    site = FakeSite(late=[0])
+    burst = list("hgfedcba")
+    for task in burst:
+        site.submit(task)
+    site.submit("urgent", cutoff=UNIX_S + site.now + site.config.urgent_s - 10)
+    site.wall_error_s = wall_error_s
+    site.restart(HOME)
+    site.run(5)
+    ranks = site.auctioneers[HOME].ranks
+    assert sorted(ranks, key=ranks.__getitem__) == ["urgent", *burst]
+    assert len(set(ranks.values())) == len(ranks)
+
+
+def test_a_cutoff_that_draws_near_ends_the_tie_of_a_bursts_first_parcel() -> None:
+    """Bug 584."""
+    site = FakeSite(late=[0])
+    site.submit("near", cutoff=UNIX_S + site.now + site.config.urgent_s + 1)
+    site.submit("plain")
+    site.run(40)
+    site.start(0)
+    site.run(120)
+    assert site.auctioneers[HOME].offers == ["near", "plain", "near"]

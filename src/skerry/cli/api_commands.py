@@ -76,16 +76,18 @@ def _in_words(body: Any) -> str:
 
 def _change(
     client: Client,
-    found: Found,
+    barcode: str,
+    induct: str | None,
     attempt: int,
     uid: str | None,
     action: str,
     body: dict[str, str] | None = None,
 ) -> Reply:
+    found = find_tasks(client, barcode, induct, attempt)
     if uid is not None:
         found = Found([task for task in found.tasks if task.uid == uid], found.unanswered)
     if isinstance(task := the_one_meant(found), Reply):
-        if task.unknown and attempt == NEWEST:
+        if task.unknown and (induct is None or attempt == NEWEST):
             advice = "Repeat it with the --induct and --attempt that you mean: the barcode may come again"
             return Reply.problem(task.status, f"{task.detail}. {advice}")
         return task
@@ -132,7 +134,7 @@ def status(client: Client, task: str | None, induct: str | None, attempt: int) -
 @_only
 def cancel(client: Client, task: str, induct: str | None, attempt: int, uid: str | None) -> Reply:
     """Cancel a task whose parcel has not been picked up."""
-    return _change(client, find_tasks(client, task, induct, attempt), attempt, uid, "/cancel")
+    return _change(client, task, induct, attempt, uid, "/cancel")
 
 
 @_client_command
@@ -145,8 +147,7 @@ def redirect(
     client: Client, task: str, eject: str, induct: str | None, attempt: int, uid: str | None
 ) -> Reply:
     """Send a parcel that has not been picked up to another eject station."""
-    found = find_tasks(client, task, induct, attempt)
-    return _change(client, found, attempt, uid, "/redirect", {"eject": eject})
+    return _change(client, task, induct, attempt, uid, "/redirect", {"eject": eject})
 
 
 @_client_command

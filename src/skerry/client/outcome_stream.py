@@ -119,6 +119,10 @@ class _Follower:
     inbox: "Queue[_Event | Exception | None]"
     stopped: threading.Event
 
+    @property
+    def _is_listed(self) -> bool:
+        return self.induct in self.transport.inducts
+
     def run(self, follow: bool) -> None:
         try:
             self._read(follow)
@@ -130,6 +134,7 @@ class _Follower:
     def _read(self, follow: bool) -> None:
         deadline, retry_s = time.monotonic() + self.transport.patience_s, _FIRST_RETRY_S
         while not self.stopped.is_set():
+            was_listed = self._is_listed
             try:
                 for event in ledger_outcomes(self.transport, self.induct, self.position, follow=follow):
                     retry_s = _FIRST_RETRY_S
@@ -141,10 +146,12 @@ class _Follower:
                 if not follow:
                     return
             except Refused as refusal:
-                was_removed = self.induct not in self.transport.inducts
-                if was_removed and refusal.status == HTTPStatus.UNPROCESSABLE_ENTITY:
-                    return  # no station keeps its ledger any more
-                raise
+                if (was_listed and self._is_listed) or refusal.status != HTTPStatus.UNPROCESSABLE_ENTITY:
+                    raise
+                # No station of the file keeps its ledger. It has been removed, or else the file is old.
+                while not self._is_listed:
+                    if not follow or self.stopped.wait(_RELOAD_S):
+                        return
             except Unknown as error:
                 if not follow and time.monotonic() >= deadline:
                     if self.induct in self.transport.held_ledgers().never_started:

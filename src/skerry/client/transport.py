@@ -189,7 +189,7 @@ class Transport:
         """Repeats a write about a task that has just been read. A 404 then means that it was forgotten.
 
         The path names the task's `uid`, since its barcode may come again with the same attempt meanwhile.
-        A cancel, which has no body, is final. Any other change can be replaced, so a 409 or 422 says
+        A cancel, which has no body, is final. Any other change can be replaced, so a refusal says
         nothing of an earlier try of it. `was_tried` says that an earlier call has left one unanswered.
         """
         if induct not in self._endpoints.inducts:
@@ -202,10 +202,10 @@ class Transport:
             return self.unless_in_doubt(reply, [induct], _subject(path))
 
         reply = self.patiently(send)
-        if reply.status in (HTTPStatus.CONFLICT, HTTPStatus.UNPROCESSABLE_ENTITY) and body and was_tried:
-            return Reply.problem(NO_ANSWER, f"an earlier try may have taken effect, though {reply.detail}")
         if reply.status == HTTPStatus.NOT_FOUND:
             return Reply.problem(NO_ANSWER, "it may have taken effect, and the task has since been forgotten")
+        if body and was_tried and not (reply.ok or reply.unknown):
+            return Reply.problem(NO_ANSWER, f"an earlier try may have taken effect, though {reply.detail}")
         return reply
 
     def submit(self, induct: str, barcode: str, attempt: int, fields: Mapping[str, object]) -> Reply:

@@ -20,6 +20,9 @@ from skerry.model.ports import Docking, NodeContext, Radio
 DOCK_SYNC_BYTES = 900
 """The most that a strategy may add to a dock message."""
 
+TIE_S = 1.0
+"""Parcels whose ranks are this near may leave in any order."""
+
 
 class Availability(Struct, frozen=True):
     """When and where a robot can next take a parcel."""

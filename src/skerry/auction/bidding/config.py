@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass
 
+from skerry.model.strategy import TIE_S
+
 
 @dataclass(frozen=True, slots=True)
 class BiddingConfig:
@@ -31,7 +33,7 @@ class BiddingConfig:
     """It is a *storm* while more claims than this have changed hands in the last half second."""
     stale_s: float = 4.0
     """Only robots that are bound for a station bid for its parcels if it was last heard longer ago."""
-    tie_s: float = 1.0
+    tie_s: float = TIE_S
     """Parcels whose ranks are this near may leave in any order, so each goes with its own claimant."""
     approach_s: float = 9.0
     """This near to the dock, the station keeps the robots' claims in their order of arrival."""
