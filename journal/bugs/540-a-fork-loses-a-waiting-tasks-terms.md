@@ -1,4 +1,4 @@
-# 540. After a fork, a waiting task loses its priority and its cutoff (open)
+# 540. After a fork, a waiting task lost its priority and its cutoff
 
 ## How it showed
 A tester who attacked the fixes of bugs 500 to 505 found it, on real processes. A station saved a task with priority 7 on the losing side, and restarted with its disk as the cut healed. The task then had priority 0 and no `saved_at`, and the station said `lost`.
@@ -7,13 +7,16 @@ A tester who attacked the fixes of bugs 500 to 505 found it, on real processes. 
 It adopts the parcel from its belt before it looks at the rows that it has set aside.
 
 ## Fix
-None yet. **A fix is left to try:** an adoption could take the row that was set aside, with a new serial.
+An adoption takes the terms, the salt and `saved_at` from the row that the station has set aside, and then marks no gap (`HeldLedger._adopt`). The rest of that row is taken back as before.
 
 ## Test
-`test_a_waiting_task_of_the_losing_side_keeps_its_terms` in `tests/ledger/test_set_aside_rows.py`, which is expected to fail.
+`test_a_waiting_task_of_the_losing_side_keeps_its_terms` in `tests/ledger/test_set_aside_rows.py`, which was seen to fail without the fix. The tester's script passes too.
+
+`test_it_does_say_lost_for_another_task_of_the_same_epoch` in `tests/ledger/test_salvage.py` had expected `lost` of a station that kept the disk with that task, which is this bug. Its station now loses that disk, with or without the parcel, and the old story is the test after it.
 
 ## Cost
 None.
 
-## What was tried and failed
-Nothing was tried.
+## What is left
+The row still counts as adopted. So a repeat with another priority or cutoff gets 200 and not 409, and see [550](550-an-adopted-task-is-not-loaded.md).
+A station that comes back without that disk adopts the parcel from its label alone. That is part of [bug 6](06-stations-written-off-behind-a-cut.md), and has a test that is expected to fail.

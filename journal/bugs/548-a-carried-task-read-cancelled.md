@@ -7,7 +7,7 @@ A tester who attacked the fix of bug 538 found it, on real processes. The losing
 The fix of 538 raised every offered outcome to the serial of the adopted row.
 
 ## Fix
-Only a delivery is raised. By the tester's reading, the same can happen to a row whose serial has not changed. That has not been tried, and belongs to [bug 6](../../README.md#known-issues).
+Only a delivery is raised. The tester read that the same could happen to a row whose serial has not changed, and it could: see [549](549-a-cancel-of-the-losing-side-ends-a-trip.md).
 
 ## Test
 `test_a_cancel_under_an_older_number_does_not_end_a_trip` in `tests/ledger/test_set_aside_rows.py`, which was seen to fail without the fix.

@@ -26,6 +26,20 @@ def test_a_task_has_one_outcome_though_its_station_is_written_off_behind_a_cut()
     expect((state := read(site, NEAR, "before")) in ("cancelled", "UNAVAILABLE"), f"it reads {state}")
 
 
+@known_issue(6, "a disk doesn't say whether a cancel on it was committed")
+def test_a_cancel_is_taken_back_though_the_written_off_stations_have_restarted() -> None:
+    site = behind_a_cut()
+    assert site.ask(HOME, "cancel", "before").code is StatusCode.OK
+    for station in FAR:
+        site.crash(station)
+    write_off(site)
+    site.parted.clear()
+    for station in FAR:
+        site.start(station)
+    heal(site)
+    expect((state := read(site, NEAR, "before")) == "cancelled", f"it reads {state}")
+
+
 @known_issue(150, "no station that knows of the refusal returns, so a stale row is taken back")
 def test_a_task_that_was_refused_behind_a_cut_is_not_revived_by_a_mirror_that_returns_alone() -> None:
     site = written_off_after_a_refusal()

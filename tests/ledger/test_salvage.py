@@ -524,10 +524,24 @@ def test_a_ledger_that_has_taken_all_back_does_not_say_lost_when_the_written_off
     assert site.get(LEFT, "health").phase == "serving"
 
 
-def test_it_does_say_lost_for_another_task_of_the_same_epoch() -> None:
+@pytest.mark.parametrize("parcel", ["on the belt", "gone"])
+def test_it_does_say_lost_for_another_task_of_the_same_epoch(parcel: str) -> None:
+    site = cancelled_with_the_written_off(FAR, then_open=True)
+    if parcel == "gone":
+        site.hardware[LEFT].parcels.clear()
+    site.parted.clear()
+    site.restart(LEFT, "empty")  # or it would give the task back itself
+    site.run(60)
+    assert site.ask(LEFT, "read", LEFT, "p").status.state == "cancelled"
+    assert site.get(LEFT, "health").phase == "lost"
+
+
+def test_but_not_if_it_has_kept_the_disk_that_holds_that_task() -> None:
+    """Bug 540."""
     site = cancelled_with_the_written_off(FAR, then_open=True)
     site.start(LEFT)
     site.parted.clear()
     site.run(60)
-    assert site.ask(LEFT, "read", LEFT, "p").status.state == "cancelled"
-    assert site.get(LEFT, "health").phase == "lost"
+    ended, waiting = (site.ask(LEFT, "read", LEFT, barcode).status for barcode in ("p", "open"))
+    assert (ended.state, waiting.state, bool(waiting.saved_at)) == ("cancelled", "waiting", True)
+    assert site.get(LEFT, "health").phase == "serving"

@@ -1,14 +1,17 @@
 """What the losing side of a fork has told its clients, and what they are told once the cut has healed."""
 
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import pytest
 from msgspec.structs import replace
 
 from skerry.induct import salvage
-from skerry.model.ledger_rows import OutcomeKind, RowOutcome
+from skerry.induct.handover import HandoverControl
+from skerry.model.ledger_rows import OutcomeKind, Route, Row, RowOutcome, Terms
+from skerry.model.ports import Transfer
 from skerry.model.tasks import StatusCode, TaskRequest, TaskStatus
 from tests.induct.fake_site import EJECT, OTHER_EJECT, FakeSite
+from tests.induct.fakes import DiskFate, FakeHardware
 from tests.known_issues import expect, known_issue
 from tests.ledger.test_changed_sites import cut
 from tests.ledger.test_forks import (
@@ -51,9 +54,9 @@ def pick_up(site: FakeSite) -> None:
     site.run(2)
 
 
-def restart_as_the_cut_heals(site: FakeSite) -> None:
+def restart_as_the_cut_heals(site: FakeSite, disk: DiskFate = "kept") -> None:
     """It returns at the first moment at which `LEFT` serves."""
-    site.crash(LEFT)
+    site.crash(LEFT, disk)
     site.parted.clear()
     site.run(5)
     site.start(LEFT)
@@ -213,32 +216,187 @@ def test_a_cancel_under_an_older_number_does_not_end_a_trip() -> None:
     assert status(site, "p").state == "picked_up"
 
 
-@known_issue(539, "the losing side's delivery is joined with the winning side's route")
-def test_a_delivery_of_the_losing_side_names_the_chute_that_the_parcel_reached() -> None:
+def test_a_cancel_of_the_losing_side_does_not_end_a_trip() -> None:
+    """Bug 549. Both sides have the task under one number."""
+    site = site_with_a_robot()
+    save(site, LEFT, "p", cancel=False)
+    forked(site)
+    with patch.object(HandoverControl, "on_change"):  # it dies before it has diverted the parcel
+        site.ask(LEFT, "cancel", "p")
+        site.run(2)
+        site.crash(LEFT, "empty")
+    site.parted.clear()
+    cut(site, FAR)
+    site.start(LEFT)
+    site.run(10)
+    pick_up(site)
+    site.parted.clear()
+    site.run(20)
+    assert status(site, "p").state == "picked_up"
+    site.resume(ROBOT)
+    site.run(120)
+    assert (read(site, LEFT, "p"), site.delivered) == ("delivered", ["p"])
+
+
+@pytest.mark.parametrize(
+    ("picked", "call_offs", "retired", "is_taken"),
+    [(False, 1, True, True), (False, 0, True, False), (True, 1, True, False), (False, 1, False, False)],
+)
+def test_a_cancel_ends_a_loading_only_if_a_retired_owner_has_called_that_off(
+    picked: bool, call_offs: int, retired: bool, is_taken: bool
+) -> None:
+    """Bug 549."""
+    waiting = Row("p", Terms(EJECT), serial=1, salt=b"")
+    cancelled = replace(waiting, call_offs=call_offs, end=RowOutcome(OutcomeKind.CANCELLED))
+    known = replace(waiting, carrier=ROBOT, picked=picked)
+    assert salvage.corrects(cancelled, known, owner_is_retired=retired) is is_taken
+
+
+def redirected_on_the_winning_side(*ejects: int) -> FakeSite:
+    """`LEFT` is then on the losing side, which knows nothing of that."""
     site = site_with_a_robot()
     save(site, LEFT, "p", cancel=False)
     cut(site, FAR)
     write_off(site, FAR)
-    assert site.ask(LEFT, "redirect", "p", OTHER_EJECT).code is StatusCode.OK
+    for eject in ejects:
+        assert site.ask(LEFT, "redirect", "p", eject).code is StatusCode.OK
     fork(site)
+    return site
+
+
+@pytest.mark.parametrize("disk", ["kept", "empty"])
+def test_a_delivery_of_the_losing_side_names_the_chute_that_the_parcel_reached(disk: DiskFate) -> None:
+    """Bug 539. Without that disk, only the written-off stations know of the delivery."""
+    site = redirected_on_the_winning_side(OTHER_EJECT)
     pick_up(site)
     site.resume(ROBOT)
     site.run(120)
     told = status(site, "p")
     assert (told.state, told.task_request.eject) == ("delivered", EJECT)
+    restart_as_the_cut_heals(site, disk)
+    site.run(20)
+    assert status(site, "p") == site.ask(NEAR[0], "read", LEFT, "p").status == told
+
+
+def test_a_parcel_that_the_losing_side_has_handed_over_goes_to_the_chute_on_its_label() -> None:
+    """Bug 539."""
+    site = redirected_on_the_winning_side(OTHER_EJECT)
+    pick_up(site)
+    told = status(site, "p")
     restart_as_the_cut_heals(site)
-    site.run(10)
-    expect(status(site, "p").task_request.eject == EJECT, status(site, "p"))
+    site.run(2)
+    assert status(site, "p") == told
+    site.resume(ROBOT)
+    site.run(120)
+    assert (read(site, LEFT, "p"), site.delivered) == ("delivered", ["p"])
 
 
-@known_issue(540, "the parcel is adopted from the belt before the rows that were set aside are looked at")
-def test_a_waiting_task_of_the_losing_side_keeps_its_terms() -> None:
+def test_a_pickup_that_the_losing_side_has_only_inferred_undoes_no_redirect() -> None:
+    """Bug 539."""
+    waiting = Row("p", Terms(EJECT), serial=1, salt=b"")
+    known, row = replace(waiting, route=Route(1, OTHER_EJECT)), replace(waiting, picked=True)
+    assert salvage.route_taken(row, known) < known.route
+
+
+@pytest.mark.parametrize("is_redirected", [False, True])
+def test_a_waiting_task_of_the_losing_side_keeps_its_terms(is_redirected: bool) -> None:
+    """Bug 540."""
+    site = site_with_a_robot()
+    forked(site)
+    request = TaskRequest("p", OTHER_EJECT if is_redirected else EJECT, cutoff=2e9, priority=7)
+    assert site.ask(LEFT, "submit", request).code is StatusCode.SAVED
+    if is_redirected:
+        assert site.ask(LEFT, "redirect", "p", EJECT).code is StatusCode.OK
+        assert site.ask(LEFT, "prioritise", "p", 3).code is StatusCode.OK
+    told = status(site, "p")
+    restart_as_the_cut_heals(site)
+    assert status(site, "p") == told
+    site.run(30)
+    assert (site.ask(LEFT, "submit", request).status, site.get(LEFT, "health").phase) == (told, "serving")
+    pick_up(site)
+    site.resume(ROBOT)
+    site.run(120)
+    assert (read(site, LEFT, "p"), site.delivered) == ("delivered", ["p"])
+
+
+@known_issue(550, "a ledger that has pruned rows starts no loading of a parcel that it has adopted")
+def test_a_waiting_task_of_the_losing_side_is_picked_up_though_the_ledger_has_pruned_others() -> None:
+    site = FakeSite(6, late=[ROBOT], trip_m=60, retention_s=20.0)
+    save(site, LEFT, "pruned")
+    site.run(90)
+    assert read(site, LEFT, "pruned") == "NOT_FOUND"
+    forked(site)
+    save(site, LEFT, "p", cancel=False)
+    restart_as_the_cut_heals(site)
+    site.start(ROBOT)
+    site.bidders[ROBOT].goal = LEFT
+    site.vehicles[ROBOT].report()
+    results = [Transfer.HELD, Transfer.MOVED]  # as the stand-in belt gives them
+    with patch.object(FakeHardware, "result", side_effect=results):
+        site.run(60, until=lambda: site.handovers)
+        site.pause(ROBOT)
+        site.run(5)
+    expect(status(site, "p").state == "picked_up", status(site, "p"))
+
+
+@known_issue(6, "the parcel is adopted from the belt, and its label has no terms")
+def test_a_waiting_task_keeps_its_terms_though_only_written_off_stations_hold_them() -> None:
     site = site_with_a_robot()
     forked(site)
     assert site.ask(LEFT, "submit", TaskRequest("p", EJECT, priority=7)).code is StatusCode.SAVED
-    restart_as_the_cut_heals(site)
-    site.run(10)
+    restart_as_the_cut_heals(site, "empty")
+    site.run(30)
     expect(status(site, "p").task_request.priority == 7, status(site, "p"))
+
+
+@known_issue(6, "the route with the higher version wins, and not the later one")
+def test_the_later_change_stands_if_both_sides_have_redirected_a_task() -> None:
+    site = redirected_on_the_winning_side(OTHER_EJECT, EJECT, OTHER_EJECT)
+    for eject in (OTHER_EJECT, EJECT):
+        assert site.ask(LEFT, "redirect", "p", eject).code is StatusCode.OK
+    restart_as_the_cut_heals(site)
+    site.run(30)
+    expect(status(site, "p").task_request.eject == EJECT, status(site, "p"))
+
+
+@known_issue(6, "the priority with the higher version wins, and not the later one")
+def test_the_later_change_stands_if_both_sides_have_changed_a_priority() -> None:
+    site = site_with_a_robot()
+    save(site, LEFT, "p", cancel=False)
+    cut(site, FAR)
+    write_off(site, FAR)
+    assert site.ask(LEFT, "prioritise", "p", 7).code is StatusCode.OK
+    fork(site)
+    assert site.ask(LEFT, "prioritise", "p", 3).code is StatusCode.OK
+    restart_as_the_cut_heals(site)
+    site.run(30)
+    expect(status(site, "p").task_request.priority == 3, status(site, "p"))
+
+
+@known_issue(6, "only outcomes are taken from a written-off station for a task that the ledger has")
+@pytest.mark.parametrize("change", ["redirect", "priority", "pickup"])
+def test_a_change_is_kept_though_only_written_off_stations_hold_it(change: str) -> None:
+    site = site_with_a_robot()
+    save(site, LEFT, "p", cancel=False)
+    forked(site)
+    if change == "pickup":
+        pick_up(site)
+    else:
+        call = ("redirect", "p", OTHER_EJECT) if change == "redirect" else ("prioritise", "p", 7)
+        assert site.ask(LEFT, *call).code is StatusCode.OK
+    told = status(site, "p")
+    restart_as_the_cut_heals(site, "empty")
+    site.run(20)
+    expect(status(site, "p") == told, status(site, "p"))
+
+
+@known_issue(6, "nothing crosses the cut")
+def test_a_task_of_the_losing_side_is_not_denied_on_the_other() -> None:
+    site = three_written_off()
+    fork(site)
+    save(site, LEFT, "p", cancel=False)
+    answer = site.ask(NEAR[0], "read", LEFT, "p", may_write=False)
+    expect(answer.code is not StatusCode.NOT_FOUND, answer)
 
 
 @known_issue(6, "the station can't know that its mirrors hold rows from the other side")

@@ -30,7 +30,7 @@ from skerry.ledger.placement import EVERYWHERE
 from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
 from skerry.ledger.state_transfer import in_batches
-from skerry.model.ledger_rows import EPOCH_SHIFT, LedgerHeader, OutcomeKind, Row, RowOutcome
+from skerry.model.ledger_rows import EPOCH_SHIFT, LedgerHeader, OutcomeKind, Route, Row, RowOutcome
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.task_id import parse_task
 from skerry.net.wire.messages import Salvage, Salvaged, Wire
@@ -152,7 +152,8 @@ def _take(ledger: Replica, batch: Salvage, position: int, fork: Abandonment | No
         elif known and corrects(row, known, owner_is_retired=is_retired):
             # A row with a lower number than the task has here is ignored, but a delivery is always true.
             is_delivery = row.end.kind is OutcomeKind.DELIVERED
-            ledger.write(replace(unnumbered, serial=max(serial, known.serial) if is_delivery else serial))
+            serial = max(serial, known.serial) if is_delivery else serial
+            ledger.write(replace(unnumbered, serial=serial, route=route_taken(row, known)))
     if not batch.rows and is_retired and header.gap_epoch:  # the gap is filled up to the sender's epoch
         accepted = 0 if header.has_gap else batch.epoch
         ledger.write_header(LedgerHeader(gap_epoch=batch.epoch, accepted_epoch=accepted))
@@ -213,10 +214,25 @@ def note_as_taken(ledger: Replica, sequencer: Sequencer, rows: Iterable[Row]) ->
 
 
 def corrects(row: Row, known: Row, *, owner_is_retired: bool) -> bool:
-    """The other side of a cut gave up without knowing of this side's permits, or that the owner works on."""
+    """The other side of a cut gave up without knowing of this side's carrier or permits, or that the owner
+    works on."""
     kind = row.end.kind
     if not known.end.kind <= OutcomeKind.UNCONFIRMED < kind:
         return False
     if kind is OutcomeKind.INDUCT_RETIRED and not owner_is_retired:
         return False
-    return kind is OutcomeKind.DELIVERED or not known.may_have_used_a_permit(row.permits)
+    was_called_off = owner_is_retired and not known.picked and known.call_offs < row.call_offs
+    knew_the_carrier = known.carrier in (NOBODY, row.carrier) or was_called_off
+    knew_the_trip = knew_the_carrier and not known.may_have_used_a_permit(row.permits)
+    return kind is OutcomeKind.DELIVERED or knew_the_trip
+
+
+def route_taken(row: Row, known: Row) -> Route:
+    """A parcel that the other side has handed over has that side's label, whatever this side has redirected.
+
+    A pickup with no carrier was only inferred from a scan, and says nothing of the label.
+    """
+    has_left_there = row.picked and row.carrier != NOBODY and known.carrier == NOBODY
+    if row.eject != known.eject and (has_left_there or row.end.kind is OutcomeKind.DELIVERED):
+        return Route(max(row.route.version, known.route.version) + 1, row.eject)
+    return row.route

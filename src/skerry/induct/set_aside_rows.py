@@ -16,7 +16,7 @@ from math import inf
 from msgspec.structs import replace
 
 from skerry.induct.ledger_roles import HeldLedger, Primary
-from skerry.induct.salvage import corrects, note_as_taken, row_of_same_request
+from skerry.induct.salvage import corrects, note_as_taken, route_taken, row_of_same_request
 from skerry.induct.taken_tasks import was_taken
 from skerry.ledger.forks import Lineage
 from skerry.ledger.local_replicas import LocalReplicas
@@ -134,14 +134,15 @@ def _correct(ledger: Replica, known: Row, row: Row, *, may_differ: bool) -> None
         may_go_on and row.end.kind is not OutcomeKind.SUPERSEDED
     )
     if is_credible and corrects(row, known, owner_is_retired=ledger.owner_is_retired):
-        ledger.write(replace(row, serial=known.serial, end=row.end._replace(cursor=0), renewed=0))
+        end, route = row.end._replace(cursor=0), route_taken(row, known)
+        ledger.write(replace(row, serial=known.serial, end=end, route=route, renewed=0))
     elif may_go_on and known.open:
         ledger.write(_with_changes_of(row, known))
 
 
 def _with_changes_of(row: Row, known: Row) -> Row:
     """What clients and robots have done to an open task. If both sides changed one thing, the join picks."""
-    changed = replace(known, route=row.route, priority=row.priority, permits=row.permits)
+    changed = replace(known, route=route_taken(row, known), priority=row.priority, permits=row.permits)
     if not row.picked:  # a loading may have been called off since, and the belt knows of one that was not
         return changed
     trip = replace(changed, carrier=row.carrier, speed_m_s=row.speed_m_s)
