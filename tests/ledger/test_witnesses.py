@@ -143,10 +143,11 @@ def test_a_ledger_whose_replicas_share_a_host_waits_for_the_eject_stations_befor
     site.replan("aaabbcdef")
     restart_all(site)
     site.run(10)
-    assert replicas(site, HOME) == before
+    ledger = site.nodes[HOME]._ledgers.own
+    assert set(ledger.generation.groups[-1]) == before and not site.get(HOME, "health").ready
     site.start(EJECT)
     site.run(5)
-    assert replicas(site, HOME) != before
+    assert replicas(site, HOME) != before and not ledger.generation.previous
 
 
 def test_a_retirement_that_gives_a_ledger_more_replicas_spares_no_silent_station() -> None:

@@ -108,7 +108,7 @@ class Quorums:
         def is_stuck(t: float, away: set[NodeId]) -> bool:
             planned = next((hosts for since, hosts in reversed(self._plans) if since <= t), {})
             hosts = {node: host for node, host in planned.items() if node not in self._granted(t)}
-            replicas = self._groups_at(t)[0]
+            replicas = self._groups_at(t)[-1]  # it is held in a joint generation with these too
             present = {*replicas, *(hosts.keys() - away)}
             formed_s = max(since for since, _ in self._generations if since <= t)
             had_then = next((hosts for since, hosts in reversed(self._plans) if since <= formed_s), {})
@@ -321,7 +321,7 @@ class Quorums:
         def too_many(t: float, lost: set[NodeId]) -> bool:
             lost = lost & {node for group in self._groups_at(t) for node in group}
             planned = next((hosts for since, hosts in reversed(self._plans) if since <= t), {})
-            if self._groups_at(t) == [(self._own,)] and len(planned.keys() - self._granted(t)) > 1:
+            if self._groups_at(t)[-1] == (self._own,) and len(planned.keys() - self._granted(t)) > 1:
                 # Its only disk, before it has moved to the stations that were added.
                 return bool(lost) and not self._has_latest_generation(t)
             if len(self._planned) <= _LOSSES_THAT_MAY_STOP_IT:
