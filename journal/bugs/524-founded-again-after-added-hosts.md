@@ -9,7 +9,7 @@ A founding sizes the ledger by the stations that are as old as its owner: five o
 The check of [468](468-retired-with-the-only-copy.md) had the same gap: as far as that ledger went, it granted the retirement of its last holder.
 
 ## Fix
-The exception is gone. `inducts_regrouped` records any change to the induct stations of a plan that has three or more shared hosts.
+The exception is gone. `inducts_regrouped` records any change to the induct stations of a plan that has three or more shared hosts. [Bug 544](544-an-added-station-waits-for-a-dead-one.md) has narrowed that since.
 
 ## Test
 `test_a_station_founds_no_second_ledger_after_hosts_have_only_been_added` in `tests/site_plan/test_earlier_places.py`, and the test after it. Both fail without the fix.

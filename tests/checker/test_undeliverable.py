@@ -630,4 +630,5 @@ def test_a_new_station_is_excused_only_while_a_silent_one_may_alone_know_of_some
     assert not founding(5, "abcabc", "abcdef")
     assert not founding(5, "aaaaa", "aaaaabc", "aaaaabcde")  # bug 524
     assert founding(5, "aaaaa", "aaaaabcde") == NEEDLESS
+    assert founding(5, "aabcde", "aabcdef") == NEEDLESS and not founding(5, "aabcde", "abcdef")  # bug 544
     assert founding(5, "aaaaaa", "abcdef") == founding(5, "abcdeg", "abcdef") == NEEDLESS

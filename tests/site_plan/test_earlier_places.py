@@ -14,7 +14,6 @@ from skerry.net.wire.messages import ServiceStates
 from skerry.site_plan import successor
 from skerry.site_plan.succession import draft_of
 from tests.induct.fake_site import EJECT, FIRST, HOME, FakeSite
-from tests.known_issues import expect, known_issue
 from tests.ledger.test_changed_sites import cut, grow, retire, site_of
 from tests.ledger.test_generations import all_take_tasks, code, replicas
 from tests.ledger.test_witnesses import move, save_and_cancel
@@ -44,6 +43,9 @@ def plan_after(*hosts):
         (["abcabc", "abcabc"], 0),
         (["abcabc", "abcabcde"], 6),
         (["aaaaa", "aaaaabc", "aaaaabcde"], 7),
+        (["aabcde", "aabcdef", "aabcdefg"], 0),
+        (["aabcde", "aabcdef", "abbcdef"], 7),
+        (["aabcde", "aabcd"], 6),
     ],
 )
 def test_a_plan_says_which_stations_may_have_smaller_ledgers_than_their_hosts_suggest(hosts, regrouped):
@@ -121,8 +123,8 @@ def test_nor_is_the_last_holder_of_that_ledger_retired():
         assert retire(site, late, FIRST).code is StatusCode.CONFLICT
 
 
-@known_issue(544, "every station of an earlier plan with shared hosts needs all the others to found a ledger")
 def test_a_station_that_was_added_a_plan_ago_does_not_wait_for_one_dead_station_of_six():
+    """Bug 544."""
     versions = ["aabcde", "aabcdef", "aabcdefg"]
     site = FakeSite(8, robots=0, late=range(HOME, HOME + 8))
 
@@ -140,7 +142,36 @@ def test_a_station_that_was_added_a_plan_ago_does_not_wait_for_one_dead_station_
         site.crash(station)
     start(versions, {*range(8)} - {2})
     assert saves(site, HOME + 7)
-    expect(saves(site, HOME + 6), site.get(HOME + 6, "health").detail)
+    assert saves(site, HOME + 6), site.get(HOME + 6, "health").detail
+
+
+def test_a_station_founds_no_second_ledger_where_retirements_had_left_three_hosts_of_five():
+    """The plans keep no record of that, and the owner's first plan had five stations on one host."""
+    versions = ["aaaaa", "aaaaabcde", "aaaaabcdefg"]
+    site = FakeSite(11, robots=0, late=range(HOME, HOME + 11))
+    site.inducts, site.plan.sizes = site.inducts[:9], [5, 9]
+    site.config = replace(site.config, hosts=dict(zip(site.inducts, versions[1], strict=True)))
+    for station in site.inducts:
+        site.start(station)
+    site.run(3)
+    for station in (HOME + 7, HOME + 8):
+        site.crash(station)
+        site.run(0.1)
+        assert retire(site, station).code is StatusCode.OK
+        site.run(5)
+    save_and_cancel(site)
+    emptied, late = sorted(replicas(site, HOME) - {HOME})
+    for station in site.inducts[:7]:
+        site.crash(station, "empty" if station in (HOME, emptied) else "kept", inf if station == late else 1)
+    site.inducts, site.plan.sizes = [HOME + number for number in range(11)], [5, 9, 11]
+    site.config = replace(site.config, hosts=dict(zip(site.inducts, versions[2], strict=True)))
+    for station in site.inducts[9:]:
+        site.start(station)
+    site.run(15)
+    assert code(site, HOME, "p") is StatusCode.UNAVAILABLE, "it founded a second ledger"
+    site.start(late)
+    site.run(10)
+    assert site.outcome("p") == "cancelled"
 
 
 def test_a_station_is_not_retired_while_it_may_hold_the_only_copy_of_its_ledger():

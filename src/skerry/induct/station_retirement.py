@@ -112,7 +112,8 @@ class LedgerCensus:
         places = [placement.choose(owner, retired, lambda station: station not in retired)]
         if owner not in retired:  # or else this was settled when it was retired
             places.append(first_replicas(plan, placement.hosts, owner, retired))
-            places.append(tuple(sorted(silent)) if is_regrouped(plan, owner) else ())
+            if is_regrouped(plan, placement.hosts, owner, retired):
+                places.append(tuple(sorted(silent)))
         return [Generation(NO_BALLOT, replicas) for replicas in places if replicas]
 
     def _ask_next(self, station: NodeId) -> None:

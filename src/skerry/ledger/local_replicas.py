@@ -250,7 +250,7 @@ class LocalReplicas:
         env, plan = self._env, self._env.context.plan_port
         return (
             one_may_be_silent(self.placement.hosts, plan.inducts_as_old_as(env.me), env.retired)
-            and not is_regrouped(plan, env.me)
+            and not is_regrouped(plan, self.placement.hosts, env.me, env.retired)
             and is_covered(plan, silent, env.in_service() - {env.me, silent}, self._founded)
         )
 

@@ -42,9 +42,21 @@ def one_may_be_silent(hosts: Hosts, as_old: Collection[NodeId], retired: Set[Nod
     return min(placement.size(), placement.size(retired)) >= ENOUGH_REPLICAS
 
 
-def is_regrouped(plan: PlanPort, owner: NodeId) -> bool:
-    """Its ledger may still be on fewer stations than the present hosts suggest, and on any of them."""
-    return number_of(owner) < plan.inducts_regrouped
+def is_regrouped(plan: PlanPort, hosts: Hosts, owner: NodeId, retired: Set[NodeId]) -> bool:
+    """Its ledger may still be on fewer stations than the present hosts suggest, and on any of them.
+
+    The plan records that, except where stations were only added to five shared hosts or more. Ledgers were
+    small there only if retirements left fewer hosts, and the plan doesn't know of retirements.
+    """
+    if number_of(owner) < plan.inducts_regrouped:
+        return True
+    for as_old in map(plan.inducts_as_old_as, hosts if retired else ()):
+        earlier = {station: host for station, host in hosts.items() if station in as_old}
+        left = {host for station, host in earlier.items() if station not in retired}
+        has_shrunk = len(left) < ENOUGH_REPLICAS <= len(set(earlier.values())) < len(earlier)
+        if has_shrunk and owner in earlier and earlier != hosts:
+            return True
+    return False
 
 
 def is_covered(plan: PlanPort, silent: NodeId, answered: Set[NodeId], founded: Set[NodeId]) -> bool:

@@ -108,7 +108,8 @@ class Quorums:
         def is_stuck(t: float, away: set[NodeId]) -> bool:
             planned = next((hosts for since, hosts in reversed(self._plans) if since <= t), {})
             hosts = {node: host for node, host in planned.items() if node not in self._granted(t)}
-            replicas = self._groups_at(t)[-1]  # it is held in a joint generation with these too
+            held_on = self._groups_at(t)  # a joint generation is held until it may drop the previous replicas
+            replicas = next((group for group in held_on if _falls_short(group, hosts)), held_on[0])
             present = {*replicas, *(hosts.keys() - away)}
             formed_s = max(since for since, _ in self._generations if since <= t)
             had_then = next((hosts for since, hosts in reversed(self._plans) if since <= formed_s), {})
@@ -247,12 +248,15 @@ class Quorums:
         return 0.0, _first_chance([*_when(hindered, absences, changes), *self._checking_plan(own)], 0.0)
 
     def _may_alone_know(self, silent: NodeId, t: float) -> bool:
-        """Of this ledger, if its owner was in an earlier plan with three or more shared hosts. Or of a
-        drain, unless three others were in the silent station's first plan or have founded their ledgers."""
+        """Of this ledger, if its owner was in an earlier plan with three or more shared hosts, unless
+        five of those are in service and stations have only been added. Or of a drain, unless three others
+        were in the silent station's first plan or have founded their ledgers."""
         plans = [hosts for since, hosts in self._plans if since <= t]
         for old, new in pairwise(plans):
             were_shared = _HOSTS_KEPT_APART <= len(set(old.values())) < len(old)
-            if self._own in old and were_shared and old != new:
+            left = {host for station, host in old.items() if station not in self._granted(t)}
+            stays_large = len(left) >= _ENOUGH_REPLICAS and old.items() <= new.items()
+            if self._own in old and were_shared and old != new and not stays_large:
                 return True
         first = next(hosts for hosts in plans if silent in hosts)
         founded = {owner for owner, moves in self._moves_of.items() if moves and moves[0][0] <= t}
