@@ -8,7 +8,7 @@ The station is restored before its move has ended. The task reads as open again,
 A restored station may have served under its old plan, so its rows are kept. The grown ledger can't tell one that it has pruned from one that was saved after the restoration, since both are below its horizon.
 
 ## Fix
-None. Dropping the rows below the horizon would lose saved tasks, which is worse. `test_the_grown_ledgers_pruning_shuts_out_no_task_of_the_restored_one` holds that story.
+None. Losing a saved task would be worse.
 
 ## Test
 `test_a_task_that_was_pruned_since_the_backup_does_not_come_back` in `tests/site_plan/test_held_growth.py`, which is expected to fail.
@@ -17,4 +17,5 @@ None. Dropping the rows below the horizon would lose saved tasks, which is worse
 None.
 
 ## What was tried and failed
-TRIED
+The restored rows below the grown ledger's horizon were left out. That passed this test, and lost the task that the restored station had saved under its old plan, so it was undone.
+`test_the_grown_ledgers_pruning_shuts_out_no_task_of_the_restored_one` holds that story.
