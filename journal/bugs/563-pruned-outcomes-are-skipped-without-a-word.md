@@ -16,4 +16,5 @@ None yet. A bounded ledger can't keep every outcome. **A fix is left to try,** w
 None.
 
 ## What was tried and failed
-Nothing was tried. The fix changes the ledger's header and the stream's protocol, and there was no time left to test that.
+A ledger at its bound was made to refuse new tasks, and prune nothing within `retention_s`. That mends the case that C20 promises. But the belt then stops for up to an hour, where docs/bounds.md says a minute, and five older tests failed, such as `test_a_full_ledger_whose_station_keeps_restarting_goes_on_taking_tasks`. It was undone.
+The event for a gap was not built. Every client would also need a way to go on after it.
