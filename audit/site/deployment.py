@@ -534,10 +534,8 @@ class Site:
             "ip saddr 10.77.2.0/23 ip daddr 10.77.0.0/16",
             "ip saddr 10.77.1.0/24 ip daddr 10.77.2.0/23",
         ):
-            _run(
-                "nft",
-                f"add rule bridge audit loss {ends} ip protocol udp numgen random mod 100 < {percent} drop",
-            )
+            share = f"numgen random mod 100 <= {percent - 1}"
+            _run("nft", f"add rule bridge audit loss {ends} ip protocol udp {share} drop")
 
     def cut_operator(self, stations: list[str]) -> None:
         self.record.add("cut", pairs=[["operator", station] for station in stations])

@@ -8,6 +8,7 @@ from audit.site.stories import (
     clocks,
     delays,
     disks,
+    failing_hardware,
     held_transfers,
     late_copies,
     operations,
@@ -23,6 +24,7 @@ from audit.site.stories import (
     small_sites,
     strangers,
     transfers,
+    turnover,
     write_offs,
 )
 from audit.site.stories.stage import STORIES, Stage
@@ -35,6 +37,7 @@ __all__ = [
     "clocks",
     "delays",
     "disks",
+    "failing_hardware",
     "held_transfers",
     "late_copies",
     "operations",
@@ -50,5 +53,6 @@ __all__ = [
     "small_sites",
     "strangers",
     "transfers",
+    "turnover",
     "write_offs",
 ]

@@ -138,3 +138,21 @@ def moved_after_a_write_off(stage: Stage) -> None:
         site.start(*nodes)
     stage.settle()
     writer.submit(stage.warehouse.parcel("induct-0"))
+
+
+@story("O5")
+def fork_with_repeats_at_the_heal(stage: Stage) -> None:
+    """The station with the new disk restarts as the cut heals, and is at once asked about all that it did."""
+    writer, cancelled = _fork(stage, new_plan=stage.seed % 2 == 0)
+    site, delivered = stage.site, stage.save(writer, LEFT)
+    site.cut(["robot-0"], NEAR)
+    site.split_radio(NEAR)
+    site.start("robot-0")
+    need(stage.warehouse.wait_for(delivered), "no delivery")
+    parcels = [cancelled, delivered, *(_cancelled(stage, writer, LEFT) for _ in range(30))]
+    site.kill(LEFT)
+    site.heal()
+    site.start(LEFT)
+    for parcel in stage.dice.sample(parcels, len(parcels)):
+        writer.submit(parcel, 30)
+    _heal(stage, cancelled)
