@@ -33,6 +33,11 @@ def stations_replaced_in_turn(stage: Stage) -> None:
             upset()
         stage.settle()
         with stage.episode("the retired station leaves the plan"):
+            end = site.now() + 2 * site.rules["give_up_s"] + 30
+            while site.now() < end and any(
+                one.induct == oldest and one.saved and not one.ended for one in warehouse.parcels
+            ):
+                time.sleep(1)
             site.command("plan", "remove", oldest, quiet=True)
             tries = (site.apply(f"--accept=off:{oldest}", change="remove", removed=oldest) for _ in range(3))
             need(any(status == 0 for status, _ in tries), f"{oldest} could not be removed")
