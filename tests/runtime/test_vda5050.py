@@ -410,6 +410,14 @@ def test_a_vehicle_that_cannot_drive_is_halted_and_gets_no_order(state):
     assert talk.pose == Pose(0, done=False, halted=True, last_lift=ANY)
 
 
+def test_so_is_one_on_another_map():
+    """Bug 586."""
+    talk = Talk()
+    talk.turn(0, None, agvPosition=IDLE["agvPosition"] | {"mapId": "hall"})
+    assert talk.turn(1, FAR, agvPosition=IDLE["agvPosition"] | {"mapId": "annex"}) is None
+    assert talk.pose.halted
+
+
 def test_so_is_one_that_falls_silent_or_loses_its_connection():
     talk = Talk()
     talk.turn(0, None)
@@ -478,3 +486,53 @@ def test_a_vehicle_that_stopped_for_want_of_charge_on_a_charger_charges_unless_a
     flat = {"errors": [{"errorType": "batteryLowError", "errorLevel": "FATAL"}], **battery(0.5)}
     assert action_in(Talk(ON_A_CHARGER).turn(0, None, **flat)) == "startCharging"
     assert Talk(ON_A_CHARGER).turn(0, None, operatingMode="MANUAL", **flat) is None
+
+
+def at(x):
+    return {"agvPosition": {"x": x, "y": 0.0, "positionInitialized": True}}
+
+
+def halted_seconds(talk, seconds, aim, **state):
+    """The seconds in which the pilot takes the vehicle for halted, while it reports this state."""
+    halted = []
+    for now in seconds:
+        talk.turn(now, aim, **state)
+        halted += [now] * talk.pose.halted
+    return halted
+
+
+def test_a_vehicle_that_makes_no_headway_counts_as_halted_until_it_moves():
+    """Bug 586. It kept its claims, so no other robot came. Another goal, or a wobble, is no headway."""
+    talk = Talk()
+    busy = {"orderId": talk.turn(0, FAR)["orderId"], "nodeStates": [{}], "driving": True}
+    assert halted_seconds(talk, range(1, 100), FAR, **busy, **at(0.1)) == []
+    assert halted_seconds(talk, range(100, 200), 4, **busy) == list(range(118, 200))
+    assert halted_seconds(talk, range(200, 210), FAR, **busy, **at(1.0)) == []
+
+
+def test_a_vehicle_that_refuses_its_orders_counts_as_halted_and_is_still_given_them():
+    """Bug 586."""
+    talk = Talk()
+    refuses = {"errors": [{"errorType": "noRouteError", "errorLevel": "WARNING"}]}
+    assert halted_seconds(talk, range(200), FAR, **refuses)[-1:] == [199]
+    assert talk.turn(200, FAR, **refuses)["orderId"].startswith(f"to-{FAR}-")
+    assert halted_seconds(talk, range(201, 210), 0) == []  # it may still load or unload where it stands
+
+
+def test_a_vehicle_in_a_slow_queue_is_not_halted():
+    talk = Talk()
+    for place in range(4):
+        assert halted_seconds(talk, range(100 * place, 100 * place + 100), FAR, **at(place)) == []
+
+
+@pytest.mark.parametrize("aim", [None, 1, ON_A_CHARGER.chargers[0], Lift("7", "pick", 2, "induct-0")])
+def test_standing_idle_or_waiting_for_a_charger_or_a_lift_is_no_halt(aim):
+    talk = Talk(ON_A_CHARGER)
+    assert halted_seconds(talk, range(300), aim, **at(1.0)) == []
+    assert halted_seconds(talk, range(300, 310), 3, **at(1.0)) == []
+
+
+def test_an_emergency_stop_does_not_count_as_a_lack_of_headway():
+    talk = Talk()
+    halted_seconds(talk, range(300), FAR, safetyState={"eStop": "REMOTE", "fieldViolation": False})
+    assert halted_seconds(talk, range(300, 310), FAR) == []
