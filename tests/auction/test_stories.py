@@ -483,3 +483,30 @@ def test_a_search_for_an_unheard_station_gives_way_only_to_a_parcel_that_has_wai
     station.participant.offer("old", EJECT, station.now - 200, station.now, fresh=True)
     rig.run(10)
     assert robot.goal == INDUCT and rig.agreed()["old"] == 0
+
+
+def test_nobody_counts_on_a_stalled_robot_which_keeps_its_goal_and_bids_again_once_it_moves() -> None:
+    """Bug 586. As merely halted it stayed in its station's line, so a busy fleet sent nobody else."""
+    rig = hall(2, halted=False)
+    rig.offer("a")
+    rig.run(1)
+    robot, adverts = rig.members[0], rig.members[INDUCT].participant._adverts
+    assert (rig.agreed(), list(adverts.inbound(INDUCT))) == ({"a": 0}, [0])
+    robot.participant.on_availability(Availability(2, 1.0, 2, 0.0, True, True, stalled=True), robot.now)
+    rig.run(LEASE_S)
+    assert (rig.agreed(), list(adverts.inbound(INDUCT)), robot.participant.goal) == ({}, [], INDUCT)
+    rig.place(0, 1, halted=False)
+    rig.run(2)
+    assert rig.agreed() == {"a": 0}
+
+
+@known_issue(587, "a robot that is alone in an emergency stop counts as about to arrive for ever")
+def test_nobody_counts_on_a_robot_that_has_long_been_the_only_one_halted() -> None:
+    rig = hall(2, 190, halted=False)
+    rig.offer("a")
+    rig.run(1)
+    rig.place(0, 2, halted=True)
+    rig.run(200)
+    station = rig.members[INDUCT]
+    line = station.participant._adverts.line(INDUCT, station.participant._gossip.clock.at(station.now))
+    expect(all(to_go_s > 60 for to_go_s, robot in line if robot == 0), line)

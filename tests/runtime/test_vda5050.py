@@ -532,7 +532,23 @@ def test_standing_idle_or_waiting_for_a_charger_or_a_lift_is_no_halt(aim):
     assert halted_seconds(talk, range(300, 310), 3, **at(1.0)) == []
 
 
-def test_an_emergency_stop_does_not_count_as_a_lack_of_headway():
+@pytest.mark.parametrize(
+    "state", [{}, {"operatingMode": "MANUAL"}, {"agvPosition": IDLE["agvPosition"] | {"mapId": "annex"}}]
+)
+def test_a_robot_is_told_that_its_vehicle_has_stalled_whatever_keeps_that(state):
+    """Bug 586."""
+    carrier = Carrier(Deck())
+    carrier.hear(loads=[])
+    carrier.vehicle.drive(FAR)
+    reports = []
+    for _ in range(130):
+        carrier.now += 1
+        carrier.pilot.on_message("state", json.dumps(IDLE | state).encode(), carrier.now)
+        reports += carrier.vehicle.drain()
+    assert [(report.stalled, report.goal) for report in reports] == [(False, FAR), (True, FAR)]
+
+
+def test_the_facilitys_emergency_stop_does_not_count_as_a_lack_of_headway():
     talk = Talk()
     halted_seconds(talk, range(300), FAR, safetyState={"eStop": "REMOTE", "fieldViolation": False})
     assert halted_seconds(talk, range(300, 310), FAR) == []

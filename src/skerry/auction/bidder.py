@@ -86,7 +86,7 @@ class DefaultBidder:
         before = self._availability
         if before is None:
             self._started, self._review_s = now, 0.0
-        elif availability.halted != before.halted:
+        elif availability.halted != before.halted or availability.stalled != before.stalled:
             self._review_s = 0.0
         elif availability.halted and (before.free_in_s or not availability.free_in_s):
             return  # it can fetch nothing anyway, and only a pickup may change the claims of a halted fleet

@@ -36,6 +36,7 @@ class Availability(Struct, frozen=True):
     charge: float = 1.0  # now, from 0 to 1
     docking: Docking = Docking.NONE
     drive: tuple[Cell, float] | None = None  # the vehicle's goal and its own time to there, if it can tell
+    stalled: bool = False  # halted, and not by the fleet's stop, so nobody should count on it
 
 
 class Participant(Protocol):
