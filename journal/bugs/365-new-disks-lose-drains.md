@@ -19,6 +19,7 @@ After a drain, `protection` is `degraded` until the mirrors have echoed it: a ro
 ## What was tried and failed
 Nothing. `serving` does not wait for the service states, so for some round trips, or a second after a loss, `/v1/robots` of a new disk may list too few as drained.
 That list is what one station has heard, and lags at any station that was not in a drain's quorum. A drain or an undoing asks a quorum that bears two lost disks.
+Since [575](575-a-new-disk-loads-a-drained-robot.md), `serving` does wait for them.
 
 ## Attempt to break it
 A second tester read the fix, and ran the first tester's script again. Nothing was found.

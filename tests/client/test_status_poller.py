@@ -165,3 +165,15 @@ def test_it_is_a_problem_if_nobody_could_be_checked_for_want_of_the_floor():
     hub = Hub()
     hub.overrides["induct-0", "/v1/floor"] = Reply.problem(0, "no answer")
     assert hub.at(100) == [("station_down", "induct-0")]
+
+
+def test_it_is_a_problem_if_an_eject_station_reports_only_to_retired_stations():
+    """Bug 577."""
+    hub = Hub(robots=[])
+    hub.overrides["induct-1", "/v1/station"] = {"retired": ["induct-0"]}
+    assert hub.at(100, ["eject-0"]) == []
+    hub.down = {"induct-0"}
+    assert hub.at(200) == [("eject_silent", "eject-0")]
+    assert hub.poller.status().problems[0].text.startswith("may be down")
+    hub.overrides["induct-1", "/v1/ejects"] = {"ejects": [{"name": "eject-0", "age_s": 1, "queue": 0}]}
+    assert hub.at(210) == []

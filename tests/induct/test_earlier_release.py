@@ -2,12 +2,14 @@
 
 from contextlib import suppress
 
+import pytest
 from msgspec import ValidationError, msgpack
 
 from skerry.model.ledger_rows import Row, ServiceMode, ServiceState
 from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import FIRST, HOME, FakeSite
 from tests.known_issues import expect, known_issue
+from tests.ledger.test_saved_retirements import losing_service_states
 
 EARLIER_FIELDS = 18
 
@@ -52,6 +54,24 @@ def test_a_mirror_permits_the_unloading_of_its_parcel() -> None:
     site = upgraded_after_a_pickup_that_no_row_shows()
     site.run(60)
     assert (site.outcome("p", FIRST), site.rejected) == ("delivered", [])
+
+
+@pytest.mark.parametrize("inducts", [2, 3, 6])
+def test_a_station_that_it_drained_takes_no_task_on_a_new_disk(inducts: int) -> None:
+    """Bug 576. It kept a station's drain among the service states, and not in the ledger."""
+    site = FakeSite(inducts)
+    site.run(1)
+    site.crash(HOME)
+    site.hardware[HOME].commit({f"notice/{HOME}": msgpack.encode(ServiceState(HOME, 1, ServiceMode.DRAINED))})
+    site.start(HOME)
+    site.run(5)
+    with losing_service_states():
+        site.restart(HOME, "empty")
+        site.run(3)
+        assert site.submit("p") is StatusCode.UNAVAILABLE
+    site.run(2)
+    health = site.get(HOME, "health")
+    assert (health.phase, health.drained) == ("serving", True)
 
 
 @known_issue(386, "its disk would be the same if the undoing had come first")

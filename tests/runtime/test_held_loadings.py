@@ -19,6 +19,7 @@ from skerry.runtime.drivers.vehicle_on_chassis import ChassisVehicle
 from tests.induct.fake_site import EJECT, FIRST
 from tests.induct.fakes import HOME, FakeAuctioneer
 from tests.known_issues import expect, known_issue
+from tests.ledger.test_saved_retirements import losing_service_states
 from tests.runtime import transfer_site
 from tests.runtime.test_vehicle_on_chassis import INDUCT, LABEL, LOAD, ROBOT, Rig
 from tests.runtime.transfer_site import MOMENTS, ONLY_IN_A_LOADING, Memory, Site
@@ -481,6 +482,40 @@ def test_a_robot_that_is_drained_during_a_longer_hold_is_not_loaded(monkeypatch,
     site.run(10)
     site.start(1)
     assert (site.follow("P"), site.vehicles[0].lifted) == (["delivered"], set())
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+@pytest.mark.parametrize("inducts", [2, 3, 6])
+def test_a_station_whose_disk_lacks_a_drain_does_not_load_that_robot(monkeypatch, inducts, disk):
+    """Bug 575. The robot has not heard of its drain either."""
+    site = Site(monkeypatch, inducts=inducts, late=[0, 1])
+    assert site.submit("P") is StatusCode.SAVED
+    site.back_up(HOME)
+    assert site.ask(FIRST, "drain_robot", 0, True).code is StatusCode.OK
+    site.run(2)
+    with losing_service_states():
+        site.restart(HOME, disk)
+        site.start(0)
+        site.run(10)
+        assert not site.vehicles[0].lifted
+        assert "pass on the drains" in site.get(HOME, "health").detail
+    site.start(1)
+    assert (site.follow("P"), site.vehicles[0].lifted) == (["delivered"], set())
+
+
+@pytest.mark.parametrize(("inducts", "down"), [(4, [1]), (6, [1, 2]), (16, [1, 2, *range(6, 16)])])
+def test_catching_up_with_drains_takes_only_the_stations_that_a_commit_takes(monkeypatch, inducts, down):
+    site = Site(monkeypatch, inducts=inducts, late=[0, 1])
+    site.run(1)
+    assert site.ask(FIRST, "drain_robot", 0, True).code is StatusCode.OK
+    site.run(2)
+    for number in down:
+        site.crash(HOME + number)
+    site.restart(HOME)
+    site.run(5)
+    assert site.submit("P") is StatusCode.SAVED
+    site.start(1)
+    assert site.follow("P") == ["delivered"]
 
 
 @pytest.mark.parametrize("disk", ["kept", "old", "empty"])

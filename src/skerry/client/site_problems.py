@@ -75,6 +75,8 @@ def problems_of(
     found += [problem for robot in robots if not robot.drained for problem in _of_robot(robot)]
     silent = [eject for eject in ejects if eject.silent and not eject.closed]
     found += [Problem(Trouble.EJECT_SILENT, eject.name, _silence(eject.age_s)) for eject in silent]
+    if not any(problem.kind is Trouble.STATION_DOWN for problem in found):
+        found += _of_unwatched(stations, ejects)
     return sorted(found, key=lambda problem: list(Trouble).index(problem.kind))
 
 
@@ -118,6 +120,15 @@ def _of_retired_ledgers(stations: Sequence[Station]) -> Iterator[Problem]:
         remedy = f"check them, then accept the loss at {holder}"
         text = f"is retired, and some of its tasks may be missing: {remedy}"
         yield Problem(Trouble.STATION_NOT_READY, name, text)
+
+
+def _of_unwatched(stations: Sequence[Station], ejects: Sequence[Eject]) -> Iterator[Problem]:
+    """An eject station goes on reporting to retired stations for as long as the plan has them."""
+    text = "may be down: no station that it reports to answers. Remove the retired ones from the plan"
+    if any(station.retired or station.phase == "retired" for station in stations):
+        for eject in ejects:
+            if not (eject.watched or eject.silent or eject.closed):
+                yield Problem(Trouble.EJECT_SILENT, eject.name, text)
 
 
 def _of_robot(robot: Robot) -> Iterator[Problem]:

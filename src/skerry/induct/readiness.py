@@ -57,7 +57,9 @@ class Readiness:
     @property
     def serving(self) -> bool:
         """Not while it has rows set aside: they may hold tasks, cancels and pickups that it has told of."""
-        return self._own.intake is not None and not (
+        if self._own.intake is None or not self._ledgers.has_caught_up():
+            return False
+        return not (
             self._fence.up or self._ledgers.is_listening or self.retired or self._own.ledger.set_aside
         )
 
@@ -108,6 +110,8 @@ class Readiness:
             return "catching up: taking back what this station saved on the other side of a cut"
         if held is self._own and ledger.must_grow and ledger.in_touch:
             return _why_it_has_not_grown(ledger)
+        if held is self._own and ledger.in_touch and not self._ledgers.has_caught_up():
+            return "catching up: waiting for the mirrors to pass on the drains and retirements"
         whom = f": waiting for {silent}" if silent else ""
         return f"too few replicas of the ledger have answered in time{whom}"
 

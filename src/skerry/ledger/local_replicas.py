@@ -4,6 +4,7 @@ A disk may be old or empty, so at its start a station greets every other. Each a
 that name the newcomer, and says whether it knows the newcomer's own ledger. That ledger is founded only if
 nobody does: the plan says where a ledger ought to be, never that it doesn't exist. Nor is it founded before
 they have passed on their drains and retirements, so a station that has a ledger has caught up with its site.
+A ledger that comes back from the mirrors brings none of those, so at every start it waits to be told again.
 
 `witnesses.py` says whose word counts. On one or two hosts, no replica starts without the eject stations'.
 """
@@ -14,6 +15,7 @@ from math import inf
 from skerry.ledger.environment import ReplicaEnvironment
 from skerry.ledger.failure_detector import FailureDetector
 from skerry.ledger.placement import Hosts, Placement
+from skerry.ledger.quorum import can_commit
 from skerry.ledger.replica import Replica
 from skerry.ledger.storage import LedgerStorage, owners_in
 from skerry.ledger.witnesses import PlanWitnesses, is_covered, is_regrouped, one_may_be_silent
@@ -56,6 +58,8 @@ class LocalReplicas:
         for owner in sorted(owners_in(stored) | self._planned_here() | {context.me}):
             self._open(owner, stored)
         self.own = self._replicas[context.me]
+        self._told_by = {context.me}  # those that have passed on all their drains and retirements
+        self._has_caught_up = False
         self._begin_greeting()
 
     def on_plan(self, hosts: Hosts, replace_after_s: float) -> None:
@@ -105,6 +109,15 @@ class LocalReplicas:
     @property
     def disk_failing(self) -> bool:
         return any(replica.disk_failing for replica in self._replicas.values())
+
+    def has_caught_up(self) -> bool:
+        """Whether it has been told the drains and retirements since it started. Once true, this stays so.
+
+        It takes a commit quorum of its own ledger, without which the station could not begin to serve anyway.
+        """
+        if not self._has_caught_up and self.own.recovered and self.own.generation:
+            self._has_caught_up = can_commit(self.own.generation, self._told_by)
+        return self._has_caught_up
 
     def belongs_here(self, owner: NodeId) -> bool:
         """Whether this station holds that ledger, or is about to, so that clients may look for it here."""
@@ -171,7 +184,10 @@ class LocalReplicas:
             self._on_hello(sender)
         elif isinstance(message, HelloReply):
             env.detector.clear(sender)
-            if self.own.generation or (message.has_told_you_all and not message.knows_your_ledger):
+            if message.has_told_you_all:
+                self._told_by.add(sender)
+            is_told = message.has_told_you_all or self.has_caught_up()
+            if is_told and (self.own.generation or not message.knows_your_ledger):
                 self._awaited.pop(sender, None)
                 if message.has_own_ledger:
                     self._founded.add(sender)
