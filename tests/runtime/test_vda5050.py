@@ -7,7 +7,8 @@ import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from skerry.model.floor import parse_floor, read_floor
+from skerry.model.floor import Floor, parse_floor, read_floor
+from skerry.model.node_names import id_of
 from skerry.model.ports import UNKNOWN_PARCEL, Docking, Label
 from skerry.runtime.config_files import Vda5050
 from skerry.runtime.drivers.chassis_interface import Lift, Pose
@@ -240,6 +241,34 @@ def test_one_that_leaves_the_cell_in_the_course_of_its_drop_has_made_it():
     for status in ("RUNNING", "FINISHED"):
         carrier.hear(orderId=order_id, actionStates=[action(order_id, status)], loads=[], **ELSEWHERE)
     assert carrier.vehicle.account_for(Go(b"nonce", DROP_HOLD, None, "P")) == Ended(b"nonce", True)
+
+
+@pytest.mark.parametrize(("lift", "loads"), [(PICK, []), (DROP, [{}])])
+def test_a_finished_lift_is_ordered_again_only_once_the_load_sensor_has_had_time_to_show_it(lift, loads):
+    """Bug 591."""
+    talk = Talk()
+    order_id = talk.turn(0, lift, loads=loads)["orderId"]
+    finished = {"orderId": order_id, "actionStates": [action(order_id, "FINISHED")], "loads": loads}
+    for now in (2, 2.1, 4):
+        assert (talk.turn(now, lift, **finished), talk.pose.done) == (None, False)
+    assert talk.turn(5.1, lift, **finished)["orderId"] != order_id
+
+
+@pytest.mark.parametrize(("loads", "aboard"), [([], None), ([{}], UNKNOWN_PARCEL), (None, UNKNOWN_PARCEL)])
+def test_a_pick_at_a_station_that_has_been_removed_is_cancelled_and_not_ordered_again(loads, aboard):
+    """Bug 592. Another station may have been put on that cell."""
+    carrier = Carrier(Deck())
+    carrier.hear(loads=[])
+    carrier.vehicle._begin(Deck(PARCEL, replace(PICK, station="induct-1"), PICK.cell))
+    order_id = carrier.hear(loads=[])[-1]
+    floor = Floor(FLOOR.free, FLOOR.inducts, FLOOR.ejects, removed=[id_of("induct-1")])
+    carrier.vehicle._context.floor = floor
+    carrier.vehicle.on_plan()
+    carrier.pilot.on_plan(floor)  # here no MQTT link stands between them to take it from the context
+    carrier.hear(orderId=order_id, actionStates=[action(order_id, "WAITING")], loads=[])
+    assert "cancelOrder" in [one["actionType"] for body in carrier.sent for one in body["actions"]]
+    assert not carrier.hear(orderId=order_id, actionStates=[action(order_id, "FAILED")], loads=loads)
+    assert (carrier.decks[-1], read_deck(carrier.memory).lift) == (aboard, None)
 
 
 def restarted_in_a_cancelled_pick():

@@ -25,7 +25,7 @@ class Site:
 
     def __init__(self, row, *without, toml="", config=HASTY, robots=1):
         self.simulation = Simulation(
-            fleet_setup_of([row], toml, [(0, 0)] * robots), STRATEGY, MemoryWriter, config
+            fleet_setup_of(row.split(), toml, [(0, 0)] * robots), STRATEGY, MemoryWriter, config
         )
         self.plans = []
         first, nodes = self.sign(*without), self.simulation.fleet_setup.nodes

@@ -130,6 +130,10 @@ class Floor:
         """The driving distance between a cell and an induct station."""
         return self.cell_m * int(self.to_inducts[cell, induct - Kind.INDUCT])
 
+    def farthest_from(self, induct: NodeId) -> Cell:
+        """The cell that has the longest drive to this induct station."""
+        return int(np.where(self.reachable, self.to_inducts[:, induct - Kind.INDUCT], 0).argmax())
+
     def rows(self) -> list[str]:
         """As the rows of a map: tiled, and with only the stations that were kept."""
         grid = np.where(self.free, ".", "@")
