@@ -58,9 +58,9 @@ class TaskIndex:
         return {use.attempt: use.task for use in self._uses.get(barcode, ())}
 
     def later_attempts(self, task: str) -> Iterator[str]:
-        """The tasks of its barcode that come after it, newest first."""
-        tasks = (use.task for use in reversed(self._uses.get(barcode_of(task), ())))
-        return takewhile(lambda other: other != task, tasks)
+        """The tasks of its barcode that come after it, newest first. A page has no barcode."""
+        uses = () if task in self.pages else self._uses.get(barcode_of(task), ())
+        return takewhile(lambda other: other != task, (use.task for use in reversed(uses)))
 
     def find(self, barcode: str, attempt: int = NEWEST) -> str | None:
         uses = reversed(self._uses.get(barcode, ()))
