@@ -7,14 +7,13 @@ The tester of clients and connectors found it, on real processes. An urgent parc
 The fix of 496 put `handling_s` between any two arrivals, which made a burst's first parcels minutes older than they were.
 
 ## Fix
-The gaps are those between the rows' `saved_at`. Only where those are missing or out of order is a gap `handling_s`.
+Arrivals stay as the rows give them. The spacing is added to the finished rank, so a lead overtakes the same parcels as before.
 
 ## Test
 `test_a_restart_keeps_a_bursts_order_and_the_lead_that_a_cutoff_gave` in `tests/induct/test_handover.py`, which was seen to fail without the fix. The tester's script passes too.
-496's test asked that parcels of one instant be untied by a restart, which is this bug. Its parcels now come just over a second apart, and the new test checks the order of a burst's ranks.
 
 ## Cost
-Parcels that were tied before a restart are tied after it ([585](585-tied-parcels-leave-in-any-order.md)).
+None.
 
 ## What was tried and failed
-Nothing.
+The first fix took the gaps from the rows' `saved_at`, and needed a change to 496's test. A second reader found that test looser, and the fix caused [600](600-a-wrong-clock-changed-the-order.md). Both were undone.

@@ -524,3 +524,39 @@ def test_a_stream_follows_a_station_that_its_file_names_only_later(answers, tmp_
     list_stations(tmp_path, 0)
     with closing(Client(tmp_path).outcomes("1:0")) as stream:
         assert next(stream).task.induct == "induct-1"
+
+
+def test_another_attempts_answer_settles_nothing_about_a_cancel(hub, answers):
+    """Bug 602."""
+    writes = iter([LOST, 409, 403])
+
+    def own(request):
+        attempt = int(request.url.params["attempt"])
+        read = httpx.Response(200, json=task("induct-0", "waiting", attempt))
+        return read if request.method == "GET" else next(writes)
+
+    answers["induct-0"] = own
+    for attempt, error in ((1, Unknown), (2, Refused), (1, Unknown)):
+        with pytest.raises(error):
+            hub.cancel("P", "induct-0", attempt)
+
+
+def test_a_stream_follows_a_station_that_no_copy_of_its_file_names(answers, tmp_path, monkeypatch):
+    """Bug 603. It was added and removed between two copies."""
+    monkeypatch.setattr(outcome_stream, "_RELOAD_S", 0.01)
+    monkeypatch.setattr(outcome_stream, "_SURVEY_S", 0.05, raising=False)
+    ledgers, deadline = [("induct-0", ["induct-0"])], time.monotonic() + 10
+    event = f"id: 1\nevent: outcome\ndata: {json.dumps(task('induct-1', 'delivered'))}\n\n"
+
+    def own(request):
+        if request.url.path == "/v1/station":
+            answer = station("induct-0", *ledgers)
+            ledgers[1:] = [("induct-1", ["induct-0"])]
+            return answer
+        text = event if request.url.params["induct"] == "induct-1" else ""
+        return httpx.Response(200, text=text) if time.monotonic() < deadline else 403
+
+    answers["induct-0"] = own
+    list_stations(tmp_path, 0)
+    with closing(Client(tmp_path).outcomes()) as stream:
+        assert next(stream).task.induct == "induct-1"

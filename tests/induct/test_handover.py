@@ -115,7 +115,6 @@ def test_a_belt_that_has_lost_its_list_keeps_its_order_whatever_the_clock_says(
     site = Site(monkeypatch, late=[0, 1])
     for task in "cadb":
         site.submit(task)
-        site.run(BiddingConfig().tie_s + 0.1)  # parcels that come closer together are tied (bug 585)
     site.belt_memory.table, site.wall_error_s = {}, wall_error_s
     site.restart(HOME, "empty")
     site.run(5)
@@ -156,9 +155,22 @@ def test_a_restart_keeps_a_bursts_order_and_the_lead_that_a_cutoff_gave(wall_err
     site.wall_error_s = wall_error_s
     site.restart(HOME)
     site.run(5)
-    ranks = site.auctioneers[HOME].ranks
-    assert sorted(ranks, key=ranks.__getitem__) == ["urgent", *burst]
-    assert len(set(ranks.values())) == len(ranks)
+    assert offered(site) == ["urgent", *burst]
+
+
+@pytest.mark.parametrize("wall_error_s", [-2.5, 3600.0])
+def test_a_clock_that_was_wrong_for_a_moment_changes_no_order_at_a_restart(wall_error_s: float) -> None:
+    """Bug 600."""
+    site = FakeSite(late=[0])
+    site.submit("a")
+    site.run(3)
+    site.wall_error_s = wall_error_s
+    site.submit("b")
+    site.submit("first", priority=1)
+    site.wall_error_s = 0.0
+    site.restart(HOME)
+    site.run(5)
+    assert offered(site) == ["first", "a", "b"]
 
 
 def test_a_cutoff_that_draws_near_ends_the_tie_of_a_bursts_first_parcel() -> None:
@@ -170,3 +182,16 @@ def test_a_cutoff_that_draws_near_ends_the_tie_of_a_bursts_first_parcel() -> Non
     site.start(0)
     site.run(120)
     assert site.auctioneers[HOME].offers == ["near", "plain", "near"]
+
+
+def test_so_do_two_that_have_the_same_cutoff() -> None:
+    """Bug 601."""
+    site = FakeSite(late=[0])
+    cutoff = UNIX_S + site.now + site.config.urgent_s + 1
+    for task in "uv":
+        site.submit(task, cutoff=cutoff)
+    site.submit("plain")
+    site.run(40)
+    site.start(0)
+    site.run(180)
+    assert site.auctioneers[HOME].offers == ["u", "v", "plain", "u", "v"]

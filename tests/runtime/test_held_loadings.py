@@ -631,3 +631,17 @@ def test_a_vehicle_syncs_once_however_often_it_is_asked_to_confirm_a_hold():
         assert all(rig.vehicle.confirms(hold) for _ in range(40))
         assert memory.commit.call_count == before + 1
         rig.run(HOLD_S + 1)
+
+
+def test_a_robot_whose_disk_takes_over_two_seconds_to_sync_is_loaded(monkeypatch):
+    """Bug 604. It syncs before it confirms."""
+    site = Site(monkeypatch, robots=1)
+    confirms, asked_at = ChassisVehicle.confirms, {}
+
+    def slowly(vehicle, hold):
+        loading = site.hardware[HOME].driver._handovers
+        return site.now >= asked_at.setdefault(loading, site.now) + 2.5 and confirms(vehicle, hold)
+
+    monkeypatch.setattr(ChassisVehicle, "confirms", slowly)
+    site.submit("P")
+    assert site.follow("P")[-1] == "delivered"

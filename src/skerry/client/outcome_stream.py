@@ -26,6 +26,7 @@ _BUFFERED = 1024
 _FIRST_RETRY_S = 0.5
 _LAST_RETRY_S = 5.0
 _RELOAD_S = 5.0
+_SURVEY_S = 30.0
 
 
 class Outcome(NamedTuple):
@@ -75,15 +76,17 @@ def hub_outcomes(transport: Transport, cursor: str, follow: bool) -> Iterator[Ou
     stopped = threading.Event()
     followed: set[str] = set()
     held = HeldLedgers([], are_all=False)
-    running, reload_at, missed = 0, 0.0, []
+    running, reload_at, survey_at, missed = 0, 0.0, 0.0, []
     surveys_until, is_surveying = time.monotonic() + transport.patience_s, True
     try:
         while follow or running or is_surveying:
             if time.monotonic() >= reload_at:
                 reload_at = time.monotonic() + _RELOAD_S
                 transport.reload()
-                if not held.are_all:  # one that is removed later is already being followed
-                    held = transport.held_ledgers()
+                # A station can be added and removed between two copies of the file.
+                if not held.are_all or (follow and time.monotonic() >= survey_at):
+                    found, survey_at = transport.held_ledgers(), time.monotonic() + _SURVEY_S
+                    held = HeldLedgers(found.inducts, held.are_all or found.are_all)
                 is_surveying = not held.are_all and time.monotonic() < surveys_until
                 for induct in {*transport.inducts, *held.inducts, *positions} - followed:
                     follower = _Follower(transport, induct, positions.setdefault(induct, 0), inbox, stopped)

@@ -189,8 +189,8 @@ class Transport:
         """Repeats a write about a task that has just been read. A 404 then means that it was forgotten.
 
         The path names the task's `uid`, since its barcode may come again with the same attempt meanwhile.
-        A cancel, which has no body, is final. Any other change can be replaced, so a refusal says
-        nothing of an earlier try of it. `was_tried` says that an earlier call has left one unanswered.
+        A refusal says nothing of an earlier try, but for the 409 to a cancel, which has no body and which
+        nothing can replace. `was_tried` says that an earlier call has left one unanswered.
         """
         if induct not in self._endpoints.inducts:
             raise self._no_such_station(induct)
@@ -204,7 +204,8 @@ class Transport:
         reply = self.patiently(send)
         if reply.status == HTTPStatus.NOT_FOUND:
             return Reply.problem(NO_ANSWER, "it may have taken effect, and the task has since been forgotten")
-        if body and was_tried and not (reply.ok or reply.unknown):
+        is_too_late = reply.status == HTTPStatus.CONFLICT and not body
+        if was_tried and not (reply.ok or reply.unknown or is_too_late):
             return Reply.problem(NO_ANSWER, f"an earlier try may have taken effect, though {reply.detail}")
         return reply
 
