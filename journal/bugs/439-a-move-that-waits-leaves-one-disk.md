@@ -21,4 +21,4 @@ Such a station takes no task until the stations that it names are started, remov
 The checker excuses a 503 during that wait, and after that `lost`. `tests/checker/test_undeliverable.py` holds it to no more.
 
 ## What was tried and failed
-Nothing was built and undone. Tasks from before the growth were [bug 442](442-tasks-from-before-a-growth.md), which has been fixed since.
+Nothing was built and undone. Tasks from before the growth are [bug 442](442-tasks-from-before-a-growth.md), which says why the ledger still waits to move.

@@ -1,39 +1,41 @@
-# 442. Tasks from before a growth stayed on one disk while their ledger waited to move
+# 442. Tasks from before a growth stay on one disk while their ledger waits to move (open)
 
-## How it showed
-It is what was left of [439](439-a-move-that-waits-leaves-one-disk.md). A lone station saved a task, and the site grew while its first chute was off. The station was restored from an earlier backup, and the task was lost.
-It then said `lost`. It couldn't tell if the backup was from after the growth, in which case it lacked only what had become of its tasks since. Nor could two stations that were both restored.
+## How it shows
+It is what is left of [439](439-a-move-that-waits-leaves-one-disk.md). A lone station saves a task, and the site grows while its first chute is off. The station is restored from an earlier backup, and the task is lost.
+It then says `lost`. It can't tell if the backup is from after the growth, in which case it lacks only what has become of its tasks since. Nor can two stations that are both restored.
+So a task that has ended since the backup, or has even been pruned, reads as open again. That was listed as bug 555 while the fix below was in.
 
 ## Cause
-The task was still where it had been saved, under the promise of a site that has no mirror.
+The task is still where it was saved, under the promise of a site that has no mirror.
 
 ## Fix
-A move has two steps, and the wait for the eject stations now comes between them. So the ledger waits in its joint generation, in which every commit also needs a quorum of the new replicas.
-That generation is itself the mark that holds new tasks back, so there is no new page, field or message.
-
-- A first station that comes back empty, or on a disk from after the growth, catches up with no operator.
-- If all of them come back from before the growth, they may have served again beside the chute that never heard of it. So the next generation has the rows of both sides (`ledger/restored_rows.py`), and the station says `lost`.
-  The restored side's outcomes get new cursors, and neither side's pruning removes the other's rows.
+None. One was built and undone.
 
 ## Test
-`test_a_task_from_before_the_growth_outlasts_an_old_disk_though_its_ledger_has_not_moved` in `tests/site_plan/test_grown_sites.py`, and `tests/site_plan/test_held_growth.py`.
-Nine cases of the latter were seen to fail without the fix. Four others pass either way, and hold what the fix must not lose. The tester's script for 439 was run again on real processes.
-
-Four older tests have changed. Two held that the ledger has no new replica during the wait, and now hold that it has not dropped the old ones. One expected 503 for the lost task, and now expects it for an unknown one.
-In the fourth, the 503 names the same stopped stations in other words. The checker's two excuses for this wait now apply to the joint generation too.
+`test_a_task_from_before_the_growth_outlasts_an_old_disk_though_its_ledger_has_not_moved` in `tests/site_plan/test_grown_sites.py` is expected to fail, as are eleven cases in `tests/site_plan/test_held_growth.py`.
+The other cases in that file pass, and hold what a fix must not break.
 
 ## Cost
-During the wait, reads, changes and unloadings need a quorum of the added stations, as they do after the move. The replicas can't change until the wait is over, so a dead one is not replaced.
-A submission during an ordinary growth waits for the move's second step as well.
-
-## What is left
-- The copy is made only once enough of the added stations have started for two disks or hosts to be no quorum. Until then the tasks have the protection that they were saved with.
-- A pruned task can come back from the old disk, as it could before. That is [bug 555](555-a-restored-station-brings-a-pruned-task-back.md).
-- If both sides have saved the same barcode and attempt, the row with the higher serial stands for both. If they have ended one task differently, the join picks the outcome.
+None.
 
 ## What was tried and failed
-Nothing was built and undone. Three other ways were thought through.
+**Commit 11ff23b6 made the ledger wait in its joint generation,** so that the added stations held every row. If the first stations came back from before the growth, the next generation joined the rows of both sides.
+It kept the task in the story above. But the restored stations may serve beside the chute that never heard of the growth, so the ledger could now fork. A tester showed four new bugs on real processes:
+
+- [556](556-a-write-off-drops-a-restored-stations-tasks.md): a write-off of one station dropped the tasks that the restored stations had saved.
+- [557](557-a-merge-lets-the-earlier-answer-win.md): the join let the earlier of two answers win.
+- [558](558-a-held-ledger-keeps-a-retired-member.md): the ledger kept a retired member, so one more death stopped it.
+- [559](559-an-undone-growth-refuses-tasks.md): a site whose growth was undone refused tasks.
+
+It also left two stories of this bug unmended. A pruned task still came back. Leaving out the restored rows below the grown ledger's horizon stopped that, but lost a task that had been saved since.
+And if the restored station pruned in a higher epoch, its horizon outlived the join and removed the tasks from before the growth after all. The tester suspected that, and a test on virtual time showed it.
+The checker had been loosened for the fix, so that one lost disk in the joint generation of a growth excused every later 503.
+
+No repair of 556 or 557 was built, since each needs something new on the disks. A generation would have to record that it was held, and a row what it was when the two sides parted.
+The old bug is the lesser one, since it loses only tasks that were never promised a mirror. So the whole fix was undone, with its changes to the checker and to four tests. It was in no release.
+
+Three other ways were thought through, and not built.
 
 - **Moving at once, with no hold,** brings [bug 4](04-a-grown-site-with-old-plan-files.md) back. A station that is restored with its old plan, beside the chute that never heard of the growth, answers 404 for new tasks.
-- **Moving at once, with a page that holds new tasks back,** loses a task that the restored station saves under the old plan, since the moved ledger outranks it.
-- **Copies on the added stations, outside the generation,** lack whatever has happened since.
+- **Moving at once, with a page that holds new tasks back,** loses a task that is kept today. That restored station saves one under the old plan, and the moved ledger then outranks it. So a lone replica would also have to set its rows aside, as since [412](412-a-fork-moves-to-new-stations.md), and that join would have to avoid 557.
+- **Copies on the added stations, outside the generation,** lack whatever has happened since. A recovery from them would show a delivered parcel as open, with no warning.

@@ -585,6 +585,26 @@ def test_a_ledger_that_has_yet_to_grow_is_excused_only_while_it_cannot_move() ->
     assert grown(moved, *crashed(EJECT, 50, 900)) == grown(moved, *lost) == NEEDLESS
 
 
+def test_one_lost_disk_in_the_joint_generation_of_a_growth_excuses_nothing() -> None:
+    def signed(t: float, *stations: NodeId) -> Note:
+        hosts = {name: name for name in map(name_of, stations)}
+        return Note(INDUCT, "plan_signed", {"hosts": hosts, "ejects": [name_of(EJECT)]}, t=t)
+
+    def held(t: float, *groups: tuple[NodeId, ...]) -> Note:
+        fields = {"induct": name_of(INDUCT), "groups": [list(map(name_of, group)) for group in groups]}
+        return Note(INDUCT, "replicas", fields, t=t)
+
+    def grown(*more: Event) -> Broken:
+        first, all_four = (INDUCT,), (INDUCT, *MIRRORS)
+        plans = Note(INDUCT, "replanned", {}, t=0), signed(0, *first), signed(40, *all_four)
+        ejects = Note(INDUCT, "plan_held", {"ejects": [name_of(EJECT)]}, t=0)
+        return refused(*plans, ejects, held(1, first), held(41, all_four, first), held(70, all_four), *more)
+
+    assert grown(*crashed(MIRRORS[0], 50, 51, "empty")) == NEEDLESS
+    assert grown(*crashed(MIRRORS[0], 50, 51, "old")) == NEEDLESS
+    assert grown(*crashed(INDUCT, 50, 51, "empty")) == NEEDLESS
+
+
 def grown_at_the_start(ejects: list[NodeId], *more: Event) -> Broken:
     """The first plan had one station and `EJECT`. The ledger stays on that station."""
 

@@ -143,11 +143,10 @@ def test_a_ledger_whose_replicas_share_a_host_waits_for_the_eject_stations_befor
     site.replan("aaabbcdef")
     restart_all(site)
     site.run(10)
-    ledger = site.nodes[HOME]._ledgers.own
-    assert set(ledger.generation.groups[-1]) == before and not site.get(HOME, "health").ready
+    assert replicas(site, HOME) == before
     site.start(EJECT)
     site.run(5)
-    assert replicas(site, HOME) != before and not ledger.generation.previous
+    assert replicas(site, HOME) != before
 
 
 def test_a_retirement_that_gives_a_ledger_more_replicas_spares_no_silent_station() -> None:

@@ -57,9 +57,6 @@ class GrowingSite(Site):
         host = self.simulation.hosts[HOME]
         return host.node.requests.health(host.clock())
 
-    def previous_replicas(self):
-        return self.station()._ledgers.own.generation.previous
-
     def confirm_plan(self, version):
         return self.ask(lambda station, now, reply: station.requests.confirm_plan(version, now, reply)).code
 
@@ -117,7 +114,7 @@ def test_a_ledger_stays_until_half_of_the_earlier_eject_stations_know_of_the_gro
     site.stop(EJECT, for_s=20)
     site.grow(unknown_to=[EJECT])
     health = site.health()
-    assert (site.previous_replicas(), health.protection) == ((HOME,), Protection.DEGRADED), "it moved"
+    assert (health.mirrors, health.protection) == ((), Protection.DEGRADED), "it moved"
     assert not health.ready and "start or remove eject-0" in health.detail
     site.run(15)
     assert len(site.health().mirrors) == len(ADDED) and site.health().ready
@@ -288,7 +285,7 @@ def test_so_does_one_whose_added_stations_have_stopped_before_it_could_move():
     site.stop(*ADDED, for_s=60)
     site.run(40)
     assert site.submit("P", OTHER_EJECT) is StatusCode.UNAVAILABLE
-    assert not site.health().ready and "waiting for induct-1, induct-2" in site.health().detail
+    assert not site.health().ready and "start or retire induct-1, induct-2" in site.health().detail
     site.run(25)
     assert site.submit("P", OTHER_EJECT) is StatusCode.SAVED
 
@@ -310,13 +307,12 @@ def restored_before_its_ledger_has_moved():
 
 def test_a_station_that_is_restored_before_its_ledger_has_moved_says_that_it_has_lost_tasks():
     site = restored_before_its_ledger_has_moved()
-    assert (site.read("UNKNOWN").code, site.health().phase) == (StatusCode.UNAVAILABLE, "lost")
+    assert (site.read("BEFORE").code, site.health().phase) == (StatusCode.UNAVAILABLE, "lost")
 
 
+@known_issue(442, "it is still on the one disk on which it was saved")
 def test_a_task_from_before_the_growth_outlasts_an_old_disk_though_its_ledger_has_not_moved():
-    """Bug 442. `test_held_growth.py` has more stories."""
-    answer = restored_before_its_ledger_has_moved().read("BEFORE")
-    assert answer.code is StatusCode.OK and answer.status.state == "cancelled"
+    expect(restored_before_its_ledger_has_moved().read("BEFORE").code is StatusCode.OK, "it is lost")
 
 
 def test_two_emptied_eject_stations_of_three_hide_no_growth_that_the_third_missed():

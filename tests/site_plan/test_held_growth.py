@@ -1,4 +1,7 @@
-"""Bug 442. A small site grows while its first eject station is off, and its first stations are restored."""
+"""Bug 442. A small site grows while its first eject station is off, and its first stations are restored.
+
+The stories that pass hold what a fix must not break. One fix did, and was undone (bugs 556 to 559).
+"""
 
 import pytest
 
@@ -13,12 +16,17 @@ STATIONS = [HOME + number for number in range(5)]
 class HeldSite(Site):
     """It has no robot, and its radios reach nobody, so plans travel only by wire."""
 
-    def __init__(self, first=1):
-        self.first, self.added = STATIONS[:first], STATIONS[first:]
+    def __init__(self, first=1, stations=5, *, on_one_host=False):
+        self.on_one_host = on_one_host
+        self.first, self.added = STATIONS[:first], STATIONS[first:stations]
         later = [f"induct-{node - HOME}" for node in self.added]
-        super().__init__("EEEEE" + "." * 40 + "SSS", *later, "eject-1", "eject-2", toml="radio.range_m = 0.5")
+        row = "E" * stations + "." * 40 + "SSS"
+        super().__init__(row, *later, "eject-1", "eject-2", toml="radio.range_m = 0.5")
         self.stop(0)
         self.back_up()
+
+    def address_of(self, node):
+        return f"first:{node}" if self.on_one_host and node in self.first else super().address_of(node)
 
     def back_up(self):
         self.backups = {node: self.simulation.fleet.disks[node].copy(node) for node in self.first}
@@ -53,6 +61,16 @@ class HeldSite(Site):
         assert self.submit(barcode, EJECT) is StatusCode.SAVED
         assert self.request("cancel", barcode).status
 
+    def retire(self, node, *, accept_loss=False):
+        for _ in range(5):
+            answer = self.ask(
+                lambda station, now, reply: station.requests.retire(node, now, reply, accept_loss)
+            )
+            if answer and answer.code is StatusCode.OK:
+                return True
+            self.run(1)
+        return False
+
     def state(self, barcode):
         answer = self.read(barcode)
         return answer.status.state if answer.status else answer.code
@@ -65,6 +83,7 @@ class HeldSite(Site):
         return self.simulation.hosts[HOME].node._own
 
 
+@known_issue(442, "they are still on the disks on which they were saved")
 @pytest.mark.parametrize("first", [1, 2])
 @pytest.mark.parametrize("backup", ["before the tasks", "before the growth", "after the growth"])
 def test_a_restored_station_loses_neither_a_task_nor_what_has_become_of_it(first, backup):
@@ -78,17 +97,19 @@ def test_a_restored_station_loses_neither_a_task_nor_what_has_become_of_it(first
         site.back_up()
     assert site.request("cancel", "OPEN").status
     site.restore(-1)
-    assert (site.state("ENDED"), site.state("OPEN")) == ("cancelled", "cancelled")
+    states = site.state("ENDED"), site.state("OPEN")
+    expect(states == ("cancelled", "cancelled"), states)
     assert site.health().phase == ("serving" if backup == "after the growth" else "lost")
 
 
+@known_issue(442, "its ledger was on that disk alone")
 def test_an_emptied_station_catches_up_with_no_operator():
     site = HeldSite()
     site.save_and_cancel("P")
     site.grow(eject_off_s=40)
     site.simulation.inject(FaultSpec(kind="crash", for_s=1, disk="empty"), [HOME])
     site.run(35)
-    assert site.state("P") == "cancelled" and site.health().ready
+    expect(site.state("P") == "cancelled" and site.health().ready, site.health().detail)
 
 
 def test_no_task_is_saved_until_the_eject_station_has_the_plan_though_every_station_restarts():
@@ -102,6 +123,7 @@ def test_no_task_is_saved_until_the_eject_station_has_the_plan_though_every_stat
     assert site.submit("P", EJECT + 1) is StatusCode.SAVED
 
 
+@known_issue(442, "only what was saved since is kept")
 @pytest.mark.parametrize("first", [1, 2])
 def test_what_was_saved_under_the_old_plan_since_is_kept_too(first):
     site = HeldSite(first)
@@ -113,7 +135,8 @@ def test_what_was_saved_under_the_old_plan_since_is_kept_too(first):
     site.run(50)
     assert site.deployment.plan_of(HOME) == site.plans[-1]
     assert site.read("OPEN").status == saved
-    assert (site.state("ENDED"), site.state("BEFORE")) == ("cancelled", "cancelled")
+    assert site.state("ENDED") == "cancelled"
+    expect(site.state("BEFORE") == "cancelled", "it is lost")
 
 
 def test_so_is_a_cancel_of_a_parcel_that_the_restored_station_found_on_its_belt():
@@ -168,9 +191,113 @@ def test_the_grown_ledgers_pruning_shuts_out_no_task_of_the_restored_one():
     assert site.deployment.plan_of(HOME) == site.plans[-1] and site.state("SINCE") == "cancelled"
 
 
-@known_issue(555, "nothing tells it from a task that was saved after the restoration")
+@known_issue(442, "the old disk lacks what has become of it")
 def test_a_task_that_was_pruned_since_the_backup_does_not_come_back():
     site = pruned_since_its_backup()
     site.restore(-1)
     state = site.state("PRUNED")
     expect(state in ("cancelled", StatusCode.NOT_FOUND, StatusCode.UNAVAILABLE), f"it reads {state}")
+
+
+@pytest.mark.parametrize("when", ["before the restoration", "after it"])
+def test_a_write_off_drops_no_task_that_the_restored_stations_have_saved(when):
+    """Bug 556."""
+    site = HeldSite(3, on_one_host=True)
+    site.grow(eject_off_s=45)
+    gone = site.added.pop()
+    site.stop(gone, for_s=1000)
+    site.run(3)
+    if when == "before the restoration":
+        assert site.retire(gone, accept_loss=True)
+    site.run(10)
+    site.go_back_to_the_old_plan()
+    site.save_and_cancel("SINCE")
+    site.run(50)
+    assert site.retire(gone, accept_loss=True)
+    site.run(20)
+    assert site.deployment.plan_of(HOME) == site.plans[-1] and site.state("SINCE") == "cancelled"
+
+
+def test_a_task_that_is_submitted_again_to_the_restored_station_is_not_cancelled_by_its_earlier_self():
+    """Bug 557, as are the next two."""
+    site = HeldSite()
+    for _ in range(3):
+        site.stop(HOME, for_s=0.1)
+        site.run(3)
+    site.save_and_cancel("P")
+    site.grow(eject_off_s=30)
+    site.go_back_to_the_old_plan()
+    assert site.submit("P", EJECT) is StatusCode.SAVED
+    saved = site.read("P").status
+    site.run(50)
+    assert site.deployment.plan_of(HOME) == site.plans[-1] and site.read("P").status == saved
+
+
+def test_a_priority_that_the_restored_station_has_set_stands():
+    site = HeldSite()
+    assert site.submit("P", EJECT) is StatusCode.SAVED
+    site.back_up()
+    site.grow(eject_off_s=30)
+    assert site.request("prioritise", "P", 7).code is StatusCode.OK
+    site.go_back_to_the_old_plan()
+    assert site.request("prioritise", "P", 2).code is StatusCode.OK
+    site.run(50)
+    assert site.deployment.plan_of(HOME) == site.plans[-1]
+    assert site.read("P").status.task_request.priority == 2
+
+
+def test_so_does_its_drain():
+    site = HeldSite()
+    site.grow(eject_off_s=30)
+    assert site.request("drain", True).code is site.request("drain", False).code is StatusCode.OK
+    site.go_back_to_the_old_plan()
+    assert site.request("drain", True).code is StatusCode.OK
+    site.run(50)
+    assert site.deployment.plan_of(HOME) == site.plans[-1] and site.health().drained
+
+
+def test_a_ledger_that_has_waited_to_move_outlasts_one_retirement_and_one_death():
+    """Bug 558."""
+    site = HeldSite()
+    site.grow(eject_off_s=60)
+    site.stop(STATIONS[4], for_s=1000)
+    site.run(3)
+    assert site.retire(STATIONS[4])
+    site.run(15)
+    site.stop(STATIONS[3], for_s=1000)
+    site.run(50)
+    assert site.submit("P", EJECT) is StatusCode.SAVED
+
+
+def test_a_site_whose_growth_is_undone_saves_tasks_though_the_eject_station_is_still_off():
+    """Bug 559."""
+    site = HeldSite(2, stations=4, on_one_host=True)
+    site.grow(eject_off_s=300)
+    site.stop(*site.added, for_s=1000)
+    site.run(3)
+    for node in site.added:
+        assert site.retire(node, accept_loss=True)
+    site.run(15)
+    site.request("accept_loss")
+    assert site.submit("P", EJECT + 1) is StatusCode.SAVED
+
+
+@known_issue(442, "the old disk lacks it")
+def test_the_restored_stations_pruning_drops_no_task_from_before_the_growth():
+    """The fix that was undone failed this story too."""
+    site = HeldSite()
+    site.save_and_cancel("BEFORE")
+    site.grow(eject_off_s=30)
+    site.stop(*site.added, EJECT + 1, EJECT + 2, for_s=250)
+    site.restore(0)
+    site.run(20)
+    for _ in range(6):
+        site.stop(HOME, for_s=0.1)
+        site.run(3)
+    site.save_and_cancel("PRUNED")
+    site.own().role.sequencer.retention_s = 1
+    site.run(130)
+    assert site.state("PRUNED") is StatusCode.NOT_FOUND
+    site.run(110)
+    assert site.deployment.plan_of(HOME) == site.plans[-1]
+    expect(site.state("BEFORE") == "cancelled", "it is lost")

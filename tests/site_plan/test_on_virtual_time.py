@@ -29,15 +29,18 @@ class Site:
         )
         self.plans = []
         first, nodes = self.sign(*without), self.simulation.fleet_setup.nodes
-        self.machines = {node: Machine(first, f"host-{node}:1") for node in nodes}
+        self.machines = {node: Machine(first, self.address_of(node)) for node in nodes}
         self.deployment = Deployment(self.simulation, self.machines, lambda node, error: self._off_s(error))
         self.simulation.start()
         self.run(8)
 
+    def address_of(self, node):
+        return f"host-{node}:1"
+
     def sign(self, *without):
         fleet_setup, nodes = self.simulation.fleet_setup, {}
         for node in set(fleet_setup.nodes) - set(map(id_of, without)):
-            nodes[node] = Member(dock=f"host-{node}:1")
+            nodes[node] = Member(dock=self.address_of(node))
             if kind_of(node) is not Kind.ROBOT:
                 nodes[node] = replace(
                     nodes[node], wire=nodes[node].dock, cell=fleet_setup.floor.cell_of(node)

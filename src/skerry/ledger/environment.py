@@ -44,17 +44,6 @@ class ReplicaEnvironment:
         """Since it was formed, a plan may have taken the ledger off its members, and another put it back."""
         return generation.ballot.number < self.context.plan_port.hosts_since * BALLOTS_A_PLAN
 
-    def is_growing(self, generation: Generation) -> bool:
-        """It is a joint generation, and its previous replicas are too few for the site as it is now."""
-        return bool(generation.previous) and self.placement.falls_short(generation.previous, self.retired)
-
-    def awaited_to_finish_move(self, generation: Generation) -> list[NodeId]:
-        """Eject stations that have to show that they have the plan before a growing ledger drops its previous
-        replicas. Until then it saves no task, of which those would know nothing if they were restored."""
-        if not self.is_growing(generation):
-            return []
-        return self.plan_witnesses.awaited_to_move(generation.previous, generation.replicas)
-
     def is_stranded(self, generation: Generation) -> bool:
         """So many of its members are retired that it will never commit again."""
         return bool(self.retired) and not can_commit(generation, set(generation.members) - self.retired)

@@ -21,10 +21,6 @@ WRITE_OFFS_A_PLAN = 256
 _PREFIX = "abandoned/"
 
 
-def plan_version_in(ballot_number: int) -> int:
-    return ballot_number // BALLOTS_A_WRITE_OFF // WRITE_OFFS_A_PLAN
-
-
 def write_offs_in(ballot_number: int) -> int:
     return ballot_number // BALLOTS_A_WRITE_OFF % WRITE_OFFS_A_PLAN
 

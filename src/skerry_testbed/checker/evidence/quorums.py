@@ -108,8 +108,7 @@ class Quorums:
         def is_stuck(t: float, away: set[NodeId]) -> bool:
             planned = next((hosts for since, hosts in reversed(self._plans) if since <= t), {})
             hosts = {node: host for node, host in planned.items() if node not in self._granted(t)}
-            held_on = self._groups_at(t)  # a joint generation is held until it may drop the previous replicas
-            replicas = next((group for group in held_on if _falls_short(group, hosts)), held_on[0])
+            replicas = self._groups_at(t)[0]
             present = {*replicas, *(hosts.keys() - away)}
             formed_s = max(since for since, _ in self._generations if since <= t)
             had_then = next((hosts for since, hosts in reversed(self._plans) if since <= formed_s), {})
@@ -325,7 +324,7 @@ class Quorums:
         def too_many(t: float, lost: set[NodeId]) -> bool:
             lost = lost & {node for group in self._groups_at(t) for node in group}
             planned = next((hosts for since, hosts in reversed(self._plans) if since <= t), {})
-            if self._groups_at(t)[-1] == (self._own,) and len(planned.keys() - self._granted(t)) > 1:
+            if self._groups_at(t) == [(self._own,)] and len(planned.keys() - self._granted(t)) > 1:
                 # Its only disk, before it has moved to the stations that were added.
                 return bool(lost) and not self._has_latest_generation(t)
             if len(self._planned) <= _LOSSES_THAT_MAY_STOP_IT:
