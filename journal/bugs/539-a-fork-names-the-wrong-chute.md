@@ -17,4 +17,5 @@ A mirror can't have the delivery and lack the redirect before it: rows travel wh
 The winning side's redirect got 200, and has no effect. The parcel had left with the other label, and the task now says so.
 
 ## What is left
+A loading that was under way was missed: see [554](554-a-loading-under-way-keeps-the-wrong-chute.md).
 A pickup that only written-off stations hold is still not taken, so its parcel may go to a reject lane. That is part of [bug 6](06-stations-written-off-behind-a-cut.md).

@@ -7,12 +7,11 @@ A tester who attacked the fixes of bugs 500 to 505 found it, on real processes. 
 It adopts the parcel from its belt before it looks at the rows that it has set aside.
 
 ## Fix
-An adoption takes the terms, the salt and `saved_at` from the row that the station has set aside, and then marks no gap (`HeldLedger._adopt`). The rest of that row is taken back as before.
+An adoption takes the terms, the salt and `saved_at` from the row that the station has set aside (`HeldLedger._adopt`). The rest of that row is taken back as before.
+At first it also marked no gap, which caused [551](551-an-old-disk-of-the-losing-side-denies-a-task.md). The station says `lost` again.
 
 ## Test
 `test_a_waiting_task_of_the_losing_side_keeps_its_terms` in `tests/ledger/test_set_aside_rows.py`, which was seen to fail without the fix. The tester's script passes too.
-
-`test_it_does_say_lost_for_another_task_of_the_same_epoch` in `tests/ledger/test_salvage.py` had expected `lost` of a station that kept the disk with that task, which is this bug. Its station now loses that disk, with or without the parcel, and the old story is the test after it.
 
 ## Cost
 None.

@@ -9,7 +9,7 @@ An outcome from a written-off station was checked against this side's permits, b
 
 ## Fix
 Only a delivery is taken for a task that has another carrier here (`salvage.corrects`), as was already the rule for rows that were set aside.
-The exception is a loading that a retired owner has since called off. The ledger then merely lags, and the cancel that followed must not be lost.
+The exception is a loading that has since been called off. The ledger then merely lags, and the cancel that followed must not be lost. At first that held only for a retired owner, which caused [552](552-a-cancel-after-a-call-off-is-not-taken-back.md).
 
 ## Test
 `test_a_cancel_of_the_losing_side_does_not_end_a_trip` and the test after it in `tests/ledger/test_set_aside_rows.py`, which were seen to fail without the fix. Both runs on real processes now end `delivered`.

@@ -524,8 +524,17 @@ def test_a_ledger_that_has_taken_all_back_does_not_say_lost_when_the_written_off
     assert site.get(LEFT, "health").phase == "serving"
 
 
+def test_it_does_say_lost_for_another_task_of_the_same_epoch() -> None:
+    site = cancelled_with_the_written_off(FAR, then_open=True)
+    site.start(LEFT)
+    site.parted.clear()
+    site.run(60)
+    assert site.ask(LEFT, "read", LEFT, "p").status.state == "cancelled"
+    assert site.get(LEFT, "health").phase == "lost"
+
+
 @pytest.mark.parametrize("parcel", ["on the belt", "gone"])
-def test_it_does_say_lost_for_another_task_of_the_same_epoch(parcel: str) -> None:
+def test_so_it_does_without_the_disk_that_holds_that_task(parcel: str) -> None:
     site = cancelled_with_the_written_off(FAR, then_open=True)
     if parcel == "gone":
         site.hardware[LEFT].parcels.clear()
@@ -536,7 +545,7 @@ def test_it_does_say_lost_for_another_task_of_the_same_epoch(parcel: str) -> Non
     assert site.get(LEFT, "health").phase == "lost"
 
 
-def test_but_not_if_it_has_kept_the_disk_that_holds_that_task() -> None:
+def test_with_that_disk_the_task_keeps_its_time() -> None:
     """Bug 540."""
     site = cancelled_with_the_written_off(FAR, then_open=True)
     site.start(LEFT)
@@ -544,4 +553,3 @@ def test_but_not_if_it_has_kept_the_disk_that_holds_that_task() -> None:
     site.run(60)
     ended, waiting = (site.ask(LEFT, "read", LEFT, barcode).status for barcode in ("p", "open"))
     assert (ended.state, waiting.state, bool(waiting.saved_at)) == ("cancelled", "waiting", True)
-    assert site.get(LEFT, "health").phase == "serving"

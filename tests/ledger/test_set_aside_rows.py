@@ -1,5 +1,6 @@
 """What the losing side of a fork has told its clients, and what they are told once the cut has healed."""
 
+from itertools import chain, cycle
 from unittest.mock import Mock, patch
 
 import pytest
@@ -238,14 +239,15 @@ def test_a_cancel_of_the_losing_side_does_not_end_a_trip() -> None:
     assert (read(site, LEFT, "p"), site.delivered) == ("delivered", ["p"])
 
 
+@pytest.mark.parametrize("retired", [False, True])
 @pytest.mark.parametrize(
-    ("picked", "call_offs", "retired", "is_taken"),
-    [(False, 1, True, True), (False, 0, True, False), (True, 1, True, False), (False, 1, False, False)],
+    ("picked", "call_offs", "is_taken"),
+    [(False, 1, True), (False, 0, False), (True, 1, False)],
 )
-def test_a_cancel_ends_a_loading_only_if_a_retired_owner_has_called_that_off(
+def test_a_cancel_ends_a_loading_only_if_that_has_been_called_off(
     picked: bool, call_offs: int, retired: bool, is_taken: bool
 ) -> None:
-    """Bug 549."""
+    """Bugs 549 and 552."""
     waiting = Row("p", Terms(EJECT), serial=1, salt=b"")
     cancelled = replace(waiting, call_offs=call_offs, end=RowOutcome(OutcomeKind.CANCELLED))
     known = replace(waiting, carrier=ROBOT, picked=picked)
@@ -291,6 +293,47 @@ def test_a_parcel_that_the_losing_side_has_handed_over_goes_to_the_chute_on_its_
     assert (read(site, LEFT, "p"), site.delivered) == ("delivered", ["p"])
 
 
+@pytest.mark.parametrize("is_in_doubt", [True, False])
+def test_a_loading_of_the_losing_side_keeps_its_chute_if_the_belt_still_awaits_it(is_in_doubt: bool) -> None:
+    """Bug 554. If the belt doesn't, the row may be from before a call-off, and the redirect stands."""
+    site = redirected_on_the_winning_side(OTHER_EJECT)
+    belt = site.hardware[LEFT]
+    label = belt.belt["p"]
+    site.start(ROBOT)
+    site.bidders[ROBOT].goal = LEFT
+    site.vehicles[ROBOT].report()
+    with patch.object(belt, "result", side_effect=chain([Transfer.HELD], cycle([Transfer.IN_DOUBT]))):
+        site.run(60, until=lambda: site.handovers)
+        site.pause(ROBOT)
+        site.run(2)
+        with patch.object(belt, "in_doubt", return_value={label: ROBOT} if is_in_doubt else {}):
+            restart_as_the_cut_heals(site)
+    assert status(site, "p").task_request.eject == (EJECT if is_in_doubt else OTHER_EJECT)
+    if is_in_doubt:
+        site.resume(ROBOT)
+        site.run(120)
+        assert (read(site, LEFT, "p"), site.delivered) == ("delivered", ["p"])
+
+
+@known_issue(553, "a cancel is final, so it outlasts what the other side has done with the parcel")
+@pytest.mark.parametrize("state", ["picked_up", "delivered"])
+def test_a_cancel_of_the_winning_side_does_not_deny_a_trip_of_the_other(state: str) -> None:
+    site = site_with_a_robot()
+    save(site, LEFT, "p", cancel=False)
+    cut(site, FAR)
+    write_off(site, FAR)
+    assert site.ask(LEFT, "cancel", "p").code is StatusCode.OK
+    fork(site)
+    pick_up(site)
+    if state == "delivered":
+        site.resume(ROBOT)
+        site.run(120)
+    assert status(site, "p").state == state
+    restart_as_the_cut_heals(site)
+    site.run(20)
+    expect(status(site, "p").state == state, status(site, "p"))
+
+
 def test_a_pickup_that_the_losing_side_has_only_inferred_undoes_no_redirect() -> None:
     """Bug 539."""
     waiting = Row("p", Terms(EJECT), serial=1, salt=b"")
@@ -312,11 +355,25 @@ def test_a_waiting_task_of_the_losing_side_keeps_its_terms(is_redirected: bool) 
     restart_as_the_cut_heals(site)
     assert status(site, "p") == told
     site.run(30)
-    assert (site.ask(LEFT, "submit", request).status, site.get(LEFT, "health").phase) == (told, "serving")
+    assert (site.ask(LEFT, "submit", request).status, site.get(LEFT, "health").phase) == (told, "lost")
     pick_up(site)
     site.resume(ROBOT)
     site.run(120)
     assert (read(site, LEFT, "p"), site.delivered) == ("delivered", ["p"])
+
+
+def test_a_station_on_an_old_disk_of_the_losing_side_does_not_deny_a_later_task() -> None:
+    """Bug 551. That disk has the row of the parcel on its belt, and lacks the next."""
+    site = site_with_a_robot()
+    forked(site)
+    save(site, LEFT, "p", cancel=False)
+    site.hardware[LEFT].backup = dict(site.hardware[LEFT].table)
+    save(site, LEFT, "later")
+    told = status(site, "later")
+    restart_as_the_cut_heals(site, "old")
+    assert site.ask(LEFT, "submit", TaskRequest("later", EJECT)).code is not StatusCode.SAVED
+    site.run(30)
+    assert site.ask(LEFT, "submit", TaskRequest("later", EJECT)).status == told
 
 
 @known_issue(550, "a ledger that has pruned rows starts no loading of a parcel that it has adopted")

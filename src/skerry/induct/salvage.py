@@ -221,18 +221,19 @@ def corrects(row: Row, known: Row, *, owner_is_retired: bool) -> bool:
         return False
     if kind is OutcomeKind.INDUCT_RETIRED and not owner_is_retired:
         return False
-    was_called_off = owner_is_retired and not known.picked and known.call_offs < row.call_offs
+    was_called_off = not known.picked and known.call_offs < row.call_offs
     knew_the_carrier = known.carrier in (NOBODY, row.carrier) or was_called_off
     knew_the_trip = knew_the_carrier and not known.may_have_used_a_permit(row.permits)
     return kind is OutcomeKind.DELIVERED or knew_the_trip
 
 
-def route_taken(row: Row, known: Row) -> Route:
+def route_taken(row: Row, known: Row, *, is_loading: bool = False) -> Route:
     """A parcel that the other side has handed over has that side's label, whatever this side has redirected.
 
-    A pickup with no carrier was only inferred from a scan, and says nothing of the label.
+    So may one that it was loading. A pickup with no carrier was only inferred from a scan, and says nothing
+    of the label.
     """
-    has_left_there = row.picked and row.carrier != NOBODY and known.carrier == NOBODY
+    has_left_there = (row.picked or is_loading) and row.carrier != NOBODY and known.carrier == NOBODY
     if row.eject != known.eject and (has_left_there or row.end.kind is OutcomeKind.DELIVERED):
         return Route(max(row.route.version, known.route.version) + 1, row.eject)
     return row.route
