@@ -18,4 +18,5 @@ Every adoption by a ledger with mirrors marks a gap again (`HeldLedger._adopt`).
 A station that has kept its disk, and has lost nothing, says `lost` until an operator accepts that. It can't tell that its disk is not an old one.
 
 ## What is left
-With no such parcel on its belt, a station on an old disk has no sign of the fork. That is part of [bug 6](06-stations-written-off-behind-a-cut.md).
+With no such parcel on its belt, a station on an old disk has no sign of the fork. And if its belt file is restored too, it offers the parcels on that list until their outcomes have been returned, so one can be picked up again.
+Both are older than 540, and part of [bug 6](06-stations-written-off-behind-a-cut.md). The second has a test that is expected to fail, and no fix was tried.

@@ -376,6 +376,26 @@ def test_a_station_on_an_old_disk_of_the_losing_side_does_not_deny_a_later_task(
     assert site.ask(LEFT, "submit", TaskRequest("later", EJECT)).status == told
 
 
+@known_issue(6, "the parcel is adopted from an old list, before the written-off stations return its delivery")
+def test_a_station_restored_with_its_belt_file_does_not_offer_a_parcel_that_it_has_delivered() -> None:
+    site = site_with_a_robot()
+    forked(site)
+    save(site, LEFT, "p", cancel=False)
+    hardware = site.hardware[LEFT]
+    hardware.backup, listed = dict(hardware.table), dict(hardware.parcels)
+    pick_up(site)
+    site.resume(ROBOT)
+    site.run(120)
+    assert status(site, "p").state == "delivered"
+    site.crash(LEFT, "old")
+    hardware.parcels = listed
+    site.parted.clear()
+    site.run(5)
+    site.start(LEFT)
+    site.run(30, until=lambda: site.nodes[LEFT]._readiness.serving)
+    expect(status(site, "p").state == "delivered", status(site, "p"))
+
+
 @known_issue(550, "a ledger that has pruned rows starts no loading of a parcel that it has adopted")
 def test_a_waiting_task_of_the_losing_side_is_picked_up_though_the_ledger_has_pruned_others() -> None:
     site = FakeSite(6, late=[ROBOT], trip_m=60, retention_s=20.0)
