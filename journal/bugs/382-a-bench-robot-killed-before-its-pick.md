@@ -37,5 +37,5 @@ The audit found one more, in `full-disks-in-transfers`. A vehicle confirms a loa
 Now a vehicle confirms only once its disk has taken a write, so the loading is called off. It writes once for each hold, since the question is repeated faster than a slow disk syncs.
 `test_a_bench_robot_whose_disk_has_filled_confirms_no_loading` and the test after it were seen to fail without that, and the audit's story with `--seed 8062` now keeps C14.
 
-It costs each loading one more sync of the robot's disk, for which the whole station waits up to 0.25 s. A robot whose sync takes over 1 s has each parcel's first loading called off.
+It costs each loading one more sync of the robot's disk, for which the whole station waits up to 0.25 s. A vehicle whose disk is slow does without that sync ([604](604-a-slow-robot-disk-loaded-nothing.md)).
 A disk that fills between `Confirmed` and `Go` is still left. That is the round trip of the first case above.

@@ -19,4 +19,4 @@ A parcel whose carrier is dead when an aisle closes gets its outcome later, by u
 A parcel on a detour still reads `overdue` at the old time.
 
 ## What was tried and failed
-Nothing failed. The longer deadline is not on the disk. A sequencer that starts during the detour allows, as before, for twice the drive from the chute to the farthest induct station on the new floor.
+Nothing failed. The longer deadline is not on the disk, which was [bug 608](608-a-restart-forgot-a-detour.md).

@@ -4,16 +4,16 @@
 A tester who attacked the fix of 382's full disk found it, on real processes. With 2.2 s a sync, every loading was called off, and the task ended `no_robot`. It was delivered before that fix.
 
 ## Cause
-A vehicle now syncs before it confirms, and the station waited 2 s at most.
+A vehicle now syncs before it confirms, and the station waits 2 s at most.
 
 ## Fix
-The wait doubles once more, to 4 s after two call-offs. A slower vehicle could never agree to a loading within its ticket's 3 s.
+A vehicle whose last commit took over 0.25 s confirms with no such sync, as it did before.
 
 ## Test
-`test_a_robot_whose_disk_takes_over_two_seconds_to_sync_is_loaded` in `tests/runtime/test_held_loadings.py`, which was seen to fail without the fix. The tester's script passes at 2.2 s a sync. At 2.7 s both parcels are picked up and dropped, but the second only as the script's 80 s end.
+`test_a_vehicle_whose_disk_is_slow_confirms_with_no_further_sync` in `tests/runtime/test_held_loadings.py`, which was seen to fail without the fix. The tester's script passes too.
 
 ## Cost
-Such a robot has each parcel called off twice. A robot that has gone silent holds up a parcel with two call-offs, and its station's other loadings, for 4 s.
+A disk that is slow, and also fills during a loading, still has the longer window of 382.
 
 ## What was tried and failed
-Nothing.
+The station's wait was doubled to 4 s. Another tester showed that this only moved the limit, and it was undone.

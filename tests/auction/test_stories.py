@@ -510,3 +510,18 @@ def test_nobody_counts_on_a_robot_that_has_long_been_the_only_one_halted() -> No
     station = rig.members[INDUCT]
     line = station.participant._adverts.line(INDUCT, station.participant._gossip.clock.at(station.now))
     expect(all(to_go_s > 60 for to_go_s, robot in line if robot == 0), line)
+
+
+def test_a_stalled_robot_leaves_a_goal_that_has_nothing_to_fetch_and_claims_nothing() -> None:
+    """Bug 606. Only the way to that goal may be blocked."""
+    rig = hall(2, halted=False)
+    rig.station(OTHER_INDUCT)
+    rig.offer("a")
+    rig.run(1)
+    robot, station = rig.members[0], rig.members[INDUCT]
+    robot.participant.on_availability(Availability(2, 1.0, 2, 0.0, True, True, stalled=True), robot.now)
+    rig.run(LEASE_S)
+    station.participant.close("a", station.now)
+    rig.offer("b", at=OTHER_INDUCT)
+    rig.run(10)
+    assert (rig.agreed(), robot.participant.goal) == ({}, OTHER_INDUCT)

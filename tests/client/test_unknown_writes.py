@@ -560,3 +560,10 @@ def test_a_stream_follows_a_station_that_no_copy_of_its_file_names(answers, tmp_
     list_stations(tmp_path, 0)
     with closing(Client(tmp_path).outcomes()) as stream:
         assert next(stream).task.induct == "induct-1"
+
+
+def test_a_gateways_200_counts_as_silence_in_a_survey(hub, answers):
+    """Bug 610. It ended a running stream for all stations."""
+    answers["induct-0"] = station("induct-0", ("induct-0", ["induct-0"]))
+    answers["induct-3"] = httpx.Response(200, json={"status": "maintenance"})
+    assert hub.transport.held_ledgers()[:2] == (["induct-0"], False)

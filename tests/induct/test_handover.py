@@ -195,3 +195,17 @@ def test_so_do_two_that_have_the_same_cutoff() -> None:
     site.start(0)
     site.run(180)
     assert site.auctioneers[HOME].offers == ["u", "v", "plain", "u", "v"]
+
+
+def test_parcels_whose_times_are_lost_are_not_tied_once_they_have_one_priority(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """Bug 609."""
+    site = Site(monkeypatch, inducts=1, late=[0, 1])
+    for task in "cadb":
+        site.submit(task)
+    site.restart(HOME, "empty")
+    site.run(5)
+    for task in "abcd":
+        site.ask(HOME, "prioritise", task, 1)
+    assert offered(site) == list("cadb")

@@ -144,3 +144,24 @@ class TestABarcodeComesAgain:
         self.save_again(site)
         answer = site.ask(FIRST, "read", HOME, "p", attempt=1)
         expect(answer.code is StatusCode.UNAVAILABLE, answer)
+
+    @known_issue(573, "with no read quorum, a mirror can't tell an old outcome from a pruned one")
+    def test_they_do_so_with_no_quorum_however_old_it_is(self) -> None:
+        site = self.with_an_outcome(retention_s=10.0)
+        for station in site.inducts[:4]:
+            site.crash(station)
+        site.run(100)
+        answer = site.ask(LAST, "read", HOME, "p", attempt=1)
+        expect(answer.code is StatusCode.OK, answer)
+
+    def test_and_a_young_one_whatever_the_age_of_its_earlier_attempts(self) -> None:
+        """Bug 612."""
+        site = self.with_an_outcome(retention_s=60.0)
+        site.run(40)
+        site.submit("p", attempt=2)
+        site.ask(HOME, "cancel", "p")
+        site.run(2)
+        for station in site.inducts[:4]:
+            site.crash(station)
+        site.run(30)
+        assert site.ask(LAST, "read", HOME, "p", attempt=2).code is StatusCode.OK

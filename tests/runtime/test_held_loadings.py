@@ -633,15 +633,43 @@ def test_a_vehicle_syncs_once_however_often_it_is_asked_to_confirm_a_hold():
         rig.run(HOLD_S + 1)
 
 
-def test_a_robot_whose_disk_takes_over_two_seconds_to_sync_is_loaded(monkeypatch):
-    """Bug 604. It syncs before it confirms."""
-    site = Site(monkeypatch, robots=1)
-    confirms, asked_at = ChassisVehicle.confirms, {}
+@pytest.mark.parametrize("sync_s", [2.2, 4.4])
+def test_a_vehicle_whose_disk_is_slow_confirms_with_no_further_sync(sync_s):
+    """Bug 604. The station would have called the loading off meanwhile, every time."""
+    rig = Rig(memory := Mock(wraps=Memory()))
+    memory.commit.side_effect = lambda changes: setattr(rig, "now", rig.now + sync_s)
+    hold = rig.ask(replace(LOAD, hold=b"its name")).hold
+    asked_at = rig.now
+    assert (rig.vehicle.confirms(hold), rig.now) == (True, asked_at)
 
-    def slowly(vehicle, hold):
-        loading = site.hardware[HOME].driver._handovers
-        return site.now >= asked_at.setdefault(loading, site.now) + 2.5 and confirms(vehicle, hold)
 
-    monkeypatch.setattr(ChassisVehicle, "confirms", slowly)
-    site.submit("P")
-    assert site.follow("P")[-1] == "delivered"
+@known_issue(574, "the station hears of drains only from its own ledger's replicas")
+def test_a_station_on_a_new_disk_loads_no_robot_whose_drain_its_mirrors_have_missed(monkeypatch):
+    site = Site(monkeypatch, inducts=8, hosts="abcabcab", late=[0, 1])
+    assert site.submit("P") is StatusCode.SAVED
+    replicas = site.nodes[HOME]._own.ledger.generation.replicas
+    others = [station for station in site.inducts if station not in replicas]
+    for mirror in replicas[1:]:
+        site.crash(mirror)
+    assert site.ask(others[0], "drain_robot", 0, True).code is StatusCode.OK
+    for station in others:
+        site.crash(station)
+    site.restart(HOME, "empty")
+    for node in (*replicas[1:], 0):
+        site.start(node)
+    site.run(30)
+    expect(not site.vehicles[0].lifted, "the drained robot has lifted the parcel")
+
+
+@known_issue(611, "a later parcel overtakes one whose loading a slow dock link holds up")
+def test_a_slow_dock_link_keeps_the_order_of_parcels(monkeypatch):
+    site = Site(monkeypatch, berths=2, robots=1, late=[0])
+    site.dock_delay_s = 0.9
+    for task in "PQR":
+        site.submit(task)
+        site.run(2.5)
+    site.start(0)
+    site.run(200)
+    assert [site.read(task) for task in "PQR"] == ["delivered"] * 3
+    order = sorted("PQR", key=lambda task: site.status(task).picked_up_at)
+    expect(order == list("PQR"), order)

@@ -581,3 +581,25 @@ def test_the_facilitys_emergency_stop_does_not_count_as_a_lack_of_headway():
     talk = Talk()
     halted_seconds(talk, range(300), FAR, safetyState={"eStop": "REMOTE", "fieldViolation": False})
     assert halted_seconds(talk, range(300, 310), FAR) == []
+
+
+def test_a_vehicle_that_is_blocked_inside_its_goals_cell_counts_as_halted_too():
+    """Bug 607."""
+    talk = Talk()
+    busy = {"orderId": talk.turn(0, 1)["orderId"], "nodeStates": [{}], "driving": True}
+    assert halted_seconds(talk, range(1, 200), 1, **busy, **at(0.6))[-1:] == [199]
+
+
+@pytest.mark.parametrize(
+    "lag_s", [2, pytest.param(5, marks=known_issue(613, "a sensor that lags by over 3 s is believed"))]
+)
+def test_a_robot_that_restarts_while_its_load_sensor_lags_does_not_undo_the_pick(lag_s):
+    """Bug 605. The parcel then counted as the next one, and went down that one's chute."""
+    carrier, order_id, _ = restarted_in_a_cancelled_pick()
+    finished = {"orderId": order_id, "actionStates": [action(order_id, "FINISHED")]}
+    for _ in range(10 * lag_s):
+        carrier.pilot.on_message("state", json.dumps(IDLE | finished | {"loads": []}).encode(), carrier.now)
+        carrier.now += 0.1
+        carrier.vehicle.drain()
+    carrier.hear(**finished, loads=[{}])
+    expect((carrier.decks[-1], carrier.vehicle.used_holds) == (PARCEL, (b"P",)), "the pick was undone")

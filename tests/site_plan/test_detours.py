@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from skerry.model.node_names import Kind
 from skerry.model.tasks import StatusCode
 from skerry.site_plan import SignedPlan
 from skerry.site_plan.signed_plan import Layout
@@ -52,4 +53,15 @@ def test_a_dead_carriers_task_still_ends_and_no_other_plan_puts_that_off(closes,
     site.is_open = not closes
     site.apply()
     site.run(within_s)
+    assert site.read("P").status.reason == "carrier_lost"
+
+
+def test_a_sequencer_that_inherits_a_carried_parcel_allows_for_a_detour():
+    """Bug 608. The carrier may be anywhere, though belt and chute have a short way."""
+    site = SiteWithAPassage()
+    site.simulation.inject(FaultSpec(kind="crash", for_s=1), [Kind.INDUCT])
+    site.simulation.inject(FaultSpec(kind="crash"), [0])
+    site.run(330)
+    assert site.read("P").status.state == "picked_up"
+    site.run(1200)
     assert site.read("P").status.reason == "carrier_lost"

@@ -370,7 +370,10 @@ class Transport:
 
     def held_ledgers(self, among: Sequence[str] | None = None) -> HeldLedgers:
         """A station that was removed is no longer among `inducts`, but its tasks go on."""
-        stations = [reply.as_type(Station) for reply in self._survey(among).values() if reply.ok]
+        stations = []
+        for reply in self._survey(among).values():
+            with suppress(Refused, Unknown):  # a gateway's own 200 is silence too
+                stations.append(reply.as_type(Station))
         retired = {name for station in stations for name in station.retired}
         witnesses = [one for one in stations if one.phase in ("serving", "lost") and one.name not in retired]
         # The site may have grown since this client's file was written.
