@@ -1,6 +1,7 @@
 """The commands, as real processes."""
 
 import json
+import os
 import shutil
 import signal
 import time
@@ -213,3 +214,13 @@ def test_a_paused_machine_says_so_but_a_stalled_world_server_does_not(tmp_path: 
         assert (first.finish(), paused.finish(), stalled.finish()) == (0, 0, 0)
     downs = read_history(first.out).of(events.Down)
     assert {(down.node, down.kind) for down in downs} == {(node, "pause") for node in nodes_in(family)}
+
+
+def test_a_machine_hands_in_a_history_of_any_size(tmp_path: Path) -> None:
+    """Bug 614."""
+    machine = machines_in(tmp_path, 2, duration_s=8)
+    with machine(0) as first, machine(1) as second:
+        eventually(lambda: first.ask("control", "GET", "/v1/fleet").json().get("saved", 0) >= 1)
+        for place, one in enumerate((first, second)):
+            (one.out / f"machine-{place}/history/padding").write_bytes(os.urandom(2_000_000))
+        assert (first.finish(), second.finish()) == (0, 0)

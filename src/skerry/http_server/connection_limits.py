@@ -78,6 +78,10 @@ class BoundedConnection(HttpToolsProtocol):
         if not self._tcp.is_closing():
             self.connections.add(self)
 
+    def is_upload(self) -> bool:
+        """Whether the application streams this request's body, which may then be of any size and duration."""
+        return False
+
     def drop(self) -> None:
         self._end_requests()
         self.connections.discard(self)
@@ -88,7 +92,7 @@ class BoundedConnection(HttpToolsProtocol):
         """Only the application may take its time: an answer, such as a stream, can last for ever."""
         if self._unanswered and not (self.flow.write_paused or self.transport.is_closing()):
             self._progress_at = now
-        began = None if self.pipeline else self._request_began
+        began = None if self.pipeline or self.is_upload() else self._request_began
         if now > self._progress_at + _IDLE_S or (began is not None and now > began + _REQUEST_S):
             self.drop()
 
@@ -215,7 +219,7 @@ class BoundedConnection(HttpToolsProtocol):
                 self._decline_upgrade(piece[upgrade.args[0] :])
             except HttpParserError:
                 self.refuse(400, "Invalid HTTP request received.")
-            if self._in_body and self._part_bytes > BODY_BYTES:
+            if self._in_body and self._part_bytes > BODY_BYTES and not self.is_upload():
                 self.refuse(413, f"a body may have {BODY_BYTES} bytes at most, with its trailers")
             elif (not self._in_body and self._part_bytes >= _HEAD_BYTES) or len(
                 self.headers or ()

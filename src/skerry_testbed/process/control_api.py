@@ -20,7 +20,7 @@ from fastapi import Depends, FastAPI, HTTPException, Path, Request, Response
 from fastapi.responses import JSONResponse, PlainTextResponse
 from msgspec.structs import replace
 
-from skerry.http_server import new_app, problem, read_body
+from skerry.http_server import BoundedConnection, new_app, problem, read_body
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.node_names import NodeId, id_of, kind_of, name_of
 from skerry_testbed.machine.run_context import RunContext
@@ -44,6 +44,11 @@ class FleetControl(Protocol):
     async def receive_history(self, machine: int, archive: AsyncIterator[bytes]) -> None: ...
 
     def note_failure(self, machine: int, reason: str) -> None: ...
+
+
+class ControlConnection(BoundedConnection):
+    def is_upload(self) -> bool:
+        return self._in_body and self.url.startswith(b"/v1/histories/")
 
 
 def control_app(run_context: RunContext, fleet: FleetControl) -> FastAPI:

@@ -29,7 +29,7 @@ from skerry_testbed.machine.addresses import Port
 from skerry_testbed.machine.child_process import IpcStream
 from skerry_testbed.machine.run_context import RunContext, bind_tcp
 from skerry_testbed.process import world_rpc
-from skerry_testbed.process.control_api import control_app
+from skerry_testbed.process.control_api import ControlConnection, control_app
 from skerry_testbed.process.helper_processes import Supervisor
 from skerry_testbed.process.load_http import HttpSender
 from skerry_testbed.process.progress import Progress
@@ -85,7 +85,7 @@ class Coordinator:
         for number in (signal.SIGINT, signal.SIGTERM):
             loop.add_signal_handler(number, setattr, self, "_interrupted", True)
         listener = bind_tcp(self._run_context.machines.own(Port.CONTROL))
-        server = HttpServer(control_app(self._run_context, self), listener)
+        server = HttpServer(control_app(self._run_context, self), listener, ControlConnection)
         try:
             await self._until(lambda: self._fleet_status is not None)
             if self._interrupted:
