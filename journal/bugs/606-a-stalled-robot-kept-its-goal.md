@@ -13,7 +13,7 @@ It leaves a goal that has nothing to fetch for the nearest that has, or for a ch
 `test_a_stalled_robot_leaves_a_goal_that_has_nothing_to_fetch_and_claims_nothing` in `tests/auction/test_stories.py`, which was seen to fail without the fix. The tester's script passes too.
 
 ## Cost
-It waits before an obstacle for as long as that belt has a parcel, as it did before 586.
+None. What it left was [bug 616](616-a-stalled-robot-waited-for-a-listed-parcel.md).
 
 ## What was tried and failed
 Nothing.

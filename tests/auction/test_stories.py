@@ -525,3 +525,19 @@ def test_a_stalled_robot_leaves_a_goal_that_has_nothing_to_fetch_and_claims_noth
     rig.offer("b", at=OTHER_INDUCT)
     rig.run(10)
     assert (rig.agreed(), robot.participant.goal) == ({}, OTHER_INDUCT)
+
+
+def test_it_also_tries_another_goal_while_its_own_still_has_a_parcel() -> None:
+    """Bug 616."""
+    rig = hall(2, halted=False)
+    rig.station(OTHER_INDUCT)
+    rig.offer("a")
+    rig.run(1)
+    robot = rig.members[0]
+    robot.participant.on_availability(Availability(2, 1.0, 2, 0.0, True, True, stalled=True), robot.now)
+    rig.offer("b", at=OTHER_INDUCT)
+    goals = []
+    for _ in range(3):
+        rig.run(25)
+        goals.append(robot.participant.goal)
+    assert (rig.agreed(), goals) == ({}, [INDUCT, OTHER_INDUCT, INDUCT])

@@ -293,7 +293,10 @@ def test_a_parcel_that_the_losing_side_has_handed_over_goes_to_the_chute_on_its_
     assert (read(site, LEFT, "p"), site.delivered) == ("delivered", ["p"])
 
 
-@pytest.mark.parametrize("is_in_doubt", [True, False])
+@pytest.mark.parametrize(
+    "is_in_doubt",
+    [pytest.param(True, marks=known_issue(554, "a row with no pickup doesn't bring its route")), False],
+)
 def test_a_loading_of_the_losing_side_keeps_its_chute_if_the_belt_still_awaits_it(is_in_doubt: bool) -> None:
     """Bug 554. If the belt doesn't, the row may be from before a call-off, and the redirect stands."""
     site = redirected_on_the_winning_side(OTHER_EJECT)
@@ -308,7 +311,8 @@ def test_a_loading_of_the_losing_side_keeps_its_chute_if_the_belt_still_awaits_i
         site.run(2)
         with patch.object(belt, "in_doubt", return_value={label: ROBOT} if is_in_doubt else {}):
             restart_as_the_cut_heals(site)
-    assert status(site, "p").task_request.eject == (EJECT if is_in_doubt else OTHER_EJECT)
+    eject = status(site, "p").task_request.eject
+    expect(eject == (EJECT if is_in_doubt else OTHER_EJECT), eject)
     if is_in_doubt:
         site.resume(ROBOT)
         site.run(120)

@@ -227,13 +227,12 @@ def corrects(row: Row, known: Row, *, owner_is_retired: bool) -> bool:
     return kind is OutcomeKind.DELIVERED or knew_the_trip
 
 
-def route_taken(row: Row, known: Row, *, is_loading: bool = False) -> Route:
+def route_taken(row: Row, known: Row) -> Route:
     """A parcel that the other side has handed over has that side's label, whatever this side has redirected.
 
-    So may one that it was loading. A pickup with no carrier was only inferred from a scan, and says nothing
-    of the label.
+    A pickup with no carrier was only inferred from a scan, and says nothing of the label.
     """
-    has_left_there = (row.picked or is_loading) and row.carrier != NOBODY and known.carrier == NOBODY
+    has_left_there = row.picked and row.carrier != NOBODY and known.carrier == NOBODY
     if row.eject != known.eject and (has_left_there or row.end.kind is OutcomeKind.DELIVERED):
         return Route(max(row.route.version, known.route.version) + 1, row.eject)
     return row.route

@@ -23,7 +23,7 @@ from skerry.ledger.local_replicas import LocalReplicas
 from skerry.ledger.placement import EVERYWHERE
 from skerry.ledger.replica import Replica
 from skerry.ledger.state_transfer import in_batches
-from skerry.model.ledger_rows import OutcomeKind, Route, Row, RowOutcome
+from skerry.model.ledger_rows import OutcomeKind, Row, RowOutcome
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.net.wire.messages import SetAside, SetAsideTaken, Wire
 
@@ -109,7 +109,7 @@ def take_back(held: HeldLedger, offer: SetAside) -> bool:
     for row in offer.rows:
         is_forked = last_shared is not None and row.serial > min(last_shared, ledger.header.horizon - 1)
         if known := ledger.rows.get(row.task):
-            _correct(ledger, known, row, may_differ=last_shared is not None, is_loading=held.is_loading(row))
+            _correct(ledger, known, row, may_differ=last_shared is not None)
         elif is_forked and not (row_of_same_request(ledger, row) or was_taken(ledger, row.task)):
             _add(ledger, row, sequencer.position)
         if is_forked and row_of_same_request(ledger, row):
@@ -126,7 +126,7 @@ def _add(ledger: Replica, row: Row, serial: int) -> None:
     ledger.write(replace(row, serial=serial, end=end, renewed=0))
 
 
-def _correct(ledger: Replica, known: Row, row: Row, *, may_differ: bool, is_loading: bool) -> None:
+def _correct(ledger: Replica, known: Row, row: Row, *, may_differ: bool) -> None:
     """A delivery is always true. Any other outcome may never have been committed, and is false if this side
     has given the parcel to another carrier."""
     may_go_on = may_differ and known.carrier in (NOBODY, row.carrier)
@@ -137,12 +137,12 @@ def _correct(ledger: Replica, known: Row, row: Row, *, may_differ: bool, is_load
         end, route = row.end._replace(cursor=0), route_taken(row, known)
         ledger.write(replace(row, serial=known.serial, end=end, route=route, renewed=0))
     elif may_go_on and known.open:
-        ledger.write(_with_changes_of(row, known, route_taken(row, known, is_loading=is_loading)))
+        ledger.write(_with_changes_of(row, known))
 
 
-def _with_changes_of(row: Row, known: Row, route: Route) -> Row:
+def _with_changes_of(row: Row, known: Row) -> Row:
     """What clients and robots have done to an open task. If both sides changed one thing, the join picks."""
-    changed = replace(known, route=route, priority=row.priority, permits=row.permits)
+    changed = replace(known, route=route_taken(row, known), priority=row.priority, permits=row.permits)
     if not row.picked:  # a loading may have been called off since, and the belt knows of one that was not
         return changed
     trip = replace(changed, carrier=row.carrier, speed_m_s=row.speed_m_s)
