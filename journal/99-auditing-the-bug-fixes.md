@@ -1,6 +1,6 @@
 # 99. Auditing the bug fixes, and what they cost
 
-`python -m audit.site` was run nine times against [the list of promises](../audit/PROMISES.md), each time by somebody who had written none of the fixes.
+`python -m audit.site` was run twelve times against [the list of promises](../audit/PROMISES.md), each time by somebody who had written none of the fixes.
 Stories were added between the runs, so the counts are not of the same cases.
 
 | | commit | sites | requests | promises broken, of 64 that it judges |
@@ -9,7 +9,7 @@ Stories were added between the runs, so the counts are not of the same cases.
 | second | 82b5f1a and 2fab046 | 96 | 110,133 | 14 |
 | third | efcca47 | 66 | 89,947 | 4 |
 
-These are the failed cases of each promise that had one in the first three. The [fourth](#the-fourth-run), the [fifth](#the-fifth-run), the [sixth](#the-sixth-run), the [seventh](#the-seventh-run-2027-01-06), the [eighth](#the-eighth-run-2027-01-06) and the [ninth](#the-ninth-run-2027-01-06) are below. B14 is not judged on such a site, and B4, B15 and S5 only from the seventh on.
+These are the failed cases of each promise that had one in the first three. The [fourth](#the-fourth-run), the [fifth](#the-fifth-run), the [sixth](#the-sixth-run), the [seventh](#the-seventh-run-2027-01-06), the [eighth](#the-eighth-run-2027-01-06), the [ninth](#the-ninth-run-2027-01-06), the [tenth](#the-tenth-run-2027-01-06), the [eleventh](#the-eleventh-run-2027-01-06) and the [twelfth](#the-twelfth-run-2027-01-06) are below. B14 is not judged on such a site, and B4, B15 and S5 only from the seventh on.
 
 | promise | first | second | third | cases judged in the third |
 | --- | --- | --- | --- | --- |
@@ -245,6 +245,59 @@ There was time for 86 of the 113 stories. Those left out are mostly about outage
 - **R2 was too strict, and is mended.** `judge.holds` alone would have excused every mirror of a site that has grown, so it now also counts a station that listed the ledger before and after the read. That makes B1 stricter too. Only unit tests show the excuse, since `pruning-under-faults` passed without it this time.
 - **`shrink`** waits for a `waiting` of 0, and no longer takes null for that.
 - **The mend of `restored-to-a-held-loading` is sound.** Its pause only gives the drain the time to spread that O1 allows, and the robot is barred from the drain on. The story still fails O1 on commit 7d541f47, which lacks the fix of 427. That site is not counted.
+
+## The eleventh run, 2027-01-06
+It judged commit 760722e9: 220 sites that began with 1 to 10 induct stations, 578,118 requests and 12,873 saved tasks. The machine was busy, and the audit's own timer stalled once.
+All 117 stories ran, with seeds from 9000 up. Four were new: `disks-report-errors`, `slow-docks`, `stations-replaced-in-turn` and `fork-with-repeats-at-the-heal`. Of the 67 promises that it judges, 23 had a failed case. No failure was traced to a new bug.
+
+| promise | failed | of | cause, and its story |
+| --- | --- | --- | --- |
+| B3, C12, B11, C8 | 1, 1, 3 and 1 | 8,765, 16,971, 14,617 and 25,611 | 79, `lone-station-restored` and `lone-station-restored-to-a-hold` |
+| S5, C7 | 1 and 1 | 205 and 89 | 341, `false-rejection-after-a-crash` |
+| C14 | 10 | 51 | 382 (8); 6, `fork-with-a-parcel-on-its-way` (2) |
+| C16 | 21 | 107,214 | 275 |
+| B2, C23 | 8 and 2 | 12,392 and 3,034 | 373: two of three eject stations lost their disks in a power cut, in `random-faults` on one station and `late-datagrams` on two |
+| C21, C25 | 134 and 7 | 19,573 and 116,546 | 373 (111 and 4); the story's, `two-disks-of-three` (23 and 3) |
+| C19, C22, S1, S2, R1 | 58, 50, 20, 71 and 33 | 9,976, 228,646, 3,827, 11,732 and 6,578 | a bad request got 503: 225, `slow-disks` (7); 373 (all the others) |
+| B5, B6 | 122 and 16 | 28,179 and 21,389 | 225, `slow-disks` (23 and 16); a starved machine (99 of B5) |
+| C5, O14 | 14 and 3 | 7,148 and 23,857 | the check's, `late-datagrams`, `disks-report-errors` and `slow-docks` |
+| B15 | 1 | 3 | the story's, `crawling-fleet` |
+| B10 | 151 | 19,837 | made up of those above |
+
+Four faults of the audit showed, and none has been mended.
+
+- **B5 counts a station from its `started`,** which it logs before it builds its API. On a starved machine that takes 2 to 4 s. Not every laggard had just started, and for those starvation is only the likely cause.
+- **C5 takes a parcel for gone too soon.** It adds the time before a kill to the time after `started`, counts time in which the disks fail, and allows only 0.5 s for news.
+- **`two-disks-of-three` accepts a loss only within 15 s of the start.** A slower start leaves `lost` standing.
+- **In `crawling-fleet`, robots end their first cell and bid again** 2 s before the standstill begins. That is inferred from the times.
+
+Three sites of `stations-replaced-in-turn` could not be set up, since a plan was refused as unsafe while the story was being written. They are counted.
+
+## The twelfth run, 2027-01-06
+It judged commit e7a05640: 117 sites that began with 1 to 10 induct stations, 181,791 requests and 3,576 saved tasks. Each story ran once, with its own seed from 9602 to 9718 and `--seconds 120`. No check or story was changed, and every site could be set up.
+The machine was overloaded at first, with over five threads a core, though the audit's own timer never stalled. Of the 67 promises that it judges, 19 had a failed case: 17 through open bugs, and 2 only through the audit. No task was lost.
+The last column of [the list](../audit/PROMISES.md) has every count.
+
+| promise | failed | of | cause, and its story |
+| --- | --- | --- | --- |
+| B3, C12, B11 | 1, 1 and 5 | 2,449, 4,780 and 5,104 | 79, `lone-station-restored`; one of B11 is that of C8 |
+| C8, O5 | 2 and 1 | 7,152 and 74 | 6, `accept-loss` (1 and 1); 79, `lone-station-restored-to-a-hold` (1) |
+| S5, C7 | 1 and 1 | 241 and 34 | 341, `false-rejection-after-a-crash` |
+| C14 | 8 | 25 | 382, `kills-in-confirming` (3), `belt-forgets` (2), `kills-in-loading` (1) and `full-disks-in-transfers` (1); 6, `fork-with-a-parcel-on-its-way` (1) |
+| C16 | 13 | 44,383 | 275 (12); 6, `accept-loss` (1) |
+| B5, B6 | 68 and 29 | 6,748 and 5,159 | 225, `slow-disks` (60 and 29); the check's, `kills-in-changes` (8 of B5) |
+| C19, C22, S1, S2, R1 | 4, 3, 3, 8 and 4 | 661, 36,793, 291, 670 and 551 | 225 too: a bad request got the 503 of a stalled station, and not its 4xx |
+| C5 | 1 | 1,056 | the check's, `several-berths` |
+| C25 | 1 | 47,676 | the story's, `two-disks-of-three` |
+| B10 | 5 | 4,695 | 79 (2); 6 (1); 341 (1); that of C5 (1) |
+
+- **A task that was cancelled behind the cut read `waiting` after the heal,** as the rows of the written-off were taken back. The stream said `cancelled` 0.6 s later. That is bug 6, though the README doesn't name this form.
+  The likely cause is in `induct/salvage.py`: a written-off mirror that has not seen the cancel committed offers the open row, and that is taken and served before the owner's.
+  Eight further sites of that story did not show it. With four cancels and a faster reader it showed in 1 site of 6, and in none of 4 that waited 5 s before the heal. None of those sites is counted.
+- **The three faults of the audit are those of the eleventh run, and the records show them.** In B5, the one station that lagged logged nothing for 3.6 s after `started`. In C5, the station noted a pickup 0.9 s after the lift's end, just as it answered 429.
+  In C25, the station took 15.6 s to start, so its loss was accepted only in the next round. That starvation made all three so slow is inferred from the machine's load.
+- **The cases of 382 are known by the moment of the kill,** since the records don't hold the dock's messages.
+- **No site met bug 373 this time.** That is the seeds' doing: it is still open.
 
 ## Fresh fuzz seeds at f6a3745
 `skerry fuzz --first 7100000 --seeds 1200` ran 2,100 cases, and 2,099 passed. Seed 7100992 had tasks open at its deadline, and they all end if it is run on.
