@@ -315,3 +315,14 @@ real-burst.toml with seed 101 and `--drain 15`, as real processes on a quiet mac
 
 One of the later runs missed the target of 1 s, and three runs can't tell whether that is the fixes' doing. The drain was too short for a belt wait p99 in half of the runs. real-peak.toml has not been measured again.
 Emulated runs have no stand-in drivers, and leave out the count file's sync, so see [bug 12](bugs/12-delivered-but-still-on-the-robot.md) for what a transfer costs. [The changelog](../CHANGELOG.md) has each cost in availability.
+
+## The fleet audit and whole machines, 2027-01-06
+These ran at 7281e598 on a busy machine, once each.
+
+- **`python -m audit scenarios/real-peak.toml --seed 41`** exited with 3. Two of 284 cases of promise 3 were late while the machine was starved, and no other check failed.
+- **`python -m audit scenarios/chaos.toml`** exited with 1. One task of 1,255 was still overdue when the audit's 420 s were over. Its carrier had died and its station had restarted, and the wait that docs/ledger.md gives for that would have ended about 80 s later.
+  That is computed, and was not seen. No other check failed.
+- **Six machines in network namespaces,** with 150 robots, had two power losses, a pause and a split. `skerry gather` of all their folders found every promise kept. The run's own verdict was wrong, which is bugs 614 and 615.
+- **On two cores,** a fresh clone passed `make demo` and `make test`, the latter in 26 minutes. The README's examples worked as written.
+
+Before that, at 760722e9, a tester upgraded 36 sites from 17072dd. All 2,929 tasks were kept.
