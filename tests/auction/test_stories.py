@@ -541,3 +541,19 @@ def test_it_also_tries_another_goal_while_its_own_still_has_a_parcel() -> None:
         rig.run(25)
         goals.append(robot.participant.goal)
     assert (rig.agreed(), goals) == ({}, [INDUCT, OTHER_INDUCT, INDUCT])
+
+
+@known_issue(618, "a robot forgets where it stalled as soon as it moves")
+def test_one_that_gets_free_does_not_turn_straight_back_to_where_it_stalled() -> None:
+    rig = hall(2, halted=False)
+    rig.station(OTHER_INDUCT)
+    rig.offer("a")
+    rig.run(1)
+    robot = rig.members[0]
+    robot.participant.on_availability(Availability(2, 1.0, 2, 0.0, True, True, stalled=True), robot.now)
+    rig.offer("b", at=OTHER_INDUCT)
+    rig.run(40)
+    assert robot.participant.goal == OTHER_INDUCT
+    rig.place(0, 3, halted=False)
+    rig.run(3)
+    expect(robot.participant.goal == OTHER_INDUCT, "it is bound for the blocked berth again")

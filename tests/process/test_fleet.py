@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
@@ -224,3 +225,15 @@ def test_a_machine_hands_in_a_history_of_any_size(tmp_path: Path) -> None:
         for place, one in enumerate((first, second)):
             (one.out / f"machine-{place}/history/padding").write_bytes(os.urandom(2_000_000))
         assert (first.finish(), second.finish()) == (0, 0)
+
+
+def test_but_a_strangers_upload_is_cut_off(tmp_path: Path) -> None:
+    """Bug 617."""
+    with Command("up", scenario_in(tmp_path), tmp_path / "out") as fleet:
+        url = httpx.URL(fleet.endpoints["control"])
+        with socket.create_connection((url.host, url.port or 80), timeout=30) as stranger:
+            head = b"PUT /v1/histories/1 HTTP/1.1\r\nHost: x\r\nContent-Length: 9000000\r\n\r\n"
+            with suppress(ConnectionError):
+                stranger.sendall(head + bytes(100_000))
+                while stranger.recv(4096):
+                    pass

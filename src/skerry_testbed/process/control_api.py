@@ -47,8 +47,16 @@ class FleetControl(Protocol):
 
 
 class ControlConnection(BoundedConnection):
+    """It looks at the token itself, since a body can arrive before the application has seen the head."""
+
+    def __init__(self, token: str, host: str, **arguments: Any) -> None:
+        super().__init__(host, **arguments)
+        self._authorization = f"Bearer {token}".encode()
+
     def is_upload(self) -> bool:
-        return self._in_body and self.url.startswith(b"/v1/histories/")
+        if not (self._in_body and self.url.startswith(b"/v1/histories/")):
+            return False
+        return hmac.compare_digest(dict(self.headers).get(b"authorization", b""), self._authorization)
 
 
 def control_app(run_context: RunContext, fleet: FleetControl) -> FastAPI:

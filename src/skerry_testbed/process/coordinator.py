@@ -15,6 +15,7 @@ import time
 from collections import deque
 from collections.abc import AsyncIterator, Callable
 from contextlib import suppress
+from functools import partial
 
 import aiohttp
 
@@ -85,7 +86,8 @@ class Coordinator:
         for number in (signal.SIGINT, signal.SIGTERM):
             loop.add_signal_handler(number, setattr, self, "_interrupted", True)
         listener = bind_tcp(self._run_context.machines.own(Port.CONTROL))
-        server = HttpServer(control_app(self._run_context, self), listener, ControlConnection)
+        connection = partial(ControlConnection, self._run_context.machines.token)
+        server = HttpServer(control_app(self._run_context, self), listener, connection)
         try:
             await self._until(lambda: self._fleet_status is not None)
             if self._interrupted:
