@@ -16,7 +16,7 @@ from itertools import accumulate
 from pathlib import Path
 from statistics import fmean, median
 
-from skerry.induct.refusals import LATE_S
+from skerry.induct.saving.refusals import LATE_S
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry_testbed.checker.evidence.parcels import Parcel, parcels_of
 from skerry_testbed.checker.metrics.allocation import ParcelMetrics

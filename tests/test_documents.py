@@ -22,7 +22,7 @@ def anchors(document: Path) -> set[str]:
 
 
 def dead_ends(text: str, document: Path) -> list[str]:
-    """A path outside a link may leave out its first folders, as in `induct/handover.py`."""
+    """A path outside a link may leave out its first folders, as in `induct/loading/handover.py`."""
     dead = []
     for path, anchor in LINK.findall(text):
         target = document.parent / path if path else document

@@ -10,7 +10,7 @@ import pytest
 
 from benchmarks.soak import DIGESTS, PAGES, Soak
 from skerry.eject.receipt_store import ReceiptStore
-from skerry.induct.refusals import Refusals
+from skerry.induct.saving.refusals import Refusals
 from skerry.ledger.sequencer import Sequencer
 from skerry.model.ports import NodeContext
 from skerry.robot import RobotNode

@@ -9,11 +9,11 @@ from click.testing import CliRunner
 
 from skerry.auction import STRATEGY
 from skerry.cli import skerry
-from skerry.induct.handover import HandoverControl
-from skerry.induct.quorum_read import Evidence
-from skerry.induct.refusals import Refusals
-from skerry.induct.request_stamps import Stamps
-from skerry.induct.robot_drains import RobotDrains
+from skerry.induct.loading.handover import HandoverControl
+from skerry.induct.requests.request_stamps import Stamps
+from skerry.induct.roles.quorum_read import Evidence
+from skerry.induct.saving.refusals import Refusals
+from skerry.induct.service.robot_drains import RobotDrains
 from skerry.model.requests import TaskListing
 from skerry.model.tasks import BARE, TaskResponse
 from skerry_testbed.fuzz import run_trial

@@ -9,10 +9,10 @@ import pytest
 from skerry.auction import STRATEGY
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.gossip.broadcast import Gossip
-from skerry.induct.handover import HandoverControl
-from skerry.induct.intake import Intake
-from skerry.induct.request_handler import RequestHandler
-from skerry.induct.request_stamps import Stamps
+from skerry.induct.loading.handover import HandoverControl
+from skerry.induct.requests.request_handler import RequestHandler
+from skerry.induct.requests.request_stamps import Stamps
+from skerry.induct.saving.intake import Intake
 from skerry.ledger.generation_proposer import Proposer
 from skerry.ledger.replica import Replica
 from skerry.ledger.replication import Commits

@@ -4,7 +4,7 @@ import math
 
 import pytest
 
-from skerry.induct import refusals
+from skerry.induct.saving import refusals
 from skerry.model.requests import Query
 from skerry.model.tasks import BARE, NO_STAMP, NOT_SAVED_SO_FAR, StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite, on_time

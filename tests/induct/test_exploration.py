@@ -13,8 +13,8 @@ from pathlib import Path
 
 import pytest
 
-from skerry.induct.handover import HandoverControl, _Parcel
-from skerry.induct.overdue import OverdueTracker
+from skerry.induct.loading.handover import HandoverControl, _Parcel
+from skerry.induct.outcomes.overdue import OverdueTracker
 from skerry.ledger.generation_proposer import Proposer
 from skerry.ledger.replica import Replica
 from skerry.ledger.replication import Commits

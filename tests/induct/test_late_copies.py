@@ -2,7 +2,7 @@
 
 import pytest
 
-from skerry.induct import request_stamps
+from skerry.induct.requests import request_stamps
 from skerry.model.tasks import NO_STAMP, StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, SECOND, FakeSite
 from tests.induct.fakes import DiskFate

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from skerry.induct.plan_confirmation import PlanConfirmation
+from skerry.induct.membership.plan_confirmation import PlanConfirmation
 from skerry.model.node_names import Kind
 
 

@@ -5,7 +5,7 @@ from unittest.mock import patch
 
 import pytest
 
-from skerry.induct.service_registry import ServiceRegistry
+from skerry.induct.service.service_registry import ServiceRegistry
 from skerry.ledger.generation_acceptor import Acceptor
 from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, FakeSite

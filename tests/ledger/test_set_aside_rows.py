@@ -6,8 +6,8 @@ from unittest.mock import Mock, patch
 import pytest
 from msgspec.structs import replace
 
-from skerry.induct import salvage
-from skerry.induct.handover import HandoverControl
+from skerry.induct.loading.handover import HandoverControl
+from skerry.induct.membership import salvage
 from skerry.model.ledger_rows import OutcomeKind, Route, Row, RowOutcome, Terms
 from skerry.model.ports import Transfer
 from skerry.model.tasks import StatusCode, TaskRequest, TaskStatus

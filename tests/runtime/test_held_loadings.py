@@ -8,7 +8,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from skerry.induct.robot_drains import quorum_size, read_size
+from skerry.induct.service.robot_drains import quorum_size, read_size
 from skerry.ledger.quorum import LOST_DISKS_BORNE
 from skerry.model.ledger_rows import Row, Terms
 from skerry.model.node_names import NOBODY

@@ -6,7 +6,7 @@ from unittest.mock import patch
 import pytest
 from msgspec.structs import replace
 
-from skerry.induct.station_retirement import LedgerCensus
+from skerry.induct.membership.station_retirement import LedgerCensus
 from skerry.model.ledger_rows import ServiceMode
 from skerry.model.tasks import StatusCode, TaskRequest
 from skerry.net.authenticated_channel import Channel

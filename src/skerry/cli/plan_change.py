@@ -3,7 +3,7 @@
     survey    ask the stations which plan they hold                            `site_plan/rollout.py`
     review    refuse what is stale or unsafe                                   `admin/plan_review.py`
     confirm   ask the operator; then survey and review again
-    retire    have the stations retire each induct station that is to leave    `induct/station_retirement.py`
+    retire    have the stations retire each induct station that is to leave    `induct/membership/`
     agree     have a majority of the induct stations choose the plan           `site_plan/plan_vote.py`
     publish   write it into the folder, and give it to every station
 
@@ -230,8 +230,8 @@ class SiteChange:
 
 def _could_allow_what_was_revoked(plan: SitePlan, lacking: Sequence[str]) -> list[str]:
     """Of the stations that lack the plan. An induct station may be running behind a cut, and a majority of
-    the eject stations would confirm an old plan (`induct/plan_confirmation.py`). So would most of an earlier
-    plan's, if that was on one or two hosts and others got new disks (`ledger/witnesses.py`)."""
+    the eject stations would confirm an old plan (`induct/membership/plan_confirmation.py`). So would most of
+    an earlier plan's, if that was on one or two hosts and others got new disks (`ledger/witnesses.py`)."""
     inducts, ejects = ({*map(name_of, plan.existing(kind))} for kind in (Kind.INDUCT, Kind.EJECT))
     lacking = [name for name in lacking if id_of(name) in plan.stations_at_last_revocation()]
     ejects_count = len(ejects.intersection(lacking)) >= majority(len(ejects))

@@ -1,6 +1,6 @@
 """Requests to the induct stations. It keeps a client's side of the contract: it repeats what is unknown.
 
-Every request names its station, and has the last stamp that this station gave (see `induct.request_stamps`).
+Every request names its station, and has the last stamp that this station gave (see `request_stamps.py`).
 So it acts nowhere else, and a late copy changes nothing once that station has answered a repeat of it.
 
 Until then the write is *in doubt* at that station: it may have acted, or may yet. No other station's refusal

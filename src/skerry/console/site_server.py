@@ -5,7 +5,7 @@ they decide whether it is strong enough. To look, a visitor needs any token that
 the browser is on the console's own machine.
 
 The console passes the station's stamp to the page and back, and never repeats a command itself. So a command
-that was held up on either side of it is a late copy to the station (see `induct.request_stamps`).
+that was held up on either side of it is a late copy to the station (see `induct.requests.request_stamps`).
 """
 
 import asyncio

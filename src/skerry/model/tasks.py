@@ -11,7 +11,7 @@ STATION_HEADER = "Skerry-Station"
 """In a request: the station that it is meant for."""
 
 STAMP_HEADER = "Skerry-Stamp"
-"""In an answer: the station's stamp (`induct.request_stamps`). In a write: the last that its client saw."""
+"""In an answer: the station's stamp (`request_stamps.py`). In a write: the last that its client saw."""
 
 RETENTION_HEADER = "Skerry-Retention"
 """In an answer: for how many seconds the station remembers a task that has ended."""

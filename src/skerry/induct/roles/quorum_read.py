@@ -22,7 +22,7 @@ from collections.abc import Iterable
 from functools import partial
 from math import inf
 
-from skerry.induct.ledger_roles import HeldLedger
+from skerry.induct.roles.ledger_roles import HeldLedger
 from skerry.model.ledger_rows import OutcomeKind, Row
 from skerry.model.requests import OutcomeListing, TaskListing
 from skerry.model.task_id import TaskId

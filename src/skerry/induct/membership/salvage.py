@@ -20,9 +20,9 @@ from math import inf
 
 from msgspec.structs import replace
 
-from skerry.induct.ledger_roles import HeldLedger, Primary
-from skerry.induct.service_registry import ServiceRegistry
-from skerry.induct.taken_tasks import note_taken, was_taken
+from skerry.induct.roles.ledger_roles import HeldLedger, Primary
+from skerry.induct.roles.taken_tasks import note_taken, was_taken
+from skerry.induct.service.service_registry import ServiceRegistry
 from skerry.ledger.forks import Abandonment
 from skerry.ledger.generation_proposer import marked_damaged
 from skerry.ledger.local_replicas import LocalReplicas

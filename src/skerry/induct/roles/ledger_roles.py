@@ -16,14 +16,14 @@ from math import inf
 from msgspec.structs import replace
 
 from skerry.induct.config import InductConfig
-from skerry.induct.delivery import Delivery
-from skerry.induct.handover import HandoverControl
-from skerry.induct.inherited_waits import InheritedWaits, StoredWaits
-from skerry.induct.intake import Intake
-from skerry.induct.overdue import OverdueTracker
+from skerry.induct.loading.handover import HandoverControl
+from skerry.induct.outcomes.delivery import Delivery
+from skerry.induct.outcomes.inherited_waits import InheritedWaits, StoredWaits
+from skerry.induct.outcomes.overdue import OverdueTracker
 from skerry.induct.pending_requests import PendingRequests
-from skerry.induct.refusals import Refusals
-from skerry.induct.taken_tasks import note_taken
+from skerry.induct.roles.taken_tasks import note_taken
+from skerry.induct.saving.intake import Intake
+from skerry.induct.saving.refusals import Refusals
 from skerry.ledger.generation_proposer import marked_damaged
 from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer

@@ -18,9 +18,9 @@ from itertools import cycle, islice
 from math import inf
 from typing import NamedTuple
 
-from skerry.induct.pause_fence import RETIRE_S
-from skerry.induct.readiness import in_words
-from skerry.induct.service_registry import ServiceRegistry
+from skerry.induct.roles.pause_fence import RETIRE_S
+from skerry.induct.roles.readiness import in_words
+from skerry.induct.service.service_registry import ServiceRegistry
 from skerry.ledger.local_replicas import LocalReplicas
 from skerry.ledger.quorum import can_commit, commit_size
 from skerry.ledger.witnesses import first_replicas, is_regrouped

@@ -11,7 +11,7 @@ An eject station on a new disk is not heard until its plan has been vouched for 
 
 from collections.abc import Set
 
-from skerry.induct.readiness import in_words
+from skerry.induct.roles.readiness import in_words
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
 from skerry.net.wire.messages import Ping, Wire

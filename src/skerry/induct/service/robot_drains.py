@@ -20,7 +20,7 @@ from itertools import count
 from math import inf
 
 from skerry.induct.pending_requests import PendingRequests, Steps
-from skerry.induct.service_registry import ServiceRegistry
+from skerry.induct.service.service_registry import ServiceRegistry
 from skerry.ledger.local_replicas import LocalReplicas
 from skerry.ledger.quorum import LOST_DISKS_BORNE
 from skerry.model.ledger_rows import ServiceMode, ServiceState

@@ -3,10 +3,10 @@
 from collections.abc import Iterable, Mapping
 
 from skerry.induct.config import InductConfig
-from skerry.induct.ledger_roles import HeldLedger, Primary, TakingOver
-from skerry.induct.pause_fence import PauseFence
-from skerry.induct.quorum_read import GAP
-from skerry.induct.service_registry import ServiceRegistry
+from skerry.induct.roles.ledger_roles import HeldLedger, Primary, TakingOver
+from skerry.induct.roles.pause_fence import PauseFence
+from skerry.induct.roles.quorum_read import GAP
+from skerry.induct.service.service_registry import ServiceRegistry
 from skerry.ledger.local_replicas import LocalReplicas
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import Row, ServiceMode

@@ -8,9 +8,9 @@ from collections.abc import Iterator
 from itertools import count
 from math import inf
 
-from skerry.induct.ledger_roles import HeldLedger
 from skerry.induct.pending_requests import PendingRequests, Steps
-from skerry.induct.request_stamps import Stamps
+from skerry.induct.requests.request_stamps import Stamps
+from skerry.induct.roles.ledger_roles import HeldLedger
 from skerry.model.node_names import NodeId
 from skerry.model.task_id import TaskId, is_barcode
 from skerry.net.wire.messages import SaidUnknown, Wire

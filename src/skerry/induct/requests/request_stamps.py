@@ -21,7 +21,7 @@ import re
 from collections.abc import Callable
 from zlib import crc32
 
-from skerry.induct.intake import STALE
+from skerry.induct.saving.intake import STALE
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Recorder
 from skerry.model.requests import Reply

@@ -11,7 +11,7 @@ from math import inf
 
 from msgspec import DecodeError, Struct, msgpack
 
-from skerry.induct.handover import HandoverControl
+from skerry.induct.loading.handover import HandoverControl
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import Row
 from skerry.model.node_names import NodeId

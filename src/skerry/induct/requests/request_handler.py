@@ -16,16 +16,16 @@ from itertools import islice
 from msgspec.structs import replace
 
 from skerry.induct.config import InductConfig
-from skerry.induct.denials import Denials
-from skerry.induct.intake import PRIORITIES, STALE, Intake, fault_in
-from skerry.induct.ledger_roles import HeldLedger, Primary
+from skerry.induct.membership.station_retirement import LedgerCensus, Retirement
 from skerry.induct.pending_requests import PendingRequests, Steps
-from skerry.induct.quorum_read import GAP, OUT_OF_DATE, Evidence, read, unknown
-from skerry.induct.readiness import RETIRED, Readiness
-from skerry.induct.request_stamps import ACTS_WITHIN_S, Stamps, stale
-from skerry.induct.robot_drains import RobotDrains, quorum_size
-from skerry.induct.service_registry import ServiceRegistry
-from skerry.induct.station_retirement import LedgerCensus, Retirement
+from skerry.induct.requests.denials import Denials
+from skerry.induct.requests.request_stamps import ACTS_WITHIN_S, Stamps, stale
+from skerry.induct.roles.ledger_roles import HeldLedger, Primary
+from skerry.induct.roles.quorum_read import GAP, OUT_OF_DATE, Evidence, read, unknown
+from skerry.induct.roles.readiness import RETIRED, Readiness
+from skerry.induct.saving.intake import PRIORITIES, STALE, Intake, fault_in
+from skerry.induct.service.robot_drains import RobotDrains, quorum_size
+from skerry.induct.service.service_registry import ServiceRegistry
 from skerry.ledger.local_replicas import LocalReplicas
 from skerry.model.ledger_rows import LedgerHeader
 from skerry.model.node_names import NodeId, name_of

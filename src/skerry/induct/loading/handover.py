@@ -40,7 +40,7 @@ from math import inf
 from msgspec.structs import replace
 
 from skerry.induct.config import InductConfig
-from skerry.induct.robot_drains import RobotDrains
+from skerry.induct.service.robot_drains import RobotDrains
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import EPOCH_SHIFT, GIVEN_UP_ON_THE_BELT, Row
 from skerry.model.node_names import NOBODY, NodeId

@@ -35,9 +35,9 @@ from math import inf
 from msgspec.structs import replace
 
 from skerry.induct.config import InductConfig
-from skerry.induct.eject_monitor import EjectMonitor, EjectProber
-from skerry.induct.handover import HandoverControl
-from skerry.induct.inherited_waits import InheritedWaits
+from skerry.induct.loading.handover import HandoverControl
+from skerry.induct.outcomes.eject_monitor import EjectMonitor, EjectProber
+from skerry.induct.outcomes.inherited_waits import InheritedWaits
 from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
 from skerry.model import ledger_rows

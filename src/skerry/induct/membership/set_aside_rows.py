@@ -15,9 +15,9 @@ from math import inf
 
 from msgspec.structs import replace
 
-from skerry.induct.ledger_roles import HeldLedger, Primary
-from skerry.induct.salvage import corrects, note_as_taken, route_taken, row_of_same_request
-from skerry.induct.taken_tasks import was_taken
+from skerry.induct.membership.salvage import corrects, note_as_taken, route_taken, row_of_same_request
+from skerry.induct.roles.ledger_roles import HeldLedger, Primary
+from skerry.induct.roles.taken_tasks import was_taken
 from skerry.ledger.forks import Lineage
 from skerry.ledger.local_replicas import LocalReplicas
 from skerry.ledger.placement import EVERYWHERE

@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from skerry.induct.handover import HandoverControl
+from skerry.induct.loading.handover import HandoverControl
 from skerry.induct.pending_requests import PendingRequests, Steps
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import EPOCH_SHIFT, INCARNATIONS_MAX, OutcomeKind, Row, RowOutcome

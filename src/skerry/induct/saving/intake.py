@@ -14,7 +14,7 @@ from math import isfinite
 from msgspec.structs import replace
 
 from skerry.induct.config import InductConfig
-from skerry.induct.handover import HandoverControl
+from skerry.induct.loading.handover import HandoverControl
 from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
 from skerry.model.floor import Floor

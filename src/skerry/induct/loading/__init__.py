@@ -1,0 +1,1 @@
+"""The parcels on the station's belt, and their handover to robots."""

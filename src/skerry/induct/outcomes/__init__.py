@@ -1,0 +1,1 @@
+"""How a task ends once its parcel has left the belt: permits, receipts, and parcels that never arrive."""
