@@ -1,4 +1,4 @@
-"""How a test shows a bug that is still open. The README's known issues describe each, under the same number.
+"""How a test shows a bug that is still open. docs/known-issues.md describes each, under the same number.
 
 Such a test asserts the right behaviour and is expected to fail, but only at its verdict, `expect`.
 Any other failure, such as an `assert` about its set-up, is a real one. Whoever fixes the bug takes the mark

@@ -1,4 +1,4 @@
-"""The README and the tests name the same open bugs."""
+"""The page of known issues and the tests name the same open bugs."""
 
 import re
 from pathlib import Path
@@ -8,10 +8,8 @@ SOURCES = [path for path in TESTS.rglob("test_*.py") if path.name != Path(__file
 
 
 def test_the_known_issues_are_exactly_the_bugs_that_tests_are_marked_with() -> None:
-    section = (
-        (TESTS.parent / "README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
-    )
-    described = re.findall(r"^- \*\*(\d+)\. ", section, re.MULTILINE)
+    page = (TESTS.parent / "docs" / "known-issues.md").read_text()
+    described = re.findall(r"^\| (\d+) \|", page, re.MULTILINE)
     marked = {number for path in SOURCES for number in re.findall(r"known_issue\(\s*(\d+)", path.read_text())}
     assert sorted(described, key=int) == sorted(marked, key=int)
 
