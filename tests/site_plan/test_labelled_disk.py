@@ -22,6 +22,8 @@ class Table(dict):
         if self.failing:
             raise DiskError("full")
         self.update(changes)
+        for key in [key for key in changes if changes[key] is None]:
+            del self[key]
 
 
 def start(table, given, node=ME):

@@ -31,14 +31,11 @@ from msgspec import DecodeError
 from msgspec.msgpack import Decoder, Encoder
 
 from skerry.model.errors import MustStop
+from skerry.model.formats import FORMAT
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry.model.ports import WIRE_MTU, Link, NodeContext
 
 M = TypeVar("M")
-
-FORMAT = 2
-"""Of every dock and wire message. Raise it with any change that an older node would misread, or with
-any rule that holds only if all nodes keep it. Nodes of different formats don't talk, and log why."""
 
 _HEADER = struct.Struct("<HHBBQQQ")  # sender, addressee, format, kind, incarnation, ticket, counter
 _MESSAGE, _CHALLENGE, _SUPERSEDED = range(3)  # the incarnation in the last two kinds is the addressee's

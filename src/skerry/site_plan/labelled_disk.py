@@ -2,6 +2,7 @@
 
 The label is committed no later than the first entry, and a plan no later than the first entry that is written
 under it. So whatever a node finds on its disk, even on an old one, names only stations that its plan knows.
+A disk of an earlier release is migrated as it opens, in the same commit as its new label (`migration/`).
 """
 
 from collections.abc import Mapping
@@ -9,14 +10,13 @@ from contextlib import suppress
 
 from msgspec import DecodeError, Struct, msgpack
 
+from skerry import __version__, migration
 from skerry.model.errors import BadInput, MustStop
+from skerry.model.formats import FORMAT
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry.model.ports import DISK_LOST, DISK_NEW, Disk, DiskError
 from skerry.site_plan.signed_plan import SignedPlan
 from skerry.site_plan.succession import check_acceptable, needs_restart
-
-FORMAT = 1
-"""Of everything that nodes keep on their disks."""
 
 _LABEL_KEY = "site/label"
 _PLAN_KEY = "site/plan"
@@ -35,6 +35,8 @@ class _Label(Struct, frozen=True):
     site: str
     node: NodeId
     holds: str  # "state", or which piece of hardware it stands in for
+    steps: int = 0  # of the migration, that its entries have had
+    release: str = ""  # that last migrated it, or made it
 
 
 class LabelledDisk:
@@ -44,17 +46,20 @@ class LabelledDisk:
         """`lost` says that a disk which is still empty takes the place of a corrupt one."""
         self.site = site
         self._disk = disk
-        self._unwritten: dict[str, bytes] = {}
-        label, stored = _Label(FORMAT, site, node, holds), disk.load()
-        if stored:
-            _check_label(stored.get(_LABEL_KEY, b""), label)
+        self._unwritten: dict[str, bytes | None] = {}
+        label, stored = _Label(FORMAT, site, node, holds, len(migration.STEPS), __version__), disk.load()
+        found = _checked_label(stored.get(_LABEL_KEY, b""), label) if stored else None
         self.plan = SignedPlan.read(stored[_PLAN_KEY], site) if _PLAN_KEY in stored else None
-        self.ballots = [stored.get(key, b"") for key in _BALLOT_KEYS]
-        if not stored:
+        if found is None:
             self._unwritten = {DISK_LOST: b""} if lost else {}
             if kind_of(node) is Kind.EJECT and holds == "state":
                 self._unwritten[DISK_NEW] = b""
             self._write(_LABEL_KEY, msgpack.encode(label))
+        elif (found.format, found.steps) != (label.format, label.steps):
+            self._unwritten = migration.migrate(stored, node, holds, found.steps)
+            stored = _with_changes(stored, self._unwritten)
+            self._write(_LABEL_KEY, msgpack.encode(label))
+        self.ballots = [stored.get(key, b"") for key in _BALLOT_KEYS]
 
     def keep(self, plan: SignedPlan) -> None:
         if self.plan is None or self.plan.digest != plan.digest:
@@ -68,7 +73,7 @@ class LabelledDisk:
 
     def load(self) -> Mapping[str, bytes]:
         own = (_LABEL_KEY, _PLAN_KEY, *_BALLOT_KEYS)
-        stored = {**self._disk.load(), **self._unwritten}
+        stored = _with_changes(self._disk.load(), self._unwritten)
         return {key: value for key, value in stored.items() if key not in own}
 
     def commit(self, changes: Mapping[str, bytes | None]) -> None:
@@ -119,21 +124,26 @@ def keep_successor(node: NodeId, disk: LabelledDisk, running: SignedPlan, fetche
         raise PlanChanged(fetched)
 
 
-def _check_label(stored: bytes, wanted: _Label) -> None:
+def _with_changes(stored: Mapping[str, bytes], changes: Mapping[str, bytes | None]) -> dict[str, bytes]:
+    return {key: value for key, value in {**stored, **changes}.items() if value is not None}
+
+
+def _checked_label(stored: bytes, wanted: _Label) -> _Label:
     remedy = f"Give {name_of(wanted.node)} its own disk, or an empty one"
     try:
         found = msgpack.decode(stored, type=_Label)
     except (DecodeError, UnicodeDecodeError):
         raise MustStop(f"the disk has entries, but no label of a Skerry site. {remedy}") from None
-    if found.format != wanted.format:
+    if (found.format, found.steps) > (wanted.format, wanted.steps):
         raise MustStop(
-            f"the disk has format {found.format}, and this Skerry reads {wanted.format}. "
-            "Run the version that wrote it, or a later one"
+            f"the disk has format {found.format}.{found.steps}, and Skerry {wanted.release} reads up to "
+            f"{wanted.format}.{wanted.steps}. Install Skerry {found.release}, which wrote it, or a later one"
         )
     if found.site != wanted.site:
         raise MustStop(f"the disk is from site {found.site}, and this is site {wanted.site}. {remedy}")
-    if found != wanted:
+    if (found.node, found.holds) != (wanted.node, wanted.holds):
         raise MustStop(
             f"the disk holds the {found.holds} of {name_of(found.node)}, "
             f"not the {wanted.holds} of {name_of(wanted.node)}. {remedy}"
         )
+    return found

@@ -13,18 +13,23 @@ from typing import NamedTuple
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
-PLAN_MARK, BALLOT_MARK = b"skerry site plan\n\x02", b"skerry plan vote\n\x02"
+from skerry.model.formats import FORMAT
+
+PLAN_MARK, BALLOT_MARK = b"skerry site plan\n", b"skerry plan vote\n"
 """A seal begins with one of these, so that a ballot's signature is never that of a plan."""
+
+SEALED_FORMATS = range(2, FORMAT + 1)
 
 PIECE_BYTES_MAX = 1024
 PIECES_MAX = 4096
 _HASH_BYTES = 12
-_SIGNED = struct.Struct(f">{len(PLAN_MARK)}s32sQH{_HASH_BYTES + 2}s32s")
+_SIGNED = struct.Struct(f">{len(PLAN_MARK)}sB32sQH{_HASH_BYTES + 2}s32s")
 SEAL_BYTES = _SIGNED.size + 64
 
 
 class Seal(NamedTuple):
     mark: bytes
+    format: int
     signer: bytes  # a public key
     version: int  # of the plan
     room: int  # for a piece and its path, in bytes
@@ -36,16 +41,20 @@ class Seal(NamedTuple):
         return site_of(self.signer)
 
 
-def sealed(mark: bytes, contents: bytes, version: int, room: int, key: Ed25519PrivateKey) -> bytes:
+def sealed(
+    mark: bytes, contents: bytes, version: int, room: int, key: Ed25519PrivateKey, format: int = FORMAT
+) -> bytes:
     pieces, levels = _tree(contents, room, 1)
     root = root_of(b"", 0, len(pieces), _path(levels, 0))
-    signed = _SIGNED.pack(mark, key.public_key().public_bytes_raw(), version, room, root, _hash_all(contents))
+    signer = key.public_key().public_bytes_raw()
+    signed = _SIGNED.pack(mark, format, signer, version, room, root, _hash_all(contents))
     return signed + key.sign(signed) + contents
 
 
 def is_sealed(data: bytes) -> bool:
-    """An earlier release made no seals. This checks no signature."""
-    return data.startswith((PLAN_MARK, BALLOT_MARK)) and len(data) >= SEAL_BYTES
+    """This checks no signature."""
+    is_marked = data.startswith((PLAN_MARK, BALLOT_MARK)) and len(data) >= SEAL_BYTES
+    return is_marked and data[len(PLAN_MARK)] in SEALED_FORMATS
 
 
 def seal_of(data: bytes) -> Seal:

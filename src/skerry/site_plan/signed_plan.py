@@ -17,16 +17,15 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from msgspec import DecodeError, Meta, Struct, msgpack
 from numpy.typing import NDArray
 
+from skerry import __version__
 from skerry.model.api_tokens import ApiToken
 from skerry.model.equipment import Equipment
 from skerry.model.errors import BadInput
 from skerry.model.floor import Cell, Floor
+from skerry.model.formats import FORMAT, PROTOCOL_LEVEL
 from skerry.model.node_names import Kind, NodeId, kind_of, number_of
 from skerry.site_plan import seal
 from skerry.site_plan.seal import site_of
-
-FORMAT = 2
-"""Of a signed plan. A field may be added without raising it, since readers skip what they don't know."""
 
 _MAGIC = b"skerry site plan\n"
 _KEY_BYTES = 32
@@ -124,6 +123,7 @@ class SitePlan(Struct, frozen=True, kw_only=True):
     revoked: tuple[bytes, ...] = ()  # a hash of each token and node's key that the site has ever given up
     revoked_at: tuple[NodeId, ...] = ()  # see `stations_at_last_revocation`
     format: int = 1  # an earlier release's ballot must be signed as that release would have signed it
+    protocol_level: int = 1  # see `model/formats.py`
 
     def identity(self) -> tuple[int, bytes]:
         """Its version, and a hash that tells it from any other plan of that version."""
@@ -172,6 +172,12 @@ class SitePlan(Struct, frozen=True, kw_only=True):
         )
 
 
+class _Level(Struct):
+    """What can be read of any plan, whatever its level has added."""
+
+    protocol_level: int = 1
+
+
 @dataclass(frozen=True, slots=True)
 class SignedPlan:
     """Its bytes are a seal, which begins with the magic line and the format, and the compressed plan.
@@ -201,9 +207,8 @@ class SignedPlan:
     def sign_body(cls, body: bytes, key: Ed25519PrivateKey) -> "SignedPlan":
         """The same body always gives the same bytes, whoever signs it."""
         if (plan := read_body(body)).format > 1:
-            return cls.read(
-                seal.sealed(seal.PLAN_MARK, body, plan.version, plan.settings.radio.piece_room, key)
-            )
+            room = plan.settings.radio.piece_room
+            return cls.read(seal.sealed(seal.PLAN_MARK, body, plan.version, room, key, plan.format))
         head = _MAGIC + bytes([1])
         return cls.read(head + key.public_key().public_bytes_raw() + key.sign(head + body) + body)
 
@@ -213,8 +218,8 @@ class SignedPlan:
         key_at = len(_MAGIC) + 1
         if not data.startswith(_MAGIC) or len(data) < _BODY_AT:
             raise BadInput("not a site plan: expected the site.plan that `skerry init` wrote")
-        if data[key_at - 1] not in (1, FORMAT):
-            raise BadInput(f"has format {data[key_at - 1]}, and this Skerry reads {FORMAT}: upgrade Skerry")
+        if not 1 <= data[key_at - 1] <= FORMAT:
+            raise _too_new("format", data[key_at - 1], FORMAT)
         signer = data[key_at:][:_KEY_BYTES]
         if site not in (None, site_of(signer)):
             raise BadInput(f"is a plan of site {site_of(signer)}, not of {site}: use that site's site.plan")
@@ -236,9 +241,16 @@ def _body_in_format_1(data: bytes) -> bytes | None:
 def read_body(body: bytes) -> SitePlan:
     """Only for bytes whose signature has been checked."""
     try:
-        return msgpack.decode(zlib.decompress(body), type=SitePlan)
+        packed = zlib.decompress(body)
+        if (level := msgpack.decode(packed, type=_Level).protocol_level) > PROTOCOL_LEVEL:
+            raise _too_new("protocol level", level, PROTOCOL_LEVEL)
+        return msgpack.decode(packed, type=SitePlan)
     except (DecodeError, zlib.error) as error:
         raise BadInput(f"is signed, but this Skerry can't read it ({error}): upgrade Skerry") from None
+
+
+def _too_new(what: str, found: int, known: int) -> BadInput:
+    return BadInput(f"has {what} {found}, and Skerry {__version__} reads up to {known}: upgrade Skerry")
 
 
 def digest_of(data: bytes) -> bytes:

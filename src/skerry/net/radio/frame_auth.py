@@ -13,9 +13,10 @@ from functools import lru_cache
 from hashlib import blake2b
 from hmac import compare_digest
 
+from skerry.model.formats import FORMAT
 from skerry.model.node_names import NodeId
 
-_FORMAT = b"skerry radio 2"  # it goes into the key, so nodes of different formats don't hear each other
+_FORMAT = b"skerry radio %d" % FORMAT  # it goes into the key, so other formats are not heard
 _HEAD_BYTES = 8
 _TAG_BYTES = 8
 OVERHEAD_BYTES = _HEAD_BYTES + _TAG_BYTES

@@ -1,0 +1,30 @@
+"""The one migration, which brings a disk of an earlier release up to date as it opens.
+
+It is a list of *steps*. A step changes a copy of the disk's entries in memory, and does no I/O. The disk's
+label counts the steps that it has had (`site_plan/labelled_disk.py`), and the new count is committed together
+with all that the steps changed. So after a crash a disk is either untouched or wholly migrated, and no step
+runs twice. Code outside this package sees only today's entries.
+
+A step is needed only where a new field's default would be wrong for old data. It keeps three rules:
+
+- It goes at the end of `STEPS`, and is never moved or deleted, since disks remember only the count.
+- It reads entries as plain MessagePack, or through types of its own. Today's types will change, and it can't.
+- The replicas of a ledger migrate separately, and each may hold an earlier or a later state. So migrating two
+  copies and then joining them must give what joining and then migrating would.
+"""
+
+from collections.abc import Callable, Mapping
+
+from skerry.migration.old_disk import OldDisk
+from skerry.model.node_names import NodeId
+
+STEPS: tuple[Callable[[OldDisk], None], ...] = ()
+
+
+def migrate(stored: Mapping[str, bytes], node: NodeId, holds: str, done: int) -> dict[str, bytes | None]:
+    """What the steps after the first `done` change, in the form that `Disk.commit` takes."""
+    disk = OldDisk(node, holds, dict(stored))
+    for step in STEPS[done:]:
+        step(disk)
+    changed = {key: value for key, value in disk.entries.items() if stored.get(key) != value}
+    return dict.fromkeys(stored.keys() - disk.entries.keys()) | changed

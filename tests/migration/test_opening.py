@@ -1,0 +1,94 @@
+"""What happens as a disk of another release opens, whatever the steps of the migration are."""
+
+import pytest
+from click.testing import CliRunner
+from msgspec import msgpack
+from msgspec.structs import replace
+
+from skerry import migration
+from skerry.cli import skerry
+from skerry.model.errors import BadInput, MustStop
+from skerry.model.formats import FORMAT, PROTOCOL_LEVEL
+from skerry.site_plan import LabelledDisk, SignedPlan
+from tests.site_plan.sites import KEY
+from tests.site_plan.test_labelled_disk import FIRST, ME, Table
+
+
+def label(**changes):
+    return msgpack.encode({"format": 1, "site": FIRST.site, "node": ME, "holds": "state"} | changes)
+
+
+def old_table():
+    return Table({"site/label": label(), "count/a": msgpack.encode(1), "count/bad": b"\xc1", "gone": b""})
+
+
+def add_one(disk):
+    for key, count in disk.read("count/.*"):
+        disk.write(key, count + 1)
+
+
+def delete(disk):
+    del disk.entries["gone"]
+
+
+MIGRATED = {"count/a": msgpack.encode(2), "count/bad": b"\xc1"}
+
+
+@pytest.fixture(autouse=True)
+def steps(monkeypatch):
+    monkeypatch.setattr(migration, "STEPS", (add_one, delete))
+
+
+def test_every_step_and_the_new_label_go_into_one_commit_and_never_run_again():
+    table, commits = old_table(), []
+    table.commit = lambda changes: (commits.append(dict(changes)), Table.commit(table, changes))
+    for _ in range(2):
+        assert LabelledDisk(table, FIRST.site, ME).load() == MIGRATED
+    assert [set(changes) for changes in commits] == [{"site/label", "count/a", "gone"}]
+    assert msgpack.decode(table["site/label"])["format"] == FORMAT
+
+
+def test_a_crash_before_that_commit_leaves_the_old_disk_and_the_next_start_migrates_it():
+    table = old_table()
+    table.failing = True
+    assert LabelledDisk(table, FIRST.site, ME).load() == MIGRATED
+    assert table == old_table()
+    table.failing = False
+    assert LabelledDisk(table, FIRST.site, ME).load() == MIGRATED
+
+
+def test_no_new_entry_reaches_a_failing_disk_before_the_migration():
+    table = old_table()
+    table.failing = True
+    disk = LabelledDisk(table, FIRST.site, ME)
+    table.failing = False
+    disk.commit({"count/b": msgpack.encode(7)})
+    assert LabelledDisk(table, FIRST.site, ME).load() == MIGRATED | {"count/b": msgpack.encode(7)}
+
+
+def test_a_later_release_runs_only_the_steps_that_it_has_added(monkeypatch):
+    LabelledDisk(table := old_table(), FIRST.site, ME)
+    monkeypatch.setattr(migration, "STEPS", (add_one, delete, add_one))
+    assert LabelledDisk(table, FIRST.site, ME).load()["count/a"] == msgpack.encode(3)
+
+
+def test_a_new_disk_needs_no_step():
+    LabelledDisk(table := Table(), FIRST.site, ME).commit(MIGRATED)
+    assert LabelledDisk(table, FIRST.site, ME).load().items() >= MIGRATED.items()
+
+
+@pytest.mark.parametrize("later", [{"format": FORMAT + 1}, {"format": FORMAT, "steps": 3}])
+def test_a_disk_of_a_later_release_is_refused_untouched_and_that_release_is_named(later):
+    table = old_table() | {"site/label": label(release="7.1.0", **later)}
+    with pytest.raises(MustStop, match=r"Install Skerry 7\.1\.0, which wrote it, or a later one"):
+        LabelledDisk(disk := Table(table), FIRST.site, ME)
+    assert disk == table
+
+
+def test_a_plan_above_this_releases_protocol_level_is_refused():
+    with pytest.raises(BadInput, match=f"has protocol level {PROTOCOL_LEVEL + 1}.*upgrade Skerry"):
+        SignedPlan.sign(replace(FIRST.plan, protocol_level=PROTOCOL_LEVEL + 1), KEY)
+
+
+def test_the_command_says_its_version():
+    assert CliRunner().invoke(skerry, ["--version"]).output == "skerry 0.3.0\n"
