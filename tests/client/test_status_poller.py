@@ -81,13 +81,29 @@ def test_a_silent_robot_is_not_said_to_be_dead_for_sure():
     assert problem.text.endswith("it may be dead, or at work with no report getting through")
 
 
-def test_nodes_that_were_never_heard_are_given_time_and_then_flagged():
+def test_nodes_that_were_never_heard_are_a_doubt_at_first_and_then_silent():
     hub = Hub()
-    assert hub.at(10, ["robot-0"]) == []
+    assert hub.at(10, ["robot-0"]) == [("not_heard_yet", "robot-1"), ("not_heard_yet", "eject-0")]
     assert hub.at(51, ["robot-0"]) == [("eject_silent", "eject-0"), ("robot_silent", "robot-1")]
     hub.robots.append("robot-2")
-    assert hub.at(200, ALL) == []
+    assert hub.at(200, ALL) == [("not_heard_yet", "robot-2")]
     assert hub.at(251, ALL) == [("robot_silent", "robot-2")]
+
+
+def test_a_single_look_waits_for_the_first_reports_but_not_for_nodes_that_are_off():
+    def look(alive):
+        hub = Hub()
+
+        def sleep(seconds):
+            hub.now += seconds
+            if hub.now >= 9:
+                hub.heard["induct-0"] |= dict.fromkeys(alive, (hub.now, hub.now))
+
+        return [problem.node for problem in hub.poller.ask_until_heard(sleep).problems], hub.now
+
+    assert look(ALL) == ([], 9)
+    assert look(["eject-0"]) == (["robot-0", "robot-1"], 12)
+    assert look([]) == (list(ALL), 12)
 
 
 def test_a_poller_that_is_cut_off_blames_the_stations_and_remembers_the_robots():

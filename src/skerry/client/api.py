@@ -170,10 +170,10 @@ class Client:
     def status(self) -> HubStatus:
         """The stations, the robots as last seen, the eject stations, and what is wrong with any of them."""
         poller = StatusPoller(self.transport)
-        poller.ask_all()
+        status = poller.ask_until_heard()
         if poller.floor is None and poller.refusal is not None:
             raise poller.refusal
-        return poller.status()
+        return status
 
     def outcomes(self, cursor: str = "", follow: bool = True) -> Iterator[Outcome]:
         """The outcomes of all stations, from a stored cursor on, or else all that are still retained.

@@ -3,7 +3,7 @@
 A `Robot` or an `Eject` is put together from what all the induct stations have heard of it.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from enum import StrEnum
 
 from msgspec import Struct
@@ -53,6 +53,7 @@ class Trouble(StrEnum):
     ROBOT_ESTOPPED = "robot_estopped"
     ROBOT_LOW = "robot_low"
     REPLICA_BEHIND = "replica_behind"
+    NOT_HEARD_YET = "not_heard_yet"
 
 
 class Problem(Struct, frozen=True):
@@ -77,6 +78,7 @@ def problems_of(
     found += [Problem(Trouble.EJECT_SILENT, eject.name, _silence(eject.age_s)) for eject in silent]
     if not any(problem.kind is Trouble.STATION_DOWN for problem in found):
         found += _of_unwatched(stations, ejects)
+        found += _of_unheard(robots, ejects, {problem.node for problem in found})
     return sorted(found, key=lambda problem: list(Trouble).index(problem.kind))
 
 
@@ -129,6 +131,14 @@ def _of_unwatched(stations: Sequence[Station], ejects: Sequence[Eject]) -> Itera
         for eject in ejects:
             if not (eject.watched or eject.silent or eject.closed):
                 yield Problem(Trouble.EJECT_SILENT, eject.name, text)
+
+
+def _of_unheard(robots: Sequence[Robot], ejects: Sequence[Eject], listed: Container[str]) -> list[Problem]:
+    """Stations that have just started can't tell a node that is about to report from one that is off."""
+    unheard = [robot.name for robot in robots if robot.age_s is None and not robot.drained]
+    unheard += [eject.name for eject in ejects if eject.age_s is None and not eject.closed]
+    text = "has not been heard yet; it may be off, or about to report"
+    return [Problem(Trouble.NOT_HEARD_YET, name, text) for name in unheard if name not in listed]
 
 
 def _of_robot(robot: Robot) -> Iterator[Problem]:

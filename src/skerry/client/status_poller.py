@@ -14,13 +14,22 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from skerry.api_schema import EjectList, FloorPlan, Place, RobotList, Station
-from skerry.client.site_problems import Eject, Problem, Robot, problems_of
+from skerry.client.site_problems import Eject, Problem, Robot, Trouble, problems_of
 from skerry.client.transport import Refused, Transport, Unknown
 from skerry.model.node_names import id_of
-from skerry.model.telemetry import SILENT_AFTER_S, RobotReport, Sighting, latest
+from skerry.model.telemetry import (
+    EJECT_STATUS_EVERY_S,
+    REPORT_EVERY_S,
+    SILENT_AFTER_S,
+    RobotReport,
+    Sighting,
+    latest,
+)
 
 _ANSWER_S = 2.0
 _RECENT_S = 60.0
+_ASK_AGAIN_S = 0.5
+_FIRST_REPORT_S = max(EJECT_STATUS_EVERY_S, REPORT_EVERY_S) + 2.0
 _WIDEST = 1 << 20  # cells are numbered here as on a map this wide, since a new plan may change the width
 
 
@@ -97,6 +106,20 @@ class StatusPoller:
             self.answered_at[name] = answer.robots_at
             self._learn_robots(answer)
             self._learn_ejects(answer)
+
+    def ask_until_heard(self, sleep: Callable[[float], None] = time.sleep) -> HubStatus:
+        """One round, and more while all that is wrong is that some nodes have yet to make their first report.
+
+        So a sound site that has just started is found sound. It gives up once each node's report was due.
+        """
+        give_up_at = self._clock() + _FIRST_REPORT_S
+        while True:
+            self.ask_all()
+            status = self.status()
+            kinds = {problem.kind for problem in status.problems}
+            if kinds != {Trouble.NOT_HEARD_YET} or self._clock() >= give_up_at:
+                return status
+            sleep(_ASK_AGAIN_S)
 
     def status(self) -> HubStatus:
         now, stations = self._clock(), list(self._stations.values())

@@ -19,7 +19,13 @@ WINDOW_S = 300.0
 TREND_S = 3600.0
 
 _ALERTS = 200
-_MILD = (Trouble.PARCELS_OVERDUE, Trouble.ROBOT_ESTOPPED, Trouble.ROBOT_LOW, Trouble.REPLICA_BEHIND)
+_MILD = (
+    Trouble.PARCELS_OVERDUE,
+    Trouble.ROBOT_ESTOPPED,
+    Trouble.ROBOT_LOW,
+    Trouble.REPLICA_BEHIND,
+    Trouble.NOT_HEARD_YET,
+)
 
 
 def layout_of(name: str, floor: FloorPlan) -> FloorView:
