@@ -1,4 +1,4 @@
-# 615. The checker can call promise 6 broken if machines' folders are missing (open)
+# 615. The checker can call promise 6 broken if machines' folders are missing
 
 ## How it showed
 A tester found it with six machines' processes on one computer. With three of six folders, it took four 503s in a split for needless. With all six it found none.
@@ -7,13 +7,13 @@ A tester found it with six machines' processes on one computer. With three of si
 Only a machine's own folder says whom it could not reach.
 
 ## Fix
-None yet. **A fix is left to try:** such a machine could count as cut off from those that say they lost it. That widens an excuse, so it needs a second reader.
+The checker says "not judged" of a 503 whose only chances to save lay where its station's machine has no record.
 
 ## Test
-`test_a_machine_whose_folder_is_missing_is_still_known_to_have_been_cut_off` in `tests/cluster/test_history_merge.py`, which is expected to fail.
+`test_a_503_is_not_judged_while_the_record_of_its_station_s_machine_is_missing` in `tests/checker/test_promises.py`.
 
 ## Cost
 None.
 
 ## What was tried and failed
-Nothing was tried, for lack of time.
+Counting such a machine as cut off from those that say they lost it would not have helped. The checker already reads a cut both ways, and two machines whose folders are both missing leave no word of a cut between them.

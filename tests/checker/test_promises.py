@@ -298,6 +298,17 @@ class TestOpenRefusal:
         assert not story(Drain(INDUCT, True, t=1))
         assert story(Down(INDUCT + 1, "crash", t=1)) == {(6, "needless 503")}
 
+    def test_a_503_is_not_judged_while_the_record_of_its_station_s_machine_is_missing(self) -> None:
+        def finding(lost: Unwitnessed):
+            story = Story().add(Submit("a", INDUCT, EJECT, t=10), Refuse("a", 503, t=40), lost)
+            return judge(story.history()).findings[5]
+
+        missing = finding(Unwitnessed([INDUCT], 200, t=0))
+        assert (missing.broken, missing.judged["refusals"]) == (0, 0)
+        assert "record is missing" in missing.not_judged
+        assert finding(Unwitnessed([INDUCT + 1], 200, t=0)).broken == 1
+        assert finding(Unwitnessed([INDUCT], 25, t=0)).broken == 1
+
     def test_a_full_station_must_refuse(self) -> None:
         assert Story(queue=1).delivered("a").delivered("b", t=2).broken() == {(6, "over queue")}
         assert not Story(queue=1).delivered("a").delivered("b", t=5).broken()

@@ -11,7 +11,6 @@ from skerry_testbed.cluster.history_merge import gather
 from skerry_testbed.history import FileWriter, History, read_history
 from skerry_testbed.history.events import Ack, Apart, Down, End, Groups, Refuse, Submit, Unwitnessed
 from skerry_testbed.history.integrity import flaws, note_failure, seal
-from tests.known_issues import expect, known_issue
 
 WHOLE = Groups.of([[0, 1, 2, 3]], t=0.0)
 
@@ -105,9 +104,9 @@ def test_a_machine_that_failed_or_is_damaged_is_a_flaw_but_a_lost_one_is_not(
     assert set(flaws(tmp_path)) == {"machine-1: robot-2 failed", damage}
 
 
-@known_issue(615, "only a machine's own folder says whom it could not reach")
-def test_a_machine_whose_folder_is_missing_is_still_known_to_have_been_cut_off(tmp_path: Path) -> None:
+def test_a_machine_whose_folder_is_missing_is_unwitnessed_for_the_whole_run(tmp_path: Path) -> None:
     incarnation(tmp_path, 0, 10, [End(True, t=10.0)], [WHOLE, Apart([2, 3], True, t=3.0)])
     incarnation(tmp_path, 1, 10, [], None)
-    missed_by = [list(apart.missed_by) for apart in gathered(tmp_path).of(Apart)]
-    expect([2, 3] in missed_by, missed_by)
+    (lost,) = gathered(tmp_path).of(Unwitnessed)
+    assert list(lost.nodes) == [2, 3]
+    assert lost.t <= 0 and lost.t + lost.for_s >= 10

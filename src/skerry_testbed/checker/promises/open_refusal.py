@@ -7,6 +7,7 @@ parcel leaves, or a client asks for it to. A 429 needs a full queue by the first
 
 import math
 from collections import defaultdict
+from collections.abc import Iterable
 
 import numpy as np
 
@@ -77,9 +78,19 @@ def _check_refusal(
     else:
         # The client asks again and again, so trouble excuses a 503 only if it left no time to save in.
         able = gaps(Quorums(evidence, submit.induct).unable_to_save(), submit.t, refuse.t)
-        if chance := next(((a, b) for a, b in able if b - a >= _LAST_TRY_S + evidence.clock_error_s), None):
+        # Only its own machine's record says whom a station could not reach.
+        unwitnessed = evidence.unwitnessed(submit.induct)
+        witnessed = [span for a, b in able for span in gaps(unwitnessed, a, b)]
+        if chance := _first_chance(evidence, witnessed):
             span = f"from {chance[0]:.3f} s to {chance[1]:.3f} s"
             add("needless 503", f"{station} kept answering 503, though it could have saved {span}")
+        elif _first_chance(evidence, able):
+            finding.judged["refusals"] -= 1
+            finding.not_judged = "whether a 503 was needed, at stations whose machine's record is missing"
+
+
+def _first_chance(evidence: Evidence, spans: Iterable[Span]) -> Span | None:
+    return next(((a, b) for a, b in spans if b - a >= _LAST_TRY_S + evidence.clock_error_s), None)
 
 
 def _check_room(evidence: Evidence, finding: Finding, induct: NodeId, parcels: list[Parcel]) -> None:
