@@ -36,11 +36,38 @@ def test_a_spreadsheet_s_export_with_dates_and_other_columns(tmp_path):
 
 
 @pytest.mark.parametrize(
+    "text",
+    [
+        "time,induct,eject,Cut-off\n2.5,induct-0,eject-1,62.5\n",
+        "time,induct,eject,cutoff_s\n2.5,induct-0,eject-1,60\n",
+        "Time;Induct;Eject;Cut off (s)\n2,5;induct-0;eject-1;60\n;;;\n",
+        "\ntime\tinduct\teject\tcutoff\n2.5\tinduct-0\teject-1\t62,5\n  \n",
+        "time,induct,eject,cutoff,town\n2.5,induct-0,eject-1,62.5,K\xf6ln\n".encode("cp1252"),
+    ],
+)
+def test_a_file_as_people_save_it_gives_the_clean_file_s_arrivals(tmp_path, text):
+    assert arrivals(tmp_path, text) == [(2.5, "induct-0", "eject-1", 60)]
+
+
+def test_ignored_columns_are_named_if_one_of_them_may_be_the_cutoff(tmp_path, caplog):
+    arrivals(tmp_path, "time,induct,eject,due\n1,induct-0,eject-1,60\n")
+    assert "each task gets 1800 s. Ignored: due" in caplog.text
+
+
+@pytest.mark.parametrize(
     ("text", "message"),
     [
         ("", r"day.csv:1: expected a header that names the column 'time'"),
         ("time,induct\n", r"day.csv:1: expected a header that names the column 'eject'"),
-        (b"\xff\xfe", r"day.csv: can't read the arrivals"),
+        (HEADER.encode("utf-16"), r"day.csv: can't read the arrivals: expected CSV in UTF-8"),
+        (
+            "time,induct,eject,Shipping cutoff\n",
+            r"day.csv:1: 'Shipping cutoff': expected 'cutoff' for a time",
+        ),
+        ("time,induct,eject,cutof\n", r"day.csv:1: 'cutof': expected 'cutoff' for a time"),
+        ("time,induct,eject,cutoff,cutoff_s\n", r"day.csv:1: has 2 columns for the cutoff"),
+        ("time,induct,eject,cutoff_s\n1,induct-0,eject-0,2030-01-28T06:00Z\n", r":2: cutoff_s: .* seconds"),
+        ("time\tinduct\teject\n1,234\tinduct-0\teject-0\n", r":2: time: '1,234': expected a decimal point"),
         (HEADER, r"day.csv: has no arrivals"),
         (HEADER + "500,induct-0,eject-0,\n", r"day.csv: the first arrival is at 500 s"),
         (HEADER + "1,induct-0\n", r"day.csv:2: has 2 columns: expected 4"),

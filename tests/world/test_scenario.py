@@ -63,3 +63,8 @@ def test_an_error_names_the_file_the_key_and_what_was_expected(text, complaint):
 def test_a_missing_file_is_bad_input(tmp_path):
     with pytest.raises(BadInput, match=r"gone\.toml: can't read"):
         read_scenario(tmp_path / "gone.toml")
+
+
+def test_a_scenario_may_begin_with_a_byte_order_mark(tmp_path):
+    (path := tmp_path / "saved.toml").write_text('name = "saved"\r\n', encoding="utf-8-sig")
+    assert read_scenario(path).name == "saved"

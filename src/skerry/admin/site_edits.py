@@ -82,7 +82,7 @@ def give_new_key(folder: SiteFolder, name: str, running: SitePlan, *, without_ol
 def forget_robots(folder: SiteFolder, names: Iterable[str]) -> bool:
     """For a revocation, which no mistake in `site.toml` may hold up. False if the file can't be edited."""
     try:
-        site: Any = tomlkit.parse(folder.draft_file.read_text(encoding="utf-8"))
+        site: Any = tomlkit.parse(folder.draft_file.read_text(encoding="utf-8-sig"))
         for name in names:
             site["nodes"].pop(name, None)
     except (OSError, TOMLKitError, ValueError, LookupError, TypeError, AttributeError):
@@ -98,7 +98,7 @@ def editing(folder: SiteFolder, *, unfinished: bool = False) -> Iterator[Any]:
         read_file(folder.draft_file, SiteFile)
     else:
         read_draft(folder.draft_file)
-    document = tomlkit.parse(folder.draft_file.read_text(encoding="utf-8"))
+    document = tomlkit.parse(folder.draft_file.read_text(encoding="utf-8-sig"))
     yield document
     write_file(folder.draft_file, tomlkit.dumps(document).encode())
 

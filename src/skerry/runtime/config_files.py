@@ -142,7 +142,7 @@ def read_plan(path: Path, site: str | None = None) -> SignedPlan:
 
 def read_file(path: Path, shape: type[_T]) -> _T:
     try:
-        document = tomllib.loads(path.read_text(encoding="utf-8"))
+        document = tomllib.loads(path.read_text(encoding="utf-8-sig"))
     except OSError as error:
         raise BadInput(f"{path}: can't read it: {error.strerror}") from None
     except (tomllib.TOMLDecodeError, UnicodeDecodeError) as error:

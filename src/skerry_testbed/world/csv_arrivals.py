@@ -3,8 +3,10 @@
 import csv
 import io
 import logging
+import re
 from collections.abc import Mapping
 from datetime import datetime
+from difflib import SequenceMatcher
 from pathlib import Path
 from typing import NamedTuple
 
@@ -16,6 +18,10 @@ from skerry_testbed.world.scenario import MOST_TASKS, ReplaySpec
 log = logging.getLogger(__name__)
 
 _REQUIRED = ("time", "induct", "eject")
+_CUTOFFS = ("cutoff", "cutoff_s")
+_DELIMITERS = ",;\t"
+_DECIMAL_COMMA = re.compile(r"\d+,\d+")
+_THOUSANDS = re.compile(r"[1-9]\d{0,2},\d{3}")
 _LATEST_S = 1e7
 
 
@@ -57,18 +63,30 @@ def read_arrivals(spec: ReplaySpec, floor: Floor, duration_s: float) -> list[Rep
 
 def _read_rows(spec: ReplaySpec, floor: Floor) -> list[tuple[_Time, NodeId, NodeId, float]]:
     with as_bad_input(f"{spec.csv}: can't read the arrivals", OSError, ValueError):
-        text = Path(spec.csv).read_text(encoding="utf-8-sig")  # spreadsheets begin with a byte-order mark
+        # Spreadsheets begin with a byte-order mark. Only columns that are ignored can hold more than ASCII.
+        text = Path(spec.csv).read_text(encoding="utf-8-sig", errors="replace")
+    if "\0" in text:
+        raise BadInput(f"{spec.csv}: can't read the arrivals: expected CSV in UTF-8, not UTF-16 or binary")
     inducts, ejects = ({name_of(node): node for node in ids} for ids in (floor.induct_ids, floor.eject_ids))
-    reader = csv.reader(io.StringIO(text), strict=True)
+    delimiter = max(_DELIMITERS, key=text.lstrip().partition("\n")[0].count)
+    reader = csv.reader(io.StringIO(text), delimiter=delimiter, strict=True)
+    lines = (cells for cells in reader if any(map(str.strip, cells)))
     rows: list[tuple[_Time, NodeId, NodeId, float]] = []
     try:
-        header = _header(next(reader, []))
-        for cells in filter(None, reader):
+        header = _header(next(lines, []))
+        if ignored := [] if set(_CUTOFFS) & set(header) else [c for c in header if c not in ("", *_REQUIRED)]:
+            message = "%s: no column is named 'cutoff', so each task gets %g s. Ignored: %s"
+            log.warning(message, spec.csv, spec.cutoff_s, ", ".join(ignored))
+        for cells in lines:
             if len(cells) != len(header):
                 raise csv.Error(f"has {len(cells)} columns: expected {len(header)}, as in the header")
             if len(rows) >= MOST_TASKS:
                 raise csv.Error(f"expected at most {MOST_TASKS:,} arrivals")
             row = dict(zip(header, map(str.strip, cells), strict=True))
+            if delimiter != ",":
+                row |= {
+                    column: _with_point(row, column, delimiter) for column in {"time", *_CUTOFFS} & row.keys()
+                }
             time = _time(row, "time", like=rows[0][0] if rows else None)
             stations = _station(row, "induct", inducts), _station(row, "eject", ejects)
             rows.append((time, *stations, _cutoff_s(row, time, spec.cutoff_s)))
@@ -78,12 +96,38 @@ def _read_rows(spec: ReplaySpec, floor: Floor) -> list[tuple[_Time, NodeId, Node
 
 
 def _header(cells: list[str]) -> list[str]:
-    header = [cell.strip().lower() for cell in cells]
+    """A name counts in any case, and with any spaces or punctuation, as in "Cut-off (s)"."""
+    known = {_letters(column): column for column in (*_REQUIRED, *_CUTOFFS)}
+    header = [known.get(_letters(cell), cell.strip()) for cell in cells]
     for column in _REQUIRED:
         if header.count(column) != 1:
             example = "time,induct,eject,cutoff"
             raise csv.Error(f"expected a header that names the column {column!r} once, such as {example}")
+    cutoffs = [column for column in header if column in _CUTOFFS]
+    if len(cutoffs) > 1:
+        raise csv.Error(f"has {len(cutoffs)} columns for the cutoff: expected one")
+    if not cutoffs and (unclear := next(filter(_resembles_cutoff, header), None)):
+        raise csv.Error(
+            f"{unclear!r}: expected 'cutoff' for a time, or 'cutoff_s' for seconds after the row's time"
+        )
     return header
+
+
+def _letters(name: str) -> str:
+    return re.sub(r"[\W_]", "", name.lower())
+
+
+def _resembles_cutoff(name: str) -> bool:
+    letters = _letters(name)
+    return "cutoff" in letters or SequenceMatcher(None, letters, "cutoff").ratio() > 0.8
+
+
+def _with_point(row: Mapping[str, str], column: str, delimiter: str) -> str:
+    """Spreadsheets use semicolons just where the comma is the decimal mark. Tabs don't tell."""
+    text = row[column]
+    if delimiter != ";" and _THOUSANDS.fullmatch(text):
+        raise _BadCell(column, text, "a decimal point, and no mark between thousands")
+    return text.replace(",", ".") if _DECIMAL_COMMA.fullmatch(text) else text
 
 
 def _time(row: Mapping[str, str], column: str, like: _Time | None) -> _Time:
@@ -113,6 +157,10 @@ def _station(row: Mapping[str, str], column: str, stations: Mapping[str, NodeId]
 
 
 def _cutoff_s(row: Mapping[str, str], time: _Time, default_s: float) -> float:
+    if row.get("cutoff_s"):
+        if (after := _time(row, "cutoff_s", like=None)).is_date:
+            raise _BadCell("cutoff_s", row["cutoff_s"], "seconds. A column of times is named 'cutoff'")
+        return after.seconds
     if not row.get("cutoff"):
         return default_s
     cutoff_s = _time(row, "cutoff", like=time).seconds - time.seconds

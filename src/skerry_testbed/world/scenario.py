@@ -193,7 +193,7 @@ class Scenario(_Table, frozen=True):
 def read_scenario(path: Path, seed: int | None = None) -> Scenario:
     """The files' paths come back absolute, so the record can travel to other processes."""
     with as_bad_input(f"{path}: can't read the scenario", OSError, UnicodeDecodeError):
-        text = path.read_text(encoding="utf-8")
+        text = path.read_text(encoding="utf-8-sig")
     scenario = parse_scenario(text, str(path))
     floor = replace(scenario.floor, map=str((path.parent / scenario.floor.map).absolute()))
     replay = tuple(replace(spec, csv=str((path.parent / spec.csv).absolute())) for spec in scenario.replay)
