@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from itertools import takewhile
 from typing import NamedTuple
 
+from skerry.ledger.tombstones import PAGE_PREFIX, Located, Tombstones
 from skerry.model.ledger_rows import Row
 from skerry.model.task_id import ATTEMPT_MAX, NEWEST, barcode_of, parse_task
 
@@ -26,11 +27,14 @@ class TaskIndex:
     def __init__(self) -> None:
         self._uses: dict[str, list[_Use]] = {}  # by barcode, oldest first
         self.pages: set[str] = set()  # the rows that are no tasks
+        self.tombstones = Tombstones()
 
     def add(self, row: Row) -> None:
-        """Call it with every row that is new to the ledger. A repeat does no harm."""
+        """Call it with every row that is new to the ledger, or has changed."""
         if row.is_page:
             self.pages.add(row.task)
+            if row.task.startswith(PAGE_PREFIX):
+                self.tombstones.put(row.task, row.salt)
         elif parts := parse_task(row.task):
             uses = self._uses.setdefault(parts.barcode, [])
             if all(use.task != row.task for use in uses[_span(uses, parts.attempt)]):
@@ -39,6 +43,8 @@ class TaskIndex:
     def discard(self, task: str) -> None:
         if task in self.pages:
             self.pages.remove(task)
+            if task.startswith(PAGE_PREFIX):
+                self.tombstones.remove(task)
         elif (parts := parse_task(task)) and (uses := self._uses.get(parts.barcode)):
             span = _span(uses, parts.attempt)
             uses[span] = [use for use in uses[span] if use.task != task]
@@ -66,10 +72,28 @@ class TaskIndex:
         uses = reversed(self._uses.get(barcode, ()))
         return next((use.task for use in uses if attempt in (NEWEST, use.attempt)), None)
 
+    def look_up(self, barcode: str, attempt: int = NEWEST) -> str | Located | None:
+        """Like `find`, but a task that has no row may have a tombstone. The newest attempt may be either."""
+        task = self.find(barcode, attempt)
+        if task and attempt != NEWEST:
+            return task
+        pruned = self.tombstones.find(barcode, attempt)
+        is_newer = pruned and (task is None or pruned.tombstone.attempt > self._uses[barcode][-1].attempt)
+        return pruned if is_newer else task
+
+    def newest_attempt(self, barcode: str) -> int:
+        """0 if the barcode has neither a row nor a tombstone."""
+        pruned, uses = self.tombstones.find(barcode), self._uses.get(barcode)
+        return max(pruned.tombstone.attempt if pruned else 0, uses[-1].attempt if uses else 0)
+
     def resolve(self, ask: str) -> str | None:
-        """The task that is meant by a client's name for it. A task's id stands for itself."""
+        """The row that tells of a client's name for a task: its own, or the page that has its tombstone.
+        A task's id stands for itself."""
         parts = parse_task(ask)
-        return self.find(parts.barcode, parts.attempt) if parts and not parts.nonce else ask
+        if parts is None or parts.nonce:
+            return ask
+        found = self.look_up(parts.barcode, parts.attempt)
+        return found.page if isinstance(found, Located) else found
 
     def superseded(self, task: str) -> bool:
         """Whether the same request has a later row, as it can after more disks were lost than is allowed."""

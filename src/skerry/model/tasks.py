@@ -78,6 +78,25 @@ class TaskStatus(Struct, frozen=True):
     ended_at: float | None = None
 
 
+WRITTEN_OFF = "written_off"
+"""The reason of a 410 about a task that may have been lost with stations that were written off."""
+
+SCANNED_TOO_LONG_AGO = "scanned_too_long_ago"
+"""The reason of a 410 to a submission whose task may be so old that even its tombstone is gone."""
+
+
+class GoneTask(Struct, frozen=True):
+    """What a 410 tells of a task. If its outcome is not known, `state` is None and `reason` says why."""
+
+    barcode: str
+    induct: NodeId
+    attempt: int | None  # None if the request named none, and nothing is known of the barcode
+    state: State | None = None
+    reason: str | None = None
+    eject: NodeId | None = None
+    next_attempt: int | None = None  # for the parcel, if it comes again
+
+
 class StatusCode(IntEnum):
     """The values are HTTP's."""
 
@@ -85,6 +104,7 @@ class StatusCode(IntEnum):
     SAVED = 201
     NOT_FOUND = 404
     CONFLICT = 409
+    GONE = 410  # the task has been pruned or lost, or a stream would skip an outcome
     STALE = 412  # it may be a late copy: repeat it with this answer's stamp
     INVALID = 422
     NEEDS_STAMP = 428  # likewise, for a bare write
@@ -97,3 +117,4 @@ class TaskResponse(Struct, frozen=True):
     status: TaskStatus | None = None
     detail: str = ""
     earlier: tuple[TaskStatus, ...] = ()  # in answer to a read: lower attempts of the barcode, newest first
+    gone: GoneTask | None = None  # with a 410

@@ -21,8 +21,9 @@ from skerry.induct.pending_requests import PendingRequests, Steps
 from skerry.induct.requests.denials import Denials
 from skerry.induct.requests.request_stamps import ACTS_WITHIN_S, Stamps, stale
 from skerry.induct.roles.ledger_roles import HeldLedger, Primary
-from skerry.induct.roles.quorum_read import GAP, OUT_OF_DATE, Evidence, read, unknown
+from skerry.induct.roles.quorum_read import GAP, OUT_OF_DATE, Evidence, read, without_a_row
 from skerry.induct.roles.readiness import RETIRED, Readiness
+from skerry.induct.saving.amendments import Amendment, NewPriority, NewRoute
 from skerry.induct.saving.intake import PRIORITIES, STALE, Intake, fault_in
 from skerry.induct.service.robot_drains import RobotDrains, quorum_size
 from skerry.induct.service.service_registry import ServiceRegistry
@@ -188,20 +189,8 @@ class RequestHandler:
         uid: str | None = None,
     ) -> None:
         """200, 409 no longer on the belt, 404, 422, 503."""
-        admit = partial(self.stamps.admit, barcode, stamp)
-
-        def change(task: str) -> _Answers:
-            while self._intake.is_in_doubt(task):
-                yield self._intake.prioritise(task, priority, 0)
-            # It writes only once, or two such requests would overwrite each other without end.
-            refusal = self._intake.set_priority(task, priority, admit)
-            row = self._own.ledger.rows[task]
-            version = row.priority.version if row.level == priority else 0
-            while True:
-                yield refusal or self._intake.prioritise(task, priority, version)
-
         if priority in PRIORITIES:
-            self._ask_about(barcode, attempt, uid, now, self.stamps.marking(barcode, stamp, reply), change)
+            self._amend(barcode, NewPriority(priority), now, reply, attempt, stamp, uid)
         else:
             reply(TaskResponse(StatusCode.INVALID, detail="priority: expected 0 to 9"))
 
@@ -216,16 +205,29 @@ class RequestHandler:
         uid: str | None = None,
     ) -> None:
         """200 the parcel goes to that eject station, 409 no longer on the belt, 404, 422, 503."""
+        self._amend(barcode, NewRoute(eject), now, reply, attempt, stamp, uid)
+
+    def _amend(
+        self,
+        barcode: str,
+        amendment: Amendment,
+        now: float,
+        reply: Reply,
+        attempt: int,
+        stamp: str | None,
+        uid: str | None,
+    ) -> None:
         admit = partial(self.stamps.admit, barcode, stamp)
 
         def change(task: str) -> _Answers:
             while self._intake.is_in_doubt(task):
-                yield self._intake.redirect(task, eject, 0)
-            refusal = self._intake.set_route(task, eject, admit)
+                yield self._intake.amended(task, amendment, 0)
+            # It writes only once, or two such requests would overwrite each other without end.
+            refusal = self._intake.amend(task, amendment, admit)
             row = self._own.ledger.rows[task]
-            version = row.route.version if row.eject == eject else 0
+            version = amendment.version_in(row) if amendment.holds_in(row) else 0
             while True:
-                yield refusal or self._intake.redirect(task, eject, version)
+                yield refusal or self._intake.amended(task, amendment, version)
 
         self._ask_about(barcode, attempt, uid, now, self.stamps.marking(barcode, stamp, reply), change)
 
@@ -512,7 +514,7 @@ class RequestHandler:
         evidence = Evidence(self._own, TaskId(barcode, attempt, ledger.owner))
 
         def deny() -> TaskResponse | None:
-            answer = unknown(self._own)
+            answer = without_a_row(self._own, TaskId(barcode, attempt, ledger.owner))
             if answer.code is not StatusCode.NOT_FOUND:
                 return answer
             return (

@@ -22,6 +22,7 @@ from collections.abc import Iterable
 from functools import partial
 from math import inf
 
+from skerry.induct.roles.gone_tasks import pruned
 from skerry.induct.roles.ledger_roles import HeldLedger
 from skerry.model.ledger_rows import OutcomeKind, Row
 from skerry.model.requests import OutcomeListing, TaskListing
@@ -151,7 +152,7 @@ def read(held: HeldLedger, wanted: TaskId) -> TaskResponse | None:
     if not ledger.recovered:
         return None
     if (task := ledger.index.find(wanted.barcode, wanted.attempt)) is None:
-        return unknown(held)
+        return without_a_row(held, wanted)
     if task not in ledger.committed:
         ledger.hasten(task)
         return None
@@ -160,7 +161,9 @@ def read(held: HeldLedger, wanted: TaskId) -> TaskResponse | None:
     return TaskResponse(StatusCode.OK, held.status(task), earlier=tuple(map(held.status, reversed(earlier))))
 
 
-def unknown(held: HeldLedger) -> TaskResponse:
+def without_a_row(held: HeldLedger, wanted: TaskId) -> TaskResponse:
+    if found := held.ledger.index.tombstones.find(wanted.barcode, wanted.attempt):
+        return pruned(held.ledger, found.tombstone)
     if held.ledger.header.has_gap:
         return TaskResponse(StatusCode.UNAVAILABLE, detail=GAP)
     lost = ", or it was lost with copies of the ledger" if held.ledger.header.gap_epoch else ""

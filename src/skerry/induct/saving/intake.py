@@ -11,14 +11,13 @@ A new task also waits while the site has grown and the ledger has not, which is 
 from collections.abc import Callable
 from math import isfinite
 
-from msgspec.structs import replace
-
 from skerry.induct.config import InductConfig
 from skerry.induct.loading.handover import HandoverControl
+from skerry.induct.saving.amendments import Amendment, NewRoute
 from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
 from skerry.model.floor import Floor
-from skerry.model.ledger_rows import OutcomeKind, Priority, Route, Terms
+from skerry.model.ledger_rows import OutcomeKind, Terms
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry.model.ports import NodeContext
 from skerry.model.task_id import ATTEMPT_MAX, is_barcode
@@ -146,54 +145,35 @@ class Intake:
             self._sequencer.end(task, OutcomeKind.CANCELLED)
         return None
 
-    def prioritise(self, task: str, level: int, version: int) -> TaskResponse | None:
-        """A change that has been written gets 200 even after the pickup: a 409 says that nothing changed.
+    def amend(self, task: str, amendment: Amendment, admit: Admit) -> TaskResponse | None:
+        """Writes the change if the parcel is on the belt, or returns a refusal.
 
-        So does one that another has replaced. `version` is the one that had this level, or 0.
+        A redirected parcel is off offer from when the row is written until it is committed and relabelled.
         """
-        row, committed = self._ledger.rows[task], self._ledger.committed[task]
-        if committed.priority != row.priority:
+        row = self._ledger.rows[task]
+        if amendment.holds_in(row) or not (row.open and task in self._handover.parcels):
             return None
-        is_replaced = 0 < version < row.priority.version
-        if is_replaced or (row.level == level and (row.priority.version or task in self._handover.parcels)):
-            return TaskResponse(StatusCode.OK, self._status(task))
-        if row.picked or not committed.open:
-            return TaskResponse(StatusCode.CONFLICT, self._status(task), "the parcel has left the belt")
-        return None
-
-    def set_priority(self, task: str, level: int, admit: Admit) -> TaskResponse | None:
-        row = self._ledger.rows[task]
-        if row.level != level and row.open and task in self._handover.parcels:
-            if not admit():
-                return STALE
-            self._ledger.write(replace(row, priority=Priority(row.priority.version + 1, level)))
-        return None
-
-    def set_route(self, task: str, eject: NodeId, admit: Admit) -> TaskResponse | None:
-        """The parcel is off offer from when the row is written until it is committed and relabelled."""
-        row = self._ledger.rows[task]
-        if row.eject != eject and row.open and task in self._handover.parcels:
-            if fault := _fault_in_eject(eject, self._context.floor):
-                return TaskResponse(StatusCode.INVALID, detail=fault)
-            if not admit():
-                return STALE
+        is_redirect = isinstance(amendment, NewRoute)
+        if is_redirect and (fault := _fault_in_eject(amendment.applied_to(row).eject, self._context.floor)):
+            return TaskResponse(StatusCode.INVALID, detail=fault)
+        if not admit():
+            return STALE
+        if is_redirect:
             self._recorder.count("parcel_redirected")
-            self._ledger.write(replace(row, route=Route(row.route.version + 1, eject)))
+        self._ledger.write(amendment.applied_to(row))
         return None
 
-    def redirect(self, task: str, eject: NodeId, version: int) -> TaskResponse | None:
-        """A repeat gets 200 even after the pickup, since the parcel does go where the client wants it.
-
-        So does a change that another has replaced. `version` is the one that had this route, or 0.
-        """
+    def amended(self, task: str, amendment: Amendment, version: int) -> TaskResponse | None:
+        """A change that has been written gets 200 however the task has gone on, since a 409 says that
+        nothing changed. So does one that another has replaced. `version` is the one that had it, or 0."""
         row, committed = self._ledger.rows[task], self._ledger.committed[task]
-        if committed.route != row.route:
+        latest = amendment.version_in(row)
+        if amendment.version_in(committed) != latest or amendment.holds_in(committed) != amendment.holds_in(
+            row
+        ):
             return None
-        if 0 < version < row.route.version:
-            return TaskResponse(StatusCode.OK, self._status(task))
-        # However the task has ended since a redirect was written, a 409 would say that nothing changed.
-        goes_there = committed.end.kind in (OutcomeKind.OPEN, OutcomeKind.DELIVERED)
-        if row.eject == eject and (row.route.version or goes_there):
+        is_in_effect = latest or amendment.is_needless(committed, on_the_belt=task in self._handover.parcels)
+        if 0 < version < latest or (amendment.holds_in(row) and is_in_effect):
             return TaskResponse(StatusCode.OK, self._status(task))
         if row.picked or not committed.open:
             return TaskResponse(StatusCode.CONFLICT, self._status(task), "the parcel has left the belt")

@@ -1,0 +1,48 @@
+"""The changes that a client can make to a task whose parcel is on the belt, short of cancelling it.
+
+Each is a versioned field of the row, so `Intake` treats them alike.
+"""
+
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from skerry.model.ledger_rows import OutcomeKind, Priority, Route, Row
+from skerry.model.node_names import NodeId
+
+
+class NewPriority(NamedTuple):
+    level: int
+
+    def holds_in(self, row: Row) -> bool:
+        return row.level == self.level
+
+    def version_in(self, row: Row) -> int:
+        return row.priority.version
+
+    def applied_to(self, row: Row) -> Row:
+        return replace(row, priority=Priority(row.priority.version + 1, self.level))
+
+    def is_needless(self, committed: Row, *, on_the_belt: bool) -> bool:
+        """Whether a task that was saved with this value does what the client wants."""
+        return on_the_belt
+
+
+class NewRoute(NamedTuple):
+    eject: NodeId
+
+    def holds_in(self, row: Row) -> bool:
+        return row.eject == self.eject
+
+    def version_in(self, row: Row) -> int:
+        return row.route.version
+
+    def applied_to(self, row: Row) -> Row:
+        return replace(row, route=Route(row.route.version + 1, self.eject))
+
+    def is_needless(self, committed: Row, *, on_the_belt: bool) -> bool:
+        """Even after its pickup, the parcel goes where the client wants it."""
+        return committed.end.kind in (OutcomeKind.OPEN, OutcomeKind.DELIVERED)
+
+
+Amendment = NewPriority | NewRoute

@@ -1,0 +1,150 @@
+"""What a ledger keeps of a task whose row it has pruned, so that a late repeat is not taken for a new task.
+
+A *tombstone* is 14 bytes: a digest of the barcode, the attempt, the outcome and the chute. Tombstones are
+appended to pages (see `page_row`), which are replicated like any other row. The pages form a ring, so the
+oldest is overwritten once the others hold `TOMBSTONES_KEPT`. Only the ledger's sequencer writes them.
+
+A station holds about six ledgers. A dictionary of all their tombstones would take far more memory than the
+pages do, so a lookup scans an array of the digests' first four bytes instead.
+"""
+
+from collections.abc import Iterable, Iterator
+from hashlib import blake2b
+from math import ceil, inf
+from struct import Struct
+from typing import NamedTuple
+
+import numpy as np
+
+from skerry.model.ledger_rows import OutcomeKind, Row
+from skerry.model.node_names import NodeId
+from skerry.model.task_id import NEWEST, parse_task
+
+TOMBSTONES_KEPT = 262_144
+"""At least so many of a ledger's latest are kept."""
+
+PAGE_PREFIX = "tombstones/"
+PER_PAGE = 48
+"""A page has to fit one wire message."""
+
+_HEAD = Struct("<Id")  # the page's number, which never wraps, and the Unix time of its last write
+_DIGEST_BYTES = 8
+_ENTRY = Struct(f"<{_DIGEST_BYTES}sIH")  # the digest, the attempt above the outcome's kind, and the chute
+_KIND_BITS = 8
+_SCANNED = np.dtype(
+    {"names": ["start", "attempt"], "formats": ["<u4", "<u4"], "offsets": [0, 8], "itemsize": 14}
+)
+_GROWTH = 128 * PER_PAGE
+
+
+class Tombstone(NamedTuple):
+    barcode: str
+    attempt: int
+    kind: OutcomeKind  # OPEN makes it an *unknown* tombstone: the task may have been saved, and then was lost
+    eject: NodeId
+
+    @classmethod
+    def of(cls, row: Row) -> "Tombstone | None":
+        """None for a row that no client is ever shown."""
+        parts = parse_task(row.task)
+        if parts is None or row.end.kind is OutcomeKind.SUPERSEDED:
+            return None
+        return cls(parts.barcode, parts.attempt, row.end.kind, row.eject)
+
+
+class Located(NamedTuple):
+    tombstone: Tombstone
+    page: str  # the key of the row that holds it
+
+
+class Tombstones:
+    """Finds the tombstones on one replica's pages."""
+
+    def __init__(self) -> None:
+        self._pages: dict[int, bytes] = {}  # by their places in the ring
+        # For each place on a page. An empty place has attempt 0.
+        self._starts = np.zeros(0, np.uint32)
+        self._attempts = np.zeros(0, np.uint32)
+
+    def __len__(self) -> int:
+        return int(np.count_nonzero(self._attempts))
+
+    def put(self, key: str, contents: bytes) -> None:
+        self.remove(key)
+        place = _place_of(key)
+        first, entries = place * PER_PAGE, np.frombuffer(contents, _SCANNED, offset=_HEAD.size)
+        if (short := first + PER_PAGE - len(self._starts)) > 0:
+            self._starts = np.pad(self._starts, (0, short + _GROWTH * bool(place)))
+            self._attempts = np.pad(self._attempts, (0, len(self._starts) - len(self._attempts)))
+        self._pages[place] = contents
+        self._starts[first : first + len(entries)] = entries["start"]
+        self._attempts[first : first + len(entries)] = entries["attempt"] >> _KIND_BITS
+
+    def remove(self, key: str) -> None:
+        if self._pages.pop(place := _place_of(key), None) is not None:
+            self._attempts[place * PER_PAGE : (place + 1) * PER_PAGE] = 0
+
+    def find(self, barcode: str, attempt: int = NEWEST) -> Located | None:
+        """Of two for one attempt the later counts, as when a late receipt has corrected the outcome."""
+        if not self._pages:
+            return None
+        digest = _digest(barcode)
+        slots = np.flatnonzero(self._starts == int.from_bytes(digest[:4], "little"))
+        while len(slots):
+            attempts = self._attempts[slots]
+            if not (wanted := attempt or int(attempts.max())):
+                break
+            latest_first = sorted(map(int, slots[attempts == wanted]), key=self._age)
+            if found := next(self._read(latest_first, barcode, digest), None):
+                return found
+            slots = slots[:0] if attempt else slots[attempts != wanted]  # another digest begins alike
+        return None
+
+    def appended(self, tombstones: Iterable[Tombstone], wall: float) -> dict[str, bytes]:
+        """The pages that have to be written to add these, by their keys."""
+        last = max(self._pages.values(), key=_number_of, default=_HEAD.pack(0, 0.0))
+        number, entries, pages = _number_of(last), last[_HEAD.size :], {}
+        for barcode, attempt, kind, eject in tombstones:
+            if len(entries) == PER_PAGE * _ENTRY.size:
+                number, entries = number + 1, b""
+            entries += _ENTRY.pack(_digest(barcode), attempt << _KIND_BITS | kind, eject)
+            pages[f"{PAGE_PREFIX}{number % _ring_size()}"] = _HEAD.pack(number, wall) + entries
+        return pages
+
+    def dropped_until(self, wall: float) -> float:
+        """No task whose tombstone has been overwritten was saved after this Unix time.
+
+        That is when the oldest page was written. A page that is dated after `wall` says nothing.
+        """
+        if not (self._pages and _number_of(self._pages.get(0, _HEAD.pack(0, 0.0)))):
+            return -inf
+        heads = sorted(_HEAD.unpack_from(page) for page in self._pages.values())
+        return next((float(written_at) for _, written_at in heads if written_at <= wall), wall)
+
+    def _age(self, slot: int) -> tuple[int, int]:
+        return -_number_of(self._pages[slot // PER_PAGE]), -slot
+
+    def _read(self, slots: Iterable[int], barcode: str, digest: bytes) -> Iterator[Located]:
+        for slot in slots:
+            place, offset = slot // PER_PAGE, _HEAD.size + slot % PER_PAGE * _ENTRY.size
+            held, packed, eject = _ENTRY.unpack_from(self._pages[place], offset)
+            if held == digest:
+                attempt, kind = divmod(packed, 1 << _KIND_BITS)
+                yield Located(Tombstone(barcode, attempt, OutcomeKind(kind), eject), f"{PAGE_PREFIX}{place}")
+
+
+def _ring_size() -> int:
+    """One page more than are needed, since the newest may be nearly empty."""
+    return ceil(TOMBSTONES_KEPT / PER_PAGE) + 1
+
+
+def _digest(barcode: str) -> bytes:
+    return blake2b(barcode.encode(), digest_size=_DIGEST_BYTES).digest()
+
+
+def _place_of(key: str) -> int:
+    return int(key.removeprefix(PAGE_PREFIX))
+
+
+def _number_of(page: bytes) -> int:
+    return int(_HEAD.unpack_from(page)[0])
