@@ -48,10 +48,10 @@ def ratio(seed: int, context: str) -> tuple[float, int]:
             fleet_setup.speeds_m_s[robot],
         )
         for task in tasks:
-            clock_s += floor.induct_m(cell, task.induct) / speed
+            clock_s += floor.to_induct_m(cell, task.induct) / speed
             total_s += clock_s
             cell = floor.cell_of(task.eject)
-            clock_s += floor.induct_m(cell, task.induct) / speed + 2 * scenario.fleet.handling_s
+            clock_s += floor.from_induct_m(task.induct, cell) / speed + 2 * scenario.fleet.handling_s
         return total_s
 
     got_s = sum(min(pickups_s(robot, order) for order in permutations(own)) for robot, own in bundles.items())

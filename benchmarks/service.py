@@ -51,7 +51,9 @@ def varied(scenario: Scenario, variant: str) -> tuple[Scenario, Floor]:
     )
     if changes:
         raise SystemExit(f"{', '.join(changes)}: expected robots, berths, chargers or battery")
-    return scenario, Floor(floor.free, floor.inducts, floor.ejects, floor.cell_m, chargers=chargers)
+    return scenario, Floor(
+        floor.free, floor.inducts, floor.ejects, floor.cell_m, chargers=chargers, marks=floor.marks
+    )
 
 
 def run(path: Path, seed: int, strategy: str, variant: str, drain_s: float) -> Run:

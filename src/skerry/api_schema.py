@@ -119,7 +119,10 @@ class Station(_Record):
 
 
 class FloorPlan(_Record):
-    rows: Annotated[list[str], _doc("The map from the top: `.` is floor and `@` is shelving.")]
+    rows: Annotated[
+        list[str],
+        _doc("The map from the top: `@` is shelving, `.` floor, `<>^v` one-way floor and `P` parking."),
+    ]
     cell_m: float
     inducts: dict[str, Place]
     ejects: dict[str, Place]

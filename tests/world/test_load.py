@@ -46,7 +46,7 @@ def test_a_reshuffle_moves_the_busiest_station():
 def test_reach_limits_the_driving_distance():
     fleet_setup = fleet_setup_of(ROWS, "[[burst]]\ntasks = 500\nreach_m = 5")
     ways = {
-        fleet_setup.floor.induct_m(fleet_setup.floor.cell_of(a.eject), a.induct)
+        fleet_setup.floor.from_induct_m(a.induct, fleet_setup.floor.cell_of(a.eject))
         for a in Load(fleet_setup).arrivals
     }
     assert ways == {2, 5}

@@ -8,10 +8,10 @@ from random import Random
 import numpy as np
 import pytest
 
+from skerry.model.routes import moves_near_the_line, moves_with_fewest_turns
 from skerry.model.travel_times import TravelTimes
 from skerry_testbed.world.physical_events import FaultChange
 from skerry_testbed.world.physics import Physics
-from skerry_testbed.world.routes import route, route_with_fewest_turns, strides
 from tests.world.floors import fleet_setup_of, open_rows
 
 BODY = "fleet.accel_m_s2 = 0.5\nfleet.turn_s = 0.7\n"  # full speed takes 3 s, and stopping 2.25 m
@@ -122,7 +122,7 @@ def test_a_vehicle_keeps_its_way_through_a_freeze(body, monkeypatch):
     physics = Physics(fleet_setup, lambda fact: None)
     physics.drive(0, fleet_setup.floor.inducts[0], 0.0)
     way = physics.motion.ways[0]
-    for name in ("route", "route_with_fewest_turns"):
+    for name in ("moves_near_the_line", "moves_with_fewest_turns"):
         monkeypatch.delattr(f"skerry_testbed.world.motion.{name}")
     for at_s, on in ((1.1, True), (5.0, False)):
         physics.apply(FaultChange(at_s, 0, "freeze", (), on=on))
@@ -153,13 +153,13 @@ def test_ways_are_shortest_and_have_the_fewest_turns_as_the_tables_say(seed):
             floor.inducts[0]: travel.to_inducts_s(origin, 1.5)[0],
             floor.chargers[0]: travel.to_chargers_s(origin, 1.5)[0],
         }
-        assert travel.induct_s(origin, floor.induct_ids[0], 1.5) == pytest.approx(tabled[floor.inducts[0]])
+        assert travel.to_induct_s(origin, floor.induct_ids[0], 1.5) == pytest.approx(tabled[floor.inducts[0]])
         for goal in (*tabled, rng.choice(fleet_setup.start_cells)):
             steps, legs = best_way(floor, origin, goal)
-            moves = route_with_fewest_turns(floor, origin, goal, rng.randrange(4))
-            way = origin + np.cumsum([0, *(strides(floor)[move] for move in moves)])
+            moves = moves_with_fewest_turns(floor, origin, goal, rng.randrange(4))
+            way = origin + np.cumsum([0, *(floor.strides[move] for move in moves)])
             assert way[-1] == goal and floor.free.flat[way].all()
             assert (len(moves), len(list(groupby(moves)))) == (steps, legs)
-            assert len(route(floor, origin, goal)) == steps
+            assert len(moves_near_the_line(floor, origin, goal)) == steps
             if goal in tabled:
                 assert tabled[goal] == pytest.approx(steps / 1.5 + legs * (3 + 0.7))

@@ -49,7 +49,7 @@ def test_ways_are_shortest_and_keep_off_the_shelving(seed):
     physics, (origin, goal) = Physics(fleet_setup, lambda fact: None), fleet_setup.start_cells
     physics.drive(0, goal, 0.0)
     way = physics.motion.ways[0]
-    assert (way[0], way[-1], len(way) - 1) == (origin, goal, fleet_setup.floor.field(goal)[origin])
+    assert (way[0], way[-1], len(way) - 1) == (origin, goal, fleet_setup.floor.steps_to(goal)[origin])
     assert fleet_setup.floor.free.flat[way].all()
 
 

@@ -20,13 +20,13 @@ from skerry.admin.site_folder import SiteFolder, write_file, write_toml
 from skerry.model.api_tokens import ApiToken, Role
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.floor import map_text, read_floor
+from skerry.model.map_file import PLAIN, map_rows, read_map
 from skerry.model.node_names import CAPACITY, Kind, NodeId, id_of, kind_of, name_of
 from skerry.runtime.config_files import EjectFile, InductFile, SiteFile, address_of, blaming, read_file
 from skerry.runtime.drivers.udp_link import bind_udp
 from skerry.runtime.resolved_config import resolve
 
 _GROUP = "239.255.83.75"  # administratively scoped (RFC 2365)
-_MAP_HEADER_LINES = 4
 
 
 def write_site(
@@ -87,6 +87,7 @@ def add_node(folder: SiteFolder, kind: Kind, at: tuple[int, int], host: str | No
     with blaming(site.floor.map, "--at"):
         cell, (x, y) = floor.cell_at(*at), at
         vacant = cell not in floor.chargers and [x, y] not in (row.get("at") for row in site.nodes.values())
+        vacant &= floor.marks[y, x] == PLAIN
         if not floor.reachable[cell] or (kind in LETTERS and not vacant):
             raise BadInput(f"[{x}, {y}]: expected a vacant floor cell from which the stations can be reached")
     host = host or next((address[0] for address in addresses), "127.0.0.1")
@@ -112,10 +113,9 @@ def looks_new(folder: SiteFolder) -> bool:
 
 
 def draw_on_map(path: Path, x: int, y: int, letter: str) -> None:
-    lines = path.read_text(encoding="ascii").splitlines()
-    row = lines[_MAP_HEADER_LINES + y]
-    lines[_MAP_HEADER_LINES + y] = row[:x] + letter + row[x + 1 :]
-    write_file(path, "\n".join([*lines, ""]).encode())
+    rows = map_rows(read_map(path), str(path))
+    rows[y] = rows[y][:x] + letter + rows[y][x + 1 :]
+    write_file(path, map_text(rows).encode())
 
 
 def _node_table(node: NodeId, at: tuple[int, int], host: str, ports: Iterator[int]) -> dict[str, object]:

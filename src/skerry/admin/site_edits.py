@@ -120,7 +120,7 @@ def write_draft(folder: SiteFolder, signed: SignedPlan) -> list[Path]:
         [member.cell for member in plan.existing(kind).values() if member.cell is not None]
         for kind in (Kind.INDUCT, Kind.EJECT)
     )
-    floor = Floor(ground, inducts, ejects, chargers=plan.layout.chargers)
+    floor = Floor(ground, inducts, ejects, chargers=plan.layout.chargers, marks=plan.layout.marked_cells())
     nodes: dict[str, dict[str, object]] = {}
     for node, member in plan.existing(*Kind).items():
         keys = nodes[name_of(node)] = {} if member.cell is None else {"at": floor.xy(member.cell)}

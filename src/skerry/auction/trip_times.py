@@ -43,9 +43,9 @@ class Trips:
         context = self._context
         # Its eject station may be one that only a later plan has.
         end = parcel.eject if context.floor.knows(parcel.eject) else parcel.induct
-        trips = Trips(context, context.floor.cell_of(end), 0.0, self.speed_m_s)
-        trips.free_in_s = self.cost_s(parcel.induct) + trips.drive_s(parcel.induct) + 2 * context.handling_s
-        return trips
+        cell, speed_m_s = context.floor.cell_of(end), self.speed_m_s
+        loaded_s = context.travel.from_inducts_s(cell, speed_m_s).item(parcel.induct - _FIRST_INDUCT)
+        return Trips(context, cell, self.cost_s(parcel.induct) + loaded_s + 2 * context.handling_s, speed_m_s)
 
 
 def basis_of_bids(context: NodeContext, radio: Radio) -> tuple[object, ...]:
@@ -54,7 +54,7 @@ def basis_of_bids(context: NodeContext, radio: Radio) -> tuple[object, ...]:
 
 
 def nearest(floor: Floor, cell: Cell, count: int) -> list[NodeId]:
-    """The induct stations nearest to a cell, nearest first."""
+    """The induct stations to which the drive from a cell is shortest, nearest first."""
     count = min(count, len(floor.induct_ids))  # removed stations sort last
     order: list[int] = (floor.to_inducts[cell].argsort(kind="stable")[:count] + _FIRST_INDUCT).tolist()
     return order

@@ -91,7 +91,7 @@ class Telemetry:
 
     def _learn(self, packed: bytes, made_by: float) -> None:
         report = unpack_report(packed)
-        if report and report.robot in self._context.robots and report.cell < self._context.floor.free.size:
+        if report and report.robot in self._context.robots and self._context.floor.has_cell(report.cell):
             sighting, known = Sighting(report, made_by), self._robots.get(report.robot)
             self._robots[report.robot] = sighting if known is None else latest(known, sighting)
             if report.activity is Activity.ESTOPPED:

@@ -1,8 +1,8 @@
 """The floor: which cells are free, where the stations stand, and how far it is to drive.
 
-A cell is one integer, `y * width + x`. A *field* holds every cell's distance, in steps, to one goal.
+A cell is one integer, `y * width + x`. Arrows make aisles one-way (see `grid`), so the drive from A to B need
+not be as long as the drive back. Every name says which of the two it means: `to_inducts`, `from_inducts`.
 The induct stations' fields are made once and kept, since every bid reads them; others are made on demand.
-A field of *legs* holds, for every cell, the fewest straight legs that a shortest way to the goal can have.
 
 A station's number lasts for ever. `inducts` and `ejects` are indexed by it, so they also hold the last cell
 of every station that has been removed, and an old task can still be described. `induct_ids` and `eject_ids`
@@ -16,16 +16,28 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from skerry.model.errors import BadInput, as_bad_input
-from skerry.model.node_names import CAPACITY, Kind, NodeId, kind_of, number_of
+from skerry.model import map_file
+from skerry.model.errors import BadInput
+from skerry.model.grid import (
+    MOVES,
+    STEPS,
+    UNREACHABLE,
+    Field,
+    Letters,
+    Move,
+    bars_of,
+    count_legs,
+    count_steps,
+    turned_round,
+)
+from skerry.model.map_file import CHARGER, EJECT, INDUCT, MARKS, PARKING, PLAIN, SHELVING, map_text
+from skerry.model.node_names import CAPACITY, Kind, NodeId, kind_of, name_of, number_of
+
+__all__ = ["UNREACHABLE", "Cell", "Field", "Floor", "floor_of", "map_text", "parse_floor", "read_floor"]
 
 Cell = int
-Field = NDArray[np.uint16]
-
-UNREACHABLE = 0xFFFF
 
 _FIELD_CACHE_BYTES = 1 << 30
-_HEADER_LINES = 4
 _FLOODS_AT_ONCE = 64  # bounds the memory
 
 
@@ -40,12 +52,19 @@ class Floor:
         cell_m: float = 1.0,
         *,
         chargers: Sequence[Cell] = (),
+        marks: Letters | None = None,
         removed: Collection[NodeId] = (),
         closed: Collection[NodeId] = (),
     ) -> None:
         self.free = free
         self.height: int = free.shape[0]
         self.width: int = free.shape[1]
+        self.marks: Letters = np.full(free.shape, PLAIN) if marks is None else np.where(free, marks, PLAIN)
+        """The arrows and parking cells that are painted on the free cells."""
+        self.bars = bars_of(self.marks)
+        """None if every aisle is two-way."""
+        self.strides = tuple(dx + dy * self.width for dx, dy in STEPS)
+        """What each move adds to a cell."""
         self.inducts = tuple(inducts)
         self.ejects = tuple(ejects)
         self.chargers = tuple(chargers)
@@ -59,6 +78,7 @@ class Floor:
         self._station_at = {self.cell_of(station): station for station in self._stations}
         self._steps_to: dict[Cell, Field] = {}  # the columns of the tables, by their goals
         self._legs_to: dict[Cell, Field] = {}
+        self._reversed: Floor | None = None
         self.keep_fields(max(1, _FIELD_CACHE_BYTES // (2 * free.size)))
 
     def _existing(self, kind: Kind, cells: Sequence[Cell]) -> tuple[NodeId, ...]:
@@ -66,17 +86,49 @@ class Floor:
 
     def keep_fields(self, most: int) -> None:
         """The test world wants every goal's field at hand. A lone node needs only its last few."""
-        self.field = lru_cache(maxsize=most)(self._flood)
+        self.steps_to = lru_cache(maxsize=most)(self._flood)
+        """For each cell, the steps from it to a goal."""
 
     def take_tables_of(self, other: "Floor") -> None:
         """If an earlier plan's floor has the same aisles, only the columns of new goals have to be made."""
-        if np.array_equal(self.free, other.free):
-            self._steps_to, self._legs_to = dict(other._steps_to), dict(other._legs_to)
+        if self.has_aisles_of(other):
+            for mine, its in ((self, other), (self.reversed, other.reversed)):
+                mine._steps_to, mine._legs_to = dict(its._steps_to), dict(its._legs_to)
+
+    def has_aisles_of(self, other: "Floor") -> bool:
+        """Whether the same ways are open on both, in the same directions."""
+        return not (self.closes_a_way_of(other) or other.closes_a_way_of(self))
+
+    def closes_a_way_of(self, earlier: "Floor") -> bool:
+        """Whether some drive may have become longer, since a cell has been closed or made one-way."""
+        if self.free.shape != earlier.free.shape or (earlier.free & ~self.free).any():
+            return True
+        if self.bars is None:
+            return False
+        return bool((self.bars if earlier.bars is None else self.bars & ~earlier.bars).any())
+
+    @property
+    def reversed(self) -> "Floor":
+        """The floor with every arrow turned round. Its way from A to B is this one's from B to A."""
+        if self.bars is not None and self._reversed is None:
+            marks, stations = turned_round(self.marks), (self.inducts, self.ejects)
+            self._reversed = Floor(self.free, *stations, self.cell_m, marks=marks, removed=self.removed)
+        return self._reversed or self
 
     @cached_property
     def reachable(self) -> NDArray[np.bool_]:
-        """For each cell, whether a robot can drive from it to the stations."""
-        return np.not_equal(self._flood(self.cell_of(self.induct_ids[0])), UNREACHABLE)
+        """For each cell, whether a robot can drive from it to the stations, and from the stations to it."""
+        return self._joined_with(self.cell_of(self.induct_ids[0]))
+
+    @cached_property
+    def parking(self) -> tuple[Cell, ...]:
+        """The cells that the map marks for parking, and that a robot can reach and leave."""
+        return tuple(np.flatnonzero((self.marks == PARKING).ravel() & self.reachable).tolist())
+
+    @property
+    def across_m(self) -> float:
+        """From one corner to the opposite one, along the walls."""
+        return (self.width + self.height) * self.cell_m
 
     @cached_property
     def to_inducts(self) -> Field:
@@ -89,6 +141,11 @@ class Floor:
             table[:, removed] = UNREACHABLE
         return table
 
+    @property
+    def from_inducts(self) -> Field:
+        """Like `to_inducts`, for the drive from each station to the cell."""
+        return self.reversed.to_inducts
+
     @cached_property
     def to_chargers(self) -> Field:
         """Like `to_inducts`. The floor must have a charger."""
@@ -97,6 +154,10 @@ class Floor:
     @cached_property
     def legs_to_inducts(self) -> Field:
         return self._legs_table(self.inducts)
+
+    @property
+    def legs_from_inducts(self) -> Field:
+        return self.reversed.legs_to_inducts
 
     @cached_property
     def legs_to_chargers(self) -> Field:
@@ -109,6 +170,9 @@ class Floor:
     def knows(self, station: NodeId) -> bool:
         """Whether `cell_of` can answer. False for a station that only a later plan has."""
         return station in self._stations or station in self.removed
+
+    def has_cell(self, cell: Cell) -> bool:
+        return 0 <= cell < self.free.size
 
     def station_at(self, cell: Cell) -> NodeId | None:
         return self._station_at.get(cell)
@@ -126,51 +190,114 @@ class Floor:
             raise BadInput(f"[{x}, {y}]: expected x from 0 to {most_x} and y from 0 to {most_y}")
         return y * self.width + x
 
-    def induct_m(self, cell: Cell, induct: NodeId) -> float:
-        """The driving distance between a cell and an induct station."""
-        return self.cell_m * int(self.to_inducts[cell, induct - Kind.INDUCT])
+    def place(self, cell: Cell) -> str:
+        """For a message."""
+        return "x={}, y={}".format(*self.xy(cell))
 
-    def farthest_from(self, induct: NodeId) -> Cell:
+    def steps_from(self, origin: Cell) -> Field:
+        """For each cell, the steps from this origin to it."""
+        return self.reversed._flood(origin)
+
+    def legs_to(self, goal: Cell) -> Field:
+        """For each cell, the fewest legs of a shortest way from it to this goal."""
+        if (legs := self._legs_to.get(goal)) is None:
+            steps = self._steps_to[goal] if goal in self._steps_to else self._flood(goal)
+            legs = count_legs(steps.reshape(self.free.shape), self.bars).ravel()
+        return legs
+
+    def drive_m(self, *, origin: Cell, goal: Cell) -> float:
+        """It floods the floor once for each new goal. The two that follow only read a table."""
+        return int(self.steps_to(goal)[origin]) * self.cell_m
+
+    def to_induct_m(self, origin: Cell, induct: NodeId) -> float:
+        return self.cell_m * int(self.to_inducts[origin, induct - Kind.INDUCT])
+
+    def from_induct_m(self, induct: NodeId, goal: Cell) -> float:
+        return self.reversed.to_induct_m(goal, induct)
+
+    def worst_start_for(self, induct: NodeId) -> Cell:
         """The cell that has the longest drive to this induct station."""
         return int(np.where(self.reachable, self.to_inducts[:, induct - Kind.INDUCT], 0).argmax())
 
+    def ground_rows(self) -> list[str]:
+        """As the rows of a map without stations and chargers."""
+        return map_file.rows_of(np.where(self.free, self.marks, SHELVING))
+
     def rows(self) -> list[str]:
         """As the rows of a map: tiled, and with only the stations that were kept."""
-        grid = np.where(self.free, ".", "@")
-        for letter, cells in (("E", self.inducts), ("S", self.ejects), ("C", self.chargers)):
-            grid.flat[list(cells)] = letter
-        return ["".join(row) for row in grid.tolist()]
+        letters = np.where(self.free, self.marks, SHELVING)
+        for letter, cells in ((INDUCT, self.inducts), (EJECT, self.ejects), (CHARGER, self.chargers)):
+            letters.flat[list(cells)] = letter
+        return map_file.rows_of(letters)
+
+    def ways_out(self, cell: Cell) -> list[Cell]:
+        """The free cells to which one move leads from this one."""
+        return [cell + self.strides[move] for move in MOVES if self._is_open(cell, move)]
+
+    def may_move(self, origin: Cell, goal: Cell) -> bool:
+        """Whether the goal is free and next to the origin, and no arrow bars the move."""
+        return goal in self.ways_out(origin)
 
     def beside(self, cell: Cell) -> Cell:
-        """A free cell next to this one, if possible one that has no station or charger."""
-        x, y = self.xy(cell)
-        cells = [
-            y * self.width + x
-            for x, y in ((x, y - 1), (x - 1, y), (x + 1, y), (x, y + 1))
-            if 0 <= x < self.width and 0 <= y < self.height and self.free[y, x]
-        ]
-        return min(cells, key=lambda other: other in self._station_at or other in self.chargers)
+        """A cell next to this one that a robot can leave again. If possible it has no station or charger,
+        and a way straight back. It is this cell if there is no other."""
+        cells = [other for other in self.ways_out(cell) if self.reachable[other] or not self.reachable[cell]]
 
-    def off_the_stations(self, cell: Cell) -> Cell:
-        """The nearest cell that has no station, or this one if there is none."""
+        def drawbacks(other: Cell) -> tuple[bool, bool]:
+            has_no_way_back = self.bars is not None and not self.may_move(other, cell)
+            return other in self._station_at or other in self.chargers, has_no_way_back
+
+        return min(cells, key=drawbacks, default=cell)
+
+    def off_the_stations(self, origin: Cell) -> Cell:
+        """The cell without a station to which the drive is shortest, or this one if there is none."""
         others = (int(one) for one in np.flatnonzero(self.reachable) if one not in self._station_at)
-        return min(others, key=self.field(cell).__getitem__, default=cell)
+        return min(others, key=self.steps_from(origin).__getitem__, default=origin)
 
-    def nearest_plain_cell(self, cell: Cell, among: NDArray[np.bool_]) -> Cell | None:
+    def nearest_plain_cell(self, origin: Cell, among: NDArray[np.bool_]) -> Cell | None:
         """The nearest of these cells that has no station or charger, if a robot can drive to any."""
-        steps = np.where(among, self.field(cell), UNREACHABLE)
+        steps = np.where(among, self.steps_from(origin), UNREACHABLE)
         steps[[*self._station_at, *self.chargers]] = UNREACHABLE
         nearest = int(steps.argmin())
         return None if steps[nearest] == UNREACHABLE else nearest
 
+    def places(self) -> dict[Cell, str]:
+        """The name of every station and charger, by its cell."""
+        stations = {self.cell_of(node): name_of(node) for node in (*self.induct_ids, *self.eject_ids)}
+        return stations | {cell: f"charger-{number}" for number, cell in enumerate(self.chargers)}
+
+    def cut_off_place(self) -> str | None:
+        """Says which station or charger robots can't reach or can't leave, if there is one."""
+        places = self.places()
+        stray = next((cell for cell in places if not (self.free.flat[cell] and self.reachable[cell])), None)
+        if stray is None:
+            return None
+        home = next(iter(places))
+        if self._joined_with(stray)[list(places)].sum() > self.reachable[list(places)].sum():
+            home, stray = stray, home  # the first station is itself the odd one out
+        if self.free.flat[stray] and self._flood(stray)[home] != UNREACHABLE:
+            return f"{places[stray]} at {self.place(stray)} can't be left: no way leads to {places[home]}"
+        return f"{places[stray]} at {self.place(stray)} can't be reached from {places[home]}"
+
+    def _is_open(self, cell: Cell, move: Move) -> bool:
+        (x, y), (dx, dy) = self.xy(cell), STEPS[move]
+        if not (0 <= x + dx < self.width and 0 <= y + dy < self.height and self.free[y + dy, x + dx]):
+            return False
+        return self.bars is None or not self.bars[move, y, x]
+
+    def _joined_with(self, cell: Cell) -> NDArray[np.bool_]:
+        there = self._flood(cell)
+        back = there if self.bars is None else self.steps_from(cell)
+        return np.not_equal(np.maximum(there, back), UNREACHABLE)
+
     def _flood(self, goal: Cell) -> Field:
-        return count_steps(self.free, [self.xy(goal)]).ravel()
+        return count_steps(self.free, self.bars, [self.xy(goal)]).ravel()
 
     def _find_steps_to(self, goals: Sequence[Cell]) -> None:
         new = [goal for goal in goals if goal not in self._steps_to]
         for first in range(0, len(new), _FLOODS_AT_ONCE):
             some = new[first : first + _FLOODS_AT_ONCE]
-            fields = count_steps(self.free, [self.xy(goal) for goal in some])
+            fields = count_steps(self.free, self.bars, [self.xy(goal) for goal in some])
             self._steps_to.update(zip(some, fields.reshape(len(some), -1), strict=True))
 
     def _steps_table(self, goals: Sequence[Cell]) -> Field:
@@ -179,53 +306,8 @@ class Floor:
 
     def _legs_table(self, goals: Sequence[Cell]) -> Field:
         self._find_steps_to(goals)
-        for goal in set(goals) - self._legs_to.keys():
-            self._legs_to[goal] = count_legs(self._steps_to[goal].reshape(self.free.shape)).ravel()
+        self._legs_to.update({goal: self.legs_to(goal) for goal in goals})
         return _table_of(self._legs_to, goals)
-
-
-def count_steps(free: NDArray[np.bool_], goals: Sequence[tuple[int, int]]) -> Field:
-    """One field for each goal (x, y). Breadth first, a whole frontier at a time, on a copy of the grid for
-    each goal, with a rim of shelving. Many goals together cost a fraction of what they do one by one."""
-    rimmed = np.pad(free, 1)
-    stride = rimmed.shape[1]
-    unseen = np.tile(rimmed.ravel(), len(goals))
-    steps = np.full(unseen.size, UNREACHABLE, np.uint16)
-    starts = [n * rimmed.size + (y + 1) * stride + x + 1 for n, (x, y) in enumerate(goals)]
-    frontier = np.array(starts, np.intp)
-    unseen[frontier] = False
-    distance = 0
-    while frontier.size:
-        steps[frontier] = distance
-        distance += 1
-        reached = []
-        for move in (-stride, -1, 1, stride):
-            cells = frontier + move
-            cells = cells[unseen[cells]]
-            unseen[cells] = False
-            reached.append(cells)
-        frontier = np.concatenate(reached)
-    return steps.reshape(len(goals), *rimmed.shape)[:, 1:-1, 1:-1]
-
-
-def count_legs(steps: Field) -> Field:
-    """The fewest straight legs that a shortest way can have, from the rows and columns of `count_steps`.
-
-    A cell needs one leg more than the best cell that a straight run towards the goal reaches from it. That is
-    a running minimum along each row and column, which starts anew wherever a step doesn't lead towards the
-    goal. Lowering each run below all earlier ones lets one `accumulate` do a whole direction.
-    """
-    signed = steps.astype(np.int32)
-    legs = np.where(steps == 0, 0, UNREACHABLE).astype(np.int32)
-    directions = []
-    for turns in range(4):
-        new_run = np.diff(np.rot90(signed, turns), axis=0, prepend=UNREACHABLE) != 1
-        directions.append((np.rot90(legs, turns), new_run.cumsum(axis=0, dtype=np.int32) << 16))
-    total = None
-    while total != (total := int(legs.sum())):
-        for view, lowered_by in directions:
-            np.minimum(view, np.minimum.accumulate(view - lowered_by, axis=0) + lowered_by + 1, out=view)
-    return legs.astype(np.uint16)
 
 
 def _table_of(columns: dict[Cell, Field], goals: Sequence[Cell]) -> Field:
@@ -235,16 +317,17 @@ def _table_of(columns: dict[Cell, Field], goals: Sequence[Cell]) -> Field:
     return table
 
 
-def map_text(rows: Sequence[str]) -> str:
-    return "\n".join(["type octile", f"height {len(rows)}", f"width {len(rows[0])}", "map", *rows, ""])
+def floor_of(letters: Letters, cell_m: float = 1.0) -> Floor:
+    """Stations and chargers are numbered in reading order."""
+    inducts, ejects, chargers = (np.flatnonzero(letters == key).tolist() for key in (INDUCT, EJECT, CHARGER))
+    marks = np.where(np.isin(letters, MARKS), letters, PLAIN)
+    return Floor(letters != SHELVING, inducts, ejects, cell_m, chargers=chargers, marks=marks)
 
 
 def read_floor(
     path: Path, cell_m: float = 1.0, tile: tuple[int, int] = (1, 1), inducts: int = 0, ejects: int = 0
 ) -> Floor:
-    with as_bad_input(f"{path}: can't read the map", OSError, UnicodeDecodeError):
-        text = path.read_text(encoding="ascii")
-    return parse_floor(text, str(path), cell_m, tile, inducts, ejects)
+    return parse_floor(map_file.read_map(path), str(path), cell_m, tile, inducts, ejects)
 
 
 def parse_floor(
@@ -256,8 +339,8 @@ def parse_floor(
     ejects: int = 0,
 ) -> Floor:
     """Reads a MovingAI grid. `inducts` and `ejects` keep that many of the map's stations; 0 keeps all."""
-    grid = _grid(text, source)
-    for letter, keep, key in ((b"E", inducts, "inducts"), (b"S", ejects, "ejects")):
+    grid = map_file.letters_of(map_file.map_rows(text, source))
+    for letter, keep, key in ((INDUCT, inducts, "inducts"), (EJECT, ejects, "ejects")):
         cells = np.flatnonzero(grid == letter)
         if not cells.size:
             raise BadInput(
@@ -267,48 +350,22 @@ def parse_floor(
         if keep > cells.size:
             raise BadInput(f"{source}: {key} = {keep}, but the map has only {cells.size}")
         if keep:
-            grid.flat[cells] = b"."
+            grid.flat[cells] = PLAIN
             grid.flat[cells[np.arange(keep) * cells.size // keep]] = letter
     grid = np.tile(grid, (tile[1], tile[0]))
     _check_station_counts(grid, source)
-    induct_cells, eject_cells, chargers = (np.flatnonzero(grid == key).tolist() for key in (b"E", b"S", b"C"))
-    floor = Floor((grid != b"@") & (grid != b"T"), induct_cells, eject_cells, cell_m, chargers=chargers)
-    for kind, stations in (("induct", floor.inducts), ("eject", floor.ejects), ("charger", floor.chargers)):
-        for number, cell in enumerate(stations):
-            if not floor.reachable[cell]:
-                x, y = floor.xy(cell)
-                raise BadInput(
-                    f"{source}: {kind}-{number} at x={x}, y={y} can't be reached from induct-0. "
-                    "Open a way to it, or write . in its place"
-                )
+    floor = floor_of(grid, cell_m)
+    if trouble := floor.cut_off_place():
+        raise BadInput(f"{source}: {trouble}. Open a way, or write . in its place")
     return floor
 
 
-def _check_station_counts(grid: NDArray[np.bytes_], source: str) -> None:
+def _check_station_counts(grid: Letters, source: str) -> None:
     """League of Robot Runners maps mark every cell beside a shelf as a service point: tens of thousands."""
-    for letter, kind, key in ((b"E", Kind.INDUCT, "inducts"), (b"S", Kind.EJECT, "ejects")):
+    for letter, kind, key in ((INDUCT, Kind.INDUCT, "inducts"), (EJECT, Kind.EJECT, "ejects")):
         if (count := int((grid == letter).sum())) > CAPACITY[kind]:
             raise BadInput(
                 f"{source}: has {count:,} {key}, and each is a process: expected at most {CAPACITY[kind]:,}. "
                 "Keep some of them, evenly spread: for example `inducts = 40` and `ejects = 300` under a "
                 "scenario's [floor], or `skerry init --inducts 40 --ejects 300`"
             )
-
-
-def _grid(text: str, source: str) -> NDArray[np.bytes_]:
-    lines = text.rstrip().splitlines()
-    header = {words[0]: words[1:] for words in map(str.split, lines[:_HEADER_LINES]) if words}
-    try:
-        height, width = int(header["height"][0]), int(header["width"][0])
-    except (KeyError, IndexError, ValueError):
-        raise BadInput(f"{source}:1: expected the lines 'type', 'height N', 'width N' and 'map'") from None
-    rows = lines[_HEADER_LINES:]
-    if len(rows) != height or not rows:
-        raise BadInput(f"{source}: has {len(rows)} rows, expected {height} and at least one")
-    for line, row in enumerate(rows, _HEADER_LINES + 1):
-        if len(row) != width:
-            raise BadInput(f"{source}:{line}: has {len(row)} cells, expected {width}")
-        if odd := set(row) - set(".@TESC"):
-            column = min(map(row.index, odd))
-            raise BadInput(f"{source}:{line}:{column + 1}: {row[column]!r}: expected one of . @ T E S C")
-    return np.array([list(row) for row in rows], dtype="S1")

@@ -1,11 +1,12 @@
-"""How long a vehicle needs between any cell and each induct station or charger, from a stand to a stand.
+"""How long a vehicle needs to each induct station or charger, and from each induct station to any cell.
 
-A trip is a number of steps and a number of straight legs, and the floor has a table of each. Neither
-depends on the vehicle, so one copy serves all robots of a process, and forked robots share its pages:
+A trip from a stand to a stand is a number of steps and a number of straight legs, and the floor has a table
+of each. Neither depends on the vehicle, so one copy serves all robots of a process, and forked robots share
+its pages:
 
     steps x cell_m / speed + legs x (speed / accel_m_s2 + turn_s)
 
-in either direction. It allows one quarter turn for setting off, where the truth is none, one or two.
+It allows one quarter turn for setting off, where the truth is none, one or two.
 It overrates a leg that is too short to reach full speed on. With ideal equipment it is distance / speed.
 """
 
@@ -31,9 +32,9 @@ class TravelTimes:
 
     def prepare(self) -> None:
         """Builds the tables now, and not at their first use. Call it before forking."""
-        _ = self._floor.to_inducts
+        _ = self._floor.to_inducts, self._floor.from_inducts
         if self._has_body:
-            _ = self._floor.legs_to_inducts
+            _ = self._floor.legs_to_inducts, self._floor.legs_from_inducts
         if self._equipment.battery:
             self.to_chargers_s(0, 1.0)
 
@@ -42,15 +43,29 @@ class TravelTimes:
         legs = self._floor.legs_to_inducts[cell] if self._has_body else None
         return self._times_s(self._floor.to_inducts[cell], legs, speed_m_s)
 
+    def from_inducts_s(self, goal: Cell, speed_m_s: float) -> Seconds:
+        """One time for each of `floor.inducts`, for the drive from there to the goal."""
+        legs = self._floor.legs_from_inducts[goal] if self._has_body else None
+        return self._times_s(self._floor.from_inducts[goal], legs, speed_m_s)
+
     def to_chargers_s(self, cell: Cell | list[Cell], speed_m_s: float | Seconds) -> Seconds:
-        """One time for each of `floor.chargers`, likewise."""
+        """One time for each of `floor.chargers`, like `to_inducts_s`."""
         legs = self._floor.legs_to_chargers[cell] if self._has_body else None
         return self._times_s(self._floor.to_chargers[cell], legs, speed_m_s)
 
-    def induct_s(self, cell: Cell, induct: NodeId, speed_m_s: float) -> float:
-        time_s = self._floor.induct_m(cell, induct) / speed_m_s
+    def to_induct_s(self, origin: Cell, induct: NodeId, speed_m_s: float) -> float:
+        return self._to_induct_s(self._floor, origin, induct, speed_m_s)
+
+    def from_induct_s(self, induct: NodeId, goal: Cell, speed_m_s: float) -> float:
+        return self._to_induct_s(self._floor.reversed, goal, induct, speed_m_s)
+
+    def round_trip_s(self, cell: Cell, induct: NodeId, speed_m_s: float) -> float:
+        return self.to_induct_s(cell, induct, speed_m_s) + self.from_induct_s(induct, cell, speed_m_s)
+
+    def _to_induct_s(self, floor: Floor, origin: Cell, induct: NodeId, speed_m_s: float) -> float:
+        time_s = floor.to_induct_m(origin, induct) / speed_m_s
         if self._has_body:
-            legs = int(self._floor.legs_to_inducts[cell, induct - Kind.INDUCT])
+            legs = int(floor.legs_to_inducts[origin, induct - Kind.INDUCT])
             time_s += legs * self._equipment.leg_overhead_s(speed_m_s)
         return time_s
 

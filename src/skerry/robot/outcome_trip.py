@@ -46,12 +46,14 @@ class OutcomeTrip:
         # Every other trip is to the parcel's own station. Its mirrors are among those that follow it.
         inducts = sorted(self._context.floor.induct_ids, key=lambda one: (one < self.label.induct, one))
         station = inducts[(self._trips // 2 + 1) % len(inducts) if self._trips % 2 else 0]
-        drive_s = _DRIVE_MARGIN * self._context.travel.induct_s(state.cell, station, state.speed_m_s)
+        travel = self._context.travel
+        drive_s = _DRIVE_MARGIN * travel.to_induct_s(state.cell, station, state.speed_m_s)
+        round_trip_s = _DRIVE_MARGIN * travel.round_trip_s(state.cell, station, state.speed_m_s)
         stay_s = max(_STAY_S, _LINE_SHARE * patience_s if self._context.equipment.swap_s else 0.0)
-        if not spare_charge.affords_round_trip(self._context, state, drive_s, stay_s):
+        if not spare_charge.affords_round_trip(self._context, state, round_trip_s, stay_s):
             self._end()
         elif not self.away_s:
-            self.away_s, self._leave_at = 2 * (drive_s + stay_s), now + _NOTICE_S
+            self.away_s, self._leave_at = round_trip_s + 2 * stay_s, now + _NOTICE_S
         elif now >= self._leave_at:
             self.station, self._turn_back_at = station, now + drive_s + stay_s
 

@@ -22,7 +22,7 @@ class Parking:
         if self._given_up.issuperset(floor.induct_ids):
             self._given_up.clear()
         left = (induct for induct in floor.induct_ids if induct not in self._given_up)
-        return min(left, key=lambda induct: floor.induct_m(cell, induct))
+        return min(left, key=lambda induct: floor.to_induct_m(cell, induct))
 
     def on_asked(self, induct: NodeId, now: float) -> None:
         self._unanswered_since = min(self._unanswered_since, now)

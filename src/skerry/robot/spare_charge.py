@@ -36,15 +36,15 @@ def lasts_by_way_of(context: NodeContext, state: VehicleState, station: NodeId, 
         return True
     floor = context.floor
     cell = floor.cell_of(station)
-    there_s = int(floor.field(cell)[state.cell]) * floor.cell_m / state.speed_m_s
+    there_s = floor.drive_m(origin=state.cell, goal=cell) / state.speed_m_s
     kept = battery.reserve + (battery.allowance if state.docking is Docking.ON_CHARGER else 0.0)
     return _spare(context, state, cell) > battery.used(there_s, stay_s) + kept
 
 
-def affords_round_trip(context: NodeContext, state: VehicleState, drive_s: float, stay_s: float) -> bool:
+def affords_round_trip(context: NodeContext, state: VehicleState, round_trip_s: float, stay_s: float) -> bool:
     """And still has its allowance when it is back."""
     battery = context.equipment.battery
-    return battery is None or _spare(context, state) > battery.used(2 * drive_s, stay_s) + battery.allowance
+    return battery is None or _spare(context, state) > battery.used(round_trip_s, stay_s) + battery.allowance
 
 
 def _spare(context: NodeContext, state: VehicleState, cell: Cell | None = None) -> float:

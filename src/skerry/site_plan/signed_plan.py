@@ -23,6 +23,8 @@ from skerry.model.equipment import Equipment
 from skerry.model.errors import BadInput
 from skerry.model.floor import Cell, Floor
 from skerry.model.formats import FORMAT, PROTOCOL_LEVEL
+from skerry.model.grid import Letters
+from skerry.model.map_file import PLAIN
 from skerry.model.node_names import Kind, NodeId, kind_of, number_of
 from skerry.site_plan import seal
 from skerry.site_plan.seal import site_of
@@ -78,7 +80,7 @@ class Settings(Struct, frozen=True, kw_only=True):
     eject: Mapping[str, Any] = {}
 
 
-class Layout(Struct, frozen=True, kw_only=True):
+class Layout(Struct, frozen=True, kw_only=True, omit_defaults=True):
     """The floor without its stations."""
 
     width: int
@@ -86,12 +88,19 @@ class Layout(Struct, frozen=True, kw_only=True):
     cell_m: float
     free: bytes  # one bit a cell
     chargers: tuple[Cell, ...]
+    marks: bytes = b""  # the map's letter for each cell that has an arrow or is for parking, if any has
 
     @classmethod
     def of(cls, floor: Floor) -> "Layout":
         free = cls.pack(floor.free)
+        marks = floor.marks.tobytes() if (floor.marks != PLAIN).any() else b""
         return cls(
-            width=floor.width, height=floor.height, cell_m=floor.cell_m, free=free, chargers=floor.chargers
+            width=floor.width,
+            height=floor.height,
+            cell_m=floor.cell_m,
+            free=free,
+            chargers=floor.chargers,
+            marks=marks,
         )
 
     @staticmethod
@@ -101,6 +110,10 @@ class Layout(Struct, frozen=True, kw_only=True):
     def free_cells(self) -> NDArray[np.bool_]:
         bits = np.unpackbits(np.frombuffer(self.free, np.uint8), count=self.width * self.height)
         return bits.astype(bool).reshape(self.height, self.width)
+
+    def marked_cells(self) -> Letters:
+        marks = self.marks or PLAIN * (self.width * self.height)
+        return np.frombuffer(marks, "S1").reshape(self.height, self.width)
 
     def place(self, cell: Cell | None) -> str:
         return "nowhere" if cell is None else f"x={cell % self.width}, y={cell // self.width}"
@@ -167,6 +180,7 @@ class SitePlan(Struct, frozen=True, kw_only=True):
             [cell for node, cell in stations.items() if kind_of(node) is Kind.EJECT],
             self.layout.cell_m,
             chargers=self.layout.chargers,
+            marks=self.layout.marked_cells(),
             removed=[node for node in stations if self.nodes[node].removed],
             closed=[node for node in stations if self.nodes[node].status is MemberStatus.CLOSED],
         )

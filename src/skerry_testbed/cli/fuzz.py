@@ -11,6 +11,7 @@ from skerry.strategies import DEFAULT
 from skerry_testbed.baselines.central import any_strategy
 from skerry_testbed.fuzz import CampaignTotals, campaign, run_trial
 from skerry_testbed.fuzz.harsh_cases import with_harsh_cases
+from skerry_testbed.fuzz.one_way_floors import on_one_way_floors
 from skerry_testbed.fuzz.transfer_nemesis import with_slow_transfers
 from skerry_testbed.history.integrity import seal
 from skerry_testbed.machine import run_folder
@@ -64,6 +65,7 @@ def fuzz(
             raise BadInput(f"{'--out' if out else '--run-on'}: expected only with --seed")
         jobs = jobs or os.cpu_count() or 1
         chosen_seeds = with_harsh_cases(with_slow_transfers(range(first, first + seeds)))
+        chosen_seeds = on_one_way_floors(chosen_seeds)
         for trial in campaign(chosen_seeds, strategy, jobs, not fixed_site, not no_late_copies):
             tally.add(trial)
             if failures := trial.later_failures or trial.failures:

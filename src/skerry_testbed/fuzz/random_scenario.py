@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from skerry.model.errors import BadInput
 from skerry.model.floor import Floor, map_text, parse_floor
+from skerry_testbed.fuzz.one_way_floors import has_one_way_floor, with_arrows
 from skerry_testbed.sim import ConfigOverrides
 from skerry_testbed.world import scenario as specs
 from skerry_testbed.world.load_client import LoadClientConfig
@@ -110,6 +111,8 @@ def draw_case(seed: int) -> Case:
     unreachable = rash or not induct_faults.isdisjoint(("pause", "wire_cut"))
     if not unreachable and Random(f"retention/{seed}").random() < 0.3:
         scenario = replace(scenario, stations=replace(scenario.stations, retention_s=SHORT_RETENTION_S))
+    if has_one_way_floor(seed):
+        floor = with_arrows(floor, Random(f"arrows/{seed}"))
     return Case(scenario, floor, HASTY, rash)
 
 

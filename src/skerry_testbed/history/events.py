@@ -14,7 +14,8 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import ArrayLike, NDArray
 
-from skerry.model.floor import Cell, Floor
+from skerry.model.floor import Cell, Floor, floor_of
+from skerry.model.map_file import letters_of
 from skerry.model.node_names import NodeId, name_of
 
 
@@ -68,8 +69,7 @@ class Setup(Event):
         return [cell for cell, found in enumerate("".join(self.rows)) if found == letter]
 
     def floor(self) -> Floor:
-        free = np.array([list(row) for row in self.rows]) != "@"
-        return Floor(free, self.cells("E"), self.cells("S"), self.cell_m, chargers=self.cells("C"))
+        return floor_of(letters_of(self.rows), self.cell_m)
 
 
 class End(Event):

@@ -91,7 +91,7 @@ class RunContext:
         scenario = msgspec.to_builtins(fleet_setup.scenario)
         del scenario["floor"]["map"]  # the path may differ between machines; the floor may not
         scenario["replay"] = list(fleet_setup.replayed.values())
-        floor = (fleet_setup.floor.free.tobytes(), fleet_setup.floor.inducts, fleet_setup.floor.ejects)
+        floor = fleet_setup.floor.rows()
         packages = (Path(skerry.__file__).parent, Path(__file__).parents[1])
         files = [path for package in packages for path in sorted(package.rglob("*.py"))]
         code = [path.read_bytes() for path in files] if self.machines.count > 1 else []

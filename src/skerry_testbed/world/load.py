@@ -88,7 +88,7 @@ class Load:
         """The share of tasks that go from each induct station (rows) to each eject station."""
         if (mix, shuffle) not in self._flows:
             floor = self._fleet_setup.floor
-            steps = floor.to_inducts[list(floor.ejects)].T
+            steps = floor.from_inducts[list(floor.ejects)].T
             in_reach = steps * floor.cell_m <= (mix.reach_m or np.inf)
             ejects = in_reach * self._shares(Kind.EJECT, mix.eject_zipf, shuffle)
             for number in np.flatnonzero(~ejects.any(axis=1)):

@@ -11,17 +11,18 @@ take no time. Distances are in steps, which are the floor's cells.
 
 import math
 from bisect import bisect_right
-from itertools import accumulate, groupby
+from itertools import groupby
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skerry.model.floor import Cell
+from skerry.model.grid import quarter_turns
 from skerry.model.node_names import NodeId
+from skerry.model.routes import cells_of, moves_near_the_line, moves_with_fewest_turns, reverse
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.physical_events import Trip
-from skerry_testbed.world.routes import quarter_turns, reverse, route, route_with_fewest_turns, strides
 
 _ROUNDING_STEPS = 1e-6
 
@@ -78,7 +79,6 @@ def phases_of(trip: Trip, accel: float, turn_s: float) -> list[Phase]:
 class Motion:
     def __init__(self, fleet_setup: FleetSetup) -> None:
         self._fleet_setup = fleet_setup
-        self._strides = strides(fleet_setup.floor)
         self._width = fleet_setup.floor.width
         self._accel = fleet_setup.equipment.accel_m_s2 / fleet_setup.floor.cell_m
         self._turn_s = fleet_setup.equipment.turn_s
@@ -97,7 +97,7 @@ class Motion:
 
     def apply(self, trip: Trip) -> None:
         robot, steps = trip.robot, len(trip.moves)
-        way = list(accumulate(map(self._strides.__getitem__, trip.moves), initial=trip.origin))
+        way = cells_of(self._fleet_setup.floor, trip.origin, trip.moves)
         self.trips[robot] = trip
         self.ways[robot] = way
         self._phases[robot] = phases = phases_of(trip, self._accel, self._turn_s)
@@ -162,10 +162,13 @@ class Motion:
         behind = int(whole)
         if way[-1] == goal:  # it keeps its way, as below
             return Trip(max(now, free_s), robot, way[behind], self.trips[robot].moves[behind:], done, steps_s)
-        origin, moves = way[behind], route(floor, way[behind], goal)
-        if done:  # between two cells it can turn round
-            step, onward = self.trips[robot].moves[behind : behind + 1], route(floor, way[behind + 1], goal)
-            if len(onward) < len(moves):
+        origin, moves = way[behind], moves_near_the_line(floor, way[behind], goal)
+        if done:  # between two cells it can turn round, unless an arrow forbids that
+            step, onward = (
+                self.trips[robot].moves[behind : behind + 1],
+                moves_near_the_line(floor, way[behind + 1], goal),
+            )
+            if len(onward) < len(moves) or not floor.may_move(way[behind + 1], way[behind]):
                 moves = step + onward
             else:
                 origin, moves, done = way[behind + 1], reverse(step) + moves, 1 - done
@@ -191,7 +194,7 @@ class Motion:
         if way[-1] == goal:  # a freeze has begun or ended, and new routes for a whole fleet take too long
             onward = self.trips[robot].moves[stop:]
         else:
-            onward = route_with_fewest_turns(self._fleet_setup.floor, way[stop], goal, phase.heading)
+            onward = moves_with_fewest_turns(self._fleet_setup.floor, way[stop], goal, phase.heading)
         moves = self.trips[robot].moves[behind:stop] + onward
         done = max(done - behind, 0.0)
         return Trip(max(now, free_s), robot, way[behind], moves, done, steps_s, phase.heading, rolling)

@@ -33,8 +33,7 @@ class StandingBids:
 
     def __init__(self, context: NodeContext, table: ClaimTable, config: BiddingConfig) -> None:
         self._me = context.me
-        across_m = (context.floor.width + context.floor.height) * context.floor.cell_m
-        self._hold_down_s = max(config.hold_down_s, across_m / _AGREEMENT_M_S)
+        self._hold_down_s = max(config.hold_down_s, context.floor.across_m / _AGREEMENT_M_S)
         self._table = table
         self._config = config
 

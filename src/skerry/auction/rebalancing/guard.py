@@ -35,9 +35,9 @@ def longest_errand_s(
 def _longest_errand(floor: Floor, induct: NodeId, has_body: bool) -> tuple[int, int]:
     """The most steps, and the most legs, from a station to an eject station and on to a charger."""
     ejects, steps, legs = _ejects_to_chargers(floor, has_body)
-    steps = steps + floor.to_inducts[ejects, induct - Kind.INDUCT]
+    steps = steps + floor.from_inducts[ejects, induct - Kind.INDUCT]
     if has_body:
-        legs = legs + floor.legs_to_inducts[ejects, induct - Kind.INDUCT]
+        legs = legs + floor.legs_from_inducts[ejects, induct - Kind.INDUCT]
     return int(steps.max()), int(legs.max())
 
 

@@ -58,7 +58,7 @@ class SupplyView:
             if len(self._returns_s) > len(self._chargers.cells):  # the speed has changed
                 self._returns_s.clear()
             cell, induct = self._chargers.cells[charger], self._chargers.station_of[charger]
-            return_s = self._returns_s[charger, speed_m_s] = self._context.travel.induct_s(
+            return_s = self._returns_s[charger, speed_m_s] = self._context.travel.to_induct_s(
                 cell, induct, speed_m_s
             )
         return return_s

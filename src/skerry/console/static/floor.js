@@ -15,6 +15,14 @@ const NAMES_FROM_PX = 14; // when a cell is this wide, robots and eject stations
 const MARGIN_PX = 26;
 const TURN = 2 * Math.PI;
 const GOLDEN_ANGLE = 2.4;
+// What is painted on the floor, as paths from the middle of a cell.
+const MARKS = {
+  ">": "m-0.15 -0.3l0.3 0.3l-0.3 0.3",
+  "<": "m0.15 -0.3l-0.3 0.3l0.3 0.3",
+  "^": "m-0.3 0.15l0.3 -0.3l0.3 0.3",
+  v: "m-0.3 -0.15l0.3 0.3l0.3 -0.3",
+  P: "m-0.15 0.3v-0.6h0.2a0.17 0.17 0 0 1 0 0.34h-0.2",
+};
 
 /** By rank. Small islands change rank all the time, so they take their colour from their first robot. */
 export function islandColours({ islands, island_sizes: sizes }) {
@@ -129,6 +137,11 @@ export class Floor {
     });
     pen.fillStyle = "#27334a";
     pen.fill();
+    pen.strokeStyle = "#41537a";
+    pen.lineWidth = 0.1;
+    this.rows.forEach((row, y) => {
+      for (const mark of row.matchAll(/[<>^vP]/g)) pen.stroke(new Path2D(`M${mark.index + 0.5} ${y + 0.5}${MARKS[mark[0]]}`));
+    });
     pen.fillStyle = "#2f7a68";
     for (const [x, y] of Object.values(this.plan.ejects).map((cell) => this.#xy(cell))) pen.fillRect(x - 0.5, y - 0.5, 1, 1);
     pen.strokeStyle = "#7f9a45";

@@ -29,7 +29,6 @@ frequent failures can't put an outcome off for ever, the sum of the times betwee
 """
 
 from dataclasses import dataclass
-from functools import partial
 from math import inf
 
 from msgspec.structs import replace
@@ -133,7 +132,7 @@ class OverdueTracker:
         self._config = config
         self._handover = handover  # None for the ledger of a retired station
         self._inherited = inherited
-        self._free = context.floor.free  # the cells that were open in the last plan
+        self._last_floor = context.floor
         self._open: dict[str, None] = {}
         self._timers: dict[str, _OverdueTimer] = {}  # of carried parcels, and all of a retired station
         self._due = self._ticked_at = -inf
@@ -205,9 +204,9 @@ class OverdueTracker:
         return self._due
 
     def on_plan(self) -> None:
-        """Only a closed aisle puts a void off. What is known of the remaining eject stations stands."""
+        """Only a closed way puts a void off. What is known of the remaining eject stations stands."""
         floor, now = self._context.floor, self._wire.now
-        closes_an_aisle, self._free = (self._free & ~floor.free).any(), floor.free
+        closes_an_aisle, self._last_floor = floor.closes_a_way_of(self._last_floor), floor
         soonest = self._timer(0.0, now)
         for row in self.open_rows():
             if (timer := self._timers.get(row.task)) and self._has_lost_its_carrier(row):
@@ -275,7 +274,8 @@ class OverdueTracker:
                 # If it is not heard there it has to drive back, and an emergency stop may hold it up.
                 timer.on_answer(incarnation, now)
                 timer.ignored_s = 0.0
-                wait_s = 2 * self._drive_s(row) + self._config.overdue_s + timer.halted_s
+                round_trip_s = self._drive_s(row, back=True) + self._drive_s(row)
+                wait_s = round_trip_s + self._config.overdue_s + timer.halted_s
                 if now < timer.incarnation_since + wait_s and timer.answered_s < wait_s + _RESTARTS_S:
                     return
             self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_eject_restarted")
@@ -406,23 +406,25 @@ class OverdueTracker:
         """The longest trip that its carrier may be making to ask about its task, with the grace of any."""
         return self._timer(self._drive_s(row, to_ask=True), 0.0).late_at
 
-    def _drive_s(self, row: Row, *, to_ask: bool = False) -> float:
-        """From its belt to its chute, or `to_ask`, from the chute to the farthest induct station and back."""
-        floor = self._context.floor
+    def _drive_s(self, row: Row, *, back: bool = False, to_ask: bool = False) -> float:
+        """From its belt to its chute, or `back`. `to_ask`: from the chute to any induct station and back."""
+        floor, travel = self._context.floor, self._context.travel
         if not floor.has(row.eject) or self._has_lost_its_carrier(row):
             return 0.0
-        speed_m_s = self._speed_m_s(row)
-        trip_s = partial(self._context.travel.induct_s, floor.cell_of(row.eject), speed_m_s=speed_m_s)
+        owner, chute, speed_m_s = self._ledger.owner, floor.cell_of(row.eject), self._speed_m_s(row)
         # The floor has no distances for a station that has been removed, so allow for a long way.
-        owner = self._ledger.owner
-        return trip_s(owner) if floor.has(owner) and not to_ask else 2 * max(map(trip_s, floor.induct_ids))
+        if to_ask or not floor.has(owner):
+            return max(travel.round_trip_s(chute, induct, speed_m_s) for induct in floor.induct_ids)
+        if back:
+            return travel.to_induct_s(chute, owner, speed_m_s)
+        return travel.from_induct_s(owner, chute, speed_m_s)
 
     def _detour_s(self, row: Row) -> float:
         """No station knows where the carrier is, so this is enough to reach the chute from any cell."""
         floor, travel, speed_m_s = self._context.floor, self._context.travel, self._speed_m_s(row)
         by_way_of = self._ledger.owner if floor.has(self._ledger.owner) else floor.induct_ids[0]
-        ends = floor.farthest_from(by_way_of), floor.cell_of(row.eject)
-        return sum(travel.induct_s(cell, by_way_of, speed_m_s) for cell in ends)
+        there_s = travel.to_induct_s(floor.worst_start_for(by_way_of), by_way_of, speed_m_s)
+        return there_s + travel.from_induct_s(by_way_of, floor.cell_of(row.eject), speed_m_s)
 
     def _speed_m_s(self, row: Row) -> float:
         others = (other for other in self._ledger.rows.values() if not self._has_lost_its_carrier(other))

@@ -11,7 +11,6 @@ from math import inf
 from typing import Annotated
 
 import msgspec
-import numpy as np
 from fastapi import APIRouter, Query
 
 from skerry.api_schema import EjectList, EjectSighting, FloorPlan, RobotList, RobotSighting
@@ -30,9 +29,8 @@ def _floor_plan(backend: Backend) -> FloorPlan:
 def _floor_under(backend: Backend, plan_digest: bytes) -> FloorPlan:
     """The digest is only the cache's key: a new plan changes the backend's floor in place."""
     floor = backend.context.floor
-    letters = np.where(floor.free, ord("."), ord("@")).astype(np.uint8)
     plan = FloorPlan(
-        rows=[row.tobytes().decode() for row in letters],
+        rows=floor.ground_rows(),
         cell_m=floor.cell_m,
         inducts={name_of(node): backend.place_of(floor.cell_of(node)) for node in floor.induct_ids},
         ejects={name_of(node): backend.place_of(floor.cell_of(node)) for node in floor.eject_ids},

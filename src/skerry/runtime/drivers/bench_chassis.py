@@ -2,12 +2,14 @@
 
 import math
 from collections import deque
+from itertools import pairwise
 
 import numpy as np
 
 from skerry.model.floor import Cell, Floor
 from skerry.model.ports import NodeContext
-from skerry.runtime.drivers.chassis_interface import Aim, Lift, Pose, route
+from skerry.model.routes import route
+from skerry.runtime.drivers.chassis_interface import Aim, Lift, Pose
 
 _LONGEST_TICK_S = 0.5  # a longer gap was a pause, and a paused robot stands still
 
@@ -36,7 +38,8 @@ class BenchChassis:
 
     def on_plan(self, context: NodeContext) -> None:
         self._floor, self._handling_s = context.floor, context.handling_s
-        if not all(self._floor.reachable[cell] for cell in (self._cell, *self._ahead)):
+        floor, way = self._floor, (self._cell, *self._ahead)
+        if not (floor.reachable[list(way)].all() and all(floor.may_move(*step) for step in pairwise(way))):
             self._cell, self._aim, self._ahead = pushed_clear(self._floor, self._cell), None, deque()
 
     def pursue(self, aim: Aim, now: float) -> Pose:

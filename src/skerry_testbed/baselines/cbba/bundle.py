@@ -44,6 +44,7 @@ class CbbaBundle:
         self._length = length
         floor = context.floor
         self._steps_from = lru_cache(maxsize=64)(lambda cell: floor.to_inducts[cell].tolist())
+        self._loaded_steps = floor.from_inducts.item  # by the chute's cell and the induct station's number
 
     def release_lost(self, now: float) -> None:
         """Forgets closed tasks. A lost one takes all later ones with it, whose bids counted on it."""
@@ -99,8 +100,8 @@ class CbbaBundle:
         # When, and how far from each station, the robot would be free before each place in the path.
         gaps = [(availability.free_in_s, self._steps_from(availability.free_cell))]
         for stop, pickup_s in zip(self.path, pickups_s, strict=True):
-            steps = self._steps_from(stop.eject_cell)
-            gaps.append((pickup_s + handling_s + steps[stop.beliefs.induct] * step_s, steps))
+            loaded_s = self._loaded_steps(stop.eject_cell, stop.beliefs.induct) * step_s
+            gaps.append((pickup_s + handling_s + loaded_s, self._steps_from(stop.eject_cell)))
         for beliefs in beliefs_by_station:
             arrivals_s = [free_s + steps[beliefs.induct] * step_s for free_s, steps in gaps]
             at_most = _warped(arrivals_s[0], ceiling)
@@ -111,8 +112,9 @@ class CbbaBundle:
                 for before, next_stop in enumerate(self.path):
                     if arrivals_s[before] >= cost_s:
                         break
-                    steps_to = self._context.floor.to_inducts[ejects[listed.eject]].item
-                    steps = steps_to(beliefs.induct) + steps_to(next_stop.beliefs.induct)
+                    chute = ejects[listed.eject]
+                    steps = self._loaded_steps(chute, beliefs.induct)
+                    steps += self._context.floor.to_inducts.item(chute, next_stop.beliefs.induct)
                     detour_s = handling_s + steps * step_s
                     delay_s = arrivals_s[before] + detour_s - pickups_s[before]
                     inserted_s = arrivals_s[before] + delay_s * (len(self.path) - before)
@@ -131,7 +133,7 @@ class CbbaBundle:
             clock_s += self._steps_from(cell)[stop.beliefs.induct] * step_s
             pickups_s.append(clock_s)
             cell = stop.eject_cell
-            clock_s += 2 * self._context.handling_s + self._steps_from(cell)[stop.beliefs.induct] * step_s
+            clock_s += 2 * self._context.handling_s + self._loaded_steps(cell, stop.beliefs.induct) * step_s
         return pickups_s
 
 

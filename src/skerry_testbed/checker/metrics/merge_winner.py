@@ -151,7 +151,7 @@ class Bids:
             return False
         robots, cells, _ = positions[seen - 1].arrays()
         return any(
-            evidence.floor.induct_m(cell, induct) / max(evidence.speeds_m_s)
+            evidence.floor.to_induct_m(cell, induct) / max(evidence.speeds_m_s)
             > _due_s(bid, t) + (_ROUNDING_S if bid.halted else _SLIP_S)
             for cell in cells[robots == bid.node].tolist()
         )

@@ -283,7 +283,9 @@ class UndeliverableCauses:
         start, eject, travel = evidence.start, floor.cell_of(self._submit.eject), self._travel(floor)
         # A faster robot needs longer to speed up, so either may be the later one. Either may have to turn
         # back.
-        drive_s = max(travel.induct_s(eject, self._submit.induct, speed) for speed in evidence.speeds_m_s)
+        drive_s = max(
+            travel.from_induct_s(self._submit.induct, eject, speed) for speed in evidence.speeds_m_s
+        )
         return drive_s + start.turn_s + start.handling_s
 
     def _beyond_the_bound(self) -> bool:
@@ -308,7 +310,7 @@ class UndeliverableCauses:
             return False
         # Positions come once a second, so the carrier may have driven the last few cells since.
         reach = math.ceil((t - before[-1].t) * max(self._evidence.speeds_m_s, default=0) / floor.cell_m)
-        steps = floor.field(floor.cell_of(self._submit.eject))
+        steps = floor.steps_to(floor.cell_of(self._submit.eject))
         robots, cells, _ = before[-1].arrays()
         return bool((steps[cells[robots == carrier]] <= reach).any())
 

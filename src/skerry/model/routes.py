@@ -1,4 +1,4 @@
-"""Shortest ways across the floor.
+"""Shortest ways across the floor, for real vehicles and emulated ones. No way runs against an arrow.
 
 On an open floor very many ways are equally short. A vehicle with a body takes one with the fewest turns. For
 one without, taking the first would send every robot along the same walls, and crowd the radio there as no
@@ -8,12 +8,25 @@ No route costs work in proportion to the whole floor. The fields of induct stati
 floor's tables, and any other goal is flooded only in a box around the trip.
 """
 
+from itertools import accumulate
 from typing import NamedTuple
 
-from skerry.model.floor import UNREACHABLE, Cell, Field, Floor, count_legs, count_steps
+from skerry.model.floor import Cell, Floor
+from skerry.model.grid import (
+    MOVES,
+    SOUTH,
+    STEPS,
+    UNREACHABLE,
+    Bars,
+    Field,
+    Move,
+    count_legs,
+    count_steps,
+    opposite,
+    quarter_turns,
+)
 from skerry.model.node_names import Kind, kind_of, number_of
 
-_STEPS = ((0, -1), (-1, 0), (1, 0), (0, 1))  # a move is an index; 3 - move is its reverse
 _FIRST_MARGIN = 4
 
 
@@ -23,47 +36,55 @@ class _Box(NamedTuple):
     left: int
     top: int
     steps: Field
+    bars: Bars | None
 
-    def leads_on(self, x: int, y: int, steps_left: int) -> bool:
-        height, width = self.steps.shape
+    def leads_on(self, move: Move, x: int, y: int, steps_left: int) -> bool:
+        """Whether this move may be made into that cell, and leaves so many steps to the goal."""
+        (height, width), (dx, dy) = self.steps.shape, STEPS[move]
         x, y = x - self.left, y - self.top
-        return 0 <= x < width and 0 <= y < height and self.steps.item(y, x) == steps_left
+        if not (0 <= x < width and 0 <= y < height and self.steps.item(y, x) == steps_left):
+            return False
+        return self.bars is None or not self.bars.item(move, y - dy, x - dx)
 
 
-def strides(floor: Floor) -> list[int]:
-    """What each move adds to a cell."""
-    return [dx + dy * floor.width for dx, dy in _STEPS]
+def route(floor: Floor, origin: Cell, goal: Cell) -> list[Cell]:
+    """The cells of a shortest way with the fewest turns, both ends included."""
+    cells = cells_of(floor, origin, moves_with_fewest_turns(floor, origin, goal, SOUTH))
+    if cells[-1] != goal:
+        raise ValueError(f"no way from {floor.xy(origin)} to {floor.xy(goal)}")
+    return cells
+
+
+def cells_of(floor: Floor, origin: Cell, moves: bytes) -> list[Cell]:
+    return list(accumulate(map(floor.strides.__getitem__, moves), initial=origin))
 
 
 def reverse(moves: bytes) -> bytes:
-    return bytes(3 - move for move in reversed(moves))
+    return bytes(map(opposite, reversed(moves)))
 
 
-def quarter_turns(heading: int, move: int) -> int:
-    return 0 if move == heading else 2 if move == 3 - heading else 1
-
-
-def route(floor: Floor, origin: Cell, goal: Cell) -> bytes:
+def moves_near_the_line(floor: Floor, origin: Cell, goal: Cell) -> bytes:
     """The moves of the shortest way that is nearest the straight line; none if there is no way."""
     if _induct_number(floor, origin) is not None and _induct_number(floor, goal) is None:
-        return reverse(route(floor, goal, origin))
+        return reverse(moves_near_the_line(floor.reversed, goal, origin))
     box = _box(floor, origin, goal)
     (x, y), (goal_x, goal_y) = floor.xy(origin), floor.xy(goal)
     across, down = goal_x - x, goal_y - y
     x, y = x - box.left, y - box.top
-    (height, width), steps = box.steps.shape, box.steps.data
+    (height, width), steps, bars = box.steps.shape, box.steps.data, box.bars
     # `aside` is in proportion to the distance from the straight line, and each move adds a constant to it.
-    options = [(move, dx, dy, dy * across - dx * down) for move, (dx, dy) in enumerate(_STEPS)]
+    options = [(move, dx, dy, dy * across - dx * down) for move, (dx, dy) in enumerate(STEPS)]
     moves, aside = bytearray(), 0
     for left in range(steps[y, x] - 1, -1, -1):
         best = None
         for option in options:
-            _, dx, dy, change = option
+            move, dx, dy, change = option
             if (
                 (best is None or abs(aside + change) < abs(aside + best[3]))
                 and 0 <= x + dx < width
                 and 0 <= y + dy < height
                 and steps[y + dy, x + dx] == left
+                and (bars is None or not bars.item(move, y, x))
             ):
                 best = option
         if best is None:
@@ -74,19 +95,19 @@ def route(floor: Floor, origin: Cell, goal: Cell) -> bytes:
     return bytes(moves)
 
 
-def route_with_fewest_turns(floor: Floor, origin: Cell, goal: Cell, heading: int) -> bytes:
+def moves_with_fewest_turns(floor: Floor, origin: Cell, goal: Cell, heading: Move) -> bytes:
     """The moves of a shortest way with the fewest legs that, among those, needs the least turn to set off."""
     box, number = _box(floor, origin, goal), _induct_number(floor, goal)
     shape = floor.free.shape
-    legs = count_legs(box.steps) if number is None else floor.legs_to_inducts[:, number].reshape(shape)
+    legs = count_legs(box.steps, box.bars) if number is None else floor.legs_to(goal).reshape(shape)
     x, y = floor.xy(origin)
     left = box.steps.item(y - box.top, x - box.left)
     moves = b""
     while 0 < left < UNREACHABLE:
         legs_after = legs.item(y - box.top, x - box.left) - 1
-        for _, move in sorted((quarter_turns(heading, move), move) for move in range(4)):
-            (dx, dy), corners, length = _STEPS[move], [], 1
-            while box.leads_on(x + dx * length, y + dy * length, left - length):
+        for _, move in sorted((quarter_turns(heading, move), move) for move in MOVES):
+            (dx, dy), corners, length = STEPS[move], [], 1
+            while box.leads_on(move, x + dx * length, y + dy * length, left - length):
                 if legs.item(y + dy * length - box.top, x + dx * length - box.left) == legs_after:
                     corners.append(length)
                 length += 1
@@ -105,15 +126,16 @@ def _induct_number(floor: Floor, cell: Cell) -> int | None:
 
 def _box(floor: Floor, origin: Cell, goal: Cell) -> _Box:
     if (number := _induct_number(floor, goal)) is not None:
-        return _Box(0, 0, floor.to_inducts[:, number].reshape(floor.free.shape))
+        return _Box(0, 0, floor.to_inducts[:, number].reshape(floor.free.shape), floor.bars)
     (x, y), (goal_x, goal_y) = floor.xy(origin), floor.xy(goal)
     margin = _FIRST_MARGIN
     while True:
         left, top = max(min(x, goal_x) - margin, 0), max(min(y, goal_y) - margin, 0)
-        free = floor.free[top : max(y, goal_y) + margin + 1, left : max(x, goal_x) + margin + 1]
-        steps = count_steps(free, [(goal_x - left, goal_y - top)])[0]
+        rows, columns = slice(top, max(y, goal_y) + margin + 1), slice(left, max(x, goal_x) + margin + 1)
+        free, bars = floor.free[rows, columns], None if floor.bars is None else floor.bars[:, rows, columns]
+        steps = count_steps(free, bars, [(goal_x - left, goal_y - top)])[0]
         # A way that leaves the box makes a detour of more than the margin, there and back.
         detour = steps.item(y - top, x - left) - abs(goal_x - x) - abs(goal_y - y)
         if detour <= 2 * margin or free.shape == floor.free.shape:
-            return _Box(left, top, steps)
+            return _Box(left, top, steps, bars)
         margin *= 4

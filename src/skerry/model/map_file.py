@@ -1,0 +1,63 @@
+"""The text of a map: the MovingAI grid format, with the letters that scenarios/FORMAT.md lists."""
+
+import codecs
+from collections.abc import Sequence
+from pathlib import Path
+
+import numpy as np
+
+from skerry.model.errors import BadInput, as_bad_input
+from skerry.model.grid import ARROWS, Letters
+
+PLAIN, SHELVING, PARKING = b".", b"@", b"P"
+INDUCT, EJECT, CHARGER = b"E", b"S", b"C"
+MARKS = [letter.encode() for letter in ARROWS] + [PARKING]
+"""The letters that are painted on the floor, where no station or charger stands."""
+
+_LETTERS = f".@ESCP{ARROWS}"
+_SYNONYMS = {"G": ".", "T": "@", "O": "@", "W": "@"}  # MovingAI's ground, trees, out of bounds and water
+_HEADER_LINES = 4
+
+
+def read_map(path: Path) -> str:
+    """A byte that is no text becomes a letter that `map_rows` refuses, with its place."""
+    with as_bad_input(f"{path}: can't read the map", OSError):
+        data = path.read_bytes()
+    is_utf_16 = data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
+    return data.decode("utf-16" if is_utf_16 else "utf-8-sig", errors="replace")
+
+
+def map_rows(text: str, source: str) -> list[str]:
+    """The rows as they are written, checked against the header."""
+    lines = [line.rstrip() for line in text.rstrip().splitlines()]
+    blank = next((number for number, line in enumerate(lines) if line), 0)
+    first = blank + _HEADER_LINES
+    header = {words[0]: words[1:] for words in map(str.split, lines[blank:first]) if words}
+    try:
+        height, width = int(header["height"][0]), int(header["width"][0])
+    except (KeyError, IndexError, ValueError):
+        raise BadInput(f"{source}:1: expected the lines 'type', 'height N', 'width N' and 'map'") from None
+    rows = lines[first:]
+    if len(rows) != height or not rows:
+        raise BadInput(f"{source}: has {len(rows)} rows, expected {height} and at least one")
+    for line, row in enumerate(rows, first + 1):
+        if odd := set(row) - {*_LETTERS, *_SYNONYMS}:
+            column, expected = min(map(row.index, odd)), " ".join([*_LETTERS, *_SYNONYMS])
+            raise BadInput(f"{source}:{line}:{column + 1}: {row[column]!r}: expected one of {expected}")
+        if len(row) != width:
+            raise BadInput(f"{source}:{line}: has {len(row)} cells, expected {width}")
+    return rows
+
+
+def letters_of(rows: Sequence[str]) -> Letters:
+    """With only one letter for floor, and one for shelving."""
+    data = bytearray("".join(rows).translate(str.maketrans(_SYNONYMS)), "ascii")
+    return np.frombuffer(data, "S1").reshape(len(rows), -1)
+
+
+def rows_of(letters: Letters) -> list[str]:
+    return [row.tobytes().decode() for row in letters]
+
+
+def map_text(rows: Sequence[str]) -> str:
+    return "\n".join(["type octile", f"height {len(rows)}", f"width {len(rows[0])}", "map", *rows, ""])
