@@ -13,7 +13,8 @@ from pathlib import Path
 
 import pytest
 
-from skerry.induct.loading.handover import HandoverControl, _Parcel
+from skerry.induct.loading.belt_queue import BeltQueue
+from skerry.induct.loading.parcel import Parcel
 from skerry.induct.outcomes.overdue import OverdueTracker
 from skerry.ledger.generation_proposer import Proposer
 from skerry.ledger.replica import Replica
@@ -70,12 +71,12 @@ def trust_the_disk(patch: pytest.MonkeyPatch) -> None:
 
 
 def trust_the_ledger_and_not_the_belt(patch: pytest.MonkeyPatch) -> None:
-    def admit(self: HandoverControl, row: Row, now: float) -> None:
+    def admit(self: BeltQueue, row: Row, now: float) -> None:
         self._belt.admit(Label(row.task, self._context.me, row.eject))
-        self.parcels[row.task] = _Parcel(now, row.eject)
+        self.parcels[row.task] = Parcel(now, row.eject)
 
-    patch.setattr(HandoverControl, "_admit", admit)
-    patch.setattr(HandoverControl, "_scan_again", lambda self, now: None)
+    patch.setattr(BeltQueue, "_admit", admit)
+    patch.setattr(BeltQueue, "scan_again", lambda self, now: None)
 
 
 def leave_the_void_to_the_eject_stations_disk(patch: pytest.MonkeyPatch) -> None:

@@ -1,0 +1,33 @@
+"""Corrects a belt's own list of parcels by the ledger when the station starts, since the list may be old."""
+
+from collections.abc import Container
+
+from skerry.ledger.replica import Replica
+from skerry.model.ledger_rows import EPOCH_SHIFT
+from skerry.model.node_names import NodeId
+from skerry.model.ports import Belt, Recorder
+
+
+def correct_belt_list(belt: Belt, ledger: Replica, followed: Container[str], recorder: Recorder) -> None:
+    """`followed` are the tasks whose loadings this incarnation has had in doubt all along."""
+    for label in (*belt.scan(), *belt.in_doubt()):
+        serial, row = belt.serial_of(label.task), ledger.rows.get(label.task)
+        if row and serial == 0:  # an earlier release has listed it
+            belt.admit(label, row.serial)
+        elif row is None and serial is not None and serial < ledger.header.horizon:
+            recorder.count("belt_listed_a_pruned_task")
+            belt.divert(label.task)
+    for label, robot in belt.in_doubt().items():
+        if label.task not in followed and _ledger_knows_better(belt, ledger, label.task, robot):
+            belt.call_off(label.task)
+
+
+def _ledger_knows_better(belt: Belt, ledger: Replica, task: str, robot: NodeId) -> bool:
+    """An old list may have a loading that has been called off, or even given to another. Or the belt may
+    have needed the roll call to learn of one that the ledger has, which `Loadings.resume` then takes up."""
+    if (row := ledger.rows.get(task)) is None:
+        return False
+    is_to_be_resumed = row.open and not row.picked and belt.had_forgotten(task)
+    if not (is_to_be_resumed if row.carrier == robot else row.call_offs):
+        return False
+    return bool(ledger.peers) and row.serial >> EPOCH_SHIFT > ledger.header.doubt_epoch

@@ -1,0 +1,246 @@
+"""The parcels that wait on an induct station's belt, and which of them the auctioneer has *on offer*.
+
+The others are *held back*. A parcel is offered only after a scan has shown it, and never if its row has a
+carrier, whatever a scan shows. `on_change` works out from the row and the scan where a parcel belongs:
+
+    a parcel that is   becomes      when
+    saved              held back    its row is committed, and a scan shows it (`_admit`)
+    held back          on offer     it is open, its label is right, and its eject station is not withheld
+    on offer           held back    one of those three is no longer true, or a call-off is being committed
+    on the belt        missing      a scan lacks it, after the belt has refused a loading (`scan_again`)
+    missing            held back    a scan shows it again
+    on the belt        diverted     an outcome is committed, such as a cancellation
+"""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from skerry.induct.config import InductConfig
+from skerry.induct.loading.berths import Berths
+from skerry.induct.loading.loading import Loading, Stage
+from skerry.induct.loading.loadings import Loadings
+from skerry.induct.loading.parcel import Offer, Parcel
+from skerry.induct.loading.ranking import Ranking
+from skerry.induct.loading.withholding import Withholding
+from skerry.ledger.replica import Replica
+from skerry.model.ledger_rows import EPOCH_SHIFT, GIVEN_UP_ON_THE_BELT, Row
+from skerry.model.node_names import NOBODY
+from skerry.model.ports import Belt, Label, NodeContext
+from skerry.model.strategy import Auctioneer
+
+
+class BeltQueue:
+    def __init__(
+        self,
+        context: NodeContext,
+        auctioneer: Auctioneer,
+        belt: Belt,
+        ledger: Replica,
+        berths: Berths,
+        loadings: Loadings,
+        config: InductConfig,
+    ) -> None:
+        self._context = context
+        self._recorder = context.recorder
+        self._auctioneer = auctioneer
+        self._belt = belt
+        self._ledger = ledger
+        self._berths = berths
+        self._loadings = loadings
+        self._config = config
+        self._epoch = 0
+        self._ranking = Ranking(context, ledger, config)
+        self._withholding = Withholding()
+        self.withhold = self._withholding.ask
+        self.parcels: dict[str, Parcel] = {}
+        self.called_off: str | None = None
+        """A task whose call-off is not yet committed. Meanwhile nothing is on offer."""
+
+    @property
+    def has_offers(self) -> bool:
+        return any(parcel.offer for parcel in self.parcels.values())
+
+    def is_on_offer(self, task: str) -> bool:
+        return task in self.parcels and self.parcels[task].offer is not None
+
+    def open(self, epoch: int, now: float) -> Sequence[Label]:
+        """Takes in what the belt has at the start of an epoch, and returns it. Serials give the order."""
+        self._epoch = epoch
+        labels = sorted(self._belt.scan(), key=lambda one: self._serial(one.task))
+        tasks = [label.task for label in labels]
+        tasks += (task for task, row in self._ledger.rows.items() if row.open and not row.picked)
+        self._ranking.recall_arrivals(sorted(dict.fromkeys(tasks), key=self._serial), now)
+        for label in labels:
+            self.parcels[label.task] = Parcel(self._ranking.arrived_at(label.task, now), label.eject)
+        for label, robot in (in_doubt := self._belt.in_doubt()).items():
+            parcel = Parcel(self._ranking.arrived_at(label.task, now), label.eject)
+            self._loadings.take_up(label.task, parcel, robot, now)
+        return [*labels, *in_doubt]
+
+    def on_change(self, task: str, now: float, *, in_halt: bool = False) -> None:
+        """Brings the belt and the auctioneer into line with a task's row."""
+        row, committed = self._ledger.rows.get(task), self._ledger.committed.get(task)
+        if row is None:
+            return
+        if task in self._loadings.in_doubt:
+            self._loadings.on_change(row)
+            return
+        if task not in self.parcels and committed and row.open and not row.picked:
+            self._admit(row, now)
+        if task in self.parcels and (row.picked or row.carrier != NOBODY):
+            self._disown(row, now)
+        if task in self.parcels:
+            self._offer_or_hold_back(row, committed, now, in_halt=in_halt)
+            if committed and not committed.open:
+                self._belt.divert(task)
+                del self.parcels[task]
+
+    def review(self, now: float, *, in_halt: bool = False) -> None:
+        for task in list(self.parcels):
+            self.on_change(task, now, in_halt=in_halt)
+
+    def scan_again(self, now: float) -> None:
+        """A person may have taken a parcel off the belt, or put it back."""
+        seen = {label.task for label in self._belt.scan()}
+        for task, parcel in list(self.parcels.items()):
+            if (task in seen) == parcel.is_missing:
+                self._recorder.count("parcel_found" if task in seen else "parcel_missing")
+                parcel.missing_s = None if task in seen else 0.0
+                self.on_change(task, now)
+
+    def withhold_if_due(self, now: float, *, halted: bool) -> None:
+        withholding, berths = self._withholding, self._berths
+        withholding.set_deadlines(now, halted=halted)
+        if not withholding.is_pending:
+            return
+        is_due = now >= withholding.switch_by and not self._auctioneer.fleet_halted(now)
+        if is_due or (now >= berths.next_free_at and berths.candidates(now)):
+            self._switch_withholding(now)
+        elif now >= withholding.release_by:
+            self._switch_withholding(now, in_halt=True)
+
+    def hold_back_changed(self, now: float) -> None:
+        """A robot has come, so the parcels that are being given up or redirected must go off offer."""
+        for task in self.parcels:
+            if (row := self._ledger.rows.get(task)) and (not row.open or self._is_redirecting(row)):
+                self._hold_back(task, now)
+
+    def bring_forward(self, now: float) -> None:
+        """Puts a parcel first if its cutoff has drawn near enough since it was offered.
+
+        A new rank voids the bids for a parcel. So it is given only just before an award, and only if it
+        changes which parcel is next: the views of a fleet that stands still don't follow the clock.
+        """
+        if first := self._ranking.has_become_first(self.parcels):
+            task, rank_s = first
+            parcel = self.parcels[task]
+            assert parcel.offer, "only a parcel on offer has a rank"
+            parcel.offer = Offer(rank_s, parcel.offer.level)
+            self.offer(task, now)
+
+    def offer(self, task: str, now: float, *, in_halt: bool = False) -> None:
+        """A parcel that is on offer already keeps its rank, unless its priority has changed."""
+        row, parcel = self._ledger.rows[task], self.parcels[task]
+        self._berths.on_offered(task)
+        if parcel.offer is None or parcel.offer.level != row.level:
+            parcel.offer = Offer(self._ranking.rank_s(row, parcel, self._context.wall()), row.level)
+        if in_halt:
+            self._auctioneer.offer_in_halt(task, row.eject, parcel.offer.rank_s, now)
+        else:
+            self._auctioneer.offer(task, row.eject, parcel.offer.rank_s, now, fresh=parcel.fresh)
+        parcel.fresh = False
+
+    def take(self, task: str, now: float) -> Parcel:
+        """Out of the queue, so that no robot can be given it and no client can change it."""
+        self._hold_back(task, now)
+        return self.parcels.pop(task)
+
+    def put_back(self, loading: Loading, now: float) -> None:
+        assert loading.stage in (Stage.NOT_MOVED, Stage.CALLED_OFF), "the parcel may have left"
+        self.parcels[loading.task] = loading.parcel
+        if loading.stage is Stage.NOT_MOVED:
+            self.on_change(loading.task, now)
+        else:  # the next loading would wait for its carrier to be committed, and so for the call-off to be
+            self.called_off = loading.task
+            for task in self.parcels:  # or the robots would keep coming back for what they can't be given
+                self._hold_back(task, now)
+
+    def reopen_if_committed(self, now: float, *, halted: bool) -> None:
+        if self.called_off is None:
+            return
+        row, committed = self._ledger.rows.get(self.called_off), self._ledger.committed.get(self.called_off)
+        if row is None or (committed and committed.call_offs >= row.call_offs):
+            self.called_off = None
+            self.review(now, in_halt=halted or self._auctioneer.fleet_halted(now))
+
+    def _serial(self, task: str) -> int:
+        row = self._ledger.rows.get(task)
+        return row.serial if row else self._belt.serial_of(task) or 0
+
+    def _admit(self, row: Row, now: float) -> None:
+        """The belt ignores a parcel that it has handed over, so the scan tells which kind this one is.
+
+        One that was saved in this epoch has not been handed over. If the scan lacks it, it has yet to come.
+        Nor has one whose row would have named its carrier first, if mirrors vouch for that row, or else the
+        belt's own record does.
+        """
+        self._belt.admit(Label(row.task, self._context.me, row.eject), row.serial)
+        is_seen = any(label.task == row.task for label in self._belt.scan())
+        epoch = row.serial >> EPOCH_SHIFT
+        is_undamaged = bool(self._ledger.peers) and epoch > self._ledger.header.doubt_epoch
+        is_intact = is_undamaged and row.names_carrier_first
+        lacks_carrier = self._context.belts_hold_loadings and row.carrier == NOBODY
+        never_left = lacks_carrier and (is_intact or not self._belt.has_handed_over(row.task))
+        if (fresh := epoch == self._epoch) or is_seen or never_left:
+            self._switch_withholding(now)
+            arrived_at = self._ranking.arrived_at(row.task, now)
+            self.parcels[row.task] = Parcel(arrived_at, row.eject, fresh, missing_s=None if is_seen else 0.0)
+        else:
+            self._recorder.count("handover_inferred_from_scan")
+            self._ledger.write(replace(row, picked=True))
+
+    def _disown(self, row: Row, now: float) -> None:
+        """The scan has shown a parcel whose loading had been ordered, so the belt has forgotten that."""
+        self._recorder.count("scan_contradicts_ledger")
+        parcel = self.take(row.task, now)
+        if row.open and not row.picked:
+            self._loadings.resume(row, parcel, now)
+        else:
+            self._belt.divert(row.task)
+
+    def _offer_or_hold_back(self, row: Row, committed: Row | None, now: float, *, in_halt: bool) -> None:
+        task, parcel = row.task, self.parcels[row.task]
+        # A parcel that is being redirected can't be loaded until its label can say what the ledger says.
+        routed = committed is not None and row.open and committed.route == row.route
+        if routed and parcel.eject != row.eject:
+            self._hold_back(task, now)
+            self._belt.admit(Label(task, self._context.me, row.eject))
+            parcel.eject = row.eject
+        in_transition = row.end.kind in GIVEN_UP_ON_THE_BELT or self._is_redirecting(row)
+        can_go = not (parcel.is_missing or parcel.has_waited_in_vain(self._config) or self.called_off)
+        has_chute = row.eject not in self._withholding.ejects and self._context.floor.has(row.eject)
+        if routed and can_go and has_chute:
+            if parcel.offer is None or parcel.offer.level != row.level:
+                self.offer(task, now, in_halt=in_halt)
+        elif not (committed and committed.open and in_transition):
+            # One that is being given up or redirected stays in the views until that is committed, or a robot
+            # comes. So the views of a fleet that stands still change no sooner than the belt does.
+            self._hold_back(task, now)
+
+    def _hold_back(self, task: str, now: float) -> None:
+        if self.parcels[task].offer:
+            self.parcels[task].offer = None
+            self._auctioneer.close(task, now)
+
+    def _is_redirecting(self, row: Row) -> bool:
+        committed = self._ledger.committed.get(row.task)
+        return committed is not None and row.open and committed.route != row.route
+
+    def _switch_withholding(self, now: float, *, in_halt: bool = False) -> None:
+        changed = self._withholding.switch(releases_only=in_halt)
+        for task in list(self.parcels) if changed else ():
+            if (row := self._ledger.rows.get(task)) and row.eject in changed:
+                is_withheld = row.eject in self._withholding.ejects
+                self._recorder.count("parcel_withheld" if is_withheld else "parcel_released")
+                self.on_change(task, now, in_halt=in_halt)

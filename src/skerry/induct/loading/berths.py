@@ -1,0 +1,123 @@
+"""The empty robots in an induct station's berths, and which of them is tried next.
+
+An *award* pairs a parcel on offer with one of them. It lasts until the belt accepts the order to load.
+A belt that refuses doesn't say whether it is the robot that is gone or the dock that is blocked. So every
+robot gets a brief try, and once all have failed, one at a time gets a long one.
+
+A robot that goes on speaking while it is refused is there, so the dock is blocked. It then keeps its award
+for longer still: each new award is news that a large floor takes two seconds to agree on.
+"""
+
+from dataclasses import dataclass
+from math import inf
+from typing import NamedTuple
+
+from skerry.model.node_names import NodeId
+from skerry.model.ports import NodeContext
+from skerry.net.dock import PRESENT_S
+
+_TRY_BRIEFLY_S = 0.05  # while another robot is waiting
+_TRY_LONG_S = 0.9
+_TRY_BLOCKED_S = 5.0
+
+
+@dataclass(slots=True)
+class Waiter:
+    speed_m_s: float
+    heard_at: float
+    failed_at: float = -inf
+
+    @property
+    def is_untried(self) -> bool:
+        return self.failed_at == -inf
+
+
+class Award(NamedTuple):
+    task: str
+    robot: NodeId
+    speed_m_s: float
+    at: float
+
+
+class Berths:
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._free_at = [-inf] * context.equipment.berths  # the soonest first
+        self._silent_at: dict[NodeId, float] = {}  # robots that have failed to confirm, since one last did
+        self.robots: dict[NodeId, Waiter] = {}  # the one that has waited longest comes first
+        self.award: Award | None = None
+
+    @property
+    def next_free_at(self) -> float:
+        """Loadings overlap, but start one at a time, each with its own award."""
+        return self._free_at[0]
+
+    @property
+    def all_free_at(self) -> float:
+        return self._free_at[-1]
+
+    def on_plan(self) -> None:
+        berths = self._context.equipment.berths
+        self._free_at = ([-inf] * berths + self._free_at)[-berths:]
+
+    def on_ready(self, robot: NodeId, speed_m_s: float, now: float) -> None:
+        if waiter := self.robots.get(robot):
+            waiter.heard_at = now
+        else:
+            self.forget_absent(now)
+            self.robots[robot] = Waiter(speed_m_s, now)
+
+    def on_leaving(self, robot: NodeId) -> None:
+        self.robots.pop(robot, None)
+
+    def forget_absent(self, now: float) -> None:
+        for robot in [robot for robot, waiter in self.robots.items() if now > waiter.heard_at + PRESENT_S]:
+            del self.robots[robot]
+
+    def on_silent(self, robot: NodeId, now: float) -> None:
+        """It has not confirmed a loading. It gives way to others, or it would get every award."""
+        self._silent_at[robot] = now
+
+    def forgive_silence(self) -> None:
+        self._silent_at.clear()
+
+    def candidates(self, now: float) -> list[NodeId]:
+        """The robots that may get the next award."""
+        self.forget_absent(now)
+        if untried := [robot for robot, waiter in self.robots.items() if waiter.is_untried]:
+            earliest = min(self._silent_at.get(robot, -inf) for robot in untried)
+            return [robot for robot in untried if self._silent_at.get(robot, -inf) == earliest]
+        # A robot that has spoken within the last try is still there. One that hasn't gets no other.
+        return [robot for robot, w in self.robots.items() if w.heard_at > w.failed_at - _TRY_LONG_S / 2]
+
+    def make_award(self, task: str, robot: NodeId, now: float) -> Award:
+        assert self.award is None, "there is one award at a time"
+        self.award = Award(task, robot, self.robots[robot].speed_m_s, now)
+        return self.award
+
+    def is_still_tried(self, award: Award, now: float) -> bool:
+        if (waiter := self.robots.get(award.robot)) is None:
+            return False
+        others = (w for robot, w in self.robots.items() if robot not in (award.robot, *self._silent_at))
+        untried = any(other.is_untried for other in others)
+        in_time = now < award.at + (_TRY_BRIEFLY_S if untried else _TRY_LONG_S)
+        if not waiter.is_untried and now < min(award.at + _TRY_BLOCKED_S, waiter.heard_at + PRESENT_S):
+            in_time |= not untried or waiter.heard_at > award.at
+        return in_time
+
+    def on_offered(self, task: str) -> None:
+        """A new offer voids a parcel's claim, and so its award."""
+        if self.award and self.award.task == task:
+            self.award = None
+
+    def on_award_failed(self, award: Award, now: float) -> None:
+        self.award = None
+        if waiter := self.robots.get(award.robot):
+            waiter.failed_at = now
+
+    def on_ordered(self, award: Award, now: float) -> None:
+        self.award = None
+        self._free_at = [*self._free_at[1:], now + self._context.handling_s]
+        del self.robots[award.robot]
+        for waiter in self.robots.values():  # earlier refusals were the dock's fault, not theirs
+            waiter.failed_at = -inf

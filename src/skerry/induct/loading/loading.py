@@ -1,0 +1,93 @@
+"""The stages of one *loading*, which is the move of a parcel from the belt onto a robot.
+
+A loading begins when the belt is ordered to make it, and is *in doubt* until it reaches one of the last four
+stages. The belt holds it back until the ledger has committed its robot as the parcel's *carrier*. So a
+parcel whose row has no carrier has not left, whatever an old scan or a second copy of the station says.
+
+If that commit takes long, the robot moves on, and may be drained or switched off. So the station *calls the
+loading off*, which frees the row of its carrier. Only the sequencer that ordered it may do so, and only while
+it still holds it back: nobody else knows that the vehicle has not been told to lift. That is the difference
+between `ORDERED` and `HELD` on the one hand, and `TAKEN_UP` and `BOUND` on the other.
+
+`TRANSITIONS` has every change that is allowed. `loadings.py` finds out which event has happened.
+"""
+
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from enum import Enum, auto
+from math import inf
+
+from skerry.induct.loading.parcel import Parcel
+from skerry.model.node_names import NodeId
+
+
+class Stage(Enum):
+    ORDERED = auto()  # by this sequencer
+    TAKEN_UP = auto()  # an earlier sequencer ordered it, and may have started it
+    HELD = auto()  # until its carrier is committed and its vehicle confirms
+    BOUND = auto()  # until its carrier is committed; it can't be called off
+    LIFTING = auto()  # the vehicle may have been told to lift
+    LOST = auto()  # the belt can't be asked, so only the parcel's arrival can settle it
+
+    MOVED = auto()
+    NOT_MOVED = auto()
+    CALLED_OFF = auto()
+    OVERTAKEN = auto()  # the ledger has learned of a pickup or an outcome before the belt could tell
+
+
+class Event(Enum):
+    BELT_HOLDS = auto()
+    BELT_HAS_MOVED_IT = auto()
+    BELT_NEVER_WILL = auto()
+    CARRIER_COMMITTED = auto()
+    MAY_HAVE_LEFT = auto()  # the ledger has another carrier, or has pruned the row that would say
+    TOO_LATE = auto()  # the commit is slow, or the robot is drained or silent
+    NEW_EPOCH = auto()  # another sequencer may have been in office meanwhile
+    ROW_SETTLED = auto()  # it has a pickup, a rejection or a committed outcome
+
+
+_BELT_ANSWERS = {Event.BELT_HAS_MOVED_IT: Stage.MOVED, Event.BELT_NEVER_WILL: Stage.NOT_MOVED}
+_LEDGER_ANSWERS = {Event.CARRIER_COMMITTED: Stage.LIFTING, Event.MAY_HAVE_LEFT: Stage.LOST}
+
+TRANSITIONS: Mapping[Stage, Mapping[Event, Stage]] = {
+    stage: {Event.NEW_EPOCH: stage, Event.ROW_SETTLED: Stage.OVERTAKEN} | moves
+    for stage, moves in {
+        Stage.ORDERED: _BELT_ANSWERS | {Event.BELT_HOLDS: Stage.HELD, Event.NEW_EPOCH: Stage.TAKEN_UP},
+        Stage.TAKEN_UP: _BELT_ANSWERS | {Event.BELT_HOLDS: Stage.BOUND},
+        Stage.HELD: _LEDGER_ANSWERS | {Event.TOO_LATE: Stage.CALLED_OFF, Event.NEW_EPOCH: Stage.BOUND},
+        Stage.BOUND: _LEDGER_ANSWERS,
+        Stage.LIFTING: _BELT_ANSWERS | {Event.BELT_HOLDS: Stage.BOUND},
+        Stage.LOST: {},
+    }.items()
+}
+"""The stages that are in doubt. A row that is settled ends each, and a new epoch changes only two."""
+
+
+@dataclass(slots=True)
+class Loading:
+    task: str
+    parcel: Parcel
+    robot: NodeId
+    speed_m_s: float
+    stage: Stage
+    asked_at: float
+    rank_s: float = inf  # the parcel's, when it was on offer
+    waited_s: float = 0.0  # for the vehicle's word
+    put_off_s: float = 0.0  # by an emergency stop or the vehicle's other work, which don't count as waiting
+    # These count only while it is `HELD`:
+    call_off_at: float = inf
+    check_at: float = inf  # from then on, it starts only once a quorum has said that the robot is in service
+    check: Iterator[None] | None = None
+
+    @property
+    def is_in_doubt(self) -> bool:
+        return self.stage in TRANSITIONS
+
+    @property
+    def waits_for_ledger(self) -> bool:
+        return self.stage in (Stage.HELD, Stage.BOUND)
+
+    def on(self, event: Event) -> None:
+        moves = TRANSITIONS.get(self.stage, {})
+        assert event in moves, f"{event.name} can't happen to a loading that is {self.stage.name}"
+        self.stage = moves[event]

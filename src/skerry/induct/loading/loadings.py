@@ -1,0 +1,174 @@
+"""Takes each loading that is in doubt through the stages of `loading.py`, by asking the belt and the ledger.
+
+While the belt holds a loading back, the station has the ledger commit its carrier. Its last act before it
+lets the lift start is to have the vehicle confirm that it is still there (`_may_start`).
+"""
+
+from math import inf
+
+from msgspec.structs import replace
+
+from skerry.induct.config import InductConfig
+from skerry.induct.loading.berths import Award, Berths
+from skerry.induct.loading.loading import Event, Loading, Stage
+from skerry.induct.loading.parcel import Parcel
+from skerry.induct.service.robot_drains import RobotDrains
+from skerry.ledger.replica import Replica
+from skerry.model.ledger_rows import Row
+from skerry.model.node_names import NOBODY, NodeId
+from skerry.model.ports import Belt, Label, NodeContext, Transfer
+
+_COMMIT_S = 3.0  # for a carrier; it doubles with each call-off, so that a slow ledger still loads
+_DOUBLINGS_MAX = 6
+_CONFIRM_S = 1.0  # for the vehicle, once the carrier is committed; twice that after a call-off
+_LONGEST_POLL_S = 1.0  # a longer gap was a pause, in which the vehicle was not asked
+
+
+class Loadings:
+    def __init__(
+        self,
+        context: NodeContext,
+        belt: Belt,
+        ledger: Replica,
+        drains: RobotDrains,
+        berths: Berths,
+        config: InductConfig,
+    ) -> None:
+        self._context = context
+        self._belt = belt
+        self._ledger = ledger
+        self._drains = drains
+        self._berths = berths
+        self._config = config
+        self.in_doubt: dict[str, Loading] = {}
+
+    @property
+    def wait_for_ledger(self) -> bool:
+        return any(loading.waits_for_ledger for loading in self.in_doubt.values())
+
+    def begin(self, award: Award, parcel: Parcel, rank_s: float, now: float) -> Loading:
+        """The belt has just accepted the order."""
+        assert not self.wait_for_ledger, "no loading is ordered while another is held back"
+        if self._belt.had_forgotten(award.task):  # a call-off would offer a parcel that has already left
+            loading = Loading(award.task, parcel, award.robot, award.speed_m_s, Stage.TAKEN_UP, now, rank_s)
+        else:
+            loading = Loading(award.task, parcel, award.robot, award.speed_m_s, Stage.ORDERED, now, rank_s)
+            doublings = min(self._ledger.rows[award.task].call_offs, _DOUBLINGS_MAX)
+            loading.call_off_at, loading.check_at = now + _COMMIT_S * 2**doublings, now + _COMMIT_S
+        self._add(loading)
+        return loading
+
+    def take_up(self, task: str, parcel: Parcel, robot: NodeId, now: float) -> None:
+        """A loading that the belt has in doubt when the station starts."""
+        if task not in self.in_doubt:
+            self._add(Loading(task, parcel, robot, 0.0, Stage.TAKEN_UP, now))
+
+    def resume(self, row: Row, parcel: Parcel, now: float) -> None:
+        """A loading that the ledger has, and that the belt has forgotten."""
+        resumed = not parcel.has_waited_in_vain(self._config) and self._belt.resume(row.task, row.carrier)
+        if not resumed:
+            self._belt.divert(row.task)
+        stage = Stage.TAKEN_UP if resumed else Stage.LOST
+        self._add(Loading(row.task, parcel, row.carrier, row.speed_m_s, stage, now))
+
+    def on_new_epoch(self) -> None:
+        for loading in self.in_doubt.values():
+            self._on(loading, Event.NEW_EPOCH)
+
+    def on_change(self, row: Row) -> None:
+        committed = self._ledger.committed.get(row.task)
+        if row.picked or row.rejected or (committed and not committed.open):
+            self._belt.divert(row.task)
+            self._on(self.in_doubt[row.task], Event.ROW_SETTLED)
+            if row.rejected and not row.picked:
+                self._ledger.write(replace(row, picked=True))
+
+    def follow(self, loading: Loading, now: float, *, is_excused: bool) -> None:
+        """Takes a loading as far as it can go now. `is_excused`: the vehicle's silence is not its fault."""
+        gap_s, loading.asked_at = min(now - loading.asked_at, _LONGEST_POLL_S), now
+        if loading.stage is Stage.HELD and now >= loading.call_off_at:
+            self._call_off(loading)
+        if loading.waits_for_ledger:
+            self._commit_carrier(loading, now)
+        if loading.waits_for_ledger or not loading.is_in_doubt:
+            return
+        match result := Transfer.IN_DOUBT if loading.stage is Stage.LOST else self._belt.result(loading.task):
+            case Transfer.HELD:
+                self._on(loading, Event.BELT_HOLDS)
+                self.follow(loading, now, is_excused=is_excused)
+            case Transfer.MOVED:
+                self._on(loading, Event.BELT_HAS_MOVED_IT)
+            case Transfer.NOT_MOVED:
+                self._on(loading, Event.BELT_NEVER_WILL)
+            case _:
+                self._count_doubt(loading, gap_s, is_put_off=is_excused or result is Transfer.PUT_OFF)
+
+    def _add(self, loading: Loading) -> None:
+        assert loading.task not in self.in_doubt, "a parcel has one loading at a time"
+        assert loading.parcel.offer is None, "a parcel that is being loaded is not on offer"
+        self.in_doubt[loading.task] = loading
+
+    def _on(self, loading: Loading, event: Event) -> None:
+        loading.on(event)
+        if not loading.is_in_doubt:
+            del self.in_doubt[loading.task]
+
+    def _count_doubt(self, loading: Loading, gap_s: float, *, is_put_off: bool) -> None:
+        """A station that is cut off may not hear the vehicle either. One with no mirrors can always commit,
+        and can't tell its own dead cable from the others', so for it that excuse has a limit."""
+        if not self._ledger.in_touch or self._ledger.disk_failing:
+            return
+        if is_put_off and loading.put_off_s < self._config.standstill_max_s:
+            loading.put_off_s += gap_s
+        else:
+            loading.waited_s += gap_s
+
+    def _call_off(self, loading: Loading) -> None:
+        row = self._ledger.rows.get(loading.task)
+        if row and not row.picked and row.carrier == loading.robot:
+            self._on(loading, Event.TOO_LATE)
+            self._context.recorder.count("loading_called_off")
+            self._belt.call_off(loading.task)
+            self._ledger.write(replace(row, carrier=NOBODY, speed_m_s=0.0, call_offs=row.call_offs + 1))
+
+    def _commit_carrier(self, loading: Loading, now: float) -> None:
+        """Has the ledger record the robot of a loading that is held back, and then ends that wait."""
+        task = loading.task
+        if (row := self._ledger.rows.get(task)) is None:
+            return
+        committed = self._ledger.committed.get(task)
+        if row.adopted and self._ledger.header.horizon:
+            # An old belt file may list a parcel that was carried so long ago that its row has been pruned.
+            self._on(loading, Event.MAY_HAVE_LEFT)
+            loading.waited_s = inf
+        elif row.carrier == NOBODY:
+            self._ledger.write(replace(row, carrier=loading.robot, speed_m_s=loading.speed_m_s))
+        elif committed and committed.carrier != NOBODY and committed.call_offs == row.call_offs:
+            if committed.carrier != loading.robot:
+                self._on(loading, Event.MAY_HAVE_LEFT)
+            elif loading.stage is Stage.BOUND or self._may_start(loading, row, now):
+                self._on(loading, Event.CARRIER_COMMITTED)
+            else:
+                return
+            if committed.eject != loading.parcel.eject:  # the belt had failed to note a redirection
+                self._belt.admit(Label(task, self._context.me, committed.eject))
+
+    def _may_start(self, loading: Loading, row: Row, now: float) -> bool:
+        """The last checks of a loading that can still be called off."""
+        is_checked = now < loading.check_at or self._passes_check(loading)
+        if self._drains.is_drained(loading.robot):
+            loading.call_off_at = -inf
+            return False
+        if not is_checked:
+            return False
+        loading.call_off_at = min(loading.call_off_at, now + _CONFIRM_S * (2 if row.call_offs else 1))
+        if not self._belt.confirm(loading.task):
+            self._berths.on_silent(loading.robot, now)
+            return False
+        self._berths.forgive_silence()
+        return True
+
+    def _passes_check(self, loading: Loading) -> bool:
+        """After a cut, the ledger may commit before the station hears that the robot has been drained."""
+        loading.check = loading.check or self._drains.read(loading.robot)
+        return next(loading.check, "read") is not None

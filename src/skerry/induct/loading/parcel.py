@@ -1,0 +1,48 @@
+"""What an induct station knows of one parcel that is on its belt, or is being loaded."""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from skerry.induct.config import InductConfig
+from skerry.model.node_names import NodeId
+
+
+class Offer(NamedTuple):
+    """The terms on which the auctioneer has a parcel. The lowest rank is loaded first."""
+
+    rank_s: float
+    level: int  # the priority for which that rank was worked out
+
+
+@dataclass(slots=True)
+class Parcel:
+    arrived_at: float
+    eject: NodeId  # on its label
+    fresh: bool = False  # it was saved in this epoch, and has never been offered
+    offer: Offer | None = None  # None while it is held back
+    missing_s: float | None = None  # for how long scans have lacked it
+    # Since it came, or since a robot fetched a parcel that was ahead of it:
+    unvisited_s: float = 0.0  # the time in which no robot was to be expected
+    put_off_s: float = 0.0  # and the rest
+
+    @property
+    def is_missing(self) -> bool:
+        return self.missing_s is not None
+
+    def count_waiting(self, tick_s: float, *, is_put_off: bool, is_stopped: bool) -> None:
+        if self.missing_s is not None and not is_stopped:  # or the conveyor may stand still too
+            self.missing_s += tick_s
+        if is_put_off or not self.offer:
+            self.put_off_s += tick_s
+        else:
+            self.unvisited_s += tick_s
+
+    def on_pickup(self, rank_s: float) -> None:
+        """Of another parcel. If this one was passed over, it was not for lack of robots."""
+        is_behind = self.offer is not None and self.offer.rank_s >= rank_s
+        self.unvisited_s, self.put_off_s = 0.0, 0.0 if is_behind else self.put_off_s + self.unvisited_s
+
+    def has_waited_in_vain(self, config: InductConfig) -> bool:
+        if self.missing_s is not None and self.missing_s >= config.give_up_s:
+            return True
+        return max(self.unvisited_s, self.put_off_s - config.standstill_max_s) >= config.no_robot_s
