@@ -1,6 +1,7 @@
 """A robot finishes its job whatever it forgets, and is quiet in between."""
 
 import math
+from itertools import groupby
 from typing import Any
 from unittest.mock import Mock, patch
 
@@ -10,6 +11,7 @@ from msgspec import msgpack
 from skerry.model.ports import Label
 from skerry.model.tasks import StatusCode
 from skerry.robot import RobotNode
+from skerry.robot.jobs import Purpose
 from skerry.robot.report_trip import ReportTrip
 from skerry.robot.store import RobotStore
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite
@@ -259,3 +261,18 @@ def test_a_witness_speaks_as_soon_as_it_comes_to_a_dock() -> None:
 def test_the_version_of_its_service_state_keeps_its_key_on_the_disk() -> None:
     disk = Mock(load=lambda: {"pocket": msgpack.encode({"notice": 3})})
     assert not RobotStore(disk, Mock()).heed(3, drained=True)
+
+
+def test_its_job_follows_the_parcel_and_then_the_drain() -> None:
+    site = FakeSite()
+    site.submit("p")
+    site.call(0, lambda node, now: node.drain(True, now))
+    jobs = []
+    for _ in range(300):
+        site.run(0.1)
+        jobs.append(site.nodes[0].job)
+    seen = [(job.purpose, job.station) for job, _ in groupby(jobs)]
+    nearest = min(
+        site.inducts, key=lambda induct: abs(site.floor.cell_of(induct) - site.floor.cell_of(EJECT))
+    )
+    assert (seen[0], seen[-1]) == ((Purpose.DELIVER, EJECT), (Purpose.PARK, nearest))

@@ -1,0 +1,99 @@
+"""A robot's *job*: the one thing that it is doing now, and where.
+
+The job is worked out afresh from the vehicle's report, and is stored nowhere. So a robot that restarts with
+an empty disk simply carries on. Of the jobs that apply, it takes the first in `Purpose`.
+"""
+
+from enum import Enum, auto
+from math import inf
+from typing import NamedTuple
+
+from skerry.model.floor import Cell, Floor
+from skerry.model.node_names import NodeId
+from skerry.model.ports import Docking, Label, NodeContext, VehicleState
+from skerry.net.dock import REPEAT_S
+from skerry.robot.drop_reporter import DropReporter
+from skerry.robot.parking import Parking
+from skerry.robot.store import RobotStore
+
+
+class Purpose(Enum):
+    ASK_OUTCOME = auto()  # a chute keeps it waiting, so it asks an induct station (`outcome_trip.py`)
+    DELIVER = auto()  # it has a parcel, and can unload it
+    AWAIT_RECEIPT = auto()  # it has been unloaded, and the eject station has yet to store that
+    REPORT = auto()  # it is the only witness of what became of a parcel (`report_trip.py`)
+    CHARGE = auto()  # its bidder has chosen a charger
+    STAND_CLEAR = auto()  # its vehicle can't lift
+    PARK = auto()  # it is drained, and waits where it can hear that it is wanted again
+    FETCH = auto()  # its bidder has chosen an induct station
+    IDLE = auto()
+
+
+class Job(NamedTuple):
+    purpose: Purpose
+    cell: Cell | None = None  # None if anywhere out of the way will do
+    station: NodeId | None = None  # the one on that cell, if the job is with a station
+
+
+class Wishes(NamedTuple):
+    """Where the bidder wants the robot to go once it is free."""
+
+    goal: NodeId | None
+    charger: Cell | None
+
+
+def drop_off(floor: Floor, label: Label) -> NodeId:
+    """Where a parcel is to go. If this robot's plan lacks its eject station, another will either give the
+    robot a newer plan, or send the parcel to its reject lane."""
+    return label.eject if floor.has(label.eject) else floor.eject_ids[0]
+
+
+class JobChooser:
+    def __init__(
+        self, context: NodeContext, store: RobotStore, drop_reporter: DropReporter, parking: Parking
+    ) -> None:
+        self._context = context
+        self._store = store
+        self._drop_reporter = drop_reporter
+        self._parking = parking
+        self.due = inf
+        """When to choose again, if nothing happens first."""
+
+    def choose(self, state: VehicleState, asking_at: NodeId | None, wishes: Wishes, now: float) -> Job:
+        self.due = inf
+        if state.deck:
+            job = self._for_the_parcel(state, state.deck, asking_at)
+        else:
+            assert asking_at is None, "only a carrier asks about its task"
+            job = self._as_a_witness(state, now)
+        return job or self._when_free(state, wishes, now)
+
+    def _for_the_parcel(self, state: VehicleState, label: Label, asking_at: NodeId | None) -> Job | None:
+        if asking_at is not None:
+            return self._at(Purpose.ASK_OUTCOME, asking_at)
+        return self._at(Purpose.DELIVER, drop_off(self._context.floor, label)) if state.can_lift else None
+
+    def _as_a_witness(self, state: VehicleState, now: float) -> Job | None:
+        if label := self._drop_reporter.staying_for:
+            return self._at(Purpose.AWAIT_RECEIPT, label.eject)
+        if (trip := self._drop_reporter.trip) is None or state.handling:
+            return None
+        station, self.due = trip.station(state, now), trip.due
+        return None if station is None else self._at(Purpose.REPORT, station)
+
+    def _when_free(self, state: VehicleState, wishes: Wishes, now: float) -> Job:
+        if wishes.charger is not None:
+            return Job(Purpose.CHARGE, wishes.charger)
+        if not state.can_lift:
+            return Job(Purpose.STAND_CLEAR)
+        assert state.deck is None, "a robot that can unload its parcel does so first"
+        if self._store.drained:
+            floor = self._context.floor
+            if state.docking is Docking.WAITING_FOR_BERTH:  # in the line it can't even ask
+                self._parking.on_asked(self._parking.station(floor, state.cell), now)
+                self.due = min(self.due, now + REPEAT_S)
+            return self._at(Purpose.PARK, self._parking.station(floor, state.cell))
+        return Job(Purpose.IDLE) if wishes.goal is None else self._at(Purpose.FETCH, wishes.goal)
+
+    def _at(self, purpose: Purpose, station: NodeId) -> Job:
+        return Job(purpose, self._context.floor.cell_of(station), station)
