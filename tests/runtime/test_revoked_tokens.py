@@ -73,7 +73,7 @@ def test_waiting_requests_are_given_up_when_a_plan_revokes_a_token(monkeypatch):
     for part in ("build_app", "Metrics"):
         monkeypatch.setattr(induct_process, part, lambda *_: None)
     tokens, pending, given_up = {"one": ApiToken.of("one", Role.OPERATE)}, PendingRequests(), []
-    process = induct_process.InductProcess(SimpleNamespace(), None, None, tokens)
+    process = induct_process.InductProcess(Mock(tokens=tokens))
     process._backend.runner.station = SimpleNamespace(give_up_waiting=pending.give_up)
     pending.start(itertools.repeat(None), 2.0, lambda: given_up.append(True))
     tokens["two"] = ApiToken.of("two", Role.SUBMIT)
@@ -89,7 +89,7 @@ def test_the_servers_thread_knows_the_tokens_of_the_newest_plan(monkeypatch):
     for part in ("build_app", "Metrics"):
         monkeypatch.setattr(induct_process, part, Mock())
     tokens = {"one": ApiToken.of("one", Role.READ)}
-    process = induct_process.InductProcess(SimpleNamespace(), None, None, tokens)
+    process = induct_process.InductProcess(Mock(tokens=tokens))
     process._backend.runner.station, has_token = Mock(), process.incarnation.has_token
 
     def known():

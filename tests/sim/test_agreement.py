@@ -1,22 +1,15 @@
 """Promises 3 and 4 on virtual time, where no processor is short, as the checker judges them."""
 
-from random import Random
-
 import numpy as np
 import pytest
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from skerry import site_plan
 from skerry.auction import STRATEGY
-from skerry.model.node_names import Kind, kind_of
-from skerry.site_plan import Draft, Member, NodeKeyring, RadioSettings, Settings, SignedPlan
-from skerry.site_plan.link_keys import public_key_of, with_radio_key
-from skerry.site_plan.signed_plan import Layout
 from skerry_testbed.checker import Evidence
 from skerry_testbed.checker.promises.agreement import check_merged, check_steady
 from skerry_testbed.history import MemoryWriter, events
 from skerry_testbed.sim import Simulation
-from skerry_testbed.sim.deployment import Deployment, Machine
+from skerry_testbed.sim.deployment import Machine
 from skerry_testbed.world.scenario import FaultSpec
 from tests.known_issues import expect, known_issue
 from tests.runtime.bench import ROOT
@@ -43,48 +36,27 @@ def expect_agreement(simulation, until_s):
         expect(not finding.broken, [str(violation) for violation in finding.violations[:3]])
 
 
-class KeyedSite(Deployment):
-    """Its nodes have the keys that their plan gives them. The first plan leaves out those in `later`."""
+class KeyedSite:
+    """The first plan leaves out the nodes in `later`."""
 
     def __init__(self, simulation, later=()):
-        fleet_setup, rng = simulation.fleet_setup, Random(1)
-        self._signing_key = rng.randbytes(32)
-        self._secrets = {node: rng.randbytes(32) for node in fleet_setup.nodes}
-        members = {
-            node: Member(
-                dock=f"host-{node}:1",
-                wire="" if kind_of(node) is Kind.ROBOT else f"host-{node}:2",
-                cell=None if kind_of(node) is Kind.ROBOT else fleet_setup.floor.cell_of(node),
-                public_key=public_key_of(secret),
-            )
-            for node, secret in self._secrets.items()
-        }
-        radio = RadioSettings(channel="air:1", mtu=fleet_setup.scenario.radio.mtu)
-        settings = Settings(radio=radio, handling_s=fleet_setup.scenario.fleet.handling_s, strategy="any")
-        self.draft = Draft(Layout.of(fleet_setup.floor), members, settings)
-        at_first = {node: member for node, member in members.items() if node not in later}
-        self._first = self._sign(self.draft._replace(nodes=at_first), [])
-        self._plans = [self._first.plan]
-        machines = {node: Machine(self._first, member.dock) for node, member in members.items()}
-        super().__init__(simulation, machines, lambda node, error: 1.0)
+        self._stations, self._deployment = simulation.fleet_setup.stations, simulation.fleet.deployment
+        self.draft, self.counts, self._plans = simulation.fleet.site.draft, self._deployment.counts, []
+        members = self.draft.nodes
+        first = self._sign(self.draft._replace(nodes={n: members[n] for n in members if n not in later}))
+        self._deployment.machines = {node: Machine(first, member.dock) for node, member in members.items()}
+        self._deployment.on_refusal = lambda node, error: 1.0
 
     def apply(self, draft):
-        signed = self._sign(draft, self._plans)
-        self._plans.append(signed.plan)
-        for machine in self.machines.values():
+        signed = self._sign(draft)
+        for machine in self._deployment.machines.values():
             machine.plan_file = signed
-        for station in self._simulation.fleet_setup.stations:
-            self.push(station, signed)
+        for station in self._stations:
+            self._deployment.push(station, signed)
 
-    def _sign(self, draft, earlier):
-        plan = with_radio_key(site_plan.successor(draft, earlier), self._signing_key)
-        return SignedPlan.sign(plan, Ed25519PrivateKey.from_private_bytes(self._signing_key))
-
-    def _configure(self, parts, signed):
-        super()._configure(parts, signed)
-        context = parts.context
-        context.keyring = NodeKeyring(context.me, [self._secrets[context.me]], signed.plan)
-        context.site_key = context.keyring.radio_key()
+    def _sign(self, draft):
+        self._plans.append(site_plan.successor(draft, self._plans))
+        return self._deployment.site.sign(self._plans[-1])
 
 
 def test_a_crowd_of_parked_robots_agrees_on_a_slow_radio():

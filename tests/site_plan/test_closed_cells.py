@@ -4,11 +4,9 @@ from msgspec.structs import replace
 
 from skerry.model.ports import Docking
 from skerry.model.tasks import StatusCode
-from skerry.site_plan import SignedPlan
 from skerry.site_plan.signed_plan import Layout
 from skerry_testbed.sim.fleet import ConfigOverrides
 from skerry_testbed.world.scenario import FaultSpec
-from tests.site_plan.sites import KEY
 from tests.site_plan.test_on_virtual_time import EJECT, HOME, OTHER_EJECT, Site
 
 
@@ -21,7 +19,7 @@ class ClosingSite(Site):
         free.flat[list(self.closed)] = False
         chargers = tuple(cell for cell in floor.chargers if cell not in self.closed)
         layout = replace(plan.layout, free=Layout.pack(free), chargers=chargers)
-        self.plans[-1] = SignedPlan.sign(replace(plan, layout=layout), KEY)
+        self.plans[-1] = self.deployment.site.sign(replace(plan, layout=layout))
         return self.plans[-1]
 
     def states(self):

@@ -5,11 +5,9 @@ from msgspec.structs import replace
 
 from skerry.model.node_names import Kind
 from skerry.model.tasks import StatusCode
-from skerry.site_plan import SignedPlan
 from skerry.site_plan.signed_plan import Layout
 from skerry_testbed.sim.fleet import ConfigOverrides
 from skerry_testbed.world.scenario import FaultSpec
-from tests.site_plan.sites import KEY
 from tests.site_plan.test_on_virtual_time import EJECT, Site
 
 WIDTH = 300
@@ -32,7 +30,7 @@ class SiteWithAPassage(Site):
         plan, free = super().sign(*without).plan, self.simulation.fleet_setup.floor.free.copy()
         free.flat[PASSAGE] = self.is_open
         layout = replace(plan.layout, free=Layout.pack(free))
-        self.plans[-1] = SignedPlan.sign(replace(plan, layout=layout), KEY)
+        self.plans[-1] = self.deployment.site.sign(replace(plan, layout=layout))
         return self.plans[-1]
 
 

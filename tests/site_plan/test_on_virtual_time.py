@@ -1,20 +1,17 @@
 """Whole sites whose plans change, on virtual time. The fuzzer found most of these stories."""
 
 import pytest
-from msgspec.structs import replace
 
 from skerry.auction import STRATEGY
 from skerry.model.node_names import Kind, id_of, kind_of
 from skerry.model.tasks import StatusCode, TaskRequest
-from skerry.site_plan import Draft, Member, SignedPlan, successor
+from skerry.site_plan import successor
 from skerry.site_plan.rollout import Rollout
-from skerry.site_plan.signed_plan import Layout
 from skerry_testbed.fuzz.random_scenario import HASTY
 from skerry_testbed.history import MemoryWriter, events
 from skerry_testbed.sim import Simulation
-from skerry_testbed.sim.deployment import Deployment, Machine
+from skerry_testbed.sim.deployment import Machine
 from skerry_testbed.world.scenario import FaultSpec
-from tests.site_plan.sites import KEY, SETTINGS
 from tests.world.floors import fleet_setup_of
 
 HOME, EJECT, OTHER_EJECT = id_of("induct-0"), id_of("eject-0"), id_of("eject-1")
@@ -27,10 +24,11 @@ class Site:
         self.simulation = Simulation(
             fleet_setup_of(row.split(), toml, [(0, 0)] * robots), STRATEGY, MemoryWriter, config
         )
-        self.plans = []
+        self.deployment, self.plans = self.simulation.fleet.deployment, []
         first, nodes = self.sign(*without), self.simulation.fleet_setup.nodes
         self.machines = {node: Machine(first, self.address_of(node)) for node in nodes}
-        self.deployment = Deployment(self.simulation, self.machines, lambda node, error: self._off_s(error))
+        self.deployment.machines = self.machines
+        self.deployment.on_refusal = lambda node, error: self._off_s(error)
         self.simulation.start()
         self.run(8)
 
@@ -38,15 +36,10 @@ class Site:
         return f"host-{node}:1"
 
     def sign(self, *without):
-        fleet_setup, nodes = self.simulation.fleet_setup, {}
-        for node in set(fleet_setup.nodes) - set(map(id_of, without)):
-            nodes[node] = Member(dock=self.address_of(node))
-            if kind_of(node) is not Kind.ROBOT:
-                nodes[node] = replace(
-                    nodes[node], wire=nodes[node].dock, cell=fleet_setup.floor.cell_of(node)
-                )
-        draft = Draft(Layout.of(fleet_setup.floor), nodes, SETTINGS)
-        self.plans.append(SignedPlan.sign(successor(draft, [signed.plan for signed in self.plans]), KEY))
+        site, absent = self.deployment.site, set(map(id_of, without))
+        nodes = {n: site.member(n, self.address_of(n)) for n in site.draft.nodes if n not in absent}
+        earlier = [signed.plan for signed in self.plans]
+        self.plans.append(site.sign(successor(site.draft._replace(nodes=nodes), earlier)))
         return self.plans[-1]
 
     def apply(self, *without):

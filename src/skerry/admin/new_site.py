@@ -22,9 +22,9 @@ from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.floor import map_text, read_floor
 from skerry.model.map_file import PLAIN, map_rows, read_map
 from skerry.model.node_names import CAPACITY, Kind, NodeId, id_of, kind_of, name_of
+from skerry.runtime.addresses import resolve
 from skerry.runtime.config_files import EjectFile, InductFile, SiteFile, address_of, blaming, read_file
 from skerry.runtime.drivers.udp_link import bind_udp
-from skerry.runtime.resolved_config import resolve
 
 _GROUP = "239.255.83.75"  # administratively scoped (RFC 2365)
 

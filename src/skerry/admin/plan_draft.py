@@ -9,8 +9,8 @@ from skerry.model.api_tokens import ApiToken
 from skerry.model.errors import BadInput
 from skerry.model.floor import Floor, read_floor
 from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
+from skerry.runtime.assembly import config_of
 from skerry.runtime.config_files import NodeTable, Positive, SiteFile, address_of, blaming, convert, read_file
-from skerry.runtime.resolved_config import config_of
 from skerry.site_plan import Draft, Member, MemberStatus, Settings
 from skerry.site_plan.link_keys import is_public_key
 from skerry.site_plan.signed_plan import Layout

@@ -9,8 +9,8 @@ from typing import TypeVar
 
 from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind
+from skerry.runtime.addresses import resolve
 from skerry.runtime.drivers.udp_link import DATAGRAM_BYTES, RECEIVE_BUFFER_BYTES, Address
-from skerry.runtime.resolved_config import resolve
 from skerry.site_plan.challenge import Challenger
 from skerry.site_plan.rollout import REPEAT_S, Exchanges, Rollout
 

@@ -15,8 +15,8 @@ from skerry.admin.wire_client import over_the_wire
 from skerry.cli.plan_change import REFUSED, SiteChange, change_options, site_option, yes_option
 from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, name_of
+from skerry.runtime.addresses import resolve
 from skerry.runtime.config_files import blaming
-from skerry.runtime.resolved_config import resolve
 from skerry.site_plan import Draft
 from skerry.site_plan.rollout import Rollout
 

@@ -1,22 +1,18 @@
 """An induct station as a process: its logic and the routes of its HTTP API in one thread."""
 
 import asyncio
-from collections.abc import Mapping
 from functools import partial
 from typing import NoReturn
 
 from starlette.types import Scope
 
-from skerry.http_server import HttpServer
-from skerry.induct import InductConfig, InductNode
-from skerry.model.api_tokens import ApiToken
-from skerry.model.errors import MustStop, RunFailed
-from skerry.model.ports import Belt, Disk, NodeContext
-from skerry.model.strategy import Strategy
+from skerry.model.errors import RunFailed
+from skerry.model.ports import Belt
 from skerry.runtime.api.app import build_app, warm_up
 from skerry.runtime.api.backend import Backend
 from skerry.runtime.api.metrics import Metrics
 from skerry.runtime.api.middleware import CLIENT_HOST, CLIENT_VOUCHES, shown_hash
+from skerry.runtime.assembly import Assembly
 from skerry.runtime.async_station import AsyncStation
 from skerry.runtime.drivers.interfaces import Clock, LinkDriver, RadioDriver, node_clock
 from skerry.runtime.event_loop import Feed
@@ -37,19 +33,15 @@ class InductProcess:
     """Builds the API first and starts the station afterwards, since building takes a tenth of a second, in
     which a running station would hear nothing."""
 
-    def __init__(
-        self,
-        context: NodeContext,
-        strategy: Strategy,
-        config: InductConfig,
-        tokens: Mapping[str, ApiToken],
-        clock: Clock = node_clock,
-    ) -> None:
+    def __init__(self, assembly: Assembly, clock: Clock = node_clock) -> None:
+        context, config, tokens = assembly.context, assembly.induct_config, assembly.tokens
         context.recorder = metrics = Metrics(context, config)
+        self._assembly = assembly
         self._metrics = metrics
-        self._backend = Backend(AsyncStation(clock), context, strategy, config)
+        self._backend = Backend(AsyncStation(clock), context, assembly.strategy, config)
         self.app = build_app(self._backend, metrics, tokens)
         self._tokens, self._tokens_before = tokens, set(tokens.values())
+        assembly.on_plan.append(self.on_plan)
 
     @property
     def incarnation(self) -> Incarnation:
@@ -73,25 +65,19 @@ class InductProcess:
 
     def run(
         self,
-        server: HttpServer | ServerThread,
+        server: ServerThread,
         *,
         radio: RadioDriver,
         belt: Belt,
         dock: LinkDriver,
         wire: LinkDriver,
-        disk: Disk,
         plan_confirmed: bool = False,
         wire_host: str | None = None,
     ) -> NoReturn:
-        """`server` is to serve `app`. `plan_confirmed` is for a restart within the process.
-
-        The test bed gives a plain `HttpServer`, which runs in the station's thread and stalls with it.
-        `wire_host` is the address of `wire`, unless that is emulated.
-        """
-        backend, context = self._backend, self._backend.context
-        if context.keyring and not belt.holds_loadings:
-            raise MustStop("on a real site, a belt must hold each loading back (docs/hardware.md)")
-        context.belts_hold_loadings = belt.holds_loadings
+        """`plan_confirmed` is for a restart within the process. `wire_host` is the address of `wire`, unless
+        that is emulated."""
+        backend = self._backend
+        server.attach(self.incarnation)
 
         async def confirm_plan() -> None:
             while not self.plan_confirmed:
@@ -99,8 +85,7 @@ class InductProcess:
                 await asyncio.sleep(_ASK_EVERY_S)
 
         async def main() -> None:
-            auctioneer = backend.strategy.auctioneer(context, radio)
-            station = InductNode(context, auctioneer, belt, dock, wire, disk, backend.config)
+            station = self._assembly.induct(radio, dock, wire, belt)
             station.requests.client_vouches = partial(client_vouches, wire_host)
             if plan_confirmed:
                 station.plan_confirmation.confirm()

@@ -100,12 +100,18 @@ class Incarnation(NamedTuple):
 
 
 class ServerThread:
-    """Serves from the first `attach` until `close`. `options` are those of `HttpServer`."""
+    """Serves from the first `attach` until `close`. `options` are for `server`."""
 
-    def __init__(self, name: str, listener: socket.socket, **options: Any) -> None:
+    def __init__(
+        self,
+        name: str,
+        listener: socket.socket,
+        server: Callable[..., HttpServer] = HttpServer,
+        **options: Any,
+    ) -> None:
         self._no_answer = problem(503, _NO_ANSWER, name=name, phase="stalled")  # so it isn't taken for dead
         self._listener = listener
-        self._server = HttpServer(self._relay, listener, **options)
+        self._server = server(self._relay, listener, **options)
         self._thread = threading.Thread(target=self._run, name="http", daemon=True)
         self._closing: Future[None] = Future()
         self._strangers_turn = asyncio.Lock()

@@ -8,6 +8,7 @@ import zlib
 from collections.abc import Hashable, Mapping
 from dataclasses import dataclass
 from enum import StrEnum
+from functools import cached_property
 from hashlib import blake2b
 from typing import Annotated, Any
 
@@ -119,7 +120,7 @@ class Layout(Struct, frozen=True, kw_only=True, omit_defaults=True):
         return "nowhere" if cell is None else f"x={cell % self.width}, y={cell // self.width}"
 
 
-class SitePlan(Struct, frozen=True, kw_only=True):
+class SitePlan(Struct, frozen=True, kw_only=True, dict=True):
     version: int
     layout: Layout
     nodes: Mapping[NodeId, Member]  # every node that the site has ever had, in the order of their ids
@@ -144,7 +145,19 @@ class SitePlan(Struct, frozen=True, kw_only=True):
         return self.version, blake2b(parts, digest_size=8).digest()
 
     def existing(self, *kinds: Kind) -> dict[NodeId, Member]:
-        return {n: member for n, member in self.nodes.items() if kind_of(n) in kinds and not member.removed}
+        existing: dict[NodeId, Member] = {}
+        for kind in sorted(kinds):
+            existing |= self._existing_by_kind[kind]
+        return existing
+
+    @cached_property
+    def _existing_by_kind(self) -> dict[Kind, dict[NodeId, Member]]:
+        """A station asks for the other stations at every vote, and a site may have ten thousand robots."""
+        by_kind: dict[Kind, dict[NodeId, Member]] = {kind: {} for kind in Kind}
+        for node, member in self.nodes.items():
+            if not member.removed:
+                by_kind[kind_of(node)][node] = member
+        return by_kind
 
     def has(self, node: NodeId) -> bool:
         return node in self.nodes and not self.nodes[node].removed

@@ -25,6 +25,7 @@ from skerry_testbed.fuzz.random_scenario import Case
 from skerry_testbed.fuzz.site_operator import SiteOperator
 from skerry_testbed.history import events
 from skerry_testbed.sim import Simulation
+from skerry_testbed.world.scenario_site import note_of_signing
 
 _PATIENCE_S = 8.0
 _REGRET_S = 3.0  # an operator who has revoked a token tries to bring it back after so long
@@ -128,7 +129,7 @@ class CommandOperator(SiteOperator):
 
     def _change_keys(self, _: SitePlan, newest: SitePlan) -> Draft:
         """`keys revoke` or `keys rotate`."""
-        robots = [node for node, member in newest.existing(Kind.ROBOT).items() if member.public_key]
+        robots = [node for node in newest.existing(Kind.ROBOT) if node not in self._simulation.hosts]
         robots += [self._captured] * self._can_spare(self._captured)
         return with_new_radio_key(newest, self._own_rng.sample(robots, min(1, len(robots))))
 
@@ -162,10 +163,11 @@ class CommandOperator(SiteOperator):
             self._complain("minority", f"{len(inducts & reached)} of {len(inducts)} induct stations sufficed")
         if found.to_retire and (ending := (yield from self._retire(operator, found.to_retire))) != "retired":
             return ending
-        own = SignedPlan.sign(found.proposed, self._key)
+        own = self._site.sign(found.proposed)
         began_with = newest.plan if draft.new_radio_key else folder
         self._edited[own.digest] = _differences(draft_of(began_with), draft)
-        chosen, _ = yield from rollout.agree(own, found.electorates, self._key, self._own_rng, _PATIENCE_S)
+        key = self._site.signing_key
+        chosen, _ = yield from rollout.agree(own, found.electorates, key, self._own_rng, _PATIENCE_S)
         if chosen is None:
             return "too few votes"
         if chosen.digest != own.digest:
@@ -250,7 +252,7 @@ class CommandOperator(SiteOperator):
             self._complain("rival plans", f"two plans are version {signed.version}")
             return
         self.plans.append(signed)
-        self._record(signed.plan)
+        self._simulation.writer.write(note_of_signing(signed.plan))
         if unmeant := _differences(draft_of(last.plan), draft) - self._edited[signed.digest]:
             self._complain("change undone", f"version {signed.version} also changed {sorted(unmeant)}")
         if self._revoked & (held := set(_contents(draft).values())):

@@ -15,20 +15,20 @@ from msgspec.structs import replace
 
 from skerry import site_plan
 from skerry.induct import InductNode
-from skerry.ledger.placement import planned_mirrors
 from skerry.model.errors import BadInput, MustStop
-from skerry.model.node_names import Kind, NodeId, kind_of, name_of
+from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.ports import Node
 from skerry.site_plan import Draft, Member, MemberStatus, Settings, SignedPlan
-from skerry.site_plan.signed_plan import Layout, SitePlan
+from skerry.site_plan.signed_plan import Layout
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.random_scenario import Case
 from skerry_testbed.history import events
 from skerry_testbed.sim import Failpoints, Simulation
-from skerry_testbed.sim.deployment import Deployment, Machine
+from skerry_testbed.sim.deployment import Machine
 from skerry_testbed.sim.disk import MemoryDisk
 from skerry_testbed.sim.timeline import ms_of
 from skerry_testbed.world.scenario import DiskFate, FaultSpec
+from skerry_testbed.world.scenario_site import note_of_signing
 
 _FIRST_FAULT_NUMBER = -1000  # the nemesis' are above it
 _REPEAT_PUSH_S = 7
@@ -61,9 +61,9 @@ class SiteOperator:
         self._simulation, self._case, self._bound = simulation, case, bound
         self._rng = rng = case.scenario.rng("site operator")
         fleet_setup = simulation.fleet_setup
-        self._key, self._other_key = (Ed25519PrivateKey.from_private_bytes(rng.randbytes(32)) for _ in "ab")
-        radio = site_plan.RadioSettings(channel="air:1", mtu=case.scenario.radio.mtu)
-        self._settings = Settings(radio=radio, handling_s=case.scenario.fleet.handling_s, strategy="any")
+        self._deployment, self._site = simulation.fleet.deployment, simulation.fleet.site
+        self._other_key = Ed25519PrivateKey.from_private_bytes(rng.randbytes(32))
+        self._settings = self._site.settings
         self._layout = Layout.of(fleet_setup.floor)
         self._addresses = self._faults = 0
         self._waited_s: Counter[NodeId] = Counter()
@@ -73,9 +73,8 @@ class SiteOperator:
         self._nodes = {node: self._member(node) for node in founders}
         self.plans = [self._sign([])]
         """Every version that it has signed for the site."""
-        machines = {node: Machine(self.plans[0], "") for node in fleet_setup.nodes}
-        self._deployment = Deployment(simulation, machines, self._on_refusal)
-        self._deployment.key_follows_plan = case.changes_radio_key
+        self._deployment.machines = {node: Machine(self.plans[0], "") for node in fleet_setup.nodes}
+        self._deployment.on_refusal = self._on_refusal
         self.counts = self._deployment.counts
         self.complaints: list[tuple[str, str]] = []
         """A clause and a story for each fault that it has seen and the checker can't."""
@@ -234,7 +233,7 @@ class SiteOperator:
         fate: DiskFate = rng.choice(("old", "empty"))
         if self._bound.allow(node, fate) != fate:
             return False
-        self._deployment.leave_running(node)
+        self._deployment.leave_running(node, self._simulation.fleet.split_off(node))
         self._restart(node, fate)
         if moved := rng.random() < 0.5:
             self._nodes[node] = replace(self._member(node), status=self._nodes[node].status)
@@ -338,17 +337,8 @@ class SiteOperator:
             draft = draft._replace(new_radio_key=True)
             self._count("change the radio's key")
         plan = site_plan.successor(draft, [signed.plan for signed in earlier])
-        self._record(plan)
-        return SignedPlan.sign(plan, self._key)
-
-    def _record(self, plan: SitePlan) -> None:
-        """Tells the checker which stations the site has from now on."""
-        hosts = {name_of(station): host for station, host in plan.hosts().items()}
-        mirrors = planned_mirrors(plan.hosts())
-        mirrors_of = {name_of(station): list(map(name_of, mirrors[station])) for station in mirrors}
-        ejects = [name_of(node) for node in plan.nodes if kind_of(node) is Kind.EJECT]
-        fields = {"hosts": hosts, "mirrors_of": mirrors_of, "ejects": ejects}
-        self._simulation.writer.write(events.Note(min(plan.hosts()), "plan_signed", fields))
+        self._simulation.writer.write(note_of_signing(plan))
+        return self._site.sign(plan)
 
     def _push(self, signed: SignedPlan, stations: list[NodeId]) -> None:
         for station in filter(self._simulation.physics.active_faults.wired, stations):
@@ -387,9 +377,7 @@ class SiteOperator:
         """At an address that nobody has had. Some share a host."""
         self._addresses += 1
         address = f"host-{self._rng.randrange(self._rng.choice((3, 1000)))}:{self._addresses}"
-        if kind_of(node) is Kind.ROBOT:
-            return Member(dock=address)
-        return Member(dock=address, wire=address, cell=self._simulation.fleet_setup.floor.cell_of(node))
+        return self._site.member(node, address)
 
     def _stations(self) -> list[NodeId]:
         return list(self._simulation.fleet_setup.stations)

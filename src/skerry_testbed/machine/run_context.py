@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 
 import skerry
-from skerry.ledger.placement import planned_mirrors
+from skerry.model.api_tokens import ApiToken, Role
 from skerry.model.errors import BadInput
 from skerry.model.node_names import NodeId
 from skerry.model.strategy import Strategy
@@ -22,6 +22,7 @@ from skerry_testbed.machine.addresses import Machines, Port, assign_machines, fo
 from skerry_testbed.machine.peer_transport import with_large_buffers
 from skerry_testbed.machine.shared_memory import SharedMemory
 from skerry_testbed.world.fleet_setup import FleetSetup
+from skerry_testbed.world.scenario_site import ScenarioSite
 
 LOOPBACK: Address = ("127.0.0.1", 0)
 
@@ -47,8 +48,9 @@ class RunContext:
         # A run on one machine stands for a site whose stations have hosts of their own.
         one_machine = len(set(self.home.values())) == 1
         hosts = {induct: str(induct if one_machine else self.home[induct]) for induct in fleet_setup.inducts}
-        self.mirrors = planned_mirrors(hosts)
-        self.induct_config = fleet_setup.induct_config(hosts)
+        tokens = {"operator": ApiToken.of(machines.token, Role.OPERATE)}
+        self.site = ScenarioSite(fleet_setup, strategy, machines.key("site"), hosts=hosts, tokens=tokens)
+        self.plan, self.mirrors = self.site.plan, self.site.mirrors
         self.digest = self._digest()  # of what is being run
 
         _allow_many_files()
@@ -95,7 +97,7 @@ class RunContext:
         packages = (Path(skerry.__file__).parent, Path(__file__).parents[1])
         files = [path for package in packages for path in sorted(package.rglob("*.py"))]
         code = [path.read_bytes() for path in files] if self.machines.count > 1 else []
-        run = (code, scenario, floor, self.strategy.name, self.machines.count, self.endless)
+        run = (code, scenario, floor, self.plan.digest, self.machines.count, self.endless)
         return hashlib.sha256(msgspec.msgpack.encode(run)).digest()
 
     def _give_addresses(self) -> None:

@@ -6,13 +6,13 @@ fleet can be made ready first, and begin together at the run's second 0.
 
 import socket
 import time
-from functools import cached_property
+from functools import cached_property, partial
 from random import Random, SystemRandom
 from typing import NoReturn
 
-from skerry.model.api_tokens import ApiToken, Role
 from skerry.model.node_names import Kind, kind_of, name_of
-from skerry.model.ports import NodeContext, Recorder
+from skerry.model.ports import Recorder
+from skerry.runtime.assembly import Assembly
 from skerry.runtime.drivers.udp_link import UdpLink
 from skerry.runtime.eject_process import run_eject
 from skerry.runtime.logs import log_as
@@ -62,17 +62,16 @@ class _Incarnation:
 
     def as_robot(self) -> NoReturn:
         radio = EmulatedRadio(self._run_context, self._node)
-        self._await_start()
         recorder = drivers.RobotRecorder(self._writer, self._node, self._run_context.shared_memory.claiming)
-        context, strategy = self._context(recorder, Random()), self._run_context.strategy
+        assembly = self._assemble(recorder, Random())
+        self._await_start()
         dock, vehicle = EmulatedDock(self._world_client, alone=False), EmulatedVehicle(self._world_client)
-        run_robot(
-            context, strategy, radio=radio, dock=dock, vehicle=vehicle, disk=self._disk, clock=self._clock
-        )
+        run_robot(assembly, radio=radio, dock=dock, vehicle=vehicle, clock=self._clock)
 
     def as_induct(self) -> NoReturn:
         # Only the induct stations' fork server has loaded the web framework.
         from skerry.runtime.induct_process import InductProcess
+        from skerry.runtime.server_thread import ServerThread
         from skerry_testbed.process.network_cable import UnpluggableServer, UnpluggableWire
 
         run_context, node = self._run_context, self._node
@@ -85,24 +84,19 @@ class _Incarnation:
         def plugged() -> bool:
             return not unplugged[node_index]
 
-        context = self._context(drivers.InductRecorder(self._writer, node, belt.tell), SystemRandom())
-        tokens = {"operator": ApiToken.of(run_context.machines.token, Role.OPERATE)}
-        induct = InductProcess(context, run_context.strategy, run_context.induct_config, tokens, self._clock)
-        server = UnpluggableServer(induct.app, listener, plugged)
+        assembly = self._assemble(drivers.InductRecorder(self._writer, node, belt.tell), SystemRandom())
+        induct = InductProcess(assembly, self._clock)
+        server = ServerThread(name_of(node), listener, partial(UnpluggableServer, plugged=plugged))
         wire = UnpluggableWire(self._wire, plugged)
         self._await_start()
-        induct.run(server, radio=radio, belt=Conveyor(belt), dock=dock, wire=wire, disk=self._disk)
+        induct.run(server, radio=radio, belt=Conveyor(belt), dock=dock, wire=wire)
 
     def as_eject(self) -> NoReturn:
         chute = Conveyor(WorldClient(self._run_context, self._node, listens=False))
         dock = EmulatedDock(self._world_client, alone=True)
+        assembly = self._assemble(NodeRecorder(self._writer, self._node), SystemRandom())
         self._await_start()
-        recorder = NodeRecorder(self._writer, self._node)
-        context = self._context(recorder, SystemRandom())
-        config = self._run_context.fleet_setup.eject_config(self._run_context.induct_config.hosts)
-        run_eject(
-            context, config, chute=chute, dock=dock, wire=self._wire, disk=self._disk, clock=self._clock
-        )
+        run_eject(assembly, chute=chute, dock=dock, wire=self._wire, clock=self._clock)
 
     def _await_start(self) -> None:
         self._world_client.say_hello()
@@ -118,7 +112,7 @@ class _Incarnation:
     def _wire(self) -> UdpLink:
         return UdpLink(socket.socket(fileno=self._run_context.wire_fds[self._node]), self._run_context.wire)
 
-    def _context(self, recorder: Recorder, random: Random) -> NodeContext:
+    def _assemble(self, recorder: Recorder, random: Random) -> Assembly:
         fleet_setup, shared_memory = self._run_context.fleet_setup, self._run_context.shared_memory
         true_clock, error = self._writer.clock, fleet_setup.clocks[self._node]
         start_unix, jump_s = shared_memory.start_unix, shared_memory.jump_s  # both are set as the run goes
@@ -126,5 +120,5 @@ class _Incarnation:
         def wall() -> float:
             return float(start_unix[0] + error.skew_s + error.rate * true_clock() + jump_s[self._node_index])
 
-        site_key = self._run_context.machines.key("site")
-        return fleet_setup.node_context(self._node, site_key, random, wall, recorder)
+        site, plan = self._run_context.site, self._run_context.plan
+        return Assembly(self._node, site.computer(self._node, plan, self._disk, random, wall, recorder))

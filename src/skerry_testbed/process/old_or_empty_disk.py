@@ -60,7 +60,8 @@ class RollbackDisk:
         self._disk.close()
 
     def _log(self, before: dict[str, bytes | None]) -> None:
-        now = self._clock()
+        if (now := self._clock()) < 0:  # before the run, a node only labels its disk and stores its plan
+            return
         if (minute := int(now // OLD_DISK_S)) != self._minute:
             self._minute = minute
             for path in self._files()[: 1 - _FILES_KEPT]:

@@ -31,6 +31,7 @@ from skerry_testbed.world.load import Load
 from skerry_testbed.world.physical_events import Admitted, Fact, FaultChange
 from skerry_testbed.world.physics import Physics
 from skerry_testbed.world.radio_links import TICK_S, Links
+from skerry_testbed.world.scenario_site import note_of_signing
 from skerry_testbed.world.world_recorder import WorldRecorder
 
 _BOOT_S = 300.0
@@ -79,8 +80,9 @@ class WorldServer:
         writer = run_context.writer(event_log.EXPORT_NAME)
         self._exporter = event_log.EventLogExporter(writer)
         WorldRecorder(run_context.fleet_setup, writer).start(
-            run_context.strategy.name, "up" if run_context.endless else "run", run_context.induct_config
+            run_context.strategy.name, "up" if run_context.endless else "run", run_context.site.induct_config
         )
+        writer.write(note_of_signing(run_context.plan.plan, 0.0))
         stream = f"-{self._membership.replicator.stream:08x}" if self._membership else ""
         self._writer = run_context.writer(connectivity.NAME + stream)
         self._connectivity = connectivity.ConnectivityMonitor(

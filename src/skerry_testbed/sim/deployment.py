@@ -1,30 +1,29 @@
-"""A simulated site whose nodes are installed as real ones are: from a signed plan, at an address, on a disk.
+"""How a simulated site's nodes are installed: each with a plan file, at an address.
 
-A plain simulation has none of this, since its nodes never change. Here the world still holds every node that
-will ever exist, and each node's plan says which of them it knows. A node that restarts for a new plan, or
-refuses to run, is a crash to the rest of the simulation.
+The world holds every node that will ever exist, and each node's plan says which of them it knows. All have
+the scenario's own plan, unless an operator sets up their `machines` before the start. A node that restarts
+for a new plan, or refuses to run, is a crash to the rest of the simulation.
 """
 
 from collections import Counter
-from collections.abc import Callable, Hashable
-from copy import copy
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import takewhile
 
-from skerry import site_plan
 from skerry.model.errors import MustStop
-from skerry.model.floor import Floor
-from skerry.model.node_names import NOBODY, Kind, NodeId, kind_of, name_of
+from skerry.model.node_names import NOBODY, NodeId, kind_of, name_of
 from skerry.model.ports import Datagram, Node
+from skerry.runtime.assembly import Assembly
 from skerry.site_plan import PlanChanged, SignedPlan, transfer
-from skerry_testbed.history import events
+from skerry_testbed.history import Writer, events
 from skerry_testbed.sim.failpoints import PowerCut
-from skerry_testbed.sim.fleet import Parts
 from skerry_testbed.sim.node_process import Host
 from skerry_testbed.sim.ports import SimLink
-from skerry_testbed.sim.simulation import Simulation
+from skerry_testbed.sim.timeline import Timeline
+from skerry_testbed.world.physics import Physics
 from skerry_testbed.world.scenario import FaultSpec
+from skerry_testbed.world.scenario_site import ScenarioSite, note_of_signing
 
 _REBUILD_S = 0.05
 
@@ -43,35 +42,61 @@ class Machine:
 class _Process:
     node: NodeId
     address: str
-    signed: SignedPlan
+    assembly: Assembly
 
 
 class Deployment:
-    """`on_refusal` is told when a node stops itself, and says how long it stays off; None for ever.
-
-    All nodes share one key, which is faster than the keys that a plan would give them.
-    """
-
     def __init__(
-        self, simulation: Simulation, machines: dict[NodeId, Machine], on_refusal: OnRefusal
+        self,
+        site: ScenarioSite,
+        physics: Physics,
+        hosts: dict[NodeId, Host],
+        timeline: Timeline,
+        writer: Writer,
     ) -> None:
-        self.machines = machines
+        self.site = site
+        self.machines: dict[NodeId, Machine] = {}
+        self.on_refusal: OnRefusal | None = None
+        """An operator's. It is told when a node stops itself, and says how long that stays off; None for
+        ever. Where there is no operator, such a stop fails the run."""
         self.counts: Counter[str] = Counter()
-        self.key_follows_plan = False
-        """Whether that one key changes whenever a plan changes the radio's."""
-        self._simulation = simulation
-        self._on_refusal = on_refusal
+        self._physics = physics
+        self._hosts = hosts
+        self._timeline = timeline
+        self._writer = writer
         self._processes: dict[NodeId, _Process] = {}
         self._handed_on: dict[NodeId, SignedPlan] = {}  # from one incarnation to the next of a process
         self._old_copies: dict[NodeId, tuple[_Process, Host]] = {}
-        self._floors: dict[Hashable, Floor] = {}
-        simulation.fleet.install = self._install
-        for node, host in simulation.hosts.items():
+        for node, host in hosts.items():
             host.on_exit = partial(self._exited, node)
 
+    def start(self) -> None:
+        if not self.machines:
+            signed = self.site.plan
+            self.machines = {node: Machine(signed, member.dock) for node, member in signed.plan.nodes.items()}
+            self._writer.write(note_of_signing(signed.plan))
+
+    def plan_file(self, node: NodeId) -> SignedPlan:
+        """For the incarnation that starts now."""
+        return self._handed_on.pop(node, self.machines[node].plan_file)
+
+    def connect(self, assembly: Assembly, dock: SimLink, wire: SimLink) -> tuple[SimLink, SimLink]:
+        """The node's links, on which it can reach only the addresses in its plan."""
+        me = assembly.context.me
+        if (address := assembly.signed.plan.nodes[me].dock) != self.machines[me].address:
+            raise MustStop(f"can't listen on {address}")
+        process = self._processes[me] = _Process(me, address, assembly)
+        if self.on_refusal:
+            self._record_plan(assembly)
+        assembly.on_plan.append(partial(self._adopted, assembly))
+        return (
+            replace(dock, carry=partial(self._send, dock, process)),
+            replace(wire, carry=partial(self._send, wire, process)),
+        )
+
     def plan_of(self, node: NodeId) -> SignedPlan | None:
-        running = self._simulation.hosts[node].node is not None
-        return self._processes[node].signed if running else None
+        running = self._hosts[node].node is not None
+        return self._processes[node].assembly.signed if running else None
 
     def has_old_copy(self, node: NodeId) -> bool:
         return node in self._old_copies and self._old_copies[node][1].node is not None
@@ -88,14 +113,13 @@ class Deployment:
         """One datagram of an operator's command, over the wire."""
         datagram = Datagram(message)
         datagram.reply = reply
-        self._simulation.hosts[station].call(partial(_on_wire, datagram))
+        self._hosts[station].call(partial(_on_wire, datagram))
 
-    def leave_running(self, node: NodeId) -> None:
-        """The node's process lives on as an old copy, with its links but without its hardware.
+    def leave_running(self, node: NodeId, host: Host) -> None:
+        """The node's process lives on as an old copy, on the host that `SimFleet.split_off` has given.
 
         The caller then crashes the node, and the next start is the new copy.
         """
-        host = self._simulation.fleet.split_off(node)
         host.on_exit = partial(self._old_copy_exited, node)
         self._old_copies[node] = self._processes[node], host
         self._record_old_copy(node, running=True)
@@ -103,58 +127,22 @@ class Deployment:
     def switch_off_old_copy(self, node: NodeId) -> None:
         if node in self._old_copies:
             self._old_copies.pop(node)[1].crash()
-            self._simulation.hosts[node].twin = None
+            self._hosts[node].twin = None
             self._record_old_copy(node, running=False)
 
     def _record_old_copy(self, node: NodeId, *, running: bool) -> None:
-        self._simulation.writer.write(events.Note(node, "old_copy", {"running": running}))
+        self._writer.write(events.Note(node, "old_copy", {"running": running}))
 
-    def _install(self, parts: Parts) -> Parts:
-        me, machine = parts.context.me, self.machines[parts.context.me]
-        given = self._handed_on.pop(me, machine.plan_file)
-        disk = site_plan.LabelledDisk(parts.disk, given.site, me)
-        signed = site_plan.choose_plan(me, disk, given)
-        plan = signed.plan
-        if plan.nodes[me].dock != machine.address:
-            raise MustStop(f"can't listen on {plan.nodes[me].dock}")
-        process = self._processes[me] = _Process(me, machine.address, signed)
-        parts = replace(
-            parts,
-            disk=disk,
-            dock=replace(parts.dock, carry=partial(self._send, parts.dock, process)),
-            wire=replace(parts.wire, carry=partial(self._send, parts.wire, process)),
-            induct_config=copy(parts.induct_config),
-            eject_config=copy(parts.eject_config),
-        )
+    def _adopted(self, assembly: Assembly) -> None:
+        self._record_plan(assembly)
+        self.counts[f"adopted a plan in place: {kind_of(assembly.context.me).name.lower()}"] += 1
 
-        def adopt(fetched: SignedPlan) -> None:
-            site_plan.keep_successor(me, disk, process.signed, fetched)
-            process.signed = fetched
-            self._configure(parts, fetched)
-            self.counts[f"adopted a plan in place: {kind_of(me).name.lower()}"] += 1
-
-        exchange = site_plan.PlanExchange(me, signed, parts.context.recorder, parts.context.random, adopt)
-        if kind_of(me) is Kind.INDUCT:
-            exchange.use_acceptor(site_plan.PlanAcceptor(me, disk, parts.wire, parts.context.random))
-        if parts.radio:
-            exchange.use_radio(parts.radio)
-        parts.context.plan_port = exchange
-        self._configure(parts, signed)
-        return parts
-
-    def _configure(self, parts: Parts, signed: SignedPlan) -> None:
-        plan, context = signed.plan, parts.context
-        if (key := plan.floor_key()) not in self._floors:
-            self._floors[key] = plan.floor()
-        context.floor, context.robots = self._floors[key], plan.existing(Kind.ROBOT).keys()
-        if self.key_follows_plan:
-            context.site_key = plan.radio_key_id
-        parts.induct_config.hosts = parts.eject_config.hosts = plan.hosts()
-        ejects = [name_of(eject) for eject in context.floor.eject_ids]
-        self._simulation.writer.write(events.Note(context.me, "plan_held", {"ejects": ejects}))
+    def _record_plan(self, assembly: Assembly) -> None:
+        ejects = [name_of(eject) for eject in assembly.context.floor.eject_ids]
+        self._writer.write(events.Note(assembly.context.me, "plan_held", {"ejects": ejects}))
 
     def _send(self, link: SimLink, sender: _Process, _: NodeId, to: NodeId, message: bytes) -> None:
-        plan = sender.signed.plan
+        plan = sender.assembly.signed.plan
         if plan.has(to):
             self._carry(link, sender, to, plan.nodes[to].dock, message)
 
@@ -167,12 +155,12 @@ class Deployment:
         if (process := self._processes.get(to)) and hears(process):
             link.carry(sender.node, to, self._datagram(link, sender, process, message))
         if to in self._old_copies and hears((old := self._old_copies[to])[0]):
-            physics, ends = self._simulation.physics, (sender.node, to)
+            physics, ends = self._physics, (sender.node, to)
             datagram = self._datagram(link, sender, old[0], message)
             if link.port == "wire" and all(map(physics.active_faults.wired, ends)):
-                self._simulation.timeline.after(1, partial(old[1].call, partial(_on_wire, datagram)))
-            elif link.port == "dock" and physics.docked(min(ends), max(ends), self._simulation.timeline.now):
-                self._simulation.timeline.after(1, partial(old[1].call, partial(_on_dock, datagram)))
+                self._timeline.after(1, partial(old[1].call, partial(_on_wire, datagram)))
+            elif link.port == "dock" and physics.docked(min(ends), max(ends), self._timeline.now):
+                self._timeline.after(1, partial(old[1].call, partial(_on_dock, datagram)))
 
     def _datagram(self, link: SimLink, sender: _Process, receiver: _Process, message: bytes) -> Datagram:
         datagram = Datagram(message)
@@ -184,8 +172,8 @@ class Deployment:
             self._handed_on[node] = error.plan
             self.counts[f"restarted for a new plan: {kind_of(node).name.lower()}"] += 1
             return PowerCut(FaultSpec(kind="crash", for_s=_REBUILD_S))
-        if isinstance(error, MustStop):
-            return PowerCut(FaultSpec(kind="crash", for_s=self._on_refusal(node, error)))
+        if isinstance(error, MustStop) and self.on_refusal:
+            return PowerCut(FaultSpec(kind="crash", for_s=self.on_refusal(node, error)))
         return None
 
     def _old_copy_exited(self, node: NodeId, error: Exception) -> PowerCut | None:

@@ -1,24 +1,18 @@
 """Builds each incarnation of each node, and stops and starts their simulated processes as faults demand."""
 
-from collections.abc import Callable, Mapping
-from dataclasses import dataclass
+from collections.abc import Callable
 from functools import cache, lru_cache, partial
+from random import Random
 from types import SimpleNamespace
 from typing import Any
 
-from msgspec import Struct
-from msgspec.structs import replace
-
-from skerry.eject import EjectConfig, EjectNode
-from skerry.induct import InductConfig, InductNode
-from skerry.ledger.placement import planned_mirrors
 from skerry.model.node_names import Kind, NodeId, kind_of
-from skerry.model.ports import Disk, NodeContext
 from skerry.model.strategy import Strategy
-from skerry.robot import RobotConfig, RobotNode
+from skerry.runtime.assembly import Assembly
 from skerry_testbed.baselines.central import STRATEGY as CENTRAL
 from skerry_testbed.baselines.central import Dispatcher
 from skerry_testbed.history import Writer, events
+from skerry_testbed.sim.deployment import Deployment
 from skerry_testbed.sim.disk import MemoryDisk
 from skerry_testbed.sim.failpoints import Failpoints, Port
 from skerry_testbed.sim.http import START_UNIX_S
@@ -30,30 +24,13 @@ from skerry_testbed.sim.timeline import Timeline
 from skerry_testbed.world.load_client import LoadClientConfig
 from skerry_testbed.world.physical_events import FaultChange
 from skerry_testbed.world.physics import Physics
+from skerry_testbed.world.scenario_site import NodeSettings, ScenarioSite
 
 _LATEST_CLOCK_START_S = 1e6
 
 
-class ConfigOverrides(Struct, frozen=True, kw_only=True):
-    """Settings that are to differ from their defaults, by the field names of each node's config."""
-
-    robot: Mapping[str, Any] = {}
-    induct: Mapping[str, Any] = {}
-    eject: Mapping[str, Any] = {}
+class ConfigOverrides(NodeSettings, frozen=True, kw_only=True):
     client: LoadClientConfig = LoadClientConfig()
-
-
-@dataclass(frozen=True, slots=True)
-class Parts:
-    """What one incarnation of a node is built from."""
-
-    context: NodeContext
-    disk: Disk
-    dock: SimLink
-    wire: SimLink
-    radio: SimRadio | None
-    induct_config: InductConfig
-    eject_config: EjectConfig
 
 
 class SimFleet:
@@ -72,18 +49,14 @@ class SimFleet:
         self._network = network
         self._timeline = timeline
         self._writer = writer
-        self._strategy = strategy
         self._failpoints = failpoints
-        hosts = {induct: str(induct) for induct in fleet_setup.inducts}
-        self.mirrors = planned_mirrors(hosts)
-        self._robot_config = RobotConfig(**config.robot)
-        self.induct_config = replace(fleet_setup.induct_config(hosts), **config.induct)
-        self._eject_config = replace(fleet_setup.eject_config(hosts), **config.eject)
-        self._site_key = fleet_setup.scenario.rng("site key").randbytes(32)
+        secret = fleet_setup.scenario.rng("site key").randbytes(32)
+        self.site = ScenarioSite(fleet_setup, strategy, secret, overrides=config)
+        self.deployment = Deployment(self.site, physics, network.hosts, timeline, writer)
+        self.mirrors = self.site.mirrors
         self.disks = {node: MemoryDisk(node, timeline, failpoints) for node in fleet_setup.nodes}
         self._memo: Any = cache(lru_cache(maxsize=256))  # one memory for each function, whoever asks
         self._incarnations = dict.fromkeys(fleet_setup.nodes, 0)
-        self.install: Callable[[Parts], Parts] | None = None  # set by a `Deployment`
         self.stand_ins: StandIns | None = None
         if failpoints.stand_ins:
             self.stand_ins = StandIns(physics, network.hosts, timeline, writer, failpoints)
@@ -94,10 +67,8 @@ class SimFleet:
     def boot(self, node: NodeId) -> None:
         self._incarnations[node] += 1
         rng = self._fleet_setup.scenario.rng(f"life/{node}/{self._incarnations[node]}")
-        self._recorders[node] = recorder = SimRecorder(node, self._writer)
-        context = self._fleet_setup.node_context(node, self._site_key, rng, self._wall(node), recorder)
-        context.memo = self._memo
-        self._network.hosts[node].boot(partial(self._build, context), rng.uniform(0, _LATEST_CLOCK_START_S))
+        self._recorders[node] = SimRecorder(node, self._writer)
+        self._network.hosts[node].boot(partial(self._build, node, rng), rng.uniform(0, _LATEST_CLOCK_START_S))
         if age_s := self._failpoints.age_s(node):
             self._network.hosts[node].age(age_s)
 
@@ -134,31 +105,26 @@ class SimFleet:
         self.disks[node] = self.disks[node].copy(node)
         return self._network.hosts[node].split_off()
 
-    def _build(self, context: NodeContext) -> Steps:
-        me = context.me
-        parts = Parts(
-            context,
-            self.disks[me],
+    def _build(self, me: NodeId, rng: Random) -> Steps:
+        plan_file, recorder = self.deployment.plan_file(me), self._recorders[me]
+        computer = self.site.computer(
+            me, plan_file, self.disks[me], rng, self._wall(me), recorder, self._memo
+        )
+        assembly = Assembly(me, computer)
+        dock, wire = self.deployment.connect(
+            assembly,
             SimLink(me, "dock", self._failpoints, self._network.dock),
             SimLink(me, "wire", self._failpoints, self._network.wire),
-            None if kind_of(me) is Kind.EJECT else self._radio(me),
-            self.induct_config,
-            self._eject_config,
         )
-        if self.install:
-            parts = self.install(parts)
-        context, disk, dock, wire = parts.context, parts.disk, parts.dock, parts.wire
-        stand_ins = self.stand_ins
-        if parts.radio is None:
+        context, stand_ins = assembly.context, self.stand_ins
+        if kind_of(me) is Kind.EJECT:
             chute = stand_ins.chute(context) if stand_ins else self._hardware(me, "chute")
-            return EjectNode(context, chute, dock, wire, disk, parts.eject_config)
+            return assembly.eject(dock, wire, chute)
         if kind_of(me) is Kind.INDUCT:
-            auctioneer = self._strategy.auctioneer(context, parts.radio)
             belt = stand_ins.belt(context) if stand_ins else self._hardware(me, "belt")
-            return InductNode(context, auctioneer, belt, dock, wire, disk, parts.induct_config)
-        bidder = self._strategy.bidder(context, parts.radio)
+            return assembly.induct(self._radio(me), dock, wire, belt)
         vehicle = stand_ins.vehicle(context) if stand_ins else self._hardware(me, "vehicle")
-        return RobotNode(context, bidder, vehicle, dock, disk, self._robot_config)
+        return assembly.robot(self._radio(me), dock, vehicle)
 
     def _hardware(self, node: NodeId, port: Port) -> SimHardware:
         self._hardware_of[node] = SimHardware(node, port, self._physics, self._timeline, self._failpoints)

@@ -96,7 +96,8 @@ class Simulation:
         return done
 
     def start(self) -> None:
-        self._world_recorder.start(self._strategy.name, "sim", self.fleet.induct_config)
+        self._world_recorder.start(self._strategy.name, "sim", self.fleet.site.induct_config)
+        self.fleet.deployment.start()
         self._world_recorder.batteries(self.physics, 0.0)
         self._tick()
         for node in self.fleet_setup.nodes:

@@ -88,7 +88,6 @@ class StandIns:
         return _WatchedStand(self.writer, context, self._docks, open_socket, clock)
 
     def belt(self, context: NodeContext) -> StandBelt:
-        context.belts_hold_loadings = True
         return _WatchedBelt(self, context.me, self.chute(context))
 
     def poll(self, robot: NodeId) -> None:
@@ -157,8 +156,9 @@ class _Socket:
 
     def sendto(self, signal: bytes, to: Address) -> None:
         stand_ins = self._stand_ins
-        opened = unseal(signal, self._context)  # all nodes have one key
-        assert opened, "only signals use this socket"
+        receiver = SimpleNamespace(key_for=lambda link, _: self._context.key_for(link, to[1]))
+        if not (opened := unseal(signal, cast(NodeContext, receiver))):
+            return  # the sender's plan lacks the other node
         touch = partial(stand_ins.failpoints.touch, self._context.me, cast(Port, type(opened[1]).__name__))
         stand_ins.partners[self._context.me] = to[1]
         touch()

@@ -1,19 +1,14 @@
 """Who is in a run: the nodes, where each robot starts, its speed and charge, and how wrong each clock is."""
 
 import copy
-from random import Random
 from typing import Any, Self
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from skerry.eject import EjectConfig
-from skerry.induct import InductConfig
-from skerry.ledger.placement import Hosts
 from skerry.model.floor import Cell, Floor
 from skerry.model.node_names import Kind, NodeId
-from skerry.model.ports import NodeContext, Recorder, WallClock
 from skerry.model.travel_times import TravelTimes
 from skerry_testbed.world.csv_arrivals import read_arrivals
 from skerry_testbed.world.scenario import Scenario
@@ -63,23 +58,6 @@ class FleetSetup:
         other = copy.copy(self)
         other.scenario = replace(self.scenario, **changes)
         return other
-
-    def node_context(
-        self, node: NodeId, site_key: bytes, random: Random, wall: WallClock, recorder: Recorder
-    ) -> NodeContext:
-        handling_s = self.scenario.fleet.handling_s
-        context = NodeContext(node, self.floor, handling_s, site_key, random, wall, recorder)
-        context.equipment, context.robots = self.equipment, self.robots
-        return context
-
-    def induct_config(self, hosts: Hosts) -> InductConfig:
-        stations = self.scenario.stations
-        return InductConfig(hosts=hosts, queue=stations.queue, retention_s=stations.retention_s)
-
-    def eject_config(self, hosts: Hosts) -> EjectConfig:
-        config = EjectConfig(hosts=hosts)
-        most_s = self.scenario.stations.retention_s * 2 / 3
-        return replace(config, retention_s=min(config.retention_s, most_s))
 
     def _draw_cells(self) -> list[Cell]:
         # A free cell that shelving walls in is no place to start from.

@@ -15,6 +15,7 @@ from skerry.model.node_names import Kind, NodeId, number_of
 from skerry.model.ports import Docking, Link
 from skerry.model.strategy import Availability
 from skerry.model.travel_times import TravelTimes
+from skerry.site_plan.transfer import MARK
 from skerry_testbed.baselines.central.charging import FULL, ChargingPolicy
 from skerry_testbed.baselines.central.demand import Demand, Floats
 from skerry_testbed.baselines.central.matching import Charge, ChargerOptions, Matcher, Queue, Robots, Turn
@@ -61,6 +62,8 @@ class Dispatcher:
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         """Takes the nodes' reports, plans if it is time to, and says when to wake next."""
         for frame in frames:
+            if frame.startswith(MARK):  # a node says which plan it holds
+                continue
             report = decode_report(frame)
             if isinstance(report, CentralRobotReport):
                 self._robots[report.robot] = report, now

@@ -1,0 +1,204 @@
+"""Builds a node from a signed plan. A site's commands and both of the test bed's drivers all start here.
+
+    assembly = Assembly(me, computer)                  # chooses the plan, and derives keys and settings
+    robot = assembly.robot(radio, dock, vehicle)       # or `induct`, or `eject`
+
+There are two steps because the plan says which addresses the ports must have. Like the logic that it builds,
+this module reads no clock and opens nothing.
+
+A node keeps its `Assembly` for as long as it runs. A new plan changes the context, the settings and the
+tokens in place, so whoever was given one of them sees the new values. Only a plan that changes the node's
+own addresses, its radio's channel or its strategy raises `PlanChanged`, and the caller then builds it anew.
+"""
+
+from collections.abc import Callable, Collection, Mapping, Sequence
+from copy import copy
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+
+from msgspec import Struct
+
+from skerry.eject import EjectConfig, EjectNode
+from skerry.induct import InductConfig, InductNode
+from skerry.model.floor import Floor
+from skerry.model.node_names import Kind, NodeId, kind_of
+from skerry.model.ports import (
+    Belt,
+    Chute,
+    Link,
+    Memo,
+    NodeContext,
+    Radio,
+    Recorder,
+    Vehicle,
+    WallClock,
+    afresh,
+)
+from skerry.model.strategy import Strategy
+from skerry.robot import RobotConfig, RobotNode
+from skerry.runtime.config_files import blaming, convert
+from skerry.site_plan import (
+    LabelledDisk,
+    NodeKeyring,
+    PlanAcceptor,
+    PlanExchange,
+    Settings,
+    SignedPlan,
+    SitePlan,
+    choose_plan,
+    keep_successor,
+)
+from skerry.strategies import strategy_named
+
+_FIELDS_KEPT = 4
+
+Configs = tuple[RobotConfig, InductConfig, EjectConfig]
+
+
+@dataclass(frozen=True, slots=True)
+class UnpackedPlan:
+    """What all nodes derive alike from a plan. No node changes it, so those in one process can share it."""
+
+    signed: SignedPlan
+    floor: Floor
+    robots: Collection[NodeId]
+    strategy: Strategy
+    configs: Configs
+
+    @classmethod
+    def of(cls, signed: SignedPlan, floor: Floor, strategy: Strategy, source: Path) -> "UnpackedPlan":
+        plan = signed.plan
+        configs = config_of(plan.settings, plan.hosts(), source)
+        return cls(signed, floor, plan.existing(Kind.ROBOT).keys(), strategy, configs)
+
+
+def unpack_alone(signed: SignedPlan, earlier: UnpackedPlan | None, source: Path) -> UnpackedPlan:
+    """For a node that has its process to itself. What the earlier plan's floor has worked out is kept."""
+    if earlier and earlier.signed.plan.floor_key() == signed.plan.floor_key():
+        floor = earlier.floor
+    else:
+        floor = signed.plan.floor()
+        floor.keep_fields(_FIELDS_KEPT)
+        if earlier:
+            floor.take_tables_of(earlier.floor)
+    with blaming(source, "strategy"):
+        strategy = strategy_named(signed.plan.settings.strategy)
+    return UnpackedPlan.of(signed, floor, strategy, source)
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Computer:
+    """All that a node starts with, other than its ports."""
+
+    disk: LabelledDisk
+    plan_file: SignedPlan  # the node runs on this or on its disk's, whichever is newer
+    secrets: Callable[[SitePlan], Sequence[bytes]]  # its key file, which is read again for each plan
+    random: Random
+    wall: WallClock
+    recorder: Recorder
+    plan_path: Path = Path("site.plan")  # these two are only for error messages
+    key_path: Path = Path("node.key")
+    unpack: Callable[[SignedPlan, UnpackedPlan | None, Path], UnpackedPlan] = unpack_alone
+    memo: Memo = afresh
+
+
+class Assembly:
+    """One incarnation of a node. It raises `MustStop` if the node may not run on this computer's plan."""
+
+    def __init__(self, me: NodeId, computer: Computer) -> None:
+        self._computer = computer
+        self.on_plan: list[Callable[[], None]] = []
+        """Called once a new plan is in force, for the drivers that derive something from it."""
+        with blaming(computer.plan_path):
+            signed = choose_plan(me, computer.disk, computer.plan_file)
+        self._unpacked = unpacked = computer.unpack(signed, None, computer.plan_path)
+        self.robot_config = copy(unpacked.configs[0])
+        self.induct_config = copy(unpacked.configs[1])
+        self.eject_config = copy(unpacked.configs[2])
+        self.tokens = dict(signed.plan.tokens)
+        keyring = self._keyring(me, self.signed.plan)
+        self.exchange = PlanExchange(me, self.signed, computer.recorder, computer.random, self._adopt)
+        self.context = NodeContext(
+            me,
+            unpacked.floor,
+            handling_s=0.0,
+            site_key=b"",
+            random=computer.random,
+            wall=computer.wall,
+            recorder=computer.recorder,
+            plan_port=self.exchange,
+            keyring=keyring,
+            memo=computer.memo,
+        )
+        self._fill_context(keyring)
+
+    @property
+    def signed(self) -> SignedPlan:
+        """The plan in force."""
+        return self._unpacked.signed
+
+    @property
+    def strategy(self) -> Strategy:
+        return self._unpacked.strategy
+
+    def robot(self, radio: Radio, dock: Link, vehicle: Vehicle) -> RobotNode:
+        context, disk = self.context, self._computer.disk
+        self.exchange.use_radio(radio)
+        return RobotNode(
+            context, self.strategy.bidder(context, radio), vehicle, dock, disk, self.robot_config
+        )
+
+    def induct(self, radio: Radio, dock: Link, wire: Link, belt: Belt) -> InductNode:
+        context, disk = self.context, self._computer.disk
+        self.exchange.use_radio(radio)
+        self.exchange.use_acceptor(PlanAcceptor(context.me, disk, wire, context.random))
+        context.belts_hold_loadings = belt.holds_loadings
+        auctioneer = self.strategy.auctioneer(context, radio)
+        return InductNode(context, auctioneer, belt, dock, wire, disk, self.induct_config)
+
+    def eject(self, dock: Link, wire: Link, chute: Chute) -> EjectNode:
+        return EjectNode(self.context, chute, dock, wire, self._computer.disk, self.eject_config)
+
+    def _adopt(self, fetched: SignedPlan) -> None:
+        computer, me = self._computer, self.context.me
+        with blaming(computer.plan_path):
+            keep_successor(me, computer.disk, self.signed, fetched)
+        keyring = self._keyring(me, fetched.plan)
+        self._unpacked = computer.unpack(fetched, self._unpacked, computer.plan_path)
+        in_use = (self.robot_config, self.induct_config, self.eject_config)
+        for config, new in zip(in_use, self._unpacked.configs, strict=True):
+            _overwrite(config, new)
+        self.tokens.clear()
+        self.tokens.update(fetched.plan.tokens)
+        self._fill_context(keyring)
+        for on_plan in self.on_plan:
+            on_plan()
+
+    def _keyring(self, me: NodeId, plan: SitePlan) -> NodeKeyring:
+        secrets = self._computer.secrets(plan)
+        with blaming(self._computer.key_path):
+            return NodeKeyring(me, secrets, plan)
+
+    def _fill_context(self, keyring: NodeKeyring) -> None:
+        context, settings = self.context, self.signed.plan.settings
+        context.floor, context.robots = self._unpacked.floor, self._unpacked.robots
+        context.handling_s, context.equipment = settings.handling_s, settings.equipment
+        context.keyring, context.site_key = keyring, keyring.radio_key()
+        self.exchange.use_keyring(keyring)
+        if kind_of(context.me) is Kind.ROBOT:  # a station needs fewer of the floor's tables, or none
+            context.travel.prepare()
+
+
+def config_of(settings: Settings, hosts: Mapping[NodeId, str], source: Path) -> Configs:
+    stations = {"hosts": hosts}
+    return (
+        convert(settings.robot, RobotConfig, source, "robot"),
+        convert({**settings.induct, **stations}, InductConfig, source, "induct"),
+        convert({**settings.eject, **stations}, EjectConfig, source, "eject"),
+    )
+
+
+def _overwrite(config: Struct, new: Struct) -> None:
+    for field in config.__struct_fields__:
+        setattr(config, field, getattr(new, field))
