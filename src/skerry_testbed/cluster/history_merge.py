@@ -138,7 +138,10 @@ def _opening(folders: Sequence[Path]) -> list[events.Event]:
         for path in (folder / files.FOLDER).glob(f"{event_log.EXPORT_NAME}.*.events"):
             told = files.read_events(path)[0]
             if len(opening := [e for e in told if isinstance(e, events.Start | events.Setup)]) == 2:
-                return [*opening, *(e for e in told if isinstance(e, events.Note) and e.what == "plan_signed")]
+                return [
+                    *opening,
+                    *(e for e in told if isinstance(e, events.Note) and e.what == "plan_signed"),
+                ]
     return []
 
 
