@@ -7,6 +7,7 @@ from random import Random
 import pytest
 
 from skerry.auction import STRATEGY
+from skerry.site_plan.transfer import MARK
 from skerry_testbed.checker import judge
 from skerry_testbed.history import MemoryWriter, events
 from skerry_testbed.sim import Simulation
@@ -69,8 +70,10 @@ def test_mutants_and_replays_are_counted_and_change_nothing(
             to, message = rng.choice(taped[link])
             host = simulation.hosts[rng.choice(fleet_setup.radios) if to is None else to]
             if host.node and not host.paused:
-                host.call(partial(deliver, link, mutated(message, rng.choice(taped[link])[1], rng)))
-                sent += 1
+                mutant = mutated(message, rng.choice(taped[link])[1], rng)
+                host.call(partial(deliver, link, mutant))
+                # A frame about plans has no tag that could fail. Those come on top of the counted ones.
+                sent += not (link == "radio" and mutant.startswith(MARK))
                 if link == "radio" or sent % 10 == 0:  # dock and wire answer a replay, which fills the tape
                     host.call(partial(deliver, link, message))
 

@@ -66,8 +66,8 @@ def test_also_if_its_task_has_been_pruned_by_the_time_that_it_asks() -> None:
 
 @pytest.mark.parametrize("robots", [3, 10])
 def test_also_if_the_stations_have_restarted_since_it_was_pruned(robots: int) -> None:
-    """Bug 293."""
-    rows = ["E" + "." * 18 + "S", "." * 20, "E" + "." * 18 + "S"]
+    """Bug 293. It has three eject stations, since a site on two hosts starts only if most of them answer."""
+    rows = ["E" + "." * 18 + "S", "." * 20, "E" + "." * 17 + "SS"]
     bodies = BODIES.replace("berths = 2", "berths = 1")
     config = replace(HASTY, induct={**HASTY.induct, "retention_s": 10.0})
     site = SimSite(fleet_setup_of(rows, f"fleet.robots = {robots}\n{bodies}"), config)
