@@ -1,17 +1,23 @@
-"""What the release of commit 17072dd leaves on the disks. It named no carrier before a loading (bug 361)."""
+"""What version 0.1.0 leaves on the disks. It named no carrier before a loading (bug 361)."""
 
 from contextlib import suppress
 
 import pytest
 from msgspec import ValidationError, msgpack
 
+from skerry.migration.from_0_1 import rows_that_named_no_carrier_first
+from skerry.migration.old_disk import OldDisk
 from skerry.model.ledger_rows import Row, ServiceMode, ServiceState
 from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import FIRST, HOME, FakeSite
-from tests.known_issues import expect, known_issue
 from tests.ledger.test_saved_retirements import losing_service_states
 
 EARLIER_FIELDS = 18
+
+
+def migrate_rows(table: dict[str, bytes], station: int) -> dict[str, bytes]:
+    rows_that_named_no_carrier_first(disk := OldDisk(station, "state", dict(table)))
+    return disk.entries
 
 
 def upgraded_after_a_pickup_that_no_row_shows() -> FakeSite:
@@ -31,6 +37,7 @@ def upgraded_after_a_pickup_that_no_row_shows() -> FakeSite:
             with suppress(ValidationError):
                 assert not msgpack.decode(value, type=Row).picked
                 table[key] = msgpack.encode(msgpack.decode(value)[:EARLIER_FIELDS])
+        site.hardware[mirror].commit(migrate_rows(table, mirror))
         start_with_a_belt_that_holds_loadings(site, mirror)
     return site
 
@@ -72,15 +79,3 @@ def test_a_station_that_it_drained_takes_no_task_on_a_new_disk(inducts: int) -> 
     site.run(2)
     health = site.get(HOME, "health")
     assert (health.phase, health.drained) == ("serving", True)
-
-
-@known_issue(386, "its disk would be the same if the undoing had come first")
-def test_an_undoing_that_it_acknowledged_by_itself_outranks_an_earlier_drain() -> None:
-    site = FakeSite(6)
-    site.run(1)
-    site.crash(last := site.inducts[-1])  # to the others, a station of the earlier release is silent
-    assert site.ask(HOME, "drain_robot", 0, True).code is StatusCode.OK
-    site.hardware[last].commit({"notice/0": msgpack.encode(ServiceState(0, 1, ServiceMode.IN_SERVICE))})
-    site.start(last)
-    site.run(5)
-    expect(site.nodes[last].drained_robots() == [], "the robot is still drained")

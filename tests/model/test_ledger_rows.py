@@ -126,7 +126,6 @@ def test_a_delivery_wins_a_join_with_every_other_outcome() -> None:
 
 def test_a_permit_that_comes_after_the_outcome_does_not_move_where_the_carrier_was_last_seen() -> None:
     """Bug 372."""
-    row = Row("p", Terms(Kind.EJECT), 1, b"", names_carrier_first=True)
+    row = Row("p", Terms(Kind.EJECT), 1, b"")
     permitted, lost = replace(row, permits=((1, 1),)), replace(row, end=RowOutcome(OutcomeKind.CARRIER_LOST))
     assert permitted.seen_at_eject and not lost.join(permitted).seen_at_eject
-    assert replace(lost.join(permitted), names_carrier_first=False).seen_at_eject  # as it was told, bug 428

@@ -4,11 +4,9 @@ from math import inf
 from unittest.mock import Mock
 
 import pytest
-from msgspec import msgpack
 from msgspec.structs import replace
 
 from skerry.eject import node as eject_node
-from skerry.model.node_names import NOBODY
 from skerry.model.tasks import StatusCode, TaskRequest
 from skerry.runtime.drivers.chassis_interface import unknown_lift
 from skerry.runtime.drivers.interlock import HOLD_S, Ended, Go, unseal
@@ -407,13 +405,3 @@ def test_but_not_a_second_time_if_its_file_from_that_lift_comes_back(monkeypatch
     restore(site, old, vehicle_too=False)
     site.deaf_until = 0.0
     assert site.follow("P", for_s=100) == ["unconfirmed"]  # a second pickup would have raised
-
-
-def test_a_belt_entry_of_the_earlier_release_gets_its_serial_at_the_first_start(monkeypatch):
-    site = Site(monkeypatch, late=[0, 1])
-    site.submit("P")
-    task, label = site.status("P").task, site.hardware[HOME].scan()[0]
-    site.crash(HOME, for_s=1)
-    site.belt_memory.table = {task: msgpack.encode((label, 0, NOBODY, None))}
-    site.run(5)
-    assert msgpack.decode(site.belt_memory.table[task])[4] == site.nodes[HOME]._own.ledger.rows[task].serial

@@ -1,6 +1,7 @@
 """Somebody with no key can send any stamp and any piece. The plan gets through all the same."""
 
 import itertools
+import zlib
 from random import Random
 from unittest.mock import Mock
 
@@ -8,20 +9,27 @@ import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from skerry.model.errors import BadInput
 from skerry.model.node_names import NOBODY, Kind
 from skerry.model.ports import WIRE_MTU, Datagram
 from skerry.site_plan import LabelledDisk, PlanAcceptor, seal, transfer
 from skerry.site_plan.plan_vote import PlanBallot, SignedBallot
 from skerry.site_plan.signed_plan import SignedPlan, digest_of
+from skerry.site_plan.succession import describe, draft_of, successor
 from skerry.site_plan.transfer import Downloads, FetchPiece, Piece
-from tests.known_issues import expect, known_issue
 from tests.site_plan import test_exchange
 from tests.site_plan.sites import FIRST, KEY, OTHER_KEY, signed
 from tests.site_plan.test_exchange import SECOND, nodes, on_the_air
 from tests.site_plan.test_labelled_disk import Table
 from tests.site_plan.test_link_keys import planned, ring
 
-DATA = Random(0).randbytes(56_000)
+
+def sealed(contents, room=1024):
+    return seal.sealed(seal.PLAN_MARK, contents, 1, room, KEY)
+
+
+DATA = sealed(Random(0).randbytes(56_000))
+OTHER_DATA = sealed(DATA[::-1])
 DIGEST = digest_of(DATA)
 
 
@@ -39,7 +47,7 @@ def false_offers(downloads, true, random):
     for _ in range(100):
         downloads.resume(digest := random.randbytes(16))
         for index in range(3):
-            downloads.add(transfer.cut(DATA[::-1], FetchPiece(digest, index)))
+            downloads.add(transfer.cut(OTHER_DATA, FetchPiece(digest, index)))
 
 
 @pytest.mark.parametrize("stranger", [false_counts, false_contents, false_offers])
@@ -114,32 +122,37 @@ def test_pieces_that_overtake_their_seal_are_kept():
     assert downloads._size == 0
 
 
-def test_a_plan_that_an_earlier_release_signed_is_read_spread_and_signed_again_as_it_was():
-    old = SignedPlan.sign(replace(SECOND.plan, format=1), KEY)
-    assert old.data.startswith(b"skerry site plan\n\x01") and SignedPlan.sign_body(old.body, KEY) == old
+def signed_by_0_1_0(plan):
+    head, body = b"skerry site plan\n\x01", zlib.compress(msgpack.encode(replace(plan.plan, format=1)))
+    return head + KEY.public_key().public_bytes_raw() + KEY.sign(head + body) + body
+
+
+def test_an_unsealed_plan_is_read_but_not_passed_on_and_its_sealed_successor_is():
+    old = SignedPlan.read(signed_by_0_1_0(SECOND), FIRST.site)
+    with pytest.raises(BadInput, match="fails its signature"):
+        SignedPlan.read(old.data + b"x")
     robot, station = nodes(("robot-0", FIRST), ("eject-0", old))
     robot.say(station, "hello")
-    assert robot.plan == old
+    assert robot.plan == FIRST
+    downloads = Downloads(lambda _: True)
+    downloads.resume(old.digest)
+    assert downloads.add(Piece(old.digest, 0, 1, old.data)) is None
+    resigned = SignedPlan.sign(successor(draft_of(old.plan), [old.plan]), KEY)
+    assert describe(old.plan, resigned.plan) == ["sign the plan in format 3"]
+    robot, station = nodes(("robot-0", old), ("eject-0", resigned))
+    robot.say(station, "hello")
+    assert robot.plan == resigned
 
 
-def test_so_is_its_ballot_read():
-    contents = msgpack.encode(ballot := PlanBallot(2, 1, b"a", SECOND.body))
+def test_an_unsealed_ballot_is_no_ballot():
+    contents = msgpack.encode(PlanBallot(2, 1, b"a", SECOND.body))
     data = KEY.public_key().public_bytes_raw() + KEY.sign(b"skerry ballot\n" + contents) + contents
-    assert SignedBallot.read(data, FIRST.site).ballot == ballot
-    assert SignedBallot.read(data + b"x", FIRST.site) is None
+    assert SignedBallot.read(data, FIRST.site) is None
 
 
-@known_issue(130, "without a seal, nothing tells the true download from a false one that is never idle")
-def test_a_download_without_a_seal_ends_though_a_stranger_keeps_filling_the_room():
-    downloads, false_digest, indices, outcome = Downloads(), bytes(16), itertools.cycle(range(4096)), None
-    for _ in range(300):
-        true = transfer.cut(DATA, outcome or downloads.resume(DIGEST))
-        downloads.resume(false_digest)
-        for index in itertools.islice(indices, 100):
-            downloads.add(Piece(false_digest, index, 4096, b"x"))
-        if (outcome := downloads.add(true)) == DATA:
-            break
-    expect(outcome == DATA, "it starts again and again")
+def test_a_plan_that_0_2_0_proposed_is_signed_as_that_release_would_have():
+    old = SignedPlan.sign(replace(SECOND.plan, format=2), KEY)
+    assert old.data.startswith(b"skerry site plan\n\x02") and SignedPlan.sign_body(old.body, KEY) == old
 
 
 def test_false_downloads_are_bounded():
@@ -152,9 +165,9 @@ def test_false_downloads_are_bounded():
 @pytest.mark.parametrize("mtu", [256, 1200])
 @pytest.mark.parametrize("size", [1, 208, 209, 1024, 1025, 56_000, 250_000])
 def test_pieces_fit_the_radio_and_come_together_in_any_order(mtu, size):
-    data, downloads = Random(size).randbytes(size), Downloads()
-    first = transfer.cut(data, downloads.resume(digest := digest_of(data)), mtu - 48)
-    pieces = [transfer.cut(data, FetchPiece(digest, index), mtu - 48) for index in range(first.count)]
+    data, downloads = sealed(Random(size).randbytes(size), mtu - 48), Downloads()
+    first = transfer.cut(data, downloads.resume(digest := digest_of(data)))
+    pieces = [transfer.cut(data, FetchPiece(digest, index)) for index in range(first.count)]
     assert max(len(transfer.encode(piece)) for piece in pieces) <= mtu
     assert [downloads.add(piece) for piece in reversed(pieces)][-1] == data
 
@@ -187,14 +200,6 @@ def test_a_plan_that_is_sent_to_a_robots_dock_link_does_not_shut_it_in_an_aisle(
     for robot.cell, version in ((3, 1), (5, 2)):
         sender.say(robot, "hello")
         assert robot.plan.version == version
-
-
-def test_pieces_without_paths_from_an_earlier_release_still_come_together():
-    downloads = Downloads()
-    outcome = downloads.resume(DIGEST)
-    while isinstance(outcome, FetchPiece):
-        outcome = downloads.add(replace(transfer.cut(DATA, outcome), path=b""))
-    assert outcome == DATA
 
 
 def test_a_stranger_s_requests_and_false_frames_cost_a_node_only_a_share_of_the_air():

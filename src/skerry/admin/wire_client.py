@@ -17,13 +17,8 @@ from skerry.site_plan.rollout import REPEAT_S, Exchanges, Rollout
 T = TypeVar("T")
 
 
-def over_the_wire(
-    rollout: Rollout, step: Exchanges[T], head_start_s: float = 0.0, *, bare_too: bool = False
-) -> T:
-    """For `head_start_s`, only the induct stations are spoken to.
-
-    `bare_too` sends each datagram without its challenge too, for stations whose release can't answer one.
-    """
+def over_the_wire(rollout: Rollout, step: Exchanges[T], head_start_s: float = 0.0) -> T:
+    """For `head_start_s`, only the induct stations are spoken to."""
     challenger = Challenger(rollout, secrets.token_bytes(32))
     ejects_from = time.monotonic() + head_start_s
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sock:
@@ -34,7 +29,7 @@ def over_the_wire(
             except StopIteration as end:
                 result: T = end.value
                 return result
-            datagrams = [*map(challenger.challenge, datagrams), *(datagrams if bare_too else ())]
+            datagrams = list(map(challenger.challenge, datagrams))
             kinds = (Kind.INDUCT, Kind.EJECT) if time.monotonic() >= ejects_from else (Kind.INDUCT,)
             for address in _addresses(rollout, kinds):
                 for datagram in datagrams:

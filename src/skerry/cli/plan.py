@@ -57,7 +57,7 @@ def pull(folder: SiteFolder) -> None:
 def status(folder: SiteFolder) -> None:
     """Show which plan and which release of Skerry each station runs."""
     rollout = Rollout(local := folder.plan())
-    over_the_wire(rollout, rollout.survey(), bare_too=True)
+    over_the_wire(rollout, rollout.survey())
     click.echo(f"site {local.site}: {folder.plan_file} is version {local.version}")
     for node in sorted({*local.plan.existing(Kind.INDUCT, Kind.EJECT), *rollout.stamps}):
         if (stamp := rollout.stamps.get(node) or rollout.unproven.get(node)) is None:
@@ -67,6 +67,8 @@ def status(folder: SiteFolder) -> None:
         else:
             rival = stamp.version == local.version and stamp.digest != local.digest
             state = f"{'another ' if rival else ''}version {stamp.version}, Skerry {stamp.release}"
+            if stamp.highest_level > local.plan.protocol_level:
+                state += f", ready for protocol level {stamp.highest_level}"
         if stamp and node not in rollout.stamps:  # the words may be a stranger's
             state = f"no authentic answer; unproven: {state[:80]!a}"
         click.echo(f"{name_of(node)}: {state}")

@@ -9,21 +9,28 @@ A step is needed only where a new field's default would be wrong for old data. I
 
 - It goes at the end of `STEPS`, and is never moved or deleted, since disks remember only the count.
 - It reads entries as plain MessagePack, or through types of its own. Today's types will change, and it can't.
-- The replicas of a ledger migrate separately, and each may hold an earlier or a later state. So migrating two
-  copies and then joining them must give what joining and then migrating would.
+- The replicas of a ledger migrate separately, and each may hold an earlier or a later state. So it changes a
+  ledger only in ways that a join keeps, and that are right whichever of those states it finds.
 """
 
 from collections.abc import Callable, Mapping
 
+from skerry.migration import from_0_1
 from skerry.migration.old_disk import OldDisk
 from skerry.model.node_names import NodeId
 
-STEPS: tuple[Callable[[OldDisk], None], ...] = ()
+STEPS: tuple[Callable[[OldDisk], None], ...] = (
+    from_0_1.rows_that_named_no_carrier_first,
+    from_0_1.belt_entries_without_serials,
+    from_0_1.unsealed_ballots,
+)
 
 
-def migrate(stored: Mapping[str, bytes], node: NodeId, holds: str, done: int) -> dict[str, bytes | None]:
+def migrate(
+    stored: Mapping[str, bytes], node: NodeId, holds: str, done: int, state: Mapping[str, bytes] | None = None
+) -> dict[str, bytes | None]:
     """What the steps after the first `done` change, in the form that `Disk.commit` takes."""
-    disk = OldDisk(node, holds, dict(stored))
+    disk = OldDisk(node, holds, dict(stored), state or {})
     for step in STEPS[done:]:
         step(disk)
     changed = {key: value for key, value in disk.entries.items() if stored.get(key) != value}

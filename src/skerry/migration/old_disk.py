@@ -1,8 +1,8 @@
 """What a step of the migration works on."""
 
 import re
-from collections.abc import Iterator
-from dataclasses import dataclass
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
 from typing import Any
 
 from msgspec import DecodeError, msgpack
@@ -19,6 +19,7 @@ class OldDisk:
     node: NodeId
     holds: str  # "state", "belt" or "deck"
     entries: dict[str, bytes]  # a copy, which the step changes
+    state: Mapping[str, bytes] = field(default_factory=dict)  # beside a belt or deck: the node's state disk
 
     def read(self, keys: str) -> Iterator[tuple[str, Any]]:
         """The entries whose whole keys match this pattern, as plain lists and dictionaries.

@@ -64,8 +64,6 @@ class Challenger:
             reply(self.challenge(request))
 
         match response := transfer.decode(datagram):
-            case PlanStamp():
-                self._rollout.hear_unproven(response, send)
             case Response() if response.public_key in self._requests:
                 message = transfer.decode(response.answer)
                 # A plan or a ballot is believed for its signature, so its pieces need no proof.

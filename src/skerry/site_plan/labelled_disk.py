@@ -42,8 +42,17 @@ class _Label(Struct, frozen=True):
 class LabelledDisk:
     """A `Disk` that refuses to open for any other site, node or purpose. Its user sees no extra entries."""
 
-    def __init__(self, disk: Disk, site: str, node: NodeId, holds: str = "state", lost: bool = False) -> None:
-        """`lost` says that a disk which is still empty takes the place of a corrupt one."""
+    def __init__(
+        self,
+        disk: Disk,
+        site: str,
+        node: NodeId,
+        holds: str = "state",
+        lost: bool = False,
+        state: Disk | None = None,
+    ) -> None:
+        """`lost` says that a disk which is still empty takes the place of a corrupt one. `state` is the
+        node's state disk, from which the migration of its belt or deck may read."""
         self.site = site
         self._disk = disk
         self._unwritten: dict[str, bytes | None] = {}
@@ -56,7 +65,9 @@ class LabelledDisk:
                 self._unwritten[DISK_NEW] = b""
             self._write(_LABEL_KEY, msgpack.encode(label))
         elif (found.format, found.steps) != (label.format, label.steps):
-            self._unwritten = migration.migrate(stored, node, holds, found.steps)
+            self._unwritten = migration.migrate(
+                stored, node, holds, found.steps, state.load() if state else None
+            )
             stored = _with_changes(stored, self._unwritten)
             self._write(_LABEL_KEY, msgpack.encode(label))
         self.ballots = [stored.get(key, b"") for key in _BALLOT_KEYS]

@@ -18,8 +18,7 @@ from dataclasses import dataclass
 from math import inf
 from random import Random
 
-from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import DecodeError, Struct, msgpack
 
 from skerry.model.errors import BadInput
@@ -31,9 +30,6 @@ from skerry.site_plan.signed_plan import SignedPlan, digest_of, read_body
 from skerry.site_plan.succession import check_acceptable
 from skerry.site_plan.transfer import Downloads, Vote
 
-_PURPOSE = b"skerry ballot\n"  # an earlier release signed this with each ballot, and made no seal
-_KEY_BYTES = 32
-_CONTENTS_AT = _KEY_BYTES + 64
 _ASK_EVERY_S = 0.25
 
 
@@ -62,22 +58,11 @@ class SignedBallot:
     @classmethod
     def read(cls, data: bytes, site: str) -> "SignedBallot | None":
         """None unless it is a ballot of this site."""
-        if data.startswith(seal.BALLOT_MARK) and seal.is_sealed(data):
-            signer, contents = seal.seal_of(data).signer, seal.contents_of(data)
-        else:
-            signer, contents = data[:_KEY_BYTES], _contents_without_seal(data)
-        if seal.site_of(signer) == site and contents is not None:
+        is_ballot = data.startswith(seal.BALLOT_MARK) and seal.is_sealed(data)
+        if is_ballot and seal.seal_of(data).site == site and (contents := seal.contents_of(data)):
             with suppress(DecodeError):
                 return cls(msgpack.decode(contents, type=PlanBallot), digest_of(data), data)
         return None
-
-
-def _contents_without_seal(data: bytes) -> bytes | None:
-    signer, signature, contents = data[:_KEY_BYTES], data[_KEY_BYTES:_CONTENTS_AT], data[_CONTENTS_AT:]
-    with suppress(InvalidSignature, ValueError):
-        Ed25519PublicKey.from_public_bytes(signer).verify(signature, _PURPOSE + contents)
-        return contents
-    return None
 
 
 def majority(voters: int) -> int:

@@ -44,7 +44,7 @@ class Seal(NamedTuple):
 def sealed(
     mark: bytes, contents: bytes, version: int, room: int, key: Ed25519PrivateKey, format: int = FORMAT
 ) -> bytes:
-    pieces, levels = _tree(contents, room, 1)
+    pieces, levels = _tree(contents, room)
     root = root_of(b"", 0, len(pieces), _path(levels, 0))
     signer = key.public_key().public_bytes_raw()
     signed = _SIGNED.pack(mark, format, signer, version, room, root, _hash_all(contents))
@@ -81,14 +81,14 @@ def site_of(public_key: bytes) -> str:
     return blake2b(public_key, digest_size=12, person=b"site id").hexdigest()
 
 
-def piece_at(data: bytes, index: int, room: int) -> tuple[int, bytes, bytes] | None:
-    """The number of pieces, this one, and its path. A seal says what room its pieces have."""
-    pieces, levels = (
-        _tree(data[SEAL_BYTES:], seal_of(data).room, 1) if is_sealed(data) else _tree(data, room, 0)
-    )
+def piece_at(data: bytes, index: int) -> tuple[int, bytes, bytes] | None:
+    """The number of pieces, this one, and its path. What has no seal has no pieces."""
+    if not is_sealed(data):
+        return None
+    pieces, levels = _tree(data[SEAL_BYTES:], seal_of(data).room)
     if not 0 <= index < len(pieces):
         return None
-    if index == 0 and is_sealed(data):
+    if index == 0:
         return len(pieces), data[:SEAL_BYTES], b""
     return len(pieces), pieces[index], _path(levels, index)
 
@@ -103,13 +103,13 @@ def root_of(piece: bytes, index: int, count: int, path: bytes) -> bytes:
 
 
 @lru_cache(maxsize=4)
-def _tree(contents: bytes, room: int, first: int) -> tuple[list[bytes], list[list[bytes]]]:
-    """The pieces, of which those before `first` are empty, and the hashes of each level below the root."""
+def _tree(contents: bytes, room: int) -> tuple[list[bytes], list[list[bytes]]]:
+    """The pieces, with an empty one in the seal's place, and the hashes of each level below the root."""
     for height in range(PIECES_MAX.bit_length()):
         size = min(PIECE_BYTES_MAX, room - height * _HASH_BYTES)
-        if size * (2**height - first) >= len(contents):
+        if size * (2**height - 1) >= len(contents):
             break
-    pieces = [b""] * first + [contents[start : start + size] for start in range(0, len(contents), size)]
+    pieces = [b""] + [contents[start : start + size] for start in range(0, len(contents), size)]
     level = [_hash(piece, b"leaf") for piece in pieces + [b""] * (2**height - len(pieces))]
     levels = []
     while len(level) > 1:

@@ -13,12 +13,12 @@ from hashlib import blake2b
 from typing import Annotated, Any
 
 import numpy as np
-from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import DecodeError, Meta, Struct, msgpack
 from numpy.typing import NDArray
 
 from skerry import __version__
+from skerry.migration import unsealed_plan
 from skerry.model.api_tokens import ApiToken
 from skerry.model.equipment import Equipment
 from skerry.model.errors import BadInput
@@ -30,10 +30,8 @@ from skerry.model.node_names import Kind, NodeId, kind_of, number_of
 from skerry.site_plan import seal
 from skerry.site_plan.seal import site_of
 
-_MAGIC = b"skerry site plan\n"
 _KEY_BYTES = 32
 _SIGNATURE_BYTES = 64
-_BODY_AT = len(_MAGIC) + 1 + _KEY_BYTES + _SIGNATURE_BYTES  # in format 1
 _PIECE_OVERHEAD_BYTES = 48  # without its path
 
 
@@ -136,7 +134,7 @@ class SitePlan(Struct, frozen=True, kw_only=True, dict=True):
     replaces: tuple[tuple[int, bytes], ...] = ()  # the `identity` of each recent plan that came before it
     revoked: tuple[bytes, ...] = ()  # a hash of each token and node's key that the site has ever given up
     revoked_at: tuple[NodeId, ...] = ()  # see `stations_at_last_revocation`
-    format: int = 1  # an earlier release's ballot must be signed as that release would have signed it
+    format: int = 1  # that of its seal, so that one body gives the same bytes whichever release signs it
     protocol_level: int = 1  # see `model/formats.py`
 
     def identity(self) -> tuple[int, bytes]:
@@ -207,10 +205,7 @@ class _Level(Struct):
 
 @dataclass(frozen=True, slots=True)
 class SignedPlan:
-    """Its bytes are a seal, which begins with the magic line and the format, and the compressed plan.
-
-    Format 1 has only the public key and a signature in the seal's place.
-    """
+    """Its bytes are a seal, which begins with the magic line and the format, and the compressed plan."""
 
     plan: SitePlan
     site: str
@@ -223,8 +218,9 @@ class SignedPlan:
 
     @property
     def body(self) -> bytes:
-        """The compressed plan. Without the signature, no node would run it."""
-        return self.data[seal.SEAL_BYTES if seal.is_sealed(self.data) else _BODY_AT :]
+        """The compressed plan, which a ballot carries. Without the signature, no node would run it."""
+        assert seal.is_sealed(self.data)
+        return self.data[seal.SEAL_BYTES :]
 
     @classmethod
     def sign(cls, plan: SitePlan, key: Ed25519PrivateKey) -> "SignedPlan":
@@ -233,36 +229,24 @@ class SignedPlan:
     @classmethod
     def sign_body(cls, body: bytes, key: Ed25519PrivateKey) -> "SignedPlan":
         """The same body always gives the same bytes, whoever signs it."""
-        if (plan := read_body(body)).format > 1:
-            room = plan.settings.radio.piece_room
-            return cls.read(seal.sealed(seal.PLAN_MARK, body, plan.version, room, key, plan.format))
-        head = _MAGIC + bytes([1])
-        return cls.read(head + key.public_key().public_bytes_raw() + key.sign(head + body) + body)
+        plan = read_body(body)
+        room, format = plan.settings.radio.piece_room, max(plan.format, seal.SEALED_FORMATS[0])
+        return cls.read(seal.sealed(seal.PLAN_MARK, body, plan.version, room, key, format))
 
     @classmethod
     def read(cls, data: bytes, site: str | None = None) -> "SignedPlan":
         """Nothing is decompressed or parsed before the site and the signature have been checked."""
-        key_at = len(_MAGIC) + 1
-        if not data.startswith(_MAGIC) or len(data) < _BODY_AT:
+        key_at = len(seal.PLAN_MARK) + 1
+        if not data.startswith(seal.PLAN_MARK) or len(data) < key_at + _KEY_BYTES + _SIGNATURE_BYTES:
             raise BadInput("not a site plan: expected the site.plan that `skerry init` wrote")
         if not 1 <= data[key_at - 1] <= FORMAT:
             raise _too_new("format", data[key_at - 1], FORMAT)
         signer = data[key_at:][:_KEY_BYTES]
         if site not in (None, site_of(signer)):
             raise BadInput(f"is a plan of site {site_of(signer)}, not of {site}: use that site's site.plan")
-        if (body := seal.contents_of(data) if seal.is_sealed(data) else _body_in_format_1(data)) is None:
+        if (body := seal.contents_of(data) if seal.is_sealed(data) else unsealed_plan.body_of(data)) is None:
             raise BadInput("fails its signature, so it is damaged or forged: copy site.plan again")
         return cls(read_body(body), site_of(signer), digest_of(data), data)
-
-
-def _body_in_format_1(data: bytes) -> bytes | None:
-    key_at, signature_at = len(_MAGIC) + 1, _BODY_AT - _SIGNATURE_BYTES
-    try:
-        signer = Ed25519PublicKey.from_public_bytes(data[key_at:signature_at])
-        signer.verify(data[signature_at:_BODY_AT], data[:key_at] + data[_BODY_AT:])
-    except InvalidSignature:
-        return None
-    return data[_BODY_AT:]
 
 
 def read_body(body: bytes) -> SitePlan:

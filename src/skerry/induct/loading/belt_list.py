@@ -12,9 +12,7 @@ def correct_belt_list(belt: Belt, ledger: Replica, followed: Container[str], rec
     """`followed` are the tasks whose loadings this incarnation has had in doubt all along."""
     for label in (*belt.scan(), *belt.in_doubt()):
         serial, row = belt.serial_of(label.task), ledger.rows.get(label.task)
-        if row and serial == 0:  # an earlier release has listed it
-            belt.admit(label, row.serial)
-        elif row is None and serial is not None and serial < ledger.header.horizon:
+        if row is None and serial is not None and serial < ledger.header.horizon:
             recorder.count("belt_listed_a_pruned_task")
             belt.divert(label.task)
     for label, robot in belt.in_doubt().items():

@@ -188,9 +188,7 @@ class Delivery:
         if row.picked:
             return None
         if self._handover is None:
-            is_intact = (
-                row.names_carrier_first and row.serial >> EPOCH_SHIFT > self._ledger.header.doubt_epoch
-            )
+            is_intact = row.serial >> EPOCH_SHIFT > self._ledger.header.doubt_epoch
             return row.carrier if self._context.belts_hold_loadings and is_intact else None
         if doubt := self._handover.doubts.get(row.task):
             return doubt.robot
