@@ -8,7 +8,7 @@ import sys
 import time
 import tomllib
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -53,26 +53,31 @@ def own_address() -> tuple[str, int]:
 
 class Bench:
     def __init__(self, folder: Path, inducts: int, ejects: int, robots: int, floor: Path = MAP) -> None:
-        self.folder = folder
         self.host, port = own_address()
         made = skerry(
             *("init", floor, "--out", folder, "--host", self.host, "--port", port),
             *("--inducts", inducts, "--ejects", ejects, "--robots", robots),
         )
         assert made.returncode == 0, made.stderr
-        endpoints = json.loads((folder / "endpoints.json").read_text())
-        self.urls: dict[str, str] = endpoints["inducts"]
-        self.token: str = endpoints["token"]
-        self.running: dict[str, subprocess.Popen[bytes]] = {}
-        self.http = httpx.Client(
-            headers={"Authorization": f"Bearer {self.token}"}, trust_env=False, timeout=30
-        )
+        self._open(folder)
         with self.editing("site") as site:
             site["handling_s"] = 0.3
             self.names = list(site["nodes"])
         for number in range(robots):
             with self.editing(f"robot-{number}") as robot:
                 robot["vehicle"]["speed_m_s"] = 8.0
+
+    def _open(self, folder: Path) -> None:
+        self.folder = folder
+        self.running: dict[str, subprocess.Popen[bytes]] = {}
+        self.http = httpx.Client(trust_env=False, timeout=30)
+        self.read_endpoints()
+
+    def read_endpoints(self) -> None:
+        endpoints = json.loads((self.folder / "endpoints.json").read_text())
+        self.urls: dict[str, str] = endpoints["inducts"]
+        self.token: str = endpoints["token"]
+        self.http.headers["Authorization"] = f"Bearer {self.token}"
 
     @contextmanager
     def editing(self, name: str) -> Iterator[dict[str, Any]]:
@@ -141,11 +146,14 @@ class Bench:
             assert process.poll() is None, f"{name} ended:\n{self.log(name)}"
 
 
-@contextmanager
 def bench(
     folder: Path, *, inducts: int, ejects: int = 1, robots: int = 1, floor: Path = MAP
-) -> Iterator[Bench]:
-    site = Bench(folder / "site", inducts, ejects, robots, floor)
+) -> AbstractContextManager[Bench]:
+    return running(Bench(folder / "site", inducts, ejects, robots, floor))
+
+
+@contextmanager
+def running(site: Bench) -> Iterator[Bench]:
     try:
         yield site
         site.check_alive()
