@@ -1,5 +1,6 @@
 import pytest
 
+from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind
 from skerry.model.ports import Label
 from skerry_testbed.world.fault_schedule import FaultSchedule
@@ -67,3 +68,28 @@ def test_clock_jumps_add_up_and_jump_back():
     jump = "[[fault]]\nkind = 'clock_jump'\ncount = 5\n"
     _, physics = run(f"{jump}by_s = -60\n{jump}by_s = 7\n{jump}by_s = 1000\nfor_s = 1")
     assert (physics.active_faults.jump_s(0), physics.active_faults.jump_s(INDUCT)) == (-53, 0)
+
+
+@pytest.mark.parametrize(
+    ("keys", "nodes"),
+    [
+        ("nodes = ['robot-3', 'induct-1', 'eject-0', 'robot-3']", (3, INDUCT + 1, Kind.EJECT)),
+        ("area = [2, 0, 5, 1]", (2, 3, 4)),
+        ("area = [0, 1, 99, 99]\nkind = 'split'", (3, 4)),
+        ("area = [4, 0, 8, 0]\ntarget = 'induct'", (INDUCT + 1, INDUCT + 2)),
+        ("area = [6, 0, 8, 1]", ()),
+    ],
+)
+def test_a_fault_hits_the_nodes_that_it_names_or_those_in_its_area(keys, nodes):
+    (change,), _ = run(f"[[fault]]\n{keys}")
+    assert (change.nodes, change.short) == (nodes, 0)
+
+
+def test_a_named_node_that_is_down_already_is_not_hit_again():
+    changes, _ = run("[[fault]]\nnodes = ['robot-1']\n[[fault]]\nnodes = ['robot-1', 'robot-2']\nat_s = 70")
+    assert [(change.nodes, change.short) for change in changes] == [((1,), 0), ((2,), 1)]
+
+
+def test_a_name_that_the_run_lacks_is_refused_before_it_starts():
+    with pytest.raises(BadInput, match="there is no robot-5: expected at most robot-4"):
+        fleet_setup_of(ROWS, "[[fault]]\nnodes = ['robot-5']", ROBOTS)

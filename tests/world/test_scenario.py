@@ -52,6 +52,23 @@ def test_shipped_scenarios_load_and_can_be_sent_to_another_process(path):
         ("[[fault]]\nkind = 'mute'\ntarget = 'eject'", "fault[0].target: expected robot or induct"),
         ("[[fault]]\nkind = 'pause'\ndisk = 'old'", "fault[0].disk: expected only with a crash"),
         ("[[fault]]\nkind = 'clock_jump'", "fault[0].by_s: expected seconds"),
+        ("[traffic]\n[stations]\nswap_s = 1", "stations.swap_s: expected 0 with [traffic]"),
+        ("[traffic]\nsense = 1", "traffic.sense: unknown key: expected one of sense_s,"),
+        ("[traffic]\nsense_s = 1e-30", "traffic.sense_s: expected 0, or at least 0.001"),
+        ("[traffic]\nsight_m = 500", "traffic.sight_m: expected at most 20 cells (20 m)"),
+        ("[[fault]]\nnodes = ['robot7']", "fault[0].nodes: expected names such as robot-0 or induct-0 or"),
+        (
+            "[[fault]]\nkind = 'mute'\nnodes = ['eject-1']",
+            "fault[0].nodes: expected names such as robot-0 or",
+        ),
+        ("[[fault]]\nnodes = ['robot-1']\ncount = 2", "fault[0].nodes: expected neither count nor when"),
+        (
+            "[[fault]]\nnodes = ['robot-1']\narea = [0, 0, 1, 1]",
+            "fault[0].area: expected either nodes or area",
+        ),
+        ("[[fault]]\narea = [0, 0, 1]", "fault[0].area: expected [x0, y0, x1, y1]"),
+        ("[[fault]]\narea = [2, 0, 1, 1]", "fault[0].area: expected [x0, y0, x1, y1]"),
+        ("[[fault]]\nkind = 'freeze'\narea = [0, 0, 1, 1]", "fault[0].area: expected none for a freeze"),
         ("name = ", "expected TOML"),
     ],
 )

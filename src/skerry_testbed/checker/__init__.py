@@ -1,12 +1,13 @@
-"""The checker: did a run keep the six promises of docs/promises.md, and what were its figures?
+"""The checker: did a run keep the promises of docs/promises.md, and what were its figures?
 
 It sees the recorded history and nothing else. `evidence` sorts that into parcels, outages, islands and views.
 Each module of `promises` then looks for a counter-example, and `metrics` works out the figures.
 """
 
 from skerry_testbed.checker.evidence.indexed_history import Evidence
+from skerry_testbed.checker.evidence.traffic import traffic_of
 from skerry_testbed.checker.findings import Finding, Judgement, Violation
-from skerry_testbed.checker.promises import agreement, lease, one_pickup, open_refusal, saved
+from skerry_testbed.checker.promises import agreement, lease, no_gridlock, one_pickup, open_refusal, saved
 from skerry_testbed.history import History
 
 __all__ = ["Evidence", "Finding", "Judgement", "Violation", "judge"]
@@ -14,6 +15,7 @@ __all__ = ["Evidence", "Finding", "Judgement", "Violation", "judge"]
 
 def judge(run: History | Evidence) -> Judgement:
     evidence = run if isinstance(run, Evidence) else Evidence(run)
+    traffic = traffic_of(evidence)
     return Judgement(
         [
             saved.check(evidence),
@@ -22,5 +24,6 @@ def judge(run: History | Evidence) -> Judgement:
             agreement.check_merged(evidence),
             lease.check(evidence),
             open_refusal.check(evidence),
+            *([no_gridlock.check(evidence, traffic)] if traffic else []),
         ]
     )

@@ -7,7 +7,7 @@ from pathlib import Path
 import click
 
 from skerry_testbed.history import read_history
-from skerry_testbed.history.json_lines import lines
+from skerry_testbed.history.json_lines import hold_lines, lines
 from skerry_testbed.report import conclude
 from skerry_testbed.report.compare import compare as compare_runs
 
@@ -32,10 +32,15 @@ def compare(runs: tuple[Path, ...], out: Path) -> None:
 @click.command()
 @click.argument("run", metavar="DIR", type=_RUN)
 @click.option("--task", help="Only what is about this task.")
-def history(run: Path, task: str | None) -> None:
+@click.option("--holds", is_flag=True, help="Only the cells that solid robots took and gave up, and tows.")
+def history(run: Path, task: str | None, holds: bool) -> None:
     """Print a run's history as JSON lines, in time order."""
+    if holds and task is not None:
+        raise click.UsageError("--holds and --task exclude each other")
     try:
-        sys.stdout.buffer.writelines(lines(read_history(run), task))
+        sys.stdout.buffer.writelines(
+            hold_lines(read_history(run)) if holds else lines(read_history(run), task)
+        )
         sys.stdout.flush()
     except BrokenPipeError:
         # The reader (`head`, say) has had enough. Python would complain again as it flushes at exit.

@@ -1,7 +1,8 @@
 """The record of a run: the only thing that the checker, the report and the dashboard ever see.
 
 `events` names what can be recorded, `writer` records it, `reader` makes one history of what every process
-on every machine wrote, and `json_lines` prints it. The layout on disk is in `files`, and
+on every machine wrote, and `json_lines` prints it. The layout on disk is in `files`,
+`packed_views` and `hold_rows`, and
 `integrity` says whether all of it is there.
 """
 

@@ -297,6 +297,33 @@ class Positions(Event):
         return robots, cells, np.frombuffer(self.loaded, "?")
 
 
+class BayCells(Struct, frozen=True):
+    """Where robots are served at a station, and where they wait for that."""
+
+    berths: Sequence[Cell]
+    line: Sequence[Cell]  # from its head, which touches every berth
+
+
+class Layout(Event):
+    """The robots are solid. Recorded once, at the start."""
+
+    bays: dict[NodeId, BayCells]
+    parking: Sequence[Cell]
+
+
+class Holds(Event):
+    """What solid vehicles did from `t` on, as a block of `hold_rows`."""
+
+    for_s: float
+    rows: bytes
+
+
+class Tow(Event):
+    """A solid robot that can't drive has been taken off the floor."""
+
+    robot: NodeId
+
+
 class Battery(Event):
     """The fleet's charges, from 0 to 1, every 5 s. A robot counts as charging while it holds a charger."""
 

@@ -11,12 +11,26 @@ import numpy as np
 
 from skerry.model.node_names import NOBODY, name_of
 from skerry.model.task_id import barcode_of
-from skerry_testbed.history.events import Charges, Drop, Event, Groups, Note, Positions, Setup, TaskKey
+from skerry_testbed.history.events import (
+    Charges,
+    Drop,
+    Event,
+    Groups,
+    Holds,
+    Layout,
+    Note,
+    Positions,
+    Setup,
+    TaskKey,
+)
+from skerry_testbed.history.hold_rows import Change, rows_of
 from skerry_testbed.history.reader import History, ViewPiece
 from skerry_testbed.history.task_keys import TaskKeyIndex
 
 _NODE_FIELDS = ("node", "robot", "induct", "eject", "at")
 _ROWS_AT_ONCE = 1 << 16
+
+_CHANGES = [change.name.lower() for change in Change]
 
 _name = cache(name_of)
 _encode = msgspec.json.Encoder(enc_hook=str).encode
@@ -25,10 +39,21 @@ _encode = msgspec.json.Encoder(enc_hook=str).encode
 def lines(history: History, task: str | None = None) -> Iterator[bytes]:
     """All of it, or only what is about one task, or about all those that have one barcode."""
     events = (e for e in history.events if task is None or _is_about(getattr(e, "task", ""), task))
+    events = (event for event in events if not isinstance(event, Holds))
     # At one instant, views come first: a station names a robot before it hands over, and a crash wipes last.
     timed = heapq.merge(_views(history, task), ((e.t, _encode(shown(e))) for e in events), key=itemgetter(0))
     for _, line in timed:
         yield line + b"\n"
+
+
+def hold_lines(history: History) -> Iterator[bytes]:
+    """Each cell that a solid robot took or gave up, and each tow. `lines` leaves the cells out."""
+    width = next((len(setup.rows[0]) for setup in history.of(Setup) if setup.rows), 1)
+    for block in history.of(Holds):
+        rows = rows_of([block])
+        for t, change, robot, cell in rows[rows["change"] <= Change.TOW].tolist():
+            line = {"t": round(t, 6), "ev": _CHANGES[change], "robot": _name(robot)}
+            yield _encode(line | {"cell": (cell % width, cell // width)}) + b"\n"
 
 
 def shown(event: Event) -> dict[str, Any]:
@@ -42,6 +67,9 @@ def shown(event: Event) -> dict[str, Any]:
         case Charges():
             percent, charging = event.arrays()
             return head | {"percent": percent.tolist(), "charging": charging.tolist()}
+        case Layout():
+            bays = {_name(station): bay for station, bay in event.bays.items()}
+            return head | {"bays": bays, "parking": event.parking}
         case Note():
             # Under a key of its own, so that no node can pass a note off as the world's word.
             return head | {"node": _name(event.node), "what": event.what, "fields": event.fields}

@@ -37,6 +37,11 @@ def launch(
             'radio.mac = "csma": senders give way to each other within microseconds, so shared air runs on '
             'one machine only. Use one machine, `skerry sim`, or mac = "cap"'
         )
+    if machines.count > 1 and scenario.traffic:
+        raise BadInput(
+            "[traffic] runs on one machine only: robots that are neighbours on the floor would run on"
+            " different machines, which don't share who holds each cell. Use one machine, or `skerry sim`"
+        )
     if machines.count > 1 and (scenario.battery or scenario.stations.swap_s):
         raise BadInput(
             "[battery] and stations.swap_s run on one machine only:"

@@ -125,7 +125,10 @@ def _flow(record: Record) -> Table:
         ("Missed cutoffs", f"{flow.missed_cutoffs:,}"),
         ("Deliveries an hour", number(flow.deliveries_an_hour)),
         ("Driven empty; loaded", f"{flow.driven_empty_m:,.0f} m; {flow.driven_loaded_m:,.0f} m"),
+        ("Mean loaded trip", number(flow.mean_loaded_trip_s, "s")),
     ]
+    if flow.overlaps is not None:
+        rows.append(("Overlaps; long stands", f"{flow.overlaps:,}; {flow.long_stands:,}"))
     return Table("Parcels", rows)
 
 

@@ -59,7 +59,14 @@ class FaultSchedule:
             until_s = math.inf if fault.until_s is None else fault.until_s
             if fault.every_s and again_s <= min(until_s, self._scenario.duration_s):
                 heapq.heappush(self._starts, (again_s, number, repeats + 1))
-            if fault.kind == "split":
+            if fault.nodes or fault.area:
+                chosen = self._fleet_setup.named(fault) or self._within(fault, physics, now)
+                # A node that is down still belongs to its side of a split.
+                nodes = [
+                    node for node in chosen if fault.kind == "split" or physics.active_faults.running(node)
+                ]
+                short = len(chosen) - len(nodes)
+            elif fault.kind == "split":
                 nodes, short = self._island(fault.count, physics, now)
             else:
                 line = self._line_up(fault, f"{number}/{repeats}", at_s)
@@ -90,6 +97,14 @@ class FaultSchedule:
             return self._load.busiest(kind, at_s)
         nodes = fleet_setup.of_kind[kind]
         return self._scenario.rng(f"victims/{occasion}").sample(nodes, len(nodes))
+
+    def _within(self, fault: FaultSpec, physics: Physics, now: float) -> list[NodeId]:
+        """The nodes of the fault's target that are in its area, edges included."""
+        floor, kind = self._fleet_setup.floor, Kind[target_of(fault).upper()]
+        nodes, (left, top, right, bottom) = self._fleet_setup.of_kind[kind], fault.area
+        cells = physics.motion.positions(now)[1].tolist() if kind is Kind.ROBOT else map(floor.cell_of, nodes)
+        places = zip(nodes, map(floor.xy, cells), strict=True)
+        return [node for node, (x, y) in places if left <= x <= right and top <= y <= bottom]
 
     def _island(self, count: int, physics: Physics, now: float) -> tuple[list[NodeId], int]:
         """Robots that are down don't count, but like stations they belong to the side on which they stand."""

@@ -7,11 +7,12 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
+from skerry.model.errors import BadInput
 from skerry.model.floor import Cell, Floor
-from skerry.model.node_names import Kind, NodeId
+from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
 from skerry.model.travel_times import TravelTimes
 from skerry_testbed.world.csv_arrivals import read_arrivals
-from skerry_testbed.world.scenario import Scenario
+from skerry_testbed.world.scenario import FaultSpec, Scenario
 
 
 class NodeClock(Struct, frozen=True):
@@ -42,6 +43,9 @@ class FleetSetup:
         self.replayed = {spec: read_arrivals(spec, floor, scenario.duration_s) for spec in scenario.replay}
         """Read here, so that a bad file is refused before a run has touched its folder."""
 
+        for fault in scenario.fault:
+            self.named(fault)
+
         self.start_cells = self._draw_cells()
         rng = scenario.rng("speeds")
         self.speeds_m_s = [rng.uniform(*scenario.fleet.speed_m_s) for _ in self.robots]
@@ -59,8 +63,21 @@ class FleetSetup:
         other.scenario = replace(self.scenario, **changes)
         return other
 
+    def named(self, fault: FaultSpec) -> list[NodeId]:
+        """The nodes that a fault names. It is bad input if one of them is not in the run."""
+        nodes = list(dict.fromkeys(map(id_of, fault.nodes)))
+        for node in nodes:
+            if node not in self.place:
+                last = name_of(self.of_kind[kind_of(node)][-1])
+                raise BadInput(f"fault.nodes: there is no {name_of(node)}: expected at most {last}")
+        return nodes
+
     def _draw_cells(self) -> list[Cell]:
         # A free cell that shelving walls in is no place to start from.
         cells: list[Cell] = np.flatnonzero(self.floor.reachable).tolist()
         rng, robots = self.scenario.rng("cells"), len(self.robots)
+        if self.scenario.traffic and robots > len(cells):
+            raise BadInput(
+                f"fleet.robots: expected at most {len(cells):,} with [traffic], one for each free cell"
+            )
         return rng.sample(cells, robots) if robots <= len(cells) else rng.choices(cells, k=robots)

@@ -5,7 +5,7 @@ import tomllib
 from collections.abc import Iterator
 from pathlib import Path
 from random import Random
-from typing import Annotated, Literal
+from typing import Annotated, Literal, get_args
 
 import msgspec
 from msgspec import Meta, Struct
@@ -34,6 +34,8 @@ OLD_DISK_S = 60.0
 MOST_TASKS = 2_000_000
 LARGEST_SEED = 2**63 - 1
 SHORTEST_PERIOD_S = 0.1
+SHORTEST_SENSE_S = 0.001
+LONGEST_SIGHT_CELLS = 20
 
 _TARGETS: dict[FaultKind, tuple[Target, ...]] = {
     "mute": ("robot", "induct"),
@@ -79,6 +81,13 @@ class StationsSpec(_Table, frozen=True):
     retention_s: Positive = 3600
     berths: Annotated[int, Meta(ge=1, le=64)] = 1
     swap_s: Amount = 0.0
+
+
+class TrafficSpec(_Table, frozen=True):
+    sense_s: Annotated[float, Meta(ge=0, le=60)] = 0.2
+    sight_m: Amount = 1.0
+    line: Annotated[int, Meta(ge=0, le=64)] = 8
+    tow_s: Amount = 120
 
 
 class RadioSpec(_Table, frozen=True):
@@ -141,6 +150,8 @@ class FaultSpec(_Table, frozen=True):
     every_s: Amount = 0
     until_s: Amount | None = None
     by_s: Annotated[float, Meta(ge=-1e9, le=1e9)] | None = None
+    nodes: tuple[str, ...] = ()
+    area: tuple[Annotated[int, Meta(ge=0, le=1_000_000)], ...] = ()
 
 
 class Scenario(_Table, frozen=True):
@@ -156,6 +167,10 @@ class Scenario(_Table, frozen=True):
     # needs chargers on the map, and one machine. Turn it on to size a fleet or its chargers.
     battery: BatterySpec | None = None
     stations: StationsSpec = StationsSpec()
+    # With traffic, robots are solid, and the checker judges promise 7 (journal/130-holds.md). It is off
+    # because robots don't yet route round each other, so that a fleet locks up, and because it needs one
+    # machine. Turn it on to work on the robots' traffic rules.
+    traffic: TrafficSpec | None = None
     radio: RadioSpec = RadioSpec()
     clocks: ClocksSpec = ClocksSpec()
     load: tuple[LoadSpec, ...] = ()
@@ -245,6 +260,13 @@ def _contradictions(scenario: Scenario) -> Iterator[tuple[str, str]]:
         yield "fleet.speed_m_s", "[slowest, fastest]"
     if scenario.battery and scenario.battery.start[0] > scenario.battery.start[1]:
         yield "battery.start", "[least, most]"
+    if traffic := scenario.traffic:
+        if scenario.stations.swap_s:
+            yield "stations.swap_s", "0 with [traffic], where robots take their own time to swap places"
+        if 0 < traffic.sense_s < SHORTEST_SENSE_S:
+            yield "traffic.sense_s", f"0, or at least {SHORTEST_SENSE_S}"
+        if traffic.sight_m > (most_m := LONGEST_SIGHT_CELLS * scenario.floor.cell_m):
+            yield "traffic.sight_m", f"at most {LONGEST_SIGHT_CELLS} cells ({most_m:g} m)"
     for table, mixes in (("load", scenario.load), ("burst", scenario.burst)):
         for n, mix in enumerate(mixes):
             if mix.cutoff_s[0] > mix.cutoff_s[1]:
@@ -264,6 +286,7 @@ def _contradictions(scenario: Scenario) -> Iterator[tuple[str, str]]:
 
 
 def _misfits(fault: FaultSpec) -> Iterator[tuple[str, str]]:
+    yield from _misfits_of_victims(fault)
     targets = _TARGETS.get(fault.kind, ())
     # A wire cut can only mean an induct station, so its target may be left at the default.
     if targets and target_of(fault) not in targets:
@@ -277,6 +300,26 @@ def _misfits(fault: FaultSpec) -> Iterator[tuple[str, str]]:
         yield "disk", "only with a crash"
     if (fault.kind == "clock_jump") != (fault.by_s is not None):
         yield "by_s", "seconds with a clock_jump, and only there"
+
+
+def _misfits_of_victims(fault: FaultSpec) -> Iterator[tuple[str, str]]:
+    if not (fault.nodes or fault.area):
+        return
+    key = "nodes" if fault.nodes else "area"
+    if fault.nodes and fault.area:
+        yield "area", "either nodes or area"
+    if fault.kind == "freeze":
+        yield key, "none for a freeze, which stops all robots"
+    if fault.count != 1 or fault.when != "any":
+        yield key, "neither count nor when beside it"
+    if (area := fault.area) and not (len(area) == 4 and area[0] <= area[2] and area[1] <= area[3]):
+        yield "area", "[x0, y0, x1, y1], with x0 <= x1 and y0 <= y1"
+    targets = ("robot", "induct") if fault.kind == "split" else _TARGETS.get(fault.kind, get_args(Target))
+    for name in fault.nodes:
+        if not re.fullmatch(f"({'|'.join(targets)})-(0|[1-9][0-9]{{0,5}})", name):
+            yield "nodes", f"names such as {' or '.join(f'{kind}-0' for kind in targets)}, not {name!r}"
+        if fault.target != "robot" and not name.startswith(fault.target):
+            yield "nodes", f"only names of the target {fault.target}, not {name!r}"
 
 
 def target_of(fault: FaultSpec) -> Target:

@@ -1,7 +1,9 @@
 """What the world writes into the history. Each fact is recorded by its author only."""
 
 import math
+from itertools import product
 from statistics import fmean
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -128,7 +130,11 @@ class WorldRecorder(FactRecorder):
         self._write(events.Driven(now - since_s, physics.empty_m - empty_m, physics.loaded_m - loaded_m))
 
 
-def _portable(scenario: dict[str, dict[str, str]]) -> dict[str, dict[str, str]]:
-    """A history must not depend on the folder in which the scenario lay."""
+def _portable(scenario: dict[str, Any]) -> dict[str, Any]:
+    """A history depends neither on the folder in which the scenario lay, nor on the keys that it has no use
+    for: those of solid robots, and those that name a fault's victims."""
     scenario["floor"]["map"] = scenario["floor"]["map"].rpartition("/")[2]
+    for table, key in [(scenario, "traffic"), *product(scenario["fault"], ("nodes", "area"))]:
+        if not table[key]:
+            del table[key]
     return scenario

@@ -51,6 +51,8 @@ class Evidence:
         self.node_indices = NodeIndex(views.seen)
         self.tracks = views.tracks(self.node_indices, workers)
         self.islands = Islands(history, self.node_indices, self.end)
+        self.derived: dict[type, object] = {}
+        """What other modules have worked out from all this, by its type."""
 
     @cached_property
     def floor(self) -> Floor | None:

@@ -16,6 +16,7 @@ from skerry.model.node_names import NodeId, name_of
 from skerry.model.tasks import State
 from skerry_testbed.checker.evidence.indexed_history import Evidence
 from skerry_testbed.checker.evidence.parcels import Parcel
+from skerry_testbed.checker.evidence.traffic import traffic_of
 from skerry_testbed.checker.metrics.allocation import ParcelMetrics
 from skerry_testbed.checker.metrics.disagreement import longest_disagreement_s
 from skerry_testbed.checker.metrics.merges import Churn, Merge, churn, merges
@@ -119,6 +120,11 @@ class Flow(Struct, frozen=True):
     deliveries_an_hour: float | None  # drops at eject stations between warm-up and duration
     driven_empty_m: float
     driven_loaded_m: float
+    mean_loaded_trip_s: float | None = (
+        None  # of the delivered, from the end of loading until unloading starts
+    )
+    overlaps: int | None = None  # these two are of the whole run, and only of solid robots
+    long_stands: int | None = None
 
 
 class Figures(Struct, frozen=True):
@@ -165,6 +171,10 @@ def _flow(evidence: Evidence) -> Flow:
     reasons = Counter(read.reason or "none" for read in outcomes if read.state == State.UNDELIVERABLE)
     drops = sum(drop.at is not None and start <= drop.t < end for drop in evidence.history.of(Drop))
     driven = [(metres, share(metres, start, math.inf)) for metres in evidence.history.of(Driven)]
+    trips_s = [
+        p.delivery.t - p.handover.t - evidence.start.handling_s for p in saved if p.handover and p.delivery
+    ]
+    traffic = traffic_of(evidence)
     return Flow(
         submitted=len(parcels),
         saved=len(saved),
@@ -180,6 +190,9 @@ def _flow(evidence: Evidence) -> Flow:
         deliveries_an_hour=3600 * drops / (end - start) if end > start else None,
         driven_empty_m=sum(metres.empty_m * part for metres, part in driven),
         driven_loaded_m=sum(metres.loaded_m * part for metres, part in driven),
+        mean_loaded_trip_s=known_mean(trips_s),
+        overlaps=len(list(traffic.floor_use.overlaps())) if traffic else None,
+        long_stands=len(traffic.long_stands) if traffic else None,
     )
 
 

@@ -98,10 +98,10 @@ def _untruths(
         elif parcel.handovers:
             yield "untrue", _whereabouts(parcel)
     else:
-        yield from _unjustified(evidence, parcel, submit, read)
+        yield from unjustified(evidence, parcel, submit, read)
 
 
-def _unjustified(
+def unjustified(
     evidence: Evidence, parcel: Parcel, submit: Submit, read: OutcomeRead
 ) -> Iterator[tuple[str, str]]:
     """What is wrong with a reading of `undeliverable`."""

@@ -25,6 +25,7 @@ from skerry_testbed.checker.evidence.indexed_history import Evidence
 from skerry_testbed.checker.evidence.outages import STOPS, Outage
 from skerry_testbed.checker.evidence.parcels import Parcel
 from skerry_testbed.checker.evidence.quorums import FEWEST_HOLDERS, Quorums
+from skerry_testbed.checker.evidence.traffic import traffic_of
 from skerry_testbed.checker.intervals import Span, common, covered_s, gaps, union
 from skerry_testbed.history.events import Agreed, Handover, OutcomeRead, Positions, Retire, Submit
 
@@ -119,7 +120,7 @@ class UndeliverableCauses:
         return [outage.span for outage in self._outages.of(robot) if outage.kind in (*STOPS, "flat")]
 
     def held_up(self, handover: Handover) -> bool:
-        """By its carrier, its eject station or an e-stop."""
+        """By its carrier, its eject station, an e-stop, or a solid robot that a fault stopped in its way."""
         start, by = handover.t, self._by
         if self._lacks_a_station(by):
             return True
@@ -128,6 +129,8 @@ class UndeliverableCauses:
         delays = [*self._evidence.freezes, *away(handover.robot, [eject]), *away(eject)]
         delays += [*self._without_its_station(handover.robot), *self._without_its_label(handover)]
         delays += self._berth_blocked()
+        if traffic := traffic_of(self._evidence):
+            delays += traffic.held_up_by_faults(handover.robot, start, by)
         if not any(drop.t <= by for drop in self._parcel.drops):
             # To a working ledger, an eject station behind a split is as good as down. But its robots wait.
             working = gaps(self._quorums.split_spans())

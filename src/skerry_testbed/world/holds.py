@@ -1,0 +1,341 @@
+"""Solid vehicles, and the rule that keeps them apart: a vehicle enters only cells that it *holds*.
+
+A cell has at most one holder. A vehicle always drives so as to stop on the middle of the last cell that it
+holds, and it frees a cell on reaching the middle of the next. So two bodies never meet, whatever the routes.
+
+To go on, a vehicle *asks* for the next cell of its route, `sense_s` before it would have to brake or could
+start, and has its answer `sense_s` later. It asks for one cell at a time.
+
+    the cell is held when it would ask     it waits until the cell is freed, and asks then
+    another asks within sense_s / 2        both fail, and each asks again after a random wait
+    another has got the cell meanwhile     it waits, as above
+    otherwise                              it holds the cell
+
+A cell round a corner is needed only once the vehicle has stopped and turned, so what a vehicle holds is
+always one straight run. Nothing here chooses a route, forms a line or breaks a deadlock.
+
+Nothing ticks. Each vehicle has one timer, and every call first does what has fallen due, at its exact time.
+The outcome therefore depends on the orders and their times, and not on how often anyone looks.
+"""
+
+from collections.abc import Sequence
+from heapq import heappop, heappush
+from math import floor, inf
+from random import Random
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skerry.model.floor import Cell
+from skerry.model.node_names import NodeId
+from skerry_testbed.history.hold_rows import Change, HoldLog
+from skerry_testbed.world.leg import Leg
+
+_NONE = -1
+_ROUNDING_S = 1e-9
+_BACK_OFF = 3  # the longest wait after a tie, in `sense_s`
+_HOLD, _FREE, _BOUND, _UNBOUND, _TOW = map(
+    int, (Change.HOLD, Change.FREE, Change.BOUND, Change.UNBOUND, Change.TOW)
+)
+
+
+class Vehicle:
+    """Only `Holds` changes it. A heading is what a step in that direction adds to a cell."""
+
+    def __init__(self, robot: NodeId, cell: Cell, heading: int, leg: Leg) -> None:
+        self.robot = robot
+        self.leg = leg
+        self.heading = heading
+        self.held = [cell]
+        """From the one that it has last been on the middle of. Empty while it is off the floor."""
+        self.last = cell
+        """The last cell that it holds, or held before it was towed."""
+        self.ahead: list[Cell] = []
+        """The cells of its route that it doesn't hold yet, the nearest last."""
+        self.goal = _NONE
+        """The end of its route, until it stands there."""
+        self.free_s = -inf
+        """It neither turns nor starts before this, because it is turning, loading or unloading."""
+        self.stopping = self.standing = True
+        self.asked = self.awaited = _NONE
+        self.asked_s = self.answer_s = self.retry_s = -inf
+        self.tied = False
+        self.due_s = inf
+
+
+class Holds:
+    """All vehicles of a floor. Times must not go back; an earlier one counts as the latest so far."""
+
+    def __init__(
+        self,
+        shape: tuple[int, int],
+        cells: Sequence[Cell],
+        legs: Sequence[Leg],
+        *,
+        turn_s: float,
+        sense_s: float,
+        sight_steps: float,
+        rng: Random,
+    ) -> None:
+        """`shape` is the floor's height and width. Each robot has a cell of its own to start on."""
+        assert len(set(cells)) == len(cells)
+        self._height, self._width = shape
+        self._turn_s = turn_s
+        self._sense_s = sense_s
+        self._rng = rng
+        near = range(-floor(sight_steps), floor(sight_steps) + 1)
+        self._in_sight = [(x, y) for y in near for x in near if 0 < x * x + y * y <= sight_steps**2]
+        self.vehicles = [Vehicle(robot, cell, -self._width, legs[robot]) for robot, cell in enumerate(cells)]
+        self.log = HoldLog()
+        self.changed: set[NodeId] = set()
+        """Those that have stopped, started, turned or seen a change while standing. The caller empties it."""
+        self._holders: list[Vehicle | None] = [None] * (self._height * self._width)
+        self._asking: dict[Cell, list[Vehicle]] = {}
+        self._waiting: dict[Cell, list[Vehicle]] = {}
+        self._timers: list[tuple[float, NodeId]] = []
+        self._now = 0.0
+        self._frozen = False
+        for vehicle in self.vehicles:
+            self._holders[vehicle.last] = vehicle
+            self.log.add(0.0, _HOLD, vehicle.robot, vehicle.last)
+
+    @property
+    def next_s(self) -> float:
+        return self._timers[0][0] if self._timers else inf
+
+    def advance(self, now: float) -> float:
+        """Does what is due. Gives the time that counts as now."""
+        timers = self._timers
+        while timers and timers[0][0] <= now:
+            due_s, robot = heappop(timers)
+            vehicle = self.vehicles[robot]
+            if due_s == vehicle.due_s:
+                vehicle.due_s = inf
+                self._step(vehicle, due_s)
+        self._now = max(self._now, now)
+        return self._now
+
+    # Orders.
+
+    def follow(self, robot: NodeId, cells: Sequence[Cell], now: float) -> None:
+        """Replaces the part of its route that it doesn't hold. `cells` go on from its last held cell, as of
+        now, each beside the one before. With none, it rolls to that cell and stays."""
+        now, vehicle = self.advance(now), self.vehicles[robot]
+        assert vehicle.held or not cells
+        if not (cells and vehicle.ahead and cells[0] == vehicle.ahead[-1]):
+            self._withdraw(vehicle)
+            vehicle.retry_s = -inf
+        vehicle.ahead = list(reversed(cells))
+        goal = cells[-1] if cells else vehicle.last
+        if goal != vehicle.goal and (cells or vehicle.goal != _NONE):
+            vehicle.goal = goal
+            self.log.add(now, _BOUND, robot, goal)
+        self._step(vehicle, now)
+
+    def stay(self, robot: NodeId, until_s: float, now: float) -> None:
+        """Keeps a vehicle that stands from turning and starting, while it is loaded or unloaded."""
+        now, vehicle = self.advance(now), self.vehicles[robot]
+        vehicle.free_s = max(vehicle.free_s, until_s)
+        self._withdraw(vehicle)
+        self._step(vehicle, now)
+
+    def freeze(self, on: bool, now: float) -> None:
+        """An emergency stop halts all vehicles at once. They keep their cells and their routes."""
+        now, self._frozen = self.advance(now), on
+        for vehicle in self.vehicles:
+            if on:
+                self._withdraw(vehicle)
+                vehicle.leg.halt(now)
+            elif vehicle.leg.end_s == inf:
+                vehicle.leg.drive_to(vehicle.leg.end, now)
+            self._step(vehicle, now)
+
+    def tow(self, robot: NodeId, now: float) -> None:
+        """Takes a vehicle off the floor."""
+        self.follow(robot, (), now)
+        now, vehicle = self._now, self.vehicles[robot]
+        leg = Leg(vehicle.leg.top, vehicle.leg.accel)
+        leg.end, vehicle.leg = vehicle.leg.end, leg
+        while vehicle.held:
+            self._free(vehicle, now)
+        self._step(vehicle, now)
+        self.log.add(now, _TOW, robot, vehicle.last)
+        self._show_change(vehicle.last)
+
+    def put_back(self, robot: NodeId, cell: Cell, now: float) -> None:
+        now, vehicle = self.advance(now), self.vehicles[robot]
+        assert not vehicle.held
+        self._hold(vehicle, cell, now)
+        self._show_change(cell)
+
+    # Questions.
+
+    def is_free(self, cell: Cell, now: float) -> bool:
+        self.advance(now)
+        return self._holders[cell] is None
+
+    def cell(self, robot: NodeId, now: float) -> Cell:
+        """The nearer one, if it is between two."""
+        now, vehicle = self.advance(now), self.vehicles[robot]
+        if len(vehicle.held) <= 1:
+            return vehicle.last
+        return vehicle.held[0] if self._part(vehicle, now) < 0.5 else vehicle.held[1]
+
+    def stands_on(self, robot: NodeId, now: float) -> Cell | None:
+        """None while it drives or is off the floor, and if an emergency stop caught it between two cells."""
+        self.advance(now)
+        vehicle = self.vehicles[robot]
+        return vehicle.last if len(vehicle.held) == 1 else None
+
+    def sight(self, robot: NodeId, now: float) -> tuple[Cell, ...]:
+        """The cells near it that are held by another vehicle, which stands or is stopping there."""
+        around, vehicle, seen = self._around(self.cell(robot, now)), self.vehicles[robot], []
+        for cell in around if vehicle.held else ():
+            other = self._holders[cell]
+            if other is None or other is vehicle:
+                continue
+            if self._frozen or (other.stopping and other.last == cell):
+                seen.append(cell)
+        return tuple(seen)
+
+    def positions(self, now: float) -> tuple[NDArray[np.float64], NDArray[np.int32]]:
+        """Every robot's x and y, in cells (two rows), and its cell. A towed one stays where it last stood."""
+        now, behind, coming, parts = self.advance(now), [], [], []
+        for vehicle in self.vehicles:
+            moves = len(vehicle.held) > 1
+            behind.append(vehicle.held[0] if moves else vehicle.last)
+            coming.append(vehicle.held[1] if moves else vehicle.last)
+            parts.append(self._part(vehicle, now) if moves else 0.0)
+        cells, part = np.array([behind, coming], np.int32), np.array(parts)
+        start, end = np.array(np.divmod(cells, self._width)[::-1]).swapaxes(0, 1)
+        return start + (end - start) * part, np.where(part < 0.5, cells[0], cells[1])
+
+    # One vehicle's timer.
+
+    def _step(self, vehicle: Vehicle, now: float) -> None:
+        """Does all that is due for one vehicle, and sets its timer."""
+        leg, held = vehicle.leg, vehicle.held
+        while len(held) > 1 and leg.reaches_s(leg.end - len(held) + 2) <= now:
+            self._free(vehicle, now)
+        due_s = self._go_on(vehicle, now) if vehicle.ahead and not self._frozen else inf
+        if len(held) > 1:
+            due_s = min(due_s, leg.reaches_s(leg.end - len(held) + 2))
+        elif not vehicle.ahead and vehicle.goal != _NONE:
+            vehicle.goal = _NONE
+            self.log.add(now, _UNBOUND, vehicle.robot, vehicle.last)
+            self.changed.add(vehicle.robot)
+        if now < leg.brake_s:
+            due_s = min(due_s, leg.brake_s)
+        elif not vehicle.stopping:
+            vehicle.stopping = True
+            self._show_change(vehicle.last)
+        if vehicle.standing != (len(held) <= 1):
+            vehicle.standing = not vehicle.standing
+            self.changed.add(vehicle.robot)
+        self._wake(vehicle, due_s)
+
+    def _go_on(self, vehicle: Vehicle, now: float) -> float:
+        """Turns, takes an answer and asks, as far as each is due. Says when the next of them is."""
+        while vehicle.ahead:
+            cell, leg = vehicle.ahead[-1], vehicle.leg
+            heading, turn_due_s = cell - vehicle.last, inf
+            if heading == vehicle.heading:
+                needed_s = max(leg.brake_s, vehicle.free_s)
+            else:
+                turn_due_s = max(leg.end_s, vehicle.free_s, now)
+                needed_s = turn_due_s + self._turn_s * (2 if heading == -vehicle.heading else 1)
+                if turn_due_s == now:
+                    vehicle.heading, vehicle.free_s, turn_due_s = heading, needed_s, inf
+                    if self._turn_s:
+                        self.changed.add(vehicle.robot)
+            if vehicle.asked != _NONE:
+                if now < vehicle.answer_s:
+                    return min(turn_due_s, vehicle.answer_s)
+                self._answer(vehicle, now)
+            elif vehicle.awaited != _NONE:
+                return turn_due_s
+            elif now < max(needed_s - self._sense_s, vehicle.retry_s):
+                return min(turn_due_s, max(needed_s - self._sense_s, vehicle.retry_s))
+            elif self._holders[cell] is not None:
+                vehicle.awaited = cell
+                self._waiting.setdefault(cell, []).append(vehicle)
+            else:
+                self._ask(vehicle, cell, needed_s, now)
+        return inf
+
+    def _ask(self, vehicle: Vehicle, cell: Cell, needed_s: float, now: float) -> None:
+        rivals = self._asking.setdefault(cell, [])
+        vehicle.asked, vehicle.asked_s, vehicle.tied = cell, now, False
+        # Rounding must not make a vehicle that asked in time brake for an instant.
+        in_time = now + self._sense_s <= needed_s + _ROUNDING_S
+        vehicle.answer_s = needed_s if in_time else now + self._sense_s
+        for rival in rivals:
+            if self._sense_s and now - rival.asked_s <= self._sense_s / 2:
+                rival.tied = vehicle.tied = True
+        rivals.append(vehicle)
+
+    def _answer(self, vehicle: Vehicle, now: float) -> None:
+        cell = vehicle.asked
+        self._withdraw(vehicle)
+        if vehicle.tied:
+            vehicle.retry_s = now + _BACK_OFF * self._sense_s * self._rng.random()
+        elif self._holders[cell] is None:
+            assert cell - vehicle.last == vehicle.heading
+            if vehicle.stopping:
+                vehicle.stopping = False
+                self._show_change(vehicle.last)
+            vehicle.ahead.pop()
+            self._hold(vehicle, cell, now)
+            vehicle.leg.drive_to(vehicle.leg.end + 1, now)
+
+    def _withdraw(self, vehicle: Vehicle) -> None:
+        """Ends its request, or its wait for a cell."""
+        if vehicle.asked != _NONE:
+            _leave(self._asking, vehicle.asked, vehicle)
+        if vehicle.awaited != _NONE:
+            _leave(self._waiting, vehicle.awaited, vehicle)
+        vehicle.asked = vehicle.awaited = _NONE
+
+    def _hold(self, vehicle: Vehicle, cell: Cell, now: float) -> None:
+        assert self._holders[cell] is None
+        self._holders[cell], vehicle.last = vehicle, cell
+        vehicle.held.append(cell)
+        self.log.add(now, _HOLD, vehicle.robot, cell)
+
+    def _free(self, vehicle: Vehicle, now: float) -> None:
+        cell = vehicle.held.pop(0)
+        self._holders[cell] = None
+        self.log.add(now, _FREE, vehicle.robot, cell)
+        for waiter in self._waiting.pop(cell, ()):
+            waiter.awaited = _NONE
+            self._wake(waiter, now)
+
+    def _wake(self, vehicle: Vehicle, at_s: float) -> None:
+        if at_s < vehicle.due_s:
+            vehicle.due_s = at_s
+            heappush(self._timers, (at_s, vehicle.robot))
+
+    def _part(self, vehicle: Vehicle, now: float) -> float:
+        """How far it has come from the first cell that it holds towards the second."""
+        return vehicle.leg.done_at(now) - (vehicle.leg.end - len(vehicle.held) + 1)
+
+    def _show_change(self, cell: Cell) -> None:
+        """To the vehicles that stand within sight of the cell."""
+        for near in self._around(cell):
+            other = self._holders[near]
+            if other is not None and other.standing:
+                self.changed.add(other.robot)
+
+    def _around(self, cell: Cell) -> list[Cell]:
+        x, y, cells = cell % self._width, cell // self._width, []
+        for dx, dy in self._in_sight:
+            if 0 <= x + dx < self._width and 0 <= y + dy < self._height:
+                cells.append(cell + dx + dy * self._width)
+        return cells
+
+
+def _leave(lists: dict[Cell, list[Vehicle]], cell: Cell, vehicle: Vehicle) -> None:
+    others = lists[cell]
+    others.remove(vehicle)
+    if not others:
+        del lists[cell]

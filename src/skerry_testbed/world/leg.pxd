@@ -1,0 +1,13 @@
+cimport cython
+
+cdef class Leg:
+    cdef public double top, accel, brake_s, end_s
+    cdef public long long end
+    cdef double _start_s, _cruise_s, _start, _cruise_from, _brake_from, _speed, _peak
+
+    @cython.locals(done=double, speed=double, accel=double, peak=double)
+    cpdef drive_to(self, long long end, double now)
+    cpdef double done_at(self, double now)
+    cpdef double speed_at(self, double now)
+    @cython.locals(speed=double)
+    cpdef double reaches_s(self, long long done)
