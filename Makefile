@@ -3,8 +3,9 @@ BIN := .venv/bin
 READY := .venv/.ready
 # Unlike pytest's `-n auto`, nproc counts only the cores that this process may use.
 WORKERS ?= $(shell OMP_THREAD_LIMIT=12 nproc)
+PYTEST := $(BIN)/pytest -q --dist worksteal --durations=15
 
-.PHONY: compile demo test test-full bench lint requirements
+.PHONY: compile demo test test-full test-virtual-time test-real-time bench lint requirements
 
 $(READY): requirements.txt pyproject.toml
 	$(PYTHON) -m venv .venv
@@ -26,14 +27,19 @@ lint: $(READY)
 	$(BIN)/lint-imports
 
 test: lint compile
-	$(BIN)/pytest -q -n $(WORKERS) -m "not full and not plain_python"
-	SKERRY_COMPILED=0 $(BIN)/pytest -q -n $(WORKERS) -m "not full and plain_python"
+	$(PYTEST) -n $(WORKERS) -m "not full and not plain_python"
+	SKERRY_COMPILED=0 $(PYTEST) -n $(WORKERS) -m "not full and plain_python"
 
-# Tests on virtual time run side by side, each with up to four processes. Those in real time run alone.
+# Each test in real time has eight cores to itself. Those on virtual time use what these leave idle.
 VIRTUAL_TIME := tests/fuzz tests/induct tests/ledger tests/sim tests/test_compiled.py tests/world
 test-full: compile
-	$(BIN)/pytest -q -n $(WORKERS) -m full $(VIRTUAL_TIME)
-	$(BIN)/pytest -q -m full $(addprefix --ignore=,$(VIRTUAL_TIME))
+	$(MAKE) --jobs=2 --keep-going --output-sync test-virtual-time test-real-time
+
+test-virtual-time: $(READY)
+	nice -n 19 $(PYTEST) -n $(WORKERS) -m full $(VIRTUAL_TIME)
+
+test-real-time: $(READY)
+	$(PYTEST) -n $$((($$(nproc) + 7) / 8)) --own-cores -m full $(addprefix --ignore=,$(VIRTUAL_TIME))
 
 # About two hours on a quiet 32-core machine. For less: make bench BENCH="--scenarios burst --seeds 101"
 bench: compile

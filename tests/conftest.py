@@ -1,5 +1,7 @@
 """No test may depend on speed, so Hypothesis is given no deadline and no check for slowness."""
 
+import os
+
 import pytest
 from hypothesis import HealthCheck, settings
 
@@ -9,6 +11,17 @@ from skerry.compiled import COMPILED, SWITCH
 
 settings.register_profile("any speed", deadline=None, suppress_health_check=[HealthCheck.too_slow])
 settings.load_profile("any speed")
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--own-cores", action="store_true", help="Share the cores out among the workers of -n.")
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    if config.getoption("--own-cores") and (worker := os.environ.get("PYTEST_XDIST_WORKER")):
+        number, workers = int(worker.removeprefix("gw")), int(os.environ["PYTEST_XDIST_WORKER_COUNT"])
+        cores = sorted(os.sched_getaffinity(0))
+        os.sched_setaffinity(0, cores[number * len(cores) // workers : (number + 1) * len(cores) // workers])
 
 
 def pytest_runtest_setup(item: pytest.Item) -> None:
