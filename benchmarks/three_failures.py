@@ -24,12 +24,17 @@ from skerry.model.floor import Floor, parse_floor
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import LEASE_S, RADIO_GAP_S, NodeContext
 from skerry.model.strategy import Availability, Participant
+from skerry.runtime.assembly import Assembly
 from skerry.strategies import strategy_named
+from skerry_testbed.sim import Failpoints
+from skerry_testbed.sim.disk import MemoryDisk
+from skerry_testbed.sim.timeline import Timeline
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.load import Load
 from skerry_testbed.world.radio_links import Links, Mesh
 from skerry_testbed.world.radio_model import RadioModel
 from skerry_testbed.world.scenario import BurstSpec, ClocksSpec, FleetSpec, Scenario
+from skerry_testbed.world.scenario_site import ScenarioSite
 
 HALLBROOK = Path(__file__).parents[1] / "scenarios" / "hallbrook.map"
 TICK_S = 0.002
@@ -98,6 +103,7 @@ class StillFleet:
         self._listen_at = [0.0] * len(fleet_setup.radios)
         self._ports = [Ports(self, place) for place in range(len(fleet_setup.radios))]
         strategy = strategy_named(strategy_name)
+        self._site = ScenarioSite(fleet_setup, strategy, bytes(32))
         bidders = [strategy.bidder(self._context(r), self._ports[r]) for r in fleet_setup.robots]
         self._auctioneers = {
             n: strategy.auctioneer(self._context(n), self._ports[fleet_setup.place[n]])
@@ -113,7 +119,10 @@ class StillFleet:
         fleet_setup = self.fleet_setup
         skew_s, rng = fleet_setup.clocks[node].skew_s, fleet_setup.scenario.rng(f"node/{node}")
         ports = self._ports[fleet_setup.place[node]]
-        return NodeContext(node, fleet_setup.floor, 3.0, bytes(32), rng, lambda: self.now + skew_s, ports)
+        site, disk = self._site, MemoryDisk(node, Timeline(), Failpoints())
+        return Assembly(
+            node, site.computer(node, site.plan, disk, rng, lambda: self.now + skew_s, ports)
+        ).context
 
     def carry(self, sender: int, frame: bytes) -> None:
         self.counts["bytes"] += len(frame)

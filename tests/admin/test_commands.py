@@ -36,8 +36,8 @@ class Station:
     def __init__(self, folder, node, peers, secrets=None):
         """With `secrets` it is a stranger, who runs the same code and has all but the station's key."""
         self.folder, self.node, self.peers, self.secrets = folder, node, peers, secrets
-        self.exchange = PlanExchange(node, folder.plan(), Mock(), Random(node), self.install)
-        self.install(folder.plan())
+        keyring = self.install(folder.plan())
+        self.exchange = PlanExchange(node, self.signed, keyring, Mock(), Random(node), self.install)
         self.acceptor = PlanAcceptor(node, LabelledDisk(Table(), self.signed.site, node), self, Random(node))
         if node < Kind.EJECT:
             self.exchange.use_acceptor(self.acceptor)
@@ -48,7 +48,7 @@ class Station:
         self.keyring = NodeKeyring(self.node, secrets, plan)
         if self.secrets:
             self.keyring._secret = X25519PrivateKey.from_private_bytes(self.secrets)
-        self.exchange.use_keyring(self.keyring)
+        return self.keyring
 
     def hear(self, data, reply):
         datagram = Datagram(data)
@@ -132,7 +132,7 @@ def test_nor_can_one_who_takes_over_halfway(site, monkeypatch, step, ending):
     def taken_over(*arguments):
         for station in site.stations.values():
             station.secrets = STRANGER
-            station.install(station.signed)
+            station.keyring._secret = X25519PrivateKey.from_private_bytes(STRANGER)
         return real(*arguments)
 
     monkeypatch.setattr(Rollout, step, taken_over)

@@ -7,8 +7,9 @@ from random import Random
 from skerry.auction import AuctionConfig, tuned
 from skerry.model.floor import Cell, Floor, parse_floor
 from skerry.model.node_names import NOBODY, Kind, NodeId
-from skerry.model.ports import DIGEST_AT, DIGEST_END, NodeContext
+from skerry.model.ports import DIGEST_AT, DIGEST_END
 from skerry.model.strategy import Auctioneer, Availability, Bidder, Participant
+from tests.contexts import context_of
 
 INDUCT, OTHER_INDUCT, EJECT = Kind.INDUCT + 0, Kind.INDUCT + 1, Kind.EJECT + 0
 CORRIDOR = parse_floor("type octile\nheight 1\nwidth 201\nmap\nE" + "." * 99 + "S" + "." * 99 + "E")
@@ -24,7 +25,7 @@ class Member:
 
     def __init__(self, rig: "Rig", me: NodeId) -> None:
         self.rig, self.me = rig, me
-        self.context = NodeContext(me, rig.floor, 3.0, b"key", Random(rig.rng.random()), self.wall, self)
+        self.context = context_of(me, rig.floor, 3.0, b"key", Random(rig.rng.random()), self.wall, self)
         self.context.robots = rig.robots
         self.origin = rig.rng.uniform(0, 1e6)
         self.inbox: list[bytes] = []

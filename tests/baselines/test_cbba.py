@@ -22,6 +22,7 @@ from skerry_testbed.baselines.cbba.belief_message import (
 )
 from skerry_testbed.baselines.cbba.bidder import CbbaBidder
 from skerry_testbed.baselines.cbba.bundle import CbbaBundle
+from tests.contexts import context_of
 
 FLOOR = parse_floor("type octile\nheight 1\nwidth 101\nmap\nES" + "." * 48 + "S" + "." * 48 + "SE")
 WEST, EAST = Kind.INDUCT + 0, Kind.INDUCT + 1
@@ -85,7 +86,7 @@ class Corridor:
     def start(self, node: NodeId, epoch: int = 1) -> None:
         ports = self.ports[node] = Ports(self.tasks, self.counts, self.mtu, self.kbit_s)
         skew_s = self.origins[node] = self.random.uniform(0, 7200)
-        context = NodeContext(node, FLOOR, 3.0, b"k" * 32, Random(skew_s), lambda: self.now + skew_s, ports)
+        context = context_of(node, FLOOR, 3.0, b"k" * 32, Random(skew_s), lambda: self.now + skew_s, ports)
         self.settings[node] = context
         if node in self.cells:
             self.robots[node] = CbbaBidder(context, ports)

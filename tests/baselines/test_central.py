@@ -14,6 +14,7 @@ from skerry.model.ports import Docking, NodeContext
 from skerry.model.strategy import Availability, Participant
 from skerry_testbed.baselines.central import STRATEGY, Dispatcher, any_strategy
 from skerry_testbed.baselines.central.demand import Demand
+from tests.contexts import context_of
 
 FLOOR = parse_floor("type octile\nheight 1\nwidth 61\nmap\nE" + "." * 29 + "S" + "." * 29 + "E")
 WEST, EAST = Kind.INDUCT + 0, Kind.INDUCT + 1
@@ -44,7 +45,7 @@ class Corridor:
         self.goals_after(120)  # until it has learnt that the hall is quiet, it expects many parcels
 
     def context(self, me: NodeId) -> NodeContext:
-        return NodeContext(
+        return context_of(
             me, self.floor, 3.0, b"", Random(me), lambda: 0.0, self.recorder, equipment=self.equipment
         )
 

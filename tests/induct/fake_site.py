@@ -19,9 +19,9 @@ from skerry.eject import EjectConfig, EjectNode
 from skerry.induct import InductConfig, InductNode
 from skerry.model.floor import parse_floor
 from skerry.model.node_names import Kind, NodeId, kind_of
-from skerry.model.ports import NodeContext, StaticPlan
 from skerry.model.tasks import StatusCode, TaskRequest, TaskResponse, TaskStatus
 from skerry.robot import RobotConfig, RobotNode
+from tests.contexts import FixedPlan, context_of
 from tests.induct.fakes import (
     HANDLING_S,
     HOME,
@@ -41,7 +41,7 @@ KEY = b"k" * 32
 UNIX_S = 1.8e9
 
 
-class GrowingPlan(StaticPlan):
+class GrowingPlan(FixedPlan):
     """It knows which induct stations the site had at each of its growths, if a story tells it."""
 
     def __init__(self) -> None:
@@ -155,7 +155,7 @@ class FakeSite:
             return
         hardware, dock, wire = self.hardware[node], FakeLink(self, node, "dock"), FakeLink(self, node, "wire")
         rng = Random(next(self._serial))
-        context = NodeContext(
+        context = context_of(
             node,
             self.floor,
             HANDLING_S,

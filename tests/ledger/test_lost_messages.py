@@ -9,7 +9,6 @@ import pytest
 
 from skerry.ledger.generation_acceptor import Acceptor
 from skerry.model.node_names import NodeId
-from skerry.model.ports import StaticPlan
 from skerry.model.tasks import StatusCode
 from skerry.net.authenticated_channel import Channel
 from skerry.net.wire import replication as wired
@@ -72,11 +71,8 @@ def test_a_new_station_soon_greets_again_one_that_it_hears(lose: Lose) -> None:
 
 
 @pytest.mark.parametrize(("hosts", "disk"), [("aba", "empty"), ("aba", "kept"), ("abcd", "kept")])
-def test_a_site_starts_within_two_seconds_on_a_lossy_wire(
-    monkeypatch: pytest.MonkeyPatch, hosts: str, disk: DiskFate
-) -> None:
+def test_a_site_starts_within_two_seconds_on_a_lossy_wire(hosts: str, disk: DiskFate) -> None:
     """Greetings and proposals backed off, so a start took up to 5 s, and the next fault caught it unready."""
-    monkeypatch.setattr(StaticPlan, "can_change", True)
     site, rng = FakeSite(len(hosts), robots=0, hosts=hosts), Random(0)
     site.fate = lambda point: math.inf if rng.random() < 0.2 else 0.002
     for _ in range(40):
@@ -100,8 +96,7 @@ def test_a_ledger_that_stands_still_does_not_back_off_from_a_mirror(lose: Lose) 
     assert next(tries, None) is None and site.get(HOME, "health").phase == "serving"
 
 
-def test_a_new_plan_does_not_end_the_wait_for_an_eject_station(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(StaticPlan, "can_change", True)
+def test_a_new_plan_does_not_end_the_wait_for_an_eject_station() -> None:
     site = FakeSite(3, robots=0, hosts="aba")
     site.run(1)
     site.crash(EJECT)

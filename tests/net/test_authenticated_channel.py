@@ -11,8 +11,9 @@ from msgspec import Raw
 from msgspec.msgpack import Decoder
 
 from skerry.model.node_names import NodeId
-from skerry.model.ports import WIRE_MTU, NodeContext
+from skerry.model.ports import WIRE_MTU
 from skerry.net.authenticated_channel import BODY_BYTES, FORMAT, Channel
+from tests.contexts import context_of
 
 _incarnations = Random(0)
 
@@ -23,7 +24,7 @@ class End:
         self.counts: Counter[str] = Counter()
         self.outbox: list[bytes] = []
         self.heard: list[str] = []
-        context = NodeContext(me, Mock(), 3.0, key, Random(_incarnations.random()), Mock(), self)
+        context = context_of(me, Mock(), 3.0, key, Random(_incarnations.random()), Mock(), self)
         self.channel = Channel(context, self, name, Decoder(str), peers)
 
     def send(self, to: NodeId, message: bytes) -> None:

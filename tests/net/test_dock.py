@@ -6,9 +6,10 @@ from unittest.mock import Mock
 from hypothesis import given
 from hypothesis import strategies as st
 
-from skerry.model.ports import Label, NodeContext
+from skerry.model.ports import Label
 from skerry.model.strategy import DOCK_SYNC_BYTES
 from skerry.net import dock as said
+from tests.contexts import context_of
 from tests.induct.fake_site import EJECT, HOME, KEY, FakeSite
 from tests.induct.fakes import FakeLink
 
@@ -31,7 +32,7 @@ def test_nonsense_crashes_nothing_and_delivers_nothing(station: int, nonsense: l
     site.submit("p")
     site.vehicles[0].cell = site.floor.cell_of(station)
     dock = said.open_dock(
-        NodeContext(0, site.floor, 3.0, KEY, Random(0), Mock(), Mock()), FakeLink(site, 0, "dock"), 8
+        context_of(0, site.floor, 3.0, KEY, Random(0), Mock(), Mock()), FakeLink(site, 0, "dock"), 8
     )
     site.nodes[0] = Mock(on_dock=dock.receive, step=lambda now, frames: now + 60)
     site._origins[0] = -site.now

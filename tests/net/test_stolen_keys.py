@@ -15,10 +15,11 @@ from msgspec.structs import replace
 from skerry.eject.receipt_store import ENTRIES_MAX, REPORTS_A_ROBOT, ReceiptEntry
 from skerry.induct.pending_requests import PENDING_MAX
 from skerry.model.node_names import Kind, NodeId
-from skerry.model.ports import Label, NodeContext
+from skerry.model.ports import Label
 from skerry.net import dock as said
 from skerry.net.authenticated_channel import _SUPERSEDED, BODY_BYTES, Channel
 from skerry.net.wire import messages as wired
+from tests.contexts import context_of
 from tests.induct.fake_site import EJECT, HOME, KEY, OTHER_EJECT, FakeSite
 from tests.induct.fakes import Point
 
@@ -27,7 +28,7 @@ THIEF = 1
 
 def channel_of(site: FakeSite, node: NodeId, link: str) -> Channel[Any]:
     """Takes the place of a node that is not running."""
-    context = NodeContext(node, site.floor, 3.0, KEY, Random(0), Mock(), Mock())
+    context = context_of(node, site.floor, 3.0, KEY, Random(0), Mock(), Mock())
 
     def send(to: NodeId, packet: bytes) -> None:
         site.at(site.now, lambda: site.call(to, lambda peer, now: getattr(peer, f"on_{link}")(packet, now)))

@@ -5,9 +5,9 @@ from random import Random
 import pytest
 
 from skerry.model.floor import parse_floor
-from skerry.model.ports import NodeContext
 from skerry.net.radio import Transceiver
 from skerry.net.radio.transceiver import FORMER_KEY_S
+from tests.contexts import context_of
 
 FLOOR = parse_floor("type octile\nheight 1\nwidth 2\nmap\nES")
 
@@ -21,7 +21,7 @@ class End:
     def __init__(self, me: int, key: bytes = b"site", seed: int = 0) -> None:
         self.sent: list[bytes] = []
         self.counts: Counter[str] = Counter()
-        self.context = NodeContext(me, FLOOR, 3.0, key, Random(me + seed), lambda: 0.0, self)
+        self.context = context_of(me, FLOOR, 3.0, key, Random(me + seed), lambda: 0.0, self)
         self.link = Transceiver(self.context, self)
 
     def send(self, frame: bytes) -> None:

@@ -1,7 +1,6 @@
 """Nodes on different plans understand nothing of each other but the way to the newer plan."""
 
 from collections import Counter, deque
-from functools import partial
 from random import Random
 
 import pytest
@@ -11,9 +10,10 @@ from msgspec.msgpack import Decoder
 
 from skerry.model.errors import MustStop
 from skerry.model.node_names import id_of
-from skerry.model.ports import Datagram, NodeContext
+from skerry.model.ports import Datagram
 from skerry.net.authenticated_channel import Channel
 from skerry.site_plan import PlanExchange, transfer
+from tests.contexts import SharedKey, context_of
 from tests.site_plan.sites import FIRST, OTHER_KEY, signed
 
 SECOND = signed(FIRST, eject_2=3)
@@ -33,16 +33,21 @@ class Node:
         self.me, self.peer, self.in_flight = id_of(name), None, in_flight
         self.heard, self.frames, self.events, self.counts = [], [], [], Counter()
         self.cell = self.ticks = 0
+        self.keyring = SharedKey(self.me, b"key")
         self.start(plan)
 
     def start(self, plan):
         self.plan, rng = plan, Random(_random.random())
-        self.exchange = PlanExchange(self.me, plan, self, rng, partial(setattr, self, "plan"))
+        self.exchange = PlanExchange(self.me, plan, self.keyring, self, rng, self.install)
         self.exchange.use_radio(Radio(self.frames))
-        context = NodeContext(
+        context = context_of(
             self.me, plan.plan.floor(), 1.0, b"key", rng, float, self, plan_port=self.exchange
         )
         self.channel = Channel(context, self, "link", Decoder(str), 8)
+
+    def install(self, plan):
+        self.plan = plan
+        return self.keyring
 
     def send(self, to, message):
         datagram = Datagram(message)

@@ -261,7 +261,8 @@ def test_a_crowd_takes_turns_to_answer_a_false_older_stamp_that_goes_on():
 
 def test_no_challenge_draws_an_answer_that_is_too_long_for_the_wire():
     (station,), answers = nodes(("induct-0", FIRST)), []
-    station.exchange.use_keyring(ring(Kind.INDUCT, planned()))
+    station.keyring = ring(Kind.INDUCT, planned())
+    station.start(FIRST)
     request = transfer.encode(FetchPiece(FIRST.digest, 0))
     for key_bytes in (32, 1100):
         datagram = Datagram(transfer.encode(transfer.Challenge(bytes(key_bytes), request)))

@@ -164,7 +164,7 @@ class PlanWitnesses:
         return ejects_by_plan(self._context.floor.eject_ids, self._context.plan_port.earlier_eject_counts)
 
     def _are_needed(self) -> bool:
-        if self.confirmed_by_operator or not self._context.plan_port.can_change:
+        if self.confirmed_by_operator:
             return False
         return len(set(self._hosts_of(self._placement.hosts))) <= LOST_DISKS_BORNE
 

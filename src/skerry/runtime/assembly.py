@@ -118,7 +118,9 @@ class Assembly:
         self.eject_config = copy(unpacked.configs[2])
         self.tokens = dict(signed.plan.tokens)
         keyring = self._keyring(me, self.signed.plan)
-        self.exchange = PlanExchange(me, self.signed, computer.recorder, computer.random, self._adopt)
+        self.exchange = PlanExchange(
+            me, self.signed, keyring, computer.recorder, computer.random, self._adopt
+        )
         self.context = NodeContext(
             me,
             unpacked.floor,
@@ -160,7 +162,7 @@ class Assembly:
     def eject(self, dock: Link, wire: Link, chute: Chute) -> EjectNode:
         return EjectNode(self.context, chute, dock, wire, self._computer.disk, self.eject_config)
 
-    def _adopt(self, fetched: SignedPlan) -> None:
+    def _adopt(self, fetched: SignedPlan) -> NodeKeyring:
         computer, me = self._computer, self.context.me
         with blaming(computer.plan_path):
             keep_successor(me, computer.disk, self.signed, fetched)
@@ -174,6 +176,7 @@ class Assembly:
         self._fill_context(keyring)
         for on_plan in self.on_plan:
             on_plan()
+        return keyring
 
     def _keyring(self, me: NodeId, plan: SitePlan) -> NodeKeyring:
         secrets = self._computer.secrets(plan)
@@ -185,7 +188,6 @@ class Assembly:
         context.floor, context.robots = self._unpacked.floor, self._unpacked.robots
         context.handling_s, context.equipment = settings.handling_s, settings.equipment
         context.keyring, context.site_key = keyring, keyring.radio_key()
-        self.exchange.use_keyring(keyring)
         if kind_of(context.me) is Kind.ROBOT:  # a station needs fewer of the floor's tables, or none
             context.travel.prepare()
 

@@ -29,7 +29,7 @@ class PlanConfirmation:
         self._retired = retired
         self._heard = {context.me}
         self._pings = 0
-        self._confirmed = not context.plan_port.can_change
+        self._confirmed = False
 
     @property
     def confirmed(self) -> bool:
