@@ -102,7 +102,7 @@ def test_a_table_that_nobody_declared_and_stations_that_never_prune_are_caught(
             self._carried.add(str(state.deck))
 
     tidy = ReceiptStore.tidy
-    monkeypatch.setattr("skerry_testbed.sim.fleet.RobotNode", Hoarder)
+    monkeypatch.setattr("skerry.runtime.assembly.RobotNode", Hoarder)
     monkeypatch.setattr(Sequencer, "_prune", lambda *_: None)
     monkeypatch.setattr(
         ReceiptStore, "tidy", lambda receipts, now: max(tidy(receipts, now - 1000), now + 0.1)

@@ -20,7 +20,6 @@ from skerry.runtime.server_thread import Incarnation, ServerThread
 from skerry.runtime.wire_routes import shares_the_wire
 from skerry.site_plan import PlanChanged
 
-_ASK_EVERY_S = 0.1
 _LAST_ANSWERS_S = 0.05
 
 
@@ -79,11 +78,6 @@ class InductProcess:
         backend = self._backend
         server.attach(self.incarnation)
 
-        async def confirm_plan() -> None:
-            while not self.plan_confirmed:
-                backend.station.plan_confirmation.ask(backend.now())
-                await asyncio.sleep(_ASK_EVERY_S)
-
         async def main() -> None:
             station = self._assembly.induct(radio, dock, wire, belt)
             station.requests.client_vouches = partial(client_vouches, wire_host)
@@ -92,7 +86,7 @@ class InductProcess:
             backend.runner.start(station, radio, [Feed(dock, station.on_dock), Feed(wire, station.on_wire)])
             await warm_up(self.app)
             try:
-                await asyncio.gather(backend.runner.failure, server.serve_until_cancelled(), confirm_plan())
+                await asyncio.gather(backend.runner.failure, server.serve_until_cancelled())
             except PlanChanged:  # the process lives on, so those who wait get their 503
                 station.give_up_waiting()
                 await asyncio.sleep(_LAST_ANSWERS_S)

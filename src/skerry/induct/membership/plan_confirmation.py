@@ -10,6 +10,7 @@ An eject station on a new disk is not heard until its plan has been vouched for 
 """
 
 from collections.abc import Set
+from math import inf
 
 from skerry.induct.roles.readiness import in_words
 from skerry.model.node_names import NodeId
@@ -18,6 +19,7 @@ from skerry.net.wire.messages import Ping, Wire
 from skerry.site_plan.plan_vote import majority, needed_to_catch_up
 
 _PINGS_AT_ONCE = 64
+_ASK_EVERY_S = 0.1
 
 
 class PlanConfirmation:
@@ -29,6 +31,7 @@ class PlanConfirmation:
         self._retired = retired
         self._heard = {context.me}
         self._pings = 0
+        self._ask_at = -inf
         self._confirmed = False
 
     @property
@@ -57,13 +60,14 @@ class PlanConfirmation:
         if not self._confirmed:
             self._heard.add(station)
 
-    def ask(self, now: float) -> None:
-        """Pings the stations that have not been heard, in turn."""
-        self._wire.advance(now)
-        unheard = self._unheard()
-        for _ in unheard[:_PINGS_AT_ONCE]:
-            self._pings += 1
-            self._wire.send(unheard[self._pings % len(unheard)], Ping())
+    def step(self, now: float) -> float:
+        """Pings the stations that have not been heard, in turn, and says when it will again."""
+        if now >= self._ask_at and not self.confirmed:
+            self._ask_at, unheard = now + _ASK_EVERY_S, self._unheard()
+            for _ in unheard[:_PINGS_AT_ONCE]:
+                self._pings += 1
+                self._wire.send(unheard[self._pings % len(unheard)], Ping())
+        return inf if self._confirmed else self._ask_at
 
     def _other_inducts(self) -> list[NodeId]:
         inducts = self._context.floor.induct_ids
