@@ -103,6 +103,11 @@ class FakeSite:
                 self.start(node)
         self.run(0.1)
 
+    def confirm_plan(self, station: NodeId) -> None:
+        """What an operator does for a station that can't reach enough witnesses of its plan."""
+        assert self.ask(station, "confirm_plan", self.plan.version).code is StatusCode.OK
+        self.run(1)
+
     def replan(self, hosts: str) -> None:
         """Each station learns of it at its next start."""
         self.config = replace(self.config, hosts=self._hosts(hosts))

@@ -18,6 +18,7 @@ from tests.induct.fakes import DiskFate, Point
 )
 def test_a_site_of_any_size_works_and_is_told_what_it_lacks(inducts: int, protection: Protection) -> None:
     site = FakeSite(inducts)
+    site.run(0.75 * (inducts < 3))  # so long does a small site listen for a newer plan
     health = site.get(HOME, "health")
     assert (health.ready, health.protection, bool(health.detail)) == (True, protection, inducts < 5)
     assert site.submit("p") is StatusCode.SAVED

@@ -129,7 +129,7 @@ class TestStream:
         site = FakeSite(robots=0, retention_s=20.0)
         site.submit("p")
         site.ask(HOME, "cancel", "p")
-        site.nodes[HOME].plan_confirmation = Mock(confirmed=False)
+        site.nodes[HOME].plan_confirmation = Mock(confirmed=False, step=lambda now: math.inf)
         site.run(60)
         site.nodes[HOME].plan_confirmation.confirmed = True
         assert streamed(site) == ["p"]
@@ -160,6 +160,7 @@ class TestStream:
     @pytest.mark.parametrize(("verb", "arguments"), [("outcomes", (0, 9)), ("page", (Query(),))])
     def test_a_reader_shows_a_lone_station_that_its_wire_works(self, verb: str, arguments: tuple) -> None:
         site = FakeSite(inducts=1, robots=0, late=[EJECT, OTHER_EJECT])
+        site.confirm_plan(HOME)
         site.submit("p")
         for _ in range(80):
             site.get(HOME, verb, *arguments)
@@ -410,6 +411,7 @@ def test_a_read_does_not_make_a_station_ready_whose_mirror_has_a_full_disk() -> 
 @pytest.mark.parametrize(("robots", "outcome"), [(0, "no_robot"), (1, "unconfirmed")])
 def test_a_lone_station_ends_its_tasks_though_no_client_asks(robots: int, outcome: str) -> None:
     site = FakeSite(inducts=1, robots=robots, late=[EJECT, OTHER_EJECT])
+    site.confirm_plan(HOME)
     site.submit("p")
     site.run(site.config.no_robot_s + 600)
     assert site.outcome("p") == outcome

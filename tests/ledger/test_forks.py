@@ -141,6 +141,7 @@ def test_a_task_is_taken_back_once_though_this_side_has_pruned_later_numbers(wri
     for _ in range(3):
         site.restart(LEFT)
         site.run(10)
+    site.confirm_plan(LEFT)
     save(site, LEFT, "near")
     site.run(150)
     assert read(site, LEFT, "near") == "NOT_FOUND"

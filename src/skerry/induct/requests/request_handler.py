@@ -16,6 +16,7 @@ from itertools import islice
 from msgspec.structs import replace
 
 from skerry.induct.config import InductConfig
+from skerry.induct.membership.plan_confirmation import PlanConfirmation
 from skerry.induct.membership.station_retirement import LedgerCensus, Retirement
 from skerry.induct.pending_requests import PendingRequests, Steps
 from skerry.induct.requests.denials import Denials
@@ -62,6 +63,7 @@ class RequestHandler:
         drains: RobotDrains,
         readiness: Readiness,
         census: LedgerCensus,
+        plan_confirmation: PlanConfirmation,
         pending: PendingRequests,
         wake_up: Callable[[float], None],
     ) -> None:
@@ -75,6 +77,7 @@ class RequestHandler:
         self._drains = drains
         self._readiness = readiness
         self._census = census
+        self._plan_confirmation = plan_confirmation
         self._pending = pending
         self._wake_up = wake_up
         self.stamps = Stamps(wire.incarnation, context.recorder, lambda: wire.now)
@@ -317,6 +320,7 @@ class RequestHandler:
             return
         self._wake_up(now)
         self._ledgers.confirm_plan()
+        self._plan_confirmation.confirm()
         self._context.recorder.event("plan_confirmed", version=version)
         reply(TaskResponse(StatusCode.OK))
 

@@ -72,8 +72,6 @@ async def confirm_plan(backend: GivenBackend, version: int) -> Done:
     While the station answers no other request, this one has to come from its own machine.
     """
     answer = await backend.runner.ask(partial(backend.station.requests.confirm_plan, version))
-    if answer.code is StatusCode.OK:
-        backend.station.plan_confirmation.confirm()
     return _done(answer, "the plan is confirmed")
 
 
