@@ -106,6 +106,7 @@ class TestOldDisks:
     ) -> None:
         site = site_of(size, room_for=grown)
         site.back_up()
+        site.plan.version = site.plan.hosts_since = 1  # as every plan that adds a station has it
         grow(site, grown - size)
         assert (site.submit("p"), site.ask(HOME, "cancel", "p").code) == (201, 200)
         for station in site.inducts[size:]:
