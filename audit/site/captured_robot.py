@@ -66,7 +66,6 @@ class CapturedRobot:
     def __init__(self, site: Site, name: str) -> None:
         self.site, self.name, self._me = site, name, id_of(name)
         self.heard: list[tuple[str, list[Any]]] = []  # from the stations
-        self.incarnations: dict[str, int] = {}
         self.aboard: Label | None = None
         self.lifts_at: str | None = None  # it agrees to transfers only at this station
         self._begun: dict[bytes, float] = {}  # by the hold
@@ -126,10 +125,8 @@ class CapturedRobot:
         label = self.aboard
         self._transfer(station, lambda: self.arrive(station, label))
 
-    def arrive(self, station: str, label: Label | None, token: str = "", *, is_sure: bool = False) -> None:
-        """If it `is_sure`, it says that the parcel was aboard after this start of the station."""
-        outlasted = self.incarnations.get(station, 0) * is_sure
-        self.say(station, ARRIVED, label, token, outlasted, self._visits.get(station, 0))
+    def arrive(self, station: str, label: Label | None, token: str = "") -> None:
+        self.say(station, ARRIVED, label, token, self._visits.get(station, 0))
 
     def _transfer(self, station: str, speak: Callable[[], None]) -> None:
         before, end = self.aboard, self.site.now() + 40
@@ -172,14 +169,13 @@ class CapturedRobot:
                     self._on_packet(datagram)
 
     def _on_packet(self, datagram: bytes) -> None:
-        sender, addressee, _, kind, incarnation, ticket, _ = _HEADER.unpack_from(datagram)
+        sender, addressee, _, kind, _, ticket, _ = _HEADER.unpack_from(datagram)
         if addressee != self._me or (station := self._stations.get(sender)) is None:
             return
         if kind == _CHALLENGE:
             self._tickets[station] = ticket
         elif kind == _MESSAGE:
             message = msgpack.decode(datagram[_HEADER.size : -_TAG_BYTES])
-            self.incarnations[station] = incarnation
             self.heard.append((station, message))
             if message[0] == HOLD:
                 self._visits[station] = message[2]

@@ -162,29 +162,40 @@ class TestCrashInTheActOfTaking:
         setup = Setup("s", 1, "a", "sim", 3, ["E........S"], scenario={"fleet": {"speed_m_s": [1, 2]}}, t=0)
         return carried(setup, seen, *crashed(EJECT, 30, 35), given_up("unconfirmed"), *events)
 
-    @pytest.mark.parametrize("drops", [(), (Drop("a", 0, EJECT, t=28.1),)])
-    def test_is_an_excuse_only_if_the_carrier_could_not_speak_either(self, drops: tuple[Drop, ...]) -> None:
-        assert not self.story(*drops, self.CARRIER_DIES)
-        assert self.story(*drops) == UNCONFIRMED
-        assert self.story(*drops, Down(0, "crash", t=40)) == UNCONFIRMED
-        assert self.story(*drops, Down(1, "crash", t=30.5)) == UNCONFIRMED
+    def dropped(self, *events: Event) -> Broken:
+        return self.story(Drop("a", 0, EJECT, t=28.1), *events)
+
+    def test_is_an_excuse_after_a_drop_only_if_the_carrier_could_not_speak_either(self) -> None:
+        assert not self.dropped(self.CARRIER_DIES)
+        assert self.dropped() == UNCONFIRMED
+        assert self.dropped(Down(0, "crash", t=40)) == UNCONFIRMED
+        assert self.dropped(Down(1, "crash", t=30.5)) == UNCONFIRMED
+
+    def test_and_without_one_only_if_the_carrier_has_since_stopped_or_used_the_reject_lane(self) -> None:
+        """Only its own word could then show that the chute has not had the parcel."""
+        assert not self.story(self.CARRIER_DIES)
+        assert not self.story(Down(0, "crash", t=40))
+        assert not self.story(Drop("a", 0, None, t=300))
+        assert self.story() == UNCONFIRMED
+        assert self.story(Down(1, "crash", t=30.5)) == UNCONFIRMED
+        assert self.story(Drop("a", 0, None, t=300), cell=7) == UNCONFIRMED
 
     def test_a_station_that_is_paused_just_after_its_start_has_not_had_its_moment_to_listen(self) -> None:
-        assert not self.story(*paused(EJECT, 36, 41), Down(0, "crash", t=41.9))
-        assert self.story(*paused(EJECT, 36, 41), Down(0, "crash", t=42.1)) == UNCONFIRMED
-        assert self.story(*paused(EJECT, 37.1, 41), Down(0, "crash", t=38)) == UNCONFIRMED
+        assert not self.dropped(*paused(EJECT, 36, 41), Down(0, "crash", t=41.9))
+        assert self.dropped(*paused(EJECT, 36, 41), Down(0, "crash", t=42.1)) == UNCONFIRMED
+        assert self.dropped(*paused(EJECT, 37.1, 41), Down(0, "crash", t=38)) == UNCONFIRMED
 
     def test_nor_has_one_that_crashes_again(self) -> None:
-        assert not self.story(*crashed(EJECT, 35.1, 50), Down(0, "crash", t=51.8))
-        assert self.story(*crashed(EJECT, 35.1, 50), Down(0, "crash", t=52.1)) == UNCONFIRMED
+        assert not self.dropped(*crashed(EJECT, 35.1, 50), Down(0, "crash", t=51.8))
+        assert self.dropped(*crashed(EJECT, 35.1, 50), Down(0, "crash", t=52.1)) == UNCONFIRMED
 
     @pytest.mark.parametrize("since", [30, 35, 36])
     def test_nor_has_one_in_whose_place_another_sites_machine_stands(self, since: float) -> None:
         misplaced = Fault(1, "other_site", [EJECT], t=since), FaultEnd(1, t=46)
         heard_by = 48 - max(since - 35, 0)
-        assert not self.story(*misplaced, Down(0, "crash", t=heard_by - 0.1))
-        assert self.story(*misplaced, Down(0, "crash", t=heard_by + 0.1)) == UNCONFIRMED
-        assert self.story(*misplaced) == UNCONFIRMED
+        assert not self.dropped(*misplaced, Down(0, "crash", t=heard_by - 0.1))
+        assert self.dropped(*misplaced, Down(0, "crash", t=heard_by + 0.1)) == UNCONFIRMED
+        assert self.dropped(*misplaced) == UNCONFIRMED
 
     def test_the_carrier_must_have_been_there_before_the_crash(self) -> None:
         assert self.story(seen_at=31.9) == UNCONFIRMED

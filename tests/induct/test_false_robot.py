@@ -10,7 +10,6 @@ from skerry.net import dock as said
 from skerry.net.wire.messages import Receipt
 from tests.induct.fake_site import EJECT, FIRST, HOME, FakeSite
 from tests.induct.fakes import Point, PowerCut
-from tests.known_issues import expect, known_issue
 
 THIEF, HONEST = 0, 1
 
@@ -47,7 +46,7 @@ class Site(FakeSite):
 
     def arrive(self, token: str = "") -> None:
         for _ in range(30):
-            self.say(EJECT, said.Arrived(self.label, token, 0, self.visit))
+            self.say(EJECT, said.Arrived(self.label, token, self.visit))
 
     def take_the_vehicles_word(self) -> None:
         self.hardware[EJECT].take = lambda task, robot: True
@@ -198,7 +197,7 @@ def test_its_claim_to_hold_another_robots_parcel_is_no_proof_against_an_unloadin
     site = with_the_honest_robot_at_a_chute_that_crashes_in_the_act()
     site.hardware[EJECT].busy_until = 0
     site.run(3)
-    site.say(EJECT, said.Arrived(site.label, "", site.nodes[EJECT]._dock.incarnation, 0), 1)
+    site.say(EJECT, said.Arrived(site.label, ""), 1)
     site.run(3)
     if witness == "comes back":
         site.resume(HONEST)
@@ -233,8 +232,9 @@ def test_the_answer_to_its_report_does_not_pass_for_that_to_the_station_s_receip
     assert (site.delivered, site.outcome("p")) == (["p"], "delivered")
 
 
-@known_issue(341, "a false report of a rejection is believed if the eject station crashed in the act")
-def test_its_word_does_not_make_a_parcel_lost_that_the_chute_took_as_it_crashed() -> None:
+@pytest.mark.parametrize("lie", ["it has rejected the parcel", "it still has the parcel"])
+def test_its_word_does_not_make_a_parcel_lost_that_the_chute_took_as_it_crashed(lie: str) -> None:
+    """Bug 341."""
     site = with_a_parcel_that_the_chute_refuses()
 
     def fate(point: Point) -> float:
@@ -244,7 +244,12 @@ def test_its_word_does_not_make_a_parcel_lost_that_the_chute_took_as_it_crashed(
 
     site.fate, site.hardware[EJECT].busy_until = fate, 0
     while not site.delivered:
-        site.say(EJECT, said.Arrived(site.label, site.token, 0, site.visit))
-    site.say(HOME, said.Rejected(site.label), 3)
+        site.say(EJECT, said.Arrived(site.label, site.token, site.visit))
+    if lie == "it has rejected the parcel":
+        site.say(HOME, said.Rejected(site.label), 3)
+    else:
+        site.hardware[EJECT].busy_until = math.inf
+        site.run(3)
+        site.say(EJECT, said.Arrived(site.label, site.token, site.visit), 3)
     site.run(400)
-    expect(site.outcome("p") in ("delivered", "unconfirmed"), site.outcome("p"))
+    assert site.outcome("p") == "unconfirmed"

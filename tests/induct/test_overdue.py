@@ -363,8 +363,8 @@ def test_nor_is_one_whose_brief_returns_are_on_a_lossy_wire() -> None:
     assert site.outcome("p") == "waiting"
 
 
-def test_a_carrier_seen_with_its_parcel_accounts_for_the_eject_stations_earlier_incarnations() -> None:
-    """Found by the fuzzer: a cleared incarnation crashed, the next saw the parcel, yet it was unconfirmed."""
+def test_a_carriers_word_does_not_account_for_the_eject_stations_earlier_incarnations() -> None:
+    """A permitted incarnation crashed, and only the robot told the next that it still had the parcel."""
     site = loaded()
     site.hardware[EJECT].busy_until = 60
     site.run(15)
@@ -373,8 +373,8 @@ def test_a_carrier_seen_with_its_parcel_accounts_for_the_eject_stations_earlier_
     site.crash(0)
     site.run(5)
     site.restart(EJECT)
-    site.run(290)
-    assert site.outcome("p") == "carrier_lost"
+    site.run(350)
+    assert site.outcome("p") == "unconfirmed"
 
 
 def test_the_only_witness_of_a_delivery_stays_until_the_eject_station_has_its_word() -> None:

@@ -467,9 +467,6 @@ def delivered_by_its_carriers_word(*unaware: NodeId) -> FakeSite:
     """The eject station lost its wire as it took the parcel, and still has the receipt."""
     site = FakeSite(inducts=6)
     site.submit("p")
-    site.run(
-        60, until=lambda: site.hardware[EJECT].commits and site.vehicles[0].cell == site.floor.cell_of(EJECT)
-    )
     site.fate = lambda point: (
         math.inf if site.delivered and (point.node, point.what) == (EJECT, "wire") else 0.0
     )

@@ -69,8 +69,8 @@ def test_it_waits_longer_for_a_station_that_may_have_been_cleared_to_unload_it()
 
 
 @pytest.mark.parametrize("restarts", [False, True])
-def test_it_vouches_for_the_reject_lane_if_the_station_is_back_just_too_late(restarts: bool) -> None:
-    """Found by the fuzzer: the ledger's own wait had been put off, so the parcel ended `unconfirmed`."""
+def test_its_word_for_the_reject_lane_is_heard_but_proves_nothing(restarts: bool) -> None:
+    """Bug 341. The eject station crashed with a permit, and is back just after the robot gave up."""
     site = FakeSite(trip_m=60)
     with patch.object(FakeHardware, "take", side_effect=PowerCut("kept", for_s=math.inf)):
         site.submit("p")
@@ -82,11 +82,11 @@ def test_it_vouches_for_the_reject_lane_if_the_station_is_back_just_too_late(res
     site.run(4)
     site.start(EJECT)
     site.run(300)
-    assert (site.outcome("p"), site.counts["rejection_from_robot"] > 0) == ("carrier_lost", True)
+    assert (site.outcome("p"), site.counts["rejection_from_robot"] > 0) == ("unconfirmed", True)
 
 
-def test_its_word_counts_even_if_it_is_given_at_a_retired_station() -> None:
-    """Found by the fuzzer: replicas ignored all that came from there, so the parcel ended `unconfirmed`."""
+def test_its_word_reaches_the_ledger_even_if_it_is_given_at_a_retired_station() -> None:
+    """Found by the fuzzer: replicas ignored all that came from there."""
     site = FakeSite(4, trip_m=60)
     with patch.object(FakeHardware, "take", side_effect=PowerCut("kept", for_s=math.inf)):
         site.submit("p")
@@ -100,7 +100,8 @@ def test_its_word_counts_even_if_it_is_given_at_a_retired_station() -> None:
     site.run(4)
     site.start(EJECT)
     site.run(300)
-    assert (site.get(FIRST, "health").phase, site.outcome("p")) == ("retired", "carrier_lost")
+    [row] = site.nodes[HOME]._own.ledger.committed.values()
+    assert (site.get(FIRST, "health").phase, row.rejected) == ("retired", True)
 
 
 def test_so_does_its_word_for_a_drop_and_it_hears_there_that_this_is_committed() -> None:
@@ -160,9 +161,9 @@ def outwaited_witness(*, unloaded: bool, late: tuple[int, ...] = ()) -> FakeSite
     return site
 
 
-@pytest.mark.parametrize(("unloaded", "outcome"), [(True, "delivered"), (False, "carrier_lost")])
+@pytest.mark.parametrize(("unloaded", "outcome"), [(True, "delivered"), (False, "unconfirmed")])
 @pytest.mark.parametrize("late", [(), (OTHER_EJECT,)])
-def test_it_takes_its_word_to_a_dock_before_it_goes_to_a_charger(
+def test_it_takes_its_word_for_a_drop_to_a_dock_before_it_goes_to_a_charger(
     unloaded: bool, outcome: str, late: tuple[int, ...]
 ) -> None:
     """Found by the fuzzer: it queued at a charger for minutes, and the parcel ended `unconfirmed`."""

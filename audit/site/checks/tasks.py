@@ -237,8 +237,9 @@ def check_reasons(judge: Judge, task: Task) -> None:
     gone = away_s >= give_up_s or judge.was_removed(task.eject)
     if reason == "unconfirmed":
         lost = any(one["node"] == task.eject and since < one["t"] < t for one in judge.lost_disks())
-        both = judge.out(task.eject, since, t, ["dead"]) and any(
-            judge.out(p["robot"], since, t) for p in task.picks
+        rejected = any(lift["at"] == "reject" and lift["t"] < t for lift in task.lifts)  # by its word alone
+        both = judge.out(task.eject, since, t, ["dead"]) and (
+            rejected or any(judge.out(p["robot"], since, t) for p in task.picks)
         )
         out_s = judge.out(task.eject, since, t)
         text = f"unconfirmed, though {task.eject} kept its disk and was out for {out_s:.0f} s"

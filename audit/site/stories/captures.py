@@ -88,7 +88,7 @@ def _tell_lies(stage: Stage, robot: CapturedRobot, tokens: dict[str, str], over:
             [dock.REJECTED, label],
             [dock.ASK_OUTCOME, label, yes_or_no],
             [dock.ASK_TOKEN, label["task"]],
-            [dock.ARRIVED, label, token, 0, 0, dice.randbytes(dice.randrange(30)), False, 1.0, yes_or_no],
+            [dock.ARRIVED, label, token, 0, dice.randbytes(dice.randrange(30)), False, 1.0, yes_or_no],
             [dock.READY, 3.0, b"", False, dice.randbytes(dice.randrange(30)), 1],
             [dock.LEAVING],
         ]
@@ -98,7 +98,7 @@ def _tell_lies(stage: Stage, robot: CapturedRobot, tokens: dict[str, str], over:
         for _ in range(3):
             robot.say(station, *message)
             if station.startswith("eject"):
-                robot.arrive(station, label, token, is_sure=dice.random() < 0.5)
+                robot.arrive(station, label, token)
             time.sleep(0.01)
 
 
@@ -154,9 +154,10 @@ def _fill_the_store(robot: CapturedRobot, eject: str) -> None:
         label, since = label_of(f"none-{number}", "induct-0", eject), len(robot.heard)
         for attempt in range(1000):
             if attempt % 50 == 0:
-                robot.arrive(eject, label, is_sure=True)
+                robot.arrive(eject, label)
             time.sleep(0.001)
             if any(heard[:2] == [dock.HOLD, label["task"]] for _, heard in robot.heard[since:]):
+                robot.arrive(eject, label)  # once it has echoed the visit, a permit is asked for
                 break
 
 

@@ -16,8 +16,8 @@ from math import inf
 from msgspec import DecodeError, Struct, msgpack
 from msgspec.structs import replace
 
-from skerry.model.ledger_rows import UnloadPermits, join_permits
-from skerry.model.node_names import NOBODY, NodeId
+from skerry.model.ledger_rows import UnloadPermits
+from skerry.model.node_names import NodeId
 from skerry.model.ports import DISK_NEW, Disk, DiskError, Label, Recorder
 from skerry.net.backoff import Backoff
 
@@ -27,9 +27,7 @@ _UNDECIDED_KEPT_S = 3600.0  # longer than a ledger waits for a carrier, even thr
 _FIRST_RETRY_S = 0.15
 _LAST_RETRY_S = 5.0
 _WRITE_VOUCH_AGAIN_S = 0.5
-_INCARNATIONS_KEY = "lives"
-_INCARNATIONS_KEPT = 8
-_EVERY_REQUEST = 1 << 62
+_INCARNATIONS_KEPT = 12  # more than a row lists, since a request may never have reached the ledger
 
 
 class ReceiptEntry(Struct, frozen=True, array_like=True):
@@ -39,19 +37,11 @@ class ReceiptEntry(Struct, frozen=True, array_like=True):
     committed: bool = False  # in the ledger
     void: bool = False
     unused: UnloadPermits = ()
-    outlasted: tuple[int, ...] = ()  # incarnations that had ended when the parcel was seen on a robot
-    seen_on: NodeId = NOBODY  # that robot, by its own word
     taken_at: float = 0.0  # Unix time; 0 for a robot's report
 
     def is_taken_for(self, robot: NodeId) -> bool:
         """Whether this robot has nothing left to unload. Another robot's report is no proof of that."""
         return self.taken_from is not None and (self.taken_from == robot or not self.reported_by_robot)
-
-    def accounted(self, carrier: NodeId) -> UnloadPermits:
-        """The unused permits. Any robot can claim to hold a parcel, so only its carrier counts."""
-        if carrier != NOBODY and self.seen_on not in (NOBODY, carrier):
-            return self.unused
-        return (*self.unused, *((incarnation, _EVERY_REQUEST) for incarnation in self.outlasted))
 
 
 @dataclass(slots=True)
@@ -69,8 +59,6 @@ class ReceiptStore:
         self._recorder = recorder
         self.retention_s = retention_s
         self._incarnation = incarnation
-        self._earlier_incarnations: tuple[int, ...] = ()
-        self._recorded = False
         self.disk_is_new = False
         self._write_vouch_at = -inf
         self._unwritten: dict[str, bytes | None] = {}
@@ -103,14 +91,6 @@ class ReceiptStore:
             if robot not in robots:
                 self._forget_report(label, now)
 
-    def record_incarnation(self) -> None:
-        """Called before it asks for a permit, so that later incarnations can account for this one."""
-        if not self._recorded:
-            self._recorded = True
-            incarnations = (*self._earlier_incarnations, self._incarnation)[-_INCARNATIONS_KEPT:]
-            self._unwritten[_INCARNATIONS_KEY] = msgpack.encode(incarnations)
-            self._write()
-
     def on_vouched(self) -> None:
         if self.disk_is_new:
             self.disk_is_new = False
@@ -137,11 +117,11 @@ class ReceiptStore:
         self._put(replace(self[label], void=True), now)
         self._write()
 
-    def leave_unused(self, label: Label, number: int, now: float, *, seen_on: NodeId = NOBODY) -> None:
+    def leave_unused(self, label: Label, number: int, now: float) -> None:
         if (entry := self[label]).taken_from is None or entry.reported_by_robot:
-            unused = join_permits(entry.unused, ((self._incarnation, number),))
-            if seen_on != NOBODY:
-                entry = replace(entry, outlasted=self._earlier_incarnations, seen_on=seen_on)
+            latest = dict(entry.unused)
+            latest[self._incarnation] = max(number, latest.get(self._incarnation, 0))
+            unused = tuple(latest.items())[-_INCARNATIONS_KEPT:]
             self._put(replace(entry, unused=unused), now)
             self._write()
 
@@ -228,9 +208,7 @@ class ReceiptStore:
             return
         for key, value in stored.items():
             try:
-                if key == _INCARNATIONS_KEY:
-                    self._earlier_incarnations = msgpack.decode(value, type=tuple[int, ...])
-                elif key == DISK_NEW:
+                if key == DISK_NEW:
                     self.disk_is_new = True
                     self._recorder.event("disk_is_new")
                 else:

@@ -17,12 +17,14 @@ from collections.abc import Callable, Mapping
 
 from skerry.migration import from_0_1
 from skerry.migration.old_disk import OldDisk
+from skerry.migration.sightings_of_parcels import drop_sightings_of_parcels
 from skerry.model.node_names import NodeId
 
 STEPS: tuple[Callable[[OldDisk], None], ...] = (
     from_0_1.rows_that_named_no_carrier_first,
     from_0_1.belt_entries_without_serials,
     from_0_1.unsealed_ballots,
+    drop_sightings_of_parcels,
 )
 
 

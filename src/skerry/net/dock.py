@@ -68,7 +68,6 @@ class Grant(_Message, frozen=True, tag=5):
 class Arrived(_Message, frozen=True, tag=6):
     label: Label
     token: str  # empty if the robot has lost its disk; the ledger then goes by its name
-    outlasted: int = 0  # an incarnation of this station that began while the parcel was certainly aboard
     visit: int = 0  # echoed from the last `Hold`, to show that this message is recent
     status: bytes = b""  # as in `Ready`
     battery_low: bool = False  # if it waited much longer, it could no longer reach a charger

@@ -8,8 +8,7 @@ SILENT_S = 3.0
 """A station that has not answered for this long is taken to be down."""
 
 _FIRST_REPEAT_S = 0.1
-_SURE_AFTER = 2  # messages of its own, by when the vehicle has reported any earlier unloading
-_SURE_GAP_S = 0.4
+_ECHO_AGAIN_S = 0.4
 
 
 class DockSession:
@@ -22,8 +21,6 @@ class DockSession:
         self.turned_away = False
         self.makes_way = False  # the station has asked it to
         self.interrupted = False  # it has left the berth, and will come back to it
-        self._incarnation = 0  # the station's
-        self._sent = 0  # messages since the robot first heard that incarnation
         self.visit = 0  # the station's number for this session
         self.was_answered = False
         self._backoff = Backoff(_FIRST_REPEAT_S, REPEAT_S)
@@ -32,22 +29,9 @@ class DockSession:
         self._assumed_s = 0.0  # the part of that which it spent in the line, where it could hear nothing
         self.silent_in_turn_s = 0.0  # the part since it last got the berth
 
-    @property
-    def outlasted(self) -> int:
-        """The station's incarnation, once the parcel has certainly been aboard during it. Otherwise 0."""
-        return self._incarnation if self._sent >= _SURE_AFTER - 1 else 0
-
-    def held_by(self, incarnation: int, now: float) -> None:
-        self.answered()
-        if incarnation != self._incarnation:
-            self._incarnation, self._sent, self.due = incarnation, 0, now + _SURE_GAP_S
-
     def spoke(self, now: float) -> None:
         """The first repeats come quickly, as a lost greeting would leave the dock idle."""
-        self._sent += 1
         gap_s = self._backoff.count_try()
-        if self._incarnation and self._sent < _SURE_AFTER:
-            gap_s = _SURE_GAP_S
         self.due = now + gap_s
         self.silent_s += gap_s
         self.silent_in_turn_s += gap_s
@@ -64,9 +48,12 @@ class DockSession:
             self.silent_in_turn_s -= early_s
             self._backoff.reset()
 
-    def begin_visit(self, visit: int) -> bool:
-        """Takes the station's number for this session. True if it is a new one."""
+    def on_hold(self, visit: int, now: float) -> bool:
+        """Takes the station's number for this session. True if it is new, and so has to be echoed."""
+        self.answered()
         is_new, self.visit = visit != self.visit, visit
+        if is_new:
+            self.due = min(self.due, now + _ECHO_AGAIN_S)
         return is_new
 
     def interrupt(self) -> None:

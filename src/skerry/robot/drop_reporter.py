@@ -2,7 +2,8 @@
 
 An eject station can't take a parcel and write that down in one step. So a robot stays there until the
 station has stored the receipt, and repeats its report at every dock until the ledger has committed it.
-If it has to leave with a report that nobody has acknowledged, it takes that to a dock before anything else.
+If it has to leave before that, it takes the report to a dock before anything else. A rejection gets no such
+trip, since no outcome depends on it.
 """
 
 from math import inf
@@ -46,8 +47,7 @@ class DropReporter:
     def on_vehicle(self, before: VehicleState | None, state: VehicleState, now: float) -> None:
         if state.rejected and not (before and before.rejected == state.rejected):
             self._uncommitted_reject = state.rejected
-            self._begin_trip(state.rejected, state, now)
-        elif before is None and self._store.drops:
+        if before is None and self._store.drops:
             self._begin_trip(self._store.drops[-1], state, now)
         # A vehicle that no longer knows what it carries may still have the parcel.
         gone = before.deck if before and state.deck not in (before.deck, UNKNOWN_PARCEL) else None

@@ -21,7 +21,7 @@ class Purpose(Enum):
     ASK_OUTCOME = auto()  # a chute keeps it waiting, so it asks an induct station (`outcome_trip.py`)
     DELIVER = auto()  # it has a parcel, and can unload it
     AWAIT_RECEIPT = auto()  # it has been unloaded, and the eject station has yet to store that
-    REPORT = auto()  # it is the only witness of what became of a parcel (`report_trip.py`)
+    REPORT = auto()  # it is the only witness of a drop (`report_trip.py`)
     CHARGE = auto()  # its bidder has chosen a charger
     STAND_CLEAR = auto()  # its vehicle can't lift
     PARK = auto()  # it is drained, and waits where it can hear that it is wanted again

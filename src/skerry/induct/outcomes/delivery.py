@@ -243,7 +243,7 @@ class Delivery:
     def _commit_rejection(
         self, report: RejectReport, acknowledge: Callable[[], None], row: Row | None
     ) -> Steps:
-        """A parcel in the reject lane proves that no incarnation of the eject station used its permit.
+        """The report decides no outcome, but shows that no word of a drop is to be waited for.
 
         A replica behind a split may yet commit a permit, or the carrier's name, that no other has seen. So
         the report is kept though the row lists no permit, and is not acknowledged while it has neither.

@@ -20,8 +20,8 @@ The *carrier* is the robot that has the parcel. The parcel's state is in its row
 
 The void is committed first, so no unload permit is granted after it, and all earlier ones show in the row.
 Only then is the eject station asked. Its `Voided` speaks for its present incarnation. An earlier incarnation
-may have used its permit and lost the receipt, unless it recorded the permit as unused, or the carrier says
-that it used the reject lane.
+may have used its permit and lost the receipt, unless it recorded the permit as unused. The carrier may be in
+false hands, so its word that it kept or rejected the parcel does not make that task `carrier_lost`.
 
 Waiting counts against a parcel only while the ledger can commit. While a parcel is late or an eject station
 is silent, the sequencer tests that every second, and after a failed test all its waits begin anew. So that
@@ -162,7 +162,7 @@ class OverdueTracker:
                     timer.void_from = max(timer.void_from, self._timer(self._detour_s(row), now).late_at)
         self._open[task] = None
         if self._is_void(task):
-            self._send(row.eject, Void(self._label(row), row.carrier))
+            self._send(row.eject, Void(self._label(row)))
 
     def step(self, now: float, halted: bool) -> float:
         if self._eject_prober:
@@ -263,14 +263,12 @@ class OverdueTracker:
         row = self._ledger.rows.get(voided.label.task)
         if not (row and row.open and row.eject == eject and self._is_void(row.task)):
             return
-        unused = dict(voided.unused)
-        others = [(other, number) for other, number in row.permits if other != incarnation]
-        unaccounted = any(unused.get(other, 0) < number for other, number in others)
+        unused = (*voided.unused, *(permit for permit in row.permits if permit[0] == incarnation))
         if voided.in_doubt:
             self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_unloading")
-        elif (unaccounted or len(row.permits) >= ledger_rows.INCARNATIONS_MAX) and not row.rejected:
-            if timer := self._timers.get(row.task):
-                # A carrier that gave up just before this incarnation began is still on its way to a dock.
+        elif row.may_have_used_a_permit(unused):
+            if (timer := self._timers.get(row.task)) and not row.rejected:
+                # A carrier that left just before this incarnation began is taking its report to a dock.
                 # If it is not heard there it has to drive back, and an emergency stop may hold it up.
                 timer.on_answer(incarnation, now)
                 timer.ignored_s = 0.0
@@ -388,7 +386,7 @@ class OverdueTracker:
             self._send(eject, Inquiry(self._ledger.owner, tuple(some), tuple(some.values())))
         for row in late:
             if self._is_void(row.task):
-                self._send(eject, Void(self._label(row), row.carrier))
+                self._send(eject, Void(self._label(row)))
 
     def _send(self, eject: NodeId, question: Inquiry | Void) -> None:
         self._wire.send(eject, question)

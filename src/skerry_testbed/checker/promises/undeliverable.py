@@ -8,7 +8,8 @@ How long a station has to wait is what the run's `Start` says that it was config
     no_robot         it has waited for `no_robot_s`, in which no robot fetched anything from its belt,
                      its ledger worked, no e-stop held the fleet, and no robot was seen to be free for it
     carried          something held it up for longer than its station had to wait, or than its battery lasted
-    unconfirmed      its eject station is gone, or lost what it knew, or died together with the carrier;
+    unconfirmed      its eject station is gone, or lost what it knew, or died as it took the parcel, and
+                     the carrier then stopped or used the reject lane;
                      or its vehicle agreed to a transfer, and a fault kept it from telling the result
 
 A ledger that can't commit is no excuse by itself: its parcels have to wait.
@@ -156,7 +157,7 @@ class UndeliverableCauses:
         return any(
             crash.disk != "kept"
             or any(disk.start <= crash.start for disk in failing)
-            or (self._unloading(handover.robot, crash.start) and self._unheard(handover.robot, crash))
+            or (self._unloading(handover.robot, crash.start) and self._no_witness(handover.robot, crash))
             for crash in outages
             if crash.kind == "crash" and crash.start >= start
         )
@@ -317,13 +318,17 @@ class UndeliverableCauses:
         robots, cells, _ = before[-1].arrays()
         return bool((steps[cells[robots == carrier]] <= reach).any())
 
-    def _unheard(self, carrier: NodeId, crash: Outage) -> bool:
-        """A carrier that lives is evidence: it vouches for the drop, or it still has the parcel."""
-        heard_by = crash.end + _MOMENT_S
-        absences = (o.span for o in self._outages.of(self._submit.eject) if o.kind in (*STOPS, "other_site"))
-        for since, until in union(absences):
-            if crash.end < until and since < heard_by:  # the rest of its moment to listen is still to come
-                heard_by += until - max(since, crash.end)
+    def _no_witness(self, carrier: NodeId, crash: Outage) -> bool:
+        """A carrier that lives vouches for a drop, or makes it. Its word that it made none proves nothing."""
+        if (delivery := self._parcel.delivery) and delivery.t <= self._by:
+            heard_by, outages = crash.end + _MOMENT_S, self._outages.of(self._submit.eject)
+            for since, until in union(o.span for o in outages if o.kind in (*STOPS, "other_site")):
+                if crash.end < until and since < heard_by:  # the rest of its moment to listen is to come
+                    heard_by += until - max(since, crash.end)
+        elif any(drop.t <= self._by for drop in self._parcel.drops):
+            return True
+        else:
+            heard_by = self._by
         stops = self._outages.during(carrier, crash.start - _MOMENT_S, min(heard_by, self._by))
         return any(stop.kind in (*STOPS, "flat") for stop in stops)
 
