@@ -500,8 +500,8 @@ def test_nobody_counts_on_a_stalled_robot_which_keeps_its_goal_and_bids_again_on
     assert rig.agreed() == {"a": 0}
 
 
-@known_issue(587, "a robot that is alone in an emergency stop counts as about to arrive for ever")
 def test_nobody_counts_on_a_robot_that_has_long_been_the_only_one_halted() -> None:
+    """Bug 587."""
     rig = hall(2, 190, halted=False)
     rig.offer("a")
     rig.run(1)
@@ -509,7 +509,23 @@ def test_nobody_counts_on_a_robot_that_has_long_been_the_only_one_halted() -> No
     rig.run(200)
     station = rig.members[INDUCT]
     line = station.participant._adverts.line(INDUCT, station.participant._gossip.clock.at(station.now))
-    expect(all(to_go_s > 60 for to_go_s, robot in line if robot == 0), line)
+    assert all(to_go_s > 60 for to_go_s, robot in line if robot == 0)
+
+
+def test_a_fleet_that_stays_halted_changes_no_view_as_its_intents_expire_and_then_drives_on() -> None:
+    rig = hall(20, 40, 60)
+    rig.offer("a", "b")
+    rig.run(20)
+    views, changes, adverts = rig.agreed(), rig.view_changes, rig.members[INDUCT].participant._adverts
+    assert {0, 1} <= adverts.inbound(INDUCT).keys()
+    rig.run(100)
+    assert (rig.agreed(), rig.view_changes, list(adverts.inbound(INDUCT))) == (views, changes, [])
+    rig.offer("c")
+    rig.run(5)
+    assert rig.agreed().keys() == {"a", "b", "c"}
+    rig.place(0, 20, halted=False)
+    rig.run(1)
+    assert 0 in adverts.inbound(INDUCT)
 
 
 def test_a_stalled_robot_leaves_a_goal_that_has_nothing_to_fetch_and_claims_nothing() -> None:

@@ -260,17 +260,47 @@ def test_its_check_meets_every_drain_on_a_disk_that_was_kept(stations):
     assert shared == min(stations, LOST_DISKS_BORNE + 1)
 
 
-@pytest.mark.parametrize(
+CHANGES = pytest.mark.parametrize(
     ("request_", "arguments"), [("cancel", ()), ("prioritise", (5,)), ("redirect", (EJECT + 1,))]
 )
-def test_a_503_during_a_loading_does_not_blame_the_replicas(monkeypatch, request_, arguments):
-    """Bug 449."""
+
+
+@CHANGES
+@pytest.mark.parametrize("vehicle", ["answers", "falls silent"])
+def test_a_change_during_a_lift_is_refused_at_once(monkeypatch, request_, arguments, vehicle):
+    """A lift takes longer than a request may, and after a 503 a client can't trust the 409 that follows."""
     site = Site(monkeypatch, robots=1)
-    site.once(HOME, "Begun", lambda site: site.silence(inf))
+    site.once(HOME, "Begun", lambda site: vehicle == "answers" or site.silence(10))
+    site.submit("P")
+    site.run(10, until=lambda: site.when is None)
+    asked_at, answer = site.now, site.ask(HOME, request_, "P", *arguments)
+    assert (answer.code, answer.status.picked_up_at) == (StatusCode.CONFLICT, None)
+    assert site.now < asked_at + 0.5 and "being loaded" in answer.detail
+    site.restart(HOME)
+    site.run(1)
+    assert site.ask(HOME, request_, "P", *arguments).code is StatusCode.CONFLICT
+    assert (site.follow("P"), site.status("P").task_request.eject) == (["delivered"], EJECT)
+
+
+@CHANGES
+def test_a_change_waits_while_the_loading_can_be_called_off(monkeypatch, request_, arguments):
+    """Bug 449. The 503 does not blame the replicas."""
+    site = Site(monkeypatch, robots=1, answer_s=0.5)
+    site.once(HOME, "Held", lambda site: site.kill(0, for_s=inf))
     site.submit("P")
     site.run(10, until=lambda: site.when is None)
     answer = site.ask(HOME, request_, "P", *arguments)
     assert (answer.code, "being loaded" in answer.detail) == (StatusCode.UNAVAILABLE, True)
+    site.run(2)
+    assert site.ask(HOME, request_, "P", *arguments).code is StatusCode.OK
+
+
+@CHANGES
+def test_a_station_that_is_cut_off_during_a_lift_blames_the_replicas(monkeypatch, request_, arguments):
+    site = Site(monkeypatch, robots=1)
+    site.once(HOME, "Begun", lambda site: site.silence(inf))
+    site.submit("P")
+    site.run(10, until=lambda: site.when is None)
     site.cut.update(set(site.inducts) - {HOME})
     site.run(10)
     assert "too few replicas" in site.ask(HOME, request_, "P", *arguments).detail
@@ -504,7 +534,7 @@ def test_a_station_whose_disk_lacks_a_drain_does_not_load_that_robot(monkeypatch
 
 
 @pytest.mark.parametrize(("inducts", "down"), [(4, [1]), (6, [1, 2]), (16, [1, 2, *range(6, 16)])])
-def test_catching_up_with_drains_takes_only_the_stations_that_a_commit_takes(monkeypatch, inducts, down):
+def test_after_a_start_it_saves_with_a_commit_quorum_and_loads_with_a_read(monkeypatch, inducts, down):
     site = Site(monkeypatch, inducts=inducts, late=[0, 1])
     site.run(1)
     assert site.ask(FIRST, "drain_robot", 0, True).code is StatusCode.OK
@@ -515,6 +545,10 @@ def test_catching_up_with_drains_takes_only_the_stations_that_a_commit_takes(mon
     site.run(5)
     assert site.submit("P") is StatusCode.SAVED
     site.start(1)
+    for number in down[inducts - read_size(inducts) :]:
+        site.run(5)
+        assert not site.vehicles[1].lifted
+        site.start(HOME + number)
     assert site.follow("P") == ["delivered"]
 
 
@@ -643,8 +677,8 @@ def test_a_vehicle_whose_disk_is_slow_confirms_with_no_further_sync(sync_s):
     assert (rig.vehicle.confirms(hold), rig.now) == (True, asked_at)
 
 
-@known_issue(574, "the station hears of drains only from its own ledger's replicas")
 def test_a_station_on_a_new_disk_loads_no_robot_whose_drain_its_mirrors_have_missed(monkeypatch):
+    """Bug 574. It hears of the drain only as the others come back, and their first tries are lost."""
     site = Site(monkeypatch, inducts=8, hosts="abcabcab", late=[0, 1])
     assert site.submit("P") is StatusCode.SAVED
     replicas = site.nodes[HOME]._own.ledger.generation.replicas
@@ -658,7 +692,14 @@ def test_a_station_on_a_new_disk_loads_no_robot_whose_drain_its_mirrors_have_mis
     for node in (*replicas[1:], 0):
         site.start(node)
     site.run(30)
-    expect(not site.vehicles[0].lifted, "the drained robot has lifted the parcel")
+    assert not site.vehicles[0].lifted and not site.auctioneers[HOME].ranks
+    assert site.submit("Q") is StatusCode.SAVED
+    with losing_service_states():
+        for station in others:
+            site.start(station)
+        site.run(10)
+    site.start(1)
+    assert (site.follow("P", "Q"), site.vehicles[0].lifted) == (["delivered"] * 2, set())
 
 
 @known_issue(611, "a later parcel overtakes one whose loading a slow dock link holds up")

@@ -127,7 +127,7 @@ class Client:
             after = page.next
 
     def cancel(self, barcode: str, induct: str, attempt: int = NEWEST) -> Task:
-        """If it returns, no robot will ever get the parcel. `Refused` with 409: it has left the belt."""
+        """If it returns, no robot will ever get the parcel. `Refused` with 409: its loading has begun."""
         return self._change(barcode, induct, attempt, "POST", "/cancel")
 
     def redirect(self, barcode: str, induct: str, eject: str, attempt: int = NEWEST) -> Task:

@@ -6,7 +6,7 @@ carrier, whatever a scan shows. `on_change` works out from the row and the scan 
     a parcel that is   becomes      when
     saved              held back    its row is committed, and a scan shows it (`_admit`)
     held back          on offer     it is open, its label is right, and its eject station is not withheld
-    on offer           held back    one of those three is no longer true, or a call-off is being committed
+    on offer           held back    one of those three is no longer true, or the whole queue `is_paused`
     on the belt        missing      a scan lacks it, after the belt has refused a loading (`scan_again`)
     missing            held back    a scan shows it again
     on the belt        diverted     an outcome is committed, such as a cancellation
@@ -56,6 +56,12 @@ class BeltQueue:
         self.parcels: dict[str, Parcel] = {}
         self.called_off: str | None = None
         """A task whose call-off is not yet committed. Meanwhile nothing is on offer."""
+        self.knows_drains = False
+        """Nor is anything until the station has learned which robots were drained before its start."""
+
+    @property
+    def is_paused(self) -> bool:
+        return self.called_off is not None or not self.knows_drains
 
     @property
     def has_offers(self) -> bool:
@@ -166,12 +172,15 @@ class BeltQueue:
             for task in self.parcels:  # or the robots would keep coming back for what they can't be given
                 self._hold_back(task, now)
 
-    def reopen_if_committed(self, now: float, *, halted: bool) -> None:
-        if self.called_off is None:
+    def resume_if_due(self, now: float, *, knows_drains: bool, halted: bool) -> None:
+        if not self.is_paused:
             return
-        row, committed = self._ledger.rows.get(self.called_off), self._ledger.committed.get(self.called_off)
-        if row is None or (committed and committed.call_offs >= row.call_offs):
-            self.called_off = None
+        self.knows_drains = knows_drains
+        if (task := self.called_off) is not None:
+            row, committed = self._ledger.rows.get(task), self._ledger.committed.get(task)
+            if row is None or (committed and committed.call_offs >= row.call_offs):
+                self.called_off = None
+        if not self.is_paused:
             self.review(now, in_halt=halted or self._auctioneer.fleet_halted(now))
 
     def _serial(self, task: str) -> int:
@@ -217,7 +226,7 @@ class BeltQueue:
             self._belt.admit(Label(task, self._context.me, row.eject))
             parcel.eject = row.eject
         in_transition = row.end.kind in GIVEN_UP_ON_THE_BELT or self._is_redirecting(row)
-        can_go = not (parcel.is_missing or parcel.has_waited_in_vain(self._config) or self.called_off)
+        can_go = not (parcel.is_missing or parcel.has_waited_in_vain(self._config) or self.is_paused)
         has_chute = row.eject not in self._withholding.ejects and self._context.floor.has(row.eject)
         if routed and can_go and has_chute:
             if parcel.offer is None or parcel.offer.level != row.level:

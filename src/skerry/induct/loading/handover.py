@@ -22,7 +22,7 @@ from skerry.induct.loading.belt_queue import BeltQueue
 from skerry.induct.loading.berths import Award, Berths
 from skerry.induct.loading.loading import Loading, Stage
 from skerry.induct.loading.loadings import Loadings
-from skerry.induct.service.robot_drains import RobotDrains
+from skerry.induct.service.robot_drains import ASK_AGAIN_S, RobotDrains
 from skerry.ledger.replica import Replica
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import TRANSFER_POLL_S, Belt, Label, NodeContext
@@ -52,6 +52,7 @@ class HandoverControl:
         self._belt = belt
         self._dock = dock
         self._ledger = ledger
+        self._drains = drains
         self._config = config
         self._berths = berths = Berths(context)
         self._loadings = loadings = Loadings(context, belt, ledger, drains, berths, config)
@@ -66,8 +67,8 @@ class HandoverControl:
 
     @property
     def is_held(self) -> bool:
-        """A loading, or its call-off, waits for the ledger. Meanwhile no other starts."""
-        return self._queue.called_off is not None or self._loadings.wait_for_ledger
+        """No loading can start before other stations have answered."""
+        return self._queue.is_paused or self._loadings.wait_for_ledger
 
     def is_idle(self, now: float) -> bool:
         """Nothing has been loaded for a while, so the robots in its berths may stay there for ever."""
@@ -82,6 +83,13 @@ class HandoverControl:
         """Its row says that it waits, but it was picked up before the station's files went back in time."""
         row = self._ledger.committed.get(task) if task in self._forgotten else None
         return row is not None and row.open and not row.picked
+
+    def is_past_recall(self, task: str) -> bool:
+        """Its carrier is committed, and its loading can no longer be called off."""
+        loading, row = self.doubts.get(task), self._ledger.committed.get(task)
+        if loading is None or row is None or loading.stage in (Stage.ORDERED, Stage.HELD):
+            return False
+        return row.carrier != NOBODY and row.call_offs == self._ledger.rows[task].call_offs
 
     def open(self, epoch: int, now: float) -> list[Label]:
         """Scans the belt, and returns the parcels that the ledger knows nothing of."""
@@ -128,10 +136,12 @@ class HandoverControl:
         """Follows the loadings in doubt, starts another if one can start, and says when to look again."""
         for loading in list(self.doubts.values()):
             self._follow(loading, now, halted=halted)
-        self._queue.reopen_if_committed(now, halted=halted)
+        self._queue.resume_if_due(now, knows_drains=self._drains.catch_up(), halted=halted)
         self.undecided = False
         wake = inf if self.is_held else self._start_loading(now, halted=halted)
-        return min(wake, now + TRANSFER_POLL_S) if self.doubts else wake
+        if self.doubts:
+            return min(wake, now + TRANSFER_POLL_S)
+        return wake if self._queue.knows_drains else now + ASK_AGAIN_S
 
     def suspend(self, now: float) -> None:
         """Takes the place of `load` while the station is not serving."""

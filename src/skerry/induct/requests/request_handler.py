@@ -42,7 +42,7 @@ _CLIENT_VOUCHES_S = 5.0  # a client can't be pinged, so its request has to count
 _MAY_BE_FORGOTTEN = TaskResponse(StatusCode.UNAVAILABLE, detail=MAY_BE_FORGOTTEN)
 _OWNER_HAS = 0.75  # of the time for an answer, in which to agree to a mirror's 404
 _OWNER_IS_AWAY = TaskResponse(StatusCode.UNAVAILABLE, detail=NOT_SAVED_SO_FAR)
-_BEING_LOADED = "the parcel is being loaded, and its vehicle has yet to say whether it has it; try again"
+_BEING_LOADED = "the parcel is being loaded, but that may yet be called off; try again"
 
 _Answers = Iterator[TaskResponse | None]
 """A request in progress. It yields None while it has to wait, and then its answer as that stands, again and

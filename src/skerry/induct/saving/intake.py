@@ -137,8 +137,8 @@ class Intake:
         row, committed = self._ledger.rows[task], self._ledger.committed[task]
         if committed.end.kind is OutcomeKind.CANCELLED:
             return TaskResponse(StatusCode.OK, self._status(task))
-        if row.picked or not committed.open:
-            return TaskResponse(StatusCode.CONFLICT, self._status(task), "the parcel has left the belt")
+        if refusal := self._refusal_to_change(task):
+            return refusal
         if row.open and task in self._handover.parcels:
             if not admit():
                 return STALE
@@ -175,8 +175,13 @@ class Intake:
         is_in_effect = latest or amendment.is_needless(committed, on_the_belt=task in self._handover.parcels)
         if 0 < version < latest or (amendment.holds_in(row) and is_in_effect):
             return TaskResponse(StatusCode.OK, self._status(task))
-        if row.picked or not committed.open:
+        return self._refusal_to_change(task)
+
+    def _refusal_to_change(self, task: str) -> TaskResponse | None:
+        if self._ledger.rows[task].picked or not self._ledger.committed[task].open:
             return TaskResponse(StatusCode.CONFLICT, self._status(task), "the parcel has left the belt")
+        if self._handover.is_past_recall(task):
+            return TaskResponse(StatusCode.CONFLICT, self._status(task), "the parcel is being loaded")
         return None
 
     def _places_taken(self, now: float) -> int:

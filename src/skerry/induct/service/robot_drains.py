@@ -11,6 +11,10 @@ A write settles, and then posts the next version and settles that, *twice*. An e
 with that, and the second outranks it. A write that hears of another stops, since it may be the older.
 Of two first posts that tie, at most one is settled (`ServiceState.join`).
 
+A station that starts may have missed drains, and so may its mirrors. Every other station tells it all states
+(`service_registry.py`), and answers its read about itself only once it has echoed them. So when that read
+ends, it knows every drain. Until then it saves tasks, but loads nobody.
+
 A robot follows the highest version that it has heard. If the stations have lost that version, it would never
 follow them again. So a station that it contradicts settles its state, and then *overrules* it.
 """
@@ -28,7 +32,7 @@ from skerry.model.node_names import NodeId
 from skerry.net.dock import REPEAT_S, Ready
 from skerry.net.wire.messages import ShareServiceState, Wire
 
-_ASK_AGAIN_S = 0.2
+ASK_AGAIN_S = 0.2
 
 
 def quorum_size(stations: int) -> int:
@@ -58,10 +62,15 @@ class RobotDrains:
         self._replies: dict[int, dict[NodeId, ServiceState]] = {}  # by nonce, while its request waits
         self._checked_at: dict[NodeId, float] = {}
         self.overruled: dict[NodeId, int] = {}  # robots, each with its lost version, until it is told
+        self._catching_up = self.read(me)
 
     @property
     def voters(self) -> set[NodeId]:
         return self._ledgers.placement.hosts.keys() - self._registry.retired
+
+    def catch_up(self) -> bool:
+        """Whether it has learned every drain from before its start. If not, call again in `ASK_AGAIN_S`."""
+        return next(self._catching_up, "done") is not None
 
     def is_drained(self, robot: NodeId) -> bool:
         """As far as this station knows."""
@@ -95,6 +104,8 @@ class RobotDrains:
         registry.learn(message.state)
         if message.is_reply:
             self._replies.get(message.nonce, {})[sender] = message.state
+        elif message.state.node == sender and not registry.is_in_step(sender):
+            return
         elif registry.write() and self._ledgers.own.generation:
             self._wire.send(
                 sender, ShareServiceState(True, message.nonce, registry.about(message.state.node))
@@ -120,7 +131,7 @@ class RobotDrains:
                 if len(voters) - len(lacking) >= needed(len(voters)):
                     return
                 if state != asked or self._wire.now >= ask_at:
-                    asked, ask_at = state, self._wire.now + _ASK_AGAIN_S
+                    asked, ask_at = state, self._wire.now + ASK_AGAIN_S
                     for voter in lacking:
                         if voter != self._me:
                             self._wire.send(voter, ShareServiceState(False, nonce, state))
