@@ -28,22 +28,22 @@ is silent, the sequencer tests that every second, and after a failed test all it
 frequent failures can't put an outcome off for ever, the sum of the times between them has a limit too.
 """
 
-from dataclasses import dataclass
 from math import inf
 
 from msgspec.structs import replace
 
 from skerry.induct.config import InductConfig
 from skerry.induct.loading.handover import HandoverControl
+from skerry.induct.outcomes.carrier_timer import ASK_AHEAD_S, CarrierTimer
 from skerry.induct.outcomes.eject_monitor import EjectMonitor, EjectProber
 from skerry.induct.outcomes.inherited_waits import InheritedWaits
+from skerry.induct.outcomes.trip_allowances import TripAllowances
 from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
 from skerry.model import ledger_rows
 from skerry.model.ledger_rows import CarrierStatus, OutcomeKind, Row
 from skerry.model.node_names import NOBODY, NodeId, name_of
-from skerry.model.ports import LIFT_PATIENCE_S, Label, NodeContext
-from skerry.net.dock import UNLOADING_TURN_S
+from skerry.model.ports import Label, NodeContext
 from skerry.net.wire.messages import (
     TASKS_A_MESSAGE,
     Inquiry,
@@ -57,58 +57,11 @@ from skerry.net.wire.messages import (
 
 _TICK_S = 1.0
 _STALL_S = 2.5  # a commit that takes longer is not merely held up by loss or by a change of generation
-_ASK_AHEAD_S = 10.0  # so that a robot in a long queue is seen there before it counts as overdue
-_ABSENT_S = 3.0  # an eject station that has just started or woken has yet to hear who is waiting
-_NEW_INCARNATION_S = 15.0  # one that has restarted needs a handshake with each robot, perhaps on a bad link
-_ANSWER_COUNTS_S = 4.0  # the time between questions: an answer shows that the station ran for no longer
-_RESTARTS_S = 8.0  # added to any wait that is spread over several incarnations of an eject station
 _REVOKED_S = 15.0  # a robot that the plan lacks may be in a newer one, which takes this long to come
 _LOST_S = 8.0  # a silence may begin with questions that the wire lost while the eject station still ran
 _WATCHED_S = 24.0  # even a long-silent station is watched closely for this long before a task is ended
 _SUMMED_PATIENCES = 2  # after so many times `give_up_s` in all, a carrier's wait no longer begins anew
 _LONGEST_WAITS = 3  # a dead eject station, a line and a carrier's way back, each as long as it can be
-_SLOWEST_M_S, _FASTEST_M_S = (
-    0.1,
-    10.0,
-)  # a robot states its speed, and either extreme makes a trip endless
-
-
-@dataclass(slots=True)
-class _OverdueTimer:
-    overdue_at: float
-    late_at: float  # the end of its trip and its grace, if the fleet never stands still
-    void_from: float
-    halted_s: float = 0.0
-    absent_since: float = inf
-    eject_incarnation: int = ledger_rows.NO_INCARNATION
-    incarnation_since: float = inf
-    answered_at: float = -inf
-    answered_s: float = 0.0  # for how long the eject station has been answering, summed over its incarnations
-    missed_s: float = 0.0  # for how long the carrier has been late while the ledger could commit
-    waited_s: float | None = None  # likewise, since it was first reported waiting at the chute
-    away_s: float = 0.0  # a trip to ask about its task and its grace, once a split has been long enough
-    ignored_s: float = 0.0  # since the eject station's last word on this parcel, while it was not silent
-    unseen_at: float = -inf
-    unseen_s: float = 0.0  # for how long, since it could be voided, the line may have hidden the carrier
-    stuck_s: float = 0.0  # the part of that in which a lift was late
-
-    def on_answer(self, eject_incarnation: int, now: float) -> None:
-        """The eject station has answered. One that keeps restarting must not put off the outcome for ever."""
-        self.answered_s += min(now - self.answered_at, _ANSWER_COUNTS_S)
-        self.answered_at = now
-        if eject_incarnation != self.eject_incarnation:
-            self.eject_incarnation, self.incarnation_since, self.absent_since = eject_incarnation, now, inf
-
-    def on_unseen(self, now: float, *, lift_is_late: bool) -> None:
-        if now >= self.void_at:
-            gap_s = min(now - self.unseen_at, _ANSWER_COUNTS_S)
-            self.unseen_s += gap_s
-            self.stuck_s += gap_s if lift_is_late else 0.0
-        self.unseen_at = now
-
-    @property
-    def void_at(self) -> float:
-        return max(self.late_at + self.halted_s, self.void_from)
 
 
 class OverdueTracker:
@@ -132,9 +85,10 @@ class OverdueTracker:
         self._config = config
         self._handover = handover  # None for the ledger of a retired station
         self._inherited = inherited
+        self._trips = TripAllowances(context, ledger, config)
         self._last_floor = context.floor
         self._open: dict[str, None] = {}
-        self._timers: dict[str, _OverdueTimer] = {}  # of carried parcels, and all of a retired station
+        self._timers: dict[str, CarrierTimer] = {}  # of carried parcels, and all of a retired station
         self._due = self._ticked_at = -inf
         self._tested_at = inf  # when the last test of the ledger began; infinite while none is needed
         self.eject_monitor = EjectMonitor(context, wire, self._ask)
@@ -155,11 +109,13 @@ class OverdueTracker:
             self._timers.pop(task, None)
             return
         if task not in self._timers and (row.picked or self._ledger.owner != self._context.me):
-            self._timers[task] = timer = self._first_timer(row, now)
-            if row.picked and task not in self._open:  # an earlier sequencer may have seen a long split
-                timer.void_from = max(timer.void_from, now + self._away_s(row))
-                if self._context.floor.has(row.eject) and not self._has_lost_its_carrier(row):  # or a detour
-                    timer.void_from = max(timer.void_from, self._timer(self._detour_s(row), now).late_at)
+            self._timers[task] = timer = self._trips.first_timer(row, now)
+            if (
+                row.picked and task not in self._open
+            ):  # an earlier sequencer may have seen a split or a detour
+                timer.void_from = max(timer.void_from, now + self._trips.away_s(row))
+                if self._context.floor.has(row.eject) and not self._trips.has_lost_its_carrier(row):
+                    timer.void_from = max(timer.void_from, self._trips.detour_late_at(row, now))
         self._open[task] = None
         if self._is_void(task):
             self._send(row.eject, Void(self._label(row)))
@@ -173,7 +129,8 @@ class OverdueTracker:
             return self._due
         commits = self._tested_at <= now <= self._tested_at + _STALL_S
         tick_s, self._ticked_at = min(now - self._ticked_at, _TICK_S), now
-        self._count_time(tick_s, now, halted=halted, commits=commits)
+        for timer in self._timers.values():
+            timer.count(tick_s, now, self._config.standstill_max_s, halted=halted, commits=commits)
         self._end_lasting_doubts()
         if commits:
             self._end_unsettled(tick_s, now)
@@ -207,13 +164,13 @@ class OverdueTracker:
         """Only a closed way puts a void off. What is known of the remaining eject stations stands."""
         floor, now = self._context.floor, self._wire.now
         closes_an_aisle, self._last_floor = floor.closes_a_way_of(self._last_floor), floor
-        soonest = self._timer(0.0, now)
+        soonest = self._trips.timer(0.0, now)
         for row in self.open_rows():
-            if (timer := self._timers.get(row.task)) and self._has_lost_its_carrier(row):
+            if (timer := self._timers.get(row.task)) and self._trips.has_lost_its_carrier(row):
                 timer.overdue_at = min(timer.overdue_at, soonest.overdue_at)
                 timer.late_at = min(timer.late_at, soonest.late_at)
             elif timer and closes_an_aisle and row.picked and floor.has(row.eject):
-                timer.late_at = max(timer.late_at, self._timer(self._detour_s(row), now).late_at)
+                timer.late_at = max(timer.late_at, self._trips.detour_late_at(row, now))
         self.eject_monitor.forget(self._context.floor.removed - {row.eject for row in self.open_rows()})
         if self._eject_prober:
             self._eject_prober.on_plan(self._context)
@@ -239,23 +196,16 @@ class OverdueTracker:
             timer.ignored_s, waited_s = 0.0, timer.waited_s or 0.0
             if task in report.present and waited_s < self._config.standstill_max_s:  # or the chute is jammed
                 self._recorder.count("carrier_seen_waiting")
-                self._timers[task] = self._timer(0.0, now)
+                self._timers[task] = self._trips.timer(0.0, now)
                 self._timers[task].waited_s = waited_s
                 self._timers[task].void_from = max(self._timers[task].void_from, timer.void_from)
                 if row.carrier_status.overdue or not row.carrier_status.at_eject:
                     self._write_status(row, overdue=False, at_eject=True)
                 continue
-            if task in report.unseen and timer.unseen_s < self._line_s(timer.stuck_s):
+            if task in report.unseen and timer.unseen_s < self._trips.line_s(timer.stuck_s):
                 timer.on_unseen(now, lift_is_late=report.lift_is_late)
                 continue
-            timer.on_answer(incarnation, now)
-            timer.absent_since = min(timer.absent_since, now)
-            if now < timer.void_at:
-                timer.answered_s = 0.0
-            elif now >= max(timer.absent_since + _ABSENT_S, timer.incarnation_since + _NEW_INCARNATION_S) or (
-                timer.answered_s >= _NEW_INCARNATION_S + _RESTARTS_S
-            ):
-                timer.answered_s = 0.0
+            if timer.on_absent(incarnation, now):
                 self._recorder.count("token_voided")
                 self._ledger.write(replace(row, void=True))
 
@@ -272,9 +222,9 @@ class OverdueTracker:
                 # If it is not heard there it has to drive back, and an emergency stop may hold it up.
                 timer.on_answer(incarnation, now)
                 timer.ignored_s = 0.0
-                round_trip_s = self._drive_s(row, back=True) + self._drive_s(row)
+                round_trip_s = self._trips.drive_s(row, back=True) + self._trips.drive_s(row)
                 wait_s = round_trip_s + self._config.overdue_s + timer.halted_s
-                if now < timer.incarnation_since + wait_s and timer.answered_s < wait_s + _RESTARTS_S:
+                if not timer.has_been_answered_for(wait_s, now):
                     return
             self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_eject_restarted")
         elif row.serial >> ledger_rows.EPOCH_SHIFT <= self._ledger.header.doubt_epoch:
@@ -283,26 +233,6 @@ class OverdueTracker:
             self._end(row, OutcomeKind.CARRIER_LOST, "carrier_lost")
         else:
             self._end(row, OutcomeKind.INDUCT_RETIRED, "induct_retired")
-
-    def _count_time(self, tick_s: float, now: float, *, halted: bool, commits: bool) -> None:
-        for timer in self._timers.values():
-            if halted and timer.halted_s < self._config.standstill_max_s:
-                timer.halted_s = min(timer.halted_s + tick_s, self._config.standstill_max_s)
-                timer.unseen_s = timer.stuck_s = 0.0  # the line stands still too
-            elif commits and now >= timer.overdue_at + timer.halted_s:
-                timer.missed_s += tick_s
-            if commits and timer.waited_s is not None:
-                timer.waited_s += tick_s
-
-    def _line_s(self, stuck_s: float) -> float:
-        """By then a carrier in the line has had the berth, even behind the whole fleet.
-
-        It allows for one stuck lift that goes unheard, and for those that were heard, one to a robot.
-        """
-        context = self._context
-        turn_s = UNLOADING_TURN_S + context.handling_s + context.equipment.swap_s
-        lifts_s = min(LIFT_PATIENCE_S + stuck_s, len(context.robots) * LIFT_PATIENCE_S)
-        return min(lifts_s + len(context.robots) * turn_s, self._config.standstill_max_s)
 
     def _end_lasting_doubts(self) -> None:
         for task, doubt in self._handover.doubts.items() if self._handover else ():
@@ -332,7 +262,7 @@ class OverdueTracker:
             if waited_s < self._longest_s:
                 continue
             row = self._ledger.rows[task]
-            over_s = waited_s - self._longest_s - self._away_s(row)
+            over_s = waited_s - self._longest_s - self._trips.away_s(row)
             if over_s >= self._config.give_up_s:
                 self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_over_restarts")
             elif over_s >= 0 and task in self._timers and not row.void:
@@ -351,7 +281,7 @@ class OverdueTracker:
             is_long = now >= self._tested_at + give_up_s
             for task, timer in self._timers.items():
                 if is_long and not timer.away_s and (row := self._ledger.rows.get(task)):
-                    timer.away_s = self._away_s(row)
+                    timer.away_s = self._trips.away_s(row)
                 if timer.missed_s < _SUMMED_PATIENCES * give_up_s:
                     timer.void_from = now + max(give_up_s, timer.away_s)
         if not needed:
@@ -393,54 +323,6 @@ class OverdueTracker:
         for mirror in self._ledger.peers if self.eject_monitor.needs_relay(eject) else ():
             self._wire.send(mirror, RelayQuestion(eject, question))
 
-    def _first_timer(self, row: Row, now: float) -> _OverdueTimer:
-        if not row.picked:  # on the belt of a retired station, as far as is known
-            return _OverdueTimer(now, -inf, now)
-        # Being overdue says nothing of how long an earlier incarnation waited, since a silent eject station
-        # makes a parcel overdue early.
-        return self._timer(0.0 if row.carrier_status.at_eject else self._drive_s(row), now)
-
-    def _away_s(self, row: Row) -> float:
-        """The longest trip that its carrier may be making to ask about its task, with the grace of any."""
-        return self._timer(self._drive_s(row, to_ask=True), 0.0).late_at
-
-    def _drive_s(self, row: Row, *, back: bool = False, to_ask: bool = False) -> float:
-        """From its belt to its chute, or `back`. `to_ask`: from the chute to any induct station and back."""
-        floor, travel = self._context.floor, self._context.travel
-        if not floor.has(row.eject) or self._has_lost_its_carrier(row):
-            return 0.0
-        owner, chute, speed_m_s = self._ledger.owner, floor.cell_of(row.eject), self._speed_m_s(row)
-        # The floor has no distances for a station that has been removed, so allow for a long way.
-        if to_ask or not floor.has(owner):
-            return max(travel.round_trip_s(chute, induct, speed_m_s) for induct in floor.induct_ids)
-        if back:
-            return travel.to_induct_s(chute, owner, speed_m_s)
-        return travel.from_induct_s(owner, chute, speed_m_s)
-
-    def _detour_s(self, row: Row) -> float:
-        """No station knows where the carrier is, so this is enough to reach the chute from any cell."""
-        floor, travel, speed_m_s = self._context.floor, self._context.travel, self._speed_m_s(row)
-        by_way_of = self._ledger.owner if floor.has(self._ledger.owner) else floor.induct_ids[0]
-        there_s = travel.to_induct_s(floor.worst_start_for(by_way_of), by_way_of, speed_m_s)
-        return there_s + travel.from_induct_s(by_way_of, floor.cell_of(row.eject), speed_m_s)
-
-    def _speed_m_s(self, row: Row) -> float:
-        others = (other for other in self._ledger.rows.values() if not self._has_lost_its_carrier(other))
-        speeds = (other.speed_m_s for other in others if other.speed_m_s)
-        speed_m_s = row.speed_m_s or min(speeds, default=self._config.slow_m_s)
-        return min(max(speed_m_s, _SLOWEST_M_S), _FASTEST_M_S)
-
-    def _has_lost_its_carrier(self, row: Row) -> bool:
-        """No station hears a robot that has been revoked or removed, so it can't finish its trip."""
-        return row.carrier != NOBODY and row.carrier not in self._context.robots
-
-    def _timer(self, drive_s: float, now: float) -> _OverdueTimer:
-        config = self._config
-        trip_s = drive_s + 2 * self._context.handling_s
-        overdue_s = trip_s + config.overdue_s
-        late_s = max(trip_s + max(config.grace_s, trip_s / 4), overdue_s + _ASK_AHEAD_S)
-        return _OverdueTimer(now + overdue_s, now + late_s, now + config.give_up_s)
-
     def _has_become_overdue(self, row: Row, now: float) -> bool:
         if (timer := self._timers.get(row.task)) is None or not row.picked or row.carrier_status.overdue:
             return False
@@ -448,7 +330,7 @@ class OverdueTracker:
 
     def _is_late(self, row: Row, now: float) -> bool:
         timer = self._timers.get(row.task)
-        return timer is not None and (row.void or now >= timer.overdue_at - _ASK_AHEAD_S)
+        return timer is not None and (row.void or now >= timer.overdue_at - ASK_AHEAD_S)
 
     def _is_void(self, task: str) -> bool:
         return task in self._ledger.committed and self._ledger.committed[task].void

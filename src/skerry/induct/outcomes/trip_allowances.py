@@ -1,0 +1,81 @@
+"""How long a sequencer allows a carrier for its trip, for a detour, and for the line at a chute."""
+
+from math import inf
+
+from skerry.induct.config import InductConfig
+from skerry.induct.outcomes.carrier_timer import ASK_AHEAD_S, CarrierTimer
+from skerry.ledger.replica import Replica
+from skerry.model.ledger_rows import Row
+from skerry.model.node_names import NOBODY
+from skerry.model.ports import LIFT_PATIENCE_S, NodeContext
+from skerry.net.dock import UNLOADING_TURN_S
+
+# A robot states its speed, and either extreme makes a trip endless.
+_SLOWEST_M_S = 0.1
+_FASTEST_M_S = 10.0
+
+
+class TripAllowances:
+    def __init__(self, context: NodeContext, ledger: Replica, config: InductConfig) -> None:
+        self._context = context
+        self._ledger = ledger
+        self._config = config
+
+    def first_timer(self, row: Row, now: float) -> CarrierTimer:
+        if not row.picked:  # on the belt of a retired station, as far as is known
+            return CarrierTimer(now, -inf, now)
+        # Being overdue says nothing of how long an earlier incarnation waited, since a silent eject station
+        # makes a parcel overdue early.
+        return self.timer(0.0 if row.carrier_status.at_eject else self.drive_s(row), now)
+
+    def away_s(self, row: Row) -> float:
+        """The longest trip that its carrier may be making to ask about its task, with the grace of any."""
+        return self.timer(self.drive_s(row, to_ask=True), 0.0).late_at
+
+    def drive_s(self, row: Row, *, back: bool = False, to_ask: bool = False) -> float:
+        """From its belt to its chute, or `back`. `to_ask`: from the chute to any induct station and back."""
+        floor, travel = self._context.floor, self._context.travel
+        if not floor.has(row.eject) or self.has_lost_its_carrier(row):
+            return 0.0
+        owner, chute, speed_m_s = self._ledger.owner, floor.cell_of(row.eject), self._speed_m_s(row)
+        # The floor has no distances for a station that has been removed, so allow for a long way.
+        if to_ask or not floor.has(owner):
+            return max(travel.round_trip_s(chute, induct, speed_m_s) for induct in floor.induct_ids)
+        if back:
+            return travel.to_induct_s(chute, owner, speed_m_s)
+        return travel.from_induct_s(owner, chute, speed_m_s)
+
+    def detour_late_at(self, row: Row, now: float) -> float:
+        """No station knows where the carrier is, so this is enough to reach the chute from any cell."""
+        floor, travel, speed_m_s = self._context.floor, self._context.travel, self._speed_m_s(row)
+        by_way_of = self._ledger.owner if floor.has(self._ledger.owner) else floor.induct_ids[0]
+        there_s = travel.to_induct_s(floor.worst_start_for(by_way_of), by_way_of, speed_m_s)
+        on_s = travel.from_induct_s(by_way_of, floor.cell_of(row.eject), speed_m_s)
+        return self.timer(there_s + on_s, now).late_at
+
+    def _speed_m_s(self, row: Row) -> float:
+        others = (other for other in self._ledger.rows.values() if not self.has_lost_its_carrier(other))
+        speeds = (other.speed_m_s for other in others if other.speed_m_s)
+        speed_m_s = row.speed_m_s or min(speeds, default=self._config.slow_m_s)
+        return min(max(speed_m_s, _SLOWEST_M_S), _FASTEST_M_S)
+
+    def has_lost_its_carrier(self, row: Row) -> bool:
+        """No station hears a robot that has been revoked or removed, so it can't finish its trip."""
+        return row.carrier != NOBODY and row.carrier not in self._context.robots
+
+    def timer(self, drive_s: float, now: float) -> CarrierTimer:
+        config = self._config
+        trip_s = drive_s + 2 * self._context.handling_s
+        overdue_s = trip_s + config.overdue_s
+        late_s = max(trip_s + max(config.grace_s, trip_s / 4), overdue_s + ASK_AHEAD_S)
+        return CarrierTimer(now + overdue_s, now + late_s, now + config.give_up_s)
+
+    def line_s(self, stuck_s: float) -> float:
+        """By then a carrier in the line has had the berth, even behind the whole fleet.
+
+        It allows for one stuck lift that goes unheard, and for those that were heard, one to a robot.
+        """
+        context = self._context
+        turn_s = UNLOADING_TURN_S + context.handling_s + context.equipment.swap_s
+        lifts_s = min(LIFT_PATIENCE_S + stuck_s, len(context.robots) * LIFT_PATIENCE_S)
+        return min(lifts_s + len(context.robots) * turn_s, self._config.standstill_max_s)
