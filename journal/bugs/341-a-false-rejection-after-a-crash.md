@@ -1,4 +1,6 @@
-# 341. A captured robot's false `Rejected` is believed if the eject station crashed in the drop (open)
+# 341. A captured robot's false `Rejected` is believed if the eject station crashed in the drop
+
+This has since been fixed: see [entry 121](../121-no-outcome-on-a-robots-word.md). What follows is from when it was open.
 
 ## How it showed
 The tester who checked every promise found it, on real processes. The eject station was killed in a drop, and restarted. The robot then said that it had rejected the parcel, which was in the chute. The task ended `carrier_lost`, against S5.

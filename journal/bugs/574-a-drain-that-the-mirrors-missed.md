@@ -1,4 +1,6 @@
-# 574. A station on a new disk loads a robot whose drain its mirrors have missed (open)
+# 574. A station on a new disk loads a robot whose drain its mirrors have missed
+
+This has since been fixed: see [entry 123](../123-drains-and-halts.md). What follows is from when it was open.
 
 ## How it showed
 A tester who attacked the fix of 575 found it, on real processes. It is older than that fix. Eight stations shared three computers. A robot was drained while one station's two mirrors were off. After a power cut that station started on an empty disk, with only those mirrors, and loaded the robot.

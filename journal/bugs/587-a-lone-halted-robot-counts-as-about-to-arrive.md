@@ -1,6 +1,6 @@
 # 587. A robot that is alone in an emergency stop counts as about to arrive for ever
 
-This bug is open.
+This has since been fixed: see [entry 123](../123-drains-and-halts.md). What follows is from when it was open.
 
 ## How it showed
 In the first attempt at [586](586-a-vehicle-that-cannot-move-starves-a-belt.md), on real processes. A halted robot stood 2 m from a belt, and two sound robots had steady work 59 m away.
