@@ -11,8 +11,8 @@ Mending only `Rejected`, as first planned, would have left that.
 ## Options
 | option | result |
 |---|---|
-| Believe the robot unless it has been revoked | Both tests still fail, since a robot is revoked only after it has done harm. |
-| Ignore `Rejected` only | One of the two tests still fails. |
+| Believe the robot unless it has been revoked | Not built. It mends neither lie, since a robot is revoked only after it has done harm. |
+| Ignore `Rejected` only | Not built. It leaves the second lie. |
 | Believe neither (chosen) | Both pass. The robot's oath, the station's stored list of its incarnations (one sync at each start) and the trip to report a rejection are gone. |
 
 ## The cost
