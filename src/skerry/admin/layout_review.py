@@ -1,0 +1,153 @@
+"""Says what a layout can do: each station's capacity, and the narrow places that limit the whole floor.
+
+To find those, it follows a sample of round trips between induct stations and chutes along the lanes, and
+counts how often they pass through each block and each stretch of road that is only two cells wide.
+"""
+
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from skerry.model.floor import Cell, Floor
+from skerry.model.grid import EAST, MOVES, SOUTH, ahead, count_steps, opposite
+from skerry.model.layout import Rule, TrafficLayout
+from skerry.model.layout.capacity import Pace, bay_per_hour, block_per_hour, lane_per_hour
+from skerry.model.node_names import NodeId, name_of
+
+_SAMPLED_INDUCTS, _SAMPLED_TRIPS = 16, 1024
+_NAMED = 8
+
+
+class Bottleneck(NamedTuple):
+    parcels_per_hour: float  # of the whole floor, at which it is full
+    what: str
+    cell: Cell
+    passes: float  # for each parcel
+
+
+class _Neck(NamedTuple):
+    what: str
+    cells: Sequence[Cell]
+    per_hour: float
+
+
+def review(floor: Floor, layout: TrafficLayout, pace: Pace, berths: int, line: int) -> Iterator[str]:
+    yield f"{'station':<12}{'at':<16}{'berths':>6}{'line':>6}{'parcels/h':>11}"
+    rates = {station: bay_per_hour(layout, bay, pace) for station, bay in layout.bays.items()}
+    usual = max(rates[chute] for chute in floor.eject_ids)
+    odd = [chute for chute in floor.eject_ids if rates[chute] != usual]
+    for station in (*floor.induct_ids, *odd):
+        bay = layout.bays[station]
+        figures = f"{len(bay.berths):>6}{len(bay.line):>6}{round(rates[station], -1):>11,.0f}"
+        remark = _remark(floor, layout, station, berths, line)
+        yield f"{name_of(station):<12}{floor.place(bay.berths[0]):<16}{figures}  {remark}".rstrip()
+    others = f"each {'other ' * bool(odd)}eject station"
+    yield f"{others:<40}{round(usual, -1):>11,.0f}"
+    loading, unloading = (sum(map(rates.__getitem__, kind)) for kind in (floor.induct_ids, floor.eject_ids))
+    yield ""
+    yield f"Chargers: {len(layout.chargers):,}. Parking cells: {len(layout.parking):,}."
+    yield (
+        f"Under an even load, the stations can load {round(loading, -1):,.0f} parcels an hour and unload "
+        f"{round(unloading, -1):,.0f}."
+    )
+    necks = [
+        neck for neck in bottlenecks(floor, layout, pace) if neck.parcels_per_hour < min(loading, unloading)
+    ]
+    if not necks:
+        yield "No narrow place is full before the stations are."
+        return
+    yield "These narrow places are full before that, unless robots take longer ways:"
+    for neck in necks[:_NAMED]:
+        yield (
+            f"  at {round(neck.parcels_per_hour, -1):>6,.0f} parcels an hour: {neck.what} at "
+            f"{floor.place(neck.cell)}, passed {neck.passes:.2f} times a parcel"
+        )
+    if len(necks) > _NAMED:
+        yield f"  and {len(necks) - _NAMED:,} more"
+
+
+def _remark(floor: Floor, layout: TrafficLayout, station: NodeId, berths: int, line: int) -> str:
+    bay = layout.bays[station]
+    if not bay.exits[0]:
+        return "in a passage that is used both ways: robots wait outside"
+    if station in floor.eject_ids:
+        return "" if bay.line else "no room for a line"
+    if not bay.is_off_the_road:
+        return "no room for a bay: robots queue in a lane"
+    return "no room for more" if len(bay.berths) < berths or len(bay.line) < line else ""
+
+
+def bottlenecks(floor: Floor, layout: TrafficLayout, pace: Pace) -> list[Bottleneck]:
+    """The tightest first."""
+    necks = list(_necks(floor, layout, pace))
+    necks_at: dict[Cell, list[int]] = {}
+    for number, neck in enumerate(necks):
+        for cell in neck.cells:
+            necks_at.setdefault(cell, []).append(number)
+    passes, drives = Counter[int](), 0
+    for way in _sampled_drives(floor, layout) if necks else ():
+        drives += 1
+        passes.update({number for cell in way for number in necks_at.get(cell, ())})
+    found = []
+    for number, count in passes.items():
+        (what, cells, per_hour), share = necks[number], 2 * count / drives
+        found.append(Bottleneck(per_hour / share, what, cells[len(cells) // 2], share))
+    return sorted(found)
+
+
+def _necks(floor: Floor, layout: TrafficLayout, pace: Pace) -> Iterator[_Neck]:
+    for block in layout.blocks:
+        mouths = [mouth.cell for mouth in block.mouths] or [block.cells[0], block.cells[-1]]
+        inside = [cell for cell in block.cells if cell not in mouths]
+        per_hour = block_per_hour(block, pace)
+        if block.rule is Rule.ONE_WAY:
+            yield _Neck("the one-way passage", inside, per_hour)
+        elif len(mouths) == 1:  # a robot drives in and out
+            yield _Neck("the dead end", inside, 2 * per_hour)
+        else:
+            yield _Neck(f"the passage for {block.rule}", inside or mouths, per_hour)
+    for cells in _two_cells_wide(floor):
+        yield _Neck("the passage two cells wide", cells, 2 * lane_per_hour(pace))
+
+
+def _two_cells_wide(floor: Floor) -> Iterator[list[Cell]]:
+    """The cells of each straight stretch that has shelving on both sides, and two cells between."""
+    free = floor.free
+    for across, along in ((SOUTH, EAST), (EAST, SOUTH)):
+        first_side = free & ~ahead(free, opposite(across)) & ahead(free & ~ahead(free, across), across)
+        goes_on = ahead(first_side, along)
+        for start in np.flatnonzero(first_side & ~ahead(first_side, opposite(along))).tolist():
+            side = [start]
+            while goes_on.item(side[-1]):
+                side.append(side[-1] + floor.strides[along])
+            yield [cell + by for cell in side for by in (0, floor.strides[across])]
+
+
+def _sampled_drives(floor: Floor, layout: TrafficLayout) -> Iterator[list[Cell]]:
+    """Shortest ways along lanes, from a belt to a chute and back. Ties take turns, as robots spread out."""
+    lanes = layout.lanes.reshape(len(MOVES), *floor.free.shape)
+    backwards = np.stack([ahead(lanes[opposite(move)], move) for move in MOVES])
+    inducts = _evenly(floor.induct_ids, _SAMPLED_INDUCTS)
+    for leads in (lanes, backwards):
+        fields = count_steps(floor.free, ~leads, [floor.xy(floor.cell_of(induct)) for induct in inducts])
+        moves = [(leads[move].tobytes(), floor.strides[move]) for move in MOVES]
+        for number, field in enumerate(fields):
+            chutes = floor.eject_ids[number:] + floor.eject_ids[:number]  # each has its own sample
+            for trip, chute in enumerate(_evenly(chutes, _SAMPLED_TRIPS // len(inducts))):
+                yield _way_down(
+                    field.ravel().data, floor.cell_of(chute), moves[trip % 4 :] + moves[: trip % 4]
+                )
+
+
+def _way_down(steps: memoryview, start: Cell, moves: list[tuple[bytes, int]]) -> list[Cell]:
+    way = [start]
+    while left := steps[here := way[-1]]:
+        way.append(next(here + by for is_lane, by in moves if is_lane[here] and steps[here + by] < left))
+    return way
+
+
+def _evenly(stations: Sequence[NodeId], most: int) -> list[NodeId]:
+    count = min(most, len(stations))
+    return [stations[place * len(stations) // count] for place in range(count)]

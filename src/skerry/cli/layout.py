@@ -1,0 +1,60 @@
+"""`skerry layout`: shows how solid robots would share a floor."""
+
+from pathlib import Path
+
+import click
+
+from skerry.admin.layout_drawing import LEGEND, as_svg, as_text
+from skerry.admin.layout_review import review
+from skerry.model.equipment import Equipment
+from skerry.model.errors import BadInput, as_bad_input
+from skerry.model.floor import read_floor
+from skerry.model.layout import derive_layout
+from skerry.model.layout.capacity import Pace
+
+_POSITIVE = click.FloatRange(0, 1000, min_open=True)
+_AT_LEAST_0 = click.FloatRange(0, 1000)
+
+
+@click.command(context_settings={"show_default": True})
+@click.argument("map_path", metavar="MAP", type=click.Path(path_type=Path))
+@click.option("--out", type=click.Path(path_type=Path), help="Write the drawing to this SVG file instead.")
+@click.option("--berths", type=click.IntRange(1, 3), default=2, help="At each induct station.")
+@click.option("--line", type=click.IntRange(0, 64), default=8, help="Cells of each induct station's line.")
+@click.option("--inducts", type=click.IntRange(0), default=0, help="Keep so many of the map's; 0 keeps all.")
+@click.option("--ejects", type=click.IntRange(0), default=0, help="Keep so many of the map's; 0 keeps all.")
+@click.option("--cell-m", type=_POSITIVE, default=1.0, help="The side of a cell.")
+@click.option("--speed-m-s", type=_POSITIVE, default=1.5, help="A vehicle's top speed.")
+@click.option("--accel-m-s2", type=_AT_LEAST_0, default=2.0, help="Speeding up and braking; 0: at once.")
+@click.option("--turn-s", type=_AT_LEAST_0, default=0.5, help="For a quarter turn.")
+@click.option("--handling-s", type=_AT_LEAST_0, default=3.0, help="To load or to unload.")
+@click.option("--sense-s", type=_AT_LEAST_0, default=0.2, help="From asking for a cell until holding it.")
+def layout(
+    map_path: Path,
+    out: Path | None,
+    berths: int,
+    line: int,
+    inducts: int,
+    ejects: int,
+    accel_m_s2: float,
+    turn_s: float,
+    **timing: float,
+) -> None:
+    """Draw a map's lanes, bays, blocks and parking, with each station's capacity and the bottlenecks.
+
+    The drawing depends only on the map, --berths and --line. The other options are for the estimates.
+    """
+    if out and out.suffix.lower() != ".svg":
+        raise BadInput(f"--out {out}: expected a name that ends in .svg")
+    floor = read_floor(map_path, timing["cell_m"], inducts=inducts, ejects=ejects)
+    try:
+        derived = derive_layout(floor, berths, line)
+    except BadInput as error:
+        raise BadInput(f"{map_path}: {error}") from None
+    if out:
+        with as_bad_input(f"{out}: can't write the drawing", OSError):
+            out.write_text(as_svg(floor, derived), encoding="utf-8")
+    else:
+        click.echo("\n".join([*as_text(floor, derived), "", LEGEND, ""]))
+    pace = Pace(equipment=Equipment(accel_m_s2=accel_m_s2, turn_s=turn_s), **timing)
+    click.echo("\n".join(review(floor, derived, pace, berths, line)))

@@ -1,0 +1,49 @@
+"""How many robots an hour a bay or a block can serve, if they never stop coming.
+
+A queue moves up one cell at a time: a robot may ask for a cell only once the one ahead has reached the next.
+So the slowest cell of a bay sets its pace. That is the berth, or with several berths the head of the line.
+"""
+
+import math
+
+from msgspec import Struct
+
+from skerry.model.equipment import Equipment
+from skerry.model.layout.records import Bay, Block, Rule, TrafficLayout
+
+
+class Pace(Struct, frozen=True, kw_only=True):
+    """What the estimates assume of every vehicle."""
+
+    equipment: Equipment
+    speed_m_s: float
+    cell_m: float
+    handling_s: float
+    sense_s: float  # from asking for a cell until holding it
+
+    def drive_s(self, cells: int) -> float:
+        """Straight on, from a stand to a stand."""
+        metres, speed, accel = cells * self.cell_m, self.speed_m_s, self.equipment.accel_m_s2 or math.inf
+        is_short = metres < speed**2 / accel
+        return self.sense_s + (2 * math.sqrt(metres / accel) if is_short else metres / speed + speed / accel)
+
+
+def bay_per_hour(layout: TrafficLayout, bay: Bay, pace: Pace) -> float:
+    turn_s, blocks = pace.equipment.turn_s, (b for b in layout.blocks if b.rule is not Rule.ONE_WAY)
+    if not bay.line and (block := next((b for b in blocks if bay.berths[0] in b.cells), None)):
+        return 3600 / (3600 / block_per_hour(block, pace) + pace.handling_s)
+    swap_s = 2 * pace.drive_s(1 if bay.line else 2)
+    return 3600 / max((pace.handling_s + swap_s + turn_s) / len(bay.berths), swap_s + turn_s / 2)
+
+
+def lane_per_hour(pace: Pace) -> float:
+    """Once robots have had to queue in it."""
+    return 3600 / (2 * pace.drive_s(1))
+
+
+def block_per_hour(block: Block, pace: Pace) -> float:
+    """For a block that is used both ways, each robot is taken to have it to itself."""
+    if block.rule is Rule.ONE_WAY:
+        return lane_per_hour(pace)
+    through_s = pace.drive_s(len(block.cells) + 1) + 2 * pace.equipment.turn_s
+    return 3600 / (2 * through_s if len(block.mouths) == 1 else through_s)

@@ -1,0 +1,67 @@
+"""Finds the *passages*: the stretches of road that are one cell wide, each from one junction to the next.
+
+An *edge* joins two neighbouring road spots. It is *narrow* unless it is the side of a square of road.
+"""
+
+from itertools import pairwise
+
+import numpy as np
+
+from skerry.model.grid import EAST, MOVES, NORTH, SOUTH, WEST
+from skerry.model.layout.road import Mask, Road, Spot, mask, spots_in
+
+Way = tuple[Spot, ...]
+
+
+class Passages:
+    def __init__(self, road: Road) -> None:
+        has, edges = mask(road.has), np.stack([road.edges(move) for move in MOVES])
+        squares = has & road.ahead(has, EAST)
+        squares &= road.ahead(squares, SOUTH)
+        east = edges[EAST] & ~(squares | road.ahead(squares, NORTH))
+        south = edges[SOUTH] & ~(squares | road.ahead(squares, WEST))
+        self.edges: Mask = edges
+        self.narrow: Mask = np.stack([road.ahead(south, NORTH), road.ahead(east, WEST), east, south])
+        """Like `edges`, by move and spot."""
+        self._next: dict[Spot, list[Spot]] = {}
+        for move, stride in enumerate(road.strides):
+            for spot in spots_in(self.narrow[move]):
+                self._next.setdefault(spot, []).append(spot + stride)
+        self._on_wide = set(
+            spots_in(np.asarray(self.narrow.any(axis=0) & (edges & ~self.narrow).any(axis=0)))
+        )
+        ways = self._trace()
+        dead = self._dead_spots()
+        self.dead_ends = [way for way in ways if way[0] in dead or way[-1] in dead]
+        """Those that lead only into dead ends that are one cell wide."""
+        self.through = [way for way in ways if not (way[0] in dead or way[-1] in dead)]
+
+    def _is_junction(self, spot: Spot) -> bool:
+        return spot in self._on_wide or len(self._next[spot]) != 2
+
+    def _trace(self) -> list[Way]:
+        """A ring that has no junction begins and ends at its first spot."""
+        ways: list[Way] = []
+        done: set[tuple[Spot, Spot]] = set()
+        for start in sorted(self._next, key=lambda spot: (not self._is_junction(spot), spot)):
+            for second in self._next[start]:
+                if (start, second) in done:
+                    continue
+                way = [start, second]
+                while way[-1] != start and not self._is_junction(way[-1]):
+                    way.append(sum(self._next[way[-1]]) - way[-2])
+                done.update(pairwise(way), pairwise(reversed(way)))
+                ways.append(tuple(way))
+        return ways
+
+    def _dead_spots(self) -> set[Spot]:
+        """What goes if the tips of dead ends are cut off, again and again."""
+        left = {spot: len(others) for spot, others in self._next.items() if spot not in self._on_wide}
+        dead = [spot for spot, count in left.items() if count == 1]
+        for spot in dead:
+            for other in self._next[spot]:
+                if other in left:
+                    left[other] -= 1
+                    if left[other] == 1:
+                        dead.append(other)
+        return set(dead)

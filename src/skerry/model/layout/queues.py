@@ -1,0 +1,88 @@
+"""Places to queue on the road itself: before a two-way block, and before a station that has no siding.
+
+Such a queue runs up a lane from where it leads, along a wall if it can, and no two share a spot.
+"""
+
+from collections.abc import Iterable
+
+from skerry.model.layout.lanes import Lanes
+from skerry.model.layout.passages import Way
+from skerry.model.layout.road import Road, Spot
+
+_FARTHEST_WAIT = 12  # steps from a block's mouth
+
+
+class Queues:
+    def __init__(self, road: Road, lanes: Lanes, kept_clear: Iterable[Spot]) -> None:
+        self._road = road
+        self._lanes = lanes
+        ends = (end for way in lanes.one_way_passages for end in (way[0], way[-1]))
+        self._crossings = set(ends)
+        self._two_way = {spot for way in lanes.two_way_passages for spot in way}
+        self._taken = {*road.stations, *self._two_way, *kept_clear}
+
+    def at_station(self, station: Spot, length: int) -> tuple[Way, Way]:
+        """Its line and its exit."""
+        if station in self._two_way:
+            return (), ()
+        exits = self._lanes.after(station)
+        heads = [spot for spot in self._lanes.before(station) if exits != [spot] and self._is_vacant(spot)]
+        lines = [self._line(head, station, length, exits) for head in heads if length]
+        line = max(lines, key=lambda one: sum(1 + self._road.is_by_a_wall(spot) for spot in one), default=())
+        self._taken.update(line)
+        onward = 2 * station - line[0] if line else None
+        exits = [spot for spot in exits if spot not in line]
+        return line, (min(exits, key=lambda spot: (spot in self._taken, spot != onward)),)
+
+    def at_mouths(self, mouths: list[Spot], length: int) -> dict[Spot, tuple[Way, Spot]]:
+        """The places to wait and the exit, for each that has room. All get one place before any gets two."""
+        exits = {mouth: self._exit(mouth) for mouth in sorted(mouths, key=self._road.turn)}
+        self._taken.update(exits.values())
+        heads, room = {}, {}
+        for mouth in exits:
+            if step := self._first_place(mouth):
+                heads[mouth] = step
+                self._taken.add(step[0])
+        for mouth, (head, ahead) in heads.items():
+            room[mouth] = self._line(head, ahead, length, []), exits[mouth]
+            self._taken.update(room[mouth][0])
+        return room
+
+    def _exit(self, mouth: Spot) -> Spot:
+        """A lane that leads away, and if possible to no other block or station."""
+        return min(
+            self._lanes.after(mouth),
+            key=lambda spot: (self._lanes.leads(spot, mouth), spot in self._two_way, spot in self._taken),
+        )
+
+    def _first_place(self, mouth: Spot) -> tuple[Spot, Spot] | None:
+        """The nearest vacant spot up the lanes, and the one to which it leads on."""
+        lanes, seen, ring = self._lanes, {mouth}, [(mouth, mouth)]
+        for _ in range(_FARTHEST_WAIT):
+            steps = ((spot, ahead) for ahead, _ in ring for spot in lanes.before(ahead) if spot not in seen)
+            ring = list(dict(step for step in steps if not self._is_in_a_block(*step)).items())
+            seen.update(spot for spot, _ in ring)
+            if vacant := [step for step in ring if self._is_vacant(step[0])]:
+                return max(vacant, key=lambda step: self._road.is_by_a_wall(step[0]))
+        return None
+
+    def _is_in_a_block(self, one: Spot, other: Spot) -> bool:
+        return (
+            {one, other} <= self._two_way and self._lanes.leads(one, other) and self._lanes.leads(other, one)
+        )
+
+    def _is_vacant(self, spot: Spot) -> bool:
+        return spot not in self._taken and spot not in self._crossings
+
+    def _line(self, head: Spot, ahead: Spot, length: int, exits: list[Spot]) -> Way:
+        """It bends only where its lane does, and never away from a wall."""
+        road, way = self._road, [ahead, head]
+        while len(way) <= length:
+            before, straight = self._lanes.before(way[-1]), 2 * way[-1] - way[-2]
+            options = [straight] if straight in before else before
+            if road.is_by_a_wall(way[-1]) and len(options) > 1:
+                options = list(filter(road.is_by_a_wall, options))
+            if not (options := [s for s in options if s not in (*way, *exits) and self._is_vacant(s)]):
+                break
+            way.append(options[0])
+        return tuple(way[1:])
