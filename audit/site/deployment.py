@@ -118,7 +118,7 @@ class Site:
             f"type octile\nheight 5\nwidth {width}\nmap\n" + "\n".join(rows) + "\n"
         )
         init = [*SKERRY, "init", str(self.work / "m.map"), "--out", str(self.folder), "--robots", str(robots)]
-        subprocess.run(init, check=True, capture_output=True)
+        subprocess.run(init + ["--accept", "single-copy"] * (inducts == 1), check=True, capture_output=True)
         for node in self.nodes():
             self.give_address(node)
         self.edit(
@@ -192,6 +192,18 @@ class Site:
         )
         self.urls = self.urls | json.loads((self.folder / "endpoints.json").read_text())["inducts"]
         return result
+
+    def grow(self, added: Sequence[str], *arguments: Any) -> None:
+        """From one or two computers. The command must not call that done before the new stations run."""
+        status, text = self.apply(*arguments, change="grow", expect=[3])
+        if "the plan is made" not in text:
+            raise SetupFailed(f"the growth ended with {status}: {text}")
+        if (new := self.folder / "new-tokens.json").exists():
+            self.tokens = json.loads(new.read_text())
+            self.token = self.tokens.pop("operator")
+        self.start(*added)
+        if not any(self.apply(change="grow")[0] == 0 for _ in range(6)):
+            raise SetupFailed("the growth was never done")
 
     def add_node(self, kind: str, x: int, y: int) -> str:
         text = self.command("plan", "add", kind, "--at", x, y, quiet=True)[1]

@@ -101,6 +101,7 @@ def test_no_station_on_two_hosts_is_restarted_while_half_of_the_eject_stations_a
             rollout.answer(transfer.encode(transfer.stamp_of(plan, id_of(name), is_reply=True)), print)
         return [objection.risk for objection in review(grown, rollout, lambda *_: "", ()).objections]
 
+    assert risks_of_growing("abc") == ["no-witnesses"]
     assert risks_of_growing("abb", "eject-0") == ["stop:induct-0"]
     assert risks_of_growing("abb", "eject-0", "eject-1") == risks_of_growing("abc", "eject-0") == []
 

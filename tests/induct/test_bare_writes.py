@@ -104,12 +104,13 @@ def test_a_lone_station_that_finds_that_it_has_lost_its_disk_takes_no_bare_submi
     assert bare(site, "submit", TaskRequest("new", EJECT)) is StatusCode.SAVED
 
 
-@known_issue(108, "a lone station that can't tell that its disk is empty or old has forgotten its refusals")
-def test_a_404_stays_true_though_a_lone_station_with_an_empty_belt_loses_its_disk() -> None:
-    site = FakeSite(1, robots=0)
+@pytest.mark.parametrize(("inducts", "answer"), [(1, StatusCode.SAVED), (2, StatusCode.NEEDS_STAMP)])
+def test_a_404_outlasts_a_lost_disk_only_if_there_is_a_mirror(inducts: int, answer: StatusCode) -> None:
+    """A lone station with an empty disk and an empty belt is just as at its first start."""
+    site = FakeSite(inducts, robots=0)
     assert site.ask(HOME, "read", HOME, "p").code is StatusCode.NOT_FOUND
     site.restart(HOME, "empty")
-    expect(bare(site, "submit", P) is StatusCode.NEEDS_STAMP, "the task is saved")
+    assert bare(site, "submit", P) is answer
 
 
 def test_refusals_take_no_room_from_tasks() -> None:

@@ -57,6 +57,7 @@ class Bench:
         made = skerry(
             *("init", floor, "--out", folder, "--host", self.host, "--port", port),
             *("--inducts", inducts, "--ejects", ejects, "--robots", robots),
+            *("--accept", "single-copy") * (inducts == 1),
         )
         assert made.returncode == 0, made.stderr
         self._open(folder)

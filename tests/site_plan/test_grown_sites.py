@@ -8,7 +8,6 @@ from skerry.model.ports import DISK_NEW
 from skerry.model.requests import Protection
 from skerry.model.tasks import StatusCode, TaskRequest
 from skerry_testbed.world.scenario import FaultSpec
-from tests.known_issues import expect, known_issue
 from tests.site_plan.test_on_virtual_time import EJECT, HOME, OTHER_EJECT, Site
 
 ADDED = [HOME + 1, HOME + 2]
@@ -200,14 +199,24 @@ def test_a_lone_station_that_starts_beside_an_empty_eject_station_needs_an_opera
     assert site.health().ready
 
 
-@known_issue(373, "the other eject station may have missed a growth")
-def test_a_small_site_serves_after_a_power_cut_that_empties_one_eject_station_of_two():
+def assert_serves_only_once_the_plan_is_confirmed(site, version):
+    answer = site.read("P")
+    assert answer.code is StatusCode.UNAVAILABLE and "confirm-plan" in answer.detail
+    for node in site.plans[version - 1].plan.hosts():
+        host = site.simulation.hosts[node]
+        host.call(lambda station, now: station.requests.confirm_plan(version, now, Mock()))
+    site.run(4)
+    assert site.read("P").code is StatusCode.OK
+
+
+def test_a_small_site_asks_for_an_operator_after_a_power_cut_that_empties_one_eject_station_of_two():
+    """The other eject station may have missed a growth."""
     site = GrowingSite(2)
     assert site.submit("P", EJECT) is StatusCode.SAVED
     site.stop(HOME, EJECT, for_s=1)
     site.replace_with_a_spare(OTHER_EJECT)
     site.run(4)
-    expect(site.read("P").code is StatusCode.OK and site.station().plan_confirmation.confirmed, "it waits")
+    assert_serves_only_once_the_plan_is_confirmed(site, version=1)
 
 
 @pytest.mark.parametrize("added", [["eject-1"], ["eject-1", "eject-2", "eject-3"]])
@@ -310,11 +319,6 @@ def test_a_station_that_is_restored_before_its_ledger_has_moved_says_that_it_has
     assert (site.read("BEFORE").code, site.health().phase) == (StatusCode.UNAVAILABLE, "lost")
 
 
-@known_issue(442, "it is still on the one disk on which it was saved")
-def test_a_task_from_before_the_growth_outlasts_an_old_disk_though_its_ledger_has_not_moved():
-    expect(restored_before_its_ledger_has_moved().read("BEFORE").code is StatusCode.OK, "it is lost")
-
-
 def test_two_emptied_eject_stations_of_three_hide_no_growth_that_the_third_missed():
     site = GrowingSite(3)
     site.stop(EJECT, for_s=20)
@@ -360,10 +364,8 @@ def test_two_restored_stations_that_agree_on_a_plan_do_not_vouch_for_it():
     assert back_on_the_second_plan(grew_again=True).read("P").code is StatusCode.UNAVAILABLE
 
 
-@known_issue(373, "its nodes can't tell it from the story before this one")
-def test_a_small_site_serves_after_a_power_cut_that_empties_its_only_eject_station():
-    answer = back_on_the_second_plan(grew_again=False).read("P")
-    expect(answer.code is StatusCode.OK, answer.detail)
+def test_nor_do_they_if_the_site_never_grew_again_since_that_looks_the_same():
+    assert_serves_only_once_the_plan_is_confirmed(back_on_the_second_plan(grew_again=False), version=2)
 
 
 def test_a_vouch_that_the_disk_refused_is_written_once_the_disk_works():
@@ -386,17 +388,6 @@ def test_an_eject_station_whose_disk_is_from_an_earlier_release_is_a_witness():
     site.stop(HOME, EJECT, for_s=0.01)
     site.run(2)
     assert site.health().ready
-
-
-@known_issue(71, "every station that runs has gone back to an old plan")
-def test_a_whole_site_that_is_restored_to_before_it_grew_gives_no_wrong_answer():
-    site = GrowingSite(1)
-    site.grow()
-    site.save_and_cancel()
-    site.stop(*ADDED)
-    site.restore(HOME, EJECT)
-    site.run(10)
-    expect(site.read("P").code is not StatusCode.NOT_FOUND, "a saved task reads 404")
 
 
 def test_two_restored_stations_of_three_and_one_that_missed_the_growth_give_no_wrong_answer():

@@ -126,11 +126,12 @@ def loses_deck(event: Event) -> bool:
 
 
 def made_its_plan(command: Event) -> bool:
-    """Exit 0, or the one exit 3 that says that the plan is made: a revocation that some stations lack."""
+    """Exit 0, or an exit 3 that says that the plan is made: a growth, or a revocation that some lack."""
     text = command["text"]
     return bool(
         command["exit"] == 0
         or (command["exit"] == 3 and "Until then" in text and "what was revoked may work until" in text)
+        or (command["exit"] == 3 and "the plan is made, but the growth is not done" in text)
     )
 
 

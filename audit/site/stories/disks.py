@@ -7,18 +7,21 @@ from audit.site.stories.stage import Stage, carried, inducts, need, story
 
 
 def _grown(stage: Stage, hosts: list[int], disk: str, newest_plan: bool) -> None:
+    """The site keeps its API tokens, so that only the eject stations stand between it and a wrong answer."""
     site, warehouse, writer = stage.open(len(hosts), hosts=hosts, robots=2, ejects=2)
     first = site.nodes("induct")
     with stage.episode("backup"):
         site.kill(*first)
         backups = {station: site.backup(station) for station in first}
     stage.settle()
-    for cells in ((6, 8), (10, 4, 2)[: 4 - len(hosts)]):
-        with stage.episode("growth"):
-            added = [site.add_node("induct", x, 2) for x in cells]
-            need(site.apply(change="grow")[0] == 0, "the growth was refused")
-            site.start(*added)
-        need(stage.settle(), "the grown site did not become ready")
+    with stage.episode("growth"):
+        site.grow([site.add_node("induct", x, 2) for x in (6, 8)], "--accept", "old-tokens")
+    need(stage.settle(), "the grown site did not become ready")
+    with stage.episode("growth"):
+        added = [site.add_node("induct", x, 2) for x in (10, 4, 2)[: 4 - len(hosts)]]
+        need(site.apply(change="grow")[0] == 0, "the growth was refused")
+        site.start(*added)
+    need(stage.settle(), "the grown site did not become ready")
     parcels = [stage.save(writer, "induct-0") for _ in range(2)]
     need(all(warehouse.wait_for(parcel) for parcel in parcels), "no delivery")
     with stage.episode("a power cut, and the first stations are restored"):

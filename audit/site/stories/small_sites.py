@@ -2,7 +2,7 @@
 
 import time
 
-from audit.site.clients import accept_loss_at
+from audit.site.clients import accept_loss_at, send
 from audit.site.stories.stage import Stage, carried, inducts, need, read_everywhere, story
 
 
@@ -32,9 +32,7 @@ def grown_with_a_chute_off(stage: Stage) -> None:
     stage.settle()
     with stage.episode("growth, and an old disk"):
         site.kill("eject-1")
-        added = [site.add_node("induct", x, 2) for x in (4, 6, 8, 10)]
-        need(site.apply(change="grow")[0] == 0, "the growth was refused")
-        site.start(*added)
+        site.grow([site.add_node("induct", x, 2) for x in (4, 6, 8, 10)], "--accept", "old-tokens")
         need(stage.ready(site.in_service(), 40), "the grown site did not become ready")
         time.sleep(10)
         parcel = carried(stage, writer, "induct-0")
@@ -44,6 +42,46 @@ def grown_with_a_chute_off(stage: Stage) -> None:
         stage.ready(["induct-0"], 20)
         read_everywhere(stage, parcel)
     stage.settle()
+
+
+@story("O12")
+def restored_to_before_its_growth(stage: Stage) -> None:
+    """One computer becomes five, but only with its chute running. It loses its disk as soon as that is done.
+    Later every computer that the site first had is restored, and the others are off."""
+    site, warehouse, writer = stage.open(1, robots=2, ejects=1)
+    first = ["induct-0", "eject-0"]
+    with stage.episode("backup"):
+        site.kill(*first)
+        backups = {station: site.backup(station) for station in first}
+        site.start(*first)
+    stage.settle()
+    parcel = carried(stage, writer, "induct-0")
+    with stage.episode("growth, and an empty disk"):
+        added = [site.add_node("induct", x, 2) for x in (4, 6, 8, 10)]
+        site.kill("eject-0")
+        site.apply(change="grow", expect=[1])
+        site.start("eject-0")
+        time.sleep(3)
+        site.grow(added)
+        site.kill("induct-0")
+        site.replace_disk("induct-0", "empty", newest_plan=True)
+        site.start("induct-0")
+        need(stage.ready(["induct-0"], 40), "the first station did not catch up")
+        read_everywhere(stage, parcel)
+    stage.settle()
+    with stage.episode("the first computers are restored"):
+        site.kill(*site.running())
+        for station in first:
+            site.replace_disk(station, "old", backups[station], newest_plan=False)
+        site.start(*first)
+        time.sleep(5)
+        for _ in range(5):
+            send(site, "induct-0", "GET", parcel.path, op="probe", promise="O12", expect=[401, 503])
+            time.sleep(1)
+        site.start(*site.nodes())
+        time.sleep(10)
+    stage.settle()
+    warehouse.read(parcel)
 
 
 def _disks_go_together(stage: Stage, groups: list[list[str]], may_refuse: bool) -> None:

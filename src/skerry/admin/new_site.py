@@ -8,7 +8,7 @@ that its node's own file names.
 import itertools
 import json
 import secrets
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from pathlib import Path
 
 import numpy as np
@@ -16,6 +16,7 @@ import tomlkit
 from msgspec import to_builtins
 
 from skerry.admin.plan_draft import LETTERS, LINKS
+from skerry.admin.plan_review import ONLY_ONE_COPY, SINGLE_COPY
 from skerry.admin.site_folder import SiteFolder, write_file, write_toml
 from skerry.model.api_tokens import ApiToken, Role
 from skerry.model.errors import BadInput, as_bad_input
@@ -30,12 +31,21 @@ _GROUP = "239.255.83.75"  # administratively scoped (RFC 2365)
 
 
 def write_site(
-    map_path: Path, out: Path, robots: int, inducts: int, ejects: int, host: str, ports: Iterator[int]
+    map_path: Path,
+    out: Path,
+    robots: int,
+    inducts: int,
+    ejects: int,
+    host: str,
+    ports: Iterator[int],
+    accepted: Collection[str] = (),
 ) -> list[str]:
     """Returns the nodes' names. Each node's file is `NAME.toml`."""
     floor = read_floor(map_path, inducts=inducts, ejects=ejects)
     if not 0 < robots <= CAPACITY[Kind.ROBOT]:
         raise BadInput(f"--robots {robots}: expected 1 to {CAPACITY[Kind.ROBOT]}")
+    if len(floor.induct_ids) == 1 and SINGLE_COPY not in accepted:
+        raise BadInput(f"{ONLY_ONE_COPY}: give it another, or say `--accept {SINGLE_COPY}`")
     if out.exists() and (not out.is_dir() or any(out.iterdir())):
         raise BadInput(f"{out}: expected a new or empty folder, so that no site's keys are overwritten")
     channel = f"{_GROUP}:{next(ports)}"
@@ -50,7 +60,7 @@ def write_site(
     folder, token = SiteFolder(out), secrets.token_urlsafe(32)
     for path, secret in (
         (folder.key_file, secrets.token_hex(32)),
-        (out / "api.token", token),
+        (folder.token_file, token),
         (folder.endpoints_file, json.dumps({"inducts": {}, "token": token})),
     ):
         write_file(path, f"{secret}\n".encode(), secret=True)

@@ -6,6 +6,7 @@ site.plan               the newest signed plan, which a node needs for its first
 NAME.toml               one node's own settings
 NAME.key                one node's own secret, which only its machine needs
 api.token               the operator's token for the HTTP API; no node needs it
+new-tokens.json         the API tokens that the last growth has made (`token_renewal.py`), for the clients
 endpoints.json          where clients find the induct stations
 """
 
@@ -13,22 +14,26 @@ import json
 import os
 import re
 import secrets
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 
 import tomlkit
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from skerry.admin import token_renewal
 from skerry.admin.plan_draft import read_draft
+from skerry.admin.token_renewal import Renewal
+from skerry.model.api_tokens import token_hash
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry.runtime.config_files import blaming, read_keys, read_plan
-from skerry.site_plan import SignedPlan, SitePlan, successor
+from skerry.site_plan import Draft, SignedPlan, SitePlan, successor
 from skerry.site_plan.link_keys import KEY_BYTES, public_key_of, with_radio_key
 from skerry.site_plan.seal import site_of
 
 # Found without parsing the file, so that a mistake elsewhere in it can't hold up a revocation.
 _EDITED_FROM = re.compile(rb"""(?m)^[ \t]*edited_from[ \t]*=[ \t"']*([0-9A-Za-z]*).*$""")
+_WORD = re.compile(rb'[^\s"]+')
 
 
 class SiteFolder:
@@ -40,6 +45,8 @@ class SiteFolder:
         self.plan_file = self.path / "site.plan"
         self.key_file = self.path / "plan.key"
         self.endpoints_file = self.path / "endpoints.json"
+        self.token_file = self.path / "api.token"
+        self.new_tokens_file = self.path / "new-tokens.json"
 
     def plan(self) -> SignedPlan:
         return read_plan(self.plan_file)
@@ -67,11 +74,24 @@ class SiteFolder:
         key = self.signing_key(site)
         return SignedPlan.sign(with_radio_key(plan, key.private_bytes_raw()), key)
 
+    def with_new_tokens(self, draft: Draft, earlier: Collection[SitePlan]) -> Draft:
+        return token_renewal.with_new_tokens(draft, earlier, self.signing_key(None).private_bytes_raw())
+
+    def renewals(self, signed: SignedPlan) -> Mapping[str, Renewal]:
+        """The tokens that a growth has replaced since this folder's plan. Only `plan.key` can tell them."""
+        if not (signed.plan.grown_at and self.key_file.exists() and self.plan_file.exists()):
+            return {}
+        key = self.signing_key(None).private_bytes_raw()
+        return token_renewal.renewals(self.plan().plan, signed.plan, key)
+
     def save(self, signed: SignedPlan, edited_from: str = "") -> None:
         """Also brings the addresses in `endpoints.json` up to date, and keeps whatever else that has.
 
         `site.toml` is marked as agreeing with this plan, unless `edited_from` names an older one.
         """
+        self.check_can_save(signed)
+        if renewals := self.renewals(signed):  # first, since only the old plan file leads to them
+            self._save_tokens(renewals)
         endpoints, line = (
             self._endpoints_for(signed),
             f'edited_from = "{edited_from or signed.plan.draft_id}"',
@@ -87,6 +107,20 @@ class SiteFolder:
         self._endpoints_for(signed), self._draft_bytes()
         if not os.access(self.path, os.W_OK):
             raise BadInput(f"{self.path}: expected a folder that can be written")
+
+    def _save_tokens(self, renewals: Mapping[str, Renewal]) -> None:
+        """The operator's own is replaced wherever the folder has it, and each hash in `site.toml`."""
+        by_name = {name: renewal.secret for name, renewal in sorted(renewals.items())}
+        write_file(self.new_tokens_file, json.dumps(by_name, indent=2).encode(), secret=True)
+        successors = {renewal.old_hash: renewal.secret.encode() for renewal in renewals.values()}
+        for path in filter(Path.exists, (self.token_file, self.endpoints_file)):
+            with as_bad_input(f"{path}: can't read it", OSError, briefly=True):
+                text = _WORD.sub(lambda word: successors.get(token_hash(word[0]), word[0]), path.read_bytes())
+            write_file(path, text, secret=True)
+        if text := self._draft_bytes():
+            for renewal in renewals.values():
+                text = text.replace(renewal.old_hash.encode(), renewal.new_hash.encode())
+            write_file(self.draft_file, text)
 
     def _draft_bytes(self) -> bytes:
         with as_bad_input(f"{self.draft_file}: can't read it", OSError, briefly=True):

@@ -14,6 +14,7 @@ import click
 from msgspec import Struct
 
 from skerry.admin.new_site import write_site
+from skerry.admin.plan_review import SINGLE_COPY
 from skerry.admin.site_folder import SiteFolder
 from skerry.ledger.placement import shortfall
 from skerry.model.errors import BadInput, RunFailed
@@ -128,9 +129,21 @@ def node(config: Path) -> None:
 @click.option("--ejects", default=0, type=click.IntRange(0), help="Keep this many of the map's; 0: all.")
 @click.option("--host", default="127.0.0.1", help="The address of every node, until you change the plan.")
 @click.option("--port", default=7400, type=click.IntRange(1, 65535), help="The first of the ports to use.")
-def init(map_path: Path, out: Path, robots: int, inducts: int, ejects: int, host: str, port: int) -> None:
+@click.option(
+    "--accept", multiple=True, type=click.Choice([SINGLE_COPY]), help="Make a site of one induct station."
+)
+def init(
+    map_path: Path,
+    out: Path,
+    robots: int,
+    inducts: int,
+    ejects: int,
+    host: str,
+    port: int,
+    accept: tuple[str, ...],
+) -> None:
     """Write a site's config files and keys from a map."""
-    names = write_site(map_path, out, robots, inducts, ejects, host, itertools.count(port))
+    names = write_site(map_path, out, robots, inducts, ejects, host, itertools.count(port), accept)
     click.echo(f"Wrote {len(names)} nodes to {out}. Start each with its own command:")
     for kind, same in itertools.groupby(names, lambda name: name.partition("-")[0]):
         first, *others = same

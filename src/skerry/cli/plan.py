@@ -40,7 +40,9 @@ def diff(change: SiteChange) -> None:
 @yes_option
 def apply(change: SiteChange, yes: bool) -> None:
     """Show what has been edited, sign it as the next version, and give it to the running stations."""
-    change.publish(change.decide(_draft(change.folder), None if yes else "Apply it?"))
+    signed = change.decide(_draft(change.folder), None if yes else "Apply it?")
+    change.publish(signed)
+    change.follow_growth(signed)
 
 
 @plan.command()

@@ -6,14 +6,17 @@
     retire    have the stations retire each induct station that is to leave    `induct/membership/`
     agree     have a majority of the induct stations choose the plan           `site_plan/plan_vote.py`
     publish   write it into the folder, and give it to every station
+    follow    after a growth, see that the ledgers have moved                  `admin/growth.py`
 
-The folder is not written to before the last step. From `retire` on, a failure can't say that nothing changed.
+The folder is not written to before `publish`. From `retire` on, a failure can't say that nothing changed.
 """
 
 import sys
+import time
 from collections.abc import Callable, Collection, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
-from functools import cached_property, wraps
+from functools import cached_property, partial, wraps
 from pathlib import Path
 from random import SystemRandom
 from typing import Any, NoReturn
@@ -21,11 +24,20 @@ from urllib.parse import urlencode
 
 import click
 
+from skerry.admin.growth import unmoved_ledgers
 from skerry.admin.new_site import looks_new
-from skerry.admin.plan_review import NEVER_STARTED, Objection, Review, objections_to_completing, review
+from skerry.admin.plan_review import (
+    NEVER_STARTED,
+    OLD_TOKENS,
+    Objection,
+    Review,
+    objections_to_completing,
+    review,
+)
 from skerry.admin.site_folder import SiteFolder
 from skerry.admin.wire_client import over_the_wire
-from skerry.client.transport import Transport
+from skerry.api_schema import Station
+from skerry.client.transport import Refused, Transport, Unknown
 from skerry.ledger.witnesses import ejects_by_plan
 from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, NodeId, id_of, name_of
@@ -41,6 +53,13 @@ REFUSED, UNFINISHED = 1, 3
 _HEAD_START_S = 0.5
 """The induct stations are offered a plan this long before the rest. No ledger commits while its stations are
 on different plans, and that moment is shorter if they needn't take turns with hundreds of eject stations."""
+
+_POLL_S = 0.5
+_NOT_MOVED = "the plan is made, but the growth is not done until the ledgers have moved"
+_WHY_NEW_TOKENS = (
+    "The site grows from one or two computers, so every client will need a new token. If those computers are "
+    f"ever restored to before the growth, they then refuse it. `--accept {OLD_TOKENS}` keeps the tokens."
+)
 
 site_option = click.option(
     "--site",
@@ -104,13 +123,15 @@ class SiteChange:
         running, found = self.running, self._review(draft)
         if found.proposed:
             click.echo("\n  ".join([f"Version {found.proposed.version} would:", *found.changes]))
+            if found.proposed.grown_at == found.proposed.version and OLD_TOKENS not in self.accepted:
+                click.echo(_WHY_NEW_TOKENS)
         elif not found.objections:
             click.echo(f"No change: {self.folder.draft_file} and its map are plan version {running.version}.")
         _refuse_if_any(found.objections)
         return found
 
     def decide(self, draft: Draft, question: str | None) -> SignedPlan:
-        """Every step but the last. The plan that it returns is the site's, and has this change."""
+        """Every step before `publish`. The plan that it returns is the site's, and has this change."""
         found = self.check(draft)
         if found.proposed is None:
             return self.running
@@ -144,7 +165,13 @@ class SiteChange:
 
     def publish(self, signed: SignedPlan, edited_from: str = "") -> None:
         """`edited_from` is as for `SiteFolder.save`."""
+        renewed = self.folder.renewals(signed)
         self.folder.save(signed, edited_from or self._own_draft_id)
+        if renewed:
+            click.echo(
+                f"These API tokens have been replaced: {', '.join(sorted(renewed))}. Give each client its "
+                f"new one from {self.folder.new_tokens_file}, and then delete that file."
+            )
         spread = self._rollout.spread(signed, self.patience_s)
         behind = over_the_wire(self._rollout, spread, min(_HEAD_START_S, self.patience_s / 2))
         stations = signed.plan.existing(Kind.INDUCT, Kind.EJECT)
@@ -163,6 +190,23 @@ class SiteChange:
         if not is_new_site and (unsafe := _could_allow_what_was_revoked(signed.plan, lacking)):
             why = f"what was revoked may work until {', '.join(unsafe)} can be given this plan"
             _fail(UNFINISHED, f"{why}. Start or reach them, and run `skerry plan apply`")
+
+    def follow_growth(self, signed: SignedPlan) -> None:
+        """A growth is done only once every ledger has moved. No station that is silent is waited for."""
+        if not signed.plan.grown_at:
+            return
+        self._transport.reload()
+        give_up_at = time.monotonic() + self.patience_s
+        while unmoved := unmoved_ledgers(signed.plan, self._stations()):
+            silent = [node for node in signed.plan.hosts() if not self._rollout.runs(node, signed)]
+            if awaited := [name for name in map(name_of, silent) if name in unmoved]:
+                _fail(UNFINISHED, f"{_NOT_MOVED}. Start {', '.join(awaited)}, and run `skerry plan apply`")
+            if time.monotonic() >= give_up_at:
+                reasons = "".join(f"\n  {name}: {why}" for name, why in unmoved.items())
+                _fail(UNFINISHED, f"{_NOT_MOVED}. Run `skerry plan apply` again. It waits for:{reasons}")
+            time.sleep(_POLL_S)
+        if signed.plan.grown_at == signed.version:
+            click.echo("The growth is done: every ledger has moved.")
 
     def stations_plan(self) -> SignedPlan:
         """The newest plan that a station holds, or the folder's if that follows from it."""
@@ -185,8 +229,26 @@ class SiteChange:
 
     def _review(self, draft: Draft) -> Review:
         new_site = not self._rollout.answering() and looks_new(self.folder)
+        reviewed = partial(review, rollout=self._rollout, find_task=self._find_task, new_site=new_site)
+        if self.folder.renewals(self.running):  # a growth has been made, and was not written into this folder
+            draft = self.folder.with_new_tokens(draft, [self.folder.plan().plan])
         with blaming(self.folder.draft_file):
-            return review(draft, self._rollout, self._find_task, self.accepted, new_site=new_site)
+            found = reviewed(draft, accepted=self.accepted)
+        if any(objection.risk == OLD_TOKENS for objection in found.objections):
+            draft = self.folder.with_new_tokens(draft, [signed.plan for signed in self._rollout.heads()])
+            with blaming(self.folder.draft_file):
+                found = reviewed(draft, accepted=self.accepted)
+        return found
+
+    def _stations(self) -> list[Station]:
+        """Those that say how they are."""
+
+        def ask(induct: str) -> Station | None:
+            with suppress(Refused, Unknown):
+                return self._transport.ask(induct, "GET", "/v1/station").as_type(Station)
+            return None
+
+        return list(filter(None, self._transport.each(ask, self._answering()).values()))
 
     def _check_abandoned(self, theirs: SitePlan, own_was_proposed: bool) -> None:
         if objections := objections_to_completing(theirs, self._rollout, self._find_task, self.accepted):

@@ -94,6 +94,13 @@ def ejects_by_plan(ejects: Collection[NodeId], counts: Iterable[int]) -> list[se
     return [group for group in groups if group]
 
 
+def missing_witnesses(earlier_ejects: Iterable[Set[NodeId]], silent: Set[NodeId]) -> list[NodeId]:
+    """The silent eject stations of an earlier plan, if over half of its own are. A move waits for them."""
+    return next(
+        (sorted(silent & group) for group in earlier_ejects if 2 * len(silent & group) > len(group)), []
+    )
+
+
 class PlanWitnesses:
     """The eject stations, as witnesses that this station's plan is not from before the site grew.
 
@@ -155,10 +162,7 @@ class PlanWitnesses:
         is_spread = len(hosts) > LOST_DISKS_BORNE and len(set(hosts)) == len(hosts)
         if is_spread or set(wanted) <= set(current):
             return []
-        for ejects in self._earlier_ejects():
-            if 2 * len(unheard := self._unheard.keys() & ejects) > len(ejects):
-                return sorted(unheard)
-        return []
+        return missing_witnesses(self._earlier_ejects(), self._unheard.keys())
 
     def _earlier_ejects(self) -> list[set[NodeId]]:
         return ejects_by_plan(self._context.floor.eject_ids, self._context.plan_port.earlier_eject_counts)

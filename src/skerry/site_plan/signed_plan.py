@@ -136,6 +136,7 @@ class SitePlan(Struct, frozen=True, kw_only=True, dict=True):
     revoked_at: tuple[NodeId, ...] = ()  # see `stations_at_last_revocation`
     format: int = 1  # that of its seal, so that one body gives the same bytes whichever release signs it
     protocol_level: int = 1  # see `model/formats.py`
+    grown_at: int = 0  # the last version by which the site, having run, grew from one or two computers
 
     def identity(self) -> tuple[int, bytes]:
         """Its version, and a hash that tells it from any other plan of that version."""
