@@ -113,6 +113,11 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [93](93-auditing-late-requests-and-changes.md) Late requests, old disks and an operator who is cut off, audited on real sites.
 - [99](99-auditing-the-bug-fixes.md) The audits of the bug fixes, and what the fixes cost.
 
+**Releases and small sites**
+- [135](135-one-migration.md) One migration, and the end of the first release's protocols.
+- [136](136-small-sites-are-safe-by-default.md) Small sites are safe by default.
+- [137](137-the-room-in-format-3.md) The room in format 3, and how a field is added.
+
 **The code**
 - [94](94-one-vocabulary.md) One vocabulary and two packages, with a table of old and new names.
 - [95](95-untangling-the-stations.md) Untangling the stations' logic, with the same histories.

@@ -35,3 +35,6 @@ The pages were filled to their bound of 65,536 digests, and the station then cau
 For what is left, a lone station was made to answer 428 to every bare write for ten minutes after each start but its first (one more condition in `HeldLedger._take_over`). That would cover an old disk, and the README's examples, which are first starts, would not notice it. But a first submission by plain `curl` then fails for ten minutes after every ordinary restart, which breaks a promise, and `test_thousands_of_404s_stop_no_other_submission_even_after_a_restart` fails. An old disk holds just what a good one once held, so no rule of the station's own keeps both promises. The rule was not kept, since such a station on an old disk loses saved tasks too. It would not help an empty disk, which looks like a first start.
 
 A 404 for a token that can only read is not committed, so a writer's late bare copy can save that task afterwards (`test_a_404_for_a_reader_touches_no_disk_and_stops_no_submission`). The promise is to the client that sent the copy, and integration.md says that such a read settles nothing.
+
+## Since version 0.3.0
+A site of one induct station is now made only with `--accept single-copy`. What is left is a limit, and no longer an open bug: see [136](../136-small-sites-are-safe-by-default.md).

@@ -36,3 +36,6 @@ Two other rules for whose room is taken were tried in a scratch model of the flo
 
 Either would pass the test and leave the bug, so neither was kept. No rule can do much better. Without a seal, a stranger can send N false downloads of the true one's size and pace, which differ from it in nothing that a node can check before their ends.
 The room holds about 70 of them, so the true one is kept with a chance of 70 in N at best, and the stranger chooses N. Only a signature on the pieces helps, and that needs the operator's key: `skerry keys rotate`.
+
+## Since version 0.3.0
+It is withdrawn, together with the protocols of that release: see [135](../135-one-migration.md).

@@ -39,3 +39,6 @@ A revocation exits with 3 while most of an earlier plan's eject stations lack it
 
 ## What was tried and failed
 The second case served once a growth needed more than half, and a start only half. That lost saved tasks, and was taken out again: see [438](438-half-of-the-witnesses-is-too-few.md).
+
+## Since version 0.3.0
+The refusal stays, and its tests now assert it. What is left is a limit, and no longer an open bug: see [136](../136-small-sites-are-safe-by-default.md).

@@ -18,3 +18,6 @@ None.
 
 ## What was tried and failed
 Keeping the releases apart (362) was not enough. The upgraded stations could refuse drains while they hear another format, but an idle or cut-off station of that release is as silent as a dead one. That was not built.
+
+## Since version 0.3.0
+It is withdrawn, together with the protocols of that release: see [135](../135-one-migration.md).

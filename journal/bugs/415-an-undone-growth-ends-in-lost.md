@@ -21,3 +21,6 @@ That would be a new step in the protocol, and was not built.
 
 ## What was tried and failed
 No fix was tried, for the reason above.
+
+## Since version 0.3.0
+The refusal stays, and its test now asserts it. What is left is a limit, and no longer an open bug: see [136](../136-small-sites-are-safe-by-default.md).

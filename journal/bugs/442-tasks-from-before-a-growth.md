@@ -39,3 +39,6 @@ Three other ways were thought through, and not built.
 - **Moving at once, with no hold,** brings [bug 4](04-a-grown-site-with-old-plan-files.md) back. A station that is restored with its old plan, beside the chute that never heard of the growth, answers 404 for new tasks.
 - **Moving at once, with a page that holds new tasks back,** loses a task that is kept today. That restored station saves one under the old plan, and the moved ledger then outranks it. So a lone replica would also have to set its rows aside, as since [412](412-a-fork-moves-to-new-stations.md), and that join would have to avoid 557.
 - **Copies on the added stations, outside the generation,** lack whatever has happened since. A recovery from them would show a delivered parcel as open, with no warning.
+
+## Since version 0.3.0
+`plan apply` now refuses a growth without its witnesses, and calls none done before the ledgers have moved. What is left is a limit, and no longer an open bug: see [136](../136-small-sites-are-safe-by-default.md).

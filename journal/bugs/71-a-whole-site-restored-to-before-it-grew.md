@@ -52,3 +52,6 @@ The new messages changed the history of seed 298, which alone of 100 had caught 
 
 ## Attempt to break it
 A tester ran about 45 real sites against the fixes of 71, 262, 263 and 285. That found bugs 373 to 376. The fix of 285 held, and the race of 262 could not be hit even without its fix.
+
+## Since version 0.3.0
+A growth now replaces every API token, so the restored site answers 401. What is left is a limit, and no longer an open bug: see [136](../136-small-sites-are-safe-by-default.md).

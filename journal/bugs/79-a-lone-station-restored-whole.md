@@ -31,3 +31,6 @@ But no parcel could be loaded while its chute is out of reach, and since a backu
 ## Attempt to break it
 A captured robot could claim parcels that it had never been offered: see [233](233-a-false-answer-to-the-roll-call.md).
 A tester found one more case, on real processes: the station's disk is full as the carrier's `Held` shows the earlier pickup, the carrier is switched off, and the station is restarted with room. The pickup had been noted only in memory, so it is ordered again. No fix was tried.
+
+## Since version 0.3.0
+A site of one induct station is now made only with `--accept single-copy`. What is left is a limit, and no longer an open bug: see [136](../136-small-sites-are-safe-by-default.md).

@@ -9,6 +9,7 @@ from skerry import migration
 from skerry.cli import skerry
 from skerry.model.errors import BadInput, MustStop
 from skerry.model.formats import FORMAT, PROTOCOL_LEVEL
+from skerry.model.ledger_rows import Route, Row, Terms
 from skerry.site_plan import LabelledDisk, SignedPlan
 from tests.site_plan.sites import KEY
 from tests.site_plan.test_labelled_disk import FIRST, ME, Table
@@ -77,12 +78,32 @@ def test_a_new_disk_needs_no_step():
     assert LabelledDisk(table, FIRST.site, ME).load().items() >= MIGRATED.items()
 
 
-@pytest.mark.parametrize("later", [{"format": FORMAT + 1}, {"format": FORMAT, "steps": 3}])
+@pytest.mark.parametrize("later", [(FORMAT + 1, 0), (FORMAT, 3), (FORMAT, 2)])
 def test_a_disk_of_a_later_release_is_refused_untouched_and_that_release_is_named(later):
-    table = old_table() | {"site/label": label(release="7.1.0", **later)}
-    with pytest.raises(MustStop, match=r"Install Skerry 7\.1\.0, which wrote it, or a later one"):
+    table = old_table() | {"site/label": label(release="0.10.0", format=later[0], steps=later[1])}
+    with pytest.raises(MustStop, match=r"opened by Skerry 0\.10\.0.*install that release, or a later one"):
         LabelledDisk(disk := Table(table), FIRST.site, ME)
     assert disk == table
+
+
+def test_a_later_release_marks_the_disk_though_it_has_no_step_but_a_patch_does_not(monkeypatch):
+    LabelledDisk(table := old_table(), FIRST.site, ME)
+
+    def open_with(release):
+        monkeypatch.setattr("skerry.site_plan.labelled_disk.__version__", release)
+        return LabelledDisk(table, FIRST.site, ME).load()
+
+    assert open_with("9.1.1") == open_with("9.1.2") == open_with("9.1.0") == MIGRATED
+    with pytest.raises(MustStop, match=r"opened by Skerry 9\.1\.1"):
+        open_with("9.0.5")
+
+
+def test_the_records_that_are_to_grow_are_read_with_a_later_releases_fields_at_their_end():
+    row = Row("P", Terms(ME, 5.0, 2), 1, b"salt", route=Route(1, ME))
+    later = msgpack.decode(msgpack.encode(row))
+    for part in (later[1], later[Row.__struct_fields__.index("route")], later):
+        part += [[], 0]
+    assert msgpack.decode(msgpack.encode(later), type=Row) == row
 
 
 def test_a_plan_above_this_releases_protocol_level_is_refused():

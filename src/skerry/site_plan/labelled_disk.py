@@ -5,6 +5,7 @@ under it. So whatever a node finds on its disk, even on an old one, names only s
 A disk of an earlier release is migrated as it opens, in the same commit as its new label (`migration/`).
 """
 
+import re
 from collections.abc import Mapping
 from contextlib import suppress
 
@@ -36,7 +37,12 @@ class _Label(Struct, frozen=True):
     node: NodeId
     holds: str  # "state", or which piece of hardware it stands in for
     steps: int = 0  # of the migration, that its entries have had
-    release: str = ""  # that last migrated it, or made it
+    release: str = ""  # the latest that has opened it
+
+    @property
+    def newness(self) -> tuple[int, ...]:
+        """An earlier release would drop a later one's fields as it rewrote an entry. A patch adds none."""
+        return self.format, self.steps, *map(int, re.findall(r"\d+", self.release)[:2])
 
 
 class LabelledDisk:
@@ -64,7 +70,7 @@ class LabelledDisk:
             if kind_of(node) is Kind.EJECT and holds == "state":
                 self._unwritten[DISK_NEW] = b""
             self._write(_LABEL_KEY, msgpack.encode(label))
-        elif (found.format, found.steps) != (label.format, label.steps):
+        elif found.newness < label.newness:
             self._unwritten = migration.migrate(
                 stored, node, holds, found.steps, state.load() if state else None
             )
@@ -145,10 +151,10 @@ def _checked_label(stored: bytes, wanted: _Label) -> _Label:
         found = msgpack.decode(stored, type=_Label)
     except (DecodeError, UnicodeDecodeError):
         raise MustStop(f"the disk has entries, but no label of a Skerry site. {remedy}") from None
-    if (found.format, found.steps) > (wanted.format, wanted.steps):
+    if found.newness > wanted.newness:
         raise MustStop(
-            f"the disk has format {found.format}.{found.steps}, and Skerry {wanted.release} reads up to "
-            f"{wanted.format}.{wanted.steps}. Install Skerry {found.release}, which wrote it, or a later one"
+            f"the disk has format {found.format} and was opened by Skerry {found.release}, which is later "
+            f"than this one ({wanted.release}). There is no way back: install that release, or a later one"
         )
     if found.site != wanted.site:
         raise MustStop(f"the disk is from site {found.site}, and this is site {wanted.site}. {remedy}")
