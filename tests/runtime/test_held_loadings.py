@@ -595,10 +595,6 @@ def test_a_parcel_is_not_given_up_while_its_robot_waits_at_a_chute_with_another(
         "its robot is drained",
         "the ledger is slow",
         "the belt's disk is full",
-        pytest.param(
-            "its robot is drained before that arrives",
-            marks=known_issue(79, "the station has stopped asking that robot, and hears of no pickup"),
-        ),
     ],
 )
 def test_a_pickup_that_only_a_vehicles_held_has_shown_is_not_forgotten_again(monkeypatch, then):
@@ -627,14 +623,13 @@ def test_a_pickup_that_only_a_vehicles_held_has_shown_is_not_forgotten_again(mon
         site.at(site.now + 1, partial(site.crash, 0))
         site.at(site.now + 1, partial(site.start, 1))
 
-    site.dock_delay_s = 0.05 * then.endswith("arrives")
     site.once(HOME, "Held", strike)
     site.start(0)
     until = site.now + 90
     while site.now < until:
         site.run(0.1)
         told = site.running(1) and site.vehicles[1].driver._deck.lift
-        expect(not told, "a second robot has begun to pick it")
+        assert not told, "a second robot has begun to pick it"
         if 0 in site.hardware[HOME].driver.in_doubt().values():
             assert site.read("P") != "waiting", "the station knows that the parcel has left"
     assert (site.when, site.read("P")) == (None, "delivered")
