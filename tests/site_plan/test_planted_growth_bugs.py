@@ -39,6 +39,7 @@ def test_asking_the_same_32_every_time(monkeypatch):
         ask(self)
 
     monkeypatch.setattr(PlanWitnesses, "ask", in_order)
+    monkeypatch.setattr("skerry.induct.membership.plan_confirmation._PINGS_AT_ONCE", 0)  # it asks them too
     with pytest.raises(AssertionError, match="it asked too few"):
         stories.test_eject_stations_beyond_the_32nd_are_asked_and_count()
 

@@ -273,7 +273,8 @@ class Floor:
         if stray is None:
             return None
         home = next(iter(places))
-        if self._joined_with(stray)[list(places)].sum() > self.reachable[list(places)].sum():
+        joined = self._joined_with(stray)[list(places)].sum() if self.free.flat[stray] else 0
+        if joined > self.reachable[list(places)].sum():
             home, stray = stray, home  # the first station is itself the odd one out
         if self.free.flat[stray] and self._flood(stray)[home] != UNREACHABLE:
             return f"{places[stray]} at {self.place(stray)} can't be left: no way leads to {places[home]}"
