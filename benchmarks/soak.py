@@ -16,7 +16,7 @@ from itertools import accumulate
 from pathlib import Path
 from statistics import fmean, median
 
-from skerry.induct.saving.refusals import LATE_S
+from skerry.ledger.tombstones import PER_PAGE
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry_testbed.checker.evidence.parcels import Parcel, parcels_of
 from skerry_testbed.checker.metrics.allocation import ParcelMetrics
@@ -31,6 +31,7 @@ PRUNING_S = 20.0  # a ledger looks for rows to prune every 10 s, and then tells 
 KEPT = {Kind.INDUCT: "ledger.LedgerStorage.rows", Kind.EJECT: "eject.ReceiptStore.entries"}
 DIGESTS = [f"induct.Refusals.{table}" for table in ("pages", "page_of", "kept_until", "carried_over")]
 PAGES, DIGESTS_A_PAGE = "ledger.TaskIndex.pages", 64
+TOMBSTONE_PAGES = "ledger.Tombstones.pages"
 PRIVATE_MB = {Kind.ROBOT: 12.0, Kind.INDUCT: 32.0, Kind.EJECT: 8.0}
 ROBOT_PSS_MB = 12.0
 DISK_BYTES = 1_200_000
@@ -52,7 +53,6 @@ class Soak:
         self.snapshots = {
             kind: [s for s in history.of(MemorySample) if kind_of(s.node) is kind] for kind in Kind
         }
-        self.prunes_young = self.start.retention_s < LATE_S
         self.inducts = len(self.setup.mirrors_of)
         self.nodes = self.setup.robots + self.inducts + "".join(self.setup.rows).count("S")
         self.spreads = {
@@ -132,7 +132,7 @@ class Soak:
             owners = self._owners_at(snapshot.node)
             if not any(node in owners and t <= snapshot.t < back + within_s for node, t, back in downs):
                 most = sum(tasks[owner].since(snapshot.t - within_s, snapshot.t) for owner in owners)
-                held = snapshot.tables.get(KEPT[kind], 0)
+                held = snapshot.tables.get(KEPT[kind], 0) - snapshot.tables.get(TOMBSTONE_PAGES, 0)
                 shown |= 0 < held <= most < sum(tasks[owner].since(-math.inf, snapshot.t) for owner in owners)
                 if held > most:
                     yield "finished tasks outstay the retention", f"{_had(snapshot, held)}, of {most:,}"
@@ -140,23 +140,30 @@ class Soak:
             yield "pruning was not seen", f"in {KEPT[kind]}, with retention_s = {retention_s:g}"
 
     def _unearned(self, kind: Kind) -> Iterator[tuple[str, str]]:
-        """A task that is pruned young is remembered among the last few thousand refusals, so those have no
-        level for long. A station may have one for each task that it has refused or can have pruned."""
-        if kind is not Kind.INDUCT or not self.prunes_young:
+        """Tombstones take weeks to reach their level. So a ledger may have one for each task that it can have
+        pruned, and a refusal for each that it has refused, on no more pages than those need."""
+        if kind is not Kind.INDUCT:
             return
-        due: defaultdict[NodeId, list[float]] = defaultdict(list)
+        refused: defaultdict[NodeId, list[float]] = defaultdict(list)
+        pruned: defaultdict[NodeId, list[float]] = defaultdict(list)
         for parcel in parcels_of(self.history).values():
-            if submit := parcel.submit:
+            if (submit := parcel.submit) and parcel.refuse:
+                insort(refused[submit.induct], submit.t)
+            if submit and (parcel.outcomes or not parcel.refuse):
                 ends_at = parcel.delivery.t if parcel.delivery else submit.t
-                insort(due[submit.induct], submit.t if parcel.refuse else ends_at + self.start.retention_s)
+                insort(pruned[submit.induct], ends_at + self.start.retention_s)
         for snapshot in self.snapshots[kind]:
+            owners = self._owners_at(snapshot.node)
             # One more may stand for the refusals that went with a disk.
-            digests = {own: bisect_right(due[own], snapshot.t) + 1 for own in self._owners_at(snapshot.node)}
+            digests = {own: bisect_right(refused[own], snapshot.t) + 1 for own in owners}
             bounds = dict.fromkeys(DIGESTS, digests[snapshot.node])
+            tombstones = (bisect_right(pruned[own], snapshot.t) for own in owners)
+            bounds[TOMBSTONE_PAGES] = sum(math.ceil(count / PER_PAGE) for count in tombstones)
             bounds[PAGES] = sum(math.ceil(count / DIGESTS_A_PAGE) for count in digests.values())
+            bounds[PAGES] += snapshot.tables.get(TOMBSTONE_PAGES, 0)
             for table, most in bounds.items():
                 if (size := snapshot.tables.get(table, 0)) > most:
-                    yield f"{table} outgrows the refusals", f"{_had(snapshot, size)}, of {most:,}"
+                    yield f"{table} outgrows its causes", f"{_had(snapshot, size)}, of {most:,}"
 
     def _owners_at(self, node: NodeId) -> set[NodeId]:
         return {node, *(own for own, its in self.setup.mirrors_of.items() if node in its)}
@@ -179,7 +186,7 @@ class Soak:
             "heap_blocks": 1.03 * before["heap_blocks"] + 100 + gained * ENTRY_BLOCKS,
             "private_mb": 1.05 * before["private_mb"] + gained * ROW_MB / 2,
         }
-        for table in tables - {*DIGESTS, PAGES} if self.prunes_young else tables:  # see `_unearned`
+        for table in tables - {PAGES, TOMBSTONE_PAGES}:  # see `_unearned`
             package = table.partition(".")[0]
             # A channel remembers its last few hundred peers, which takes hours to fill.
             if not table.startswith("net.Channel."):

@@ -68,6 +68,22 @@ class TaskAndEarlier(Task):
     earlier: Annotated[tuple[Task, ...], _doc("Lower attempts of this barcode here, newest first.")] = ()
 
 
+class GoneTask(_Record):
+    """What a 410 tells of a task that the station no longer keeps."""
+
+    id: str
+    induct: str
+    attempt: Annotated[int | None, _doc("Null if none was asked for, and nothing is known of the id.")]
+    state: Annotated[State | None, _doc("Its outcome. Null if that is not known.")]
+    reason: Annotated[
+        str | None,
+        _doc("Why it was undeliverable. With no `state`, it is `written_off` or `scanned_too_long_ago`."),
+    ]
+    eject: str | None
+    next_attempt: Annotated[int | None, _doc("Submit the parcel with this `attempt` if it comes again.")]
+    earlier: Annotated[tuple[Task, ...], _doc("For a read: lower attempts that are still kept.")] = ()
+
+
 class TaskPage(_Record):
     tasks: list[Task]
     next: Annotated[str | None, _doc("Pass it as `after` for the next page. Null on the last.")]

@@ -4,11 +4,10 @@ import gc
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
-from zlib import crc32
 
 import pytest
 
-from benchmarks.soak import DIGESTS, PAGES, Soak
+from benchmarks.soak import DIGESTS, PAGES, TOMBSTONE_PAGES, Soak
 from skerry.eject.receipt_store import ReceiptStore
 from skerry.induct.saving.refusals import Refusals
 from skerry.ledger.sequencer import Sequencer
@@ -118,15 +117,14 @@ def test_a_table_that_nobody_declared_and_stations_that_never_prune_are_caught(
 def test_refusals_that_no_task_accounts_for_are_caught(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    may_forget = Refusals.may_forget
+    step = Refusals.step
 
-    def leaking(refusals: Refusals, task: str, age_s: float, now: float) -> bool:
-        if crc32(task.encode()) % 4 == 0:
-            refusals.commit(task, now)
-        return may_forget(refusals, task, age_s, now)
+    def leaking(refusals: Refusals, now: float) -> None:
+        refusals.commit(str(now // 20), now)
+        step(refusals, now)
 
-    monkeypatch.setattr(Refusals, "may_forget", leaking)
-    assert set(found(*soaked(tmp_path))) >= {f"induct: {table} outgrows the refusals" for table in DIGESTS}
+    monkeypatch.setattr(Refusals, "step", leaking)
+    assert set(found(*soaked(tmp_path))) >= {f"induct: {table} outgrows its causes" for table in DIGESTS}
 
 
 @pytest.mark.parametrize(
@@ -138,7 +136,8 @@ def test_refusals_that_no_task_accounts_for_are_caught(
         ("pss_mb", lambda t: 12.5, "robot: pss_mb is beyond its bound"),
         ("disk_bytes", lambda t: 2_000_000, "eject: disk_bytes is beyond its bound"),
         ("tables", lambda t: {"auction.Book.new": 1000}, "robot: auction.Book.new is beyond its bound"),
-        ("tables", lambda t: {PAGES: t // 25}, f"induct: {PAGES} outgrows the refusals"),
+        ("tables", lambda t: {PAGES: t // 25}, f"induct: {PAGES} outgrows its causes"),
+        ("tables", lambda t: {TOMBSTONE_PAGES: t // 25}, f"induct: {TOMBSTONE_PAGES} outgrows its causes"),
         ("tables", lambda t: {"induct.Refusals.new": t // 10}, "induct: induct.Refusals.new still grows"),
         ("tables", lambda t: {}, "induct: pruning was not seen"),
     ],

@@ -4,7 +4,8 @@ from unittest.mock import Mock
 from urllib.parse import parse_qs, urlsplit
 
 from skerry.cli.plan_change import SiteChange
-from skerry.client.transport import HeldLedgers, Reply
+from skerry.client.replies import Reply
+from skerry.client.transport import HeldLedgers
 from skerry.model.node_names import Kind
 
 

@@ -9,10 +9,11 @@ import pytest
 from click.testing import CliRunner
 
 from skerry.cli import skerry as command_line
-from skerry.client import Client, Full, Refused, Unknown
+from skerry.client import Client, Full, Gone, Refused, Unknown
 from skerry.client.transport import task_path
+from skerry.ledger.tombstones import PAGE_PREFIX
+from skerry.runtime.drivers.sqlite_disk import SqliteDisk
 from tests.console.test_site_server import stamped, start_console
-from tests.known_issues import expect, known_issue
 from tests.runtime.bench import bench, eventually, skerry
 
 HOME = "induct-0"
@@ -141,22 +142,17 @@ def test_a_repeat_after_the_retention_time_does_not_save_the_parcel_again(tmp_pa
 
         eventually(is_saved_unawares)
         assert site.insist("POST", "/v1/tasks/a/cancel").is_success
-        eventually(lambda: site.insist("GET", "/v1/tasks/a").status_code == 404)
+        eventually(lambda: site.insist("GET", "/v1/tasks/a").status_code == 410)
         hub.transport.patience_s = 30
         with suppress(Refused, Unknown):
             hub.submit("a", HOME, "eject-0")
-        assert site.insist("GET", "/v1/tasks/a").status_code == 404, "the ended task is saved anew"
+        assert site.insist("GET", "/v1/tasks/a").status_code == 410, "the ended task is saved anew"
 
 
 @pytest.mark.parametrize(
     ("setting", "is_new_client"),
     [
-        pytest.param(
-            {"retention_s": 1.0},
-            True,
-            id="a new client",
-            marks=known_issue(34, "a new client's repeat looks just like a barcode's return"),
-        ),
+        pytest.param({"retention_s": 1.0}, True, id="a new client"),
         pytest.param({"retention_s": 1.0}, False, id="a retention time that has been shortened"),
         pytest.param({"rows_max": 1}, False, id="a ledger at its bound"),
     ],
@@ -181,23 +177,33 @@ def test_no_repeat_saves_a_forgotten_task_again(site, monkeypatch, setting, is_n
     with site.editing("site") as config:
         config["induct"] |= setting
     site.start(*names)
-    eventually(lambda: site.insist("GET", "/v1/tasks/a").status_code == 404)
+    eventually(lambda: site.insist("GET", "/v1/tasks/a").status_code == 410)
     hub = Client(site.folder) if is_new_client else hub
     hub.transport.patience_s = 30
     with suppress(Refused, Unknown):
         hub.submit("a", HOME, "eject-0")
-    expect(site.insist("GET", "/v1/tasks/a").status_code == 404, "the ended task is saved anew")
+    assert site.insist("GET", "/v1/tasks/a").status_code == 410, "the ended task is saved anew"
 
 
-def forget_and_submit_again(site, hub, barcode):
-    """Returns the uid of the forgotten task. The next one has the same attempt, and waits."""
+def prune(site, hub, barcode):
     forgotten = hub.submit(barcode, HOME, "eject-0").uid
     hub.cancel(barcode, HOME)
     site.kill(*(names := list(site.running)))
     with site.editing("site") as config:
         config["induct"]["retention_s"] = 1.0
     site.start(*names)
-    eventually(lambda: site.insist("GET", task_path(barcode)).status_code == 404)
+    eventually(lambda: site.insist("GET", task_path(barcode)).status_code == 410)
+    return forgotten
+
+
+def forget_and_submit_again(site, hub, barcode):
+    """Returns the uid of a task whose tombstone is gone. The next one has the same attempt, and waits."""
+    forgotten = prune(site, hub, barcode)
+    site.kill(HOME)
+    [path] = site.folder.rglob(f"{HOME}.db")
+    with closing(SqliteDisk(path)) as disk:
+        disk.commit({key: None for key in disk.load() if PAGE_PREFIX in key})
+    site.start(HOME)
     with Client(site.folder, patience_s=90) as scanner:
         assert scanner.submit(barcode, HOME, "eject-0").attempt == 1
     return forgotten
@@ -235,9 +241,9 @@ def test_a_write_that_names_a_forgotten_task_leaves_the_barcodes_next_one_alone(
     assert CliRunner().invoke(command_line, ["cancel", barcode, *options, before.uid]).exit_code == 0
 
 
-@known_issue(34, "without the uid, a new client's repeat looks just like a cancel of the next task")
 def test_nor_does_a_new_clients_repeat_of_a_cancel(site, hub):
-    forget_and_submit_again(site, hub, "a")
-    with Client(site.folder, patience_s=90) as restarted, suppress(Refused, Unknown):
+    prune(site, hub, "a")
+    hub.submit("a", HOME, "eject-0", attempt=2)
+    with Client(site.folder, patience_s=90) as restarted, pytest.raises(Gone):
         restarted.cancel("a", HOME, attempt=1)
-    expect(hub.task("a", HOME).state == "waiting", "the repeat has cancelled the next task")
+    assert hub.task("a", HOME).state == "waiting", "the repeat has cancelled the next task"

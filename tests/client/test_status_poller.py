@@ -1,9 +1,9 @@
 """Who is flagged, and when, with scripted stations and a clock that the test moves."""
 
 from skerry.api_schema import Ledger, Station
+from skerry.client.replies import Reply
 from skerry.client.site_problems import problems_of
 from skerry.client.status_poller import StatusPoller
-from skerry.client.transport import Reply
 
 
 class Hub:

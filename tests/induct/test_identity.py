@@ -1,17 +1,16 @@
 """A task is not its barcode: each use of one has its own pickup and its own true outcome."""
 
-from unittest.mock import patch
+from itertools import groupby
 
 import pytest
 
-from skerry.ledger.replication import Replication
 from skerry.model.ledger_rows import Row
 from skerry.model.requests import Query
 from skerry.model.task_id import TaskId, parse_task
 from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, SECOND, UNIX_S, FakeSite
 from tests.induct.fakes import DiskFate, Point, PowerCut
-from tests.known_issues import expect, known_issue
+from tests.induct.test_tombstones import overwrite_tombstones
 
 
 @pytest.mark.parametrize("barcode", ["p", "a#1@0", "a#2@1/0abc", " /@#"])
@@ -44,11 +43,15 @@ def test_one_barcode_at_two_stations_is_two_tasks(victim: str) -> None:
 
 
 @pytest.mark.parametrize("attempt", [1, 2])
-def test_a_barcode_that_comes_again_after_pruning_has_its_own_pickup_and_outcome(attempt: int) -> None:
+def test_a_barcode_that_comes_again_after_pruning_has_its_own_pickup_and_outcome(
+    attempt: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
     site = FakeSite(retention_s=20.0)
     site.submit("tote")
     site.run(60)
-    assert site.ask(HOME, "read", HOME, "tote").code is StatusCode.NOT_FOUND
+    assert site.ask(HOME, "read", HOME, "tote").code is StatusCode.GONE
+    if attempt == 1:
+        overwrite_tombstones(site, monkeypatch)
     assert site.submit("tote", attempt=attempt) is StatusCode.SAVED
     site.run(5)
     assert (len(site.handovers), site.outcome("tote")) == (2, "picked_up")
@@ -79,7 +82,7 @@ def test_a_late_repeat_is_never_a_new_task_and_a_late_cancel_spares_the_new_one(
     site.submit("p", OTHER_EJECT, attempt=2)
     assert (site.submit("p"), site.ask(HOME, "cancel", "p", attempt=1).code) == (200, 200)
     site.run(60)
-    assert (site.submit("p"), site.ask(HOME, "cancel", "p", attempt=1).code) == (409, 404)
+    assert (site.submit("p"), site.ask(HOME, "cancel", "p", attempt=1).code) == (410, 410)
     assert (len(site.hardware[HOME].parcels), site.outcome("p")) == (1, "waiting")
 
 
@@ -139,21 +142,6 @@ def test_a_uid_names_its_own_attempt_and_no_other_task() -> None:
     assert [site.outcome("p"), site.outcome("q")] == ["waiting"] * 2
 
 
-@known_issue(563, "the ledger doesn't keep the highest cursor that it has pruned")
-@pytest.mark.parametrize("setting", [{"retention_s": 60.0}, {"rows_max": 10}], ids=["slow", "at its bound"])
-def test_a_follower_is_told_that_outcomes_were_pruned_before_it_read_them(setting: dict[str, float]) -> None:
-    site = FakeSite(robots=0, **setting)
-    for number in range(10):
-        site.submit(f"p{number}")
-        site.ask(HOME, "cancel", f"p{number}")
-    [first] = site.get(HOME, "outcomes", 0, 1).outcomes
-    site.run(90)
-    assert site.submit("q") is StatusCode.SAVED
-    site.run(5)
-    rest = site.get(HOME, "outcomes", first.cursor, 50)
-    expect(rest.code is not StatusCode.OK or len(rest.outcomes) == 9, "outcomes were skipped without a word")
-
-
 def test_a_flooded_ledger_refuses_sooner_than_forget_a_fresh_outcome() -> None:
     site = FakeSite(robots=0, rows_max=10)
     for number in range(10):
@@ -175,6 +163,13 @@ def test_nor_does_it_forget_one_because_it_has_restarted() -> None:
     assert site.outcome("p0") == "cancelled"
 
 
+def newest(site: FakeSite, at: int = HOME) -> tuple[StatusCode, int, list[int]]:
+    """How a read of "p" is answered, and with which attempt and earlier ones."""
+    answer = site.ask(at, "read", HOME, "p")
+    attempt = answer.gone.attempt if answer.gone else answer.status.task_request.attempt
+    return answer.code, attempt, [status.task_request.attempt for status in answer.earlier]
+
+
 def test_a_barcode_never_reads_as_an_older_attempt_because_its_newest_was_pruned() -> None:
     site = FakeSite(robots=0, retention_s=20.0)
     for attempt in (1, 2):
@@ -188,13 +183,13 @@ def test_a_barcode_never_reads_as_an_older_attempt_because_its_newest_was_pruned
             site.submit(f"q{second}")
             site.ask(HOME, "cancel", f"q{second}")
         site.run(1)
-        status = site.ask(HOME, "read", HOME, "p").status
-        read.append(status and status.task_request.attempt)
-    assert list(dict.fromkeys(read)) == [2, None]
-    assert site.ask(HOME, "read", HOME, "q0").code is StatusCode.NOT_FOUND
+        read += [newest(site), newest(site, FIRST)]
+    assert [told for told, _ in groupby(read[::2])] == [(200, 2, [1]), (410, 2, [1]), (410, 2, [])]
+    assert {attempt for _, attempt, _ in read} == {2}
+    assert site.ask(HOME, "read", HOME, "q0").code is StatusCode.GONE
 
 
-def test_nor_because_its_renewal_was_lost_with_the_sequencer_s_disk() -> None:
+def test_nor_because_the_sequencer_lost_its_disk_as_the_older_one_ended() -> None:
     """Bug 445. The ledger is nearly full, so it prunes only its oldest row."""
     site = FakeSite(robots=0, rows_max=10)
     for attempt in (1, 2):
@@ -203,19 +198,12 @@ def test_nor_because_its_renewal_was_lost_with_the_sequencer_s_disk() -> None:
     for number in range(8):
         site.submit(f"q{number}")
         site.ask(HOME, "cancel", f"q{number}")
-    send = Replication.send
-
-    def lose_the_renewal(replication: Replication, task: str) -> None:
-        if not task.startswith("p#2"):
-            send(replication, task)
-
-    with patch.object(Replication, "send", lose_the_renewal):
-        site.send(HOME, "cancel", "p", attempt=1)
-        site.run(0.01)
+    site.send(HOME, "cancel", "p", attempt=1)
+    site.run(0.01)
     site.restart(HOME, "empty")
     site.run(90)
     assert site.nodes[HOME]._own.ledger.task_count < 10
-    assert site.ask(HOME, "read", HOME, "p").status.task_request.attempt == 2
+    assert newest(site) == (410, 2, [1])
 
 
 def test_pruning_keeps_up_though_a_barcode_s_attempts_keep_ending_out_of_order() -> None:
@@ -243,26 +231,25 @@ def test_the_end_of_a_task_is_little_work_however_many_later_attempts_have_ended
     site.send(HOME, "cancel", "p", attempt=1)
     site.run(0.002)
     assert sum(row.open for row in rows.values()) == 0
-    assert sum(row != before.get(task) for task, row in rows.items()) == 2
+    assert sum(row != before.get(task) for task, row in rows.items()) == 1
 
 
-def test_an_open_attempt_keeps_only_the_newest_from_being_pruned() -> None:
+def test_an_open_attempt_keeps_no_other_from_being_pruned() -> None:
     site = FakeSite(robots=0, retention_s=10.0)
     for attempt in range(1, 21):
         site.ask(HOME, "submit", TaskRequest("p", EJECT, attempt=attempt))
         if attempt not in (1, 7):
             assert site.ask(HOME, "cancel", "p", attempt=attempt).code is StatusCode.OK
     site.run(60)
-    assert list(site.nodes[HOME]._own.ledger.index.attempts("p")) == [1, 7, 20]
-    assert site.ask(HOME, "submit", TaskRequest("p", EJECT, attempt=5)).code is StatusCode.CONFLICT
+    assert list(site.nodes[HOME]._own.ledger.index.attempts("p")) == [1, 7]
+    assert site.ask(HOME, "submit", TaskRequest("p", EJECT, attempt=5)).code is StatusCode.GONE
     read = []
     for second in range(90):
         if attempt := {0: 7, 30: 1}.get(second, 0):
             assert site.ask(HOME, "cancel", "p", attempt=attempt).code is StatusCode.OK
         site.run(1)
-        status = site.ask(HOME, "read", HOME, "p").status
-        read.append(status and status.task_request.attempt)
-    assert list(dict.fromkeys(read)) == [20, None]
+        read.append(newest(site))
+    assert [told for told, _ in groupby(read)] == [(410, 20, [7, 1]), (410, 20, [1]), (410, 20, [])]
 
 
 def test_a_full_ledger_whose_station_keeps_restarting_goes_on_taking_tasks() -> None:

@@ -14,19 +14,19 @@ def late_copy_after_two_minutes(*, stamped: bool) -> StatusCode:
     return site.ask(HOME, "submit", P, stamp=sent_with).code
 
 
-def test_a_stamped_copy_is_stale() -> None:
-    assert late_copy_after_two_minutes(stamped=True) is StatusCode.STALE
+def test_a_stamped_copy_is_refused() -> None:
+    assert late_copy_after_two_minutes(stamped=True) is StatusCode.GONE
 
 
-def test_a_bare_copy_needs_a_stamp() -> None:
-    assert late_copy_after_two_minutes(stamped=False) is StatusCode.NEEDS_STAMP
+def test_a_bare_copy_is_refused() -> None:
+    assert late_copy_after_two_minutes(stamped=False) is StatusCode.GONE
 
 
 def test_a_barcode_that_is_also_the_key_of_a_page_is_forgotten_like_any_other() -> None:
-    """Bug 593. A task that is pruned so young is noted on that very page."""
+    """Bug 593. Its tombstone is on that very page."""
     site = FakeSite(retention_s=30.0)
-    site.submit("refusals/0")
+    site.submit("tombstones/0")
     site.run(40)
-    assert site.outcome("refusals/0") == "delivered"
+    assert site.outcome("tombstones/0") == "delivered"
     site.run(60)
-    assert site.ask(HOME, "read", HOME, "refusals/0").code is StatusCode.NOT_FOUND
+    assert site.ask(HOME, "read", HOME, "tombstones/0").code is StatusCode.GONE

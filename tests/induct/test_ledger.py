@@ -312,7 +312,7 @@ def test_finished_tasks_are_pruned_everywhere_and_a_stale_mirror_cannot_revive_t
     site.start(SECOND)
     site.run(3)
     for delivery in site.inducts:
-        assert site.ask(delivery, "read", HOME, "p").code is StatusCode.NOT_FOUND
+        assert site.ask(delivery, "read", HOME, "p").code is StatusCode.GONE
         assert not [key for key in site.hardware[delivery].table if barcode_of(key).endswith("/p")]
 
 
@@ -339,7 +339,7 @@ def test_a_mirror_whose_disk_keeps_failing_stops_taking_copies_and_recovers(
     site.hardware[SECOND].failing = ""
     site.submit("last")
     site.run(40)
-    tasks = [key for key in site.hardware[SECOND].table if key[-1] != "/" and "/refusals/" not in key]
+    tasks = [key for key in site.hardware[SECOND].table if "#" in key]
     assert list(map(barcode_of, tasks)) == [f"{HOME}/last"]
 
 

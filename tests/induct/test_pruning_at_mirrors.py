@@ -12,9 +12,10 @@ from skerry.net.dock import AskOutcome, Outcome
 from skerry.net.wire.messages import UnloadRequest
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite, on_time
 from tests.induct.test_quorum_read import LAST, part
-from tests.known_issues import expect, known_issue
+from tests.induct.test_tombstones import overwrite_tombstones
 
 ROBOT = 0
+WEEKS_S = 14 * 86_400.0
 
 
 class TestAnOpenTaskIsRenewed:
@@ -84,7 +85,11 @@ class TestAnOpenTaskIsRenewed:
 
 
 class TestABarcodeComesAgain:
-    """Bug 571. Its first task has been pruned, so the next has the same attempt."""
+    """Bug 571. Even its first task's tombstone is gone, so the next has the same attempt."""
+
+    @pytest.fixture(autouse=True)
+    def _patching(self, monkeypatch: pytest.MonkeyPatch) -> None:
+        self.monkeypatch = monkeypatch
 
     def with_an_outcome(self, **config: Any) -> FakeSite:
         site = FakeSite(inducts=6, robots=0, **config)
@@ -95,6 +100,9 @@ class TestABarcodeComesAgain:
 
     def save_again(self, site: FakeSite) -> None:
         site.run(100, until=lambda: not site.nodes[HOME]._own.ledger.index.find("p", 1))
+        assert site.submit("p", OTHER_EJECT) is StatusCode.GONE
+        site.wall_error_s = WEEKS_S
+        overwrite_tombstones(site, self.monkeypatch)
         assert site.submit("p", OTHER_EJECT) is StatusCode.SAVED
 
     def fill(self, site: FakeSite) -> None:
@@ -113,7 +121,9 @@ class TestABarcodeComesAgain:
         status = site.ask(FIRST, "read", HOME, "p", attempt=1).status
         assert status and status.state is State.WAITING
 
-    def test_one_that_is_cut_from_all_tells_an_outcome_only_within_its_retention(self) -> None:
+    def test_one_that_is_cut_from_all_tells_an_outcome_only_while_no_other_task_can_have_its_name(
+        self,
+    ) -> None:
         site = self.with_an_outcome(retention_s=10.0)
         part(site, FIRST)
         assert site.ask(FIRST, "read", HOME, "p", attempt=1).code is StatusCode.OK
@@ -124,7 +134,7 @@ class TestABarcodeComesAgain:
         site = self.with_an_outcome(retention_s=10.0)
         part(site, HOME)
         assert site.ask(HOME, "submit", TaskRequest("p", EJECT)).code is StatusCode.OK
-        site.run(10)
+        site.wall_error_s = WEEKS_S
         assert site.ask(HOME, "submit", TaskRequest("p", EJECT)).code is StatusCode.UNAVAILABLE
 
     @pytest.mark.parametrize(("dead", "after_s"), [(3, 100), (4, 0), (5, 0)])
@@ -136,23 +146,28 @@ class TestABarcodeComesAgain:
         status = site.ask(LAST, "read", HOME, "p", attempt=1).status
         assert status and status.state is State.CANCELLED
 
-    @known_issue(572, "a mirror with no read quorum tells an outcome that was pruned early")
-    def test_one_that_is_cut_from_all_tells_no_outcome_that_was_pruned_early(self) -> None:
+    def test_one_that_is_cut_from_all_tells_no_former_task_s_outcome_though_that_was_pruned_early(
+        self,
+    ) -> None:
         site = self.with_an_outcome(rows_max=20)
         part(site, FIRST)
         self.fill(site)
         self.save_again(site)
         answer = site.ask(FIRST, "read", HOME, "p", attempt=1)
-        expect(answer.code is StatusCode.UNAVAILABLE, answer)
+        assert answer.code is StatusCode.UNAVAILABLE
 
-    @known_issue(573, "with no read quorum, a mirror can't tell an old outcome from a pruned one")
     def test_they_do_so_with_no_quorum_however_old_it_is(self) -> None:
+        """After a day, that takes the task's uid."""
         site = self.with_an_outcome(retention_s=10.0)
+        uid = site.status("p").task
         for station in site.inducts[:4]:
             site.crash(station)
         site.run(100)
-        answer = site.ask(LAST, "read", HOME, "p", attempt=1)
-        expect(answer.code is StatusCode.OK, answer)
+        assert site.ask(LAST, "read", HOME, "p", attempt=1).code is StatusCode.OK
+        site.wall_error_s = WEEKS_S
+        assert site.ask(LAST, "read", HOME, "p", attempt=1).code is StatusCode.UNAVAILABLE
+        assert site.ask(LAST, "read", HOME, "p", uid=uid).status.state is State.CANCELLED
+        assert site.ask(LAST, "read", HOME, "p", uid=uid[:-1] + "ab").code is StatusCode.UNAVAILABLE
 
     def test_and_a_young_one_whatever_the_age_of_its_earlier_attempts(self) -> None:
         """Bug 612."""

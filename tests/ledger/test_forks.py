@@ -144,7 +144,7 @@ def test_a_task_is_taken_back_once_though_this_side_has_pruned_later_numbers(wri
     site.confirm_plan(LEFT)
     save(site, LEFT, "near")
     site.run(150)
-    assert read(site, LEFT, "near") == "NOT_FOUND"
+    assert read(site, LEFT, "near") == "GONE"
     if written_off:
         site.crash(LEFT)
         write_off(site, [LEFT])
@@ -153,7 +153,7 @@ def test_a_task_is_taken_back_once_though_this_side_has_pruned_later_numbers(wri
     site.run(150)
     site.restart(HOME)
     site.run(30)
-    assert read(site, LEFT, "far") == "NOT_FOUND"
+    assert read(site, LEFT, "far") == "GONE"
 
 
 @pytest.mark.parametrize("plan_changes", [False, True])
@@ -270,7 +270,7 @@ def test_an_open_task_of_the_losing_side_ends_unconfirmed_and_is_taken_back_once
     site.run(100)
     site.restart(NEAR[1], "old")
     site.run(20)
-    assert read(site, LEFT, "p") == "NOT_FOUND" and not set_aside_on_disks(site)
+    assert read(site, LEFT, "p") == "GONE" and not set_aside_on_disks(site)
 
 
 @pytest.mark.parametrize("added", [1, 2])

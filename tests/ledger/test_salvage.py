@@ -356,7 +356,7 @@ def test_a_station_in_service_takes_back_the_outcomes_that_it_saved_with_the_wri
     assert [(one.task_request.barcode, one.state) for one in told] == [("p", "cancelled")]
     assert site.ask(NEAR, "read", LEFT, "p").status == told[0]
     site.run(site.config.retention_s + 60)
-    assert site.ask(LEFT, "read", LEFT, "p").code is StatusCode.NOT_FOUND
+    assert site.ask(LEFT, "read", LEFT, "p").code is StatusCode.GONE
     assert site.ask(LEFT, "submit", TaskRequest("q", EJECT)).code is StatusCode.SAVED, "the horizon is ahead"
 
 

@@ -137,9 +137,9 @@ def test_an_adopted_task_does_not_come_back_once_it_has_been_pruned() -> None:
     assert site.ask(LEFT, "accept_loss").code is StatusCode.OK
     assert site.ask(LEFT, "cancel", "p").code is StatusCode.OK
     site.run(150)
-    assert site.ask(LEFT, "read", LEFT, "p").code is StatusCode.NOT_FOUND
+    assert site.ask(LEFT, "read", LEFT, "p").code is StatusCode.GONE
     heal(site)
-    assert site.ask(LEFT, "read", LEFT, "p").code is StatusCode.NOT_FOUND and not set_aside_on_disks(site)
+    assert site.ask(LEFT, "read", LEFT, "p").code is StatusCode.GONE and not set_aside_on_disks(site)
 
 
 @pytest.mark.parametrize("disk", ["kept", "empty"])
@@ -405,7 +405,7 @@ def test_a_waiting_task_of_the_losing_side_is_picked_up_though_the_ledger_has_pr
     site = FakeSite(6, late=[ROBOT], trip_m=60, retention_s=20.0)
     save(site, LEFT, "pruned")
     site.run(90)
-    assert read(site, LEFT, "pruned") == "NOT_FOUND"
+    assert read(site, LEFT, "pruned") == "GONE"
     forked(site)
     save(site, LEFT, "p", cancel=False)
     restart_as_the_cut_heals(site)

@@ -344,7 +344,7 @@ def test_an_old_belt_file_brings_no_pruned_task_back(monkeypatch, moment):
     assert site.follow("P") == ["delivered"]
     tables = [table for table in site.belt_memory.earlier if table]
     site.run(40)
-    assert site.ask(HOME, "read", HOME, "P").code is StatusCode.NOT_FOUND
+    assert site.ask(HOME, "read", HOME, "P").code is StatusCode.GONE
     site.crash(0)
     again = site.ask(HOME, "submit", TaskRequest("P", OTHER_EJECT)).status
     site.crash(HOME, for_s=2)

@@ -194,7 +194,7 @@ def pruned_since_its_backup():
     assert site.request("cancel", "PRUNED").status
     site.own().role.sequencer.retention_s = 1
     site.run(130)
-    assert site.state("PRUNED") is StatusCode.NOT_FOUND
+    assert site.state("PRUNED") is StatusCode.GONE
     site.grow(eject_off_s=30)
     return site
 

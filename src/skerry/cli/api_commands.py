@@ -19,8 +19,10 @@ from msgspec import to_builtins
 
 from skerry.cli.site_status import hub_in_words, read_hub
 from skerry.client import Client, Found, Refused, Reply, Task, Unknown
-from skerry.client.transport import NO_ANSWER, task_path
-from skerry.model.task_id import NEWEST
+from skerry.client.replies import NO_ANSWER
+from skerry.client.transport import task_path
+from skerry.model.node_names import name_of
+from skerry.model.task_id import NEWEST, parse_task
 from skerry.model.tasks import State
 
 _BAD_INPUT = (401, 403, 413, 422)
@@ -83,9 +85,11 @@ def _change(
     action: str,
     body: dict[str, str] | None = None,
 ) -> Reply:
-    found = find_tasks(client, barcode, induct, attempt)
+    named = parse_task(uid or "")
+    found = find_tasks(client, barcode, induct, attempt or (named.attempt if named else NEWEST))
     if uid is not None:
-        found = Found([task for task in found.tasks if task.uid == uid], found.unanswered)
+        found.tasks[:] = [task for task in found.tasks if task.uid == uid]
+        found.gone = [one for one in found.gone if named and one.induct == name_of(named.induct)]
     if isinstance(task := the_one_meant(found), Reply):
         if task.unknown and (induct is None or attempt == NEWEST):
             advice = "Repeat it with the --induct and --attempt that you mean: the barcode may come again"
@@ -110,6 +114,9 @@ def _options_for(task: Task) -> str:
 @click.option("--eject", required=True, metavar="NAME", help="Where it must go.")
 @click.option("--cutoff", metavar="TIME", help="The shipping cutoff, as RFC 3339.")
 @click.option("--priority", default=0, help="0 to 9; higher goes first.")
+@click.option(
+    "--scanned-at", metavar="TIME", help="When the parcel came, as RFC 3339. It guards a late repeat."
+)
 @click.option("--attempt", default=1, help="Raise it each time that the barcode comes to this station anew.")
 def submit(client: Client, task: str, induct: str, attempt: int, **fields: object) -> Reply:
     """Ask for a parcel to be carried. TASK is its barcode."""
@@ -179,15 +186,18 @@ def find_tasks(client: Client, barcode: str, induct: str | None, attempt: int) -
     found = client.find(barcode, None if induct is None else [induct], attempt=attempt)
     tasks = [task for task in found.tasks if attempt in (NEWEST, task.attempt)]
     saved = {task.uid: task.saved_at.timestamp() if task.saved_at else 0.0 for task in tasks}
-    return Found(sorted(tasks, key=lambda task: -saved[task.uid]), found.unanswered)
+    found.tasks[:] = sorted(tasks, key=lambda task: -saved[task.uid])
+    return found
 
 
 def show(found: Found) -> Reply:
-    """The first task's fields, with the `others`, and the stations that left the question `unanswered`."""
+    """The first task's fields, with the `others`, those that are `gone`, and the `unanswered` stations."""
     if not found.tasks:
         return _none(found)
     first, *others = to_builtins(found.tasks)
-    return Reply(200, {**first, "others": others, "unanswered": found.unanswered})
+    return Reply(
+        200, {**first, "others": others, "gone": to_builtins(found.gone), "unanswered": found.unanswered}
+    )
 
 
 def the_one_meant(found: Found) -> Task | Reply:
@@ -204,6 +214,7 @@ def the_one_meant(found: Found) -> Task | Reply:
 
 def tasks_in_words(body: Any) -> str:
     lines = [_task_in_words(task) for task in (body, *body.get("others", ()))]
+    lines += map(_gone_in_words, body.get("gone", ()))
     lines += [f"{name}: no answer, so it may have one too" for name in body.get("unanswered", ())]
     return "\n".join(lines)
 
@@ -216,8 +227,25 @@ def _task_in_words(task: Any) -> str:
     return f"{task['id']} ({task['induct']} to {task['eject']}{attempt}): {', '.join(filter(None, details))}"
 
 
+def _gone_in_words(gone: Any) -> str:
+    route = " to ".join(filter(None, (gone["induct"], gone["eject"])))
+    attempt = f", attempt {gone['attempt']}" if gone["attempt"] else ""
+    details = [
+        gone["state"],
+        gone["reason"],
+        "no longer kept" if gone["state"] else "its outcome is not known",
+    ]
+    advice = (
+        f". If it comes again, submit it with --attempt {again}" if (again := gone["next_attempt"]) else ""
+    )
+    return f"{gone['id']} ({route}{attempt}): {', '.join(filter(None, details))}{advice}"
+
+
 def _none(found: Found) -> Reply:
     if found.unanswered:
         detail = f"the tasks of {', '.join(found.unanswered)} can't be read. If it is elsewhere, use --induct"
         return Reply.problem(503, detail)
-    return Reply.problem(404, "no such task, or its retention time has passed")
+    if gone := to_builtins(found.gone):
+        problem = Reply.problem(410, "\n".join(map(_gone_in_words, gone)))
+        return Reply(410, problem.body | gone[0] | {"gone": gone})
+    return Reply.problem(404, "no such task")

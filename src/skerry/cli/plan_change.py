@@ -37,7 +37,8 @@ from skerry.admin.plan_review import (
 from skerry.admin.site_folder import SiteFolder
 from skerry.admin.wire_client import over_the_wire
 from skerry.api_schema import Station
-from skerry.client.transport import Refused, Transport, Unknown
+from skerry.client.replies import Refused, Unknown
+from skerry.client.transport import Transport
 from skerry.ledger.witnesses import ejects_by_plan
 from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, NodeId, id_of, name_of

@@ -1,17 +1,18 @@
 """A Python client for a whole hub, on the induct stations' HTTP API. docs/client.md is its guide.
 
-`transport` sends requests and repeats those whose result is unknown. `api` has the typed calls, which return
-the records of `skerry.api_schema`. `outcome_stream` joins the stations' streams of outcomes into one.
+`transport` sends requests and repeats those whose result is unknown, as `replies` judges it. `api` has the
+typed calls, which return the records of `skerry.api_schema`. `outcome_stream` joins the stations' streams of
+outcomes into one.
 `status_poller` joins what the stations have heard of robots and eject stations, and
 `site_problems` says what is wrong in that picture.
 """
 
-from skerry.api_schema import FloorPlan, Place, Station, Task
+from skerry.api_schema import FloorPlan, GoneTask, Place, Station, Task
 from skerry.client.api import Client, Found
 from skerry.client.outcome_stream import Outcome
+from skerry.client.replies import Full, Gap, Gone, Refused, Reply, Unknown
 from skerry.client.site_problems import Eject, Problem, Robot
 from skerry.client.status_poller import HubStatus
-from skerry.client.transport import Full, Refused, Reply, Unknown
 
 __all__ = [
     "Client",
@@ -19,6 +20,9 @@ __all__ = [
     "FloorPlan",
     "Found",
     "Full",
+    "Gap",
+    "Gone",
+    "GoneTask",
     "HubStatus",
     "Outcome",
     "Place",

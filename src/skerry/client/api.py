@@ -1,6 +1,7 @@
 """The typed calls. Each repeats its request while the result is unknown, for up to `patience_s`.
 
-A call returns its record, or raises `Refused` (the station said no; `Full` is one kind) or `Unknown`.
+A call returns its record, or raises `Refused` (the station said no; `Full` and `Gone` are kinds of it)
+or `Unknown`.
 """
 
 from collections.abc import Iterator, Sequence
@@ -11,10 +12,11 @@ from pathlib import Path
 from typing import NamedTuple, Self
 from urllib.parse import urlencode
 
-from skerry.api_schema import FloorPlan, Task, TaskAndEarlier, TaskPage
+from skerry.api_schema import FloorPlan, GoneTask, Task, TaskAndEarlier, TaskPage
 from skerry.client.outcome_stream import Outcome, hub_outcomes
+from skerry.client.replies import Refused, Reply, Unknown
 from skerry.client.status_poller import HubStatus, StatusPoller
-from skerry.client.transport import Refused, Reply, Transport, Unknown, task_path
+from skerry.client.transport import Transport, task_path
 from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, id_of, kind_of
 from skerry.model.task_id import NEWEST
@@ -31,9 +33,17 @@ Among = Sequence[str] | None
 """The only stations that are to be asked, for a caller who knows which are down."""
 
 
-class Found(NamedTuple):
+class _Pair(NamedTuple):
     tasks: list[Task]  # by station, and there the newest attempt first
     unanswered: list[str]  # stations whose ledgers could not be read, and which may have the barcode too
+
+
+class Found(_Pair):
+    """It unpacks as `tasks, unanswered`."""
+
+    gone: Sequence[
+        GoneTask
+    ] = ()  # for each station that no longer keeps the newest attempt, what is left of it
 
 
 class Client:
@@ -77,15 +87,21 @@ class Client:
         cutoff: datetime | None = None,
         priority: int = 0,
         attempt: int = 1,
+        scanned_at: datetime | None = None,
     ) -> Task:
-        """Saves a task. After `Unknown`, call it again with the same arguments."""
-        fields = {"eject": eject, "priority": priority}
-        when = {"cutoff": cutoff.astimezone().isoformat()} if cutoff else {}
+        """Saves a task. After `Unknown`, call it again with the same arguments.
+
+        `Gone` says that this attempt was saved long ago, and has ended.
+        """
+        fields, times = {"eject": eject, "priority": priority}, {"cutoff": cutoff, "scanned_at": scanned_at}
+        when = {name: time.astimezone().isoformat() for name, time in times.items() if time}
         return self.transport.submit(induct, barcode, attempt, fields | when).as_type(Task)
 
-    def task(self, barcode: str, induct: str, attempt: int = NEWEST, among: Among = None) -> Task:
+    def task(
+        self, barcode: str, induct: str, attempt: int = NEWEST, among: Among = None, uid: str = ""
+    ) -> Task:
         """One task as it is now. While its station is down, a replica answers."""
-        return self._read(induct, task_path(barcode, attempt), among).as_type(Task)
+        return self._read(induct, task_path(barcode, attempt, uid=uid), among).as_type(Task)
 
     def find(
         self, barcode: str, inducts: Sequence[str] | None = None, among: Among = None, attempt: int = NEWEST
@@ -113,6 +129,9 @@ class Client:
                 continue
             if reply.unknown:
                 found.unanswered.append(induct)
+            elif reply.status == HTTPStatus.GONE:
+                found.gone = (*found.gone, gone := reply.body_as(GoneTask))
+                found.tasks.extend(gone.earlier)
             elif reply.status != HTTPStatus.NOT_FOUND:
                 found.tasks.extend([reply.as_type(Task), *reply.as_type(TaskAndEarlier).earlier])
         return found
@@ -178,8 +197,9 @@ class Client:
     def outcomes(self, cursor: str = "", follow: bool = True) -> Iterator[Outcome]:
         """The outcomes of all stations, from a stored cursor on, or else all that are still retained.
 
-        None is missed, and some may come twice. With `follow=False` it ends once it has caught up, and then
-        raises `Unknown` if some station's outcomes could not be read.
+        Some may come twice. Sooner than skip any, it raises `Gap`, which has a cursor to go on from. With
+        `follow=False` it ends once it has caught up, and then raises `Unknown` if some station's outcomes
+        could not be read.
         """
         return hub_outcomes(self.transport, cursor, follow)
 
@@ -220,11 +240,12 @@ class Client:
             raise
         except Refused as refusal:
             first = attempt or self._may_mean.get(call, _NOT_READ).start
-            if refusal.status == HTTPStatus.NOT_FOUND and attempt:
+            has_no_task = refusal.status in (HTTPStatus.NOT_FOUND, HTTPStatus.GONE)
+            if has_no_task and attempt:
                 self._settle(call, attempt)
             if (call, first) in self._writes_in_doubt:
                 raise Unknown(f"an earlier try may have taken effect, though {refusal.detail}") from None
-            if refusal.status == HTTPStatus.NOT_FOUND and not attempt:
+            if has_no_task and not attempt:
                 self._may_mean.pop(call, None)
             raise
         if attempt:

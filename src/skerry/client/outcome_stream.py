@@ -3,6 +3,9 @@
 Each ledger numbers its own outcomes, so a position in the joined stream is one number for each ledger. A
 thread follows each ledger, at its station or, once that is retired, at whichever station has taken it over. A
 station that is down holds back only its own outcomes, which come when it is back.
+
+Position 0 asks for whatever a ledger retains, which is right only as a new stream begins. So the stream then
+takes up the position at which each station says that it began, and can later be told of a gap.
 """
 
 import re
@@ -10,16 +13,19 @@ import threading
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from http import HTTPStatus
+from math import inf
 from queue import Empty, Full, Queue
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 import msgspec
 
 from skerry.api_schema import Task
-from skerry.client.transport import HeldLedgers, Refused, Transport, Unknown
+from skerry.client.replies import Gap, Refused, Reply, Unknown, reply_of
+from skerry.client.transport import ATTEMPT_S, HeldLedgers, Transport
 from skerry.model.errors import BadInput
+from skerry.model.tasks import CAUGHT_UP, CURSOR_HEADER, GAP_EVENT
 
 _POSITION = re.compile(r"([0-9]{1,4}):([0-9]{1,19})")
 _BUFFERED = 1024
@@ -27,6 +33,10 @@ _FIRST_RETRY_S = 0.5
 _LAST_RETRY_S = 5.0
 _RELOAD_S = 5.0
 _SURVEY_S = 30.0
+_SILENCE_S = 40.0  # a station writes to an idle stream every 15 s
+_BEGIN_S = 2.0  # the first outcome waits so long for every ledger's position, which its cursor is to have
+_NEW_FOR_S = 60.0  # by default no outcome is pruned so young, so a station may be reached this late
+_BEFORE_ALL = 1  # the position before a ledger's first outcome
 
 
 class Outcome(NamedTuple):
@@ -41,21 +51,61 @@ class _Event(NamedTuple):
     task: Task
 
 
+class LedgerGap(Refused):
+    """As `Gap`, for one ledger. Its stream goes on from `position`."""
+
+    def __init__(self, induct: str, problem: Reply) -> None:
+        super().__init__(problem.status, problem.detail)
+        self.induct, self.position = induct, problem.body_as(_GapProblem).position
+
+
+class _GapProblem(msgspec.Struct):
+    resume_after: Annotated[str, msgspec.Meta(pattern="^[0-9]{1,19}$")]
+
+    @property
+    def position(self) -> int:
+        return int(self.resume_after)
+
+
+def _station_outcomes(
+    transport: Transport, station: str, induct: str, after: int, follow: bool
+) -> Iterator[tuple[int, Task | None]]:
+    path, is_caught_up = f"/v1/outcomes?induct={induct}&follow={'true' if follow else 'false'}", False
+    with transport.stream(station, path, after, _SILENCE_S if follow else ATTEMPT_S) as answer:
+        if not answer.is_success:
+            if (problem := reply_of(answer)).status == HTTPStatus.GONE:
+                raise LedgerGap(induct, problem)
+            problem.as_type(object)
+        position, fields = after or int(answer.headers.get(CURSOR_HEADER, 0)), dict[str, str]()
+        for line in answer.iter_lines():
+            if line:
+                is_caught_up = line == CAUGHT_UP
+                name, _, fields[name] = line.partition(": ")
+                continue
+            if fields.get("event") == GAP_EVENT:
+                raise LedgerGap(induct, Reply(HTTPStatus.GONE, msgspec.json.decode(fields["data"])))
+            position = int(fields.get("id", position))
+            yield position, msgspec.json.decode(fields["data"], type=Task) if "id" in fields else None
+            fields = {}
+    if not (follow or is_caught_up):
+        raise Unknown(f"the stream of {station} ended before it had caught up")
+
+
 def ledger_outcomes(
     transport: Transport, induct: str, after: int, *, follow: bool, among: Sequence[str] | None = None
-) -> Iterator[tuple[int, Task] | None]:
-    """One connection's outcomes of one ledger, each with its position, and None for each keep-alive.
+) -> Iterator[tuple[int, Task | None]]:
+    """One connection's outcomes of one ledger, each with the position after it. At its start and at each
+    keep-alive there is a position with no outcome.
 
-    It raises `Unknown` if no station streams this ledger now, and `Refused` if none ever will.
+    It raises `Unknown` if no station streams this ledger now, and `Refused` if none ever will from there.
     """
-    path = f"/v1/outcomes?induct={induct}&follow={'true' if follow else 'false'}"
     failure: Refused | Unknown | None = None
     for station in transport.candidates(induct, among):
         connected = False
         try:
-            for event in transport.events(station, path, after):
+            for event in _station_outcomes(transport, station, induct, after, follow):
                 connected = True
-                yield event and (event[0], msgspec.json.decode(event[1], type=Task))
+                yield event
         except (Refused, Unknown) as error:
             status = error.status if isinstance(error, Refused) else None
             if status == HTTPStatus.UNAUTHORIZED and transport.token_is_accepted():
@@ -74,10 +124,20 @@ def hub_outcomes(transport: Transport, cursor: str, follow: bool) -> Iterator[Ou
     positions = _parse_cursor(cursor)
     inbox: Queue[_Event | Exception | None] = Queue(_BUFFERED)
     stopped = threading.Event()
-    followed: set[str] = set()
+    followed: dict[str, _Follower] = {}
+    new_until = -inf if positions else time.monotonic() + _NEW_FOR_S
+    begun_by = -inf if positions else inf
     held = HeldLedgers([], are_all=False)
     running, reload_at, survey_at, missed = 0, 0.0, 0.0, []
     surveys_until, is_surveying = time.monotonic() + transport.patience_s, True
+
+    def cursor_now() -> str:
+        for induct, follower in followed.items():
+            if not positions[induct] and begun_by < inf:
+                follower.has_tried.wait(max(begun_by - time.monotonic(), 0.0))
+            positions[induct] = positions[induct] or follower.began_after
+        return _cursor_of(positions)
+
     try:
         while follow or running or is_surveying:
             if time.monotonic() >= reload_at:
@@ -88,19 +148,25 @@ def hub_outcomes(transport: Transport, cursor: str, follow: bool) -> Iterator[Ou
                     found, survey_at = transport.held_ledgers(), time.monotonic() + _SURVEY_S
                     held = HeldLedgers(found.inducts, held.are_all or found.are_all)
                 is_surveying = not held.are_all and time.monotonic() < surveys_until
-                for induct in {*transport.inducts, *held.inducts, *positions} - followed:
-                    follower = _Follower(transport, induct, positions.setdefault(induct, 0), inbox, stopped)
+                for induct in {*transport.inducts, *held.inducts, *positions} - followed.keys():
+                    position = positions.setdefault(induct, 0)
+                    follower = followed[induct] = _Follower(
+                        transport, induct, position, new_until, inbox, stopped
+                    )
                     threading.Thread(target=follower.run, args=(follow,), daemon=True).start()
-                    followed.add(induct)
                     running += 1
             try:
                 event = inbox.get(timeout=_RELOAD_S)
             except Empty:
                 continue
             if isinstance(event, _Event):
+                begun_by = min(begun_by, time.monotonic() + _BEGIN_S)
                 positions[event.induct] = event.position
-                yield Outcome(event.task, _cursor_of(positions))
+                yield Outcome(event.task, cursor_now())
                 continue
+            if isinstance(event, LedgerGap):
+                positions[event.induct] = event.position
+                raise Gap(event.induct, cursor_now())
             running -= 1
             if isinstance(event, Unknown):
                 missed.append(str(event))
@@ -119,8 +185,11 @@ class _Follower:
     transport: Transport
     induct: str
     position: int
+    new_until: float  # until then, position 0 asks for whatever is retained
     inbox: "Queue[_Event | Exception | None]"
     stopped: threading.Event
+    began_after: int = 0  # the position before its first outcome, if it had none
+    has_tried: threading.Event = field(default_factory=threading.Event)
 
     @property
     def _is_listed(self) -> bool:
@@ -133,17 +202,22 @@ class _Follower:
             self._put(error)
         else:
             self._put(None)
+        self.has_tried.set()
 
     def _read(self, follow: bool) -> None:
         deadline, retry_s = time.monotonic() + self.transport.patience_s, _FIRST_RETRY_S
         while not self.stopped.is_set():
             was_listed = self._is_listed
             try:
-                for event in ledger_outcomes(self.transport, self.induct, self.position, follow=follow):
+                after = self.position or (0 if time.monotonic() < self.new_until else _BEFORE_ALL)
+                for position, task in ledger_outcomes(self.transport, self.induct, after, follow=follow):
                     retry_s = _FIRST_RETRY_S
-                    if event is not None:
-                        self.position = event[0]
-                        self._put(_Event(self.induct, *event))
+                    if task:
+                        self._put(_Event(self.induct, position, task))
+                    elif not self.position:
+                        self.began_after = position
+                    self.position = position
+                    self.has_tried.set()
                     if self.stopped.is_set():
                         return
                 if not follow:
@@ -160,6 +234,7 @@ class _Follower:
                     if self.induct in self.transport.held_ledgers().never_started:
                         return
                     raise Unknown(f"the outcomes of {self.induct} can't be read now: {error}") from None
+            self.has_tried.set()
             self.stopped.wait(retry_s)
             retry_s = min(2 * retry_s, _LAST_RETRY_S)
 

@@ -14,8 +14,9 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from skerry.api_schema import EjectList, FloorPlan, Place, RobotList, Station
+from skerry.client.replies import Refused, Unknown
 from skerry.client.site_problems import Eject, Problem, Robot, Trouble, problems_of
-from skerry.client.transport import Refused, Transport, Unknown
+from skerry.client.transport import Transport
 from skerry.model.node_names import id_of
 from skerry.model.telemetry import (
     EJECT_STATUS_EVERY_S,

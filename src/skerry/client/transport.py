@@ -6,9 +6,6 @@ So it acts nowhere else, and a late copy changes nothing once that station has a
 Until then the write is *in doubt* at that station: it may have acted, or may yet. No other station's refusal
 is reported as final meanwhile, and neither is a mirror's "no such task". A robot's drain or a
 retirement may be taken to another station, but only once the unanswered copy has expired.
-
-A station forgets a task some time after it has ended, and would save a repeat anew. So every try of a
-submission has the position of the station's ledger from before the first, by which the station can tell.
 """
 
 import re
@@ -16,25 +13,32 @@ import ssl
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from http import HTTPStatus
 from math import inf
 from pathlib import Path
-from typing import Any, NamedTuple, TypeVar
+from typing import NamedTuple, TypeVar
 from urllib.parse import quote
 
 import httpx
 import msgspec
 
 from skerry.api_schema import Station, Task
+from skerry.client.replies import (
+    NO_ANSWER,
+    TURNED_AWAY,
+    Refused,
+    Reply,
+    Unknown,
+    most_telling,
+    no_answer,
+    not_asked,
+    reply_of,
+)
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.task_id import NEWEST
 from skerry.model.tasks import (
-    CAUGHT_UP,
-    MAY_BE_FORGOTTEN,
     NO_STAMP,
-    NOT_SAVED_SO_FAR,
-    POSITION_HEADER,
     STAMP_HEADER,
     STATION_HEADER,
     WRITE_LIFE_S,
@@ -42,47 +46,15 @@ from skerry.model.tasks import (
 
 T = TypeVar("T")
 
-NO_ANSWER = 0
-
-_ATTEMPT_S = 5.0
+ATTEMPT_S = 5.0
 _SURVEY_S = 2.0
-_STREAM_SILENCE_S = 40.0  # a station writes to an idle stream every 15 s
 _PAUSE_S = 0.5
 _OVERTIME_S = 15.0  # once its patience has ended, a call goes on to further stations for so long
 _STALE_TRIES = 4  # a second try fails only if another write about the same thing has come between
 _AT_ONCE = 64
 _SURE_HOLDERS = 4  # of a ledger with more replicas, so many know of it
-_POSITION_FRESH_S = 30.0  # an older one would needlessly shorten the time in which a repeat can be saved
 _NETWORK_ERRORS = (httpx.HTTPError, httpx.InvalidURL, OSError, ValueError)
 _NEVER_SENT = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
-# These are answered before the station's logic sees the request, so they say nothing of an earlier try.
-_TURNED_AWAY = (
-    HTTPStatus.UNAUTHORIZED,
-    HTTPStatus.FORBIDDEN,
-    HTTPStatus.REQUEST_ENTITY_TOO_LARGE,
-    HTTPStatus.MISDIRECTED_REQUEST,
-    HTTPStatus.REQUEST_HEADER_FIELDS_TOO_LARGE,
-)
-# A 412 or a 421 changes nothing, but an earlier try of the same request may have.
-_NOTHING_CHANGED = (HTTPStatus.PRECONDITION_FAILED, HTTPStatus.MISDIRECTED_REQUEST)
-# Only these say that a request was refused. After any other, such as a gateway's 504, it may have been done.
-_REFUSALS = frozenset(range(400, 500)) - {HTTPStatus.REQUEST_TIMEOUT, *_NOTHING_CHANGED}
-
-
-class Refused(Exception):
-    """A station said no, and nothing was changed. `status` is HTTP's."""
-
-    def __init__(self, status: int, detail: str) -> None:
-        super().__init__(f"{status}: {detail}")
-        self.status, self.detail = status, detail
-
-
-class Full(Refused):
-    """The station's belt is full. The task is not saved: hold the parcel back, and try again in a while."""
-
-
-class Unknown(Exception):
-    """No station gave a clear answer in time. The request may have taken effect; it is safe to repeat."""
 
 
 class Endpoints(msgspec.Struct, frozen=True):
@@ -96,48 +68,6 @@ class HeldLedgers(NamedTuple):
     inducts: list[str]  # whose ledgers the stations hold
     are_all: bool  # too few are silent, or catching up, to hold another among themselves
     never_started: Sequence[str] = ()  # retired stations that are known to have no ledger, and so no task
-
-
-class Reply(NamedTuple):
-    status: int
-    body: Any  # the answer's JSON; a problem, for an error
-
-    @classmethod
-    def problem(cls, status: int, detail: str) -> "Reply":
-        return cls(int(status), {"status": int(status), "detail": detail})
-
-    @property
-    def ok(self) -> bool:
-        return self.status in (HTTPStatus.OK, HTTPStatus.CREATED)
-
-    @property
-    def unknown(self) -> bool:
-        return not self.ok and self.status not in _REFUSALS
-
-    @property
-    def detail(self) -> str:
-        return str(self.body.get("detail", "")) if isinstance(self.body, dict) else ""
-
-    @property
-    def is_not_saved_so_far(self) -> bool:
-        """A mirror has no such task, but can't stop the absent station from saving one."""
-        return self.detail == NOT_SAVED_SO_FAR
-
-    @property
-    def phase(self) -> str:
-        """Of a station that was asked how it is, even if it can check no token yet. Otherwise empty."""
-        return str(self.body.get("phase", "")) if isinstance(self.body, dict) else ""
-
-    def as_type(self, shape: type[T]) -> T:
-        """The body of a success. Anything else raises `Refused` or `Unknown`."""
-        if self.unknown:
-            raise Unknown(self.detail)
-        if not self.ok:
-            raise (Full if self.status == HTTPStatus.TOO_MANY_REQUESTS else Refused)(self.status, self.detail)
-        try:
-            return msgspec.convert(self.body, shape)
-        except msgspec.ValidationError as error:
-            raise Unknown(f"the answer is not a Skerry station's: {error}") from None
 
 
 class Transport:
@@ -162,8 +92,6 @@ class Transport:
         self._stamps: dict[str, str] = {}
         self._in_doubt: set[tuple[str, str]] = set()  # stations, each with the `_subject` of a write
         self._silent_at: dict[str, float] = {}  # these are asked last, so that others get their turn
-        self._positions: dict[str, tuple[str, float]] = {}  # each with when it was heard
-        self._first_tried_at: dict[tuple[str, str], str] = {}  # positions, by station and the task's path
 
     def close(self) -> None:
         for pool in list(self._pools.values()):
@@ -210,27 +138,13 @@ class Transport:
         return reply
 
     def submit(self, induct: str, barcode: str, attempt: int, fields: Mapping[str, object]) -> Reply:
-        """Repeats it while its outcome is unknown. No repeat saves a task that the station has forgotten."""
+        """Repeats it while its outcome is unknown."""
         if induct not in self._endpoints.inducts:
             raise self._no_such_station(induct)
-        path, body = task_path(barcode, attempt), {"id": barcode, "attempt": attempt, **fields}
-
-        def headers() -> dict[str, str]:
-            position, heard_at = self._positions.get(induct, ("", -inf))
-            if (induct, path) in self._first_tried_at or time.monotonic() < heard_at + _POSITION_FRESH_S:
-                return {POSITION_HEADER: self._first_tried_at.setdefault((induct, path), position)}
-            return {STAMP_HEADER: NO_STAMP}  # this try can save nothing, and its answer brings a position
+        subject, body = _subject(task_path(barcode)), {"id": barcode, "attempt": attempt, **fields}
 
         def send() -> Reply:
-            is_first = (induct, path) not in self._first_tried_at
-            reply = self.ask(induct, "POST", "/v1/tasks", body, more_headers=headers)
-            if is_first and reply.detail == MAY_BE_FORGOTTEN:  # only the position was old
-                self._first_tried_at.pop((induct, path), None)
-                reply = self.ask(induct, "POST", "/v1/tasks", body, more_headers=headers)
-            is_settled = not (reply.unknown or reply.status in _TURNED_AWAY)
-            if is_settled or (is_first and (induct, _subject(path)) not in self._in_doubt):
-                self._first_tried_at.pop((induct, path), None)
-            return self.unless_in_doubt(reply, [induct], _subject(path))
+            return self.unless_in_doubt(self.ask(induct, "POST", "/v1/tasks", body), [induct], subject)
 
         return self.patiently(send)
 
@@ -244,14 +158,14 @@ class Transport:
             replies, conflict = [], None
             for induct in sorted(inducts, key=lambda induct: self._silent_at.get(induct, -inf)):
                 if time.monotonic() > stop_at:
-                    replies.append(_not_asked(induct))
+                    replies.append(not_asked(induct))
                     break
                 if conflict is None or (induct, subject) in self._in_doubt:
                     replies.append(reply := self.ask(induct, method, path, body))
                     if reply.ok:
                         return reply
                     conflict = reply if reply.status == HTTPStatus.CONFLICT else conflict
-            return self.unless_in_doubt(conflict or _most_telling(replies), inducts, subject)
+            return self.unless_in_doubt(conflict or most_telling(replies), inducts, subject)
 
         return self.patiently(attempt)
 
@@ -297,10 +211,9 @@ class Transport:
         method: str,
         path: str,
         body: Mapping[str, object] | None = None,
-        timeout_s: float = _ATTEMPT_S,
+        timeout_s: float = ATTEMPT_S,
         stamp: str | None = None,
         token: str | None = None,
-        more_headers: Callable[[], dict[str, str]] = dict,
     ) -> Reply:
         """One attempt. If the station finds its stamp stale, it is sent again at once with the new one.
 
@@ -311,26 +224,23 @@ class Transport:
         try:
             for _ in range(_STALE_TRIES):
                 headers = self._headers(induct, token) | {STAMP_HEADER: stamp or self.last_stamp(induct)}
-                headers |= more_headers()
                 expired_at = time.monotonic() + WRITE_LIFE_S
                 answer = pool.request(method, url, headers=headers, json=body, timeout=timeout_s)
                 if STAMP_HEADER in answer.headers:  # the station itself has answered, and is done with it
                     expired_at = 0.0
-                    if (position := answer.headers.get(POSITION_HEADER, "0")) != NO_STAMP:
-                        self._positions[induct] = position, time.monotonic()
                 self._stamps[induct] = answer.headers.get(STAMP_HEADER, NO_STAMP)
                 if stamp or answer.status_code != HTTPStatus.PRECONDITION_FAILED:
                     break
-            reply = _reply_of(answer)
+            reply = reply_of(answer)
             if reply.ok and method != "GET" and path.startswith("/v1/tasks"):
                 msgspec.convert(reply.body, Task)  # a gateway's own 200 raises, and so counts as no answer
             elif reply.ok and method != "GET" and STAMP_HEADER not in answer.headers:
                 raise ValueError("a success with no stamp is not a Skerry station's")
             self._silent_at.pop(induct, None)
         except (*_NETWORK_ERRORS, msgspec.DecodeError) as error:
-            reply, sent = _no_answer(induct, error), not isinstance(error, _NEVER_SENT)
+            reply, sent = no_answer(induct, error), not isinstance(error, _NEVER_SENT)
             self._silent_at[induct] = time.monotonic()
-        if method != "GET" and sent and reply.status not in (*_TURNED_AWAY, HTTPStatus.PRECONDITION_FAILED):
+        if method != "GET" and sent and reply.status not in (*TURNED_AWAY, HTTPStatus.PRECONDITION_FAILED):
             (self._in_doubt.add if reply.unknown else self._in_doubt.discard)(write)
             if path.startswith("/v1/nodes/"):
                 time.sleep(max(expired_at - time.monotonic(), 0.0))
@@ -352,7 +262,7 @@ class Transport:
         replies, subject = [], _subject(path)
         for station in self.candidates(induct, among):
             if time.monotonic() > stop_at:
-                replies.append(_not_asked(station))
+                replies.append(not_asked(station))
                 break
             replies.append(reply := self.ask(station, "GET", path))
             if reply.is_not_saved_so_far and (induct, subject) not in self._in_doubt:
@@ -363,10 +273,10 @@ class Transport:
                 if station != induct and not self._is_retired(induct, station):
                     return self.unless_in_doubt(reply, [induct], subject)
                 self._in_doubt.discard((induct, subject))
-            if reply.ok or reply.status == HTTPStatus.NOT_FOUND:
+            if reply.ok or reply.has_no_task:
                 self.remember_replica(induct, station)
                 return reply
-        return _most_telling(replies)
+        return most_telling(replies)
 
     def held_ledgers(self, among: Sequence[str] | None = None) -> HeldLedgers:
         """A station that was removed is no longer among `inducts`, but its tasks go on."""
@@ -407,31 +317,18 @@ class Transport:
         if station != induct:
             self._replica_that_answered[induct] = station
 
-    def events(self, station: str, path: str, after: int) -> Iterator[tuple[int, bytes] | None]:
-        """The id and the data of each server-sent event, and None for each keep-alive between them.
-
-        It raises `Refused` or `Unknown` if the stream can't be opened, or breaks off.
-        """
+    @contextmanager
+    def stream(self, station: str, path: str, after: int, silence_s: float) -> Iterator[httpx.Response]:
+        """Opens a stream of server-sent events. It raises `Unknown` if that fails, or if it breaks off."""
         pool, url = self._route(station, path)
         headers = self._headers(station) | {"Last-Event-ID": str(after)}
-        follows, is_caught_up = "follow=false" not in path, False
-        timeout = httpx.Timeout(_ATTEMPT_S, read=_STREAM_SILENCE_S if follows else _ATTEMPT_S)
         try:
-            with pool.stream("GET", url, headers=headers, timeout=timeout) as answer:
-                if not answer.is_success:
-                    _reply_of(answer).as_type(object)
-                fields: dict[str, str] = {}
-                for line in answer.iter_lines():
-                    if line:
-                        is_caught_up = line == CAUGHT_UP
-                        name, _, fields[name] = line.partition(": ")
-                    else:
-                        yield (int(fields["id"]), fields["data"].encode()) if "id" in fields else None
-                        fields = {}
+            with pool.stream(
+                "GET", url, headers=headers, timeout=httpx.Timeout(ATTEMPT_S, read=silence_s)
+            ) as answer:
+                yield answer
         except (*_NETWORK_ERRORS, msgspec.DecodeError) as error:
-            raise Unknown(_no_answer(station, error).detail) from None
-        if not (follows or is_caught_up):
-            raise Unknown(f"the stream of {station} ended before it had caught up")
+            raise Unknown(no_answer(station, error).detail) from None
 
     def each(self, call: Callable[[str], T], inducts: Iterable[str] | None = None) -> dict[str, T]:
         """Calls a function for every station at the same time, so that silent ones delay it only once."""
@@ -487,31 +384,3 @@ def _checked_token(token: str, source: str) -> str:
     if not re.fullmatch("[!-~]+", token):
         raise BadInput(f"{source}: expected printable ASCII characters, and no spaces")
     return token
-
-
-def _reply_of(answer: httpx.Response) -> Reply:
-    """A station explains each error, and stamps each refusal. Nothing else can speak for it."""
-    reply = Reply(answer.status_code, body := msgspec.json.decode(answer.read()))
-    is_explained = isinstance(body, dict) and "detail" in body
-    settles_nothing = reply.unknown or reply.status in _TURNED_AWAY
-    if reply.ok or (is_explained and (settles_nothing or STAMP_HEADER in answer.headers)):
-        return reply
-    return Reply.problem(NO_ANSWER, f"an answer with status {reply.status} is not a Skerry station's")
-
-
-def _no_answer(induct: str, error: Exception) -> Reply:
-    why = str(error) or type(error).__name__
-    return Reply.problem(NO_ANSWER, f"no answer from {induct}: {why}")
-
-
-def _not_asked(induct: str) -> Reply:
-    return Reply.problem(NO_ANSWER, f"there was no time left to ask {induct}")
-
-
-def _most_telling(replies: Sequence[Reply]) -> Reply:
-    """While any station's answer is unknown, the others' refusals prove nothing."""
-    if unknown := [reply for reply in replies if reply.unknown]:
-        return max(unknown, key=lambda reply: reply.status)
-    if not replies:
-        return Reply.problem(NO_ANSWER, "no station answers")
-    return min(replies, key=lambda reply: reply.status)

@@ -34,12 +34,12 @@ _TRUST_S = 60.0  # while no station answers, a token that was let in is asked ab
 _TOKENS_KEPT = 256
 
 
-class _Drain(Struct, tag="drain", tag_field="command"):
+class _Drain(Struct, tag="drain", tag_field="command", forbid_unknown_fields=True):
     node: str
     on: bool
 
 
-class _AboutATask(Struct, tag_field="command", kw_only=True):
+class _AboutATask(Struct, tag_field="command", kw_only=True, forbid_unknown_fields=True):
     uid: str = ""
 
 

@@ -14,7 +14,7 @@ from math import inf
 from typing import NamedTuple
 
 from skerry.client import Client, Refused, Task, Unknown
-from skerry.client.outcome_stream import ledger_outcomes
+from skerry.client.outcome_stream import LedgerGap, ledger_outcomes
 from skerry.model.errors import BadInput
 
 _CATCH_UP_S = 1.0  # of outcomes in one round; the next round goes on from there
@@ -120,12 +120,13 @@ class TaskPoller:
         deadline, after = time.monotonic() + _CATCH_UP_S, self._positions.get(induct, 0)
         try:
             stream = ledger_outcomes(self._client.transport, induct, after, follow=False, among=answering)
-            for event in stream:
-                if event is not None:
-                    self._positions[induct], task = event
+            for self._positions[induct], task in stream:
+                if task:
                     self.add([task], induct)
                     if time.monotonic() > deadline:
                         return
+        except LedgerGap as gap:  # it shows only the last hour, so it goes on without them
+            self._positions[induct] = gap.position
         except (Refused, Unknown):  # every station has just been asked in vain, so that is done seldom
             self._stream_at[induct] = self._clock() + _RETRY_STREAM_S
 
@@ -133,7 +134,7 @@ class TaskPoller:
         try:
             found = self._client.task(task.id, task.induct, task.attempt, answering)
         except Refused as refusal:
-            if refusal.status != HTTPStatus.NOT_FOUND:
+            if refusal.status not in (HTTPStatus.NOT_FOUND, HTTPStatus.GONE):
                 raise
             self.table.discard(task)
         else:

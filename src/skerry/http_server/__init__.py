@@ -3,17 +3,27 @@
 An induct station's API, the console, and the test bed's dashboard and control endpoint are built on this.
 """
 
-from skerry.http_server.application import PROBLEM_HEADERS, PROBLEM_MEDIA_TYPE, new_app, problem, read_body
+from skerry.http_server.application import (
+    PROBLEM_HEADERS,
+    PROBLEM_MEDIA_TYPE,
+    DetailedProblem,
+    new_app,
+    problem,
+    read_body,
+)
 from skerry.http_server.connection_limits import BoundedConnection, note_token
 from skerry.http_server.server import HttpServer
+from skerry.http_server.unused_input import refuse_unused_body
 
 __all__ = [
     "PROBLEM_HEADERS",
     "PROBLEM_MEDIA_TYPE",
     "BoundedConnection",
+    "DetailedProblem",
     "HttpServer",
     "new_app",
     "note_token",
     "problem",
     "read_body",
+    "refuse_unused_body",
 ]

@@ -1,15 +1,16 @@
 """A FastAPI application whose errors are RFC 9457 problems."""
 
 import json
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from http import HTTPStatus
 from typing import Any
 
-from fastapi import FastAPI, Request, Response
+from fastapi import Depends, FastAPI, Request, Response
 from fastapi.exceptions import RequestValidationError
 from starlette.exceptions import HTTPException
 from starlette.requests import ClientDisconnect
 
+from skerry.http_server.unused_input import refuse_unused_query
 from skerry.model.errors import BadInput
 
 PROBLEM_MEDIA_TYPE = "application/problem+json"
@@ -23,20 +24,32 @@ BODY_BYTES = 32_768
 _DETAIL_CHARS = 500
 
 
-def problem(status: int, detail: str, headers: Mapping[str, str] | None = None, **more: str) -> Response:
+def problem(status: int, detail: str, headers: Mapping[str, str] | None = None, **more: object) -> Response:
     title = HTTPStatus(status).phrase
     body = {"type": "about:blank", "title": title, "status": status, "detail": detail[:_DETAIL_CHARS]}
     headers = {**PROBLEM_HEADERS.get(status, {}), **(headers or {})}
     return Response(json.dumps(body | more), status, headers, PROBLEM_MEDIA_TYPE)
 
 
-def new_app(**options: Any) -> FastAPI:
-    """An application that turns an `HTTPException` or bad input into a problem. `options` are FastAPI's."""
+class DetailedProblem(HTTPException):
+    """A problem that has further members, for programs to read."""
+
+    def __init__(self, status: int, detail: str, more: Mapping[str, Any]) -> None:
+        super().__init__(status, detail)
+        self.more = more
+
+
+def new_app(dependencies: Sequence[Any] = (), **options: Any) -> FastAPI:
+    """An application that turns an `HTTPException` or bad input into a problem. Its arguments are FastAPI's.
+
+    Each of its routes refuses a query parameter that it would ignore.
+    """
     errors = (HTTPException, RequestValidationError, BadInput, ClientDisconnect)
     return FastAPI(
         docs_url=None,  # both viewers of the OpenAPI document load from a CDN
         redoc_url=None,
         redirect_slashes=False,
+        dependencies=[*dependencies, Depends(refuse_unused_query)],
         exception_handlers=dict.fromkeys(errors, _as_problem),
         **options,
     )
@@ -52,6 +65,8 @@ async def read_body(request: Request) -> bytes:
 
 
 async def _as_problem(_: Request, error: Exception) -> Response:
+    if isinstance(error, DetailedProblem):
+        return problem(error.status_code, error.detail, **error.more)
     if isinstance(error, HTTPException):
         # The framework calls a body that isn't UTF-8 a 400. To a client it is bad input like any other.
         return problem(422 if error.status_code == 400 else error.status_code, error.detail, error.headers)

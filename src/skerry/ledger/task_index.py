@@ -2,12 +2,11 @@
 
 from bisect import bisect_left, insort
 from collections.abc import Iterator
-from itertools import takewhile
 from typing import NamedTuple
 
 from skerry.ledger.tombstones import PAGE_PREFIX, Located, Tombstones
 from skerry.model.ledger_rows import Row
-from skerry.model.task_id import ATTEMPT_MAX, NEWEST, barcode_of, parse_task
+from skerry.model.task_id import ATTEMPT_MAX, NEWEST, parse_task
 
 
 class _Use(NamedTuple):
@@ -62,11 +61,6 @@ class TaskIndex:
     def attempts(self, barcode: str) -> dict[int, str]:
         """The task of each attempt, lowest first. Of two rows for one attempt, the later one counts."""
         return {use.attempt: use.task for use in self._uses.get(barcode, ())}
-
-    def later_attempts(self, task: str) -> Iterator[str]:
-        """The tasks of its barcode that come after it, newest first. A page has no barcode."""
-        uses = () if task in self.pages else self._uses.get(barcode_of(task), ())
-        return takewhile(lambda other: other != task, (use.task for use in reversed(uses)))
 
     def find(self, barcode: str, attempt: int = NEWEST) -> str | None:
         uses = reversed(self._uses.get(barcode, ()))

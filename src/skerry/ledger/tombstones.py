@@ -65,9 +65,14 @@ class Tombstones:
         # For each place on a page. An empty place has attempt 0.
         self._starts = np.zeros(0, np.uint32)
         self._attempts = np.zeros(0, np.uint32)
+        self._numbers = np.zeros(0, np.uint32)  # for each page
 
     def __len__(self) -> int:
         return int(np.count_nonzero(self._attempts))
+
+    @property
+    def page_count(self) -> int:
+        return len(self._pages)
 
     def put(self, key: str, contents: bytes) -> None:
         self.remove(key)
@@ -76,13 +81,14 @@ class Tombstones:
         if (short := first + PER_PAGE - len(self._starts)) > 0:
             self._starts = np.pad(self._starts, (0, short + _GROWTH * bool(place)))
             self._attempts = np.pad(self._attempts, (0, len(self._starts) - len(self._attempts)))
-        self._pages[place] = contents
+            self._numbers = np.pad(self._numbers, (0, len(self._starts) // PER_PAGE - len(self._numbers)))
+        self._pages[place], self._numbers[place] = contents, _HEAD.unpack_from(contents)[0]
         self._starts[first : first + len(entries)] = entries["start"]
         self._attempts[first : first + len(entries)] = entries["attempt"] >> _KIND_BITS
 
     def remove(self, key: str) -> None:
         if self._pages.pop(place := _place_of(key), None) is not None:
-            self._attempts[place * PER_PAGE : (place + 1) * PER_PAGE] = 0
+            self._attempts[place * PER_PAGE : (place + 1) * PER_PAGE] = self._numbers[place] = 0
 
     def find(self, barcode: str, attempt: int = NEWEST) -> Located | None:
         """Of two for one attempt the later counts, as when a late receipt has corrected the outcome."""
@@ -102,8 +108,8 @@ class Tombstones:
 
     def appended(self, tombstones: Iterable[Tombstone], wall: float) -> dict[str, bytes]:
         """The pages that have to be written to add these, by their keys."""
-        last = max(self._pages.values(), key=_number_of, default=_HEAD.pack(0, 0.0))
-        number, entries, pages = _number_of(last), last[_HEAD.size :], {}
+        number, pages = self._last_number(), {}
+        entries = self._pages.get(number % _ring_size(), b"")[_HEAD.size :]
         for barcode, attempt, kind, eject in tombstones:
             if len(entries) == PER_PAGE * _ENTRY.size:
                 number, entries = number + 1, b""
@@ -116,13 +122,17 @@ class Tombstones:
 
         That is when the oldest page was written. A page that is dated after `wall` says nothing.
         """
-        if not (self._pages and _number_of(self._pages.get(0, _HEAD.pack(0, 0.0)))):
+        if self._last_number() < _ring_size():
             return -inf
-        heads = sorted(_HEAD.unpack_from(page) for page in self._pages.values())
-        return next((float(written_at) for _, written_at in heads if written_at <= wall), wall)
+        oldest_first = range(self._last_number() + 1 - _ring_size(), self._last_number() + 1)
+        pages = filter(None, (self._pages.get(number % _ring_size()) for number in oldest_first))
+        return next((at for page in pages if (at := float(_HEAD.unpack_from(page)[1])) <= wall), wall)
+
+    def _last_number(self) -> int:
+        return int(self._numbers.max(initial=0))
 
     def _age(self, slot: int) -> tuple[int, int]:
-        return -_number_of(self._pages[slot // PER_PAGE]), -slot
+        return -int(self._numbers[slot // PER_PAGE]), -slot
 
     def _read(self, slots: Iterable[int], barcode: str, digest: bytes) -> Iterator[Located]:
         for slot in slots:
@@ -144,7 +154,3 @@ def _digest(barcode: str) -> bytes:
 
 def _place_of(key: str) -> int:
     return int(key.removeprefix(PAGE_PREFIX))
-
-
-def _number_of(page: bytes) -> int:
-    return int(_HEAD.unpack_from(page)[0])

@@ -54,11 +54,12 @@ class NumberedOutcome(Struct, frozen=True):
 
 
 class OutcomeListing(Struct, frozen=True):
-    """Outcomes by rising cursor. None is missed within the retention time; a restart may repeat some."""
+    """Outcomes by rising cursor. None is skipped without a 410, and a restart may repeat some."""
 
     code: StatusCode
     outcomes: tuple[NumberedOutcome, ...] = ()
     detail: str = ""
+    first_cursor: int = 0  # a stream from this has all that is retained, and skips nothing from now on
 
 
 AnyAnswer = TypeVar("AnyAnswer", TaskResponse, TaskListing, OutcomeListing)

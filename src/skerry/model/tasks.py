@@ -20,6 +20,9 @@ POSITION_HEADER = "Skerry-Position"
 """In an answer: how far the station's ledger has come, or `none` while it doesn't know. In a submission: one
 that its client had before the first try. By that the station tells if it may have forgotten the task."""
 
+CURSOR_HEADER = "Skerry-Cursor"
+"""In a stream of outcomes: the cursor after which it begins, for a client that comes back with no event."""
+
 NO_STAMP = "none"
 """What a client sends until it has seen a stamp. It is always stale."""
 
@@ -28,6 +31,9 @@ BARE = "missing"
 
 NOT_SAVED_SO_FAR = "no such task so far, but its station has not agreed, and may yet save one"
 """The detail of a mirror's 503 for a task that its ledger doesn't have."""
+
+GAP_EVENT = "gap"
+"""The last event of a stream whose client has fallen so far behind that it would skip outcomes."""
 
 CAUGHT_UP = ": caught up"
 """The last line of a stream that does not follow. A proxy can make one that broke off look finished."""

@@ -8,7 +8,7 @@ import aiohttp
 import msgspec
 from yarl import URL
 
-from skerry.api_schema import Task
+from skerry.api_schema import GoneTask, Task
 from skerry.model import tasks
 from skerry.model.errors import RunFailed
 from skerry.model.node_names import id_of, name_of
@@ -91,6 +91,11 @@ def _answer(request: Request, status: int, data: bytes) -> TaskResponse:
     except ValueError:
         why = f"{name_of(request.to)} answered {status} to a {request.verb}: {data[:200]!r}"
         raise RunFailed(why) from None
+    if code is StatusCode.GONE:
+        gone = msgspec.json.decode(data, type=GoneTask)
+        eject = None if gone.eject is None else id_of(gone.eject)
+        told = tasks.GoneTask(gone.id, id_of(gone.induct), gone.attempt, gone.state, gone.reason, eject)
+        return TaskResponse(code, gone=told)
     if request.arrival is None or code not in (StatusCode.OK, StatusCode.SAVED):
         return TaskResponse(code, detail=data.decode(errors="replace"))  # the operator reads its remedy
     task = msgspec.json.decode(data, type=Task)

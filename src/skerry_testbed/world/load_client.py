@@ -8,6 +8,7 @@ it, with None if the connection failed or nothing came within `ANSWER_S`. A task
     last reading once the run has drained, to test that the outcome was final
 
 A task whose submission was never answered may have been saved all the same, so it is read too.
+A 410 tells an outcome too, but one that comes within the retention time is recorded as a loss.
 Each request has its station's last stamp, and a write that gets 412 or 428 is sent again at once.
 """
 
@@ -23,7 +24,7 @@ from msgspec.structs import replace
 
 from skerry.ledger.placement import Mirrors
 from skerry.model.node_names import NOBODY, NodeId
-from skerry.model.tasks import BARE, NO_STAMP, OUTCOMES, StatusCode, TaskResponse, TaskStatus
+from skerry.model.tasks import BARE, NO_STAMP, OUTCOMES, StatusCode, TaskRequest, TaskResponse, TaskStatus
 from skerry_testbed.history import Writer, events
 from skerry_testbed.world.fault_schedule import FaultSchedule
 from skerry_testbed.world.load import Arrival, Load
@@ -260,7 +261,7 @@ class LoadClient:
             self._plan(now + _REPEAT_GAP_S, request)
             return
         task.answered = True
-        if code in (StatusCode.SAVED, StatusCode.OK):
+        if code in (StatusCode.SAVED, StatusCode.OK) or outcome_in(answer):
             task.saved = task.acked = True
             self._write(events.Ack(arrival.task))
         else:
@@ -278,7 +279,13 @@ class LoadClient:
             task.mirror_said = None
         if at_home and status and status.state not in OUTCOMES:
             task.open_s = max(task.open_s, now - ANSWER_S)  # the request is no older than that
-        if at_home and answer and answer.code is StatusCode.NOT_FOUND:
+        if pruned := outcome_in(answer):
+            was_told = task.finished_s <= now
+            is_early = self._retained(task, now) if was_told else now < task.open_s + self._config.retention_s
+            if task.acked and is_early:
+                self._tell(arrival.task, "missing", None, now, request.last)
+            self._learn(arrival.task, pruned, now, request.last)
+        elif at_home and answer and answer.code in (StatusCode.NOT_FOUND, StatusCode.GONE):
             if task.acked and self._retained(task, now):
                 self._tell(arrival.task, "missing", None, now, request.last)
         elif status and (at_home or status.state in OUTCOMES):
@@ -332,6 +339,15 @@ class LoadClient:
     def _plan(self, at_s: float, request: Request) -> None:
         if at_s < math.inf and (request.last or self._last_readings is None):
             heapq.heappush(self._agenda, (at_s, next(self._serials), request))
+
+
+def outcome_in(answer: TaskResponse | None) -> TaskStatus | None:
+    """What a 410 tells of a pruned task, in the form of any other answer."""
+    gone = answer.gone if answer else None
+    if gone is None or gone.state is None or gone.eject is None or gone.attempt is None:
+        return None
+    task_request = TaskRequest(gone.barcode, gone.eject, attempt=gone.attempt)
+    return TaskStatus(task_request, gone.induct, gone.state, reason=gone.reason)
 
 
 def _asks_to_accept_a_loss(answer: TaskResponse | None, code: StatusCode) -> bool:

@@ -58,5 +58,5 @@ class Denials:
     def _agree(self, mirror: NodeId, said: SaidUnknown) -> Steps:
         while not self.note(said.barcode):
             yield
-        if self._own.ledger.index.find(said.barcode, said.attempt) is None:
+        if self._own.ledger.index.look_up(said.barcode, said.attempt) is None:
             self._wire.send(mirror, SaidUnknown(True, said.nonce, said.barcode, said.attempt))

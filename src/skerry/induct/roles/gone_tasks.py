@@ -1,10 +1,20 @@
 """The 410 answers: about a task that has only a tombstone left, or of which even that may be gone."""
 
 from skerry.ledger.replica import Replica
-from skerry.ledger.tombstones import Tombstone
+from skerry.ledger.tombstones import Located, Tombstone
 from skerry.model.ledger_rows import OutcomeKind
 from skerry.model.task_id import ATTEMPT_MAX
-from skerry.model.tasks import SCANNED_TOO_LONG_AGO, WRITTEN_OFF, GoneTask, StatusCode, TaskResponse
+from skerry.model.tasks import (
+    SCANNED_TOO_LONG_AGO,
+    WRITTEN_OFF,
+    GoneTask,
+    StatusCode,
+    TaskRequest,
+    TaskResponse,
+)
+
+CLOCKS_DIFFER_S = 86_400.0
+"""A scanner's clock may be ahead of its station's by this much."""
 
 _LOST = "this task may have been saved, and was lost with stations that were written off"
 _TOO_OLD = (
@@ -33,6 +43,18 @@ def written_off(ledger: Replica, barcode: str, attempt: int) -> TaskResponse:
     return TaskResponse(StatusCode.GONE, detail=_LOST, gone=gone)
 
 
-def scanned_too_long_ago(ledger: Replica, barcode: str, attempt: int) -> TaskResponse:
-    gone = GoneTask(barcode, ledger.owner, attempt, reason=SCANNED_TOO_LONG_AGO)
-    return TaskResponse(StatusCode.GONE, detail=_TOO_OLD, gone=gone)
+def refusal_to_save(
+    ledger: Replica, task_request: TaskRequest, scanned_at: float | None, wall: float
+) -> TaskResponse | None:
+    """For a submission that has no row: why it may be a late repeat, and so must not be saved."""
+    barcode, attempt, tombstones = task_request.barcode, task_request.attempt, ledger.index.tombstones
+    if (newest := tombstones.find(barcode)) and attempt <= newest.tombstone.attempt:
+        if found := tombstones.find(barcode, attempt):
+            return pruned(ledger, found.tombstone)
+        if isinstance(ledger.index.look_up(barcode), Located):  # or else a row says so
+            detail = f"this id has been saved as attempt {newest.tombstone.attempt}"
+            return TaskResponse(StatusCode.CONFLICT, detail=detail)
+    if scanned_at is not None and scanned_at - CLOCKS_DIFFER_S <= tombstones.dropped_until(wall):
+        gone = GoneTask(barcode, ledger.owner, attempt, reason=SCANNED_TOO_LONG_AGO)
+        return TaskResponse(StatusCode.GONE, detail=_TOO_OLD, gone=gone)
+    return None

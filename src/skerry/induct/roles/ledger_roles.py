@@ -40,7 +40,6 @@ from skerry.net.wire.messages import Wire
 
 _HEARTBEAT_S = 5.0
 _EXPECT_CARRIER_S = 3600.0  # it may come after its task has been pruned
-_STATES = {OutcomeKind.DELIVERED: State.DELIVERED, OutcomeKind.CANCELLED: State.CANCELLED}
 
 
 @dataclass(frozen=True, slots=True)
@@ -125,10 +124,10 @@ class HeldLedger:
     def is_out_of_date(self, task: str) -> bool:
         return self._handover is not None and self._handover.is_out_of_date(task)
 
-    def is_within_retention(self, outcome: TaskStatus) -> bool:
+    def age_s(self, outcome: TaskStatus) -> float:
         """By the wall clock. An outcome that has no time is taken to be as old as its task's last event."""
         since = outcome.ended_at or outcome.picked_up_at or outcome.saved_at
-        return since is not None and abs(self._context.wall() - since) < self._config.retention_s
+        return inf if since is None else abs(self._context.wall() - since)
 
     def status(self, task: str) -> TaskStatus:
         claimant = self._auctioneer.claimant(task) if self._auctioneer and self.intake else None
@@ -217,7 +216,6 @@ class HeldLedger:
         self._context.recorder.event("epoch", induct=name_of(ledger.owner), epoch=sequencer.epoch)
         refusals = Refusals(ledger, sequencer, now)
         if handover:
-            sequencer.may_forget = refusals.may_forget
             for label in (strays := handover.open(sequencer.epoch, now)):
                 self._adopt(sequencer, label)
             if strays or ledger.header.has_gap:
@@ -272,7 +270,7 @@ def _status_of(ledger: Replica, task: str, floor: Floor, claimant: NodeId | None
         robot=None if robot == NOBODY else robot,
         overdue=state is State.PICKED_UP and row.carrier_status.overdue,
         last_seen=floor.cell_of(seen_at) if seen else None,
-        reason=row.end.kind.name.lower() if state is State.UNDELIVERABLE else None,
+        reason=None if row.open else row.end.kind.reason,
         task=task,
         saved_at=row.saved_at or None,
         picked_up_at=times.picked_up_at or None,
@@ -282,7 +280,7 @@ def _status_of(ledger: Replica, task: str, floor: Floor, claimant: NodeId | None
 
 def _state(row: Row, claimant: NodeId | None) -> State:
     if not row.open:
-        return _STATES.get(row.end.kind, State.UNDELIVERABLE)
+        return row.end.kind.state
     if row.picked:
         return State.PICKED_UP
     return State.WAITING if claimant in (None, NOBODY) else State.CLAIMED

@@ -8,8 +8,8 @@ and told a client, or it may have been retired or replaced. So there are two rul
    hold is committed first.
 
 Two answers can do without a quorum: a task that this very request has saved, since its commit is the
-evidence, and a final outcome, since nothing follows it until it is pruned and its name is free again.
-`RequestHandler._answer` holds every other answer back.
+evidence, and a final outcome, since nothing follows it until its name is free again, weeks later.
+`Answering._answer` holds every other answer back.
 
 Evidence lapses when the ledger's horizon moves. A replica that has missed the renewal of an open row then
 drops that row, and has to ask for it again.
@@ -22,11 +22,15 @@ from collections.abc import Iterable
 from functools import partial
 from math import inf
 
+from msgspec.structs import replace
+
 from skerry.induct.roles.gone_tasks import pruned
 from skerry.induct.roles.ledger_roles import HeldLedger
+from skerry.ledger.tombstones import Located
 from skerry.model.ledger_rows import OutcomeKind, Row
+from skerry.model.node_names import NodeId
 from skerry.model.requests import OutcomeListing, TaskListing
-from skerry.model.task_id import TaskId
+from skerry.model.task_id import NEWEST, TaskId, parse_task
 from skerry.model.tasks import StatusCode, TaskResponse, TaskStatus
 
 GAP = "too many copies of the ledger were lost, so tasks may be missing; an operator has to accept the loss"
@@ -39,11 +43,12 @@ OUT_OF_DATE = (
 EARLIER_MAX = 50
 _PROBE_S = 0.25
 _QUORUM_WAIT_S = 1.0  # after this, a mirror tells a final outcome though no read quorum has answered
+_NAME_LASTS_S = 86_400.0  # no belt can use up a ledger's tombstones in so short a time
 _PROMISE_NOTHING = (StatusCode.UNAVAILABLE, StatusCode.STALE)
 
 
 class Evidence:
-    """For one request about one ledger. `about` names the task that it is about, if there is only one."""
+    """For one request about one ledger. `about` is the name or id of its task, if it has only one."""
 
     def __init__(self, held: HeldLedger, about: TaskId | None = None, *, with_earlier: bool = False) -> None:
         self.held = held
@@ -74,9 +79,13 @@ class Evidence:
             return False
         if self._ledger.header.horizon != self._horizon:
             self._begin()
+        if isinstance(answer, OutcomeListing) and answer.code is StatusCode.GONE:
+            return True
         if isinstance(answer, OutcomeListing) and answer.outcomes:
             return all(self._is_final(one.status) for one in answer.outcomes) or self._has_every_row(now)
         if not isinstance(answer, TaskResponse):
+            return self._has_every_row(now)
+        if answer.gone and (answer.earlier or self.held.intake is None):  # it names the next attempt
             return self._has_every_row(now)
         if (status := answer.status) is None:
             return self._has_asked(now)
@@ -94,14 +103,15 @@ class Evidence:
         return self._ledger.committed[status.task].end.kind > OutcomeKind.UNCONFIRMED
 
     def _is_not_pruned(self, outcome: TaskStatus, now: float) -> bool:
-        """A new task may have the name of one that was pruned, so a read quorum is asked for its horizon.
+        """A read quorum is asked for its horizon, since the task may be 410 by now, or its name used again.
 
-        An outcome within its retention does without: at once at its own station, which does the pruning,
-        and at a mirror if no quorum answers.
+        An outcome that can't be another task's does without: at once at its own station, which does the
+        pruning, and at a mirror if no quorum answers.
         """
         self._quorum_due = min(self._quorum_due, now + _QUORUM_WAIT_S)
         may_do_without = self.held.intake is not None or now >= self._quorum_due
-        return (may_do_without and self.held.is_within_retention(outcome)) or self._has_asked(now)
+        is_the_one = str(self._about) == outcome.task or self.held.age_s(outcome) < _NAME_LASTS_S
+        return (may_do_without and is_the_one) or self._has_asked(now)
 
     def _has_asked(self, now: float) -> bool:
         """A read quorum has sent the task's row. The replicas that have retired a station don't answer it."""
@@ -137,7 +147,7 @@ class Evidence:
 
 def _statuses_in(answer: TaskResponse | TaskListing | OutcomeListing) -> Iterable[TaskStatus]:
     if isinstance(answer, TaskResponse):
-        return (answer.status, *answer.earlier) if answer.status else ()
+        return (answer.status, *answer.earlier) if answer.status else answer.earlier
     return answer.tasks if isinstance(answer, TaskListing) else (one.status for one in answer.outcomes)
 
 
@@ -146,25 +156,45 @@ def _shown(row: Row) -> tuple[object, ...]:
     return row.end.kind, row.route, row.priority, row.picked, row.carrier, overdue, row.seen_at_eject, times
 
 
+def meant(barcode: str, attempt: int, induct: NodeId, uid: str | None) -> TaskId | None:
+    """What a request asks for: a task's id if it has a `uid`, or else a name. None if the two disagree."""
+    if uid is None:
+        return TaskId(barcode, attempt, induct)
+    if (parts := parse_task(uid)) is None or not (parts.nonce and parts.attempt):
+        return None
+    is_alike = (parts.barcode, parts.induct) == (barcode, induct) and attempt in (NEWEST, parts.attempt)
+    return parts if is_alike else None
+
+
+def row_of(held: HeldLedger, wanted: TaskId) -> str | None:
+    """With an id it finds no other task, such as one that has taken a forgotten task's attempt."""
+    found = held.ledger.index.look_up(wanted.barcode, wanted.attempt)
+    return found if isinstance(found, str) and (not wanted.nonce or found == str(wanted)) else None
+
+
 def read(held: HeldLedger, wanted: TaskId) -> TaskResponse | None:
-    """One task as this replica has it, with the earlier attempts of its barcode."""
+    """One task as this replica has it. Unless it is asked for by its id, the earlier attempts come too."""
     ledger = held.ledger
     if not ledger.recovered:
         return None
-    if (task := ledger.index.find(wanted.barcode, wanted.attempt)) is None:
-        return without_a_row(held, wanted)
-    if task not in ledger.committed:
+    if (task := row_of(held, wanted)) is None:
+        answer = without_a_row(held, wanted)
+        attempt = (answer.gone.attempt or 0) if answer.gone else 0
+    elif task in ledger.committed:
+        answer = TaskResponse(StatusCode.OK, status := held.status(task))
+        attempt = status.task_request.attempt
+    else:
         ledger.hasten(task)
         return None
-    tasks = list(ledger.index.attempts(wanted.barcode).values())
-    earlier = [other for other in tasks[: tasks.index(task)] if other in ledger.committed][-EARLIER_MAX:]
-    return TaskResponse(StatusCode.OK, held.status(task), earlier=tuple(map(held.status, reversed(earlier))))
+    attempts = {} if wanted.nonce else ledger.index.attempts(wanted.barcode)
+    earlier = [other for lower, other in attempts.items() if lower < attempt and other in ledger.committed]
+    return replace(answer, earlier=tuple(map(held.status, reversed(earlier[-EARLIER_MAX:]))))
 
 
 def without_a_row(held: HeldLedger, wanted: TaskId) -> TaskResponse:
-    if found := held.ledger.index.tombstones.find(wanted.barcode, wanted.attempt):
+    if isinstance(found := held.ledger.index.look_up(wanted.barcode, wanted.attempt), Located):
         return pruned(held.ledger, found.tombstone)
     if held.ledger.header.has_gap:
         return TaskResponse(StatusCode.UNAVAILABLE, detail=GAP)
     lost = ", or it was lost with copies of the ledger" if held.ledger.header.gap_epoch else ""
-    return TaskResponse(StatusCode.NOT_FOUND, detail=f"no such task, or its retention time has passed{lost}")
+    return TaskResponse(StatusCode.NOT_FOUND, detail=f"no such task{lost}")

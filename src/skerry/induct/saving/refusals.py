@@ -11,7 +11,6 @@ from itertools import count
 
 from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
-from skerry.model.task_id import parse_task
 
 REFUSALS_KEPT = 4096
 """So many are remembered however old they are."""
@@ -64,11 +63,6 @@ class Refusals:
         kept.move_to_end(digest)
         self._write()
         return self._is_committed(digest)
-
-    def may_forget(self, task: str, age_s: float, now: float) -> bool:
-        """A task that is pruned so young that a copy of its submission may yet come counts as refused."""
-        parts = parse_task(task)
-        return age_s >= LATE_S or parts is None or self.commit(parts.name, now)
 
     def include_any(self, now: float) -> None:
         """Refusals have been lost, so for a while any barcode may have had one."""

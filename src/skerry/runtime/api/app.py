@@ -3,16 +3,17 @@
 from collections.abc import Mapping
 from functools import partial
 
-from fastapi import FastAPI, Response
+from fastapi import Depends, FastAPI, Response
+from fastapi.responses import JSONResponse
 from starlette.types import ASGIApp, Message
 
-from skerry.http_server import new_app, problem
+from skerry.http_server import new_app, problem, refuse_unused_body
 from skerry.model.api_tokens import ApiToken
 from skerry.model.node_names import name_of
 from skerry.model.tasks import POSITION_HEADER, RETENTION_HEADER, STAMP_HEADER, STATION_HEADER
 from skerry.runtime.api import fleet_routes, outcome_stream, station_routes, task_routes
 from skerry.runtime.api.backend import Backend
-from skerry.runtime.api.errors import ProblemDetails, documented
+from skerry.runtime.api.errors import documented, problem_schemas
 from skerry.runtime.api.metrics import Metrics
 from skerry.runtime.api.middleware import OPEN_PATHS, WARM_UP, AccessMiddleware, role_for
 from skerry.runtime.api.operations_metrics import OperationsMetrics
@@ -39,6 +40,8 @@ def build_app(backend: Backend, metrics: Metrics, tokens: Mapping[str, ApiToken]
         version="1",
         description="Submit parcels to the station on whose belt they lie, and follow them to their outcome.",
         generate_unique_id_function=lambda route: route.name,
+        dependencies=[Depends(refuse_unused_body)],
+        openapi_url=None,  # the framework's own route would ignore a query
     )
     app.state.backend, app.state.metrics = backend, metrics
     app.state.operations_metrics = OperationsMetrics(backend)
@@ -58,9 +61,9 @@ def build_app(backend: Backend, metrics: Metrics, tokens: Mapping[str, ApiToken]
 
     # Generated now, because later it would stall the station's logic for as long as it takes.
     document = app.openapi()
-    document["components"]["schemas"]["Problem"] = ProblemDetails.model_json_schema()
+    document["components"]["schemas"] |= problem_schemas()
     document["components"]["securitySchemes"] = {"token": {"type": "http", "scheme": "bearer"}}
-    document["paths"]["/v1/outcomes"]["get"]["responses"]["200"]["content"] = outcome_stream.EVENT_CONTENT
+    document["paths"]["/v1/outcomes"]["get"]["responses"]["200"] |= outcome_stream.STREAM_DESCRIPTION
     for path, operations in document["paths"].items():
         for method, operation in operations.items():
             operation["security"] = [] if path in OPEN_PATHS else [{"token": []}]
@@ -70,6 +73,11 @@ def build_app(backend: Backend, metrics: Metrics, tokens: Mapping[str, ApiToken]
             for answer in operation["responses"].values():
                 for header in (STAMP_HEADER, RETENTION_HEADER, POSITION_HEADER):
                     answer.setdefault("headers", {})[header] = {"schema": {"type": "string"}}
+
+    @app.get("/openapi.json", include_in_schema=False)
+    async def read_openapi() -> Response:
+        return JSONResponse(document)
+
     return app
 
 

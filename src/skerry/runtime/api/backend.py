@@ -7,8 +7,9 @@ from typing import Annotated
 from fastapi import Depends, Request
 from msgspec.structs import replace
 
-from skerry.api_schema import Place, Task
+from skerry.api_schema import GoneTask, Place, Task
 from skerry.induct import InductConfig, InductNode
+from skerry.model import tasks
 from skerry.model.floor import Cell
 from skerry.model.node_names import name_of
 from skerry.model.ports import NodeContext
@@ -67,6 +68,18 @@ class Backend:
             saved_at=_time(status.saved_at),
             picked_up_at=_time(status.picked_up_at),
             ended_at=_time(status.ended_at),
+        )
+
+    def gone_task_of(self, gone: tasks.GoneTask, earlier: tuple[TaskStatus, ...]) -> GoneTask:
+        return GoneTask(
+            id=gone.barcode,
+            induct=name_of(gone.induct),
+            attempt=gone.attempt,
+            state=gone.state,
+            reason=gone.reason,
+            eject=None if gone.eject is None else name_of(gone.eject),
+            next_attempt=gone.next_attempt,
+            earlier=tuple(map(self.task_of, earlier)),
         )
 
 

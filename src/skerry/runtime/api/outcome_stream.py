@@ -1,9 +1,12 @@
 """Outcomes as server-sent events.
 
 A stream keeps nothing but its cursor, which the ledger gives out and which survives a restart, so a client
-that comes back with `Last-Event-ID` misses nothing within the retention time. A slow client only makes its
-own stream wait. If the station can no longer vouch for its ledger, the stream ends and the client asks again.
-With `follow=false` an end says that there are no more outcomes, so such a stream is broken off instead.
+that comes back with `Last-Event-ID` misses nothing. If outcomes after that cursor have been pruned, it gets
+410. A slow client only makes its own stream wait, and if it falls that far behind, the same problem is the
+stream's last event.
+
+If the station can no longer vouch for its ledger, the stream ends and the client asks again. With
+`follow=false` an end says that there are no more outcomes, so such a stream is broken off instead.
 """
 
 import asyncio
@@ -13,22 +16,41 @@ from functools import partial
 from typing import Annotated
 
 import msgspec
-from fastapi import APIRouter, Header, Query, Request
+from fastapi import APIRouter, Header, Query, Request, Response
 from fastapi.responses import StreamingResponse
 from starlette.types import Send
 
-from skerry.model.node_names import NodeId
+from skerry.http_server import problem
+from skerry.model.node_names import NodeId, name_of
 from skerry.model.requests import NumberedOutcome, OutcomeListing
-from skerry.model.tasks import CAUGHT_UP, StatusCode
+from skerry.model.tasks import CAUGHT_UP, CURSOR_HEADER, GAP_EVENT, StatusCode
 from skerry.runtime.api.backend import Backend, GivenBackend
-from skerry.runtime.api.errors import require
+from skerry.runtime.api.errors import described, require
 from skerry.runtime.api.middleware import ENDLESS
 from skerry.runtime.api.request_bodies import InductName, node_or_none
 
-_TASK = {"contentMediaType": "application/json", "contentSchema": {"$ref": "#/components/schemas/Task"}}
-_EVENT = {"id": {"type": "string"}, "event": {"const": "outcome"}, "data": {"type": "string", **_TASK}}
-EVENT_CONTENT = {"text/event-stream": {"schema": {"type": "object", "properties": _EVENT}}}
+
+def _described_event(name: str, data: str) -> dict[str, object]:
+    content = {
+        "contentMediaType": "application/json",
+        "contentSchema": {"$ref": f"#/components/schemas/{data}"},
+    }
+    fields = {"id": {"type": "string"}, "event": {"const": name}, "data": {"type": "string", **content}}
+    return {"type": "object", "properties": fields}
+
+
+_EVENT = {"anyOf": [_described_event("outcome", "Task"), _described_event(GAP_EVENT, "GapProblem")]}
+_CURSOR = {
+    "description": "The `Last-Event-ID` to come back with until an event has come.",
+    "schema": {"type": "string"},
+}
+STREAM_DESCRIPTION = {
+    "content": {"text/event-stream": {"schema": _EVENT}},
+    "headers": {CURSOR_HEADER: _CURSOR},
+}
 """For the OpenAPI document: the framework can't tell what one event looks like."""
+
+_GAP = described(410, "Outcomes after `Last-Event-ID` are no longer kept.", "GapProblem")
 
 _BATCH = 50
 _POLL_S = 0.1
@@ -61,6 +83,11 @@ def _event(backend: Backend, outcome: NumberedOutcome) -> str:
     return f"id: {outcome.cursor}\nevent: outcome\ndata: {task}\n\n"
 
 
+def _gap(backend: Backend, batch: OutcomeListing, induct: NodeId | None) -> Response:
+    whose = name_of(backend.context.me if induct is None else induct)
+    return problem(int(batch.code), batch.detail, induct=whose, resume_after=str(batch.first_cursor))
+
+
 async def _events(
     backend: Backend, batch: OutcomeListing, cursor: int, induct: NodeId | None, follow: bool
 ) -> AsyncIterator[str]:
@@ -81,21 +108,30 @@ async def _events(
         while follow and backend.now() < until and not backend.station.requests.has_outcomes(cursor, induct):
             await asyncio.sleep(_POLL_S)
         batch = await _ask(backend, cursor, induct)
+    if batch.code is StatusCode.GONE:
+        yield f"event: {GAP_EVENT}\ndata: {bytes(_gap(backend, batch, induct).body).decode()}\n\n"
     if not follow:
         raise _BrokenOff
 
 
-@router.get("/outcomes", response_class=_EventStream)
+@router.get("/outcomes", response_class=_EventStream, responses={410: _GAP})
 async def stream_outcomes(
     backend: GivenBackend,
     request: Request,
     induct: Annotated[InductName | None, Query(description="A retired station that this mirrors.")] = None,
     follow: Annotated[bool, Query(description="False: end once there is nothing more to send.")] = True,
     last_event_id: Annotated[int, Header(ge=0, le=_CURSOR_MAX)] = 0,
-) -> _EventStream:
-    """An `outcome` event, whose data is the task, for each task that ends. Some may come twice."""
+) -> Response:
+    """An `outcome` event, whose data is the task, for each task that ends. Some may come twice.
+
+    Without `Last-Event-ID` it begins with the oldest that is kept. If its client falls so far behind that
+    outcomes are pruned unread, it ends with a `gap` event, whose data is the problem of a 410.
+    """
     whose, request.scope[ENDLESS] = node_or_none(induct), follow
     first = await _ask(backend, last_event_id, whose)
+    if first.code is StatusCode.GONE:
+        return _gap(backend, first, whose)
     require(first.code, first.detail)
-    events = _events(backend, first, last_event_id, whose, follow)
-    return _EventStream(events, headers={"Cache-Control": "no-store"})
+    cursor = last_event_id or first.first_cursor
+    events = _events(backend, first, cursor, whose, follow)
+    return _EventStream(events, headers={"Cache-Control": "no-store", CURSOR_HEADER: str(cursor)})

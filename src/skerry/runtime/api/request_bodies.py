@@ -35,6 +35,7 @@ def _rfc_3339(value: object) -> object:
 
 
 TaskId = Annotated[str, Field(min_length=1, max_length=64, pattern="^[ -~]+$", examples=["PARCEL-0001"])]
+Time = Annotated[AwareDatetime, BeforeValidator(_rfc_3339)]
 Priority = Annotated[int, Field(ge=0, le=9, strict=True, description="Higher goes first.")]
 EjectName = Annotated[str, Field(pattern="^eject" + _NUMBER, examples=["eject-0"]), AfterValidator(_named)]
 InductName = Annotated[str, Field(pattern="^induct" + _NUMBER, examples=["induct-0"]), AfterValidator(_named)]
@@ -70,12 +71,15 @@ class NewTask(BaseModel):
 
     id: TaskId = Field(description="The parcel's barcode.")
     eject: EjectName
-    cutoff: Annotated[AwareDatetime, BeforeValidator(_rfc_3339)] | None = Field(
-        None, description="The shipping cutoff. Parcels near theirs go first."
-    )
+    cutoff: Time | None = Field(None, description="The shipping cutoff. Parcels near theirs go first.")
     priority: Priority = 0
     attempt: Annotated[int, Field(ge=1, le=ATTEMPT_MAX, strict=True)] = Field(
         1, description="Raise it each time that this barcode comes to this station anew."
+    )
+    scanned_at: Time | None = Field(
+        None,
+        description="When the parcel came to this station. With it, even a repeat that is older than the"
+        " station's tombstones gets 410. It is no part of the task.",
     )
 
     def task_request(self) -> TaskRequest:

@@ -16,7 +16,6 @@ from skerry.runtime.api.errors import documented, require
 from skerry.runtime.api.metrics import MEDIA_TYPE, Metrics
 from skerry.runtime.api.operations_metrics import OperationsMetrics
 from skerry.runtime.api.request_bodies import DrainableName, InductName, Stamp
-from skerry.runtime.api.unused_input import accepting
 
 router = APIRouter()
 probes = APIRouter()
@@ -58,14 +57,14 @@ async def read_station(backend: GivenBackend) -> Station:
     return Station(name=name_of(backend.context.me), time=time, queue=backend.config.queue, **fields)
 
 
-@router.post("/station/accept-loss", responses=documented(412, 428), dependencies=accepting())
+@router.post("/station/accept-loss", responses=documented(412, 428))
 async def accept_loss(backend: GivenBackend, stamp: Stamp = BARE) -> Done:
     """After too many disks were lost: take tasks again, though some may be missing."""
     answer = await backend.runner.ask(partial(backend.station.requests.accept_loss, stamp=stamp))
     return _done(answer, "the loss is accepted")
 
 
-@router.post("/station/confirm-plan", responses=documented(409), dependencies=accepting("version"))
+@router.post("/station/confirm-plan", responses=documented(409))
 async def confirm_plan(backend: GivenBackend, version: int) -> Done:
     """This version of the plan is the newest, so serve on it without waiting for witnesses.
 
@@ -75,21 +74,19 @@ async def confirm_plan(backend: GivenBackend, version: int) -> Done:
     return _done(answer, "the plan is confirmed")
 
 
-@router.put("/nodes/{name}/drain", responses=documented(412, 428), dependencies=accepting())
+@router.put("/nodes/{name}/drain", responses=documented(412, 428))
 async def drain_node(backend: GivenBackend, name: DrainableName, stamp: Stamp = BARE) -> Done:
     """Takes this station, or any robot, out of service. It finishes what it has and takes no more."""
     return _done(await _set_drained(backend, name, True, stamp), f"{name} is drained")
 
 
-@router.delete("/nodes/{name}/drain", responses=documented(412, 428), dependencies=accepting())
+@router.delete("/nodes/{name}/drain", responses=documented(412, 428))
 async def put_node_back(backend: GivenBackend, name: DrainableName, stamp: Stamp = BARE) -> Done:
     """Puts a drained robot or station back in service."""
     return _done(await _set_drained(backend, name, False, stamp), f"{name} is back in service")
 
 
-@router.post(
-    "/nodes/{name}/retire", responses=documented(409, 412, 428), dependencies=accepting("accept_loss")
-)
+@router.post("/nodes/{name}/retire", responses=documented(409, 412, 428))
 async def retire_station(
     backend: GivenBackend, name: InductName, accept_loss: bool = False, stamp: Stamp = BARE
 ) -> Done:

@@ -9,11 +9,13 @@ from functools import partial
 from typing import Annotated
 from urllib.parse import quote
 
-from fastapi import APIRouter, Query, Request, Response
+from fastapi import APIRouter, Depends, Query, Request, Response
+from msgspec import to_builtins
 
 from skerry.api_schema import Task, TaskAndEarlier, TaskPage
+from skerry.http_server import DetailedProblem
 from skerry.model import requests
-from skerry.model.node_names import NodeId, id_of
+from skerry.model.node_names import NodeId, id_of, name_of
 from skerry.model.requests import PAGE_MAX
 from skerry.model.task_id import ATTEMPT_MAX, ID_CHARS, NEWEST
 from skerry.model.tasks import BARE, STAMP_HEADER, State, StatusCode, TaskResponse
@@ -32,19 +34,32 @@ from skerry.runtime.api.request_bodies import (
     TaskId,
     node_or_none,
 )
-from skerry.runtime.api.unused_input import accepting
 
 Whose = Annotated[InductName | None, Query(description="Ask about a station that this one mirrors.")]
 Attempt = Annotated[int, Query(ge=0, le=ATTEMPT_MAX, description="Which use of the barcode. 0: the newest.")]
 Uid = Annotated[
     str | None,
-    Query(min_length=1, max_length=ID_CHARS, description="The task's `uid`. No other task is changed: 404."),
+    Query(min_length=1, max_length=ID_CHARS, description="The task's `uid`. No other task is meant: 404."),
 ]
 
 router = APIRouter()
 
 
+async def _require_own(
+    backend: GivenBackend,
+    induct: Annotated[InductName | None, Query(description="If given, it has to be this station.")] = None,
+) -> None:
+    if induct not in (None, me := name_of(backend.context.me)):
+        require(StatusCode.INVALID, f"query.induct: {me} changes only its own tasks; ask {induct}")
+
+
+_OWN_TASKS_ONLY = [Depends(_require_own)]
+
+
 def _task_in(backend: Backend, answer: TaskResponse) -> Task:
+    if answer.gone:
+        gone = backend.gone_task_of(answer.gone, answer.earlier)
+        raise DetailedProblem(int(answer.code), answer.detail, to_builtins(gone))
     require(answer.code, answer.detail)
     assert answer.status is not None
     return backend.task_of(answer.status)
@@ -52,16 +67,18 @@ def _task_in(backend: Backend, answer: TaskResponse) -> Task:
 
 @router.post(
     "/tasks",
-    dependencies=accepting("induct", has_body=True),
+    dependencies=_OWN_TASKS_ONLY,
     status_code=201,
     response_description="Saved.",
-    responses={200: {"model": Task, "description": "Saved earlier."}, **documented(409, 412, 428, 429)},
+    responses={200: {"model": Task, "description": "Saved earlier."}, **documented(409, 410, 412, 428, 429)},
 )
 async def submit_task(
     backend: GivenBackend, task: NewTask, response: Response, stamp: Stamp = BARE, position: Position = None
 ) -> Task:
     """Saves a task. It is safe to repeat the request, and after a 503 or no answer you must."""
-    call = partial(backend.station.requests.submit, task.task_request(), stamp=stamp, position=position)
+    submit = backend.station.requests.submit
+    scanned_at = None if task.scanned_at is None else task.scanned_at.timestamp()
+    call = partial(submit, task.task_request(), stamp=stamp, position=position, scanned_at=scanned_at)
     answer = await backend.runner.ask(call)
     response.status_code = int(answer.code)
     which = f"?attempt={task.attempt}" if task.attempt > 1 else ""
@@ -97,13 +114,26 @@ async def list_tasks(
     return TaskPage(tasks=[backend.task_of(status) for status in page.tasks], next=page.next)
 
 
-@router.get("/tasks/{id:path}", responses=documented(404))
+def _rank(answer: TaskResponse) -> int:
+    """Among several ledgers' answers. After a 503 the task may be there, so any lower would be a guess."""
+    return {StatusCode.OK: 3, StatusCode.UNAVAILABLE: 2, StatusCode.GONE: 1}.get(answer.code, 0)
+
+
+@router.get("/tasks/{id:path}", responses=documented(404, 410))
 async def read_task(
-    backend: GivenBackend, request: Request, id: TaskId, induct: Whose = None, attempt: Attempt = NEWEST
+    backend: GivenBackend,
+    request: Request,
+    id: TaskId,
+    induct: Whose = None,
+    attempt: Attempt = NEWEST,
+    uid: Uid = None,
 ) -> TaskAndEarlier:
-    """Looks among this station's tasks, then among those of the stations that it mirrors."""
+    """Looks among this station's tasks, then among those of the stations that it mirrors.
+
+    With `uid`, `earlier` is empty, and a mirror that is cut off tells a final outcome of any age.
+    """
     stamp, may_write = request.headers.get(STAMP_HEADER, BARE), request.scope.get(MAY_WRITE, False)
-    call = partial(backend.station.requests.read, attempt=attempt, stamp=stamp)
+    call = partial(backend.station.requests.read, attempt=attempt, stamp=stamp, uid=uid)
 
     def read(whose: NodeId, *, binds: bool = False) -> Awaitable[TaskResponse]:
         """A 404 that binds a station is committed in its ledger. Only the one that is meant is bound."""
@@ -112,8 +142,7 @@ async def read_task(
     answer = await (read(id_of(induct), binds=may_write) if induct else read(backend.context.me))
     if induct is None and answer.code is StatusCode.NOT_FOUND:
         for reading in asyncio.as_completed([read(other) for other in backend.station.requests.mirrored()]):
-            if (copy := await reading).code in (StatusCode.OK, StatusCode.UNAVAILABLE):
-                answer = copy  # after a 503 it may be there, so "no such task" would be a guess
+            answer = max(answer, await reading, key=_rank)
             if answer.code is StatusCode.OK:
                 break
         if may_write and answer.code is StatusCode.NOT_FOUND:
@@ -124,8 +153,8 @@ async def read_task(
 
 @router.patch(
     "/tasks/{id:path}",
-    responses=documented(404, 409, 412, 428),
-    dependencies=accepting("induct", "attempt", "uid", has_body=True),
+    responses=documented(404, 409, 410, 412, 428),
+    dependencies=_OWN_TASKS_ONLY,
 )
 async def prioritise_task(
     backend: GivenBackend,
@@ -144,8 +173,8 @@ async def prioritise_task(
 
 @router.post(
     "/tasks/{id:path}/cancel",
-    responses=documented(404, 409, 412, 428),
-    dependencies=accepting("induct", "attempt", "uid"),
+    responses=documented(404, 409, 410, 412, 428),
+    dependencies=_OWN_TASKS_ONLY,
 )
 async def cancel_task(
     backend: GivenBackend, id: TaskId, attempt: Attempt = NEWEST, uid: Uid = None, stamp: Stamp = BARE
@@ -157,8 +186,8 @@ async def cancel_task(
 
 @router.post(
     "/tasks/{id:path}/redirect",
-    responses=documented(404, 409, 412, 428),
-    dependencies=accepting("induct", "attempt", "uid", has_body=True),
+    responses=documented(404, 409, 410, 412, 428),
+    dependencies=_OWN_TASKS_ONLY,
 )
 async def redirect_task(
     backend: GivenBackend,

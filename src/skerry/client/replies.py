@@ -1,0 +1,143 @@
+"""What a station's answer says of a request: it was done, it was refused, or its result is unknown."""
+
+from collections.abc import Sequence
+from http import HTTPStatus
+from typing import Any, NamedTuple, TypeVar
+
+import httpx
+import msgspec
+
+from skerry.api_schema import GoneTask
+from skerry.model.tasks import NOT_SAVED_SO_FAR, STAMP_HEADER
+
+T = TypeVar("T")
+
+NO_ANSWER = 0
+
+# These are answered before the station's logic sees the request, so they say nothing of an earlier try.
+TURNED_AWAY = (
+    HTTPStatus.UNAUTHORIZED,
+    HTTPStatus.FORBIDDEN,
+    HTTPStatus.REQUEST_ENTITY_TOO_LARGE,
+    HTTPStatus.MISDIRECTED_REQUEST,
+    HTTPStatus.REQUEST_HEADER_FIELDS_TOO_LARGE,
+)
+# A 412 or a 421 changes nothing, but an earlier try of the same request may have.
+_NOTHING_CHANGED = (HTTPStatus.PRECONDITION_FAILED, HTTPStatus.MISDIRECTED_REQUEST)
+# Only these say that a request was refused. After any other, such as a gateway's 504, it may have been done.
+_REFUSALS = frozenset(range(400, 500)) - {HTTPStatus.REQUEST_TIMEOUT, *_NOTHING_CHANGED}
+
+
+class Refused(Exception):
+    """A station said no, and nothing was changed. `status` is HTTP's."""
+
+    def __init__(self, status: int, detail: str) -> None:
+        super().__init__(f"{status}: {detail}")
+        self.status, self.detail = status, detail
+
+
+class Full(Refused):
+    """The station's belt is full. The task is not saved: hold the parcel back, and try again in a while."""
+
+
+class Gone(Refused):
+    """The station no longer keeps this task, and won't save it again. `task` has what is left of it."""
+
+    def __init__(self, detail: str, task: GoneTask) -> None:
+        super().__init__(int(HTTPStatus.GONE), detail)
+        self.task = task
+
+
+class Gap(Refused):
+    """Outcomes of the station `induct` were pruned before they were read. `cursor` goes on without them."""
+
+    def __init__(self, induct: str, cursor: str) -> None:
+        detail = (
+            f"{induct} no longer keeps some outcomes that were not read. Go on from the cursor {cursor!r}"
+        )
+        super().__init__(int(HTTPStatus.GONE), detail)
+        self.induct, self.cursor = induct, cursor
+
+
+class Unknown(Exception):
+    """No station gave a clear answer in time. The request may have taken effect; it is safe to repeat."""
+
+
+class Reply(NamedTuple):
+    status: int
+    body: Any  # the answer's JSON; a problem, for an error
+
+    @classmethod
+    def problem(cls, status: int, detail: str) -> "Reply":
+        return cls(int(status), {"status": int(status), "detail": detail})
+
+    @property
+    def ok(self) -> bool:
+        return self.status in (HTTPStatus.OK, HTTPStatus.CREATED)
+
+    @property
+    def unknown(self) -> bool:
+        return not self.ok and self.status not in _REFUSALS
+
+    @property
+    def detail(self) -> str:
+        return str(self.body.get("detail", "")) if isinstance(self.body, dict) else ""
+
+    @property
+    def has_no_task(self) -> bool:
+        """The ledger that was asked has no such task, or has it no longer."""
+        return self.status in (HTTPStatus.NOT_FOUND, HTTPStatus.GONE)
+
+    @property
+    def is_not_saved_so_far(self) -> bool:
+        """A mirror has no such task, but can't stop the absent station from saving one."""
+        return self.detail == NOT_SAVED_SO_FAR
+
+    @property
+    def phase(self) -> str:
+        """Of a station that was asked how it is, even if it can check no token yet. Otherwise empty."""
+        return str(self.body.get("phase", "")) if isinstance(self.body, dict) else ""
+
+    def as_type(self, shape: type[T]) -> T:
+        """The body of a success. Anything else raises `Refused` or `Unknown`."""
+        if self.unknown:
+            raise Unknown(self.detail)
+        if self.status == HTTPStatus.GONE:
+            raise Gone(self.detail, self.body_as(GoneTask))
+        if not self.ok:
+            raise (Full if self.status == HTTPStatus.TOO_MANY_REQUESTS else Refused)(self.status, self.detail)
+        return self.body_as(shape)
+
+    def body_as(self, shape: type[T]) -> T:
+        try:
+            return msgspec.convert(self.body, shape)
+        except msgspec.ValidationError as error:
+            raise Unknown(f"the answer is not a Skerry station's: {error}") from None
+
+
+def reply_of(answer: httpx.Response) -> Reply:
+    """A station explains each error, and stamps each refusal. Nothing else can speak for it."""
+    reply = Reply(answer.status_code, body := msgspec.json.decode(answer.read()))
+    is_explained = isinstance(body, dict) and "detail" in body
+    settles_nothing = reply.unknown or reply.status in TURNED_AWAY
+    if reply.ok or (is_explained and (settles_nothing or STAMP_HEADER in answer.headers)):
+        return reply
+    return Reply.problem(NO_ANSWER, f"an answer with status {reply.status} is not a Skerry station's")
+
+
+def no_answer(induct: str, error: Exception) -> Reply:
+    why = str(error) or type(error).__name__
+    return Reply.problem(NO_ANSWER, f"no answer from {induct}: {why}")
+
+
+def not_asked(induct: str) -> Reply:
+    return Reply.problem(NO_ANSWER, f"there was no time left to ask {induct}")
+
+
+def most_telling(replies: Sequence[Reply]) -> Reply:
+    """While any station's answer is unknown, the others' refusals prove nothing."""
+    if unknown := [reply for reply in replies if reply.unknown]:
+        return max(unknown, key=lambda reply: reply.status)
+    if not replies:
+        return Reply.problem(NO_ANSWER, "no station answers")
+    return min(replies, key=lambda reply: reply.status)

@@ -1,0 +1,119 @@
+"""An operator's requests: a station's health, drains, retirements, and accepting a loss or a plan."""
+
+from msgspec.structs import replace
+
+from skerry.induct.membership.station_retirement import Retirement
+from skerry.induct.requests.answering import Answering, Answers
+from skerry.induct.requests.request_stamps import ACTS_WITHIN_S, stale
+from skerry.induct.roles.quorum_read import Evidence
+from skerry.induct.saving.intake import STALE
+from skerry.induct.service.robot_drains import quorum_size
+from skerry.model.ledger_rows import LedgerHeader
+from skerry.model.node_names import NodeId, name_of
+from skerry.model.requests import Health, Reply
+from skerry.model.tasks import StatusCode, TaskResponse
+
+
+class OperatorRequests(Answering):
+    def health(self, now: float) -> Health:
+        return self._readiness.health()
+
+    def retire(
+        self, induct: NodeId, now: float, reply: Reply, accept_loss: bool = False, stamp: str | None = None
+    ) -> None:
+        """Of a station that is gone for good: 200 (also on a repeat), 409 alive or needed, 422, 503."""
+        self._wake_up(now)
+        if not self.stamps.admit_unexpired(induct, stamp):
+            reply(stale(stamp))
+        elif induct in self._config.hosts or induct in self._registry.retired:
+            retirement = Retirement(
+                self._context, self._wire, self._registry, self._census, induct, now, accept_loss
+            )
+            self._ask(now, reply, self._polled(retirement.poll), None, ACTS_WITHIN_S)
+        else:
+            reply(TaskResponse(StatusCode.INVALID, detail=f"there is no induct station {name_of(induct)}"))
+
+    def accept_loss(self, now: float, reply: Reply, stamp: str | None = None) -> None:
+        """After more disks were lost than a ledger can bear: it takes tasks again, and unknown ids are 404.
+
+        This covers the station's own ledger, and those of retired stations that it holds.
+        """
+        if not self.stamps.admit(self._context.me, stamp):
+            reply(stale(stamp))
+            return
+        whose = {self._context.me, *self._registry.retired}
+        covered = (held.ledger for owner, held in self._held.items() if owner in whose)
+        ledgers = [ledger for ledger in covered if ledger.header.has_gap]
+
+        def poll(now: float) -> TaskResponse | None:
+            for ledger in ledgers:
+                if ledger.recovered and ledger.header.has_gap:
+                    ledger.write_header(replace(ledger.header, accepted_epoch=ledger.header.gap_epoch))
+            waiting = any(one.header.has_gap or one.committed_header != one.header for one in ledgers)
+            return None if waiting else TaskResponse(StatusCode.OK)
+
+        self._ask_intake(now, reply, self._polled(poll), Evidence(self._own))
+
+    def confirm_plan(self, version: int, now: float, reply: Reply) -> None:
+        """An operator says which plan is the newest: 200, or 409 if this station has another."""
+        if version != (held := self._context.plan_port.version):
+            detail = f"this station has version {held} of the plan: start it with the newest site.plan"
+            reply(TaskResponse(StatusCode.CONFLICT, detail=detail))
+            return
+        self._wake_up(now)
+        self._ledgers.confirm_plan()
+        self._plan_confirmation.confirm()
+        self._context.recorder.event("plan_confirmed", version=version)
+        reply(TaskResponse(StatusCode.OK))
+
+    def drain(self, on: bool, now: float, reply: Reply, stamp: str | None = None) -> None:
+        """A drained station hands out what it has and answers 503 to new tasks. It is saved in its ledger."""
+        ledger = self._own.ledger
+
+        def change() -> Answers:
+            if not self.stamps.admit(self._context.me, stamp):
+                yield stale(stamp)
+                return
+            version = ledger.header.drain_version + 1
+            version += version % 2 != on
+            ledger.write_header(LedgerHeader(drain_version=version))
+            # After a recovery, another request may have been given this version.
+            intake = self._intake
+            while True:
+                is_saved = self._intake is intake and ledger.committed_header.drain_version >= version
+                yield TaskResponse(StatusCode.OK) if is_saved else None
+
+        self._ask_intake(now, reply, change(), None)
+
+    def drain_robot(
+        self, robot: NodeId, on: bool, now: float, reply: Reply, stamp: str | None = None
+    ) -> None:
+        """Asked of any station; the robot learns of it when it next docks at an induct station."""
+
+        def change() -> Answers:
+            known = self._registry.about(robot)
+            while not self._readiness.serving:  # until then, its plan may lack some of the voters
+                yield None
+            yield from self._drains.settle(robot)
+            if stamp is not None and self._registry.about(robot) != known:
+                yield STALE  # another station has taken a request that this one's client may have made since
+            else:
+                yield from self._drains.write(robot, on)
+                yield TaskResponse(StatusCode.OK)
+
+        def tell(answer: TaskResponse) -> None:
+            if answer.code is StatusCode.UNAVAILABLE and self._readiness.serving:
+                voters = len(self._drains.voters)
+                detail = (
+                    f"{quorum_size(voters)} of the {voters} induct stations have to save it, and fewer did"
+                )
+                answer = replace(answer, detail=detail)
+            reply(answer)
+
+        self._wake_up(now)
+        if robot not in self._context.robots:
+            reply(TaskResponse(StatusCode.INVALID, detail=f"the site's plan has no robot {name_of(robot)}"))
+        elif not self.stamps.admit_unexpired(robot, stamp):
+            reply(stale(stamp))
+        else:
+            self._ask(now, tell, change(), None, ACTS_WITHIN_S)

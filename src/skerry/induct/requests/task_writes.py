@@ -1,0 +1,222 @@
+"""A client's writes: submitting, cancelling, reordering and redirecting a task of this station.
+
+A write takes the `stamp` that its client last saw, and gets 412 or 428 where it might be a late copy (see
+`request_stamps`). `Intake` decides it against the ledger and the belt.
+"""
+
+from collections.abc import Callable
+from functools import partial
+
+from msgspec.structs import replace
+
+from skerry.induct.requests.answering import NO_SUCH_ID, Answering, Answers
+from skerry.induct.roles.gone_tasks import refusal_to_save
+from skerry.induct.roles.ledger_roles import Primary
+from skerry.induct.roles.quorum_read import Evidence, meant, row_of, without_a_row
+from skerry.induct.saving.amendments import Amendment, NewPriority, NewRoute
+from skerry.induct.saving.intake import PRIORITIES, STALE, fault_in
+from skerry.model.node_names import NodeId
+from skerry.model.requests import Reply
+from skerry.model.task_id import NEWEST, TaskId, parse_task
+from skerry.model.tasks import BARE, MAY_BE_FORGOTTEN, StatusCode, TaskRequest, TaskResponse
+
+_MAY_BE_FORGOTTEN = TaskResponse(StatusCode.UNAVAILABLE, detail=MAY_BE_FORGOTTEN)
+_BEING_LOADED = "the parcel is being loaded, but that may yet be called off; try again"
+
+
+class TaskWrites(Answering):
+    @property
+    def position(self) -> int | None:
+        return self._own.role.sequencer.position if isinstance(self._own.role, Primary) else None
+
+    def submit(
+        self,
+        task_request: TaskRequest,
+        now: float,
+        reply: Reply,
+        stamp: str | None = None,
+        position: int | None = None,
+        scanned_at: float | None = None,
+    ) -> None:
+        """201 saved, 200 a repeat, 409 other contents, 410 a late repeat, 422, 429 full, 503 unknown.
+
+        `position` is that of the ledger before the client's first try.
+        """
+        barcode, ledger = task_request.barcode, self._own.ledger
+        task = TaskId(barcode, task_request.attempt, self._context.me)
+        evidence = Evidence(self._own, task)
+        # Even a request with no stamp is new only as it arrives: its repeat may get a 429 while it waits.
+        since = self.stamps.latest if stamp in (None, BARE) else stamp
+        to_this_eject = f"{barcode} to {task_request.eject}"  # a 422 says nothing of any other
+
+        refusal: TaskResponse | None = None  # it stands while it is being committed, though room may come
+
+        def needs_stamp() -> bool:
+            return stamp == BARE and any(map(self.denials.may_include, (barcode, to_this_eject, task.name)))
+
+        def admit() -> bool:
+            evidence.saved = not needs_stamp() and self.stamps.admit(barcode, since)
+            return evidence.saved
+
+        def poll(now: float) -> TaskResponse | None:
+            nonlocal refusal
+            if not ledger.index.find(barcode, task_request.attempt):
+                if too_late := refusal_to_save(ledger, task_request, scanned_at, self._context.wall()):
+                    return too_late
+                if position is not None and position < ledger.header.horizon:
+                    return _MAY_BE_FORGOTTEN
+            answer = self._intake.submit(task_request, now, self._readiness.obstacle(), admit)
+            if answer and answer.code in (StatusCode.FULL, StatusCode.INVALID):
+                if not evidence.supports(answer, now):
+                    return None
+                refusal = answer
+            elif ledger.index.find(barcode, task_request.attempt):
+                refusal = None
+            if refusal:
+                subject = barcode if refusal.code is StatusCode.FULL else to_this_eject
+                return refusal if self.denials.note(barcode, subject) else None
+            if answer is STALE and since != stamp and not needs_stamp():
+                detail = "another request for this id has overtaken it"
+                return TaskResponse(StatusCode.UNAVAILABLE, detail=detail)
+            return answer
+
+        def tell(answer: TaskResponse) -> None:
+            if self._own.intake:
+                self._own.intake.on_answered(task_request, answer)
+            reply(answer)
+
+        if fault := fault_in(task_request, self._context.floor):
+            reply(TaskResponse(StatusCode.INVALID, detail=fault))
+        else:
+            self._ask_intake(now, self.stamps.marking(barcode, stamp, tell), self._polled(poll), evidence)
+
+    def cancel(
+        self,
+        barcode: str,
+        now: float,
+        reply: Reply,
+        attempt: int = NEWEST,
+        stamp: str | None = None,
+        uid: str | None = None,
+    ) -> None:
+        """200 cancelled (also on a repeat), 409 too late, 404, 410, 503."""
+        reply = self.stamps.marking(barcode, stamp, reply)
+
+        def admit(task: str) -> bool:
+            """A bare cancel acts if it can only be meant for this task, and nothing has overtaken it."""
+            row = self._own.ledger.rows[task]
+            is_harmless = (
+                stamp == BARE
+                and (attempt != NEWEST or task == self._own.ledger.index.find(barcode, 1))
+                and not (row.route.version or row.priority.version)
+                and not self.denials.may_include(barcode)
+            )
+            return self.stamps.admit(barcode, None if is_harmless else stamp)
+
+        def change(task: str) -> Answers:
+            while True:
+                yield self._intake.cancel(task, partial(admit, task))
+
+        def tell(answer: TaskResponse) -> None:
+            if answer.code is StatusCode.CONFLICT:
+                self._context.recorder.count("cancel_too_late")
+            reply(answer)
+
+        self._ask_about(barcode, attempt, uid, now, tell, change)
+
+    def prioritise(
+        self,
+        barcode: str,
+        priority: int,
+        now: float,
+        reply: Reply,
+        attempt: int = NEWEST,
+        stamp: str | None = None,
+        uid: str | None = None,
+    ) -> None:
+        """200, 409 no longer on the belt, 404, 422, 503."""
+        if priority in PRIORITIES:
+            self._amend(barcode, NewPriority(priority), now, reply, attempt, stamp, uid)
+        else:
+            reply(TaskResponse(StatusCode.INVALID, detail="priority: expected 0 to 9"))
+
+    def redirect(
+        self,
+        barcode: str,
+        eject: NodeId,
+        now: float,
+        reply: Reply,
+        attempt: int = NEWEST,
+        stamp: str | None = None,
+        uid: str | None = None,
+    ) -> None:
+        """200 the parcel goes to that eject station, 409 no longer on the belt, 404, 422, 503."""
+        self._amend(barcode, NewRoute(eject), now, reply, attempt, stamp, uid)
+
+    def _amend(
+        self,
+        barcode: str,
+        amendment: Amendment,
+        now: float,
+        reply: Reply,
+        attempt: int,
+        stamp: str | None,
+        uid: str | None,
+    ) -> None:
+        admit = partial(self.stamps.admit, barcode, stamp)
+
+        def change(task: str) -> Answers:
+            while self._intake.is_in_doubt(task):
+                yield self._intake.amended(task, amendment, 0)
+            # It writes only once, or two such requests would overwrite each other without end.
+            refusal = self._intake.amend(task, amendment, admit)
+            row = self._own.ledger.rows[task]
+            version = amendment.version_in(row) if amendment.holds_in(row) else 0
+            while True:
+                yield refusal or self._intake.amended(task, amendment, version)
+
+        self._ask_about(barcode, attempt, uid, now, self.stamps.marking(barcode, stamp, reply), change)
+
+    def _ask_about(
+        self,
+        barcode: str,
+        attempt: int,
+        uid: str | None,
+        now: float,
+        reply: Reply,
+        act: Callable[[str], Answers],
+    ) -> None:
+        """The request stays with the task that it first found, though a newer attempt may come meanwhile."""
+        ledger = self._own.ledger
+        if (wanted := meant(barcode, attempt, ledger.owner, uid)) is None:
+            reply(NO_SUCH_ID)
+            return
+        evidence = Evidence(self._own, wanted)
+
+        def deny(sought: TaskId) -> TaskResponse | None:
+            answer = without_a_row(self._own, sought)
+            if answer.code is not StatusCode.NOT_FOUND:
+                return answer
+            return (
+                answer if evidence.supports(answer, self._wire.now) and self.denials.note(barcode) else None
+            )
+
+        task: str | None = None
+
+        def tell(answer: TaskResponse) -> None:
+            is_loading = task and self._readiness.serving and self._intake.is_in_doubt(task)
+            if answer.code is StatusCode.UNAVAILABLE and is_loading and ledger.can_write:
+                answer = replace(answer, detail=_BEING_LOADED)
+            reply(answer)
+
+        def while_committed() -> Answers:
+            nonlocal task
+            while (task := row_of(self._own, wanted)) is None:
+                yield deny(wanted)
+            answers = act(task)
+            while task in ledger.rows:
+                yield next(answers) if task in ledger.committed else None
+            while True:
+                yield deny(parse_task(task) or wanted)
+
+        self._ask_intake(now, tell, while_committed(), evidence)
