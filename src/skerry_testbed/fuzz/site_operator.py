@@ -6,7 +6,6 @@ part of another site, and signs rival plans. It gives each plan to all stations,
 refuses to run, it takes a while to put that right.
 """
 
-from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
@@ -14,10 +13,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from skerry import site_plan
-from skerry.induct import InductNode
 from skerry.model.errors import BadInput, MustStop
 from skerry.model.node_names import Kind, NodeId, kind_of
-from skerry.model.ports import Node
 from skerry.site_plan import Draft, Member, MemberStatus, Settings, SignedPlan
 from skerry.site_plan.signed_plan import Layout
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
@@ -32,7 +29,6 @@ from skerry_testbed.world.scenario_site import note_of_signing
 
 _FIRST_FAULT_NUMBER = -1000  # the nemesis' are above it
 _REPEAT_PUSH_S = 7
-_CONFIRM_PLAN_AFTER_S = 20
 _REFUSALS = {
     "has no": "not yet in its plan",
     "has been removed": "removed",
@@ -49,11 +45,6 @@ def changes_the_site(case: Case) -> bool:
     return case.scenario.rng("site changes").random() < 0.5
 
 
-def _confirm_plan(version: int, station: Node, now: float) -> None:
-    assert isinstance(station, InductNode)
-    station.requests.confirm_plan(version, now, lambda _: None)
-
-
 class SiteOperator:
     """Signs random changes of the plan, and gives them to the stations."""
 
@@ -66,7 +57,6 @@ class SiteOperator:
         self._settings = self._site.settings
         self._layout = Layout.of(fleet_setup.floor)
         self._addresses = self._faults = 0
-        self._waited_s: Counter[NodeId] = Counter()
         self._own_disks: dict[NodeId, MemoryDisk] = {}  # of nodes that have been given another's
         self._not_yet_added = self._choose_latecomers()
         founders = [node for node in fleet_setup.nodes if node not in self._not_yet_added]
@@ -90,21 +80,6 @@ class SiteOperator:
             self._bound.allow(induct, "old")  # it has a disk that the new copy will never see
         if second % _REPEAT_PUSH_S == 0:
             self._push(self.plans[-1], [self._rng.choice(self._stations())])
-
-    def confirm_plans(self) -> None:
-        """Call it every second. It does as a station asks that has long waited for dead eject stations."""
-        simulation, version = self._simulation, self.plans[-1].version
-        for induct in simulation.fleet_setup.inducts:
-            host = simulation.hosts[induct]
-            station = None if host.paused else host.node
-            if not isinstance(station, InductNode):
-                self._waited_s[induct] = 0
-            elif "confirm-plan" in station.requests.health(host.clock()).detail:
-                self._waited_s[induct] += 1
-            if self._waited_s[induct] >= _CONFIRM_PLAN_AFTER_S:
-                self._waited_s[induct] = 0
-                host.call(partial(_confirm_plan, version))
-                self._count("confirm a station's plan")
 
     def might_refuse(self, eject: NodeId) -> bool:
         """Whether any plan lacked this eject station, or had it closed."""

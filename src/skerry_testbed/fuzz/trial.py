@@ -23,6 +23,7 @@ from skerry_testbed.fuzz.harsh_cases import draw_any_case
 from skerry_testbed.fuzz.late_copies import LateCopies
 from skerry_testbed.fuzz.nemesis import Nemesis, plan_wire_split
 from skerry_testbed.fuzz.plan_command_operator import CommandOperator, uses_commands
+from skerry_testbed.fuzz.plan_confirmer import PlanConfirmer
 from skerry_testbed.fuzz.site_operator import SiteOperator, changes_the_site
 from skerry_testbed.fuzz.task_operator import TaskOperator
 from skerry_testbed.fuzz.transfer_nemesis import TransferNemesis
@@ -103,6 +104,9 @@ def run_trial(
         kind = BackupOperator if restoring else CommandOperator if uses_commands(case) else SiteOperator
         site_operator = kind(simulation, case, bound)
 
+    confirmer = PlanConfirmer(
+        simulation, lambda: site_operator.plans[-1].version if site_operator else 1, nemesis.counts
+    )
     usual_end_s = case.scenario.duration_s + case.scenario.drain_s
     open_at_s = 0.0  # when the client last lacked an outcome, before its last reading
 
@@ -116,7 +120,7 @@ def run_trial(
             nemesis.drains.watch()
         if site_operator:
             site_operator.watch(second)
-            site_operator.confirm_plans()
+        confirmer.watch()
 
     reached, judged = nemesis.counts, {}
     try:
