@@ -300,6 +300,19 @@ class TestCannotSave:
         assert dies_after(9, "aabb", *away, confirmed) == NEEDLESS
         assert dies_after(4, "aabc", *away) == NEEDLESS
 
+    def test_a_station_that_restarts_waits_for_the_witnesses_of_its_plan_and_no_longer(self) -> None:
+        def restarts(*more: Event) -> Broken:
+            hosts = {name_of(INDUCT + number): host for number, host in enumerate("abcde")}
+            plan = Note(INDUCT, "plan_signed", {"hosts": hosts}, t=0)
+            return refused(plan, *crashed(INDUCT, 60, 61), *more)
+
+        stranger, eject = crashed(STRANGER, 50, 900), crashed(EJECT, 50, 900)
+        assert not restarts(*stranger, *eject)
+        assert restarts(*stranger) == restarts(*eject) == NEEDLESS
+        assert restarts(*stranger, *crashed(EJECT, 65, 900)) == NEEDLESS
+        assert restarts(*stranger, *eject, Note(INDUCT, "plan_confirmed", {}, t=66)) == NEEDLESS
+        assert restarts(*stranger, *eject, Note(INDUCT, "plan_confirmed", {}, t=40)) != NEEDLESS
+
     def test_on_two_hosts_an_emptied_eject_station_counts_once_a_serving_station_could_hear_it(self) -> None:
         def emptied(at: float, restarted: tuple[NodeId, ...], *more: Event, hosts: str = "aabb") -> Broken:
             named = {name_of(INDUCT + number): host for number, host in enumerate(hosts)}

@@ -5,7 +5,7 @@ from functools import partial
 
 from skerry.induct import InductNode
 from skerry.model.requests import Reply
-from skerry.model.tasks import TaskRequest, TaskResponse
+from skerry.model.tasks import StatusCode, TaskRequest, TaskResponse
 from skerry_testbed.sim.failpoints import Failpoints
 from skerry_testbed.sim.node_process import Host
 from skerry_testbed.sim.timeline import Timeline, ms_of
@@ -38,7 +38,10 @@ class SimHttp:
                 self.host.call(self._ask)
 
     def _ask(self, station: InductNode, now: float) -> None:
-        deliver(self.request, partial(self._reply, station), station, now)
+        if doubt := station.plan_confirmation.doubt():  # the API can't check the client's token yet
+            self._reply(station, TaskResponse(StatusCode.UNAVAILABLE, detail=doubt))
+        else:
+            deliver(self.request, partial(self._reply, station), station, now)
 
     def _reply(self, station: InductNode, answer: TaskResponse) -> None:
         if self._replied:

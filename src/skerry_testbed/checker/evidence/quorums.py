@@ -17,6 +17,7 @@ from itertools import pairwise
 
 from skerry.model.node_names import NodeId, name_of
 from skerry_testbed.checker.evidence.indexed_history import Evidence
+from skerry_testbed.checker.evidence.plan_witnesses import are_enough_witnesses
 from skerry_testbed.checker.intervals import Span, common, gaps, union
 from skerry_testbed.history import events
 
@@ -73,7 +74,7 @@ class Quorums:
         own = self._own
         drains = [outage.span for outage in self._outages.of(own) if outage.kind == "drain"]
         unable = [*self._out(own, own), *self._unable_to_commit(own), *self._unable_to_grow()]
-        return union([*unable, *drains, *self._damaged()])
+        return union([*unable, *drains, *self._damaged(), *self._unconfirmed()])
 
     def unable_to_clear(self, eject: NodeId) -> list[Span]:
         """An unloading needs one replica that the eject station can reach, and a quorum that this one can."""
@@ -185,6 +186,33 @@ class Quorums:
             if (end := end_of_wait(start)) > start:
                 waits.append((start, end))
         return waits
+
+    def _unconfirmed(self) -> list[Span]:
+        """From each start until the station has had the chance to hear enough witnesses of its plan, one
+        after the other, or an operator has confirmed that."""
+        own, outages = self._own, self._outages
+        held = self._ejects_in_plan.get(own) or [(0.0, list(self._ejects))]
+        waits = self._checking_plan(own)
+        stations = {node for _, hosts in self._signed_plans for node in hosts}
+        useless = {node: outages.away(node, [own]) for node in (*stations, *self._ejects)}
+        for eject in self._ejects:
+            useless[eject] += self._unvouched(eject, own, waits)
+        changes = [*(t for t, _ in (*held, *self._signed_plans)), *self._granted_s.values()]
+
+        def end_of_wait(start: float) -> float:
+            heard_s = {n: _first_chance([*its, *outages.away(own)], start) for n, its in useless.items()}
+            confirmed_s = min((t for t in self._confirmations.get(own, []) if t >= start), default=math.inf)
+            for t in sorted(t for t in {*heard_s.values(), *changes} if start <= t < confirmed_s):
+                hosts = next(hosts for since, hosts in reversed(self._signed_plans) if since <= t)
+                ejects = next((plan for plan in reversed(held) if plan[0] <= t), held[0])[1]
+                heard = {node for node, since in heard_s.items() if since <= t}
+                if are_enough_witnesses(hosts.keys() - self._granted(t) - {own}, ejects, heard):
+                    return t
+            return confirmed_s
+
+        crashes = (outage for outage in outages.of(own) if outage.kind == "crash")
+        starts = [held[0][0], *(crash.end for crash in crashes)] if self._signed_plans else []
+        return [(start, end_of_wait(start)) for start in starts]
 
     def _unvouched(self, eject: NodeId, station: NodeId, waiting: list[Span]) -> list[Span]:
         """From when an eject station was new, until it has had a moment with a station that serves.
