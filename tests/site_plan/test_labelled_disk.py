@@ -106,3 +106,10 @@ def test_a_mark_that_has_not_reached_a_failing_disk_can_be_deleted():
     table.failing = False
     disk.commit({DISK_NEW: None})
     assert table.get(DISK_NEW) is None
+
+
+def test_a_plan_that_has_been_read_is_not_read_again_and_never_stands_in_for_the_disks():
+    table, newer = Table(), signed(FIRST)
+    LabelledDisk(table, FIRST.site, 0).keep(newer)
+    assert LabelledDisk(table, FIRST.site, 0, known=newer).plan is newer
+    assert LabelledDisk(table, FIRST.site, 0, known=FIRST).plan.digest == newer.digest

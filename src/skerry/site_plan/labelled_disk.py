@@ -56,15 +56,19 @@ class LabelledDisk:
         holds: str = "state",
         lost: bool = False,
         state: Disk | None = None,
+        known: SignedPlan | None = None,
     ) -> None:
         """`lost` says that a disk which is still empty takes the place of a corrupt one. `state` is the
-        node's state disk, from which the migration of its belt or deck may read."""
+        node's state disk, from which the migration of its belt or deck may read. `known` is a plan of
+        this site that has been read already, which saves a second copy if the disk has the same."""
         self.site = site
         self._disk = disk
         self._unwritten: dict[str, bytes | None] = {}
         label, stored = _Label(FORMAT, site, node, holds, len(migration.STEPS), __version__), disk.load()
         found = _checked_label(stored.get(_LABEL_KEY, b""), label) if stored else None
-        self.plan = SignedPlan.read(stored[_PLAN_KEY], site) if _PLAN_KEY in stored else None
+        self.plan: SignedPlan | None = None
+        if (data := stored.get(_PLAN_KEY)) is not None:
+            self.plan = known if known and known.data == data else SignedPlan.read(data, site)
         if found is None:
             self._unwritten = {DISK_LOST: b""} if lost else {}
             if kind_of(node) is Kind.EJECT and holds == "state":

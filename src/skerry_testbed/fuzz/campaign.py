@@ -22,6 +22,7 @@ from skerry_testbed.fuzz.trial import Trial, run_trial
 @dataclass
 class CampaignTotals:
     trials: int = 0
+    combined: int = 0
     failed: list[int] = field(default_factory=list)
     beyond_central: list[int] = field(default_factory=list)  # these are not among the failed
     overran: list[int] = field(default_factory=list)  # still open at their usual end
@@ -35,6 +36,7 @@ class CampaignTotals:
 
     def add(self, trial: Trial) -> None:
         self.trials += 1
+        self.combined += trial.combined
         self.virtual_s += trial.virtual_s
         self.cpu_s += trial.cpu_s
         self.reached.update(trial.reached)
@@ -61,6 +63,7 @@ class CampaignTotals:
             f"\n{passed:,} of {self.trials:,} seeds passed:"
             f" {self.virtual_s / 3600:.1f} virtual hours, {self.cpu_s / self.trials:.2f} s of CPU a seed"
         )
+        yield f"{self.combined:,} combined transfers, signed plans, a change of the site and a one-way floor"
         if self.beyond_central:
             yield (
                 f"{len(self.failed):,} failed, and {len(self.beyond_central):,} more left tasks open"

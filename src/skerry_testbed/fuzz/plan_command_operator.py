@@ -3,7 +3,7 @@
 `SiteOperator` signs plans and pushes them, to see what nodes make of them. Here each plan has to pass
 `review` and the stations' vote, as in `cli/plan_change.py`. The operators are cut off with some of the
 stations, go back to old folders, run commands at the same instant, and abandon them halfway. They accept no
-risk but that of stranding a parcel.
+risk but those of stranding a parcel and of a site with one induct station.
 
 Whatever they do, one version is one plan, each plan differs from the one before it only by the edit that its
 operator made, nothing that was revoked comes back, and no plan is made by a minority of the induct stations.
@@ -12,7 +12,7 @@ operator made, nothing that was revoked comes back, and no plan is made by a min
 from collections.abc import Callable, Collection, Mapping, Sequence
 from functools import partial
 
-from skerry.admin.plan_review import review
+from skerry.admin.plan_review import SINGLE_COPY, review
 from skerry.model.api_tokens import ApiToken, Role
 from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
@@ -148,7 +148,7 @@ class CommandOperator(SiteOperator):
         draft = edit(folder, newest.plan)
         stranded = [f"stranded:{name_of(node)}" for node in newest.plan.nodes]
         try:
-            found = review(draft, rollout, _unreadable, stranded)
+            found = review(draft, rollout, _unreadable, [*stranded, SINGLE_COPY])
         except BadInput as error:
             return "refused: revoked for good" if "for good" in str(error) else "refused: invalid"
         if found.objections:

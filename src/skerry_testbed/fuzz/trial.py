@@ -9,6 +9,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
+from skerry.model.grid import ARROWS
 from skerry.model.node_names import kind_of, name_of
 from skerry.model.strategy import Strategy
 from skerry.model.tasks import StatusCode
@@ -24,6 +25,7 @@ from skerry_testbed.fuzz.late_copies import LateCopies
 from skerry_testbed.fuzz.nemesis import Nemesis, plan_wire_split
 from skerry_testbed.fuzz.plan_command_operator import CommandOperator, uses_commands
 from skerry_testbed.fuzz.plan_confirmer import PlanConfirmer
+from skerry_testbed.fuzz.random_scenario import Case
 from skerry_testbed.fuzz.site_operator import SiteOperator, changes_the_site
 from skerry_testbed.fuzz.task_operator import TaskOperator
 from skerry_testbed.fuzz.transfer_nemesis import TransferNemesis
@@ -58,6 +60,7 @@ class Trial(Struct, frozen=True):
     beyond_central: bool = False  # it failed only by open tasks, and central leaves tasks open too
     overran: bool = False  # tasks were still open at its usual end
     ran_on: bool = False  # it had `RUN_ON_S` to end them
+    combined: bool = False  # parcels were loaded, on a one-way floor, and nodes took a new plan
     later_failures: list[Failure] = []  # of a second run, in which it was run on
 
 
@@ -81,7 +84,7 @@ def run_trial(
     started_s = time.process_time()
     case = draw_any_case(seed)
     run_on |= not case.has_deadline
-    site_changes &= not (case.slow_transfers or case.cross_examined)
+    site_changes &= not case.cross_examined
     if restoring := site_changes and restores_backups(case):
         case = with_time_to_rebuild(case)
     nemesis = (TransferNemesis if case.slow_transfers else Nemesis)(case.scenario.rng("gremlins"))
@@ -122,7 +125,7 @@ def run_trial(
             site_operator.watch(second)
         confirmer.watch()
 
-    reached, judged = nemesis.counts, {}
+    reached, judged, combined = nemesis.counts, {}, False
     try:
         drained = simulation.run(drain_s=RUN_ON_S if run_on else None, each_second=watch, linger_s=_LINGER_S)
     except NodeFailed as error:
@@ -158,6 +161,9 @@ def run_trial(
             for task in (late.undone if late else ())
         ]
         reached += history.counters + Counter(_seen_from_outside(history))
+        combined = _is_combined(case, history, reached)
+        if combined and case.slow_transfers:
+            reached["combined: a one-way floor, a change of the site, and faults within transfers"] += 1
         judged = {
             f"{finding.promise} {finding.title}: {what}": count
             for finding in judgement.findings
@@ -166,9 +172,15 @@ def run_trial(
     cpu_s = time.process_time() - started_s
     virtual_s, settled = simulation.timeline.now, simulation.client.settled
     overran = open_at_s >= usual_end_s
-    return Trial(
-        seed, failures, dict(reached), judged, virtual_s, cpu_s, settled, overran=overran, ran_on=run_on
-    )
+    measured = seed, failures, dict(reached), judged, virtual_s, cpu_s, settled
+    return Trial(*measured, overran=overran, ran_on=run_on, combined=combined)
+
+
+def _is_combined(case: Case, history: History, reached: Counter[str]) -> bool:
+    """By what happened, and not by what was drawn."""
+    has_changed = any(path.startswith(("adopted a plan", "restarted for a new plan")) for path in reached)
+    is_one_way = not set(ARROWS).isdisjoint("".join(case.floor.rows()))
+    return has_changed and is_one_way and bool(history.of(events.Handover))
 
 
 def _why_open(simulation: Simulation) -> str:

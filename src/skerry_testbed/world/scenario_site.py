@@ -110,7 +110,7 @@ class ScenarioSite:
             return [self.secret_of(node)]
 
         return Computer(
-            disk=LabelledDisk(disk, plan_file.site, node),
+            disk=LabelledDisk(disk, plan_file.site, node, known=plan_file),
             plan_file=plan_file,
             secrets=secrets,
             random=random,
