@@ -12,12 +12,14 @@ from pathlib import Path
 
 import click
 from msgspec import Struct
+from msgspec.structs import replace
 
 from skerry.admin.new_site import write_site
 from skerry.admin.plan_review import SINGLE_COPY
 from skerry.admin.site_folder import SiteFolder
 from skerry.ledger.placement import shortfall
 from skerry.model.errors import BadInput, RunFailed
+from skerry.model.formats import FORMAT
 from skerry.model.node_names import Kind, id_of, kind_of
 from skerry.runtime.config_files import blaming, read_file
 from skerry.runtime.drivers import deferred_sigterm
@@ -40,8 +42,11 @@ class _Named(Struct):
 def _warn_of_unapplied_edits(plan_file: Path, given: SignedPlan) -> None:
     """On a machine that has the operator's files too, somebody may expect a restart to apply them."""
     folder = SiteFolder(plan_file)
+    if given.plan.format < FORMAT:
+        log.warning("plan_of_earlier_release", extra={"remedy": "run `skerry plan apply` once"})
     try:
-        changes = describe(given.plan, folder.next_plan([given])) if folder.draft_file.exists() else []
+        as_if_signed_now = replace(given.plan, format=FORMAT)
+        changes = describe(as_if_signed_now, folder.next_plan([given])) if folder.draft_file.exists() else []
     except BadInput as error:
         changes = [str(error)]
     if changes:
