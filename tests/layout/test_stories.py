@@ -32,6 +32,11 @@ def test_a_line_runs_along_the_wall_with_one_berth_ahead_of_its_head_and_one_bes
     assert bay.is_off_the_road and all(len(way) == 1 for way in bay.exits)
 
 
+def test_a_line_uses_the_strip_behind_a_charger_and_does_not_stick_out_across_the_aisle():
+    floor, layout = laid_out("." * 16, "..C...E...C.....", *["." * 16] * 8, "." * 15 + "S", line=8)
+    assert places(floor, layout.bays[INDUCT].line) == [(x, 0) for x in range(6, 14)]
+
+
 def test_in_a_dead_end_two_cells_wide_the_line_has_one_side_and_the_exit_the_other():
     floor, layout = laid_out("S....@@@@", ".........", "........E", ".....@@@@")
     bay = layout.bays[INDUCT]

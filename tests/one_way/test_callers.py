@@ -11,6 +11,8 @@ import pytest
 
 from skerry.auction.rebalancing import guard
 from skerry.auction.trip_times import Trips, nearest
+from skerry.induct import InductConfig
+from skerry.induct.outcomes.trip_allowances import TripAllowances
 from skerry.model.equipment import BatteryModel, Equipment
 from skerry.model.errors import BadInput
 from skerry.model.floor import map_text, parse_floor
@@ -114,6 +116,15 @@ def test_a_parcel_is_overdue_by_the_drive_to_its_chute(top, overdue, monkeypatch
     site.run(100)
     status = site.status("p", fake_site.FIRST)
     assert (status.state, status.overdue) == ("picked_up", overdue)
+
+
+def test_a_late_carrier_is_allowed_its_way_back_a_round_to_ask_and_a_detour():
+    context = context_on(RING)
+    context.robots = [0]
+    allowances = TripAllowances(context, Mock(owner=INDUCT, rows={}), InductConfig(hosts={}))
+    row = Mock(eject=EJECT, carrier=0, speed_m_s=1.0)
+    assert [allowances.drive_s(row, **how) for how in ({}, {"back": True}, {"to_ask": True})] == [10, 90, 100]
+    assert allowances.detour_late_at(row, 0.0) == allowances.timer(99 + 10, 0.0).late_at
 
 
 def test_a_carrier_that_has_no_route_yet_is_free_after_the_drive_to_its_chute(monkeypatch):

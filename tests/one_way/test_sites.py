@@ -28,7 +28,9 @@ def floor_of(*rows):
 @pytest.fixture
 def folder(tmp_path):
     (tmp_path / "m.map").write_text(map_text(ROWS))
-    write_site(tmp_path / "m.map", tmp_path / "site", 1, 0, 0, "127.0.0.1", count(7400))
+    write_site(
+        tmp_path / "m.map", tmp_path / "site", 1, 0, 0, "127.0.0.1", count(7400), accepted=["single-copy"]
+    )
     return SiteFolder(tmp_path / "site")
 
 

@@ -1,22 +1,21 @@
 """Says what a layout can do: each station's capacity, and the narrow places that limit the whole floor.
 
-To find those, it follows a sample of round trips between induct stations and chutes along the lanes, and
-counts how often they pass through each block and each stretch of road that is only two cells wide.
+To find those, it counts how often the guidance's made-up load passes through each block, and through each
+stretch of road that is only two cells wide.
 """
 
-from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
 
 from skerry.model.floor import Cell, Floor
-from skerry.model.grid import EAST, MOVES, SOUTH, ahead, count_steps, opposite
+from skerry.model.grid import EAST, SOUTH, ahead, opposite
 from skerry.model.layout import Rule, TrafficLayout
 from skerry.model.layout.capacity import Pace, bay_per_hour, block_per_hour, lane_per_hour
+from skerry.model.layout.guidance import derive_guidance
 from skerry.model.node_names import NodeId, name_of
 
-_SAMPLED_INDUCTS, _SAMPLED_TRIPS = 16, 1024
 _NAMED = 8
 
 
@@ -29,7 +28,7 @@ class Bottleneck(NamedTuple):
 
 class _Neck(NamedTuple):
     what: str
-    cells: Sequence[Cell]
+    cross_sections: list[list[Cell]]
     per_hour: float
 
 
@@ -58,7 +57,7 @@ def review(floor: Floor, layout: TrafficLayout, pace: Pace, berths: int, line: i
     if not necks:
         yield "No narrow place is full before the stations are."
         return
-    yield "These narrow places are full before that, unless robots take longer ways:"
+    yield "These narrow places are full before that:"
     for neck in necks[:_NAMED]:
         yield (
             f"  at {round(neck.parcels_per_hour, -1):>6,.0f} parcels an hour: {neck.what} at "
@@ -81,39 +80,31 @@ def _remark(floor: Floor, layout: TrafficLayout, station: NodeId, berths: int, l
 
 def bottlenecks(floor: Floor, layout: TrafficLayout, pace: Pace) -> list[Bottleneck]:
     """The tightest first."""
-    necks = list(_necks(floor, layout, pace))
-    necks_at: dict[Cell, list[int]] = {}
-    for number, neck in enumerate(necks):
-        for cell in neck.cells:
-            necks_at.setdefault(cell, []).append(number)
-    passes, drives = Counter[int](), 0
-    for way in _sampled_drives(floor, layout) if necks else ():
-        drives += 1
-        passes.update({number for cell in way for number in necks_at.get(cell, ())})
-    found = []
-    for number, count in passes.items():
-        (what, cells, per_hour), share = necks[number], 2 * count / drives
-        found.append(Bottleneck(per_hour / share, what, cells[len(cells) // 2], share))
+    guidance, found = derive_guidance(floor, layout), []
+    for what, cross_sections, per_hour in _necks(floor, layout, pace):
+        if passes := int(guidance.passes[cross_sections].sum(axis=1).max()) / guidance.parcels:
+            middle = cross_sections[len(cross_sections) // 2][0]
+            found.append(Bottleneck(per_hour / passes, what, middle, passes))
     return sorted(found)
 
 
 def _necks(floor: Floor, layout: TrafficLayout, pace: Pace) -> Iterator[_Neck]:
     for block in layout.blocks:
         mouths = [mouth.cell for mouth in block.mouths] or [block.cells[0], block.cells[-1]]
-        inside = [cell for cell in block.cells if cell not in mouths]
+        inside = [[cell] for cell in block.cells if cell not in mouths] or [mouths[:1]]
         per_hour = block_per_hour(block, pace)
         if block.rule is Rule.ONE_WAY:
             yield _Neck("the one-way passage", inside, per_hour)
-        elif len(mouths) == 1:  # a robot drives in and out
+        elif len(mouths) == 1:  # each robot passes twice
             yield _Neck("the dead end", inside, 2 * per_hour)
         else:
-            yield _Neck(f"the passage for {block.rule}", inside or mouths, per_hour)
-    for cells in _two_cells_wide(floor):
-        yield _Neck("the passage two cells wide", cells, 2 * lane_per_hour(pace))
+            yield _Neck(f"the passage for {block.rule}", inside, per_hour)
+    for cross_sections in _two_cells_wide(floor):
+        yield _Neck("the passage two cells wide", cross_sections, 2 * lane_per_hour(pace))
 
 
-def _two_cells_wide(floor: Floor) -> Iterator[list[Cell]]:
-    """The cells of each straight stretch that has shelving on both sides, and two cells between."""
+def _two_cells_wide(floor: Floor) -> Iterator[list[list[Cell]]]:
+    """The cross-sections of each straight stretch that has shelving on both sides, and two cells between."""
     free = floor.free
     for across, along in ((SOUTH, EAST), (EAST, SOUTH)):
         first_side = free & ~ahead(free, opposite(across)) & ahead(free & ~ahead(free, across), across)
@@ -122,32 +113,4 @@ def _two_cells_wide(floor: Floor) -> Iterator[list[Cell]]:
             side = [start]
             while goes_on.item(side[-1]):
                 side.append(side[-1] + floor.strides[along])
-            yield [cell + by for cell in side for by in (0, floor.strides[across])]
-
-
-def _sampled_drives(floor: Floor, layout: TrafficLayout) -> Iterator[list[Cell]]:
-    """Shortest ways along lanes, from a belt to a chute and back. Ties take turns, as robots spread out."""
-    lanes = layout.lanes.reshape(len(MOVES), *floor.free.shape)
-    backwards = np.stack([ahead(lanes[opposite(move)], move) for move in MOVES])
-    inducts = _evenly(floor.induct_ids, _SAMPLED_INDUCTS)
-    for leads in (lanes, backwards):
-        fields = count_steps(floor.free, ~leads, [floor.xy(floor.cell_of(induct)) for induct in inducts])
-        moves = [(leads[move].tobytes(), floor.strides[move]) for move in MOVES]
-        for number, field in enumerate(fields):
-            chutes = floor.eject_ids[number:] + floor.eject_ids[:number]  # each has its own sample
-            for trip, chute in enumerate(_evenly(chutes, _SAMPLED_TRIPS // len(inducts))):
-                yield _way_down(
-                    field.ravel().data, floor.cell_of(chute), moves[trip % 4 :] + moves[: trip % 4]
-                )
-
-
-def _way_down(steps: memoryview, start: Cell, moves: list[tuple[bytes, int]]) -> list[Cell]:
-    way = [start]
-    while left := steps[here := way[-1]]:
-        way.append(next(here + by for is_lane, by in moves if is_lane[here] and steps[here + by] < left))
-    return way
-
-
-def _evenly(stations: Sequence[NodeId], most: int) -> list[NodeId]:
-    count = min(most, len(stations))
-    return [stations[place * len(stations) // count] for place in range(count)]
+            yield [[cell, cell + floor.strides[across]] for cell in side]

@@ -1,4 +1,4 @@
-"""The layout: the rules by which solid robots share a floor. docs/traffic.md describes it with pictures.
+"""The layout: the rules by which solid robots share a floor. docs/layout.md describes them.
 
 It follows from the floor alone, in integers, so every node derives the same one and none has to be told.
 Each rule looks only at a cell's surroundings. So a closed aisle or an added station changes the layout only
@@ -12,6 +12,8 @@ nearby, and robots that still have the earlier plan agree with the others everyw
     queues     finds places to wait on the road, for blocks and chutes
     parking    finds places to stand
     costs      prices each move for a router
+
+`guidance` adds tolls that spread the traffic, and `capacity` estimates what bays and blocks can serve.
 """
 
 import numpy as np
@@ -24,13 +26,24 @@ from skerry.model.layout.costs import price_moves
 from skerry.model.layout.lanes import Lanes
 from skerry.model.layout.parking import find_parking
 from skerry.model.layout.queues import Queues
-from skerry.model.layout.records import BARRED, STEP_COST, Bay, Block, Mouth, Role, Rule, TrafficLayout
+from skerry.model.layout.records import (
+    BARRED,
+    STEP_COST,
+    TURN_COST,
+    Bay,
+    Block,
+    Mouth,
+    Role,
+    Rule,
+    TrafficLayout,
+)
 from skerry.model.layout.road import Road, Spot, mask
 from skerry.model.node_names import Kind, NodeId, kind_of
 
 __all__ = [
     "BARRED",
     "STEP_COST",
+    "TURN_COST",
     "Bay",
     "Block",
     "Mouth",

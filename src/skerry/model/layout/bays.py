@@ -132,7 +132,7 @@ class _Surveyor:
     def _with_ways(self, shape: _Shape, narrowed: set[Spot]) -> Siding | None:
         road, tail = self._road, shape.line[-1]
         behind = 2 * tail - (shape.berths[0], *shape.line)[-2]
-        entries = (spot for spot in (behind, *road.around(tail)) if self._may_use(shape.berths[0], spot))
+        entries = (spot for spot in (behind, *road.around(tail)) if self._is_doorstep(shape, spot))
         if (entry := next((spot for spot in entries if road.may_move(spot, tail)), None)) is None:
             return None
         exits = []
@@ -145,11 +145,14 @@ class _Surveyor:
             return None
         return Siding(shape.berths, shape.line, tuple(exits), entry)
 
+    def _is_doorstep(self, shape: _Shape, spot: Spot) -> bool:
+        return self._may_use(shape.berths[0], spot) and self._road.is_wide(spot)
+
     def _may_use(self, station: Spot, spot: Spot) -> bool:
-        """Whether this is wide road that is no station, and not in the room of a nearer one."""
+        """Whether this is road that is no station, and not in the room of a nearer one."""
         road, steps = self._road, self._steps_to.get(spot)
         is_anothers = steps and steps.get(station) != min(steps.values())
-        return bool(road.has[spot]) and not is_anothers and spot not in road.stations and road.is_wide(spot)
+        return bool(road.has[spot]) and not is_anothers and spot not in road.stations
 
     def _way_out(
         self, berth: Spot, shape: _Shape, narrowed: set[Spot], entry: Spot
@@ -161,7 +164,7 @@ class _Surveyor:
             for spot in (2 * way[-1] - way[-2], *road.around(way[-1])):
                 if spot not in seen and road.may_move(way[-1], spot):
                     seen.add(spot)
-                    if self._may_use(shape.berths[0], spot):
+                    if self._is_doorstep(shape, spot):
                         return (*way[2:], spot)
                     if spot in narrowed:
                         ways.append((*way, spot))

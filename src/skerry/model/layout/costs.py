@@ -1,7 +1,7 @@
 """What a route pays for each move.
 
-Driving against a lane is dear but allowed, so that a robot can back out of a blocked aisle. The rest is
-*guidance*: tolls that keep through traffic away from the cells on which robots stop, queue or set off.
+Driving against a lane is dear but allowed, so that a robot can back out of a blocked aisle. Smaller tolls
+keep through traffic away from the cells on which robots stop, queue or set off.
 """
 
 import numpy as np

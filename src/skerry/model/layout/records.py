@@ -12,6 +12,8 @@ from skerry.model.node_names import NodeId
 
 STEP_COST = 20
 """Of driving one cell along a lane. At 1.5 cells a second, a cost of 30 is a second."""
+TURN_COST = 38
+"""Of braking, a quarter turn and speeding up again, for a usual vehicle. A router may know better."""
 BARRED = 0xFFFF
 """The cost of a move into shelving, against an arrow, or into a cell that can't be left."""
 

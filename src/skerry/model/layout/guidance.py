@@ -1,0 +1,94 @@
+"""Guidance: tolls that spread traffic over parallel lanes.
+
+Left alone, robots take the ways with the fewest turns, and so crowd into the few rows and columns on which
+stations stand. This drives a made-up even load a little at a time, each part by the cheapest ways, and makes
+every move dearer by the traffic that a robot would meet there.
+
+Unlike the layout, guidance depends on the whole floor, as traffic does: a closed aisle rightly changes tolls
+far away. Robots needn't agree on it. It is no rule, and never makes driving against a lane any cheaper.
+See journal/127-guidance.md for the local rules that were tried.
+"""
+
+from collections.abc import Iterator, Sequence
+from typing import TypeVar
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from skerry.model.floor import Floor
+from skerry.model.grid import MOVES, ahead, opposite
+from skerry.model.layout.cheapest_ways import Numbers, cheapest_ways
+from skerry.model.layout.records import BARRED, STEP_COST, Bay, TrafficLayout
+
+_Item = TypeVar("_Item")
+
+_ROUNDS = 80
+_TRIPS = 48  # in each round, for each district
+_DISTRICT = 48  # induct stations at most. On a floor with more, a parcel comes from a nearby district.
+_RETURN_CHOICES = 6  # an empty robot drives to the nearest of so many induct stations
+_TOLL = 10
+"""For a cell through which as many robots drive straight on as one induct station loads."""
+_IN_THE_WAY = 4  # so many times as much for robots that turn there, or come the other way
+_MOST_TOLL = 10 * STEP_COST  # less than it costs to drive against a lane
+
+
+class Guidance(Struct, frozen=True, eq=False):
+    costs: NDArray[np.uint16]
+    """The layout's, with the tolls added."""
+    passes: Numbers
+    """For each cell, how often the made-up load drove through it."""
+    parcels: int
+    """In that load. Each was driven to its chute, and its robot back to a belt."""
+
+
+def derive_guidance(floor: Floor, layout: TrafficLayout) -> Guidance:
+    """It takes several times as long as the layout does."""
+    base = layout.costs.reshape(len(MOVES), *floor.free.shape).astype(np.int32)
+    entered = np.zeros_like(base)  # by the move that led into the cell
+    turned = np.zeros_like(base[0])
+    districts = list(_districts(floor, [layout.bays[induct] for induct in floor.induct_ids]))
+    all_chutes, count, costs = sorted(map(floor.cell_of, floor.eject_ids)), _TRIPS * len(districts), base
+    for turn in range(_ROUNDS):
+        chutes = _some(all_chutes, turn, count)
+        belts = [bay.berths[turn % len(bay.berths)] for bays in districts for bay in _some(bays, turn, 1)]
+        tails = [bay.cells[-1] for bays in districts for bay in _some(bays, turn, _RETURN_CHOICES)]
+        # One search finds the ways from many starts to a few goals, so the loaded drives are found backwards.
+        loaded = cheapest_ways(_backwards(costs), chutes, belts).reversed()
+        for cells, moves_in, moves_out in (loaded, cheapest_ways(costs, chutes, tails)):
+            np.add.at(entered.reshape(len(MOVES), -1), (moves_in, cells), 1)
+            np.add.at(turned.reshape(-1), cells[moves_in != moves_out], 1)
+        # The first rounds count as part of a larger sample, so that they don't drive the next ones far off.
+        parcels = count * max(turn + 1, _ROUNDS // 3)
+        tolls = _traffic_met(entered, turned) * (_TOLL * len(floor.induct_ids)) // parcels
+        costs = np.minimum(base + np.minimum(tolls, _MOST_TOLL), BARRED)
+    passes = entered.sum(axis=0, dtype=np.int32).ravel()
+    return Guidance(costs.reshape(len(MOVES), -1).astype(np.uint16), passes, count * _ROUNDS)
+
+
+def _backwards(costs: Numbers) -> Numbers:
+    """What each move costs when it is made the other way. Beyond the floor's edge, that is barred."""
+    return np.stack([ahead(costs[opposite(move)] - BARRED, move) + BARRED for move in MOVES])
+
+
+def _traffic_met(entered: Numbers, turned: Numbers) -> Numbers:
+    """By move and cell, in the cell to which the move leads."""
+    met = entered.sum(axis=0, dtype=np.int32) + _IN_THE_WAY * turned
+    return np.stack([ahead(met + (_IN_THE_WAY - 1) * entered[opposite(move)], move) for move in MOVES])
+
+
+def _districts(floor: Floor, bays: list[Bay]) -> Iterator[list[Bay]]:
+    """Halves them across their longer extent, until each part is small enough."""
+    longer = int(np.ptp([floor.xy(bay.berths[0]) for bay in bays], axis=0).argmax())
+    bays = sorted(bays, key=lambda bay: (floor.xy(bay.berths[0])[longer], bay.berths[0]))
+    if len(bays) <= _DISTRICT:
+        yield bays
+    else:
+        yield from _districts(floor, bays[: len(bays) // 2])
+        yield from _districts(floor, bays[len(bays) // 2 :])
+
+
+def _some(items: Sequence[_Item], turn: int, count: int) -> list[_Item]:
+    """Evenly spread, and others in each turn. Steps of the golden ratio leave no item out for long."""
+    thousandths = turn * 618 % 1000
+    return [items[(1000 * place + thousandths) * len(items) // (1000 * count)] for place in range(count)]
