@@ -61,6 +61,7 @@ class Run:
         self.numbering = False  # a bigger site has too many points, so its story says which part matters
         self.shown_eject: NodeId | None = None  # with the last outcome
         self.told: list[str] = []
+        self.is_sealed = False  # one side may then say `unconfirmed` while the other knows better
         self._recent: dict[Point, float] = {}
         self._lost: set[NodeId] = set()
 
@@ -125,7 +126,10 @@ class Run:
         if answer.status is None:
             return
         said = answer.status.reason or answer.status.state.value
-        if self.told and said != self.told[-1]:
+        if self.is_sealed:
+            final = {*self.told, *[said] * (answer.status.state in OUTCOMES)} - {"unconfirmed"}
+            assert len(final) <= 1, f"two outcomes: {final}"
+        elif self.told and said != self.told[-1]:
             assert (self.told[-1], said) == ("unconfirmed", "delivered"), f"{self.told[-1]}, then {said}"
         if answer.status.state in OUTCOMES:
             self.told.append(said)
@@ -136,7 +140,8 @@ class Run:
         site = self.site
         for said in self.told:
             if said == "unconfirmed":
-                assert any(node == EJECT for node, _ in self.struck), "unconfirmed, with the evidence at hand"
+                is_struck = any(node == EJECT for node, _ in self.struck)
+                assert is_struck or self.is_sealed, "unconfirmed, with the evidence at hand"
             else:
                 assert (said == "delivered") == bool(site.delivered), f"{said} is untrue"
             assert not (said == "cancelled" and site.handovers), "cancelled, yet picked up"
@@ -268,6 +273,25 @@ def change_of_replicas(run: Run) -> None:
     run.finish()
 
 
+def write_off(run: Run) -> None:
+    """Three of four stations, the owner among them, are written off behind a cut. They deliver the parcel."""
+    site, left = run.site, run.site.inducts[-1]
+    run.may_lose(left)
+    run.is_sealed = True
+    site.crash(0)
+    site.run(2.0)
+    run.save()
+    site.parted = {frozenset((left, other)) for other in site.inducts[:-1]}
+    for station in site.inducts[:-1]:
+        while site.ask(left, "retire", station, accept_loss=True).code is not StatusCode.OK:
+            site.run(0.25)
+    site.start(0)
+    end = site.now + 12.0
+    run.watch(lambda: site.now > end)
+    site.parted.clear()
+    run.finish()
+
+
 Story = Callable[[Run], None]
 STORIES: tuple[Story, ...] = (
     delivery,
@@ -279,7 +303,7 @@ STORIES: tuple[Story, ...] = (
     retirement,
     refusal,
 )
-_INDUCTS: dict[Story, int] = {change_of_replicas: 7, retirement: 4}  # three can't go on without one
+_INDUCTS: dict[Story, int] = {change_of_replicas: 7, retirement: 4, write_off: 4}  # three can't go on without one
 
 
 def faults_at(point: Point) -> list[Fault]:
@@ -321,7 +345,7 @@ def explore_in_parallel(story: Story, depth: int, jobs: int | None = None) -> Co
 
 
 if __name__ == "__main__":
-    for story in [globals()[name] for name in sys.argv[3:]] or (*STORIES, change_of_replicas):
+    for story in [globals()[name] for name in sys.argv[3:]] or (*STORIES, change_of_replicas, write_off):
         ends = explore_in_parallel(story, int(sys.argv[1]), int(sys.argv[2]) if sys.argv[2:] else None)
         points = len(next(explore(story, 0)).points)
         print(f"{story.__name__}: {points} points, {ends.total():,} runs, {dict(ends)}", flush=True)

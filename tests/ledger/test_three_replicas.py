@@ -7,7 +7,7 @@ from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import FIRST, HOME, SECOND, FakeSite
 from tests.ledger.test_changed_sites import retire
 from tests.ledger.test_generations import replicas
-from tests.ledger.test_salvage import read
+from tests.ledger.write_offs import read
 
 
 @pytest.mark.parametrize("third_is_off", [True, False])

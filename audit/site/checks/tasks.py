@@ -1,5 +1,6 @@
 """Checks of one task: that it stays saved, and that all that is said about it is true."""
 
+import re
 from math import inf
 from typing import Any
 
@@ -19,6 +20,7 @@ from audit.site.checks.evidence import (
 )
 from audit.site.record import Event
 
+UNCONFIRMED = ("undeliverable", "unconfirmed")
 FINAL = ("robot", "eject", "priority", "cutoff", "saved_at", "picked_up_at", "ended_at")
 
 
@@ -80,14 +82,23 @@ def check_submissions(judge: Judge, task: Task) -> None:
         judge.none_of("C24", task, task.sightings, f"the command exited with {told[-1]['exit']}")
 
 
+def _was_sealed(judge: Judge, task: Task) -> bool:
+    """Before the task ended, a write-off that then took effect had named its ledger as one that it seals."""
+    for command in judge.retired.values():
+        named = re.search("seals the ledgers of ([^:]*):", command["text"])
+        if named and task.induct in named[1].split(", ") and command["t0"] < task.ended_by:
+            return True
+    return False
+
+
 def check_outcome(judge: Judge, task: Task) -> None:
     if not task.ends:
         return
-    first, outcomes = task.ends[0], []
-    for one in task.ends:
-        corrected = {one.outcome, first.outcome} == {("undeliverable", "unconfirmed"), ("delivered", None)}
-        if one.outcome != first.outcome and not corrected:
-            outcomes.append(one)
+    certain = [one for one in task.ends if one.outcome != UNCONFIRMED]
+    first = (certain or task.ends)[0]
+    outcomes = [one for one in certain if one.outcome != first.outcome]
+    if first.outcome != ("delivered", None) and certain and not _was_sealed(judge, task):
+        outcomes += [one for one in task.ends if one.outcome == UNCONFIRMED]
     delivered_by = min((one.event["t"] for one in task.ends if one.task["state"] == "delivered"), default=inf)
     outcomes += [
         one
@@ -247,7 +258,8 @@ def check_reasons(judge: Judge, task: Task) -> None:
             one.get("beyond_bound") for one in judge.of["episode"]
         )
         if not beyond:
-            judge.case("C14", gone or lost or both or _nobody_can_know(judge, task), t, text, task.name)
+            is_excused = gone or lost or both or _was_sealed(judge, task) or _nobody_can_know(judge, task)
+            judge.case("C14", is_excused, t, text, task.name)
     elif reason == "eject_down":
         judge.case(
             "C15",

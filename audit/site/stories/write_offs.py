@@ -2,7 +2,7 @@
 
 import time
 
-from audit.site.clients import Parcel, Writer
+from audit.site.clients import Parcel, Writer, accept_loss_at
 from audit.site.stories.stage import Stage, inducts, need, story
 
 FAR, NEAR, LEFT = inducts(0, 1, 2), inducts(3, 4), "induct-5"
@@ -11,7 +11,7 @@ FAR, NEAR, LEFT = inducts(0, 1, 2), inducts(3, 4), "induct-5"
 def _cancelled(stage: Stage, writer: Writer, station: str) -> Parcel:
     parcel = stage.save(writer, station)
     need(writer.insist(parcel.cancel()) == 200, "a task could not be cancelled")
-    parcel.ended = True  # so that nobody asks the other side about it, which is bug 6
+    parcel.ended = True  # the other side may deny a task that is newer than the write-off
     return parcel
 
 
@@ -19,6 +19,9 @@ def _fork(stage: Stage, new_plan: bool) -> tuple[Writer, Parcel]:
     """Three of six are written off behind a cut. Another gets a new disk there, and works on with them."""
     site, _, writer = stage.open(6, robots=2, without=["robot"])
     site.record.add("unsettled")
+    for station in (NEAR[1], FAR[0]):
+        stage.save(writer, station)  # these are open when their ledgers are sealed
+    time.sleep(4)
     site.cut(FAR, [*NEAR, LEFT])
     site.cut_operator(FAR)
     time.sleep(4)
@@ -42,34 +45,38 @@ def _fork(stage: Stage, new_plan: bool) -> tuple[Writer, Parcel]:
     return writer, _cancelled(stage, writer, LEFT)
 
 
-def _heal(stage: Stage, parcel: Parcel) -> None:
+def _heal(stage: Stage, writer: Writer, parcel: Parcel) -> None:
+    """The station that went on in the old volume says `lost`, and so do the written-off stations' ledgers."""
     stage.site.heal()
     time.sleep(30)
     stage.warehouse.read_anywhere(parcel)
+    for station in stage.site.in_service():
+        if station.startswith("induct"):
+            writer.insist(accept_loss_at(station), 10)
     stage.settle()
 
 
 @story("O5")
 def fork_under_a_later_plan(stage: Stage) -> None:
-    _, parcel = _fork(stage, new_plan=True)
+    writer, parcel = _fork(stage, new_plan=True)
     stage.site.kill(*NEAR, LEFT)
     stage.site.start(*NEAR, LEFT)
-    _heal(stage, parcel)
+    _heal(stage, writer, parcel)
 
 
 @story("O5")
 def fork_written_off_too(stage: Stage) -> None:
-    _, parcel = _fork(stage, new_plan=stage.seed % 2 == 0)
+    writer, parcel = _fork(stage, new_plan=stage.seed % 2 == 0)
     stage.site.cut_operator([*FAR, LEFT])
     need(stage.site.retire(LEFT, "--accept-loss") == 0, f"{LEFT} could not be written off")
     stage.ready(NEAR, 30)
-    _heal(stage, parcel)
+    _heal(stage, writer, parcel)
 
 
 @story("O5")
 def fork_heals_on_a_lossy_wire(stage: Stage) -> None:
     """The station with the new disk restarts as the cut heals, and may hear of the write-offs late."""
-    _, parcel = _fork(stage, new_plan=stage.seed % 2 == 0)
+    writer, parcel = _fork(stage, new_plan=stage.seed % 2 == 0)
     site = stage.site
     site.heal()
     site.lose_datagrams(50)
@@ -77,13 +84,13 @@ def fork_heals_on_a_lossy_wire(stage: Stage) -> None:
         site.kill(LEFT)
         site.start(LEFT)
         time.sleep(5)
-    _heal(stage, parcel)
+    _heal(stage, writer, parcel)
 
 
 @story("O5")
 def fork_at_rest(stage: Stage) -> None:
     """As those above, but the written-off have had the time to hear that the last change is committed."""
-    _, parcel = _fork(stage, new_plan=True)
+    writer, parcel = _fork(stage, new_plan=True)
     site = stage.site
     time.sleep(8)
     site.kill(*NEAR, LEFT)
@@ -94,7 +101,7 @@ def fork_at_rest(stage: Stage) -> None:
         site.kill(LEFT)
         site.start(LEFT)
         time.sleep(5)
-    _heal(stage, parcel)
+    _heal(stage, writer, parcel)
 
 
 @story("O5")
@@ -113,7 +120,7 @@ def fork_with_a_parcel_on_its_way(stage: Stage) -> None:
     site.heal()
     site.start(LEFT)
     site.resume("robot-0")
-    _heal(stage, parcel)
+    _heal(stage, writer, parcel)
 
 
 @story()
@@ -155,4 +162,4 @@ def fork_with_repeats_at_the_heal(stage: Stage) -> None:
     site.start(LEFT)
     for parcel in stage.dice.sample(parcels, len(parcels)):
         writer.submit(parcel, 30)
-    _heal(stage, cancelled)
+    _heal(stage, writer, cancelled)

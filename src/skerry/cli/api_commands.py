@@ -168,16 +168,24 @@ def drain(client: Client, node: str, undo: bool) -> Reply:
 @_client_command
 @click.argument("station")
 # --accept-loss lets tasks end although too few of their replicas are left. The gain was not measured. It is
-# off because it can lose saved tasks, and stations that still run behind a cut give their own answers. Use it
-# only when they are switched off for good. See journal/bugs/06-stations-written-off-behind-a-cut.md.
+# off because it can lose saved tasks, and a sealed ledger gives up its open ones. Use it only when those
+# stations are switched off for good. See journal/100-one-side-decides.md.
 @click.option(
     "--accept-loss",
     is_flag=True,
     help="State that it is off for good, though too few replicas of a ledger answer without it. Tasks that "
-    "only such stations hold are lost.",
+    "only such stations hold are lost. It first says which ledgers that seals, and asks if at a terminal.",
 )
-def retire(client: Client, station: str, accept_loss: bool) -> Reply:
+@click.option("--dry-run", is_flag=True, help="Only say which ledgers --accept-loss would seal.")
+def retire(client: Client, station: str, accept_loss: bool, dry_run: bool) -> Reply:
     """Give the tasks of an induct station that will never return their outcomes. There is no undo."""
+    if accept_loss or dry_run:
+        preview = client.ask_to_retire(station, preview=True)
+        if dry_run or not preview.ok:
+            return preview
+        click.echo(f"{preview.detail}.", err=True)
+        if sys.stdin.isatty() and sys.stderr.isatty() and not click.confirm(f"Write {station} off?", err=True):
+            return Reply.problem(409, f"{station} was not written off")
     return client.ask_to_retire(station, accept_loss=accept_loss)
 
 

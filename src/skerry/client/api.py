@@ -176,12 +176,12 @@ class Client:
         """
         self.ask_to_retire(induct, accept_loss=accept_loss).as_type(object)
 
-    def ask_to_retire(self, induct: str, *, accept_loss: bool = False) -> Reply:
-        """As `retire`, but it returns the stations' reply."""
+    def ask_to_retire(self, induct: str, *, accept_loss: bool = False, preview: bool = False) -> Reply:
+        """As `retire`, but it returns the stations' reply. A `preview` only says what would be sealed."""
         others = [name for name in self.inducts if name != induct]
         if kind_of(id_of(induct)) is not Kind.INDUCT or not others:
             raise BadInput(f"{induct}: expected an induct station of a site that has another")
-        return self.transport.retire(induct, others, accept_loss=accept_loss)
+        return self.transport.retire(induct, others, accept_loss=accept_loss, preview=preview)
 
     def floor(self) -> FloorPlan:
         return self.transport.insist_at_any(self.inducts, "GET", "/v1/floor").as_type(FloorPlan)

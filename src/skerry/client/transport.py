@@ -169,7 +169,9 @@ class Transport:
 
         return self.patiently(attempt)
 
-    def retire(self, induct: str, others: Sequence[str], *, accept_loss: bool = False) -> Reply:
+    def retire(
+        self, induct: str, others: Sequence[str], *, accept_loss: bool = False, preview: bool = False
+    ) -> Reply:
         """The others know only that it is silent on the wire. If it ran, it would go on loading robots."""
         own = self.ask(induct, "GET", "/v1/station") if induct in self.inducts else None
         path = f"/v1/nodes/{induct}/retire"
@@ -182,6 +184,8 @@ class Transport:
         if own and own.status == HTTPStatus.UNAUTHORIZED:  # it may be working beyond a cut, on an older plan
             detail = f"{induct} may be alive, for its API answers: {own.detail}"
             return self.unless_in_doubt(Reply.problem(own.status, detail), others, path)
+        if preview:
+            return self.insist_at_any(others, "GET", path)
         return self.insist_at_any(others, "POST", path + "?accept_loss=true" * accept_loss)
 
     def unless_in_doubt(self, refusal: Reply, inducts: Sequence[str], subject: str) -> Reply:

@@ -9,6 +9,8 @@ replicas, each in one *incarnation* (from a start to the next crash), and an ini
                   and a value is committed once a quorum has held exactly that value.
     generations   Everything else forms a new generation: a restart, a retirement, the replacement of a
                   silent mirror, a new placement. One round of Paxos agrees on its initial state.
+    volumes       Where an operator writes off so many replicas that too few are left for that, a majority
+                  continues the ledger, and fewer seal it.
 
 Every generation's initial state contains all that was ever committed in earlier ones. A write that it does
 not contain is gone for good, since the other replicas replace their rows when they install the generation.

@@ -3,14 +3,13 @@
 from dataclasses import dataclass
 
 from skerry.ledger.failure_detector import FailureDetector
-from skerry.ledger.forks import has_missed_write_offs
 from skerry.ledger.placement import Placement
 from skerry.ledger.quorum import can_commit
 from skerry.ledger.witnesses import PlanWitnesses
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
 from skerry.net.wire.messages import Wire
-from skerry.net.wire.replication import Generation
+from skerry.net.wire.replication import BALLOTS_A_VOLUME, Generation
 
 BALLOTS_A_PLAN = 1 << 24  # so that whatever is formed under an old plan file outranks nothing newer
 
@@ -42,18 +41,13 @@ class ReplicaEnvironment:
 
     def predates_hosts(self, generation: Generation) -> bool:
         """Since it was formed, a plan may have taken the ledger off its members, and another put it back."""
-        return generation.ballot.number < self.context.plan_port.hosts_since * BALLOTS_A_PLAN
+        return (
+            generation.ballot.number % BALLOTS_A_VOLUME < self.context.plan_port.hosts_since * BALLOTS_A_PLAN
+        )
 
     def is_stranded(self, generation: Generation) -> bool:
         """So many of its members are retired that it will never commit again."""
         return bool(self.retired) and not can_commit(generation, set(generation.members) - self.retired)
-
-    def outranks(self, one: Generation, other: Generation) -> bool:
-        """The higher ballot wins, unless stations that were written off have formed it behind a cut."""
-        lower, higher = sorted((one, other), key=lambda generation: generation.ballot)
-        if has_missed_write_offs(higher.ballot.number, lower.ballot.number) and self.is_stranded(higher):
-            return one is lower
-        return one.ballot > other.ballot
 
     def may_abandon(self, generation: Generation) -> bool:
         """It is stranded, and an operator has accepted the loss of enough members to make up a quorum."""

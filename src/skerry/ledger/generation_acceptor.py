@@ -8,7 +8,7 @@ from skerry.ledger.state_transfer import Snapshot, Transfer
 from skerry.ledger.storage import LedgerStorage
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.net.wire import replication as wired
-from skerry.net.wire.replication import NO_BALLOT, Ballot, Generation, ReplicaMessage, ReplicaStatus
+from skerry.net.wire.replication import NO_BALLOT, Ballot, Generation, ReplicaMessage
 
 _PATIENCE_S = (1.0, 1.0, 2.0, 4.0, 8.0)  # by the number of promises that have come to nothing
 LONGEST_PATIENCE_S = _PATIENCE_S[-1]
@@ -68,18 +68,10 @@ class Acceptor:
         self.busy_until = now + self.patience_s
         return True
 
-    def promise(self, sender: NodeId, prepare: wired.Prepare, *, recovered: bool) -> None:
-        disk = self._storage.metadata
-        status = ReplicaStatus(
-            disk.generation,
-            disk.installed,
-            disk.first_promise,
-            recovered,
-            disk.version,
-            self._storage.seen,
-            disk.write_offs_served or 0,
+    def promise(self, sender: NodeId, prepare: wired.Prepare) -> None:
+        self._send(
+            sender, wired.Promise(self._owner, prepare.ballot, prepare.confirming, self._storage.status())
         )
-        self._send(sender, wired.Promise(self._owner, prepare.ballot, prepare.confirming, status))
 
     def snapshot(self) -> Snapshot:
         """The rows as they were when they were first asked for, after the promise."""

@@ -22,7 +22,15 @@ from skerry.ledger.witnesses import PlanWitnesses, is_covered, is_regrouped, one
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Disk, NodeContext
 from skerry.net.wire.messages import Wire
-from skerry.net.wire.replication import NO_BALLOT, Generation, Hello, HelloReply, LedgerMessage, Replicate
+from skerry.net.wire.replication import (
+    NO_BALLOT,
+    Generation,
+    Hello,
+    HelloReply,
+    LedgerMessage,
+    ReplicaStatus,
+    Replicate,
+)
 
 _GREETINGS_AT_ONCE = 32
 _GREET_AGAIN_S = 0.05
@@ -155,10 +163,16 @@ class LocalReplicas:
                 storage.serve_with(len(self._env.written_off))  # an earlier release kept no such note
                 storage.flush()
 
-    def on_salvage(self, sender: NodeId, owner: NodeId) -> None:
+    def on_closed_offer(self, sender: NodeId, owner: NodeId, status: ReplicaStatus) -> None:
         """A former replica offers its rows. If the ledger has none left in service, it has to begin again."""
-        if self._env.inherits(owner, former := Generation(NO_BALLOT, (sender,))):
+        if self._env.inherits(owner, former := Generation(status.installed, (sender,))):
             (self._replicas.get(owner) or self._open(owner, {})).allow_inheriting(former)
+
+    def close(self) -> bool:
+        """Takes the place of `step` once this station is retired. False while its disk fails."""
+        for replica in self._replicas.values():
+            replica.close()
+        return all(storage.flush() for storage in self._storages.values())
 
     def on_heard(self, station: NodeId, *, disk_is_new: bool) -> None:
         if self._env.plan_witnesses.on_heard(station, disk_is_new=disk_is_new):

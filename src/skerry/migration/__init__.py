@@ -15,7 +15,7 @@ A step is needed only where a new field's default would be wrong for old data. I
 
 from collections.abc import Callable, Mapping
 
-from skerry.migration import from_0_1
+from skerry.migration import forked_ledgers, from_0_1
 from skerry.migration.old_disk import OldDisk
 from skerry.migration.sightings_of_parcels import drop_sightings_of_parcels
 from skerry.model.node_names import NodeId
@@ -25,6 +25,9 @@ STEPS: tuple[Callable[[OldDisk], None], ...] = (
     from_0_1.belt_entries_without_serials,
     from_0_1.unsealed_ballots,
     drop_sightings_of_parcels,
+    forked_ledgers.abandonments_open_volumes,
+    forked_ledgers.stored_tasks_count_as_saved,
+    forked_ledgers.rows_set_aside_become_closed_copies,
 )
 
 

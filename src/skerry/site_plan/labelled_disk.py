@@ -111,6 +111,15 @@ class LabelledDisk:
             self.commit({})
 
 
+def entries_as_labelled(disk: Disk) -> Mapping[str, bytes]:
+    """For a reader that is no node, and so takes the label's word for whose disk it is. It is migrated."""
+    try:
+        label = msgpack.decode(disk.load().get(_LABEL_KEY, b""), type=_Label)
+    except (DecodeError, UnicodeDecodeError):
+        raise BadInput("the disk has no label of a Skerry site") from None
+    return LabelledDisk(disk, label.site, label.node, label.holds).load()
+
+
 def choose_plan(node: NodeId, disk: LabelledDisk, given: SignedPlan) -> SignedPlan:
     """The newer of the disk's plan and the one that the node was started with, which the disk then keeps."""
     stored = disk.plan

@@ -13,6 +13,7 @@ from skerry_testbed.fuzz import CampaignTotals, campaign, run_trial
 from skerry_testbed.fuzz.harsh_cases import with_harsh_cases
 from skerry_testbed.fuzz.one_way_floors import on_one_way_floors
 from skerry_testbed.fuzz.transfer_nemesis import with_slow_transfers
+from skerry_testbed.fuzz.write_off_operator import with_write_offs
 from skerry_testbed.history.integrity import seal
 from skerry_testbed.machine import run_folder
 from skerry_testbed.world.scenario import LARGEST_SEED
@@ -57,6 +58,7 @@ def fuzz(
     Those from 200,000,000 on have harsher clients, floors and faults, and one is run for every four.
     Those from 300,000,000 on are harsher on the auction, and are run only if asked for.
     From 350,000,000 on, their plans also change the radio's key.
+    Those from 400,000,000 on write off stations that still run behind a cut, and one is run for every eight.
     """
     chosen, tally = any_strategy(strategy), CampaignTotals()
     flag = " --fixed-site" * fixed_site + " --no-late-copies" * no_late_copies
@@ -65,7 +67,7 @@ def fuzz(
             raise BadInput(f"{'--out' if out else '--run-on'}: expected only with --seed")
         jobs = jobs or os.cpu_count() or 1
         chosen_seeds = with_harsh_cases(with_slow_transfers(range(first, first + seeds)))
-        chosen_seeds = on_one_way_floors(chosen_seeds)
+        chosen_seeds = with_write_offs(on_one_way_floors(chosen_seeds), range(first, first + seeds))
         for trial in campaign(chosen_seeds, strategy, jobs, not fixed_site, not no_late_copies):
             tally.add(trial)
             if failures := trial.later_failures or trial.failures:

@@ -19,6 +19,7 @@ from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.drain_operator import DrainOperator
 from skerry_testbed.fuzz.late_copies import LateCopies
 from skerry_testbed.fuzz.random_scenario import DISK_FATES, Case, outage_s
+from skerry_testbed.fuzz.write_off_witness import WriteOffWitness
 from skerry_testbed.history import events
 from skerry_testbed.sim import Failpoints, Simulation
 from skerry_testbed.sim.failpoints import Port, PowerCut
@@ -65,7 +66,7 @@ class Nemesis(Failpoints):
     def __init__(self, rng: Random) -> None:
         self.counts: Counter[str] = Counter()
         self.late_copies: LateCopies | None = None
-        self.witness: AnswerWitness | None = None
+        self.witness: AnswerWitness | WriteOffWitness | None = None
         self.drains: DrainOperator | None = None
         self.ages_s: Sequence[float] = ()
         self._rng = rng

@@ -29,6 +29,8 @@ from skerry_testbed.fuzz.random_scenario import Case
 from skerry_testbed.fuzz.site_operator import SiteOperator, changes_the_site
 from skerry_testbed.fuzz.task_operator import TaskOperator
 from skerry_testbed.fuzz.transfer_nemesis import TransferNemesis
+from skerry_testbed.fuzz.write_off_operator import FIRST_WRITE_OFF_SEED
+from skerry_testbed.fuzz.write_off_trial import WriteOffTrial
 from skerry_testbed.history import FileWriter, History, MemoryWriter, events, read_history
 from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.node_process import NodeFailed
@@ -81,6 +83,8 @@ def run_trial(
     With `run_on`, or in a case that has no deadline, tasks have `RUN_ON_S` to end, and nothing excuses one
     that doesn't. `harsh_cases` says what the seeds from 100,000,000 on add.
     """
+    if seed >= FIRST_WRITE_OFF_SEED:
+        return _run_write_off(seed, strategy, out)
     started_s = time.process_time()
     case = draw_any_case(seed)
     run_on |= not case.has_deadline
@@ -129,8 +133,7 @@ def run_trial(
     try:
         drained = simulation.run(drain_s=RUN_ON_S if run_on else None, each_second=watch, linger_s=_LINGER_S)
     except NodeFailed as error:
-        trace = "\n" + "".join(traceback.format_exception(error.__cause__)) if out else ""
-        failures = [Failure("exception", f"{error}{trace}")]
+        failures = [_exception(error, out)]
     else:
         kept = simulation.writer
         history = kept.history() if isinstance(kept, MemoryWriter) else read_history(out or Path())
@@ -181,6 +184,22 @@ def _is_combined(case: Case, history: History, reached: Counter[str]) -> bool:
     has_changed = any(path.startswith(("adopted a plan", "restarted for a new plan")) for path in reached)
     is_one_way = not set(ARROWS).isdisjoint("".join(case.floor.rows()))
     return has_changed and is_one_way and bool(history.of(events.Handover))
+
+
+def _run_write_off(seed: int, strategy: Strategy, out: Path | None) -> Trial:
+    started_s = time.process_time()
+    trial = WriteOffTrial(seed, strategy, partial(FileWriter, out, "sim") if out else MemoryWriter)
+    try:
+        failures = [Failure(*complaint) for complaint in trial.run(out)]
+    except NodeFailed as error:
+        failures = [_exception(error, out)]
+    virtual_s, cpu_s = trial.simulation.timeline.now, time.process_time() - started_s
+    return Trial(seed, failures, dict(trial.counts), {}, virtual_s, cpu_s, settled=True)
+
+
+def _exception(error: NodeFailed, out: Path | None) -> Failure:
+    trace = "\n" + "".join(traceback.format_exception(error.__cause__)) if out else ""
+    return Failure("exception", f"{error}{trace}")
 
 
 def _why_open(simulation: Simulation) -> str:

@@ -102,10 +102,14 @@ class HandoverControl:
 
     def shut(self, now: float) -> None:
         """The station has been retired: its tasks are somebody else's, and its parcels a person's."""
-        for task in self.parcels:
-            self._auctioneer.close(task, now)
+        self.forget_belt(now)
         for label in (*self._belt.scan(), *self._belt.in_doubt()):
             self._belt.divert(label.task)
+
+    def forget_belt(self, now: float) -> None:
+        """Nothing is on offer any more. If the ledger has another volume, `open` scans the belt again."""
+        for task in self.parcels:
+            self._auctioneer.close(task, now)
         self.parcels.clear()
         self.doubts.clear()
         self._berths.award, self.undecided = None, False

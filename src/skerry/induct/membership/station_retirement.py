@@ -3,7 +3,8 @@
 It is granted only if that station answers no ping, and if a commit quorum of each of its ledgers answers
 without it. No two commit quorums are disjoint, so then nothing is being committed behind a cut. Where too few
 answer, only the operator can know that the others are off, and says so by accepting the loss. The station is
-then *written off*: a ledger that has too few replicas left may go on without it (`ledger/quorum.py`).
+then *written off*: a ledger that has too few replicas left may go on without it, or is sealed
+(`ledger/volumes.py`). A *preview* asks the same questions, grants nothing, and says which would be sealed.
 
 Silence proves nothing to a station that is itself cut off. So where another induct station could be asked
 instead, this one decides only if some station on the wire, of either kind, has answered it.
@@ -23,6 +24,7 @@ from skerry.induct.roles.readiness import in_words
 from skerry.induct.service.service_registry import ServiceRegistry
 from skerry.ledger.local_replicas import LocalReplicas
 from skerry.ledger.quorum import can_commit, commit_size
+from skerry.ledger.volumes import may_continue
 from skerry.ledger.witnesses import first_replicas, is_regrouped
 from skerry.model.ledger_rows import ServiceMode, ServiceState
 from skerry.model.node_names import NodeId, name_of
@@ -145,7 +147,9 @@ class Retirement:
         census: LedgerCensus,
         induct: NodeId,
         now: float,
+        *,
         accept_loss: bool,
+        preview: bool,
     ) -> None:
         self._context = context
         self._wire = wire
@@ -153,6 +157,7 @@ class Retirement:
         self._census = census
         self._induct = induct
         self._service = ServiceMode.WRITTEN_OFF if accept_loss else ServiceMode.RETIRED
+        self._is_preview = preview
         self._grant: ServiceState | None = None
         self._asked_at = self._ping_at = now
         self._pings = 0
@@ -210,6 +215,8 @@ class Retirement:
         if self._needs_witness:
             detail = f"{name_of(self._context.me)} hears no other station on the wire: ask another"
             return TaskResponse(StatusCode.UNAVAILABLE, detail=detail)
+        if self._is_preview:
+            return TaskResponse(StatusCode.OK, detail=self._seals_in_words())
         if not self._loss_is_accepted() and (objection := self._objection(repeat=repeat)):
             self._context.recorder.count("retirement_refused")
             return self._refusal(objection)
@@ -241,9 +248,28 @@ class Retirement:
                 if (count := len(voters.intersection(group))) < (needed := commit_size(len(group))):
                     return (
                         f"without {name}, the ledger of {name_of(owner)} has {count} of its {len(group)} "
-                        f"replicas, and it takes {needed} to commit. {_remedy(name, silent - {induct})}"
+                        f"replicas, and it takes {needed} to commit. {_remedy(name, silent - {induct})}. "
+                        f"{self._seals_in_words()}"
                     )
         return ""
+
+    def _seals_in_words(self) -> str:
+        """A ledger waits for its silent replicas, so it is sealed only once those are written off too."""
+        name, retired = name_of(self._induct), self._registry.retired
+        sealed, awaited = set[NodeId](), set[NodeId]()
+        for owner, generation, heard in self._census.reports(self._asked_at):
+            left = heard - retired - {self._induct}
+            goes_on = can_commit(generation, left) or may_continue(generation, left)
+            if self._induct in generation.members and not goes_on:
+                sealed.add(owner)
+                awaited |= set(generation.members) - left - retired - {self._induct}
+        if not sealed:
+            return f"Writing {name} off seals no ledger"
+        too = f" together with {in_words(awaited)}, which did not answer either," if awaited else ""
+        return (
+            f"Writing {name} off{too} seals the ledgers of {', '.join(map(name_of, sorted(sealed)))}: "
+            "their open tasks end as unconfirmed, and those parcels are not delivered"
+        )
 
 
 def _remedy(name: str, silent: set[NodeId]) -> str:

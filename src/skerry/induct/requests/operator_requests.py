@@ -19,22 +19,23 @@ class OperatorRequests(Answering):
         return self._readiness.health()
 
     def retire(
-        self, induct: NodeId, now: float, reply: Reply, accept_loss: bool = False, stamp: str | None = None
+        self, induct: NodeId, now: float, reply: Reply, accept_loss: bool = False, stamp: str | None = None, preview: bool = False
     ) -> None:
         """Of a station that is gone for good: 200 (also on a repeat), 409 alive or needed, 422, 503."""
         self._wake_up(now)
-        if not self.stamps.admit_unexpired(induct, stamp):
+        if not (preview or self.stamps.admit_unexpired(induct, stamp)):
             reply(stale(stamp))
         elif induct in self._config.hosts or induct in self._registry.retired:
             retirement = Retirement(
-                self._context, self._wire, self._registry, self._census, induct, now, accept_loss
+                self._context, self._wire, self._registry, self._census, induct, now, accept_loss=accept_loss, preview=preview
             )
             self._ask(now, reply, self._polled(retirement.poll), None, ACTS_WITHIN_S)
         else:
             reply(TaskResponse(StatusCode.INVALID, detail=f"there is no induct station {name_of(induct)}"))
 
     def accept_loss(self, now: float, reply: Reply, stamp: str | None = None) -> None:
-        """After more disks were lost than a ledger can bear: it takes tasks again, and unknown ids are 404.
+        """After more disks were lost than a ledger can bear: it takes tasks again, and unknown ids are 404,
+        or 410 if it has been sealed.
 
         This covers the station's own ledger, and those of retired stations that it holds.
         """

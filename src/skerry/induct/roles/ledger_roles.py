@@ -2,7 +2,7 @@
 
     Recovering --> Mirror <--> TakingOver --> Primary
         ^            |                           |
-        '------------'<--------------------------'   the ledger, or its sequencer, has moved
+        '------------'<--------------------------'   the ledger, its sequencer or its volume has changed
 
 Every replica that has recovered permits unloadings and commits receipts. The generation's first replica is
 also the sequencer: it commits a new epoch, and is then the primary, which tracks overdue parcels. Only the
@@ -21,7 +21,6 @@ from skerry.induct.outcomes.delivery import Delivery
 from skerry.induct.outcomes.inherited_waits import InheritedWaits, StoredWaits
 from skerry.induct.outcomes.overdue import OverdueTracker
 from skerry.induct.pending_requests import PendingRequests
-from skerry.induct.roles.taken_tasks import note_taken
 from skerry.induct.saving.intake import Intake
 from skerry.induct.saving.refusals import Refusals
 from skerry.ledger.generation_proposer import marked_damaged
@@ -98,6 +97,7 @@ class HeldLedger:
         self.delivery = Delivery(context, wire, ledger, pending, self._handover)
         self.role: Role = Recovering()
         self._heartbeat_at = -inf
+        self._fresh_starts = ledger.fresh_starts
         self.expects_carrier_until = -inf
         """A task has ended without its eject station, so its carrier may come to ask."""
 
@@ -187,6 +187,8 @@ class HeldLedger:
 
     def _role_is_out_of_date(self) -> bool:
         ledger, role = self.ledger, self.role
+        if self._fresh_starts != ledger.fresh_starts:
+            return True
         if isinstance(role, Recovering):
             return ledger.recovered
         if isinstance(role, Mirror):
@@ -195,6 +197,11 @@ class HeldLedger:
 
     def _next_role(self, now: float) -> Role:
         ledger, config = self.ledger, self._config
+        if self._fresh_starts != ledger.fresh_starts:
+            self._fresh_starts = ledger.fresh_starts
+            if self._handover:
+                self._handover.forget_belt(now)
+            return Recovering()
         match self.role:
             case Mirror() if ledger.recovered:
                 if self._disk_was_lost and not ledger.header.epoch:  # no mirror had a copy
@@ -243,15 +250,17 @@ class HeldLedger:
     def _adopt(self, sequencer: Sequencer, label: Label) -> None:
         """A parcel is admitted only after its row is committed. With mirrors, this one proves a gap.
 
-        So it does if the station has set that row aside, since its disk may be an old one that lacks others.
+        In a sealed ledger its task may be the old volume's to decide, so it is not loaded.
         """
         self._context.recorder.count("parcel_adopted")
-        copies = (rows.get(label.task) for rows in self.ledger.set_aside.values())
-        saved = next((row for row in copies if row and not row.adopted), None)
-        sequencer.adopt(label, saved)
-        if self.ledger.peers:
-            note_taken(self.ledger, sequencer, label.task)
-            self.ledger.write_header(replace(self.ledger.header, gap_epoch=sequencer.epoch))
+        ledger, parts = self.ledger, parse_task(label.task)
+        has_trace = parts and ledger.index.tombstones.find(parts.barcode, parts.attempt)
+        sequencer.adopt(label)
+        if ledger.header.sealed:
+            ledger.write(replace(ledger.rows[label.task], void=True))
+            sequencer.end(label.task, OutcomeKind.UNCONFIRMED)
+        if not has_trace if ledger.header.sealed else ledger.peers:
+            ledger.write_header(replace(ledger.header, gap_epoch=sequencer.epoch))
 
 
 def _status_of(ledger: Replica, task: str, floor: Floor, claimant: NodeId | None = None) -> TaskStatus:

@@ -24,7 +24,7 @@ from math import inf
 
 from msgspec.structs import replace
 
-from skerry.induct.roles.gone_tasks import pruned
+from skerry.induct.roles.gone_tasks import pruned, written_off
 from skerry.induct.roles.ledger_roles import HeldLedger
 from skerry.ledger.tombstones import Located
 from skerry.model.ledger_rows import OutcomeKind, Row
@@ -196,5 +196,7 @@ def without_a_row(held: HeldLedger, wanted: TaskId) -> TaskResponse:
         return pruned(held.ledger, found.tombstone)
     if held.ledger.header.has_gap:
         return TaskResponse(StatusCode.UNAVAILABLE, detail=GAP)
+    if held.ledger.header.may_lack_tasks:
+        return written_off(held.ledger, wanted.barcode, wanted.attempt)
     lost = ", or it was lost with copies of the ledger" if held.ledger.header.gap_epoch else ""
     return TaskResponse(StatusCode.NOT_FOUND, detail=f"no such task{lost}")

@@ -56,11 +56,11 @@ class Readiness:
 
     @property
     def serving(self) -> bool:
-        """Not while it has rows set aside: they may hold tasks, cancels and pickups that it has told of."""
+        """Not while its ledger has yet to take its closed copy, which may hold what it has told of."""
         if self._own.intake is None or not self._ledgers.has_caught_up():
             return False
         return not (
-            self._fence.up or self._ledgers.is_listening or self.retired or self._own.ledger.set_aside
+            self._fence.up or self._ledgers.is_listening or self.retired or self._own.ledger.has_copy_to_take
         )
 
     def obstacle(self) -> str | None:
@@ -106,8 +106,8 @@ class Readiness:
             return f"catching up: waiting for {silent or 'the other replicas'}"
         if held is self._own and self._fence.up:
             return "woken from a pause: waiting for the mirrors"
-        if held is self._own and ledger.set_aside and ledger.in_touch:
-            return "catching up: taking back what this station saved on the other side of a cut"
+        if held is self._own and ledger.has_copy_to_take and ledger.in_touch:
+            return "catching up: taking back what this station saved before the write-off"
         if held is self._own and ledger.must_grow and ledger.in_touch:
             return _why_it_has_not_grown(ledger)
         if held is self._own and ledger.in_touch and not self._ledgers.has_caught_up():

@@ -11,12 +11,19 @@ from msgspec import Struct
 from skerry.model.ledger_rows import LedgerHeader, Row
 from skerry.model.node_names import NodeId
 
+BALLOTS_A_VOLUME = 1 << 48
+
 
 class Ballot(NamedTuple):
     """Names one attempt to form a generation. The incarnation makes it unique whatever disks forget."""
 
     number: int = 0
     incarnation: int = 0
+
+    @property
+    def volume(self) -> int:
+        """The highest part of its number (`ledger/volumes.py`)."""
+        return self.number // BALLOTS_A_VOLUME
 
 
 NO_BALLOT = Ballot()
@@ -56,6 +63,8 @@ class ReplicaStatus(Struct, frozen=True, array_like=True):
     version: DiskVersion
     seen: dict[NodeId, DiskVersion]  # of the other replicas
     write_offs_served: int = 0  # how many it knew of when it last worked in a generation
+    committed_upto: int = 0  # the serials and cursors in its rows are committed up to this number
+    newcomers: frozenset[NodeId] = frozenset()  # a recovery has waited for them to tell of a later generation
 
 
 Position = tuple[int, int]
@@ -155,6 +164,7 @@ class Replicate(_About, frozen=True, tag=59):
     probe: int = 0  # echoed
     asks: tuple[str, ...] = ()  # further rows that the reply is to have, if they exist
     seen: dict[NodeId, DiskVersion] = {}  # with commits: how far the other replicas' disks have come
+    committed_upto: int = 0  # every serial and cursor up to this number is committed
 
 
 class Compare(_About, frozen=True, tag=68):

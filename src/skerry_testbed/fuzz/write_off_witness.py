@@ -1,0 +1,203 @@
+"""Judges that no two answers contradict each other, on both sides of a write-off and after it has healed.
+
+An `AnswerWitness` expects every answer to follow all earlier ones, which two sides of a cut can't. Here a
+task may read `unconfirmed` on one side while the other knows better. But it has at most one other outcome,
+which the world bears out, and at most one pickup, and nobody denies it once it has been shown.
+
+Nobody can know two things (docs/known-issues.md). The written-off may deny a task that was saved since the
+cut. And a station that joins them with another disk has forgotten its tasks, and may save a repeat again.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from functools import partial
+
+from skerry.model.node_names import NodeId, name_of
+from skerry.model.requests import PAGE_MAX, OutcomeListing
+from skerry.model.task_id import TaskId, parse_task
+from skerry.model.tasks import OUTCOMES, WRITTEN_OFF, StatusCode, TaskResponse, TaskStatus
+from skerry_testbed.fuzz.side_requests import ask
+from skerry_testbed.fuzz.write_off_operator import WriteOffOperator
+from skerry_testbed.history import History, events
+from skerry_testbed.sim import Simulation
+from skerry_testbed.sim.http import deliver
+from skerry_testbed.world.load_client import Request
+
+_ASK_EVERY_MS = 150
+_FOLLOW_EVERY_MS = 2000
+_SETTLES_S = 45.0  # after a cut has healed, for stations that were down to return and hear of it
+_OPEN_WORDS = {"waiting", "claimed", "picked_up", "unconfirmed", WRITTEN_OFF}
+
+
+@dataclass
+class _Task:
+    submission: Request
+    shown_at_s: float | None = None
+    is_newer: bool = False  # the side in service was the first to show it, after the cut
+    was_refused: bool = False
+    words: defaultdict[str, dict[str, str]] = field(default_factory=lambda: defaultdict(dict))
+    """By uid, what has been said of it and who first said that. A 410 has no uid."""
+    streamed: str = ""
+    last_read: list[TaskResponse] = field(default_factory=list)
+
+
+class WriteOffWitness:
+    def __init__(self, simulation: Simulation, operator: WriteOffOperator, counts: Counter[str]) -> None:
+        self._simulation = simulation
+        self._operator = operator
+        self._counts = counts
+        self._rng = simulation.fleet_setup.scenario.rng("witness")
+        self._tasks: dict[TaskId, _Task] = {}
+        self.complaints: list[tuple[str, str]] = []
+        self._cursors = dict.fromkeys(simulation.fleet_setup.inducts, 0)
+        simulation.timeline.after(_ASK_EVERY_MS, self._question)
+        simulation.timeline.after(_FOLLOW_EVERY_MS, self._follow_streams)
+
+    def on_answer(self, request: Request, answer: TaskResponse | None, sent_s: float) -> None:
+        if (arrival := request.arrival) is not None:
+            name = TaskId(arrival.barcode, arrival.attempt, request.induct)
+            if request.verb == "submit":
+                self._tasks.setdefault(name, _Task(request))
+            if answer and name in self._tasks:
+                self._hear(name, request.to, sent_s, answer)
+
+    def read_everything(self) -> None:
+        """Once the site has settled. Give the answers a few seconds, and then call `judge`."""
+        for name, task in self._tasks.items():
+            for induct in self._operator.near if task.shown_at_s is not None else ():
+                self._read(name, induct, task.last_read)
+
+    def judge(self, history: History, *, has_pruned: bool) -> list[tuple[str, str]]:
+        pickups = [event.task for event in history.of(events.Handover)]
+        delivered = [event.task for event in history.of(events.Drop) if event.at is not None]
+        found = list(self.complaints)
+        for name, task in self._tasks.items():
+            faults = [*self._contradictions(name, task, pickups, delivered)]
+            if task.shown_at_s is not None and not has_pruned:
+                faults += self._losses(task)
+            found += [(clause, f"{name.name}: {clause}: {dict(task.words)}") for clause in faults]
+        return found
+
+    def _question(self) -> None:
+        simulation, rng = self._simulation, self._rng
+        simulation.timeline.after(_ASK_EVERY_MS, self._question)
+        if not (shown := [name for name, task in self._tasks.items() if task.shown_at_s is not None]):
+            return
+        name = rng.choice(shown)
+        if rng.random() < 0.8:
+            self._read(name, rng.choice(simulation.fleet_setup.inducts), [])
+        else:
+            repeat = self._tasks[name].submission
+            hear = partial(self._hear, name, name.induct, simulation.timeline.now)
+            ask(simulation, name.induct, lambda at, now, reply: deliver(repeat, reply, at, now), hear)
+
+    def _read(self, name: TaskId, to: NodeId, answers: list[TaskResponse]) -> None:
+        sent_s = self._simulation.timeline.now
+
+        def on_answer(answer: TaskResponse | None) -> None:
+            self._hear(name, to, sent_s, answer)
+            answers.extend(filter(None, [answer]))
+
+        ask(
+            self._simulation,
+            to,
+            lambda at, now, reply: at.requests.read(name.induct, name.barcode, now, reply, name.attempt),
+            on_answer,
+        )
+
+    def _follow_streams(self) -> None:
+        self._simulation.timeline.after(_FOLLOW_EVERY_MS, self._follow_streams)
+        for owner in self._cursors:
+            for to in self._simulation.fleet_setup.inducts:
+                self._follow(owner, to)
+
+    def _follow(self, owner: NodeId, to: NodeId) -> None:
+        """One cursor for each ledger goes to whichever station answers, on either side."""
+        cursor = self._cursors[owner]
+
+        def on_listing(listing: OutcomeListing | None) -> None:
+            if listing is None or self._cursors[owner] != cursor:
+                return
+            if listing.code is StatusCode.GONE:
+                self._cursors[owner] = 0
+            for one in listing.outcomes:
+                self._cursors[owner], asked = one.cursor, one.status.task_request
+                if task := self._tasks.get(name := TaskId(asked.barcode, asked.attempt, owner)):
+                    if task.streamed in ("", "unconfirmed"):
+                        task.streamed = _word(one.status)
+                    self._hear(name, to, self._simulation.timeline.now, TaskResponse(StatusCode.OK, one.status))
+
+        ask(
+            self._simulation,
+            to,
+            lambda at, now, reply: at.requests.outcomes(cursor, PAGE_MAX, now, reply, owner),
+            on_listing,
+        )
+
+    def _hear(self, name: TaskId, by: NodeId, sent_s: float, answer: TaskResponse | None) -> None:
+        if answer is None:
+            return
+        task, operator, now = self._tasks[name], self._operator, self._simulation.timeline.now
+        self._counts["write-offs: answers judged"] += 1
+        if told := answer.status or answer.gone:
+            word = told.reason or (told.state.value if told.state else "")
+            self._counts[f"write-offs: told {word}{' by a 410' * bool(answer.gone)}"] += 1
+            uid = answer.status.task if answer.status else ""
+            task.words[uid].setdefault(word, f"{name_of(by)} at {now:.1f} s")
+            if task.shown_at_s is None and word != WRITTEN_OFF:
+                task.shown_at_s, task.is_newer = now, now >= operator.cut_at_s and by in operator.near
+        elif answer.code in (StatusCode.NOT_FOUND, StatusCode.FULL):
+            task.was_refused |= answer.code is StatusCode.FULL
+            was_shown = task.shown_at_s is not None and task.shown_at_s < sent_s
+            if was_shown and not self._cannot_know(name, by, sent_s):
+                story = f"{name.name}: {name_of(by)} said {answer.code:d} at {now:.1f} s: {dict(task.words)}"
+                self.complaints.append(("denied once shown", story))
+
+    def _cannot_know(self, name: TaskId, by: NodeId, sent_s: float) -> bool:
+        operator = self._operator
+        if sent_s >= operator.heals_at_s + _SETTLES_S:
+            return False
+        if name.induct == operator.deserter:
+            return self._tasks[name].is_newer
+        return self._tasks[name].is_newer and by in (*operator.far, operator.deserter)
+
+    def _contradictions(
+        self, name: TaskId, task: _Task, pickups: list[str], delivered: list[str]
+    ) -> Iterator[str]:
+        """Only a deserter may have two tasks for one request, and then each is judged by itself."""
+        uids = {uid for uid in (*task.words, *pickups) if (parts := parse_task(uid)) and parts.name == name.name}
+        may_be_twice = name.induct == self._operator.deserter
+        if len(uids) > 1 and not may_be_twice:
+            yield "saved twice"
+        if task.was_refused and (task.shown_at_s is not None or uids) and not may_be_twice:
+            yield "both refused and saved"
+        for uid in uids:
+            said = {*task.words.get(uid, ()), *(() if may_be_twice else task.words.get("", ()))}
+            final = said - _OPEN_WORDS
+            if len(final) > 1:
+                yield "two outcomes"
+            if pickups.count(uid) > 1:
+                yield "picked up twice"
+            if uid in pickups and final & {"cancelled", "eject_down", "no_robot"}:
+                yield "picked up, though it ended on the belt"
+            if final and (uid in delivered) != ("delivered" in final):
+                yield "untrue outcome"
+
+    def _losses(self, task: _Task) -> Iterator[str]:
+        """Every station has returned, and no disk was lost but a deserter's."""
+        if self._operator.deserter is not None:
+            return
+        now = {_word(answer.status) for answer in task.last_read if answer.status}
+        final = {word for words in task.words.values() for word in words} - _OPEN_WORDS
+        if not now:
+            yield "a saved task has not come back"
+        elif final - now - {"induct_retired"}:
+            yield "an outcome has not come back"
+        ended = (one.status for one in task.last_read if one.status and one.status.state in OUTCOMES)
+        if any(_word(status) != task.streamed for status in ended):
+            yield "not streamed"
+
+
+def _word(status: TaskStatus) -> str:
+    return status.reason or status.state.value

@@ -1,0 +1,43 @@
+"""The seeds in which stations are written off behind a cut, and planted bugs that their witness catches."""
+
+from collections import Counter
+
+import pytest
+
+from skerry.auction import STRATEGY
+from skerry.induct.membership import take_back
+from skerry.ledger import generation_proposer
+from skerry.model.ledger_rows import LedgerHeader
+from skerry_testbed.fuzz import run_trial
+from skerry_testbed.fuzz.write_off_operator import FIRST_WRITE_OFF_SEED, with_write_offs
+
+SEEDS = range(FIRST_WRITE_OFF_SEED, FIRST_WRITE_OFF_SEED + 30)
+
+
+def test_a_campaign_adds_one_for_every_eight_seeds():
+    assert with_write_offs([7], range(16)) == [7, FIRST_WRITE_OFF_SEED + 4, FIRST_WRITE_OFF_SEED + 12]
+
+
+@pytest.mark.parametrize("seeds", [SEEDS[:2], pytest.param(SEEDS[2:10], marks=pytest.mark.full)])
+def test_no_two_answers_contradict_each_other(seeds):
+    reached = Counter()
+    for seed in seeds:
+        trial = run_trial(seed, STRATEGY)
+        assert not trial.failures
+        reached.update(trial.reached)
+    assert reached["operator: write-off behind a cut"] and reached["write-offs: answers judged"] > 1000
+
+
+@pytest.mark.full
+@pytest.mark.parametrize(
+    ("target", "name", "bug"),
+    [
+        (generation_proposer, "may_continue", lambda *_: True),
+        (LedgerHeader, "may_lack_tasks", False),
+        (take_back, "as_sealed", lambda *_: None),
+    ],
+)
+def test_a_planted_bug_is_caught(target, name, bug, monkeypatch):
+    monkeypatch.setattr(target, name, bug)
+    clauses = ({failure.clause for failure in run_trial(seed, STRATEGY).failures} for seed in SEEDS)
+    assert any(found - {"exception"} for found in clauses)
