@@ -37,7 +37,12 @@ def test_it_lists_every_task_of_an_earlier_release_and_changes_nothing(tmp_path,
 
 @pytest.mark.parametrize(
     ("name", "cause"),
-    [("state/eject-0.db", "holds no ledger"), ("site.toml", "is damaged"), ("empty", "no label"), ("no", "exist")],
+    [
+        ("state/eject-0.db", "holds no ledger"),
+        ("site.toml", "is damaged"),
+        ("empty", "no label"),
+        ("no", "exist"),
+    ],
 )
 def test_it_names_what_is_wrong_with_another_file(tmp_path, name, cause):
     site = stored_site("0.2.0", tmp_path)

@@ -303,7 +303,11 @@ STORIES: tuple[Story, ...] = (
     retirement,
     refusal,
 )
-_INDUCTS: dict[Story, int] = {change_of_replicas: 7, retirement: 4, write_off: 4}  # three can't go on without one
+_INDUCTS: dict[Story, int] = {
+    change_of_replicas: 7,
+    retirement: 4,
+    write_off: 4,
+}  # three can't go on without one
 
 
 def faults_at(point: Point) -> list[Fault]:

@@ -406,7 +406,9 @@ def test_a_copy_that_has_been_taken_is_not_offered_again_even_after_a_restart():
     story.write_off()
     story.heal()
     story.site.restart(HOME)
-    ledgers = [ledger for at in story.site.inducts for ledger in story.site.nodes[at]._ledgers.replicas.values()]
+    ledgers = [
+        ledger for at in story.site.inducts for ledger in story.site.nodes[at]._ledgers.replicas.values()
+    ]
     assert all(ledger.closed_copies and not ledger.has_copy_to_take for ledger in ledgers)
 
 

@@ -184,7 +184,11 @@ def retire(client: Client, station: str, accept_loss: bool, dry_run: bool) -> Re
         if dry_run or not preview.ok:
             return preview
         click.echo(f"{preview.detail}.", err=True)
-        if sys.stdin.isatty() and sys.stderr.isatty() and not click.confirm(f"Write {station} off?", err=True):
+        if (
+            sys.stdin.isatty()
+            and sys.stderr.isatty()
+            and not click.confirm(f"Write {station} off?", err=True)
+        ):
             return Reply.problem(409, f"{station} was not written off")
     return client.ask_to_retire(station, accept_loss=accept_loss)
 

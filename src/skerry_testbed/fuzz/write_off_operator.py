@@ -55,7 +55,12 @@ def draw_write_off_case(seed: int) -> Case:
     )
     config = replace(case.config, client=replace(case.config.client, retire_after_s=math.inf))
     return dataclasses.replace(
-        case, scenario=scenario, floor=floor, config=config, retires_rashly=False, slow_transfers=rng.random() < 0.3
+        case,
+        scenario=scenario,
+        floor=floor,
+        config=config,
+        retires_rashly=False,
+        slow_transfers=rng.random() < 0.3,
     )
 
 

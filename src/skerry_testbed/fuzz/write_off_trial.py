@@ -22,10 +22,14 @@ _ANSWER_S = 6.0
 
 
 class WriteOffTrial:
-    def __init__(self, seed: int, strategy: Strategy, writer: Callable[[Callable[[], float]], Writer]) -> None:
+    def __init__(
+        self, seed: int, strategy: Strategy, writer: Callable[[Callable[[], float]], Writer]
+    ) -> None:
         self._case = case = draw_write_off_case(seed)
         nemesis = (TransferNemesis if case.slow_transfers else Nemesis)(case.scenario.rng("gremlins"))
-        self.simulation = Simulation(FleetSetup(case.scenario, case.floor), strategy, writer, case.config, nemesis)
+        self.simulation = Simulation(
+            FleetSetup(case.scenario, case.floor), strategy, writer, case.config, nemesis
+        )
         self.counts: Counter[str] = nemesis.counts
         bound = DiskLossLimit(self.simulation, case)
         bound.reserve_all()

@@ -126,7 +126,9 @@ class WriteOffWitness:
                 if task := self._tasks.get(name := TaskId(asked.barcode, asked.attempt, owner)):
                     if task.streamed in ("", "unconfirmed"):
                         task.streamed = _word(one.status)
-                    self._hear(name, to, self._simulation.timeline.now, TaskResponse(StatusCode.OK, one.status))
+                    self._hear(
+                        name, to, self._simulation.timeline.now, TaskResponse(StatusCode.OK, one.status)
+                    )
 
         ask(
             self._simulation,
@@ -166,7 +168,9 @@ class WriteOffWitness:
         self, name: TaskId, task: _Task, pickups: list[str], delivered: list[str]
     ) -> Iterator[str]:
         """Only a deserter may have two tasks for one request, and then each is judged by itself."""
-        uids = {uid for uid in (*task.words, *pickups) if (parts := parse_task(uid)) and parts.name == name.name}
+        uids = {
+            uid for uid in (*task.words, *pickups) if (parts := parse_task(uid)) and parts.name == name.name
+        }
         may_be_twice = name.induct == self._operator.deserter
         if len(uids) > 1 and not may_be_twice:
             yield "saved twice"

@@ -19,7 +19,13 @@ class OperatorRequests(Answering):
         return self._readiness.health()
 
     def retire(
-        self, induct: NodeId, now: float, reply: Reply, accept_loss: bool = False, stamp: str | None = None, preview: bool = False
+        self,
+        induct: NodeId,
+        now: float,
+        reply: Reply,
+        accept_loss: bool = False,
+        stamp: str | None = None,
+        preview: bool = False,
     ) -> None:
         """Of a station that is gone for good: 200 (also on a repeat), 409 alive or needed, 422, 503."""
         self._wake_up(now)
@@ -27,7 +33,14 @@ class OperatorRequests(Answering):
             reply(stale(stamp))
         elif induct in self._config.hosts or induct in self._registry.retired:
             retirement = Retirement(
-                self._context, self._wire, self._registry, self._census, induct, now, accept_loss=accept_loss, preview=preview
+                self._context,
+                self._wire,
+                self._registry,
+                self._census,
+                induct,
+                now,
+                accept_loss=accept_loss,
+                preview=preview,
             )
             self._ask(now, reply, self._polled(retirement.poll), None, ACTS_WITHIN_S)
         else:
