@@ -11,7 +11,7 @@ from skerry.ledger import generation_proposer, volumes
 from skerry.ledger.generation_acceptor import Acceptor
 from skerry.ledger.generation_proposer import Proposer
 from skerry.ledger.tombstones import Tombstone
-from skerry.model.ledger_rows import LedgerHeader
+from skerry.model.ledger_rows import LedgerHeader, OutcomeKind, Row, RowOutcome, Terms
 from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, OTHER_EJECT, FakeSite
 from tests.ledger.test_changed_sites import cut, grow, retire, site_of
@@ -280,6 +280,11 @@ def adopt_as_open(self, sequencer, label):
     sequencer.adopt(label)
 
 
+def add_ignoring_tombstones(self, row, real=take_back._ClosedVolume._add):
+    with patch.object(volumes.Tombstones, "find", return_value=None):
+        return real(self, row)
+
+
 def poll_ignoring_promises(self, now, real=Proposer._poll):
     if self._generation and not self._env.retired:
         self._generation = replace(self._generation, ballot=max(self._generation.ballot, self._highest))
@@ -316,7 +321,7 @@ RULES = {
         plant(take_back, "can_recover", lambda *_: False),
         "is lost",
     ),
-    a_task_comes_back_only_once: (plant(volumes.Tombstones, "find", lambda *_: None), None),
+    a_task_comes_back_only_once: (plant(take_back._ClosedVolume, "_add", add_ignoring_tombstones), "is back"),
     a_parcel_without_a_row_is_not_loaded: (plant(HeldLedger, "_adopt", adopt_as_open), "yet delivered"),
     a_station_that_knows_of_no_write_off_does_not_reopen_the_old_volume: (
         plant(Proposer, "_poll", poll_ignoring_promises),
@@ -377,17 +382,21 @@ def test_a_delivery_that_comes_back_names_the_chute_that_the_parcel_reached():
     assert (status.state, status.task_request.eject) == ("delivered", OTHER_EJECT)
 
 
-def test_a_cancel_that_comes_back_does_not_end_a_trip():
-    """A ledger of two goes on with one. That then loses its disk, and cancels the task with the other."""
-    story = with_tasks(2, 1, owner_is_far=False)
-    site = story.site
-    story.cut()
-    story.write_off()
-    story.pick_up()
-    row = site.nodes[HOME]._ledgers.own.rows[site.status("open").task]
-    volume = take_back._ClosedVolume(site.nodes[HOME]._context, site.nodes[HOME]._ledgers.own, None, 0, None)
-    cancelled = site.nodes[HOME]._ledgers.own.rows[site.status("ended").task]
-    assert not volume._correct(row, replace(cancelled, task=row.task))
+@pytest.mark.parametrize(
+    ("here", "ends_it"),
+    [
+        ({}, True),
+        ({"carrier": ROBOT}, True),  # a loading that the other volume has called off
+        ({"carrier": ROBOT, "call_offs": 1}, False),
+        ({"carrier": ROBOT, "picked": True}, False),
+        ({"permits": ((7, 1),)}, False),
+        ({"end": RowOutcome(OutcomeKind.NO_ROBOT)}, False),
+    ],
+)
+def test_a_cancel_that_comes_back_ends_no_trip_and_replaces_no_outcome(here, ends_it):
+    row = Row("p#1@0/0", Terms(EJECT), 1, b"")
+    cancelled = replace(row, call_offs=1, end=RowOutcome(OutcomeKind.CANCELLED))
+    assert take_back.corrects(cancelled, replace(row, **here)) == ends_it
 
 
 def test_a_ledger_that_lost_nothing_takes_nothing_back():
@@ -503,12 +512,11 @@ def test_a_ledger_is_sealed_again_if_the_only_station_that_had_sealed_it_loses_i
         story.write_off()
         story.heal(3)
         replicas = [site.nodes[station]._ledgers.replicas.get(HOME) for station in story.near]
-        first = next(one for one in replicas if one and one.installed.volume)._env.me
+        assert any(one and one.installed.volume for one in replicas)
         for station, replica in zip(story.near, replicas, strict=True):
             if replica and replica.installed.volume:
                 site.crash(station, "old", 1)
     site.run(60)
-    assert first in story.near
     assert (read(site, heir, "open"), read(site, heir, "ended")) == ("unconfirmed", "cancelled")
 
 

@@ -9,12 +9,13 @@ cut. And a station that joins them with another disk has forgotten its tasks, an
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
 
+from skerry.induct import InductNode
 from skerry.model.node_names import NodeId, name_of
-from skerry.model.requests import PAGE_MAX, OutcomeListing
+from skerry.model.requests import PAGE_MAX, OutcomeListing, Reply
 from skerry.model.task_id import TaskId, parse_task
 from skerry.model.tasks import OUTCOMES, WRITTEN_OFF, StatusCode, TaskResponse, TaskStatus
 from skerry_testbed.fuzz.side_requests import ask
@@ -99,12 +100,10 @@ class WriteOffWitness:
             self._hear(name, to, sent_s, answer)
             answers.extend(filter(None, [answer]))
 
-        ask(
-            self._simulation,
-            to,
-            lambda at, now, reply: at.requests.read(name.induct, name.barcode, now, reply, name.attempt),
-            on_answer,
-        )
+        def request(station: InductNode, now: float, reply: Reply) -> None:
+            station.requests.read(name.induct, name.barcode, now, reply, name.attempt)
+
+        ask(self._simulation, to, request, on_answer)
 
     def _follow_streams(self) -> None:
         self._simulation.timeline.after(_FOLLOW_EVERY_MS, self._follow_streams)
@@ -130,12 +129,10 @@ class WriteOffWitness:
                         name, to, self._simulation.timeline.now, TaskResponse(StatusCode.OK, one.status)
                     )
 
-        ask(
-            self._simulation,
-            to,
-            lambda at, now, reply: at.requests.outcomes(cursor, PAGE_MAX, now, reply, owner),
-            on_listing,
-        )
+        def request(station: InductNode, now: float, reply: Callable[[OutcomeListing], None]) -> None:
+            station.requests.outcomes(cursor, PAGE_MAX, now, reply, owner)
+
+        ask(self._simulation, to, request, on_listing)
 
     def _hear(self, name: TaskId, by: NodeId, sent_s: float, answer: TaskResponse | None) -> None:
         if answer is None:

@@ -92,6 +92,16 @@ class TakeBack:
         return wake
 
 
+def corrects(row: Row, known: Row) -> bool:
+    """A delivery is always true. Another outcome isn't, if the parcel has made a trip that it ignores."""
+    if not known.end.kind <= OutcomeKind.UNCONFIRMED < row.end.kind:
+        return False
+    was_called_off = not known.picked and known.call_offs < row.call_offs
+    has_other_carrier = known.carrier not in (NOBODY, row.carrier) and not was_called_off
+    ignores_a_trip = has_other_carrier or known.may_have_used_a_permit(row.permits)
+    return row.end.kind is OutcomeKind.DELIVERED or not ignores_a_trip
+
+
 class _ClosedVolume:
     """What one sequencer has fetched and heard of one earlier volume."""
 
@@ -193,13 +203,7 @@ class _ClosedVolume:
                 self._written.add(row.task)
 
     def _correct(self, known: Row, row: Row) -> bool:
-        """A delivery is always true. Another outcome isn't, if the parcel has made a trip that it ignores."""
-        if not known.end.kind <= OutcomeKind.UNCONFIRMED < row.end.kind:
-            return False
-        is_delivered = row.end.kind is OutcomeKind.DELIVERED
-        was_called_off = not known.picked and known.call_offs < row.call_offs
-        has_other_carrier = known.carrier not in (NOBODY, row.carrier) and not was_called_off
-        if not is_delivered and (has_other_carrier or known.may_have_used_a_permit(row.permits)):
+        if not corrects(row, known):
             return False
         route = Route(max(row.route, known.route).version + 1, row.eject)
         end, route = row.end._replace(cursor=0), row.route if row.eject == known.eject else route

@@ -99,7 +99,7 @@ async def retire_station(
     return _done(await backend.runner.ask(retire), f"{name} is retired")
 
 
-@router.get("/nodes/{name}/retire", responses=documented(409), dependencies=accepting())
+@router.get("/nodes/{name}/retire", responses=documented(409))
 async def preview_write_off(backend: GivenBackend, name: InductName) -> Done:
     """Says which ledgers a retirement with `accept_loss` would seal. It changes nothing."""
     preview = partial(backend.station.requests.retire, id_of(name), preview=True)
