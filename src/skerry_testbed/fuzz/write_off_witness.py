@@ -70,11 +70,11 @@ class WriteOffWitness:
                 self._read(name, induct, task.last_read)
 
     def judge(self, history: History, *, has_pruned: bool) -> list[tuple[str, str]]:
-        pickups = [event.task for event in history.of(events.Handover)]
-        delivered = [event.task for event in history.of(events.Drop) if event.at is not None]
+        pickups = Counter(_name_of(event.task) for event in history.of(events.Handover))
+        delivered = {_name_of(event.task) for event in history.of(events.Drop) if event.at is not None}
         found = list(self.complaints)
         for name, task in self._tasks.items():
-            faults = [*self._contradictions(name, task, pickups, delivered)]
+            faults = [*self._contradictions(name, task, pickups[name.name], name.name in delivered)]
             if task.shown_at_s is not None and not has_pruned:
                 faults += self._losses(task)
             found += [(clause, f"{name.name}: {clause}: {dict(task.words)}") for clause in faults]
@@ -161,29 +161,25 @@ class WriteOffWitness:
             return self._tasks[name].is_newer
         return self._tasks[name].is_newer and by in (*operator.far, operator.deserter)
 
-    def _contradictions(
-        self, name: TaskId, task: _Task, pickups: list[str], delivered: list[str]
-    ) -> Iterator[str]:
-        """Only a deserter may have two tasks for one request, and then each is judged by itself."""
-        uids = {
-            uid for uid in (*task.words, *pickups) if (parts := parse_task(uid)) and parts.name == name.name
-        }
-        may_be_twice = name.induct == self._operator.deserter
-        if len(uids) > 1 and not may_be_twice:
-            yield "saved twice"
-        if task.was_refused and (task.shown_at_s is not None or uids) and not may_be_twice:
-            yield "both refused and saved"
-        for uid in uids:
-            said = {*task.words.get(uid, ()), *(() if may_be_twice else task.words.get("", ()))}
-            final = said - _OPEN_WORDS
-            if len(final) > 1:
+    def _contradictions(self, name: TaskId, task: _Task, pickups: int, is_delivered: bool) -> Iterator[str]:
+        uids = task.words.keys() - {""}
+        if name.induct == self._operator.deserter and task.is_newer:  # it may have two tasks by that name
+            if any(len(task.words[uid].keys() - _OPEN_WORDS) > 1 for uid in uids):
                 yield "two outcomes"
-            if pickups.count(uid) > 1:
-                yield "picked up twice"
-            if uid in pickups and final & {"cancelled", "eject_down", "no_robot"}:
-                yield "picked up, though it ended on the belt"
-            if final and (uid in delivered) != ("delivered" in final):
-                yield "untrue outcome"
+            return
+        final = {word for words in task.words.values() for word in words} - _OPEN_WORDS
+        if len(uids) > 1:
+            yield "saved twice"
+        if task.was_refused and (task.shown_at_s is not None or pickups):
+            yield "both refused and saved"
+        if len(final) > 1:
+            yield "two outcomes"
+        if pickups > 1:
+            yield "picked up twice"
+        if pickups and final & {"cancelled", "eject_down", "no_robot"}:
+            yield "picked up, though it ended on the belt"
+        if final and is_delivered != ("delivered" in final):
+            yield "untrue outcome"
 
     def _losses(self, task: _Task) -> Iterator[str]:
         """Every station has returned, and no disk was lost but a deserter's."""
@@ -198,6 +194,10 @@ class WriteOffWitness:
         ended = (one.status for one in task.last_read if one.status and one.status.state in OUTCOMES)
         if any(_word(status) != task.streamed for status in ended):
             yield "not streamed"
+
+
+def _name_of(task: str) -> str:
+    return parts.name if (parts := parse_task(task)) else task
 
 
 def _word(status: TaskStatus) -> str:
