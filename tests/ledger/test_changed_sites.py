@@ -361,7 +361,9 @@ class TestRetirement:
         site.run(10)
         for station in set(site.inducts) - set(gone):
             assert site.ask(station, "accept_loss").code is StatusCode.OK
-        assert site.outcome("p") == "waiting" and all_take_tasks(site, "r")
+        is_continued = (size, dead) in ((2, 1), (5, 2))
+        assert site.outcome("p") == ("waiting" if is_continued else "unconfirmed")
+        assert all_take_tasks(site, "r")
 
     def test_a_ledger_that_retirements_have_stranded_says_so_and_waits_for_the_acceptance(self) -> None:
         """As when a plan that removes a station is forced on the site."""

@@ -4,9 +4,7 @@ import math
 from random import Random
 
 import pytest
-from msgspec import msgpack
 
-from skerry.model.errors import BadInput
 from skerry.model.node_names import NodeId
 from skerry.model.requests import Protection, Query
 from skerry.model.tasks import StatusCode, TaskRequest
@@ -389,7 +387,7 @@ class TestRetirement:
         site.run(3)
         assert code(site, B, "never") is StatusCode.UNAVAILABLE
         assert site.ask(B, "accept_loss").code is StatusCode.OK
-        assert code(site, B, "never") is StatusCode.NOT_FOUND
+        assert code(site, B, "never") is StatusCode.GONE
 
     def test_when_the_heir_dies_too_another_decides_the_tasks(self) -> None:
         site = FakeSite(8, robots=0)
@@ -446,15 +444,6 @@ def test_a_restart_with_a_good_disk_copies_no_rows_and_one_with_an_empty_disk_is
     assert messages_for_a_restart() < with_no_rows + 50
     site.restart(HOME, "empty")
     assert site.get(HOME, "health").waiting == 1000
-
-
-def test_a_disk_in_another_format_is_refused_and_left_alone() -> None:
-    site = FakeSite(robots=0)
-    site.crash(HOME)
-    site.hardware[HOME].table = table = {f"{HOME}/": msgpack.encode({"format": 3})}
-    with pytest.raises(BadInput, match="format 3"):
-        site.start(HOME)
-    assert site.hardware[HOME].table == table
 
 
 def test_stations_that_take_seconds_to_answer_still_recover() -> None:

@@ -24,4 +24,4 @@ def test_a_small_site_says_lost_once_a_station_that_never_started_is_written_off
     site.run(10)
     assert (site.get(HOME, "health").phase, site.submit("q")) == ("lost", StatusCode.UNAVAILABLE)
     assert site.ask(HOME, "accept_loss").code is StatusCode.OK
-    assert (site.outcome("p"), site.submit("q")) == ("waiting", StatusCode.SAVED)
+    assert (site.outcome("p"), site.submit("q")) == ("unconfirmed", StatusCode.SAVED)

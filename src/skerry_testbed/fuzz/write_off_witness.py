@@ -16,7 +16,7 @@ from functools import partial
 from skerry.induct import InductNode
 from skerry.model.node_names import NodeId, name_of
 from skerry.model.requests import PAGE_MAX, OutcomeListing, Reply
-from skerry.model.task_id import TaskId, parse_task
+from skerry.model.task_id import TaskId
 from skerry.model.tasks import OUTCOMES, WRITTEN_OFF, StatusCode, TaskResponse, TaskStatus
 from skerry_testbed.fuzz.side_requests import ask
 from skerry_testbed.fuzz.write_off_operator import WriteOffOperator
@@ -70,11 +70,12 @@ class WriteOffWitness:
                 self._read(name, induct, task.last_read)
 
     def judge(self, history: History, *, has_pruned: bool) -> list[tuple[str, str]]:
-        pickups = Counter(_name_of(event.task) for event in history.of(events.Handover))
-        delivered = {_name_of(event.task) for event in history.of(events.Drop) if event.at is not None}
+        """The load uses each barcode once, so that is what the history calls its task."""
+        pickups = Counter(event.task for event in history.of(events.Handover))
+        delivered = {event.task for event in history.of(events.Drop) if event.at is not None}
         found = list(self.complaints)
         for name, task in self._tasks.items():
-            faults = [*self._contradictions(name, task, pickups[name.name], name.name in delivered)]
+            faults = [*self._contradictions(name, task, pickups[name.barcode], name.barcode in delivered)]
             if task.shown_at_s is not None and not has_pruned:
                 faults += self._losses(task)
             found += [(clause, f"{name.name}: {clause}: {dict(task.words)}") for clause in faults]
@@ -194,10 +195,6 @@ class WriteOffWitness:
         ended = (one.status for one in task.last_read if one.status and one.status.state in OUTCOMES)
         if any(_word(status) != task.streamed for status in ended):
             yield "not streamed"
-
-
-def _name_of(task: str) -> str:
-    return parts.name if (parts := parse_task(task)) else task
 
 
 def _word(status: TaskStatus) -> str:
