@@ -40,7 +40,12 @@ class _Task:
     words: defaultdict[str, dict[str, str]] = field(default_factory=lambda: defaultdict(dict))
     """By uid, what has been said of it and who first said that. A 410 has no uid."""
     streamed: str = ""
+    final_before: set[str] | None = None  # the last reading, if it had been shown by then
     last_read: list[TaskResponse] = field(default_factory=list)
+
+    @property
+    def final(self) -> set[str]:
+        return {word for words in self.words.values() for word in words} - _OPEN_WORDS
 
 
 class WriteOffWitness:
@@ -66,8 +71,10 @@ class WriteOffWitness:
     def read_everything(self) -> None:
         """Once the site has settled. Give the answers a few seconds, and then call `judge`."""
         for name, task in self._tasks.items():
-            for induct in self._operator.near if task.shown_at_s is not None else ():
-                self._read(name, induct, task.last_read)
+            if task.shown_at_s is not None:
+                task.final_before = task.final
+                for induct in self._simulation.fleet_setup.inducts:
+                    self._read(name, induct, task.last_read)
 
     def judge(self, history: History, *, has_pruned: bool) -> list[tuple[str, str]]:
         """The load uses each barcode once, so that is what the history calls its task."""
@@ -76,9 +83,12 @@ class WriteOffWitness:
         found = list(self.complaints)
         for name, task in self._tasks.items():
             faults = [*self._contradictions(name, task, pickups[name.barcode], name.barcode in delivered)]
-            if task.shown_at_s is not None and not has_pruned:
+            if not has_pruned:
                 faults += self._losses(task)
-            found += [(clause, f"{name.name}: {clause}: {dict(task.words)}") for clause in faults]
+            last = sorted({f"{answer.code:d} {answer.detail}" for answer in task.last_read})
+            found += [
+                (clause, f"{name.name}: {clause}: {dict(task.words)}, at last {last}") for clause in faults
+            ]
         return found
 
     def _question(self) -> None:
@@ -168,7 +178,7 @@ class WriteOffWitness:
             if any(len(task.words[uid].keys() - _OPEN_WORDS) > 1 for uid in uids):
                 yield "two outcomes"
             return
-        final = {word for words in task.words.values() for word in words} - _OPEN_WORDS
+        final = task.final
         if len(uids) > 1:
             yield "saved twice"
         if task.was_refused and (task.shown_at_s is not None or pickups):
@@ -184,16 +194,15 @@ class WriteOffWitness:
 
     def _losses(self, task: _Task) -> Iterator[str]:
         """Every station has returned, and no disk was lost but a deserter's."""
-        if self._operator.deserter is not None:
+        if self._operator.deserter is not None or task.final_before is None:
             return
-        now = {_word(answer.status) for answer in task.last_read if answer.status}
-        final = {word for words in task.words.values() for word in words} - _OPEN_WORDS
-        if not now:
+        shown = [one.status for one in task.last_read if one.status]
+        if not shown:
             yield "a saved task has not come back"
-        elif final - now - {"induct_retired"}:
+        elif task.final_before - set(map(_word, shown)) - {"induct_retired"}:
             yield "an outcome has not come back"
-        ended = (one.status for one in task.last_read if one.status and one.status.state in OUTCOMES)
-        if any(_word(status) != task.streamed for status in ended):
+        ended = {_word(status) for status in shown if status.state in OUTCOMES}
+        if ended and (not task.streamed or ended - {task.streamed, "unconfirmed"}):
             yield "not streamed"
 
 
