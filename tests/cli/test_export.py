@@ -52,17 +52,17 @@ def test_it_names_what_is_wrong_with_another_file(tmp_path, name, cause):
 
 
 def test_a_write_off_names_the_ledgers_that_it_seals_and_a_dead_stations_disk_tells_the_rest(tmp_path):
-    with running(Bench(tmp_path, inducts=4, ejects=1, robots=1)) as site:
+    with running(Bench(tmp_path, inducts=3, ejects=1, robots=1)) as site:
         site.start(*site.urls, "eject-0")
         site.await_ready()
         assert site.submit("P").status_code == 201
-        site.kill("induct-2", "induct-3")
+        site.kill("induct-1", "induct-2")
         retire = "retire", "--site", site.folder, "--patience", 60
         preview = skerry(*retire, "induct-2", "--dry-run")
-        seals = "seals the ledgers of induct-0, induct-1, induct-2, induct-3"
+        seals = "seals the ledgers of induct-0, induct-1, induct-2"
         assert preview.returncode == 0 and seals in preview.stdout, preview
         assert not site.insist("GET", "/v1/station").json()["retired"]
-        for station in ("induct-2", "induct-3"):
+        for station in ("induct-1", "induct-2"):
             done = skerry(*retire, station, "--accept-loss")
             assert done.returncode == 0 and seals in done.stderr, done
         assert site.await_state("P", "undeliverable")["reason"] == "unconfirmed"

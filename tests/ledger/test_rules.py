@@ -8,13 +8,15 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec import msgpack
 
-from skerry.ledger.placement import Placement, shortfall
+from skerry.ledger import state_transfer
+from skerry.ledger.placement import REPLICAS, Placement, shortfall
 from skerry.ledger.quorum import commit_size, disks_borne, read_size, recovery_size
 from skerry.ledger.state_transfer import Snapshot, Transfer
 from skerry.ledger.storage import Metadata
 from skerry.model.ledger_rows import LedgerHeader, Row, Terms
 from skerry.model.node_names import Kind
-from skerry.net.wire.replication import Ballot
+from skerry.net.authenticated_channel import BODY_BYTES
+from skerry.net.wire.replication import BALLOTS_A_VOLUME, Ballot, DiskVersion, Purpose, Replicate
 from skerry_testbed.checker.evidence.quorums import DISKS_BORNE, TO_COMMIT, TO_RECOVER
 
 
@@ -86,3 +88,12 @@ def test_a_transfer_is_exact_whatever_is_lost_repeated_or_reordered(seed: int) -
 def test_the_header_keeps_its_key_on_the_disk() -> None:
     stored = msgpack.encode({"format": 2, "head": LedgerHeader(epoch=7)})
     assert msgpack.decode(stored, type=Metadata).header.epoch == 7
+
+
+def test_the_largest_batch_of_rows_fits_one_message_in_a_later_volume() -> None:
+    number, members = 300 << 32, range(Kind.INDUCT, Kind.INDUCT + 2 * REPLICAS)
+    ballot, version = Ballot(300 * BALLOTS_A_VOLUME, 2**63), DiskVersion(300 * BALLOTS_A_VOLUME, 2**31)
+    header = LedgerHeader(300, number, 300, 300, 300, 2**63, 300, 300, 200, 200)
+    seen = dict.fromkeys(members, version)
+    message = Replicate(members[0], ballot, Purpose.COMMITTED, version, header, (), 0, (), seen, number)
+    assert len(msgpack.encode(message)) + state_transfer._ROW_BYTES_A_MESSAGE <= BODY_BYTES

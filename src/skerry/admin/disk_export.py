@@ -42,9 +42,9 @@ class ExportedTask(Struct, frozen=True):
 def exported_tasks(path: Path) -> list[ExportedTask]:
     """A task is listed once for each volume that has it."""
     stored, tasks = _entries_of(path), dict[tuple[int, str], ExportedTask]()
-    if not owners_in(stored):
+    if not (owners := sorted(owner for owner in owners_in(stored) if f"{owner}/" in stored)):
         raise BadInput(f"{path} holds no ledger: expected the NAME.db of an induct station")
-    for owner in sorted(owners_in(stored)):
+    for owner in owners:
         copies = [
             (one.status.installed, one.status.committed_upto, one.state)
             for one in closed_copies_in(stored, owner)

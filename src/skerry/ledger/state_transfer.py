@@ -22,7 +22,7 @@ from skerry.net.wire.replication import Ballot, FetchRows, Position, RowPage
 
 _START: Position = (-1, 0)
 _END: Position = (2**63, 0)
-_ROW_BYTES_A_MESSAGE = 860
+_ROW_BYTES_A_MESSAGE = 820
 _PAGES_AT_ONCE = 16
 _SMALL_RANGE = 32
 _RETRY_S = 0.05
