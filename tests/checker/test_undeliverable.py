@@ -150,6 +150,15 @@ class TestEvidenceLost:
         assert on_belt(*own, Retire(INDUCT + 3, t=300)) == UNCONFIRMED
         assert not on_belt(*own, Retire(INDUCT + 1, t=300))
 
+    def test_only_a_write_off_that_leaves_no_majority_ends_the_tasks_of_a_living_station(self) -> None:
+        def written_off(*mirrors: NodeId, t: float = 300, accept_loss: bool = True) -> Broken:
+            asked = (Retire(mirror, accept_loss=accept_loss, t=t) for mirror in mirrors)
+            return on_belt(FOUR_REPLICAS, *asked, given_up("unconfirmed"))
+
+        assert not written_off(*MIRRORS[:2])
+        assert written_off(MIRRORS[0]) and written_off(MIRRORS[0], STRANGER)
+        assert written_off(*MIRRORS[:2], accept_loss=False) and written_off(*MIRRORS[:2], t=950)
+
 
 class TestCrashInTheActOfTaking:
     """The eject station, on cell 9, crashes at 30 s and is back at 35 s with its disk."""

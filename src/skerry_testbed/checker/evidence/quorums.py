@@ -95,6 +95,15 @@ class Quorums:
         changes = [*(t for t, _ in self._generations), *self._granted_s.values()]
         return _when(short, {node: parted(node) for node in self.nodes}, changes)
 
+    def was_sealed(self, since: float, until: float) -> bool:
+        """A write-off in that time left neither a majority of its replicas, nor one of two."""
+        times = (t for t in self._written_off_s.values() if since <= t - _RETIRING_S <= until)
+        return any(
+            len(set(group) - self._retired(t)) < (1 if len(group) == 2 else len(group) // 2 + 1)
+            for t in times
+            for group in self._groups_at(t - _RETIRING_S)
+        )
+
     def _unable_to_commit(self, viewer: NodeId) -> list[Span]:
         return self._too_few(TO_COMMIT, lambda node: self._out(node, viewer))
 

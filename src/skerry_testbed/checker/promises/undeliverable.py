@@ -145,7 +145,7 @@ class UndeliverableCauses:
         return held_s >= needed_s or (self._battery_ran_low() and self._was_kept_waiting(start, delays))
 
     def evidence_lost(self) -> bool:
-        if self._eject_gone(self._by) or self._beyond_the_bound():
+        if self._eject_gone(self._by) or self._beyond_the_bound() or self._was_sealed():
             return True
         if not (handover := self.handover):
             return False
@@ -244,7 +244,10 @@ class UndeliverableCauses:
 
     def _lacks_a_station(self, by: float) -> bool:
         ends = {self._submit.induct, self._submit.eject}
-        return not ends.isdisjoint(self._retired(by)) or self._eject_gone(by)
+        return not ends.isdisjoint(self._retired(by)) or self._eject_gone(by) or self._was_sealed()
+
+    def _was_sealed(self) -> bool:
+        return self._quorums.was_sealed(self._submit.t, self._by)
 
     def _eject_gone(self, by: float) -> bool:
         """Away for all of a working ledger's patience, when the outcome may have been decided."""
