@@ -11,7 +11,7 @@ from skerry_testbed.cluster.membership import ClusterMembership
 from skerry_testbed.history import events
 from skerry_testbed.machine.addresses import Machines
 from skerry_testbed.machine.peer_transport import PeerTransport
-from skerry_testbed.world.physical_events import FaultChange, LoadingBegan, Trip
+from skerry_testbed.world.physical_events import FaultChange, GateOpened, Loaded, Trip
 from tests.process.tiny_floor import eventually, loopback_hosts, run_context_in
 
 
@@ -87,7 +87,8 @@ def test_an_entry_goes_at_once_only_to_the_machines_that_cannot_wait_for_the_hea
     assert told(Trip(1.0, 0, open_floor)) == []
     assert told(Trip(1.0, 0, floor.cell_of(induct))) == [4]
     assert told(events.Ack("a", t=1.0)) == [1, 2]
-    assert told(LoadingBegan(1.0, Label("a", induct, eject), 0, "token")) == [1, 2, 5]
+    assert told(Loaded(1.0, Label("a", induct, eject), 0, "token")) == [1, 2, 4]
+    assert told(GateOpened(1.0, "a", 0, induct, "token")) == [1, 2, 5]
     assert told(FaultChange(1.0, 0, "mute", (0,))) == [1, 2, 3, 4, 5]
 
 

@@ -37,7 +37,7 @@ def test_the_last_station_left_gives_up_on_a_dead_eject_for_the_ledger_it_inheri
     assert len({submit.induct for submit in history.of(events.Submit)}) == 2
 
 
-def test_a_robot_that_gets_rid_of_its_parcel_does_not_wake_a_long_frozen_fleet():
+def test_a_robot_whose_chute_comes_back_does_not_wake_a_long_frozen_fleet():
     toml = """
     duration_s = 10
     radio.fade_share = 0
@@ -45,7 +45,7 @@ def test_a_robot_that_gets_rid_of_its_parcel_does_not_wake_a_long_frozen_fleet()
     fault = [{at_s = 2, target = "eject", for_s = 22}, {at_s = 9, kind = "freeze", for_s = 30}]
     """
     history = run(["E.S"], toml, [(0, 0)])
-    assert 9 + 12 < history.of(events.Drop)[0].t < 39
+    assert 39 + 3 < history.of(events.Drop)[0].t < 39 + 4, "a halted vehicle lifts nothing"
 
 
 def test_views_in_a_long_frozen_fleet_change_no_sooner_than_a_parcel_leaves_the_belt():
@@ -185,7 +185,7 @@ def test_a_station_that_recovers_in_a_long_freeze_lists_its_parcels_anew_only_at
     history = run(["E.E.E...S"], toml, [(1, 0), (3, 0), (5, 0)])
     assert 7 + 12 < history.of(events.Retire)[0].t < 61
     assert history.counters["auction_opening_put_off"] == 2
-    assert 61 < history.of(events.Handover)[0].t < 63
+    assert 61 < history.of(events.Handover)[0].began < 63
 
 
 def test_a_new_incarnation_does_not_reuse_the_keys_of_an_epoch_that_the_last_one_began_by_itself():

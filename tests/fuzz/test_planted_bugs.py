@@ -22,11 +22,11 @@ from skerry.model.ports import Label, Transfer
 from skerry.model.tasks import StatusCode, TaskResponse
 from skerry.net.radio.logical_clock import FIRST_TIME_S
 from skerry.robot import RobotNode
-from skerry.runtime.drivers.transfer_stand import TransferStand
+from skerry.transfer import InterlockedBelt
+from skerry.transfer.station_end import StationEnd
 from skerry_testbed.fuzz import run_trial
 from skerry_testbed.fuzz.transfer_nemesis import FIRST_SEED
 from skerry_testbed.sim.http import START_UNIX_S
-from skerry_testbed.sim.ports import SimHardware
 
 MOST_SEEDS = 300
 
@@ -52,7 +52,7 @@ def a_second_token_after_a_restart(patch):
         me, rows = self._context.me, self._ledger.rows.values()
         labels = [Label(row.task, me, row.eject) for row in rows if row.open]
         with patch.context() as inner:
-            inner.setattr(SimHardware, "scan", lambda belt: labels)
+            inner.setattr(InterlockedBelt, "scan", lambda belt: labels)
             return open_handover(self, *args)
 
     patch.setattr(HandoverControl, "open", credulous)
@@ -108,7 +108,7 @@ def turning_away_a_robot_that_could_wait(patch):
 
 
 def taking_go_for_the_result(patch, kind):
-    result = TransferStand.result
+    result = StationEnd.result
 
     def hasty(self, task):
         known = result(self, task)  # which sends the `Go`
@@ -117,7 +117,7 @@ def taking_go_for_the_result(patch, kind):
         self.forget(task)
         return Transfer.MOVED
 
-    patch.setattr(TransferStand, "result", hasty)
+    patch.setattr(StationEnd, "result", hasty)
 
 
 def a_receipt_as_soon_as_the_drop_is_ordered(patch):

@@ -78,7 +78,6 @@ class FakeSite:
         self.config = InductConfig(hosts=self._hosts(hosts), **config)
         self.plan = GrowingPlan()
         self.robot_config = robot_config
-        self.belts_hold_loadings = False  # as the nodes that start from now on believe
         self.fate = fate  # returns a message's delay (inf loses it), or raises PowerCut
         self.now = self.wall_error_s = 0.0
         self.counts: Counter[str] = Counter()
@@ -171,7 +170,7 @@ class FakeSite:
             robots=self.vehicles.keys(),
             plan_port=self.plan,
         )
-        context.belts_hold_loadings = self.belts_hold_loadings
+        hardware.restart()
         self._origins[node] = rng.randrange(1000) - self.now
         if kind_of(node) is Kind.INDUCT:
             auctioneer = self.auctioneers[node] = FakeAuctioneer()
@@ -187,6 +186,17 @@ class FakeSite:
             )
             self.vehicles[node].report()
         self.call(node)
+
+    def as_the_next_lift_starts(self, act: Callable[[], object]) -> None:
+        """By then its carrier is committed, and its pickup is not."""
+
+        def fate(point: Point) -> float:
+            if point.what == "before belt":
+                self.fate = on_time
+                act()
+            return 0.0
+
+        self.fate = fate
 
     def back_up(self, *nodes: NodeId) -> None:
         """An old disk is the disk as it is now."""

@@ -25,31 +25,26 @@ def upgraded_after_a_pickup_that_no_row_shows() -> FakeSite:
     site = FakeSite(6, late=[0])
     assert site.submit("p") is StatusCode.SAVED
     site.run(2)
-    for mirror in site.inducts[1:]:
-        site.crash(mirror)
+    before_the_loading = {mirror: site.hardware[mirror].table for mirror in site.inducts[1:]}
     site.start(0)
     site.run(10, until=lambda: site.handovers)
     assert site.handovers
     site.crash(HOME, "empty")
     for mirror in site.inducts[1:]:
-        table = site.hardware[mirror].table
+        site.crash(mirror)
+        table = site.hardware[mirror].table = before_the_loading[mirror]
         for key, value in table.items():
             with suppress(ValidationError):
                 assert not msgpack.decode(value, type=Row).picked
                 table[key] = msgpack.encode(msgpack.decode(value)[:EARLIER_FIELDS])
         site.hardware[mirror].commit(migrate_rows(table, mirror))
-        start_with_a_belt_that_holds_loadings(site, mirror)
+        site.start(mirror)
     return site
-
-
-def start_with_a_belt_that_holds_loadings(site: FakeSite, station: int) -> None:
-    site.start(station)
-    site.nodes[station]._context.belts_hold_loadings = True
 
 
 def test_its_parcel_is_not_taken_to_be_on_the_belt() -> None:
     site = upgraded_after_a_pickup_that_no_row_shows()
-    start_with_a_belt_that_holds_loadings(site, HOME)
+    site.start(HOME)
     site.run(3)
     assert site.outcome("p") == "picked_up"
     assert site.ask(HOME, "cancel", "p").code is StatusCode.CONFLICT

@@ -67,8 +67,8 @@ def test_a_held_robot_learns_the_outcome_from_a_mirror_if_the_parcels_station_ha
 
 
 def split_until_the_carrier_leaves_to_ask(site: FakeSite) -> None:
+    site.as_the_next_lift_starts(lambda: site.cut.update(site.inducts))
     assert site.submit("p") is StatusCode.SAVED
-    site.cut.update(site.inducts)
     site.run(400)
     site.run(HOUR_S / 2, until=lambda: site.vehicles[0].goal is not None)
     assert site.vehicles[0].goal == site.floor.cell_of(HOME)
@@ -103,8 +103,8 @@ def test_so_does_a_sequencer_that_has_restarted_and_knows_of_no_split() -> None:
 def test_a_robot_that_is_far_away_to_ask_when_a_split_heals_keeps_its_parcel() -> None:
     """The way there and back takes over twice `give_up_s`."""
     site = FakeSite(trip_m=600)
+    site.as_the_next_lift_starts(lambda: site.cut.update(site.inducts))
     assert site.submit("p") is StatusCode.SAVED
-    site.cut.update(site.inducts)
     site.run(400)
     site.run(HOUR_S / 2, until=lambda: site.vehicles[0].goal is not None)
     assert site.vehicles[0].goal == site.floor.cell_of(HOME)
@@ -366,7 +366,6 @@ def test_a_parcel_that_a_scan_misses_at_a_restart_is_not_taken_for_picked_up(ind
     belt = site.hardware[HOME]
     assert site.submit("p") is StatusCode.SAVED
     belt.scan = list
-    site.belts_hold_loadings = True
     site.crash(HOME)
     site.start(HOME)
     site.run(30)
@@ -383,7 +382,6 @@ def test_a_lone_station_on_an_old_disk_learns_of_a_pickup_from_its_belts_record(
     site.back_up(HOME)
     site.start(0)
     site.run(5)
-    site.belts_hold_loadings = True
     site.restart(HOME, "old")
     assert site.outcome("p") == "picked_up"
     site.run(60)

@@ -88,6 +88,7 @@ def trust_the_ledger_and_not_the_belt(patch: pytest.MonkeyPatch) -> None:
 
     patch.setattr(BeltQueue, "_admit", admit)
     patch.setattr(BeltQueue, "scan_again", lambda self, now: None)
+    patch.setattr(BeltQueue, "_disown", lambda self, row, now: None)  # a row's carrier is the second lock
 
 
 def leave_the_void_to_the_eject_stations_disk(patch: pytest.MonkeyPatch) -> None:

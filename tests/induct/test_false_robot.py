@@ -107,11 +107,11 @@ def test_nor_does_it_when_the_first_question_to_the_belts_station_is_lost() -> N
     assert site.outcome("p") == "waiting"
 
 
-def test_a_permit_that_is_given_while_the_belts_station_is_down_is_no_pickup() -> None:
+def test_a_visit_while_the_belts_station_is_down_is_no_pickup() -> None:
     site = with_a_parcel_on_the_belt()
     site.crash(HOME)
     site.arrive()
-    assert site.counts["chute_refused"]
+    assert site.counts["uncleared_parcel"]
     site.say(FIRST, said.Dropped(site.label), 5)
     site.start(HOME)
     site.run(10)
@@ -119,10 +119,8 @@ def test_a_permit_that_is_given_while_the_belts_station_is_down_is_no_pickup() -
 
 
 def test_a_chute_without_a_sensor_takes_no_parcel_that_is_on_the_belt_of_a_station_that_is_down() -> None:
-    """Bug 83. As on every real site, a row names its carrier before the loading."""
+    """Bug 83. A row names its carrier before the loading."""
     site = with_a_parcel_on_the_belt()
-    for station in site.inducts:
-        site.nodes[station]._context.belts_hold_loadings = True
     site.crash(HOME)
     site.take_the_vehicles_word()
     site.arrive()
@@ -131,7 +129,7 @@ def test_a_chute_without_a_sensor_takes_no_parcel_that_is_on_the_belt_of_a_stati
 
 def test_it_settles_no_loading_of_another_robot() -> None:
     site = with_a_parcel_on_the_belt()
-    site.hardware[HOME].result = lambda task: Transfer.IN_DOUBT
+    site.hardware[HOME].hides_results = True
     site.start(HONEST)
     site.run(1)
     site.arrive()

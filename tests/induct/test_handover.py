@@ -15,23 +15,27 @@ def starts(site: FakeSite) -> list[float]:
     return [at for at, *_ in site.handovers]
 
 
-def test_loading_starts_with_the_acknowledgement_and_the_next_as_the_dock_comes_free() -> None:
+def test_loading_starts_one_commit_after_the_acknowledgement_and_the_next_as_the_dock_comes_free() -> None:
     site = FakeSite(robots=3)
     submitted = site.now
     for task in "abc":
         site.submit(task)
     site.run(10)
-    assert [at - submitted for at in starts(site)] == pytest.approx([0.002, 3.002, 6.002], abs=1e-4)
+    assert [at - submitted for at in starts(site)] == pytest.approx([0.004, 3.004, 6.004], abs=1e-4)
 
 
-def test_a_handover_waits_for_no_mirror_and_no_disk() -> None:
+def test_a_handover_waits_until_its_carrier_is_committed() -> None:
     site = FakeSite(late=[0])
     site.submit("p")
     site.cut |= {FIRST, SECOND}
     site.hardware[HOME].failing = "unwritten"
     site.start(0)
-    site.run(0.005)
-    assert site.handovers
+    site.run(2)
+    assert not site.handovers
+    site.cut.clear()
+    site.hardware[HOME].failing = ""
+    site.run(10)
+    assert len(site.handovers) == 1
 
 
 def test_a_robot_that_has_vanished_holds_up_the_others_only_briefly() -> None:
@@ -93,11 +97,7 @@ def test_a_crash_in_the_act_of_handing_over_leads_to_no_second_handover() -> Non
     site.fate = cut_after_the_handover
     site.submit("p")
     site.run(30)
-    assert (len(site.handovers), site.outcome("p"), site.counts["handover_inferred_from_scan"]) == (
-        1,
-        "delivered",
-        1,
-    )
+    assert (len(site.handovers), site.outcome("p")) == (1, "delivered")
 
 
 def offered(site: FakeSite) -> list[str]:

@@ -115,17 +115,17 @@ def test_a_write_still_on_its_way_from_a_lost_disk_is_fenced_off() -> None:
     assert [site.outcome("p", at) for at in site.inducts] == ["waiting"] * 3
 
 
-def test_a_cut_off_station_hands_out_what_it_has_and_its_belt_settles_the_rest() -> None:
+def test_a_station_that_is_cut_off_in_a_loading_and_loses_its_disk_loads_that_parcel_once() -> None:
     site = FakeSite(late=[0])
     site.submit("p")
     site.submit("q")
-    site.cut.add(HOME)
+    site.as_the_next_lift_starts(lambda: site.cut.add(HOME))
     site.start(0)
     site.run(1)
     site.crash(0)
     site.cut.clear()
     site.restart(HOME, "empty")
-    assert (site.outcome("p"), site.status("p").robot, site.outcome("q")) == ("picked_up", None, "waiting")
+    assert (site.outcome("p"), site.status("p").robot, site.outcome("q")) == ("picked_up", 0, "waiting")
     site.start(0)
     site.run(60)
     assert site.delivered == ["p", "q"]

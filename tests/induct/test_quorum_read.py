@@ -223,7 +223,7 @@ def test_a_pickup_is_told_only_once_it_is_committed(verb: str, arguments: tuple)
     site = FakeSite(inducts=6, late=[0])
     site.submit("p")
     site.run(2)
-    part(site, *site.inducts[:3])
+    site.as_the_next_lift_starts(lambda: part(site, *site.inducts[:3]))
     site.start(0)
     site.run(3)
     assert site.handovers
@@ -529,7 +529,7 @@ def test_nor_from_a_mirror_that_wrote_the_receipt_behind_a_cut() -> None:
 def test_a_delivery_that_mirrors_have_told_gets_no_time_of_pickup_from_its_station(restarts: bool) -> None:
     site = FakeSite(inducts=6, late=[0])
     site.submit("p")
-    part(site, HOME)
+    site.as_the_next_lift_starts(lambda: part(site, HOME))
     site.start(0)
     site.run(60)
     told = site.status("p", LAST)

@@ -4,8 +4,8 @@ from pathlib import Path
 import pytest
 
 from skerry_testbed.machine.child_process import Orphaned
-from skerry_testbed.process import world_rpc
 from skerry_testbed.process.emulated_drivers import WorldClient
+from skerry_testbed.world.hardware import Scan
 from tests.process.tiny_floor import run_context_in
 
 
@@ -19,7 +19,7 @@ def test_a_world_server_that_leaves_with_a_call_unread_only_orphans_the_node(tmp
     for use in (
         world_client.listen,
         world_client.wait,
-        lambda: world_client.tell(world_rpc.Scan()),
+        lambda: world_client.tell(Scan()),
         lambda: WorldClient(run_context, 0, listens=True),
     ):
         with pytest.raises(Orphaned):

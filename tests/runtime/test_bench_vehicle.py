@@ -5,7 +5,8 @@ from functools import partial
 import pytest
 
 from skerry.model.tasks import StatusCode
-from skerry.runtime.drivers.vehicle_on_chassis import ChassisVehicle, read_deck
+from skerry.transfer import ChassisVehicle
+from skerry.transfer.deck import read_deck
 from tests.induct.fake_site import EJECT
 from tests.induct.fakes import HOME
 from tests.runtime import transfer_site

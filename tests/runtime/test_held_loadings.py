@@ -13,9 +13,8 @@ from skerry.ledger.quorum import LOST_DISKS_BORNE
 from skerry.model.ledger_rows import Row, Terms
 from skerry.model.node_names import NOBODY
 from skerry.model.tasks import StatusCode
-from skerry.runtime.drivers.interlock import HOLD_S, Ask, Go
-from skerry.runtime.drivers.transfer_stand import StandBelt
-from skerry.runtime.drivers.vehicle_on_chassis import ChassisVehicle
+from skerry.transfer import ChassisVehicle
+from skerry.transfer.interlock import HOLD_S, Ask, Go
 from tests.induct.fake_site import EJECT, FIRST
 from tests.induct.fakes import HOME, FakeAuctioneer
 from tests.known_issues import expect, known_issue
@@ -23,6 +22,7 @@ from tests.ledger.test_saved_retirements import losing_service_states
 from tests.runtime import transfer_site
 from tests.runtime.test_vehicle_on_chassis import INDUCT, LABEL, LOAD, ROBOT, Rig
 from tests.runtime.transfer_site import MOMENTS, ONLY_IN_A_LOADING, Memory, Site
+from tests.transfer.scripted_vehicles import Vehicles
 
 
 def cut_as_a_robot_agrees(monkeypatch, **more):
@@ -187,7 +187,7 @@ def test_robots_that_agree_and_never_confirm_do_not_starve_a_belt(monkeypatch, s
     monkeypatch.setattr(FakeAuctioneer, "award", lambda self, ready, now: award(self, sorted(ready), now))
     site = Site(monkeypatch, robots=silent + 1)
     for robot in range(silent):
-        site.vehicles[robot].driver.confirms = lambda hold: False
+        site.vehicles[robot].driver.end._confirms = lambda hold: False
     site.submit("P")
     assert site.follow("P", for_s=60) == ["delivered"]
 
@@ -321,11 +321,11 @@ def test_a_vehicle_keeps_an_unused_hold_however_many_parcels_it_carries_meanwhil
     rig.run(4)
     for number in range(200):
         other = rig.ask(Ask(b"%d" % number, INDUCT, ROBOT, "Q", loading=True)).hold
-        rig.vehicle.on_signal(Go(b"go", other, LABEL))
+        rig.tell(Go(b"go", other, LABEL))
         rig.run(2)
-        rig.vehicle._deck = replace(rig.vehicle._deck, label=None)
-    assert len(rig.vehicle.used_holds) == 64
-    answer = rig.vehicle.on_signal(Go(b"late", hold, LABEL, "P"))
+        rig.vehicle._file.deck = replace(rig.vehicle._file.deck, label=None)
+    assert len(rig.vehicle._file.deck.used_holds) == 64
+    answer = rig.tell(Go(b"late", hold, LABEL, "P"))
     assert answer and answer.will_come
 
 
@@ -484,13 +484,12 @@ def test_a_lone_station_on_files_from_before_a_call_off_orders_no_second_pickup(
 
 def test_a_captured_robot_cannot_take_a_loading_from_the_robot_that_has_made_it():
     """Bug 425. It knows its hold for a parcel whose loading was called off."""
-    stand = Mock(roll_call=dict, hold=lambda task, robot, loading: b"%d" % robot)
-    stand.loading_hold = lambda task, robot: b"%d" % robot
-    belt = StandBelt(stand, memory := Memory())
+    link = Vehicles()
+    belt = link.belt(memory := Memory())
     belt.admit(LABEL)
-    assert belt.hand_over(LABEL.task, 1, "")
-    stand.roll_call = lambda: {0: (b"0",), 1: (b"1",), 2: (b"2",)}
-    assert StandBelt(stand, memory).in_doubt() == {LABEL: 1}
+    assert link.hand_over(belt, LABEL.task, 1)
+    link.used = {robot: (belt._end.loading_hold(LABEL.task, robot),) for robot in range(3)}
+    assert link.belt(memory).in_doubt() == {LABEL: 1}
 
 
 @pytest.mark.parametrize("news", ["comes first", "comes late"])
@@ -579,8 +578,8 @@ def test_a_parcel_is_not_given_up_while_its_robot_waits_at_a_chute_with_another(
     site.once(HOME, "before Go", lambda site: site.silence(HOLD_S + 1))
     site.submit("P")
     site.run(HOLD_S + 0.9)
-    stand = site.hardware[HOME].driver._stand
-    stand._ordered[next(iter(stand._ordered))].due = site.now + 3  # so that Q is first
+    stand = site.hardware[HOME].driver._end
+    stand.orders[next(iter(stand.orders))].due = stand.now + 3  # so that Q is first
     site.submit("Q")
     site.crash(EJECT, for_s=70)
     site.run(10)
@@ -628,7 +627,7 @@ def test_a_pickup_that_only_a_vehicles_held_has_shown_is_not_forgotten_again(mon
     until = site.now + 90
     while site.now < until:
         site.run(0.1)
-        told = site.running(1) and site.vehicles[1].driver._deck.lift
+        told = site.running(1) and site.vehicles[1].driver._file.deck.lift
         assert not told, "a second robot has begun to pick it"
         if 0 in site.hardware[HOME].driver.in_doubt().values():
             assert site.read("P") != "waiting", "the station knows that the parcel has left"
@@ -657,7 +656,7 @@ def test_a_vehicle_syncs_once_however_often_it_is_asked_to_confirm_a_hold():
     for nonce in (b"first", b"after a call-off"):
         hold = rig.ask(replace(LOAD, nonce=nonce, hold=b"its name")).hold
         before = memory.commit.call_count
-        assert all(rig.vehicle.confirms(hold) for _ in range(40))
+        assert all(rig.vehicle.end._confirms(hold) for _ in range(40))
         assert memory.commit.call_count == before + 1
         rig.run(HOLD_S + 1)
 
@@ -669,7 +668,8 @@ def test_a_vehicle_whose_disk_is_slow_confirms_with_no_further_sync(sync_s):
     memory.commit.side_effect = lambda changes: setattr(rig, "now", rig.now + sync_s)
     hold = rig.ask(replace(LOAD, hold=b"its name")).hold
     asked_at = rig.now
-    assert (rig.vehicle.confirms(hold), rig.now) == (True, asked_at)
+    rig.vehicle.step(rig.now)
+    assert (rig.vehicle.end._confirms(hold), rig.now) == (True, asked_at)
 
 
 def test_a_station_on_a_new_disk_loads_no_robot_whose_drain_its_mirrors_have_missed(monkeypatch):

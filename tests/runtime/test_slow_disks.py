@@ -13,7 +13,7 @@ from skerry.model.node_names import NOBODY, id_of
 from skerry.model.tasks import StatusCode, TaskRequest
 from skerry.runtime.async_station import AsyncStation
 from skerry.runtime.drivers import sqlite_disk
-from skerry.runtime.drivers.vehicle_on_chassis import read_deck
+from skerry.transfer.deck import read_deck
 from tests.induct.fake_site import EJECT, FIRST, SECOND, FakeSite
 from tests.induct.fakes import HOME
 from tests.known_issues import expect, known_issue

@@ -8,10 +8,10 @@ from msgspec.structs import replace
 
 from skerry.eject import node as eject_node
 from skerry.model.tasks import StatusCode, TaskRequest
-from skerry.runtime.drivers.chassis_interface import unknown_lift
-from skerry.runtime.drivers.interlock import HOLD_S, Ended, Go, unseal
-from skerry.runtime.drivers.transfer_stand import TransferStand
-from skerry.runtime.drivers.vehicle_on_chassis import Deck
+from skerry.runtime.drivers.vda5050 import unknown_lift
+from skerry.transfer.deck import Deck
+from skerry.transfer.interlock import HOLD_S, Ended, Go, unseal
+from skerry.transfer.station_end import StationEnd
 from tests.induct.fake_site import EJECT, OTHER_EJECT, SECOND, on_time
 from tests.induct.fakes import HOME
 from tests.runtime.transfer_site import Site, Socket
@@ -52,23 +52,22 @@ def test_a_go_that_outlasts_its_eject_station_gives_a_true_outcome(monkeypatch, 
 
 def test_a_recorded_answer_does_not_keep_a_hold_from_being_renewed(monkeypatch):
     """Bug 118."""
-    site, receive, recorded = Site(monkeypatch, robots=1), Socket.recv, []
+    site, receive, recorded = Site(monkeypatch, robots=1), Socket.receive, []
 
-    def replay_after_each_answer(sock, size):
-        answer = receive(sock, size)
+    def replay_after_each_answer(sock, answer):
+        receive(sock, answer)
         said = unseal(answer, site.context(sock.station))[1]
         if isinstance(said, Ended) and sock.station == HOME and not recorded:
             recorded.append(answer)
         if recorded and answer is not recorded[0]:
-            sock.inbox.append(recorded[0])
-        return answer
+            receive(sock, recorded[0])
 
     def drive_off(site):
         site.bidders[site.robot].goal = OTHER_EJECT
         site.vehicles[site.robot].speed_m_s = 1.0
         site.silence(15)
 
-    monkeypatch.setattr(Socket, "recv", replay_after_each_answer)
+    monkeypatch.setattr(Socket, "receive", replay_after_each_answer)
     site.once(HOME, "before Go", drive_off)
     site.submit("P")
     assert site.follow("P", for_s=90) == ["delivered"]
@@ -123,9 +122,9 @@ def test_a_lift_that_was_given_up_is_done_once_the_vehicle_has_been_mended(monke
 def test_a_robot_that_fills_a_belt_with_doubts_blocks_it_only_until_it_is_revoked(monkeypatch):
     """Bug 117."""
     site = Site(monkeypatch, late=[1], queue=2, give_up_s=270.0)
-    driver = site.vehicles[0].driver
-    on_signal = driver.on_signal
-    driver.on_signal = lambda signal: None if isinstance(signal, Go) else on_signal(signal)
+    end = site.vehicles[0].driver.end
+    answer = end.answer
+    end.answer = lambda station, signal: None if isinstance(signal, Go) else answer(station, signal)
     site.submit("P")
     site.submit("Q")
     site.run(15)
@@ -314,9 +313,9 @@ def test_a_captured_robot_cannot_tell_a_lone_station_that_it_has_parcels_that_it
     site.submit("Q")
     site.start(0)
     site.vehicles[0].memory.failing = "unwritten"  # so it agrees to no loading
-    its_own = TransferStand(site.context(0), {0: ("", 0)}, Mock)
+    its_own = StationEnd(site.context(0), Mock(), Mock(), Mock())
     holds = tuple((its_own.loading_hold(label.task, 0), True) for label in site.hardware[HOME].scan())
-    site.vehicles[0].driver._deck = Deck(holds=holds)
+    site.vehicles[0].driver._file.deck = Deck(holds=holds)
     site.restart(HOME)
     site.start(1)
     assert site.follow("P", "Q", for_s=60) == ["delivered"] * 2
@@ -370,14 +369,14 @@ def test_a_parcel_that_is_newer_than_all_that_was_pruned_still_shows_that_its_ro
 
 def push_clear_in_a_later_pick(monkeypatch):
     """The only vehicle agrees to load P, hears no order for it, and dies as it has picked Q."""
-    site, send, held_back = Site(monkeypatch, robots=1), Socket.sendto, {"P"}
+    site, send, held_back = Site(monkeypatch, robots=1), Socket.send, {"P"}
 
-    def sendto(sock, datagram, address):
-        signal = unseal(datagram, site.context(address[1]))[1]
+    def hold_back(sock, robot, datagram):
+        signal = unseal(datagram, site.context(robot))[1]
         if not (isinstance(signal, Go) and signal.task[0] in held_back):
-            send(sock, datagram, address)
+            send(sock, robot, datagram)
 
-    monkeypatch.setattr(Socket, "sendto", sendto)
+    monkeypatch.setattr(Socket, "send", hold_back)
     site.submit("P")
     site.run(2)
     site.once(HOME, "lifted", lambda site: site.kill(0, for_s=2))

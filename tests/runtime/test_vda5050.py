@@ -11,10 +11,11 @@ from skerry.model.floor import Floor, parse_floor, read_floor
 from skerry.model.node_names import id_of
 from skerry.model.ports import UNKNOWN_PARCEL, Docking, Label
 from skerry.runtime.config_files import Vda5050
-from skerry.runtime.drivers.chassis_interface import Lift, Pose
-from skerry.runtime.drivers.interlock import Ended, Go
 from skerry.runtime.drivers.vda5050 import Pilot
-from skerry.runtime.drivers.vehicle_on_chassis import ChassisVehicle, Deck, read_deck
+from skerry.transfer import ChassisVehicle
+from skerry.transfer.deck import Deck, read_deck
+from skerry.transfer.hardware import Lift, Pose
+from skerry.transfer.interlock import Ended, Go
 from tests.known_issues import expect, known_issue
 from tests.runtime.bench import MAP
 from tests.runtime.transfer_site import Memory
@@ -106,8 +107,8 @@ def test_an_old_deck_file_does_not_repeat_a_pick_that_a_later_order_has_wiped_fr
     talk, memory = Talk(), Memory()
     talk.pilot.on_message("state", json.dumps(IDLE | {"orderId": drive}).encode(), 0)
     memory.commit({"deck": msgpack.encode(Deck(Label("P", 0, 0), PICK, PICK.cell))})
-    vehicle = ChassisVehicle(Mock(floor=FLOOR, handling_s=1.0), talk.pilot, memory, Mock(), float)
-    states = [state for _ in range(3) for state in vehicle.drain()]
+    vehicle = ChassisVehicle(Mock(floor=FLOOR, handling_s=1.0), talk.pilot, Mock(), memory)
+    states = [state for _ in range(3) for state in vehicle.step(0.0)]
     assert (talk.sent, states[-1].deck) == ([], UNKNOWN_PARCEL)
 
 
@@ -120,7 +121,7 @@ class Carrier(Talk):
         self.memory.commit({"deck": msgpack.encode(deck)})
         context = Mock(floor=FLOOR, handling_s=1.0)
         self.now, self.decks = 0.0, []
-        self.vehicle = ChassisVehicle(context, self.pilot, self.memory, Mock(), lambda: self.now)
+        self.vehicle = ChassisVehicle(context, self.pilot, Mock(), self.memory)
 
     def hear(self, **state):
         """The ids of the orders that it then gives."""
@@ -128,7 +129,7 @@ class Carrier(Talk):
         for _ in range(4):
             self.now += 1
             self.pilot.on_message("state", json.dumps(IDLE | state).encode(), self.now)
-            self.decks += [one.deck for one in self.vehicle.drain()]
+            self.decks += [one.deck for one in self.vehicle.step(self.now)]
         return [body["orderId"] for body in self.sent if "orderId" in body]
 
 
@@ -171,7 +172,7 @@ def picking():
     """A vehicle that says nothing of `loads` until it has one, in its first pick."""
     carrier = Carrier(Deck(), load_sensor=True)
     carrier.hear()
-    carrier.vehicle._begin(Deck(PARCEL, PICK, PICK.cell))
+    carrier.vehicle.end.begin(Deck(PARCEL, PICK, PICK.cell))
     order_id = carrier.hear()[-1]
     carrier.hear(orderId=order_id, actionStates=[{"actionId": order_id, "actionStatus": "RUNNING"}])
     return carrier, order_id
@@ -190,7 +191,7 @@ def test_one_that_restarts_empty_in_a_pick_is_told_to_pick_again():
 def dropping():
     carrier = Carrier(Deck(PARCEL, last_lift="7"), load_sensor=True)
     carrier.hear(orderId="to-0-1.7", loads=[{}])
-    carrier.vehicle._begin(Deck(PARCEL, DROP, DROP.cell, holds=((DROP_HOLD, True),)))
+    carrier.vehicle.end.begin(Deck(PARCEL, DROP, DROP.cell, holds=((DROP_HOLD, True),)))
     order_id = carrier.hear(orderId="to-0-1.7", loads=[{}])[-1]
     running = [{"actionId": order_id, "actionStatus": "RUNNING"}]
     carrier.hear(orderId=order_id, actionStates=running, loads=[{}])
@@ -225,7 +226,7 @@ def test_one_that_is_found_empty_away_from_the_chute_has_not_dropped_its_parcel(
     }[how]
     carrier.hear(loads=[], **state, **ELSEWHERE)
     carrier.hear(loads=[], orderId=order_id, actionStates=[action(order_id, "FAILED")])
-    assert carrier.vehicle.account_for(Go(b"nonce", DROP_HOLD, None, "P")) is None
+    assert carrier.vehicle.end._account_for(Go(b"nonce", DROP_HOLD, None, "P")) is None
     assert carrier.decks[-1] is None
 
 
@@ -240,7 +241,7 @@ def test_one_that_leaves_the_cell_in_the_course_of_its_drop_has_made_it():
     carrier, order_id = dropping()
     for status in ("RUNNING", "FINISHED"):
         carrier.hear(orderId=order_id, actionStates=[action(order_id, status)], loads=[], **ELSEWHERE)
-    assert carrier.vehicle.account_for(Go(b"nonce", DROP_HOLD, None, "P")) == Ended(b"nonce", True)
+    assert carrier.vehicle.end._account_for(Go(b"nonce", DROP_HOLD, None, "P")) == Ended(b"nonce", True)
 
 
 @pytest.mark.parametrize(("lift", "loads"), [(PICK, []), (DROP, [{}])])
@@ -259,7 +260,7 @@ def test_a_pick_at_a_station_that_has_been_removed_is_cancelled_and_not_ordered_
     """Bug 592. Another station may have been put on that cell."""
     carrier = Carrier(Deck())
     carrier.hear(loads=[])
-    carrier.vehicle._begin(Deck(PARCEL, replace(PICK, station="induct-1"), PICK.cell))
+    carrier.vehicle.end.begin(Deck(PARCEL, replace(PICK, station="induct-1"), PICK.cell))
     order_id = carrier.hear(loads=[])[-1]
     floor = Floor(FLOOR.free, FLOOR.inducts, FLOOR.ejects, removed=[id_of("induct-1")])
     carrier.vehicle._context.floor = floor
@@ -285,11 +286,11 @@ def test_a_pick_that_begins_just_after_it_was_reported_as_cancelled_counts():
     carrier.pilot.on_message("state", json.dumps(IDLE | cancelled).encode(), carrier.now)
     for _ in range(40):
         carrier.now += 0.05
-        carrier.vehicle.drain()
-    assert carrier.vehicle.standing_at is None
+        carrier.vehicle.step(carrier.now)
+    assert carrier.vehicle.end.standing_at is None
     carrier.hear(orderId=order_id, actionStates=[action(order_id, "RUNNING")], loads=[])
     carrier.hear(orderId=order_id, actionStates=[action(order_id, "FINISHED")], loads=[{}])
-    assert (carrier.decks[-1], carrier.vehicle.used_holds) == (PARCEL, (b"P",))
+    assert (carrier.decks[-1], carrier.vehicle._file.deck.used_holds) == (PARCEL, (b"P",))
 
 
 def test_a_restarted_robot_waits_a_moment_for_an_order_that_its_vehicle_has_yet_to_read():
@@ -299,23 +300,23 @@ def test_a_restarted_robot_waits_a_moment_for_an_order_that_its_vehicle_has_yet_
     carrier.pilot.on_message("state", json.dumps(IDLE | {"orderId": "to-0-1.6", "loads": []}).encode(), 0)
     for _ in range(10):
         carrier.now += 0.05
-        carrier.vehicle.drain()
-    assert carrier.vehicle.standing_at is None
+        carrier.vehicle.step(carrier.now)
+    assert carrier.vehicle.end.standing_at is None
     carrier.hear(orderId="to-0-1.6", loads=[])
-    assert (carrier.decks[-1], carrier.vehicle.standing_at) == (None, PICK.cell)
+    assert (carrier.decks[-1], carrier.vehicle.end.standing_at) == (None, PICK.cell)
 
 
 def test_one_that_is_made_later_still_is_not_made_again_nor_taken_for_the_next():
     """Bug 494."""
     carrier, first, cancelled = restarted_in_a_cancelled_pick()
     carrier.hear(**cancelled)
-    assert (carrier.decks[-1], carrier.vehicle.confirms(b"P")) == (None, True)
+    assert (carrier.decks[-1], carrier.vehicle.end._confirms(b"P")) == (None, True)
     holds = ((b"P", False), (b"Q", True))
-    carrier.vehicle._begin(Deck(Label("Q", 0, 0), replace(PICK, id="51"), PICK.cell, holds=holds))
+    carrier.vehicle.end.begin(Deck(Label("Q", 0, 0), replace(PICK, id="51"), PICK.cell, holds=holds))
     second = carrier.hear(**cancelled)[-1]
     both = [action(first, "FINISHED"), action(second, "FINISHED")]
     carrier.hear(orderId=second, actionStates=both, loads=[{}])
-    assert (carrier.decks[-1], carrier.vehicle.confirms(b"P")) == (UNKNOWN_PARCEL, False)
+    assert (carrier.decks[-1], carrier.vehicle.end._confirms(b"P")) == (UNKNOWN_PARCEL, False)
 
 
 def test_one_that_leaves_loads_out_whenever_it_is_empty_still_ends_its_drops():
@@ -327,7 +328,7 @@ def test_one_that_leaves_loads_out_whenever_it_is_empty_still_ends_its_drops():
 def test_and_one_that_restarts_empty_in_a_drop_is_free_once_it_has_been_to_a_reject_lane():
     carrier, _ = dropping()
     carrier.hear()
-    carrier.vehicle._begin(Deck(None, replace(DROP, id="9", station="reject"), DROP.cell))
+    carrier.vehicle.end.begin(Deck(None, replace(DROP, id="9", station="reject"), DROP.cell))
     assert (carrier.hear(), carrier.decks[-1], read_deck(carrier.memory).lift) == ([], None, None)
 
 
@@ -341,9 +342,13 @@ def test_so_is_one_whose_drop_keeps_failing_while_it_says_nothing_of_its_load(ro
         orders = carrier.hear(orderId=order_id, actionStates=[action(order_id, "FAILED")])
         order_id = orders[-1] if orders else order_id
     assert (orders, carrier.decks[-1], read_deck(carrier.memory).dropped) == ([], UNKNOWN_PARCEL, None)
-    assert carrier.vehicle.account_for(Go(b"nonce", DROP_HOLD, None, "P")) is None
-    carrier.vehicle._begin(Deck(None, replace(DROP, id="9", station="reject"), DROP.cell))
-    assert (carrier.hear(orderId=order_id), carrier.decks[-1], carrier.vehicle._can_lift) == ([], None, True)
+    assert carrier.vehicle.end._account_for(Go(b"nonce", DROP_HOLD, None, "P")) is None
+    carrier.vehicle.end.begin(Deck(None, replace(DROP, id="9", station="reject"), DROP.cell))
+    assert (carrier.hear(orderId=order_id), carrier.decks[-1], carrier.vehicle.end.can_lift) == (
+        [],
+        None,
+        True,
+    )
 
 
 @known_issue(511, "a vehicle that is starting, with the parcel still aboard, may send the same states")
@@ -402,11 +407,11 @@ def test_nor_is_one_that_had_no_order_id_to_forget(robot_is_paused):
     carrier = Carrier(Deck(last_lift="6"))
     carrier.hear(orderId="to-0-1.6")
     carrier.hear()
-    carrier.vehicle._begin(Deck(PARCEL, PICK, PICK.cell))
+    carrier.vehicle.end.begin(Deck(PARCEL, PICK, PICK.cell))
     assert carrier.hear()[-1].startswith("pick")
     carrier.pilot.on_lost()
     if not robot_is_paused:
-        carrier.vehicle.drain()
+        carrier.vehicle.step(carrier.now)
     assert (carrier.hear(), carrier.decks[-1]) == ([], UNKNOWN_PARCEL)
 
 
@@ -573,7 +578,7 @@ def test_a_robot_is_told_that_its_vehicle_has_stalled_whatever_keeps_that(state)
     for _ in range(130):
         carrier.now += 1
         carrier.pilot.on_message("state", json.dumps(IDLE | state).encode(), carrier.now)
-        reports += carrier.vehicle.drain()
+        reports += carrier.vehicle.step(carrier.now)
     assert [(report.stalled, report.goal) for report in reports] == [(False, FAR), (True, FAR)]
 
 
@@ -600,6 +605,8 @@ def test_a_robot_that_restarts_while_its_load_sensor_lags_does_not_undo_the_pick
     for _ in range(10 * lag_s):
         carrier.pilot.on_message("state", json.dumps(IDLE | finished | {"loads": []}).encode(), carrier.now)
         carrier.now += 0.1
-        carrier.vehicle.drain()
+        carrier.vehicle.step(carrier.now)
     carrier.hear(**finished, loads=[{}])
-    expect((carrier.decks[-1], carrier.vehicle.used_holds) == (PARCEL, (b"P",)), "the pick was undone")
+    expect(
+        (carrier.decks[-1], carrier.vehicle._file.deck.used_holds) == (PARCEL, (b"P",)), "the pick was undone"
+    )

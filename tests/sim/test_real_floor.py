@@ -60,7 +60,7 @@ def test_crashes_while_both_berths_load_lose_no_parcel(swap_s, target, disk):
     fault = [{{at_s = 9, target = "{target}", {whom}, for_s = 12, disk = "{disk}"}}]
     """
     history, _ = judged(simulation_of(toml, [(0, 0), (2, 0), (4, 0)] * 3, rows=["E.E.E...S", "........."]))
-    assert sum(handover.t < 9 for handover in history.of(events.Handover)) == 2
+    assert sum(handover.began < 9 for handover in history.of(events.Handover)) == 2
     assert outcomes(history) == {"delivered": 8}
 
 
@@ -95,7 +95,7 @@ def test_a_carrier_that_cannot_be_cleared_gives_way_to_one_that_can():
     eject = simulation.hosts[Kind.EJECT + 0]
 
     def lose_requests_for_the_first_parcel(second):
-        if second == 5:
+        if second == 7:  # its lift has ended
             first, tell = simulation.physics.parcels.deck(0), eject.node._tell_replicas
             eject.node._tell_replicas = lambda label, *rest, **more: (
                 label == first or tell(label, *rest, **more)

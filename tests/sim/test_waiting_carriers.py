@@ -81,7 +81,7 @@ def test_low_carriers_share_their_wait_so_the_last_in_the_line_does_not_run_flat
 
 def test_each_of_them_still_asks_the_station_when_its_turn_comes():
     drops = low_carriers_at_a_dead_eject_station(300).writer.history().of(events.Drop)
-    assert {drop.at for drop in drops if drop.t > 7 + 300 + 1} == {EJECT}
+    assert {drop.at for drop in drops if drop.t - 3.0 > 7 + 300 + 1} == {EJECT}, "by when each lift began"
 
 
 class CrashAfterTheTake(Failpoints):

@@ -118,6 +118,7 @@ def test_a_carrier_that_is_removed_while_it_waits_for_its_unload_permit_leaves_n
     """Found by the fuzzer. The eject station restarted for the plan, and so never noted the unused visit."""
     site = Site("EEE" + "." * 20 + "S.S", robots=2)
     assert site.submit("P", EJECT) is StatusCode.SAVED
+    site.run(3.1)
     (handover,) = history(site, events.Handover)
     site.simulation.inject(FaultSpec(kind="crash", for_s=25), [HOME, HOME + 1])
     site.run(20)

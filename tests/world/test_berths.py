@@ -2,9 +2,10 @@
 
 from skerry.model.node_names import Kind
 from skerry.model.ports import Docking, Label
-from skerry_testbed.world.physical_events import FaultChange, UnloadingBegan
+from skerry_testbed.world.physical_events import FaultChange, Unloaded
 from skerry_testbed.world.physics import Physics
 from tests.world.floors import fleet_setup_of
+from tests.world.lifting import drop, pick, reject
 
 INDUCT, EJECT = Kind.INDUCT + 0, Kind.EJECT + 0
 ROWS = ["E.....S", "C......"]
@@ -36,7 +37,10 @@ class World:
         self.physics.drive(robot, goal, self.now)
 
     def load(self, robot):
-        return self.physics.hand_over(INDUCT, self.physics.scan(INDUCT)[0].task, robot, "token", self.now)
+        self.at(self.now)
+        lifted = {began.lift.task for began in self.physics.lifts.under_way.values()}
+        task = next(label.task for label in self.physics.scan(INDUCT) if label.task not in lifted)
+        return pick(self.physics, INDUCT, task, robot, self.now)
 
     def change(self, kind, *robots, on=True):
         self.physics.apply(FaultChange(self.now, hash((len(kind), robots)), kind, robots, on))
@@ -69,7 +73,7 @@ def test_the_next_in_line_has_the_berth_a_swap_time_after_the_last_has_left():
     world = line_of_four()
     world.load(0)
     world.drive(0, CHUTE)
-    assert [world.at(at_s).linked() for at_s in (7.99, 8.01, 9.39, 9.41)] == [[0], [], [], [3]]
+    assert [world.at(at_s).linked() for at_s in (7.99, 8.24, 8.26, 9.39, 9.41)] == [[0], [0], [], [], [3]]
     assert world.reports[3].docking is Docking.IN_BERTH
 
 
@@ -115,9 +119,9 @@ def test_an_eject_station_has_one_berth_and_its_reject_lane_needs_none():
         world.load(robot)
         world.drive(robot, CHUTE)
     assert world.at(10).linked(EJECT) == [0]
-    assert not world.physics.take(EJECT, "B", 1, 10.0)
-    world.physics.reject(1, "B", 10.0)
-    assert isinstance(world.facts[-1], UnloadingBegan) and world.facts[-1].rejected
+    assert not drop(world.physics, EJECT, 1, 10.0)
+    assert reject(world.physics, EJECT, 1, 10.0)
+    assert isinstance(world.at(13).facts[-1], Unloaded) and world.facts[-1].rejected
 
 
 def test_with_no_swap_time_all_have_the_link_and_as_many_are_loaded_as_there_are_berths():

@@ -7,6 +7,7 @@ from skerry_testbed.world.fault_schedule import FaultSchedule
 from skerry_testbed.world.load import Load
 from skerry_testbed.world.physics import Physics
 from tests.world.floors import fleet_setup_of
+from tests.world.lifting import pick
 
 ROWS = ["E...E...E.", ".........S"]
 ROBOTS = [(9, 0), (0, 0), (4, 0), (5, 1), (2, 1)]
@@ -42,12 +43,12 @@ def test_a_node_that_is_down_is_not_drawn_and_the_shortfall_is_told():
     assert (first.short, second.short, second.endless) == (0, 1, True)
 
 
-@pytest.mark.parametrize(("when", "victims"), [("claiming", [3]), ("carrying", [1, 2]), ("docked", [2])])
+@pytest.mark.parametrize(("when", "victims"), [("claiming", [3]), ("carrying", [1]), ("docked", [2])])
 def test_when(when, victims):
     def load_two(physics):
         for robot, induct, at_s in ((1, INDUCT, 0.0), (2, INDUCT + 1, 59.0)):
             physics.admit(Label("A", induct, Kind.EJECT), at_s)
-            assert physics.hand_over(induct, "A", robot, "t", at_s)
+            assert pick(physics, induct, "A", robot, at_s)
 
     (change,), _ = run(f"[[fault]]\ncount = 5\nwhen = '{when}'", load_two)
     assert sorted(change.nodes) == victims

@@ -7,9 +7,10 @@ from hypothesis import strategies as st
 
 from skerry.model.node_names import Kind
 from skerry.model.ports import Label
-from skerry_testbed.world.physical_events import Fact, FaultChange, LoadingBegan, UnloadingBegan
+from skerry_testbed.world.physical_events import Fact, FaultChange, Loaded, Unloaded
 from skerry_testbed.world.physics import Physics
 from tests.world.floors import fleet_setup_of, open_rows
+from tests.world.lifting import drop, pick, reject
 
 INDUCT, EJECT = Kind.INDUCT + 0, Kind.EJECT + 0
 A, B = Label("A", INDUCT, EJECT), Label("B", INDUCT, EJECT)
@@ -67,37 +68,47 @@ def test_a_new_goal_between_two_cells_neither_jumps_nor_wastes_a_step():
     assert physics.motion.ends_s[0] == pytest.approx(0.5 + 2.75 / 1.5)
 
 
-def test_a_dock_serves_one_standing_empty_robot_at_a_time():
+def test_a_dock_serves_one_standing_robot_at_a_time():
     physics, _ = world((0, 0), (0, 0), (1, 0))
     assert [physics.docked(robot, INDUCT, 0.0) for robot in range(3)] == [True, True, False]
-    assert not physics.hand_over(INDUCT, "A", 2, "t", 0.0)
-    assert physics.hand_over(INDUCT, "A", 0, "t", 0.0)
+    assert not pick(physics, INDUCT, "A", 2, 0.0)
+    assert pick(physics, INDUCT, "A", 0, 0.0)
+    assert not physics.is_clear(INDUCT, 2.9) and not pick(physics, INDUCT, "B", 1, 2.9)
+    assert physics.is_clear(INDUCT, 3.0) and pick(physics, INDUCT, "B", 1, 3.0)
     assert physics.scan(INDUCT) == [B]
-    assert not physics.hand_over(INDUCT, "B", 1, "u", 2.9)
-    assert not physics.hand_over(INDUCT, "B", 0, "u", 3.0)
-    assert physics.hand_over(INDUCT, "B", 1, "u", 3.0)
 
 
-def test_a_robot_drives_on_when_loading_ends_and_the_parcel_drops_when_unloading_starts():
+def test_a_parcel_changes_hands_as_a_lift_ends_and_only_then_does_the_robot_drive_on():
     physics, facts = world((0, 0))
-    physics.hand_over(INDUCT, "A", 0, "t", 0.0)
+    pick(physics, INDUCT, "A", 0, 0.0)
     physics.drive(0, CHUTE, 0.0)
-    told = [(at_s, state.cell, state.handling) for at_s, state in reports_until(physics, 60)]
-    assert (told[0], told[1], told[-1]) == ((0, 0, True), (3, 0, False), (7, CHUTE, False))
-    assert not physics.take(EJECT, "B", 0, 7.0)
-    assert physics.take(EJECT, "A", 0, 7.0)
-    assert facts[-1] == UnloadingBegan(7.0, A, 0, EJECT, rejected=False)
-    assert (physics.state(0, 7.0).deck, physics.state(0, 7.0).handling) == (None, True)
+    told = [(at_s, state.cell, state.handling, state.deck) for at_s, state in reports_until(physics, 60)]
+    assert (told[0], told[-1]) == ((0, 0, True, None), (7, CHUTE, False, A))
+    assert next(one for one in told if one[-1]) == (3, 0, False, A)
+    assert Loaded(3.0, A, 0, "token", lift_s=3.0) in facts
+    assert drop(physics, EJECT, 0, 7.0)
+    assert (physics.state(0, 7.0).deck, physics.state(0, 7.0).handling) == (A, True)
+    reports_until(physics, 60, now=7.0)
+    assert facts[-1] == Unloaded(10.0, A, 0, EJECT, rejected=False)
     assert (physics.empty_m, physics.loaded_m) == (0, 6)
+
+
+def test_a_lift_that_fails_moves_nothing():
+    physics, _ = world((0, 0))
+    physics.lift_fails = lambda robot: True
+    pick(physics, INDUCT, "A", 0, 0.0)
+    assert reports_until(physics, 60)[-1][1].deck is None and physics.scan(INDUCT) == [A, B]
 
 
 def test_physics_hides_no_second_handover_but_admits_no_parcel_twice():
     physics, facts = world((0, 0), (0, 0))
-    physics.hand_over(INDUCT, "A", 0, "t", 0.0)
-    physics.admit(A, 1.0)
+    pick(physics, INDUCT, "A", 0, 0.0)
+    reports_until(physics, 3.0)
+    physics.admit(A, 3.0)
     assert physics.scan(INDUCT) == [B]
-    assert physics.hand_over(INDUCT, "A", 1, "u", 3.0)
-    assert [fact.robot for fact in facts if isinstance(fact, LoadingBegan)] == [0, 1]
+    assert pick(physics, INDUCT, "A", 1, 3.0)
+    reports_until(physics, 6.0)
+    assert [fact.robot for fact in facts if isinstance(fact, Loaded)] == [0, 1]
 
 
 def test_a_parcel_that_is_relabelled_and_back_again_in_one_instant_has_its_last_label():
@@ -110,21 +121,23 @@ def test_a_parcel_that_is_relabelled_and_back_again_in_one_instant_has_its_last_
 def test_the_reject_lane_needs_no_consent_but_is_only_at_eject_stations():
     physics, facts = world((0, 0))
     physics.apply(FaultChange(0.0, 0, "crash", (EJECT,)))
-    physics.hand_over(INDUCT, "A", 0, "t", 0.0)
-    physics.reject(0, "A", 4.0)
+    pick(physics, INDUCT, "A", 0, 0.0)
+    assert not reject(physics, INDUCT, 0, 4.0)
     assert physics.carriers() == [0]
     physics.drive(0, CHUTE, 4.0)
-    physics.reject(0, "A", 9.0)
-    assert facts[-1] == UnloadingBegan(9.0, A, 0, EJECT, rejected=True)
+    assert reject(physics, EJECT, 0, 9.0)
+    reports_until(physics, 60, now=9.0)
+    assert facts[-1] == Unloaded(12.0, A, 0, EJECT, rejected=True)
 
 
 def test_a_robot_that_goes_down_in_the_dock_blocks_it_until_pushed_clear_with_its_parcel():
     physics, _ = world((0, 0), (0, 0))
-    physics.hand_over(INDUCT, "A", 1, "t", 0.0)
+    pick(physics, INDUCT, "A", 1, 0.0)
     physics.apply(FaultChange(1.0, 0, "crash", (1,)))
-    assert not physics.hand_over(INDUCT, "B", 0, "u", 10.9)
+    assert not physics.is_clear(INDUCT, 10.9)
+    assert not pick(physics, INDUCT, "B", 0, 10.9)
     reports_until(physics, 11.0, now=1.0)
-    assert physics.hand_over(INDUCT, "B", 0, "u", 11.0)
+    assert pick(physics, INDUCT, "B", 0, 11.0)
     assert not physics.docked(1, INDUCT, 11.0)
     assert physics.state(1, 11.0).deck == A
 
@@ -135,9 +148,9 @@ def test_only_the_first_in_line_blocks_an_idle_dock(victim, blocked):
     physics.drive(1, 0, 0.0)
     physics.drive(2, 0, 0.0)
     physics.apply(FaultChange(5.0, 0, "pause", (victim,)))
-    assert physics.hand_over(INDUCT, "A", 2, "t", 6.0) != blocked
+    assert pick(physics, INDUCT, "A", 2, 6.0) != blocked
     physics.apply(FaultChange(9.0, 0, "pause", (victim,), on=False))
-    assert physics.hand_over(INDUCT, "B", victim, "u", 9.0)
+    assert pick(physics, INDUCT, "B", victim, 9.0)
 
 
 def test_a_pause_stops_a_robot_and_clears_its_goal():
@@ -170,14 +183,14 @@ def test_machines_agree_when_facts_come_late_twice_and_out_of_order_between_auth
             machines[to].apply(msgspec.msgpack.decode(msgspec.msgpack.encode(fact), type=Fact))
 
     machines[INDUCT].admit(A, 0.0)
-    machines[0].drive(0, 3, 1.0)  # sets off just as the station, which hasn't heard yet, starts loading
-    assert machines[INDUCT].hand_over(INDUCT, "A", 0, "t", 1.001)
     pass_on(INDUCT, 0)
-    assert machines[0].state(0, 4.0).cell == 0
-    machines[0].drive(0, CHUTE, 4.0)
+    assert pick(machines[0], INDUCT, "A", 0, 1.0)
+    machines[0].drive(0, CHUTE, 1.0)
+    reports_until(machines[0], 9.0, now=1.0)
+    assert drop(machines[0], EJECT, 0, 9.0)
+    reports_until(machines[0], 12.0, now=9.0)
     pass_on(0, EJECT)
     pass_on(INDUCT, EJECT)
-    assert machines[EJECT].take(EJECT, "A", 0, 9.0)
 
     for author in (EJECT, 0, INDUCT):
         machines["onlooker"] = machines.get("onlooker") or Physics(fleet_setup, pytest.fail, ())
@@ -186,5 +199,5 @@ def test_machines_agree_when_facts_come_late_twice_and_out_of_order_between_auth
     for fact in (*told[INDUCT], *told[0], *told[EJECT]):  # as it reads them from the event log
         rejoined.apply(fact)
     for physics in (machines["onlooker"], rejoined):
-        assert physics.state(0, 10.0) == machines[EJECT].state(0, 10.0)
+        assert physics.state(0, 13.0) == machines[EJECT].state(0, 13.0) == machines[0].state(0, 13.0)
         assert not physics.scan(INDUCT) and not physics.carriers()

@@ -155,7 +155,6 @@ class Assembly:
         context, disk = self.context, self._computer.disk
         self.exchange.use_radio(radio)
         self.exchange.use_acceptor(PlanAcceptor(context.me, disk, wire, context.random))
-        context.belts_hold_loadings = belt.holds_loadings
         auctioneer = self.strategy.auctioneer(context, radio)
         return InductNode(context, auctioneer, belt, dock, wire, disk, self.induct_config)
 

@@ -95,14 +95,18 @@ class ClusterMembership:
         home = self._run_context.home
         match entry:
             case facts.Trip():
-                # A station must know at once that a robot has left it, or it would load the robot.
+                # A station's machine must know at once that a robot has left it, and its dock link too.
                 if (station := self._run_context.fleet_setup.floor.station_at(entry.origin)) is not None:
                     self._urgent.add(home[station])
-            case facts.LoadingBegan() | facts.UnloadingBegan():
+            case facts.GateOpened():
                 self._urgent.update((home[entry.robot], *self._backups))
+            case facts.Loaded():  # a station's sensor shows what the robot's machine has done
+                self._urgent.update((home[entry.label.induct], *self._backups))
+            case facts.Unloaded():
+                self._urgent.update((home[entry.at], *self._backups))
             case Submit():  # before its parcel is seen on a belt and taken for an outside client's
                 self._urgent.update(self._machines.peers)
-            case facts.Admitted() | facts.Diverted() | Event() | event_log.Synced():
+            case facts.Admitted() | facts.Diverted() | facts.GateClosed() | Event() | event_log.Synced():
                 self._urgent.update(self._backups)
             case _:
                 self._urgent.update(self._machines.peers)

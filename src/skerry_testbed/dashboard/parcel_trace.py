@@ -38,7 +38,7 @@ def _steps(playback: Playback, parcel: Parcel, claims: Sequence[tuple[float, Nod
     if parcel.divert:
         yield Step(parcel.divert.t, "taken off the belt")
     for handover in parcel.handovers:
-        waited_s = handover.t - arrived_at(parcel)
+        waited_s = handover.began - arrived_at(parcel)
         yield Step(handover.t, f"picked up by {name_of(handover.robot)} after {waited_s:.1f} s")
     for note in playback.notes.get(parcel.task, ()):
         yield Step(note.t, f"{name_of(note.node)}: {note.what.replace('_', ' ')}")

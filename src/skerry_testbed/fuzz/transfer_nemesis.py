@@ -1,4 +1,4 @@
-"""The nemesis for seeds whose transfers take time, since they run the shipped drivers (`sim/stand_ins.py`).
+"""The nemesis for seeds that aim at transfers. Their vehicles, belts and chutes have sensors or not.
 
 It sets traps at each step of a transfer: a signal, a write of the belt's or the deck's file, or the end of a
 lift. One that springs strikes the node that took the step, the other end, or both. Each fault that keeps a
@@ -10,15 +10,15 @@ from functools import partial
 from itertools import count
 from random import Random
 
-from skerry.model.node_names import Kind, NodeId
+from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.nemesis import Nemesis
 from skerry_testbed.fuzz.random_scenario import DISK_FATES, outage_s
 from skerry_testbed.history import events
 from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.failpoints import Port, PowerCut
-from skerry_testbed.sim.stand_ins import StandIns
 from skerry_testbed.sim.timeline import ms_of
+from skerry_testbed.world.hardware import Sensors
 from skerry_testbed.world.physical_events import FaultChange
 from skerry_testbed.world.scenario import DiskFate, FaultKind, FaultSpec
 
@@ -58,12 +58,12 @@ def with_slow_transfers(seeds: Sequence[int]) -> list[int]:
 
 
 class TransferNemesis(Nemesis):
-    stand_ins = True
-
     def __init__(self, rng: Random) -> None:
         super().__init__(rng)
         self._links["interlock"] = self._link_faults()
         self._with_sensors = rng.choice((1, 1, 0.5, 0))  # the share of the vehicles
+        self._with_scanners = rng.choice((0, 0, 0.5, 1))  # and of the stations, and of those vehicles' decks
+        self._partners: dict[NodeId, NodeId] = {}  # with whom each node last exchanged a signal
         self._loses_deck_files = rng.random() < 0.3
         self._until_s: dict[tuple[str, NodeId], float] = {}  # of each vehicle's faults
         self._numbers = count(-100, -1)
@@ -87,11 +87,20 @@ class TransferNemesis(Nemesis):
     def lift_fails(self, robot: NodeId) -> bool:
         return self._suffers("lift_fails", robot)
 
-    def has_load_sensor(self) -> bool:
-        return self._rng.random() < self._with_sensors
+    def on_signal(self, sender: NodeId, to: NodeId) -> None:
+        self._partners[sender], self._partners[to] = to, sender
+
+    def sensors(self, node: NodeId) -> Sensors:
+        draw = self._rng.random
+        load, scanner, gate = draw() < self._with_sensors, *(draw() < self._with_scanners for _ in range(2))
+        has = {"robot": {"load sensor": load}, "induct": {"scanner": scanner, "sensor": gate}}
+        kind = kind_of(node).name.lower()
+        for sensor, has_it in has.get(kind, {"sensor": gate}).items():
+            self.counts[f"hardware: {kind} with{'' if has_it else ' no'} {sensor}"] += 1
+        return Sensors(load, load_name=bool(node % 2), label=scanner, scanner=scanner, gate=gate)
 
     def disk_after(self, node: NodeId, crash: FaultChange) -> DiskFate:
-        if (chassis := self._stand_ins.chassis.get(node)) and not chassis.has_sensor:
+        if kind_of(node) is Kind.ROBOT and not self._has_load_sensor(node):
             self._begin("no_sensor", node, 0.0)
         return super().disk_after(node, crash)
 
@@ -100,16 +109,16 @@ class TransferNemesis(Nemesis):
 
     def loses_deck_file(self, robot: NodeId, fate: DiskFate) -> bool:
         """Without a sensor, no driver can tell that the file is wrong about the load (docs/hardware.md)."""
-        chassis, loaded = self._stand_ins.chassis[robot], self._simulation.physics.parcels.deck(robot)
-        stays_true = fate == "empty" and not loaded and not chassis.lifting
-        if lost := self._loses_deck_files and (chassis.has_sensor or stays_true):
+        physics = self._simulation.physics
+        stays_true = fate == "empty" and not (
+            physics.parcels.deck(robot) or physics.lifts.is_under_way(robot)
+        )
+        if lost := self._loses_deck_files and (self._has_load_sensor(robot) or stays_true):
             self._begin("deck_file_lost", robot, 0.0)
         return lost
 
-    @property
-    def _stand_ins(self) -> StandIns:
-        assert self._simulation.fleet.stand_ins
-        return self._simulation.fleet.stand_ins
+    def _has_load_sensor(self, robot: NodeId) -> bool:
+        return self._simulation.fleet.hardware.world.sensors[robot].load
 
     def _is_at_a_station(self, node: NodeId) -> bool:
         physics, now = self._simulation.physics, self._simulation.timeline.now
@@ -124,7 +133,7 @@ class TransferNemesis(Nemesis):
     def _spring(self, node: NodeId, port: Port) -> None:
         if all(port != step for _, step in _STEPS):
             return super()._spring(node, port)
-        rng, simulation, other = self._rng, self._simulation, self._stand_ins.partners.get(node)
+        rng, simulation, other = self._rng, self._simulation, self._partners.get(node)
         if other is None or simulation.timeline.now > simulation.fleet_setup.scenario.duration_s:
             return None
         strike = rng.choice(_STRIKES)
@@ -149,7 +158,7 @@ class TransferNemesis(Nemesis):
         return FaultSpec(kind=kind, for_s=outage_s(self._rng), disk=disk)
 
     def _stop_soon(self, node: NodeId, kind: FaultKind) -> None:
-        """It may be in the middle of a step, waiting for the signal that sprang the trap."""
+        """A node can't be stopped from outside in the middle of a step."""
 
         def stop() -> None:
             if self._simulation.physics.active_faults.running(node):

@@ -225,8 +225,7 @@ class Divert(Event):
 
 
 class Agreed(Event):
-    """A vehicle has agreed to a transfer. Only where transfers take time: `Handover` or `Drop` is then the
-    end of the lift, if that comes."""
+    """A vehicle has agreed to a transfer. `Handover` or `Drop` is the end of its lift, if that comes."""
 
     task: str
     robot: NodeId
@@ -243,6 +242,11 @@ class Handover(Event):
     task: str
     robot: NodeId
     token: str
+    lift_s: float = 0.0  # how long the lift took that has now ended
+
+    @property
+    def began(self) -> float:
+        return self.t - self.lift_s
 
 
 class Drop(Event):

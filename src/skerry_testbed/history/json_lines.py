@@ -16,6 +16,7 @@ from skerry_testbed.history.events import (
     Drop,
     Event,
     Groups,
+    Handover,
     Holds,
     Layout,
     Note,
@@ -39,9 +40,10 @@ _encode = msgspec.json.Encoder(enc_hook=str).encode
 def lines(history: History, task: str | None = None) -> Iterator[bytes]:
     """All of it, or only what is about one task, or about all those that have one barcode."""
     events = (e for e in history.events if task is None or _is_about(getattr(e, "task", ""), task))
-    events = (event for event in events if not isinstance(event, Holds))
+    in_order = sorted((event for event in events if not isinstance(event, Holds)), key=_time)
     # At one instant, views come first: a station names a robot before it hands over, and a crash wipes last.
-    timed = heapq.merge(_views(history, task), ((e.t, _encode(shown(e))) for e in events), key=itemgetter(0))
+    others = ((_time(event), _encode(shown(event))) for event in in_order)
+    timed = heapq.merge(_views(history, task), others, key=itemgetter(0))
     for _, line in timed:
         yield line + b"\n"
 
@@ -57,7 +59,7 @@ def hold_lines(history: History) -> Iterator[bytes]:
 
 
 def shown(event: Event) -> dict[str, Any]:
-    head = {"t": round(event.t, 6), "ev": event.__struct_config__.tag}
+    head = {"t": round(_time(event), 6), "ev": event.__struct_config__.tag}
     match event:
         case Groups():
             return head | {"groups": [[_name(node) for node in group] for group in event.lists()]}
@@ -89,6 +91,11 @@ def shown(event: Event) -> dict[str, Any]:
     if "task" in fields and (barcode := barcode_of(fields["task"])) != fields["task"]:
         fields["barcode"] = barcode
     return head | fields
+
+
+def _time(event: Event) -> float:
+    """A handover is recorded as its lift ends, and shown from when that began."""
+    return event.began if isinstance(event, Handover) else event.t
 
 
 def _is_about(task: str, wanted: str) -> bool:

@@ -13,18 +13,21 @@ from typing import NoReturn
 from skerry.model.node_names import Kind, kind_of, name_of
 from skerry.model.ports import Recorder
 from skerry.runtime.assembly import Assembly
+from skerry.runtime.drivers.sqlite_disk import SqliteDisk
 from skerry.runtime.drivers.udp_link import UdpLink
 from skerry.runtime.eject_process import run_eject
 from skerry.runtime.logs import log_as
 from skerry.runtime.robot_process import run_robot
+from skerry.transfer import ChassisVehicle, InterlockedBelt, InterlockedChute
 from skerry_testbed.history import NodeRecorder, events
 from skerry_testbed.link_emulator.node_radio import EmulatedRadio
 from skerry_testbed.machine.run_context import RunContext, bind_tcp
 from skerry_testbed.process import emulated_drivers as drivers
-from skerry_testbed.process.emulated_drivers import Conveyor, EmulatedDock, EmulatedVehicle, WorldClient
+from skerry_testbed.process.emulated_drivers import ChassisNews, EmulatedDock, WorldClient
 from skerry_testbed.process.fork_server import Spawn
 from skerry_testbed.process.memory_sampler import sample_memory_regularly
 from skerry_testbed.process.old_or_empty_disk import RollbackDisk
+from skerry_testbed.world.emulated_hardware import EmulatedChassis, EmulatedConveyor
 
 _UPTIME_S = 1000.0
 _BACKLOG = 1024
@@ -64,9 +67,12 @@ class _Incarnation:
         radio = EmulatedRadio(self._run_context, self._node)
         recorder = drivers.RobotRecorder(self._writer, self._node, self._run_context.shared_memory.claiming)
         assembly = self._assemble(recorder, Random())
+        world = self._world_client
+        chassis = EmulatedChassis(self._run_context.fleet_setup.speeds_m_s[self._node], world.tell)
+        dock, news = EmulatedDock(world, alone=False), ChassisNews(world, chassis)
+        vehicle = ChassisVehicle(assembly.context, chassis, dock, self._transfer_file("deck"))
         self._await_start()
-        dock, vehicle = EmulatedDock(self._world_client, alone=False), EmulatedVehicle(self._world_client)
-        run_robot(assembly, radio=radio, dock=dock, vehicle=vehicle, clock=self._clock)
+        run_robot(assembly, radio=radio, dock=dock, vehicle=vehicle, news=news, clock=self._clock)
 
     def as_induct(self) -> NoReturn:
         # Only the induct stations' fork server has loaded the web framework.
@@ -77,26 +83,33 @@ class _Incarnation:
         run_context, node = self._run_context, self._node
         listener = bind_tcp((run_context.machines.listen, run_context.http[node][1]))
         listener.listen(_BACKLOG)
-        radio, belt = EmulatedRadio(run_context, node), WorldClient(run_context, node, listens=False)
+        radio, world = EmulatedRadio(run_context, node), WorldClient(run_context, node, listens=False)
         dock = EmulatedDock(self._world_client, alone=True)
         unplugged, node_index = run_context.shared_memory.unplugged, self._node_index
 
         def plugged() -> bool:
             return not unplugged[node_index]
 
-        assembly = self._assemble(drivers.InductRecorder(self._writer, node, belt.tell), SystemRandom())
+        assembly = self._assemble(drivers.InductRecorder(self._writer, node, world.tell), SystemRandom())
         induct = InductProcess(assembly, self._clock)
         server = ServerThread(name_of(node), listener, partial(UnpluggableServer, plugged=plugged))
         wire = UnpluggableWire(self._wire, plugged)
+        file = self._transfer_file("belt")
         self._await_start()
-        induct.run(server, radio=radio, belt=Conveyor(belt), dock=dock, wire=wire)
+        belt = InterlockedBelt(assembly.context, EmulatedConveyor(world.ask), dock, file)
+        induct.run(server, radio=radio, belt=belt, dock=dock, wire=wire)
 
     def as_eject(self) -> NoReturn:
-        chute = Conveyor(WorldClient(self._run_context, self._node, listens=False))
+        gate = EmulatedConveyor(WorldClient(self._run_context, self._node, listens=False).ask)
         dock = EmulatedDock(self._world_client, alone=True)
         assembly = self._assemble(NodeRecorder(self._writer, self._node), SystemRandom())
+        chute = InterlockedChute(assembly.context, gate, dock)
         self._await_start()
         run_eject(assembly, chute=chute, dock=dock, wire=self._wire, clock=self._clock)
+
+    def _transfer_file(self, name: str) -> SqliteDisk:
+        """It is always kept, whatever a fault does to the node's own disk."""
+        return SqliteDisk(self._disk.home.parent / f"{name}.sqlite")
 
     def _await_start(self) -> None:
         self._world_client.say_hello()

@@ -2,9 +2,8 @@
 
 from msgspec import Struct
 
-from skerry.model.floor import Cell
 from skerry.model.node_names import NodeId
-from skerry.model.ports import Label
+from skerry_testbed.world.hardware import Pursue, StationCall
 from skerry_testbed.world.physical_events import FaultChange
 from skerry_testbed.world.scenario import FaultSpec
 
@@ -27,37 +26,6 @@ class DockSend(_Call, frozen=True):
     message: bytes
 
 
-class Drive(_Call, frozen=True):
-    goal: Cell
-
-
-class Reject(_Call, frozen=True):
-    task: str
-
-
-class AdmitParcel(_Call, frozen=True):
-    label: Label
-
-
-class DivertParcel(_Call, frozen=True):
-    task: str
-
-
-class Scan(_Call, frozen=True):
-    pass
-
-
-class HandOver(_Call, frozen=True):
-    task: str
-    robot: NodeId
-    token: str
-
-
-class Take(_Call, frozen=True):
-    task: str
-    robot: NodeId
-
-
 class NameTask(_Call, frozen=True):
     """Which task a task key stands for. Views on other machines need it, so it must outlive this one."""
 
@@ -66,7 +34,7 @@ class NameTask(_Call, frozen=True):
     t: float
 
 
-Call = Connect | DockSend | Drive | Reject | AdmitParcel | DivertParcel | Scan | HandOver | Take | NameTask
+Call = Connect | DockSend | NameTask | Pursue | StationCall
 
 
 # Between the coordinator and the world server of one machine.

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from skerry.model.errors import RunFailed
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
+from skerry.transfer.interlock import MARK
 from skerry_testbed.cluster import event_log
 from skerry_testbed.cluster.event_log import Entry, Mark, ShutdownStep, pack, unpack
 from skerry_testbed.cluster.fault_ownership import FaultOwnership, own_serial
@@ -27,6 +28,7 @@ from skerry_testbed.process import world_rpc
 from skerry_testbed.process.fault_injector import FaultInjector
 from skerry_testbed.process.fork_server import ChildStopped, Signal, Spawn
 from skerry_testbed.process.world_rpc_server import RpcServer
+from skerry_testbed.world.hardware import Hardware, Pursue
 from skerry_testbed.world.load import Load
 from skerry_testbed.world.physical_events import Admitted, Fact, FaultChange
 from skerry_testbed.world.physics import Physics
@@ -64,6 +66,7 @@ class WorldServer:
             inducts: IpcStream[ChildStopped](sock, ChildStopped) for inducts, sock in fork_servers.items()
         }
         self._physics = Physics(run_context.fleet_setup, self._decided, self._mine)
+        self._hardware = Hardware(self._physics)
         self._links = Links(run_context.fleet_setup)
         self._fault_ownership = FaultOwnership(self._physics, load, self._claims, machines)
         self._rpc = RpcServer(run_context.world_server_address, self._serve, self._on_hello)
@@ -172,7 +175,8 @@ class WorldServer:
         may_start = self._shared_memory.serving[0] and self._fault_injector.runs(node)
         released = may_start and self._rpc.release(node)
         if released and kind_of(node) is Kind.ROBOT:
-            self._rpc.tell(node, self._physics.state(node, self._now()))
+            now = self._now()
+            self._rpc.tell(node, self._hardware.report(node, self._physics.state(node, now), now))
 
     # What happens.
 
@@ -218,8 +222,7 @@ class WorldServer:
                 self._publish(change)
         if self._affected:
             self._enforce(now)
-        for robot, state in self._physics.reports(now):
-            self._rpc.tell(robot, state)
+        self._report(now)
         if now >= self._tick_s:
             self._tick_s = now - now % TICK_S + TICK_S
             self._connectivity.tick(now, self._rank)
@@ -236,6 +239,10 @@ class WorldServer:
             self._coordinator.send(world_rpc.FleetStatus(running, groups, quiet))
         if self._membership:
             self._membership.push_urgent()
+
+    def _report(self, now: float) -> None:
+        for robot, report in self._hardware.reports(now):
+            self._rpc.tell(robot, report)
 
     def _enforce(self, now: float) -> None:
         affected, self._affected = sorted(self._affected), set()
@@ -270,37 +277,27 @@ class WorldServer:
         answer: object = None
         match call:
             case world_rpc.DockSend(to=to):
-                if physics.docked(min(node, to), max(node, to), now) and physics.active_faults.running(to):
+                # As on a site, the interlock's signals reach a vehicle wherever it is.
+                reaches = call.message.startswith(MARK) or physics.docked(min(node, to), max(node, to), now)
+                if reaches and physics.active_faults.running(to):
                     if self._membership and to not in self._mine:
                         self._membership.replicator.dock(to, call.message)
                     else:
                         self._pass_docked(to, call.message)
-            case world_rpc.Drive():
-                physics.drive(node, call.goal, now)
-            case world_rpc.Reject():
-                physics.reject(node, call.task, now)
-            case world_rpc.AdmitParcel():
-                physics.admit(call.label, now)
-                answer = True
-            case world_rpc.DivertParcel():
-                physics.divert(node, call.task, now)
-                answer = True
-            case world_rpc.Scan():
-                answer = physics.scan(node)
-            case world_rpc.HandOver():
-                answer = physics.hand_over(node, call.task, call.robot, call.token, now)
-            case world_rpc.Take():
-                answer = physics.take(node, call.task, call.robot, now)
-            case world_rpc.NameTask() if self._membership:
-                self._membership.publish(events.TaskKey(node, call.task_key, call.task, t=call.t))
+            case Pursue():
+                self._hardware.pursue(node, call.aim, now)
+            case world_rpc.NameTask():
+                if self._membership:
+                    self._membership.publish(events.TaskKey(node, call.task_key, call.task, t=call.t))
+            case _ if not isinstance(call, world_rpc.Connect):
+                answer = self._hardware.serve(node, call, now)
         if self._membership and answer is not None:
             self._membership.push_urgent()
         return answer
 
     def _pass_docked(self, to: NodeId, message: bytes) -> None:
         # A robot must learn what its vehicle did before any dock message about that can arrive.
-        for robot, state in self._physics.reports(self._now()):
-            self._rpc.tell(robot, state)
+        self._report(self._now())
         if self._physics.active_faults.running(to):
             self._rpc.tell(to, message)
 

@@ -4,7 +4,7 @@
 
 A `simulation` joins the world to one `node_process` for each node. These sleep on a `timeline` of whole
 milliseconds, and their nodes act through `ports`. Nothing here reads a real clock or iterates over a set.
-Parcels move in one step, unless the failpoints ask for the `stand_ins`, which are the drivers that ship.
+Only links and `hardware` are emulated: the nodes and their transfer protocol are those of a site.
 """
 
 from skerry_testbed.sim.failpoints import Failpoints

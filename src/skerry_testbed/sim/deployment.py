@@ -12,10 +12,11 @@ from functools import partial
 from itertools import takewhile
 
 from skerry.model.errors import MustStop
-from skerry.model.node_names import NOBODY, NodeId, kind_of, name_of
+from skerry.model.node_names import NOBODY, Kind, NodeId, kind_of, name_of
 from skerry.model.ports import Datagram, Node
 from skerry.runtime.assembly import Assembly
 from skerry.site_plan import PlanChanged, SignedPlan, transfer
+from skerry.transfer.interlock import MARK
 from skerry_testbed.history import Writer, events
 from skerry_testbed.sim.failpoints import PowerCut
 from skerry_testbed.sim.node_process import Host
@@ -154,6 +155,8 @@ class Deployment:
 
         if (process := self._processes.get(to)) and hears(process):
             link.carry(sender.node, to, self._datagram(link, sender, process, message))
+        if kind_of(to) is Kind.ROBOT and message.startswith(MARK):  # an old copy has no vehicle here
+            return
         if to in self._old_copies and hears((old := self._old_copies[to])[0]):
             physics, ends = self._physics, (sender.node, to)
             datagram = self._datagram(link, sender, old[0], message)

@@ -38,7 +38,7 @@ class MemoryDisk:
 
     def copy(self, node: NodeId) -> "MemoryDisk":
         """For this node's machine."""
-        twin = MemoryDisk(node, self._timeline, self._failpoints)
+        twin = MemoryDisk(node, self._timeline, self._failpoints, self._port)
         twin._table, twin._undo = dict(self._table), deque(self._undo)
         return twin
 

@@ -5,6 +5,7 @@ from typing import Literal
 
 from skerry.model.node_names import NodeId
 from skerry.model.tasks import TaskResponse
+from skerry_testbed.world.hardware import Sensors
 from skerry_testbed.world.load_client import Request
 from skerry_testbed.world.physical_events import FaultChange
 from skerry_testbed.world.scenario import OLD_DISK_S, DiskFate, FaultSpec
@@ -25,9 +26,6 @@ class PowerCut(BaseException):
 class Failpoints:
     report_lag_ms = 0
     """How much later than the world a robot learns of its vehicle's state."""
-
-    stand_ins = False
-    """Whether the shipped drivers run (`stand_ins.py`). Only then are the last five hooks called."""
 
     def requests_held(self) -> int:
         """A run goes on until they have arrived."""
@@ -62,15 +60,18 @@ class Failpoints:
         return crash.disk
 
     def signal_delays_ms(self, robot: NodeId) -> Sequence[int]:
-        """As `delays_ms`, for a signal of the interlock to or from this robot."""
-        return (1,)
+        """For a signal of the interlock to or from this robot."""
+        return self.delays_ms("dock")
 
     def lift_fails(self, robot: NodeId) -> bool:
         return False
 
-    def has_load_sensor(self) -> bool:
-        """Asked once for each vehicle."""
-        return True
+    def sensors(self, node: NodeId) -> Sensors:
+        """Asked once for each node."""
+        return Sensors()
+
+    def on_signal(self, sender: NodeId, to: NodeId) -> None:
+        """Called before the signal's `touch`."""
 
     def on_moved_in_a_lift(self, robot: NodeId) -> None:
         """A robot starts, and its vehicle has been pushed away from the lift that its deck's file names."""

@@ -14,12 +14,12 @@ from skerry_testbed.baselines.central import Dispatcher
 from skerry_testbed.history import Writer, events
 from skerry_testbed.sim.deployment import Deployment
 from skerry_testbed.sim.disk import MemoryDisk
-from skerry_testbed.sim.failpoints import Failpoints, Port
+from skerry_testbed.sim.failpoints import Failpoints
+from skerry_testbed.sim.hardware import SimHardware
 from skerry_testbed.sim.http import START_UNIX_S
 from skerry_testbed.sim.network import Network
 from skerry_testbed.sim.node_process import Host, Steps
-from skerry_testbed.sim.ports import SimHardware, SimLink, SimRadio, SimRecorder
-from skerry_testbed.sim.stand_ins import StandIns
+from skerry_testbed.sim.ports import SimLink, SimRadio, SimRecorder
 from skerry_testbed.sim.timeline import Timeline
 from skerry_testbed.world.load_client import LoadClientConfig
 from skerry_testbed.world.physical_events import FaultChange
@@ -57,10 +57,7 @@ class SimFleet:
         self.disks = {node: MemoryDisk(node, timeline, failpoints) for node in fleet_setup.nodes}
         self._memo: Any = cache(lru_cache(maxsize=256))  # one memory for each function, whoever asks
         self._incarnations = dict.fromkeys(fleet_setup.nodes, 0)
-        self.stand_ins: StandIns | None = None
-        if failpoints.stand_ins:
-            self.stand_ins = StandIns(physics, network.hosts, timeline, writer, failpoints)
-        self._hardware_of: dict[NodeId, SimHardware] = {}
+        self.hardware = SimHardware(physics, network.hosts, timeline, failpoints)
         self._recorders: dict[NodeId, SimRecorder] = {}
         self._dispatcher = self._start_dispatcher() if strategy.name == CENTRAL.name else None
 
@@ -82,8 +79,7 @@ class SimFleet:
                 fate = self._failpoints.disk_after(node, change)
                 host.crash()
                 self.disks[node].suffer(fate)
-                if self.stand_ins:
-                    self.stand_ins.suffer(node, fate)
+                self.hardware.suffer(node, fate)
                 self._writer.write(events.Down(node, "crash", fate))
 
     def start(self, change: FaultChange) -> None:
@@ -100,7 +96,7 @@ class SimFleet:
 
     def split_off(self, node: NodeId) -> Host:
         """Makes a running node a second copy, with its disk, but with no hardware and no recorded views."""
-        self._hardware_of[node].attached = False
+        self.hardware.detach(node)
         self._recorders[node].mute()
         self.disks[node] = self.disks[node].copy(node)
         return self._network.hosts[node].split_off()
@@ -116,19 +112,14 @@ class SimFleet:
             SimLink(me, "dock", self._failpoints, self._network.dock),
             SimLink(me, "wire", self._failpoints, self._network.wire),
         )
-        context, stand_ins = assembly.context, self.stand_ins
+        context, hardware = assembly.context, self.hardware
         if kind_of(me) is Kind.EJECT:
-            chute = stand_ins.chute(context) if stand_ins else self._hardware(me, "chute")
-            return assembly.eject(dock, wire, chute)
+            return assembly.eject(dock, wire, hardware.chute(context, dock))
         if kind_of(me) is Kind.INDUCT:
-            belt = stand_ins.belt(context) if stand_ins else self._hardware(me, "belt")
-            return assembly.induct(self._radio(me), dock, wire, belt)
-        vehicle = stand_ins.vehicle(context) if stand_ins else self._hardware(me, "vehicle")
+            return assembly.induct(self._radio(me), dock, wire, hardware.belt(context, dock))
+        vehicle = hardware.vehicle(context, dock)
+        assembly.on_plan.append(vehicle.on_plan)
         return assembly.robot(self._radio(me), dock, vehicle)
-
-    def _hardware(self, node: NodeId, port: Port) -> SimHardware:
-        self._hardware_of[node] = SimHardware(node, port, self._physics, self._timeline, self._failpoints)
-        return self._hardware_of[node]
 
     def _radio(self, node: NodeId) -> SimRadio:
         network, dispatcher, spec = self._network, self._dispatcher, self._fleet_setup.scenario.radio

@@ -3,13 +3,15 @@
 Every receiver of a frame is handed the same `bytes` object, which lets nodes share the work of decoding it.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
+from typing import cast
 
 from skerry.model.node_names import Kind, NodeId, name_of
 from skerry.model.ports import DIGEST_AT, DIGEST_END, WIRE_MTU
+from skerry.transfer.interlock import MARK, name_of_signal
 from skerry_testbed.history import events
-from skerry_testbed.sim.failpoints import Failpoints, PowerCut
+from skerry_testbed.sim.failpoints import Failpoints, Port, PowerCut
 from skerry_testbed.sim.node_process import Host
 from skerry_testbed.sim.timeline import Agenda, Timeline
 from skerry_testbed.world.csma import SharedAir
@@ -84,10 +86,23 @@ class Network:
 
     def dock(self, sender: NodeId, to: NodeId, message: bytes) -> None:
         _check_length(message)
-        if self._physics.docked(min(sender, to), max(sender, to), self._timeline.now):
-            deliver = partial(self.hosts[to].call, lambda node, now: node.on_dock(message, now))
-            for delay_ms in self._failpoints.delays_ms("dock"):
-                self._timeline.after(delay_ms, deliver)
+        if message.startswith(MARK):
+            self._signal(sender, to, message)
+        elif self._physics.docked(min(sender, to), max(sender, to), self._timeline.now):
+            self._to_dock(to, message, self._failpoints.delays_ms("dock"))
+
+    def _signal(self, sender: NodeId, to: NodeId, signal: bytes) -> None:
+        """As on a site, the interlock's signals reach a vehicle wherever it is."""
+        failpoints, step = self._failpoints, cast(Port, name_of_signal(signal))
+        failpoints.on_signal(sender, to)
+        failpoints.touch(sender, step)
+        self._to_dock(to, signal, failpoints.signal_delays_ms(min(sender, to)))
+        failpoints.touch(sender, step)
+
+    def _to_dock(self, to: NodeId, message: bytes, delays_ms: Sequence[int]) -> None:
+        deliver = partial(self.hosts[to].call, lambda node, now: node.on_dock(message, now))
+        for delay_ms in delays_ms:
+            self._timeline.after(delay_ms, deliver)
 
     def wire(self, sender: NodeId, to: NodeId, message: bytes) -> None:
         _check_length(message)

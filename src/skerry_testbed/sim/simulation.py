@@ -9,7 +9,6 @@ from functools import partial
 
 from skerry.model.floor import Floor
 from skerry.model.node_names import NodeId
-from skerry.model.ports import VehicleState
 from skerry.model.strategy import Strategy
 from skerry_testbed.history import History, MemoryWriter, Writer, events
 from skerry_testbed.sim.failpoints import Failpoints, PowerCut
@@ -114,8 +113,7 @@ class Simulation:
                 for change in faults.due(now, physics, self.fleet.claiming):
                     self._apply_fault(change)
             if report_s <= now:
-                for robot, state in physics.reports(now):
-                    self._report(robot, state)
+                self.fleet.hardware.report(now)
             for call in calls.pop(ms, ()):
                 call()
             if request_s <= now:
@@ -138,15 +136,6 @@ class Simulation:
 
         set_split(True)
         self.timeline.after(ms_of(for_s), partial(set_split, False))
-
-    def _report(self, robot: NodeId, state: VehicleState) -> None:
-        deliver = partial(self.hosts[robot].call, lambda node, now: node.on_vehicle(state, now))
-        if self.fleet.stand_ins:
-            deliver = partial(self.fleet.stand_ins.poll, robot)
-        if self._failpoints.report_lag_ms:
-            self.timeline.after(self._failpoints.report_lag_ms, deliver)
-        else:
-            deliver()
 
     def _cut_power(self, node: NodeId, cut: PowerCut) -> None:
         self.inject(cut.fault, [node])

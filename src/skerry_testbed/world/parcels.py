@@ -4,9 +4,7 @@ from collections import defaultdict
 
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Label
-from skerry_testbed.world.physical_events import Admitted, Diverted, LoadingBegan, UnloadingBegan
-
-ParcelFact = Admitted | Diverted | LoadingBegan | UnloadingBegan
+from skerry_testbed.world.physical_events import Admitted, Diverted, Loaded, ParcelFact, Unloaded
 
 
 class Parcels:
@@ -14,9 +12,10 @@ class Parcels:
         self.belts: defaultdict[NodeId, dict[str, Label]] = defaultdict(dict)
         self.labels: dict[tuple[NodeId, str], Label] = {}
         """Of every parcel that has been on a belt, by its station and task."""
-        self.handed: set[tuple[NodeId, str]] = set()
+        self.passed: set[tuple[NodeId, str]] = set()
+        """Likewise, of those that have left a belt on a vehicle, or gone down a chute."""
         self._seen: set[ParcelFact] = set()
-        # Handovers less drops. They have different authors, so a third machine may hear of the drop first.
+        # Picks less drops. A machine that replays the log may come to the drop first.
         self._decks: defaultdict[NodeId, dict[Label, int]] = defaultdict(dict)
 
     def apply(self, fact: ParcelFact) -> bool:
@@ -27,15 +26,19 @@ class Parcels:
         label = fact.label
         match fact:
             case Admitted():
-                self.belts[label.induct][label.task] = self.labels[label.induct, label.task] = label
+                self.labels[label.induct, label.task] = label
+                if (label.induct, label.task) not in self.passed:  # its robot's machine may be heard first
+                    self.belts[label.induct][label.task] = label
             case Diverted():
                 self.belts[label.induct].pop(label.task, None)
-            case LoadingBegan():
+            case Loaded():
                 self.belts[label.induct].pop(label.task, None)
-                self.handed.add((label.induct, label.task))
+                self.passed.add((label.induct, label.task))
                 self._load(fact.robot, label, +1)
-            case UnloadingBegan():
+            case Unloaded():
                 self._load(fact.robot, label, -1)
+                if not fact.rejected:
+                    self.passed.add((fact.at, label.task))
         return True
 
     def knows(self, fact: ParcelFact) -> bool:

@@ -1,6 +1,6 @@
 """Everything that happens in the world, as *facts*: plain records that can be sent to other machines.
 
-Each fact has one author: the machine of the robot that drives, of the station whose belt moves, or of the
+Each fact has one author: the machine of the robot that drives or lifts, of the station that acts, or of the
 fault schedule. Everyone else applies it. One author's facts must be applied in the order in which it made
 them; between authors the order doesn't matter, and nor does a repeat. `t` is the true time.
 """
@@ -12,6 +12,7 @@ from msgspec import Struct
 from skerry.model.floor import Cell
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Label
+from skerry.transfer.hardware import Lift
 from skerry_testbed.world.scenario import DiskFate, FaultKind
 
 
@@ -45,16 +46,37 @@ class Diverted(_Fact, frozen=True):
     label: Label
 
 
-class LoadingBegan(_Fact, frozen=True):
-    """Loading starts."""
+class GateOpened(_Fact, frozen=True):
+    """A station has a vehicle's hold, and makes ready for its lift."""
+
+    task: str
+    robot: NodeId
+    at: NodeId
+    token: str
+
+
+class GateClosed(_Fact, frozen=True):
+    """A belt no longer waits for that lift."""
+
+    task: str
+
+
+class LiftBegan(_Fact, frozen=True):
+    robot: NodeId
+    lift: Lift
+
+
+class Loaded(_Fact, frozen=True):
+    """A pick has ended, and only now is the parcel on the deck."""
 
     label: Label
     robot: NodeId
     token: str
+    lift_s: float = 0.0  # since it began
 
 
-class UnloadingBegan(_Fact, frozen=True):
-    """Unloading starts, into the chute of the eject station `at` or into its reject lane."""
+class Unloaded(_Fact, frozen=True):
+    """A drop has ended, into the chute of the eject station `at` or into its reject lane."""
 
     label: Label
     robot: NodeId
@@ -77,4 +99,5 @@ class FaultChange(_Fact, frozen=True):
     until_s: float = math.inf  # so that another machine can end it, should its author be lost
 
 
-Fact = Trip | RanFlat | Admitted | Diverted | LoadingBegan | UnloadingBegan | FaultChange
+ParcelFact = Admitted | Diverted | Loaded | Unloaded
+Fact = Trip | RanFlat | ParcelFact | GateOpened | GateClosed | LiftBegan | FaultChange

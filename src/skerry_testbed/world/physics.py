@@ -1,9 +1,12 @@
-"""Vehicles, docks, belts and chutes: what stands behind the nodes' ports.
+"""Vehicles, docks, belts and chutes: what stands behind the nodes' hardware.
 
-Each machine has a `Physics` that knows the whole floor but decides only for its own nodes. A port call is
+Each machine has a `Physics` that knows the whole floor but decides only for its own nodes. A node's call is
 decided here and becomes *facts* (`physical_events`), which are applied at once and handed to `tell`. Facts
-from other machines and from the fault schedule come in through `apply`. Only a robot's own machine moves it:
-that learns of a handover, a crash or a freeze like any other machine, and answers with a new trip.
+from other machines and from the fault schedule come in through `apply`. Only a robot's own machine moves it
+and its parcel: that learns of a crash or a freeze like any other machine, and answers with a new trip.
+
+A lift takes `handling_s`, and the parcel changes hands as it ends. One that has begun goes on if the robot
+stops.
 
 Any number of robots may stand on a station's cell, as a line of them would stand beside it. With no swap
 time, those in the dock are the ones being served and, while berths remain, those that came first. With a swap
@@ -18,17 +21,20 @@ Physics hides no bug: it never asks whether a parcel ought to change hands, only
 
 import heapq
 import math
-from collections.abc import Callable, Container, Sequence
+from collections import Counter
+from collections.abc import Callable, Container
 
 from skerry.model.equipment import PUSH_CLEAR_S
 from skerry.model.floor import Cell
 from skerry.model.node_names import Kind, NodeId
 from skerry.model.ports import Docking, Label, VehicleState
+from skerry.transfer.hardware import Lift
 from skerry_testbed.world import physical_events as facts
 from skerry_testbed.world.active_faults import ActiveFaults
 from skerry_testbed.world.batteries import Batteries
 from skerry_testbed.world.berths import Berths
 from skerry_testbed.world.fleet_setup import FleetSetup
+from skerry_testbed.world.lifts import Lifts
 from skerry_testbed.world.motion import Motion
 from skerry_testbed.world.parcels import Parcels
 from skerry_testbed.world.physical_events import Fact, FaultChange
@@ -36,10 +42,13 @@ from skerry_testbed.world.physical_events import Fact, FaultChange
 REPORT_S = 1.0
 STANDING_REPORT_S = 2.0
 _LEAST_WAIT_S = 1e-6
+_SOON_CLEAR_S = 0.05  # a station may ask the next vehicle while a lift is about to end
+_BLOCKED_S = 0.5  # a vehicle that can't begin its lift looks again after this long, at the latest
+_LEAVING_S = 0.25  # for which one that drives out of a berth after its lift still has the dock link
 
 
 class Physics:
-    """Decides what the nodes' port calls do to vehicles and parcels."""
+    """Decides what the nodes' calls do to vehicles and parcels."""
 
     def __init__(
         self, fleet_setup: FleetSetup, tell: Callable[[Fact], None], mine: Container[NodeId] | None = None
@@ -48,6 +57,11 @@ class Physics:
         self.active_faults = ActiveFaults()
         self.motion = Motion(fleet_setup)
         self.parcels = Parcels()
+        self.lifts = Lifts()
+        self.lift_fails: Callable[[NodeId], bool] = lambda robot: False
+        """Asked as each lift ends."""
+        self.stops: Counter[NodeId] = Counter()
+        """How often each robot has crashed, paused or run flat."""
         self.empty_m = self.loaded_m = 0.0
         """How far this machine's robots have driven."""
         self._floor = fleet_setup.floor
@@ -70,7 +84,6 @@ class Physics:
         self._places.update({cell: Berths(1, 0.0) for cell in self._chargers})
         self._placed: dict[NodeId, Cell] = {}  # by robot: where it holds a place or waits for one
         self.flat: set[NodeId] = set()
-        self._rejected: dict[NodeId, Label] = {}  # by robot, until it is next loaded
         self._blockers: dict[NodeId, NodeId] = {}  # by robot: the station in whose dock it stopped
         self._push_s: dict[NodeId, float] = {}  # by robot: when it is to be pushed clear
         self._goals: dict[NodeId, Cell] = {}
@@ -78,7 +91,7 @@ class Physics:
         self._due_s = dict.fromkeys(self._mine, 0.0)
         self._timers = [(0.0, robot) for robot in sorted(self._mine)]
 
-    # The vehicle port.
+    # Vehicles.
 
     def drive(self, robot: NodeId, goal: Cell, now: float) -> None:
         if not 0 <= goal < self._floor.free.size or not self._floor.free.flat[goal]:
@@ -89,13 +102,22 @@ class Physics:
             self._goals[robot] = goal
             self._plan(robot, now)
 
-    def reject(self, robot: NodeId, task: str, now: float) -> None:
-        station = self._floor.station_at(self.motion.cell(robot, now))
-        label = self.parcels.deck(robot)
-        at_eject = station and station >= Kind.EJECT and self._at(station, robot, now)
-        if station and at_eject and label and label.task == task:
-            charge = self.state(robot, now).charge
-            self._decide(facts.UnloadingBegan(now, label, robot, station, rejected=True, charge=charge))
+    def begin_lift(self, robot: NodeId, lift: Lift, now: float) -> None:
+        """Unless the vehicle has to wait for a berth. It is then owed a report when it may have one."""
+        station = self._floor.station_at(lift.cell)
+        if station is None or not self._at(station, robot, now):
+            return
+        if lift.station == "reject" and station < Kind.EJECT:  # it has no reject lane
+            return
+        if self._swaps:
+            has_berth = robot in self._places[lift.cell].holders
+        else:
+            has_berth = len(self._busy(station, now)) < self._berths[station]
+        if has_berth or lift.station == "reject":
+            self._decide(facts.LiftBegan(now, robot, lift))
+        else:
+            ends_s = (until_s for until_s in self._served[station].values() if until_s > now)
+            self.wake(robot, min(now + _BLOCKED_S, *ends_s, math.inf))
 
     def state(self, robot: NodeId, now: float) -> VehicleState:
         trip, done = self.motion.trips[robot], self.motion.done(robot, now)
@@ -109,7 +131,7 @@ class Physics:
             self.parcels.deck(robot),
             self.handling(robot, now),
             self.active_faults.frozen,
-            self._rejected.get(robot),
+            None,
             self._batteries.charge(robot, now) if self._batteries else 1.0,
             self.docking(robot),
             None if goal is None or not trip.steps_s else self.motion.ends_s[robot] - max(now, trip.t),
@@ -128,6 +150,8 @@ class Physics:
             if due_s != self._due_s[robot]:
                 continue
             self._due_s[robot] = math.inf
+            if began := self.lifts.under_way.get(robot):
+                self._end_lift(began, now)
             if self._places:
                 self._attend(robot, now)
             if robot in self._push_s:
@@ -136,19 +160,17 @@ class Physics:
                 continue
             self._meter(robot, now)
             reports.append((robot, self.state(robot, now)))
-            if self.handling(robot, now):
-                self._wake(robot, self._handled_s[robot])
-            elif now < self.motion.ends_s[robot]:
-                self._wake(robot, min(now + REPORT_S, self.motion.ends_s[robot]))
+            if now < self.motion.ends_s[robot]:
+                self.wake(robot, min(now + REPORT_S, self.motion.ends_s[robot]))
             elif self._batteries:
-                self._wake(robot, now + STANDING_REPORT_S)
+                self.wake(robot, now + STANDING_REPORT_S)
         return reports
 
-    # The belt and chute ports.
+    # Belts and chutes.
 
     def admit(self, label: Label, now: float) -> None:
         there = self.parcels.belts[label.induct].get(label.task) == label
-        if not there and (label.induct, label.task) not in self.parcels.handed:
+        if not there and (label.induct, label.task) not in self.parcels.passed:
             while self.parcels.knows(facts.Admitted(now, label)):  # relabelled and back again in one instant
                 now = math.nextafter(now, math.inf)
             self._decide(facts.Admitted(now, label))
@@ -157,46 +179,30 @@ class Physics:
         if label := self.parcels.belts[induct].get(task):
             self._decide(facts.Diverted(now, label))
 
-    def scan(self, induct: NodeId) -> Sequence[Label]:
+    def scan(self, induct: NodeId) -> list[Label]:
         return list(self.parcels.belts[induct].values())
 
-    def hand_over(self, induct: NodeId, task: str, robot: NodeId, token: str, now: float) -> bool:
-        if not self._can_serve(induct, robot, now) or self.parcels.deck(robot):
-            return False
-        # A parcel that is not on the belt is handed over all the same, for the checker to see.
-        label = self.parcels.labels.get((induct, task), Label(task, induct, Kind.EJECT.value))
-        self._decide(facts.LoadingBegan(now, label, robot, token))
-        return True
+    def is_clear(self, station: NodeId, now: float) -> bool:
+        """With a swap time, only a vehicle that has a berth is asked to lift."""
+        return self._swaps or len(self._busy(station, now + _SOON_CLEAR_S)) < self._berths[station]
 
-    def take(self, eject: NodeId, task: str, robot: NodeId, now: float) -> bool:
-        label = self.parcels.deck(robot) if self._can_serve(eject, robot, now) else None
-        if label is None or label.task != task:
-            return False
-        self._decide(facts.UnloadingBegan(now, label, robot, eject, rejected=False))
-        return True
+    def open_gate(self, station: NodeId, task: str, robot: NodeId, token: str, now: float) -> None:
+        if token or station >= Kind.EJECT:  # otherwise a belt only takes up an earlier loading
+            self._decide(facts.GateOpened(now, task, robot, station, token))
 
-    # For a vehicle that times its own lifts. The parcel moves as a lift ends.
-
-    def end_pick(self, label: Label, robot: NodeId, token: str, now: float) -> None:
-        self._move(facts.LoadingBegan(now, label, robot, token))
-
-    def end_drop(self, robot: NodeId, *, rejected: bool, now: float) -> None:
-        state = self.state(robot, now)
-        if state.deck and (station := self._floor.station_at(state.cell)):
-            charge = state.charge if rejected else 1.0
-            self._move(facts.UnloadingBegan(now, state.deck, robot, station, rejected, charge))
-
-    def _move(self, fact: facts.LoadingBegan | facts.UnloadingBegan) -> None:
-        self._tell(fact)
-        self.parcels.apply(fact)
+    def close_gate(self, task: str, now: float) -> None:
+        if task in self.lifts.awaited:
+            self._decide(facts.GateClosed(now, task))
 
     # For the drivers.
 
     def docked(self, robot: NodeId, station: NodeId, now: float) -> bool:
         """Whether the two have a dock link."""
-        if self._swaps:
-            return station in self._cells and robot in self._places[self._cells[station]].holders
-        return robot in self.fleet_setup.robots and self.motion.cell(robot, now) == self._cells.get(station)
+        if robot not in self.fleet_setup.robots or station not in self._cells:
+            return False
+        if self._swaps and now >= self._handled_s[robot] + _LEAVING_S:
+            return robot in self._places[self._cells[station]].holders
+        return self.motion.cell(robot, now) == self._cells[station]
 
     def docking(self, robot: NodeId) -> Docking:
         if (cell := self._placed.get(robot)) is None:
@@ -222,34 +228,58 @@ class Physics:
             self.motion.apply(fact)
             if fact.robot in self._mine:
                 self._metered[fact.robot] = fact.done
-                self._wake(fact.robot, 0.0)
+                self.wake(fact.robot, 0.0)
         elif isinstance(fact, FaultChange):
             self._apply_fault(fact)
         elif isinstance(fact, facts.RanFlat):
             self.flat.add(fact.robot)
             self._stop(fact.robot, fact.t)
-        elif self.parcels.apply(fact) and isinstance(fact, facts.LoadingBegan | facts.UnloadingBegan):
-            self._handle(fact)
+        elif isinstance(fact, facts.GateOpened):
+            self.lifts.on_gate_opened(fact)
+        elif isinstance(fact, facts.LiftBegan):
+            self._on_lift_began(fact)
+        elif isinstance(fact, facts.GateClosed):
+            self.lifts.on_gate_closed(fact)
+        else:
+            is_new = self.parcels.apply(fact)
+            if is_new and isinstance(fact, facts.Loaded | facts.Unloaded):
+                self.lifts.on_made(fact.robot)
 
     def _decide(self, fact: Fact) -> None:
         self._tell(fact)
         self.apply(fact)
 
-    def _handle(self, fact: facts.LoadingBegan | facts.UnloadingBegan) -> None:
+    def _on_lift_began(self, fact: facts.LiftBegan) -> None:
         robot, until_s = fact.robot, fact.t + self._handling_s
-        self._handled_s[robot] = max(self._handled_s[robot], until_s)
-        if isinstance(fact, facts.LoadingBegan) or not fact.rejected:
-            station = fact.label.induct if isinstance(fact, facts.LoadingBegan) else fact.at
+        if until_s <= self._handled_s[robot]:  # a repeat
+            return
+        self.lifts.on_began(fact)
+        self._handled_s[robot] = until_s
+        if fact.lift.station != "reject" and (station := self._floor.station_at(fact.lift.cell)):
             served = {other: end_s for other, end_s in self._served[station].items() if end_s > fact.t}
-            self._served[station] = {**served, robot: self._handled_s[robot]}
-            self._rejected.pop(robot, None)
-        else:
-            self._rejected[robot] = fact.label
+            self._served[station] = {**served, robot: until_s}
         if robot in self._mine:
-            self._wake(robot, 0.0)
-            # It set off just as a station on another machine began to serve it: it is held where it is.
-            if self._goal(robot, fact.t) is not None:
-                self._plan(robot, fact.t)
+            self.wake(robot, 0.0)
+
+    def _end_lift(self, began: facts.LiftBegan, now: float) -> None:
+        robot, lift = began.robot, began.lift
+        if now < self._handled_s[robot]:
+            self.wake(robot, self._handled_s[robot])
+            return
+        station, label = self._floor.station_at(lift.cell), self.parcels.deck(robot)
+        if station is None or self.motion.cell(robot, now) != lift.cell or self.lift_fails(robot):
+            del self.lifts.under_way[robot]
+        elif lift.action == "pick":
+            # A parcel that is not on the belt is picked all the same, for the checker to see.
+            label = self.parcels.labels.get((station, lift.task), Label(lift.task, station, Kind.EJECT.value))
+            token = self.lifts.tokens.get((lift.task, robot), "")
+            self._decide(facts.Loaded(now, label, robot, token, now - began.t))
+        elif label:
+            rejected = lift.station == "reject"
+            charge = self.state(robot, now).charge if rejected else 1.0
+            self._decide(facts.Unloaded(now, label, robot, station, rejected, charge))
+        else:
+            self.lifts.on_made(robot)
 
     def _apply_fault(self, change: FaultChange) -> None:
         was_down, was_frozen = self.active_faults.down, self.active_faults.frozen
@@ -259,10 +289,10 @@ class Physics:
             if robot in self.fleet_setup.robots and (robot in was_down) != (robot in self.active_faults.down):
                 (self._stop if change.on else self._come_up)(robot, change.t)
             if self._batteries and robot in self._mine:  # a crash may begin or end within a pause
-                self._wake(robot, 0.0)
+                self.wake(robot, 0.0)
         if self.active_faults.frozen != was_frozen:
             for robot in sorted(self._mine):
-                self._wake(robot, 0.0)
+                self.wake(robot, 0.0)
                 if self._goal(robot, change.t) is not None:
                     self._plan(robot, change.t)
 
@@ -287,12 +317,12 @@ class Physics:
             if cell in self._chargers:
                 on_charger_since_s = places.holders.get(robot, math.inf)
             if now < self.motion.trips[robot].t:
-                self._wake(robot, self.motion.trips[robot].t)
+                self.wake(robot, self.motion.trips[robot].t)
         if self._batteries:
             crashed = robot in self.active_faults.down and robot in self.active_faults.suffering("crash")
             working_until_s = max(self._handled_s[robot], self.motion.ends_s[robot])
             self._batteries.update(robot, now, working_until_s, on_charger_since_s, crashed=crashed)
-            self._wake(robot, max(self._batteries.empty_s(robot), now + _LEAST_WAIT_S))
+            self.wake(robot, max(self._batteries.empty_s(robot), now + _LEAST_WAIT_S))
 
     def _keeps_place(self, robot: NodeId, cell: Cell, now: float) -> bool:
         if self.motion.stands_on(robot, now) != cell:
@@ -303,10 +333,11 @@ class Physics:
 
     def _call_next(self, places: Berths) -> None:
         if places.waiting:
-            self._wake(next(iter(places.waiting)), places.next_s)
+            self.wake(next(iter(places.waiting)), places.next_s)
 
     def _stop(self, robot: NodeId, now: float) -> None:
         """For a robot that has crashed, paused or run flat."""
+        self.stops[robot] += 1
         cell = self.motion.cell(robot, now)
         station = self._floor.station_at(cell)
         if station and (not self._swaps or self.docked(robot, station, now)):
@@ -323,11 +354,11 @@ class Physics:
             self._push_s.pop(robot, None)
             self._blockers.pop(robot, None)
         if robot in self._mine:
-            self._wake(robot, 0.0)
+            self.wake(robot, 0.0)
 
     def _push_clear(self, robot: NodeId, now: float) -> None:
         if now < self._push_s[robot]:
-            self._wake(robot, self._push_s[robot])
+            self.wake(robot, self._push_s[robot])
             return
         del self._push_s[robot]
         self._blockers.pop(robot, None)
@@ -344,11 +375,6 @@ class Physics:
         """The robots that make one of its berths useless to others."""
         served = {robot for robot, until_s in self._served[station].items() if now < until_s}
         return served | {r for r, at in self._blockers.items() if at == station and now < self._push_s[r]}
-
-    def _can_serve(self, station: NodeId, robot: NodeId, now: float) -> bool:
-        if self._swaps:
-            return self.docked(robot, station, now) and self._at(station, robot, now)
-        return len(self._busy(station, now)) < self._berths[station] and self._at(station, robot, now)
 
     def _can_drive(self, robot: NodeId) -> bool:
         return robot not in self.active_faults.down and robot not in self.flat
@@ -378,7 +404,8 @@ class Physics:
         else:
             self.empty_m += driven_m
 
-    def _wake(self, robot: NodeId, at_s: float) -> None:
+    def wake(self, robot: NodeId, at_s: float) -> None:
+        """Its next report is due by then."""
         if at_s < self._due_s[robot]:
             self._due_s[robot] = at_s
             heapq.heappush(self._timers, (at_s, robot))

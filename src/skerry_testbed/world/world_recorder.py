@@ -35,9 +35,13 @@ class FactRecorder:
                 self._write(events.Admit(label.task, label.induct, label.eject))
             case facts.Diverted(label=label):
                 self._write(events.Divert(label.task, label.induct))
-            case facts.LoadingBegan():
-                self._write(events.Handover(fact.label.task, fact.robot, fact.token))
-            case facts.UnloadingBegan():
+            case facts.GateOpened():
+                self._write(events.Agreed(fact.task, fact.robot, fact.at))
+            case facts.GateClosed():
+                self._write(events.Settled(fact.task))
+            case facts.Loaded():
+                self._write(events.Handover(fact.label.task, fact.robot, fact.token, fact.lift_s))
+            case facts.Unloaded():
                 at = None if fact.rejected else fact.at
                 self._write(events.Drop(fact.label.task, fact.robot, at, fact.charge))
             case facts.RanFlat():

@@ -198,7 +198,7 @@ class BeltQueue:
         is_seen = any(label.task == row.task for label in self._belt.scan())
         epoch = row.serial >> EPOCH_SHIFT
         is_intact = bool(self._ledger.peers) and epoch > self._ledger.header.doubt_epoch
-        lacks_carrier = self._context.belts_hold_loadings and row.carrier == NOBODY
+        lacks_carrier = row.carrier == NOBODY
         never_left = lacks_carrier and (is_intact or not self._belt.has_handed_over(row.task))
         if (fresh := epoch == self._epoch) or is_seen or never_left:
             self._switch_withholding(now)

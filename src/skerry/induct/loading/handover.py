@@ -193,8 +193,10 @@ class HandoverControl:
         return self._order(berths.make_award(*pair, now), now)
 
     def _still_stands(self, award: Award, now: float) -> bool:
-        is_tried = self._queue.is_on_offer(award.task) and self._berths.is_still_tried(award, now)
-        return is_tried and self._auctioneer.claimant(award.task) == award.robot
+        is_awaited = award.robot in self.robots and self._belt.awaits_answer(award.robot)
+        is_tried = is_awaited or self._berths.is_still_tried(award, now)
+        is_claimant = self._auctioneer.claimant(award.task) == award.robot
+        return is_tried and is_claimant and self._queue.is_on_offer(award.task)
 
     def _end_award(self, now: float) -> None:
         if award := self._berths.award:
@@ -208,7 +210,8 @@ class HandoverControl:
         offer = self.parcels[task].offer
         assert offer, "only a parcel on offer is handed over"
         if not self._belt.hand_over(task, robot, self._ledger.rows[task].token(robot)):
-            self._recorder.count("belt_refused")
+            if not self._belt.awaits_answer(robot):
+                self._recorder.count("belt_refused")
             return now + _RETRY_S
         self._berths.on_ordered(award, now)
         loading = self._loadings.begin(award, self._queue.take(task, now), offer.rank_s, now)

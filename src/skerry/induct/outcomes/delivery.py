@@ -189,7 +189,7 @@ class Delivery:
             return None
         if self._handover is None:
             is_intact = row.serial >> EPOCH_SHIFT > self._ledger.header.doubt_epoch
-            return row.carrier if self._context.belts_hold_loadings and is_intact else None
+            return row.carrier if is_intact else None
         if doubt := self._handover.doubts.get(row.task):
             return doubt.robot
         return NOBODY if row.task in self._handover.parcels else None

@@ -9,7 +9,7 @@ import numpy as np
 from skerry.model.floor import Cell, Floor
 from skerry.model.ports import NodeContext
 from skerry.model.routes import route
-from skerry.runtime.drivers.chassis_interface import Aim, Lift, Pose
+from skerry.transfer.hardware import Aim, Lift, Pose
 
 _LONGEST_TICK_S = 0.5  # a longer gap was a pause, and a paused robot stands still
 

@@ -1,15 +1,15 @@
 """A driver is a port that can also be listened to.
 
 A node's loop waits until a driver's file descriptor is readable, then drains it. Drivers may share a
-descriptor: all of them are then drained, the vehicle before the dock. The belt and the chute only answer
-calls, so their ports need nothing more.
+descriptor: all of them are then drained, the chassis's news before the dock. A conveyor and a chute only
+answer calls, so their ports need nothing more.
 """
 
 import time
 from collections.abc import Callable, Sequence
 from typing import Protocol, TypeVar
 
-from skerry.model.ports import RADIO_GAP_S, Link, Radio, Vehicle, VehicleState
+from skerry.model.ports import RADIO_GAP_S, Link, Radio
 
 _T_co = TypeVar("_T_co", covariant=True)
 
@@ -41,9 +41,6 @@ class RadioDriver(Radio, RadioInbox, Protocol): ...
 
 
 class LinkDriver(Link, Inbox[bytes], Protocol): ...
-
-
-class VehicleDriver(Vehicle, Inbox[VehicleState], Protocol): ...
 
 
 class Napping:

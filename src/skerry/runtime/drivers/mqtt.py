@@ -18,8 +18,8 @@ from skerry.model.errors import as_bad_input
 from skerry.model.floor import Floor
 from skerry.model.ports import Disk, NodeContext
 from skerry.runtime.config_files import Vda5050, address_of, read_secret
-from skerry.runtime.drivers.chassis_interface import Aim, Pose
 from skerry.runtime.drivers.vda5050 import Body, Pilot, Topic, instant
+from skerry.transfer.hardware import Aim, Pose
 
 log = logging.getLogger(__name__)
 

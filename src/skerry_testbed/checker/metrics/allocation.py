@@ -69,7 +69,7 @@ def _metrics(evidence: Evidence, parcel: Parcel, submit: Submit, dock_bound_s: f
     if parcel.refuse or not parcel.ack:
         return metrics
     handover, ack = parcel.handover, parcel.ack.t
-    picked = handover.t if handover else math.inf
+    picked = handover.began if handover else math.inf
     metrics.belt_wait_s = picked - submit.t
     if delivery := parcel.delivery:
         metrics.delivery_s = delivery.t - submit.t
@@ -107,13 +107,13 @@ def allocated(evidence: Evidence, parcel: Parcel, submit: Submit, ack: float) ->
     handover = parcel.handover
     track = evidence.tracks.get(parcel.task)
     if track is None:
-        return max(ack, handover.t) if handover else math.inf
+        return max(ack, handover.began) if handover else math.inf
     islands, station = evidence.islands, int(evidence.node_indices.node_index[submit.induct])
     for end in evidence.search_ends(ack):
         leaving = islands.leaving(station, islands.at(ack), islands.at(end))
         tally = track.tally_while(leaving, ack, end)
         at = tally.first((tally.claimant >= 0) & (tally.claimant != NOBODY))
-        if handover and (picked := max(ack, handover.t)) <= min(at, end):
+        if handover and (picked := max(ack, handover.began)) <= min(at, end):
             tally = track.tally_while(leaving, picked, end, blank=handover.robot)
             at = min(at, tally.first(tally.claimant == NOBODY))
         if math.isfinite(at):

@@ -23,13 +23,13 @@ class Chooser(StrEnum):
 
 
 def chooser(station: Views, carrier: Views, handover: Handover) -> Chooser:
-    carrier = [view for view in carrier if view[0] < handover.t]
-    if _latest(carrier, handover.t)[1] == handover.robot:
+    carrier = [view for view in carrier if view[0] < handover.began]
+    if _latest(carrier, handover.began)[1] == handover.robot:
         named_at, named = _latest(station, carrier[-1][0])
         # A robot that drops a claim and makes it again may find that the station still names it.
         station_was_first = named == handover.robot != _latest(carrier, named_at)[1]
         return Chooser.STANDING_BID if station_was_first else Chooser.OWN_BID
-    rivals = {robot for t, robot in station if t <= handover.t} - {NOBODY, handover.robot}
+    rivals = {robot for t, robot in station if t <= handover.began} - {NOBODY, handover.robot}
     return Chooser.OTHER if rivals else Chooser.IN_BERTH
 
 

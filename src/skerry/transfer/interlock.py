@@ -1,4 +1,4 @@
-"""The interlock: how a station and a vehicle agree to move a parcel, where no conveyor's own controls do.
+"""The interlock: the signals by which a station and a vehicle agree to move a parcel.
 
     station                                   vehicle
     Ask(task, loading)          ------>
@@ -25,10 +25,11 @@ The name needs the station's secret, so a robot can't claim a hold that it was n
 
 A recorded signal is worth nothing. The vehicle's answers repeat the station's random *nonce*, and the
 station gets or renews a hold only with a *ticket*, a random number that the vehicle accepts once.
-Signals share the robot's dock socket, told apart by their first bytes.
+Signals travel over the dock link, and their first bytes tell them from its other messages.
 """
 
 import hmac
+from collections.abc import Callable
 from hashlib import blake2b
 
 from msgspec import DecodeError, Struct, msgpack
@@ -37,7 +38,14 @@ from skerry.model.node_names import NodeId
 from skerry.model.ports import Label, NodeContext
 
 HOLD_S = 3.0
+ANSWER_S = 0.25
+"""A vehicle that runs has usually answered by then."""
+
 MARK = b"interlock"
+NONCE_BYTES = 8
+
+DeferStop = Callable[[float], None]
+"""Is told for how long a planned stop of the process should wait, as it would cut a transfer. 0 ends that."""
 
 _TAG_BYTES = 16
 _SENDER_BYTES = 2
@@ -112,6 +120,10 @@ Signal = Ask | Ticket | Held | Confirm | Confirmed | Go | Begun | Ended | RollCa
 _DECODER: msgpack.Decoder[Signal] = msgpack.Decoder(Signal)
 
 
+def never_defer(for_s: float) -> None:
+    """The `DeferStop` of a process that is never asked to stop."""
+
+
 def seal(signal: Signal, context: NodeContext, to: NodeId) -> bytes:
     body = context.me.to_bytes(_SENDER_BYTES) + msgpack.encode(signal)
     return MARK + _tag(body, context, to) + body
@@ -123,11 +135,18 @@ def unseal(datagram: bytes, context: NodeContext) -> tuple[NodeId, Signal] | Non
     tag, body = sealed[:_TAG_BYTES], sealed[_TAG_BYTES:]
     sender = int.from_bytes(body[:_SENDER_BYTES])
     if len(tag) < _TAG_BYTES or not hmac.compare_digest(tag, _tag(body, context, sender)):
+        context.recorder.count("dock_forged")
         return None
     try:
         return sender, _DECODER.decode(body[_SENDER_BYTES:])
     except (DecodeError, UnicodeDecodeError, RecursionError):
+        context.recorder.count("dock_malformed")
         return None
+
+
+def name_of_signal(datagram: bytes) -> str:
+    """For an onlooker, of a datagram that `seal` has made."""
+    return type(_DECODER.decode(datagram[len(MARK) + _TAG_BYTES + _SENDER_BYTES :])).__name__
 
 
 def _tag(body: bytes, context: NodeContext, peer: NodeId) -> bytes:

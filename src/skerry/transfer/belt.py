@@ -1,0 +1,227 @@
+"""An induct station's `Belt` port, on a conveyor: a list of the parcels that were admitted and have not left.
+
+The list is kept in a file of its own, apart from the station's disk, since replacing a disk moves no parcel.
+If the conveyor has a scanner, a parcel counts as being there only while that sees it.
+
+A vehicle's "not moved" is never believed, since a late signal or a lie could still put the parcel aboard. So
+a loading that has been ordered stays with its vehicle until it is done. And a file, unlike a belt, can come
+back old. So a loading is `HELD` until the station has had its ledger record the carrier. A ledger that has no
+mirror may be as old as the file, and no file shows whether it had one. So without a scanner, a start begins
+with a roll call of the vehicles.
+"""
+
+from collections.abc import Mapping, Sequence
+
+from msgspec import Struct, msgpack
+from msgspec.structs import replace
+
+from skerry.model.node_names import NOBODY, NodeId
+from skerry.model.ports import Disk, DiskError, Label, Link, NodeContext, Transfer
+from skerry.transfer.hardware import Conveyor
+from skerry.transfer.interlock import MARK, DeferStop, never_defer, unseal
+from skerry.transfer.roll_call import RollCaller
+from skerry.transfer.station_end import StationEnd
+
+_REMEMBERED = 4096  # parcels handed over, so that none is admitted again
+
+
+class _Entry(Struct, frozen=True, array_like=True):
+    label: Label
+    handover: int = 0  # 0 while it is on the belt; then its place in the order of handovers
+    robot: NodeId = NOBODY
+    hold: bytes | None = None  # while it is in doubt
+    serial: int = 0  # of its row; an earlier release noted none
+    is_past: bool = False  # only its vehicle has told of this loading, in a roll call or a `Held`
+
+
+class InterlockedBelt:
+    """Only a handover has to be on the disk before it happens. While the disk is full, all else is noted in
+    memory: after a crash, the station would admit or divert the parcel again, or ask for the result again."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        conveyor: Conveyor,
+        dock: Link,
+        memory: Disk,
+        defer_stop: DeferStop = never_defer,
+    ) -> None:
+        self._context = context
+        self._conveyor = conveyor
+        self._end = StationEnd(context, conveyor, dock, defer_stop)
+        self._memory = memory
+        entries = [msgpack.decode(value, type=_Entry) for value in memory.load().values()]
+        entries.sort(key=lambda entry: entry.handover)
+        self._waiting = {entry.label.task: entry.label for entry in entries if not entry.handover}
+        self._serials = {one.label.task: one.serial for one in entries if one.hold or not one.handover}
+        self._gone = dict.fromkeys(entry.label.task for entry in entries if entry.handover)
+        self._doubts = {entry.label.task: entry for entry in entries if entry.hold}
+        for task, entry in self._doubts.items():
+            self._end.follow(task, entry.robot, entry.hold or b"", entry.label)
+        self._held = set(self._doubts)  # those whose result this incarnation has yet to ask for
+        self._unwritten: dict[str, bytes | None] = {}
+        self._handovers = entries[-1].handover if entries else 0
+        self._roll_call: RollCaller | None = None
+        seen = conveyor.scan()
+        self._has_scanner = seen is not None
+        for label in seen or ():  # an old file lacks some
+            if label.task not in self._gone and label.task not in self._waiting:
+                self._waiting[label.task], self._serials[label.task] = label, 0
+        for task in self._waiting:  # a crash may have come between the conveyor's part and the file's
+            conveyor.close(task)
+        for task, entry in self._doubts.items():
+            conveyor.open(task, entry.robot, "")
+        if not self._has_scanner and (self._waiting or self._doubts):
+            self._roll_call = RollCaller(self._end, sorted(context.robots))
+
+    def advance(self, now: float) -> None:
+        self._end.now = now
+
+    def on_signal(self, datagram: bytes, now: float) -> bool:
+        if not datagram.startswith(MARK):
+            return False
+        self.advance(now)
+        if opened := unseal(datagram, self._context):
+            (self._roll_call or self._end).on_signal(*opened)
+        return True
+
+    def is_ready(self) -> bool:
+        if self._roll_call and self._roll_call.is_over():
+            self._catch_up(self._roll_call.used)
+            self._roll_call = None
+        return self._roll_call is None
+
+    def _catch_up(self, used: Mapping[NodeId, tuple[bytes, ...]]) -> None:
+        """Notes the picks that an old file lacks. A loading that it lists may have gone to another robot."""
+        for label, listed in {**dict.fromkeys(self.scan(), NOBODY), **self.in_doubt()}.items():
+            task = label.task
+            pickers = [one for one, holds in used.items() if self._end.loading_hold(task, one) in holds]
+            if pickers and listed not in pickers:
+                # Its task may have ended long ago, so it must not read `picked_up`. Under a hold that no
+                # vehicle knows, the loading stays in doubt until the parcel reaches its chute.
+                self._end.forget(task)
+                self._order(label, pickers[0], self._end.nonce(), is_past=True)
+
+    def admit(self, label: Label, serial: int = 0) -> None:
+        if label.task not in self._gone or label.task in self._doubts:
+            self._conveyor.admit(label)
+        known = self._serials.get(label.task, 0)
+        serial = known or serial
+        if (self._waiting.get(label.task), known) != (label, serial) and label.task not in self._gone:
+            self._serials[label.task] = serial
+            self._write({label.task: msgpack.encode(_Entry(label, serial=serial))})
+            self._waiting[label.task] = label
+        elif (entry := self._doubts.get(label.task)) and entry.label != label:
+            self._doubts[label.task] = entry = replace(entry, label=label)
+            self._end.follow(label.task, entry.robot, entry.hold or b"", label)
+
+    def serial_of(self, task: str) -> int | None:
+        return None if self._has_scanner else self._serials.get(task)
+
+    def divert(self, task: str) -> None:
+        if task in self._waiting:
+            self._conveyor.divert(task)
+            self._write({task: None})
+            del self._waiting[task], self._serials[task]
+            self._context.recorder.event("parcel_diverted", task=task, remedy="take it off the belt")
+        elif task in self._doubts:
+            self._end.forget(task)
+            self._end_doubt(task)
+
+    def scan(self) -> Sequence[Label]:
+        if not self._has_scanner:
+            return list(self._waiting.values())
+        seen = {label.task for label in self._conveyor.scan() or ()}
+        return [label for task, label in self._waiting.items() if task in seen]
+
+    def has_handed_over(self, task: str) -> bool:
+        return task in self._gone
+
+    def had_forgotten(self, task: str) -> bool:
+        return task in self._doubts and self._doubts[task].is_past
+
+    def in_doubt(self) -> Mapping[Label, NodeId]:
+        return {entry.label: entry.robot for entry in self._doubts.values()}
+
+    def hand_over(self, task: str, robot: NodeId, token: str) -> bool:
+        label = self._waiting.get(task)
+        if label is None or (hold := self._end.hold(task, robot, loading=True)) is None:
+            return False
+        if label not in self.scan():  # somebody has taken it off the belt
+            return False
+        # A vehicle that has picked this parcel before gives a hold of another name, which starts no lift.
+        is_past = hold != self._end.loading_hold(task, robot)
+        self._conveyor.open(task, robot, token)
+        if not self._order(label, robot, hold, is_past=is_past):
+            self._conveyor.close(task)
+            return False
+        self._end.take_berth()
+        self._end.follow(task, robot, hold, label)
+        return True
+
+    def awaits_answer(self, robot: NodeId) -> bool:
+        return self._end.awaits_answer(robot)
+
+    def confirm(self, task: str) -> bool:
+        return self._end.confirm(task)
+
+    def call_off(self, task: str) -> None:
+        label = self._waiting[task] = self._doubts.pop(task).label
+        del self._gone[task]
+        self._conveyor.close(task)
+        self._held.discard(task)
+        self._end.forget(task)
+        self._write({task: msgpack.encode(_Entry(label, serial=self._serials[task]))})
+
+    def resume(self, task: str, robot: NodeId) -> bool:
+        label, hold = self._waiting[task], self._end.loading_hold(task, robot)
+        if ordered := self._order(label, robot, hold):
+            self._conveyor.open(task, robot, "")
+            self._end.follow(task, robot, hold, label)
+        return ordered
+
+    def _order(self, label: Label, robot: NodeId, hold: bytes, *, is_past: bool = False) -> bool:
+        """Writes a loading down as in doubt. False if the disk fails, unless it has already taken place."""
+        task = label.task
+        oldest = next((old for old in self._gone if old not in self._doubts), "")
+        forgotten = [oldest] if len(self._gone) >= _REMEMBERED else []
+        entry = _Entry(label, self._handovers + 1, robot, hold, self._serials[task], is_past)
+        if not self._write({task: msgpack.encode(entry), **dict.fromkeys(forgotten)}) and not is_past:
+            # A failed commit may have been written.
+            self._unwritten[task] = msgpack.encode(_Entry(label, serial=entry.serial))
+            return False
+        self._handovers += 1
+        self._gone[task], self._doubts[task] = None, entry
+        self._waiting.pop(task, None)
+        for old in forgotten:
+            del self._gone[old]
+        self._held.add(task)
+        return True
+
+    def result(self, task: str) -> Transfer:
+        if task in self._held:
+            self._held.remove(task)
+            return Transfer.HELD
+        if (result := self._end.result(task)) is Transfer.MOVED:
+            self._end_doubt(task)
+        return result
+
+    def _end_doubt(self, task: str) -> None:
+        self._conveyor.close(task)
+        entry = self._doubts.pop(task)
+        self._held.discard(task)
+        del self._serials[task]
+        self._write({task: msgpack.encode(_Entry(entry.label, entry.handover))})
+
+    def _write(self, changes: Mapping[str, bytes | None]) -> bool:
+        was_failing = bool(self._unwritten)
+        self._unwritten.update(changes)
+        try:
+            self._memory.commit(self._unwritten)
+        except DiskError as error:
+            if not was_failing:
+                remedy = "free or replace the disk: no parcel is loaded until then"
+                self._context.recorder.event("belt_not_written", why=str(error), remedy=remedy)
+            return False
+        self._unwritten = {}
+        return True

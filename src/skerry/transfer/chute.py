@@ -1,0 +1,50 @@
+"""An eject station's `Chute` port, on a gate. It has no file: the ledger's permit is its lasting record."""
+
+from skerry.model.node_names import NodeId
+from skerry.model.ports import Link, NodeContext, Transfer
+from skerry.transfer.hardware import Gate
+from skerry.transfer.interlock import MARK, DeferStop, never_defer, unseal
+from skerry.transfer.station_end import StationEnd
+
+_FOLLOWED = 256  # unloadings in doubt; an older one stays in doubt for good
+
+
+class InterlockedChute:
+    def __init__(
+        self, context: NodeContext, gate: Gate, dock: Link, defer_stop: DeferStop = never_defer
+    ) -> None:
+        self._context = context
+        self._gate = gate
+        self._end = StationEnd(context, gate, dock, defer_stop)
+
+    def advance(self, now: float) -> None:
+        self._end.now = now
+
+    def on_signal(self, datagram: bytes, now: float) -> bool:
+        if not datagram.startswith(MARK):
+            return False
+        self.advance(now)
+        if opened := unseal(datagram, self._context):
+            self._end.on_signal(*opened)
+        return True
+
+    def take(self, task: str, robot: NodeId) -> bool:
+        end = self._end
+        if (hold := end.hold(task, robot, loading=False)) is None:
+            return False
+        self._gate.open(task, robot, "")
+        end.take_berth()
+        end.follow(task, robot, hold, None)
+        end.result(task)
+        if len(end.orders) > _FOLLOWED:
+            end.forget(next(iter(end.orders)))
+        return True
+
+    def awaits_answer(self, robot: NodeId) -> bool:
+        return self._end.awaits_answer(robot)
+
+    def ask_afresh(self, robot: NodeId) -> None:
+        self._end.ask_afresh(robot)
+
+    def result(self, task: str) -> Transfer:
+        return self._end.result(task)

@@ -1,0 +1,114 @@
+"""What a vehicle carries, the lift that it is making, and the holds that it has given, in a file of its own.
+
+The file is written before a lift starts. So after a restart the robot knows what it carries, finishes a lift
+that was under way, and can tell a station what became of a hold.
+"""
+
+from collections.abc import Mapping
+
+from msgspec import Struct, msgpack
+from msgspec.structs import replace
+
+from skerry.model.floor import Cell
+from skerry.model.ports import Disk, DiskError, Label, Recorder
+from skerry.transfer.hardware import Lift
+
+_KEY = "deck"
+_HOLDS_KEPT = 64  # used ones, and as many unused ones
+_SLOW_COMMIT_S = 0.25
+_RETRY_S = 1.0
+
+
+class Deck(Struct, frozen=True):
+    label: Label | None = None  # from the start of its pick to the end of its drop into a chute
+    lift: Lift | None = None  # under way
+    cell: Cell | None = None  # where it last stood, for a chassis that can't tell by itself
+    rejected: Label | None = None
+    holds: tuple[tuple[bytes, bool], ...] = ()  # the latest, each with whether its lift has begun
+    load_id: str = ""  # the chassis's name for the parcel, from the end of its pick
+    dropped: Label | None = None  # into a chute, until the vehicle has left that
+    last_lift: str = ""  # the vehicle's, when this was written
+
+    @property
+    def used_holds(self) -> tuple[bytes, ...]:
+        return tuple(one for one, begun in self.holds if begun)
+
+    def carries(self, task: str) -> bool:
+        return self.label is not None and self.label.task == task
+
+    def with_hold(self, hold: bytes) -> "Deck":
+        """A station may yet order an unused hold, so other transfers, however many, don't displace it."""
+        used = [one for one in self.holds if one[1]]
+        unused = [*(one for one in self.holds if not one[1] and one[0] != hold), (hold, False)]
+        return replace(self, holds=(*used[1 - _HOLDS_KEPT :], *unused[-_HOLDS_KEPT:]))
+
+
+def read_deck(memory: Disk) -> Deck:
+    stored = memory.load().get(_KEY)
+    return Deck() if stored is None else msgpack.decode(stored, type=Deck)
+
+
+class DeckFile:
+    """The present deck, and the state of the disk that it is written to."""
+
+    def __init__(self, memory: Disk, recorder: Recorder) -> None:
+        self.deck = read_deck(memory)
+        self.last_lift: str | None = None  # the chassis's, once it has been heard
+        self.retry_at: float | None = None  # while the last write has failed
+        self.is_slow = False
+        self._memory = memory
+        self._recorder = recorder
+        self._now = 0.0
+        self._has_committed = False  # since the time was last set
+
+    @property
+    def is_failing(self) -> bool:
+        return self.retry_at is not None
+
+    def advance(self, now: float) -> float:
+        """Sets the time, and says how long a commit since the last call may have taken."""
+        took_s = now - self._now if self._has_committed else 0.0
+        if self._has_committed:
+            self.is_slow = took_s > _SLOW_COMMIT_S
+        self._now, self._has_committed = now, False
+        return took_s
+
+    @property
+    def is_timing_a_commit(self) -> bool:
+        """If so, `advance` is to be called as soon as may be."""
+        return self._has_committed
+
+    def retry_if_due(self) -> None:
+        if self.retry_at is not None and self._now >= self.retry_at:
+            self.write(self.deck)
+
+    def note(self, deck: Deck) -> None:
+        """What has happened is so, whether or not it can be written. A failed write is tried again."""
+        if deck != self.deck:
+            self.deck = deck
+            self.write(deck)
+
+    def write(self, deck: Deck) -> bool:
+        """What is to happen is so only once it has been written."""
+        assert self.last_lift is not None, "nothing is written before the file has been checked"
+        deck = replace(deck, last_lift=self.last_lift)
+        if not self._commit({_KEY: msgpack.encode(deck)}):
+            return False
+        self.deck, self.retry_at = deck, None
+        return True
+
+    def probe(self) -> bool:
+        """Whether the disk takes a commit."""
+        return self._commit({})
+
+    def _commit(self, changes: Mapping[str, bytes]) -> bool:
+        try:
+            self._memory.commit(changes)
+        except DiskError as error:
+            if not self.is_failing:
+                remedy = "free or replace the disk: the vehicle lifts nothing until then"
+                self._recorder.event("deck_not_written", why=str(error), remedy=remedy)
+            self.retry_at = self._now + _RETRY_S
+            return False
+        self._has_committed = True
+        return True

@@ -1,0 +1,68 @@
+"""Whether the chassis bears out the deck's file, and what is left of a file that it doesn't.
+
+The file can come back old or empty. So after a restart it counts only if the vehicle has been given no lift
+that the file doesn't know, or has forgotten its lifts and gives the same unique name for its load. Otherwise
+the robot believes only what the file says has ended. Whatever is aboard then goes to a reject lane, unless a
+scanner on the deck reads its label.
+"""
+
+from msgspec.structs import replace
+
+from skerry.model.ports import UNKNOWN_PARCEL
+from skerry.transfer.deck import Deck
+from skerry.transfer.hardware import UNKNOWN_LIFT, Lift, Pose
+
+
+def sensor_agrees(deck: Deck, pose: Pose) -> bool:
+    """As far as the vehicle's load sensor can tell."""
+    return pose.loaded is None or pose.loaded == (deck.label is not None)
+
+
+def is_behind(deck: Deck, pose: Pose) -> bool:
+    """Whether the vehicle may have been given a lift that the file doesn't know."""
+    return pose.last_lift not in (deck.last_lift, deck.lift and deck.lift.id)
+
+
+def was_lost(deck: Deck, pose: Pose) -> bool:
+    """Whether the vehicle, at the robot's start, fails to bear out the file."""
+    lift, behind = deck.lift, is_behind(deck, pose)
+    if deck.load_id and pose.load_id:
+        has_forgotten = pose.last_lift.startswith(UNKNOWN_LIFT)
+        return deck.load_id != pose.load_id or (behind and not (has_forgotten and pose.unique_load_id))
+    if behind:
+        return True
+    if lift is None:
+        return not sensor_agrees(deck, pose)
+    if lift.action == "pick" and pose.loaded is False:
+        return False
+    return lift.cell != pose.cell or (pose.drove_on and pose.last_lift == lift.id)
+
+
+def is_unaccounted(deck: Deck, pose: Pose) -> bool:
+    """Whether something may have come onto the deck, or left it, other than by the lift under way."""
+    picks = pose.finished_picks
+    if pose.loaded and picks and any(one.hex() in picks for one, begun in deck.holds if not begun):
+        return True  # the vehicle has made a pick that it had reported as failed
+    if deck.lift:
+        return pose.restarted or pose.handled_elsewhere
+    return bool(pose.loaded and not deck.label)
+
+
+def salvaged(deck: Deck, pose: Pose, *, knows_every_lift: bool) -> Deck:
+    """What is true of a file of any age: the lifts that had ended.
+
+    If the file knows every lift, only the one that was under way is in doubt, so unused holds stay too.
+    """
+    under_way = deck.lift and deck.lift.id
+    others = ((one, begun) for one, begun in deck.holds if one.hex() != under_way)
+    holds = tuple((one, begun) for one, begun in others if begun or knows_every_lift)
+    label = None if pose.loaded is False else pose.label or UNKNOWN_PARCEL
+    return Deck(label, None, deck.cell, deck.rejected, holds, dropped=deck.dropped)
+
+
+def undone(deck: Deck, lift: Lift, pose: Pose) -> Deck:
+    """Takes a lift for one that never began, so that its station can order it again."""
+    label = None if lift.action == "pick" else deck.label or pose.label or UNKNOWN_PARCEL
+    label = UNKNOWN_PARCEL if pose.loaded is None else label
+    holds = tuple((one, begun and one.hex() != lift.id) for one, begun in deck.holds)
+    return replace(deck, label=label, lift=None, holds=holds)

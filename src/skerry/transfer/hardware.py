@@ -1,0 +1,100 @@
+"""What hardware does in a transfer: it scans, moves, diverts and senses. It keeps no promise across a crash.
+
+A *chassis* is the part of a vehicle that moves and lifts. It is told again and again what is wanted, never
+what to do next, so that a lost message or a restart on either side needs no recovery of its own.
+
+Every sensor is optional, and one that is missing answers None. The vehicle's word then stands in for it.
+Calls return at once.
+"""
+
+from collections.abc import Sequence
+from typing import Literal, Protocol
+
+from msgspec import Struct
+
+from skerry.model.floor import Cell
+from skerry.model.node_names import NodeId
+from skerry.model.ports import Docking, Label, NodeContext
+
+
+class Gate(Protocol):
+    """Where a parcel passes between a station and a vehicle. It is all of an eject station's hardware."""
+
+    def is_clear(self) -> bool:
+        """Whether a transfer could begin: a berth is free, and nothing blocks it."""
+
+    def open(self, task: str, robot: NodeId, token: str) -> None:
+        """Makes ready for this vehicle to lift this parcel. The token, if known, is only for its log."""
+
+    def has_passed(self, task: str) -> bool | None:
+        """Whether its sensor has seen the parcel pass."""
+
+
+class Conveyor(Gate, Protocol):
+    """An induct station's hardware. Each call may be repeated, also after a restart."""
+
+    def admit(self, label: Label) -> None:
+        """Lets a parcel on, or gives one that is there this label."""
+
+    def scan(self) -> Sequence[Label] | None:
+        """The parcels that its scanner sees. It may miss one."""
+
+    def close(self, task: str) -> None:
+        """Undoes `open`: the parcel has left, or is no longer waited for."""
+
+    def divert(self, task: str) -> None:
+        """Takes a parcel off for a person to deal with."""
+
+
+class Lift(Struct, frozen=True):
+    """One pick or drop, to be carried out once however often it is asked for."""
+
+    id: str
+    action: Literal["pick", "drop"]
+    cell: Cell
+    station: str  # a station's name, or "reject"
+    task: str = ""  # of the parcel to pick
+
+    @property
+    def delivers(self) -> bool:
+        return self.action == "drop" and self.station != "reject"
+
+
+Aim = Lift | Cell | None
+"""What is wanted: a lift, to be at a cell, or to stand still. To stand on a charger is to charge."""
+
+UNKNOWN_LIFT = "unknown"
+"""Begins an id that no file has, for the last lift of a vehicle that has forgotten it."""
+
+
+class Pose(Struct, frozen=True):
+    cell: Cell
+    done: bool  # the aim is reached, and it stands still
+    halted: bool = False
+    charge: float = 1.0  # the share of its usable charge that is left
+    docking: Docking = Docking.NONE
+    loaded: bool | None = None  # by its own sensor; None if it can't tell
+    load_id: str = ""  # the vehicle's own name for its load, if it has one
+    last_lift: str = ""  # the id of the latest that it was given; see `UNKNOWN_LIFT`
+    drove_on: bool = False  # a later order has made it forget how that lift ended
+    restarted: bool = False  # just now, and it has no sensor to show what came of a lift that was under way
+    unique_load_id: bool = False  # no other load has had that name
+    handled_elsewhere: bool = False  # its load has come or gone, but not by its lift, nor at that cell
+    finished_picks: tuple[str, ...] = ()  # the ids of those that it still lists, whatever its aim is now
+    presumed_empty: bool = False  # `loaded` is False only because the vehicle has said nothing of a load
+    stalled: bool = False  # it counts as halted, since it has long made no headway towards its aim
+    label: Label | None = None  # of its load, if a scanner on the deck reads it
+    to_go_m: float | None = None  # to the cell that is its aim, if it can tell
+    to_go_s: float | None = None  # likewise
+
+
+class Chassis(Protocol):
+    @property
+    def speed_m_s(self) -> float: ...
+
+    def on_plan(self, context: NodeContext) -> None:
+        """Routes from now on are over the context's new floor."""
+
+    def pursue(self, aim: Aim, now: float) -> Pose | None:
+        """Called when the aim changes, and whenever its driver wakes the vehicle. None until it knows where
+        it is."""

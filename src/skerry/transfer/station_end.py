@@ -1,0 +1,213 @@
+"""The station's end of the interlock: it asks vehicles to hold still, orders lifts, and follows them.
+
+Nothing here waits. A call sends whichever signal is due and says what is known so far, `on_signal` notes
+each answer, and the station then calls again. So a signal that could bind a vehicle is sent only while the
+station still wants it.
+
+A gate with a sensor has the last word on whether a parcel has moved. Without one, the vehicle has.
+"""
+
+from dataclasses import dataclass
+from hashlib import blake2b
+from math import inf
+
+from msgspec.structs import replace
+
+from skerry.model.node_names import NodeId
+from skerry.model.ports import Label, Link, NodeContext, Transfer
+from skerry.transfer.hardware import Gate
+from skerry.transfer.interlock import (
+    ANSWER_S,
+    HOLD_S,
+    NONCE_BYTES,
+    Ask,
+    Begun,
+    Confirm,
+    Confirmed,
+    DeferStop,
+    Ended,
+    Go,
+    Held,
+    Signal,
+    Ticket,
+    seal,
+)
+from skerry.transfer.states import ASK_TRANSITIONS, ORDER_TRANSITIONS, AskState, Event, OrderState
+
+_ROUND_TRIP_S = 2.0  # a `Held` that is older may be of a hold that is about to end
+_REPEAT_S = 0.025
+_REMIND_S = 0.25  # a vehicle that lifts tells of the end by itself, and one that is silent may long stay so
+_AFTER_REFUSAL_S = 0.05
+
+
+@dataclass(slots=True)
+class _Asking:
+    ask: Ask
+    expires_at: float
+    awaited_until: float
+    state: AskState = AskState.ASKED
+    due: float = -inf
+    ticket: bytes = b""  # one that has yet to be shown
+    hold: bytes | None = None
+
+
+@dataclass(slots=True)
+class _Order:
+    robot: NodeId
+    go: Go
+    state: OrderState = OrderState.HELD
+    due: float = -inf
+    urgent_until: float = -inf  # the vehicle may be holding still for this `Go`
+    expected_until: float = -inf  # it has lately said that it will come
+    lifted_by: float = inf  # a lift that goes well is over by then
+    was_unsensed: bool = False  # since the order, the gate has said that the parcel had not passed
+
+    def note(self, event: Event) -> None:
+        self.state = ORDER_TRANSITIONS[self.state].get(event, self.state)
+
+
+class StationEnd:
+    def __init__(self, context: NodeContext, gate: Gate, dock: Link, defer_stop: DeferStop) -> None:
+        self._context = context
+        self._gate = gate
+        self._dock = dock
+        self._defer_stop = defer_stop
+        self._asking: dict[NodeId, _Asking] = {}
+        self._busy_until: list[float] = []  # of the berths that are in use
+        self.orders: dict[str, _Order] = {}
+        self.now = 0.0
+
+    def hold(self, task: str, robot: NodeId, *, loading: bool) -> bytes | None:
+        """The name of the vehicle's hold, once it has agreed. Each call until then carries the ask on."""
+        self._busy_until = [until for until in self._busy_until if self.now < until]
+        berths = self._context.equipment.berths if loading else 1
+        if len(self._busy_until) >= berths or robot not in self._context.robots:
+            return None
+        asking = self._asking.get(robot)
+        is_repeat = asking is not None and asking.ask.task == task
+        if asking is None or not is_repeat or self.now >= asking.expires_at:
+            if not self._gate.is_clear():
+                return None
+            hold = self.loading_hold(task, robot) if loading else b""
+            ask = Ask(self.nonce(), self._context.me, robot, task, loading, hold=hold)
+            awaited_until = -inf if is_repeat else self.now + ANSWER_S
+            asking = self._asking[robot] = _Asking(ask, self.now + _ROUND_TRIP_S, awaited_until)
+        if asking.state is AskState.HELD:
+            del self._asking[robot]
+            self._defer_stop(HOLD_S)
+            return asking.hold
+        if asking.state is not AskState.REFUSED and (asking.ticket or self.now >= asking.due):
+            self.send(replace(asking.ask, ticket=asking.ticket), robot)
+            asking.ticket, asking.due = b"", self.now + _REPEAT_S
+        return None
+
+    def awaits_answer(self, robot: NodeId) -> bool:
+        if (asking := self._asking.get(robot)) is None or asking.state is AskState.REFUSED:
+            return False
+        return self.now < asking.awaited_until
+
+    def ask_afresh(self, robot: NodeId) -> None:
+        self._asking.pop(robot, None)
+
+    def loading_hold(self, task: str, robot: NodeId) -> bytes:
+        key = self._context.keyring.own_key()
+        return blake2b(robot.to_bytes(2) + task.encode(), key=key, digest_size=8).digest()
+
+    def take_berth(self) -> None:
+        self._busy_until.append(self.now + self._context.handling_s)
+
+    def follow(self, task: str, robot: NodeId, hold: bytes, deck: Label | None) -> None:
+        """Takes up an order. It is `result` that sends the `Go`."""
+        self.orders[task] = _Order(robot, Go(self.nonce(), hold, deck, task))
+
+    def forget(self, task: str) -> None:
+        self.orders.pop(task, None)
+
+    def confirm(self, task: str) -> bool:
+        order = self.orders[task]
+        if order.state is OrderState.HELD and self.now >= order.due:
+            self.send(Confirm(order.go.nonce, order.go.hold), order.robot)
+            order.due = self.now + _REPEAT_S
+        return order.state is OrderState.CONFIRMED
+
+    def result(self, task: str) -> Transfer:
+        """Sends or repeats the `Go`, which is also the question."""
+        if (order := self.orders.get(task)) is None:
+            return Transfer.IN_DOUBT
+        if order.state in (OrderState.HELD, OrderState.CONFIRMED):
+            self._start(task, order)
+        elif self._has_moved(task, order):
+            self.forget(task)
+            return Transfer.MOVED
+        elif order.state is not OrderState.MOVED and self.now >= order.due:
+            self._send_go(order)
+        is_expected = order.go.deck is not None and self.now < order.expected_until
+        return Transfer.PUT_OFF if is_expected else Transfer.IN_DOUBT
+
+    def on_signal(self, robot: NodeId, answer: Signal) -> None:
+        if (asking := self._asking.get(robot)) and asking.ask.nonce == answer.nonce:
+            self._on_ask_answered(asking, answer)
+        for order in self.orders.values():
+            if (order.robot, order.go.nonce) == (robot, answer.nonce):
+                self._on_order_answered(order, answer)
+
+    def nonce(self) -> bytes:
+        return self._context.random.randbytes(NONCE_BYTES)
+
+    def send(self, signal: Signal, robot: NodeId) -> None:
+        if robot in self._context.robots:
+            self._dock.send(robot, seal(signal, self._context, robot))
+
+    def _start(self, task: str, order: _Order) -> None:
+        order.was_unsensed = self._gate.has_passed(task) is False
+        order.urgent_until, order.lifted_by = self.now + HOLD_S, self.now + self._context.handling_s
+        order.note(Event.GO_SENT)
+        self._send_go(order)
+        self._defer_stop(0.0)
+
+    def _send_go(self, order: _Order) -> None:
+        order.due = self.now + (_REPEAT_S if self.now < order.urgent_until else _REMIND_S)
+        self.send(order.go, order.robot)
+
+    def _has_moved(self, task: str, order: _Order) -> bool:
+        """A parcel that had passed before this order may have left with another vehicle."""
+        by_its_word = order.state is OrderState.MOVED
+        if not (by_its_word or (order.was_unsensed and self.now >= order.lifted_by)):
+            return False
+        sensed = self._gate.has_passed(task)
+        return by_its_word if sensed is None else sensed
+
+    def _on_ask_answered(self, asking: _Asking, answer: Signal) -> None:
+        before = asking.state
+        if isinstance(answer, Ticket):
+            event, asking.ticket = Event.TICKET, answer.ticket
+        elif isinstance(answer, Held):
+            event = Event.HELD if answer.hold else Event.REFUSED
+        else:
+            return
+        asking.state = ASK_TRANSITIONS[before].get(event, before)
+        if asking.state is before or self.now >= asking.expires_at:
+            return
+        if isinstance(answer, Ticket):  # no hold begins sooner
+            asking.expires_at = self.now + _ROUND_TRIP_S
+        elif answer.hold:
+            asking.hold = answer.hold
+        else:
+            asking.expires_at = self.now + _AFTER_REFUSAL_S
+
+    def _on_order_answered(self, order: _Order, answer: Signal) -> None:
+        match answer:
+            case Confirmed():
+                order.note(Event.CONFIRMED)
+            case Begun():
+                order.note(Event.BEGUN)
+                order.go, order.urgent_until = replace(order.go, begun=True), -inf
+                order.due = self.now + _REMIND_S
+            case Ended(moved=True):
+                order.note(Event.MOVED)
+            case Ended():
+                order.note(Event.NOT_MOVED)
+                # With a new nonce, a recording of this answer can't displace a later ticket.
+                order.go = replace(order.go, nonce=self.nonce(), ticket=answer.ticket)
+                order.expected_until = self.now + HOLD_S if answer.will_come else -inf
+                order.urgent_until = self.now + HOLD_S if answer.ticket else -inf

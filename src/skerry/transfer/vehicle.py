@@ -1,0 +1,231 @@
+"""A robot's `Vehicle` port, on a chassis.
+
+It adds what a chassis lacks: a deck that knows its parcel's label, and the vehicle's end of the interlock.
+At each step it gives the chassis its aim, which is the lift under way, or else the station to which it has
+promised to hold still, or else the robot's goal. Then it brings the deck into line with what has come of it.
+
+A bench vehicle remembers nothing but the deck's file, so it believes a file of any age. That is safe because
+its robot rejects a parcel only once it can get no further permit (`VehicleState.forgets_rejects`), and after
+a restart is unloaded only under a permit that was asked for since (`VehicleState.unproven`).
+"""
+
+from collections.abc import Sequence
+from math import inf
+
+from msgspec.structs import replace
+
+from skerry.model.floor import Cell
+from skerry.model.node_names import id_of
+from skerry.model.ports import LIFT_PATIENCE_S, UNKNOWN_PARCEL, Disk, Link, NodeContext, VehicleState
+from skerry.transfer import deck_checks
+from skerry.transfer.deck import DeckFile
+from skerry.transfer.hardware import Chassis, Lift, Pose
+from skerry.transfer.interlock import MARK, DeferStop, never_defer
+from skerry.transfer.vehicle_end import VehicleEnd
+
+_REPORT_S = 0.9  # of its headway; a chassis that speaks once a second must not be just too early
+_WATCH_LIFT_S = 1.0  # a longer gap between two steps was a pause, in which the lift was not tried
+_LATE_ORDER_S = 1.0  # a vehicle that has stalled may answer an old question before it reads a later order
+_NO_STATES: Sequence[VehicleState] = ()
+
+
+class ChassisVehicle:
+    def __init__(
+        self,
+        context: NodeContext,
+        chassis: Chassis,
+        dock: Link,
+        memory: Disk,
+        defer_stop: DeferStop = never_defer,
+        *,
+        bench: bool = False,
+    ) -> None:
+        """On a `bench` the deck's file stands for the parcel."""
+        self.due_at = -inf
+        self._context = context
+        self._floor = context.floor
+        self._chassis = chassis
+        self._bench = bench
+        self._file = DeckFile(memory, context.recorder)
+        self.end = VehicleEnd(context, self._file, dock, defer_stop, bench=bench)
+        self._inherits_lift = self._file.deck.lift is not None
+        self._first_heard_at = inf
+        self._tried: Lift | None = None  # the lift of the last step
+        self._pursued_at = self._lifting_s = 0.0  # for how long that has been tried
+        self._goal: Cell | None = None
+        self._reported: tuple[object, ...] = ()
+        self._reported_at = 0.0
+        self._reported_charge = 1.0
+
+    @property
+    def cell(self) -> Cell | None:
+        return None if self.end.pose is None else self.end.pose.cell
+
+    def wake(self) -> None:
+        """For the chassis's driver: it has news, or wants to be asked."""
+        self.due_at = -inf
+
+    def on_plan(self) -> None:
+        """If aisles have changed, the vehicle stops, and the robot's next order gives it a new route."""
+        if not self._context.floor.has_aisles_of(self._floor):
+            self._head_for(None)
+        self._floor = self._context.floor
+        if self.end.hold and not self._floor.has(self.end.hold.station):
+            self.end.hold = None
+        self._chassis.on_plan(self._context)
+        self.wake()
+
+    def drive(self, goal: Cell) -> None:
+        self._head_for(goal if self._floor.reachable[goal] else None)  # a new plan may just have closed it
+
+    def reject(self, task: str) -> None:
+        cell, deck = self.end.standing_at, self._file.deck
+        if cell is not None and cell in self._floor.ejects and deck.carries(task):
+            lift = Lift(self.end.random_name().hex(), "drop", cell, "reject")
+            rejected = (
+                None if deck.label in (UNKNOWN_PARCEL, self.end.unproven) else deck.label
+            )  # no evidence
+            self.end.begin(replace(deck, label=None, lift=lift, rejected=rejected))
+            self.wake()
+
+    def on_signal(self, datagram: bytes, now: float) -> bool:
+        if not datagram.startswith(MARK):
+            return False
+        self.end.advance(now)
+        self.end.on_signal(datagram)
+        self.wake()
+        return True
+
+    def step(self, now: float) -> Sequence[VehicleState]:
+        end, file = self.end, self._file
+        end.advance(now)
+        file.retry_if_due()
+        is_first, lift = end.pose is None, file.deck.lift
+        self.due_at = inf
+        pose = self._pursue(now)
+        states = _NO_STATES if pose is None else self._report(pose, now, is_first=is_first)
+        if file.is_timing_a_commit or file.deck.lift != lift:
+            self.due_at = now
+        elif lift:
+            self.due_at = min(self.due_at, now + _WATCH_LIFT_S)
+        self.due_at = min(self.due_at, end.hold.until if end.hold else inf, file.retry_at or inf)
+        return states
+
+    def _head_for(self, goal: Cell | None) -> None:
+        self._goal, self.end.has_goal, self._reported = goal, goal is not None, ()
+        self.wake()
+
+    def _report(self, pose: Pose, now: float, *, is_first: bool) -> Sequence[VehicleState]:
+        """Nothing, unless something has changed."""
+        end, deck, goal = self.end, self._file.deck, self._goal
+        # One that is halted in a berth agrees to no loading, so it must not go on asking for a parcel.
+        is_in_vain = pose.halted and deck.label is None and pose.cell in self._floor.inducts
+        can_lift, held = end.can_lift and not is_in_vain, end.hold is not None
+        is_routed = goal is not None and not (held or deck.lift) and pose.to_go_m is not None
+        halt, route = (pose.halted, pose.stalled), (goal, is_routed)
+        report = (route, deck.label, deck.lift, halt, pose.docking, can_lift, held, pose.charge > 0)
+        if report == self._reported:
+            if pose.cell == deck.cell and pose.charge == self._reported_charge:
+                return _NO_STATES
+            if now < self._reported_at + _REPORT_S:
+                self.due_at = self._reported_at + _REPORT_S
+                return _NO_STATES
+        self._reported, self._reported_at, self._reported_charge = report, now, pose.charge
+        dropped = deck.dropped if pose.cell == deck.cell else None
+        if not pose.done:  # a cell on its way is worth no sync
+            deck = self._file.deck = replace(deck, cell=pose.cell)
+        self._file.note(replace(deck, cell=pose.cell, dropped=dropped))
+        state = VehicleState(
+            cell=pose.cell,
+            goal=goal,
+            to_go_m=(pose.to_go_m or 0.0) if is_routed else self._distance_m(pose.cell),
+            speed_m_s=self._chassis.speed_m_s,
+            deck=deck.label,
+            handling=deck.lift is not None,
+            halted=pose.halted,
+            rejected=deck.rejected,
+            charge=pose.charge,
+            docking=pose.docking,
+            to_go_s=pose.to_go_s if is_routed else None,
+            can_lift=can_lift,
+            held=held,
+            unproven=end.unproven is not None and deck.label == end.unproven,
+            forgets_rejects=self._bench,
+            stalled=pose.stalled,
+        )
+        if is_first and dropped:  # the robot may be the only witness, so it is shown the drop's end again
+            return replace(state, deck=dropped, handling=True), state
+        return (state,)
+
+    def _distance_m(self, cell: Cell) -> float:
+        return 0.0 if self._goal is None else self._floor.drive_m(origin=cell, goal=self._goal)
+
+    def _pursue(self, now: float) -> Pose | None:
+        """Gives the chassis its aim, and brings the deck into line with what has come of it."""
+        end, deck = self.end, self._file.deck
+        # A lift from before a restart waits until the deck has been checked, and the robot has seen it once.
+        is_first, lift = end.pose is None, deck.lift
+        stops = lift is not None and (self._inherits_lift or end.jammed or self._has_lost_its_belt(lift))
+        goal = self._floor.cell_of(end.hold.station) if end.hold else self._goal
+        end.pose = pose = self._chassis.pursue(None if stops else lift or goal, now)
+        if pose is None:
+            return None
+        self._file.last_lift = pose.last_lift
+        self._first_heard_at = min(self._first_heard_at, now)
+        if lift != self._tried:
+            self._tried, self._pursued_at, self._lifting_s = lift, now, 0.0
+        if is_first and not self._bench and deck_checks.was_lost(deck, pose):
+            self._distrust(pose, knows_every_lift=lift is not None and not deck_checks.is_behind(deck, pose))
+        elif not is_first and deck_checks.is_unaccounted(deck, pose):
+            self._distrust(pose, knows_every_lift=False)
+        elif lift and self._inherits_lift:
+            is_unread = pose.last_lift not in ("", lift.id) and now < self._first_heard_at + _LATE_ORDER_S
+            if is_unread or not pose.done:  # it may yet finish the lift that it was told to cancel
+                self.due_at = self._first_heard_at + _LATE_ORDER_S if is_unread else inf
+                return None
+            self._inherits_lift, self.due_at = False, now
+            if pose.loaded == (lift.action == "drop"):  # only a station that still waits can order it again
+                self._file.note(deck_checks.undone(deck, lift, pose))
+        elif lift and self._has_lost_its_belt(lift):
+            if pose.done:  # it has come to rest
+                self._salvage(pose, knows_every_lift=True)
+        elif lift:
+            self._follow(lift, pose, min(now - self._pursued_at, _WATCH_LIFT_S))
+        elif pose.done and not end.hold:
+            self._goal, end.has_goal = None, False
+        self._pursued_at = now
+        return pose
+
+    def _has_lost_its_belt(self, lift: Lift) -> bool:
+        """Whether it is a pick at a station that has been removed. Another may stand on that cell by now."""
+        return lift.action == "pick" and not self._bench and id_of(lift.station) in self._floor.removed
+
+    def _follow(self, lift: Lift, pose: Pose, gap_s: float) -> None:
+        """Ends a lift that is done, or one that keeps failing, unless the sensor shows that it has moved."""
+        end, deck, picks = self.end, self._file.deck, lift.action == "pick"
+        if pose.done and not end.jammed:
+            label, dropped = (deck.label, None) if picks else (None, deck.label)
+            self._file.note(replace(deck, label=label, lift=None, dropped=dropped, load_id=pose.load_id))
+            end.on_lift_ended()
+        elif end.jammed and lift.delivers and pose.presumed_empty:
+            if pose.done:  # the drop may have failed for want of a parcel, but nothing shows where that is
+                self._distrust(replace(pose, loaded=None), knows_every_lift=False)
+                end.jammed = False
+        elif not pose.halted:
+            self._lifting_s += gap_s
+            is_late = self._lifting_s > self._context.handling_s + LIFT_PATIENCE_S
+            end.jammed = is_late and pose.loaded != picks
+            if pose.done and end.jammed:  # it has come to rest
+                where = {"action": lift.action, "at": lift.station}
+                remedy = "mend the lift, and restart the robot"
+                self._context.recorder.event("lift_given_up", **where, remedy=remedy)
+                self._file.note(deck_checks.undone(deck, lift, pose))
+
+    def _distrust(self, pose: Pose, *, knows_every_lift: bool) -> None:
+        remedy = "none: a load whose label can't be read goes to a reject lane"
+        self._context.recorder.event("deck_not_true", loaded=pose.loaded, remedy=remedy)
+        self._salvage(pose, knows_every_lift=knows_every_lift)
+
+    def _salvage(self, pose: Pose, *, knows_every_lift: bool) -> None:
+        self.end.hold, self._inherits_lift = None, False
+        self._file.note(deck_checks.salvaged(self._file.deck, pose, knows_every_lift=knows_every_lift))

@@ -1,0 +1,246 @@
+"""The vehicle's end of the interlock: it gives holds, starts lifts, and says what became of them.
+
+What it answers to a `Go` follows from the deck's file, and so outlasts a restart:
+
+    the hold is         the answer is
+    not in the file     none: the file may be old or empty
+    unused, in force    the lift is written down and starts, if the vehicle stands in the berth; `Begun`
+    unused, lapsed      `Ended`, not moved. With a fresh ticket the hold is renewed, and the vehicle returns
+    being lifted        `Begun`
+    used                `Ended`, moved. That is also sent unasked, as the lift ends
+
+An `Ask` is heeded, and a lift started, only from the station on whose cell the vehicle is.
+"""
+
+from collections.abc import Callable
+from math import inf
+from typing import NamedTuple
+
+from skerry.model.floor import Cell
+from skerry.model.node_names import Kind, NodeId, kind_of, name_of
+from skerry.model.ports import UNKNOWN_PARCEL, Datagram, Docking, Label, Link, NodeContext
+from skerry.transfer.deck import Deck, DeckFile
+from skerry.transfer.deck_checks import sensor_agrees
+from skerry.transfer.hardware import Lift, Pose
+from skerry.transfer.interlock import (
+    HOLD_S,
+    NONCE_BYTES,
+    Ask,
+    Begun,
+    Confirm,
+    Confirmed,
+    DeferStop,
+    Ended,
+    Go,
+    Held,
+    RollCall,
+    Signal,
+    Ticket,
+    Used,
+    seal,
+    unseal,
+)
+
+
+class Hold(NamedTuple):
+    """A promise to stand at a station, for one parcel's transfer."""
+
+    id: bytes
+    nonce: bytes  # of the signal that asked for it
+    station: NodeId
+    task: str
+    until: float
+
+
+class _Follower(NamedTuple):
+    """The station that was last told `Begun`."""
+
+    go: Go
+    tell: Callable[[Signal], None]
+
+
+class VehicleEnd:
+    """`ChassisVehicle` keeps `pose`, `has_goal` and `jammed` up to date, and makes the lifts begun here."""
+
+    def __init__(
+        self, context: NodeContext, file: DeckFile, dock: Link, defer_stop: DeferStop, *, bench: bool
+    ) -> None:
+        self.pose: Pose | None = None
+        self.has_goal = False
+        self.jammed = False  # a lift has been given up, so a person has to look, and restart the robot
+        self.hold: Hold | None = None  # while it is in force
+        deck = file.deck
+        # This may have left the deck since the file was written. A drop that has begun there always ends.
+        drops = deck.lift is not None and deck.lift.action == "drop"
+        self.unproven: Label | None = deck.label if bench and not drops else None
+        self._context = context
+        self._file = file
+        self._dock = dock
+        self._defer_stop = defer_stop
+        self._bench = bench
+        self._now = 0.0
+        # An old disk may list as unused a hold that an earlier incarnation did use.
+        self._inherited = set(dict(deck.holds))
+        self._ticket, self._ticket_until = b"", -inf
+        self._confirmed = b""  # the hold for whose `Confirm` the disk has been tried
+        self._first_nonce = b""  # of the first `Ask` for an unproven parcel
+        self._is_hold_new = False  # it was written since the time was last set
+        self._follower: _Follower | None = None
+
+    def advance(self, now: float) -> None:
+        """A hold runs from when its write has ended, since the station hears of it no sooner."""
+        self._now, took_s = now, self._file.advance(now)
+        if self.hold and self._is_hold_new:
+            self.hold = self.hold._replace(until=self.hold.until + took_s)
+        self._is_hold_new = False
+        if self.hold and now >= self.hold.until:
+            self.hold = None
+
+    @property
+    def can_lift(self) -> bool:
+        return not (self._file.is_failing or self.jammed)
+
+    @property
+    def standing_at(self) -> Cell | None:
+        """Its cell, if it stands still and is free to start a lift."""
+        pose = self.pose
+        if pose is None or pose.halted or self._file.deck.lift or self.has_goal:
+            return None
+        return pose.cell if _is_settled(pose) else None
+
+    def on_signal(self, datagram: bytes) -> None:
+        if (opened := unseal(datagram, self._context)) is None:
+            return
+        station, signal = opened
+
+        def tell(answer: Signal) -> None:
+            sealed = seal(answer, self._context, station)
+            if isinstance(datagram, Datagram):  # the station may have a newer address than the robot's plan
+                datagram.reply(sealed)
+            else:
+                self._dock.send(station, sealed)
+
+        answer = self.answer(station, signal)
+        if isinstance(answer, Begun) and isinstance(signal, Go):
+            self._follower = _Follower(signal, tell)
+        if answer:
+            tell(answer)
+
+    def answer(self, station: NodeId, signal: Signal) -> Signal | None:
+        is_here = self.pose is not None and self._context.floor.station_at(self.pose.cell) == station
+        match signal:
+            case RollCall():
+                return Used(signal.nonce, self._file.deck.used_holds)
+            case Confirm() if self._confirms(signal.hold):
+                return Confirmed(signal.nonce)
+            case Ask() if is_here and signal.robot == self._context.me:
+                return self._on_ask(signal)
+            case Go():
+                if is_here:
+                    self._on_go(signal)
+                return self._account_for(signal)
+        return None
+
+    def on_lift_ended(self) -> None:
+        follower, self._follower = self._follower, None
+        if follower and follower.go.hold in self._file.deck.used_holds:
+            follower.tell(Ended(follower.go.nonce, True))
+
+    def begin(self, deck: Deck) -> None:
+        """Starts the deck's lift, once that is on the disk. It ends the hold, whatever that was for."""
+        parcel = deck.label or self._file.deck.label
+        if deck.lift and self._file.write(deck):
+            self._context.recorder.event(deck.lift.action, task=parcel and parcel.task, at=deck.lift.station)
+            self.hold = None
+            self._defer_stop(0.0)
+
+    def random_name(self) -> bytes:
+        return self._context.random.randbytes(NONCE_BYTES)
+
+    def _on_ask(self, ask: Ask) -> Ticket | Held:
+        hold, deck = self.hold, self._file.deck
+        if hold and hold.nonce == ask.nonce:
+            return Held(ask.nonce, hold.id)
+        if not self._redeem(ask.ticket):
+            return Ticket(ask.nonce, self._ticket)
+        if self.unproven and self.unproven.task == ask.task:
+            # A station that was paused in mid-step may hold an old permit. It checks that before it retries.
+            self._first_nonce = self._first_nonce or ask.nonce
+            if ask.nonce == self._first_nonce:
+                return Held(ask.nonce, None)
+        fits = self.can_lift and self._fits(ask.station, ask.task, loading=ask.loading)
+        if not fits or self.standing_at != self._context.floor.cell_of(ask.station):
+            return Held(ask.nonce, None)
+        if hold and (hold.station, hold.task) != (ask.station, ask.task):  # its `Go` may be on the way
+            return Held(ask.nonce, None)
+        hold_id = hold.id if hold else ask.hold or self.random_name()
+        if hold_id in deck.used_holds:  # the station has forgotten this pick, and a refusal would block it
+            return Held(ask.nonce, self.random_name())  # no `Go` starts that, so it ends `unconfirmed`
+        if not hold and not self._file.write(deck.with_hold(hold_id)):
+            return Held(ask.nonce, None)
+        self._inherited.discard(hold_id)  # a station asks only for what it has not yet ordered
+        self._confirmed, self._is_hold_new = b"", not hold
+        self.hold = Hold(hold_id, ask.nonce, ask.station, ask.task, self._now + HOLD_S)
+        self._defer_stop(HOLD_S)
+        return Held(ask.nonce, hold_id)
+
+    def _confirms(self, hold: bytes) -> bool:
+        """Whether `_account_for` would answer this loading's first `Go`, and the disk would take its lift."""
+        file = self._file
+        if self.pose is None or (begun := dict(file.deck.holds).get(hold)) is None:
+            return False
+        if begun or (self.pose.loaded is None and hold in self._inherited):
+            return begun
+        # The question is repeated, so the disk is tried only once. The station would not wait for a slow one.
+        if hold != self._confirmed and not file.is_failing and (file.is_slow or file.probe()):
+            self._confirmed = hold
+        return hold == self._confirmed and not file.is_failing
+
+    def _on_go(self, go: Go) -> None:
+        hold, pose, deck = self.hold, self.pose, self._file.deck
+        if not (hold and pose and hold.id == go.hold and sensor_agrees(deck, pose)):
+            return
+        cell, loading = self._context.floor.cell_of(hold.station), kind_of(hold.station) is Kind.INDUCT
+        if _is_settled(pose) and pose.cell == cell:
+            label = go.deck if loading else deck.label
+            lift = Lift(hold.id.hex(), "pick" if loading else "drop", cell, name_of(hold.station), hold.task)
+            holds = tuple((one, begun or one == hold.id) for one, begun in deck.holds)
+            self.begin(Deck(label, lift, cell, None, holds, deck.load_id))
+
+    def _account_for(self, go: Go) -> Begun | Ended | None:
+        """What became of a hold. It starts no lift, so it may be asked wherever the vehicle is."""
+        deck, pose = self._file.deck, self.pose
+        if pose is None or (begun := dict(deck.holds).get(go.hold)) is None:  # its disk is old or empty
+            return None
+        if begun:
+            return Begun(go.nonce) if deck.lift and deck.lift.id == go.hold.hex() else Ended(go.nonce, True)
+        may_be_used = (go.deck or self._bench) and go.hold in self._inherited
+        if pose.loaded is None and (go.begun or may_be_used):
+            return None  # its disk may be old, and no sensor shows that the lift is still to be done
+        station = go.deck.induct if go.deck else (deck.label or UNKNOWN_PARCEL).eject
+        is_free = not (deck.lift or (self.hold and self.hold.id != go.hold))
+        is_able = self.can_lift and (deck.lift is not None or sensor_agrees(deck, pose))
+        will_come = is_able and pose.charge > 0
+        if self._fits(station, go.task, loading=bool(go.deck)) and is_free and is_able:
+            if self._redeem(go.ticket):
+                self.hold = Hold(go.hold, go.nonce, station, go.task, self._now + HOLD_S)
+            return Ended(go.nonce, False, self._ticket, will_come)
+        return Ended(go.nonce, False, will_come=will_come)
+
+    def _redeem(self, ticket: bytes) -> bool:
+        """Whether a signal is fresh: it has the present ticket, which that uses up."""
+        is_fresh = ticket == self._ticket and self._now <= self._ticket_until
+        if is_fresh or self._now > self._ticket_until:
+            self._ticket, self._ticket_until = self.random_name(), self._now + HOLD_S
+        return is_fresh
+
+    def _fits(self, station: NodeId, task: str, *, loading: bool) -> bool:
+        """One that has lost its load still agrees to unload, and then can't: refusing gives no outcome."""
+        deck, pose, kind = self._file.deck, self.pose, Kind.INDUCT if loading else Kind.EJECT
+        if pose is None or not self._context.floor.has(station) or kind_of(station) is not kind:
+            return False
+        return deck.label is None and sensor_agrees(deck, pose) if loading else deck.carries(task)
+
+
+def _is_settled(pose: Pose) -> bool:
+    return pose.done and pose.docking is not Docking.WAITING_FOR_BERTH

@@ -1,0 +1,117 @@
+"""Each node's end of the transfer protocol in a simulation, on emulated hardware and a file of its own.
+
+Each call that moves something, each write of those files and the end of each lift is a port at which the
+failpoints can strike.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+
+from skerry.model.node_names import Kind, NodeId, kind_of
+from skerry.model.ports import Link, NodeContext
+from skerry.transfer import ChassisVehicle, InterlockedBelt, InterlockedChute
+from skerry.transfer.deck import read_deck
+from skerry.transfer.hardware import Lift
+from skerry_testbed.sim.disk import MemoryDisk
+from skerry_testbed.sim.failpoints import Failpoints, Port
+from skerry_testbed.sim.node_process import Host
+from skerry_testbed.sim.timeline import Timeline
+from skerry_testbed.world import hardware as calls
+from skerry_testbed.world.emulated_hardware import EmulatedChassis, EmulatedConveyor
+from skerry_testbed.world.hardware import Answer, Hardware, Pursue, Report, StationCall
+from skerry_testbed.world.physics import Physics
+from skerry_testbed.world.scenario import DiskFate
+
+_SENSING = (calls.Scan, calls.HasPassed, calls.IsClear)
+_AT_THE_GATE = (calls.IsClear, calls.OpenGate, calls.CloseGate)
+
+
+@dataclass(slots=True)
+class _Cable:
+    """Between one incarnation and its hardware. Without it parcels still come, but no vehicle is served."""
+
+    attached: bool = True
+
+
+class SimHardware:
+    def __init__(
+        self, physics: Physics, hosts: Mapping[NodeId, Host], timeline: Timeline, failpoints: Failpoints
+    ) -> None:
+        self._physics, self._hosts, self._timeline, self._failpoints = physics, hosts, timeline, failpoints
+        setup, physics.lift_fails = physics.fleet_setup, failpoints.lift_fails
+        self.world = Hardware(physics)
+        self.world.sensors.update({node: failpoints.sensors(node) for node in setup.nodes})
+        self.files = {node: MemoryDisk(node, timeline, failpoints, "file") for node in setup.radios}
+        self._cables: dict[NodeId, _Cable] = {}
+        self._vehicles: dict[NodeId, tuple[ChassisVehicle, EmulatedChassis]] = {}
+
+    def vehicle(self, context: NodeContext, dock: Link) -> ChassisVehicle:
+        me, physics = context.me, self._physics
+        lift = read_deck(self.files[me]).lift
+        if lift and lift.cell != physics.state(me, self._timeline.now).cell:
+            self._failpoints.on_moved_in_a_lift(me)
+        cable = self._cables[me] = _Cable()
+        chassis = EmulatedChassis(physics.fleet_setup.speeds_m_s[me], partial(self._pursue, me, cable))
+        vehicle = ChassisVehicle(context, chassis, dock, self.files[me])
+        self._vehicles[me] = vehicle, chassis
+        return vehicle
+
+    def belt(self, context: NodeContext, dock: Link) -> InterlockedBelt:
+        return InterlockedBelt(context, self._conveyor(context.me, "belt"), dock, self.files[context.me])
+
+    def chute(self, context: NodeContext, dock: Link) -> InterlockedChute:
+        return InterlockedChute(context, self._conveyor(context.me, "chute"), dock)
+
+    def report(self, now: float) -> None:
+        for robot, report in self.world.reports(now):
+            if robot in self._vehicles:
+                hear = partial(self._hear, robot, *self._vehicles[robot], report)
+                if self._failpoints.report_lag_ms:
+                    self._timeline.after(
+                        self._failpoints.report_lag_ms, partial(self._hosts[robot].call, hear)
+                    )
+                else:
+                    self._hosts[robot].call(hear)
+
+    def suffer(self, node: NodeId, fate: DiskFate) -> None:
+        """Called at a crash. A belt's file is always kept."""
+        if kind_of(node) is Kind.ROBOT and fate != "kept" and self._failpoints.loses_deck_file(node, fate):
+            self.files[node].suffer(fate)
+
+    def detach(self, node: NodeId) -> None:
+        """The running incarnation loses its hardware, and the next gets a copy of its file."""
+        self._cables[node].attached = False
+        self._vehicles.pop(node, None)
+        if node in self.files:
+            self.files[node] = self.files[node].copy(node)
+
+    def _conveyor(self, station: NodeId, port: Port) -> EmulatedConveyor:
+        cable = self._cables[station] = _Cable()
+        return EmulatedConveyor(partial(self._ask, station, port, cable))
+
+    def _ask(self, station: NodeId, port: Port, cable: _Cable, call: StationCall) -> Answer:
+        if not cable.attached and isinstance(call, _AT_THE_GATE):
+            return Answer()
+        if isinstance(call, _SENSING):
+            return self.world.serve(station, call, self._timeline.now)
+        self._failpoints.touch(station, port)
+        answer = self.world.serve(station, call, self._timeline.now)
+        self._failpoints.touch(station, port)
+        return answer
+
+    def _pursue(self, robot: NodeId, cable: _Cable, call: Pursue) -> None:
+        if cable.attached:
+            self._failpoints.touch(robot, "vehicle")
+            self.world.pursue(robot, call.aim, self._timeline.now)
+            self._failpoints.touch(robot, "vehicle")
+
+    def _hear(
+        self, robot: NodeId, vehicle: ChassisVehicle, chassis: EmulatedChassis, report: Report, *_: Any
+    ) -> None:
+        before = chassis.latest
+        if isinstance(report.aim, Lift) and report.pose.done and before and not before.pose.done:
+            self._failpoints.touch(robot, "lift")
+        chassis.on_report(report)
+        vehicle.wake()

@@ -1,0 +1,69 @@
+"""A node's chassis, conveyor or chute in the test bed. Each passes its calls on to the world's `Hardware`."""
+
+from collections.abc import Callable, Sequence
+
+from msgspec.structs import replace
+
+from skerry.model.node_names import NodeId
+from skerry.model.ports import Label, NodeContext
+from skerry.transfer.hardware import Aim, Pose
+from skerry_testbed.world import hardware
+from skerry_testbed.world.hardware import Answer, Pursue, Report, StationCall
+
+
+class EmulatedChassis:
+    """It speaks only when its aim changes. The world's reports may come late, but none is lost."""
+
+    def __init__(self, speed_m_s: float, tell: Callable[[Pursue], None]) -> None:
+        self.speed_m_s = speed_m_s
+        self.latest: Report | None = None
+        self._tell = tell
+        self._aims_told = 0
+        self._aim: Aim = None  # the last that it told
+
+    def on_report(self, report: Report) -> None:
+        self.latest = report
+        if report.aims_heard >= self._aims_told:  # the world forgets the aim of a robot that has been paused
+            self._aims_told, self._aim = report.aims_heard, report.aim
+
+    def on_plan(self, context: NodeContext) -> None:
+        """The world routes over its own floor."""
+
+    def pursue(self, aim: Aim, now: float) -> Pose | None:
+        if (report := self.latest) is None:
+            return None
+        pose, is_current = report.pose, report.aims_heard == self._aims_told
+        if is_current and (aim == self._aim or (pose.done and aim in (None, pose.cell))):
+            return pose
+        if aim != self._aim:
+            self._aim, self._aims_told = aim, self._aims_told + 1
+            self._tell(Pursue(aim))
+        return replace(pose, done=False, to_go_m=None, to_go_s=None)
+
+
+class EmulatedConveyor:
+    """An induct station's conveyor, or an eject station's gate."""
+
+    def __init__(self, ask: Callable[[StationCall], Answer]) -> None:
+        self._ask = ask
+
+    def is_clear(self) -> bool:
+        return bool(self._ask(hardware.IsClear()).yes)
+
+    def open(self, task: str, robot: NodeId, token: str) -> None:
+        self._ask(hardware.OpenGate(task, robot, token))
+
+    def has_passed(self, task: str) -> bool | None:
+        return self._ask(hardware.HasPassed(task)).yes
+
+    def admit(self, label: Label) -> None:
+        self._ask(hardware.AdmitParcel(label))
+
+    def scan(self) -> Sequence[Label] | None:
+        return self._ask(hardware.Scan()).labels
+
+    def close(self, task: str) -> None:
+        self._ask(hardware.CloseGate(task))
+
+    def divert(self, task: str) -> None:
+        self._ask(hardware.DivertParcel(task))

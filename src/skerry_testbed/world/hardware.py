@@ -1,0 +1,163 @@
+"""The world's side of the emulated hardware: every chassis, conveyor and chute, and their sensors.
+
+A node reaches it by *calls*, which `emulated_hardware.py` makes, in a simulation and in a run alike. A
+chassis sends a *report* whenever its state changes, and once a second while it drives, so nobody polls it.
+It knows nothing of the interlock. It pursues the aim that it was last given, until its robot stops.
+"""
+
+from collections import Counter, defaultdict
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from skerry.model.node_names import NodeId
+from skerry.model.ports import Label, VehicleState
+from skerry.transfer.hardware import Aim, Lift, Pose
+from skerry_testbed.world.physics import Physics
+
+
+class Sensors(NamedTuple):
+    """What one node's hardware can tell. In a scenario, all have everything."""
+
+    load: bool = True  # a vehicle's: whether anything is aboard
+    load_name: bool = True  # a name for that
+    label: bool = True  # its label
+    scanner: bool = True  # a belt's
+    gate: bool = True  # a belt's or a chute's: that a parcel has passed
+
+
+class _Call(Struct, frozen=True, array_like=True, tag=True):
+    pass
+
+
+class Pursue(_Call, frozen=True):
+    """The only call that has no answer."""
+
+    aim: Aim
+
+
+class IsClear(_Call, frozen=True):
+    pass
+
+
+class OpenGate(_Call, frozen=True):
+    task: str
+    robot: NodeId
+    token: str
+
+
+class CloseGate(_Call, frozen=True):
+    task: str
+
+
+class HasPassed(_Call, frozen=True):
+    task: str
+
+
+class AdmitParcel(_Call, frozen=True):
+    label: Label
+
+
+class DivertParcel(_Call, frozen=True):
+    task: str
+
+
+class Scan(_Call, frozen=True):
+    pass
+
+
+StationCall = IsClear | OpenGate | CloseGate | HasPassed | AdmitParcel | DivertParcel | Scan
+
+
+class Answer(Struct, frozen=True, array_like=True):
+    """A field is None if the call asked nothing, or no sensor can tell."""
+
+    yes: bool | None = None
+    labels: list[Label] | None = None
+
+
+class Report(Struct, frozen=True, array_like=True):
+    aims_heard: int  # since the run began
+    aim: Aim  # the one that the pose speaks of
+    pose: Pose
+
+
+class Hardware:
+    def __init__(self, physics: Physics) -> None:
+        self.sensors: defaultdict[NodeId, Sensors] = defaultdict(Sensors)
+        self._physics = physics
+        self._aims: dict[NodeId, tuple[Aim, int]] = {}  # each with how often its robot had stopped by then
+        self._aims_heard: Counter[NodeId] = Counter()
+
+    def serve(self, station: NodeId, call: StationCall, now: float) -> Answer:
+        physics, sensors = self._physics, self.sensors[station]
+        match call:
+            case IsClear():
+                return Answer(physics.is_clear(station, now))
+            case HasPassed() if sensors.gate:
+                return Answer((station, call.task) in physics.parcels.passed)
+            case Scan() if sensors.scanner:
+                return Answer(labels=physics.scan(station))
+            case OpenGate():
+                physics.open_gate(station, call.task, call.robot, call.token, now)
+            case CloseGate():
+                physics.close_gate(call.task, now)
+            case AdmitParcel():
+                physics.admit(call.label, now)
+            case DivertParcel():
+                physics.divert(station, call.task, now)
+        return Answer()
+
+    def pursue(self, robot: NodeId, aim: Aim, now: float) -> None:
+        physics = self._physics
+        self._aims_heard[robot] += 1
+        if physics.active_faults.running(robot):
+            self._aims[robot] = aim, physics.stops[robot]
+            state = physics.state(robot, now)
+            if aim is None and state.goal is not None:
+                physics.drive(robot, state.cell, now)
+            self._work(robot, aim, state, now)
+        physics.wake(robot, now)
+
+    def reports(self, now: float) -> list[tuple[NodeId, Report]]:
+        """Does what is due, and gives the reports that this machine's running robots are owed."""
+        return [(robot, self.report(robot, state, now)) for robot, state in self._physics.reports(now)]
+
+    def report(self, robot: NodeId, state: VehicleState, now: float) -> Report:
+        physics, sensors = self._physics, self.sensors[robot]
+        aim, stops = self._aims.get(robot, (None, 0))
+        aim = aim if stops == physics.stops[robot] else None
+        done, deck = self._work(robot, aim, state, now), state.deck if sensors.load else None
+        is_routed = state.goal is not None and state.goal == aim
+        pose = Pose(
+            state.cell,
+            done,
+            state.halted,
+            state.charge,
+            state.docking,
+            loaded=deck is not None if sensors.load else None,
+            load_id=deck.task if deck and sensors.load_name else "",
+            last_lift=physics.lifts.latest(robot),
+            label=deck if sensors.label else None,
+            to_go_m=state.to_go_m if is_routed else None,
+            to_go_s=state.to_go_s if is_routed else None,
+        )
+        return Report(self._aims_heard[robot], aim, pose)
+
+    def _work(self, robot: NodeId, aim: Aim, state: VehicleState, now: float) -> bool:
+        """Takes the next step towards the aim. True if that is reached."""
+        physics = self._physics
+        if physics.lifts.is_under_way(robot):
+            return False
+        if isinstance(aim, Lift) and physics.lifts.has_made(robot, aim):
+            return True
+        if aim is None:
+            return state.goal is None
+        goal = aim.cell if isinstance(aim, Lift) else aim
+        if state.goal is not None or physics.motion.stands_on(robot, now) != goal:
+            physics.drive(robot, goal, now)
+            return False
+        if isinstance(aim, Lift):
+            physics.begin_lift(robot, aim, now)
+            return False
+        return True

@@ -1,0 +1,40 @@
+"""Each vehicle's latest lift, and the token that its station showed. Follows facts, and decides nothing."""
+
+from skerry.model.node_names import Kind, NodeId
+from skerry.transfer.hardware import Lift
+from skerry_testbed.world.physical_events import GateClosed, GateOpened, LiftBegan
+
+
+class Lifts:
+    def __init__(self) -> None:
+        self.under_way: dict[NodeId, LiftBegan] = {}
+        self.tokens: dict[tuple[str, NodeId], str] = {}
+        """By task and robot."""
+        self.awaited: set[str] = set()
+        """The tasks for which a belt's gate is open."""
+        self._latest: dict[NodeId, str] = {}
+        self._made: dict[NodeId, str] = {}
+
+    def on_gate_opened(self, fact: GateOpened) -> None:
+        if fact.at < Kind.EJECT:
+            self.tokens[fact.task, fact.robot] = fact.token
+            self.awaited.add(fact.task)
+
+    def on_gate_closed(self, fact: GateClosed) -> None:
+        self.awaited.discard(fact.task)
+
+    def on_began(self, fact: LiftBegan) -> None:
+        self.under_way[fact.robot], self._latest[fact.robot] = fact, fact.lift.id
+
+    def on_made(self, robot: NodeId) -> None:
+        if began := self.under_way.pop(robot, None):
+            self._made[robot] = began.lift.id
+
+    def is_under_way(self, robot: NodeId) -> bool:
+        return robot in self.under_way
+
+    def latest(self, robot: NodeId) -> str:
+        return self._latest.get(robot, "")
+
+    def has_made(self, robot: NodeId, lift: Lift) -> bool:
+        return self._made.get(robot) == lift.id
