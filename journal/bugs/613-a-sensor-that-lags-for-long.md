@@ -1,4 +1,4 @@
-# 613. A load sensor that lags by over 3 s can still swap two parcels (open)
+# 613. A load sensor that lags by over 3 s can still swap two parcels
 
 ## How it showed
 It is what is left of [605](605-a-lagging-sensor-swapped-two-parcels.md) and 591, and has been seen only in the test.

@@ -245,14 +245,40 @@ def test_one_that_leaves_the_cell_in_the_course_of_its_drop_has_made_it():
 
 
 @pytest.mark.parametrize(("lift", "loads"), [(PICK, []), (DROP, [{}])])
-def test_a_finished_lift_is_ordered_again_only_once_the_load_sensor_has_had_time_to_show_it(lift, loads):
-    """Bug 591."""
+def test_a_finished_lift_that_the_sensor_contradicts_halts_the_vehicle_and_is_not_ordered_again(lift, loads):
+    """Bugs 591 and 613."""
     talk = Talk()
     order_id = talk.turn(0, lift, loads=loads)["orderId"]
     finished = {"orderId": order_id, "actionStates": [action(order_id, "FINISHED")], "loads": loads}
     for now in (2, 2.1, 4):
         assert (talk.turn(now, lift, **finished), talk.pose.done) == (None, False)
-    assert talk.turn(5.1, lift, **finished)["orderId"] != order_id
+    assert not talk.pose.halted
+    for now, aim in enumerate([lift, None, FAR] * 100, 6):
+        assert (talk.turn(now, aim, **finished), talk.pose.done, talk.pose.halted) == (None, False, True)
+    talk.turn(400, lift, **finished | {"loads": [] if loads else [{}]})
+    assert (talk.pose.done, talk.pose.halted) == (True, False)
+
+
+def after_a_pick_that_loads_does_not_show(**settings):
+    carrier = Carrier(Deck(last_lift="6"), **settings)
+    carrier.hear(orderId="to-0-1.6", loads=[])
+    carrier.vehicle.end.begin(Deck(PARCEL, replace(PICK, id="50"), PICK.cell, holds=((b"P", True),)))
+    order_id = carrier.hear(orderId="to-0-1.6", loads=[])[-1]
+    for _ in range(30):
+        assert not carrier.hear(orderId=order_id, actionStates=[action(order_id, "FINISHED")], loads=[])
+    return carrier
+
+
+def test_nor_is_it_once_that_vehicle_has_been_restarted_and_nobody_says_what_came_of_it():
+    carrier = after_a_pick_that_loads_does_not_show()
+    assert not carrier.hear(loads=[])
+    assert carrier.vehicle.end.answer(0, Go(b"nonce", b"P", PARCEL, "P")) is None
+    assert carrier.decks[-1] == UNKNOWN_PARCEL, "so it goes to a reject lane before it is loaded again"
+
+
+def test_a_vehicle_whose_loads_are_ignored_is_taken_at_its_word():
+    carrier = after_a_pick_that_loads_does_not_show(ignore_loads=True)
+    assert carrier.vehicle.end.answer(0, Go(b"nonce", b"P", PARCEL, "P")) == Ended(b"nonce", True)
 
 
 @pytest.mark.parametrize(("loads", "aboard"), [([], None), ([{}], UNKNOWN_PARCEL), (None, UNKNOWN_PARCEL)])
@@ -595,11 +621,9 @@ def test_a_vehicle_that_is_blocked_inside_its_goals_cell_counts_as_halted_too():
     assert halted_seconds(talk, range(1, 200), 1, **busy, **at(0.6))[-1:] == [199]
 
 
-@pytest.mark.parametrize(
-    "lag_s", [2, pytest.param(5, marks=known_issue(613, "a sensor that lags by over 3 s is believed"))]
-)
+@pytest.mark.parametrize("lag_s", [2, 5, 100])
 def test_a_robot_that_restarts_while_its_load_sensor_lags_does_not_undo_the_pick(lag_s):
-    """Bug 605. The parcel then counted as the next one, and went down that one's chute."""
+    """Bugs 605 and 613. The parcel then counted as the next one, and went down that one's chute."""
     carrier, order_id, _ = restarted_in_a_cancelled_pick()
     finished = {"orderId": order_id, "actionStates": [action(order_id, "FINISHED")]}
     for _ in range(10 * lag_s):
@@ -607,6 +631,4 @@ def test_a_robot_that_restarts_while_its_load_sensor_lags_does_not_undo_the_pick
         carrier.now += 0.1
         carrier.vehicle.step(carrier.now)
     carrier.hear(**finished, loads=[{}])
-    expect(
-        (carrier.decks[-1], carrier.vehicle._file.deck.used_holds) == (PARCEL, (b"P",)), "the pick was undone"
-    )
+    assert (carrier.decks[-1], carrier.vehicle._file.deck.used_holds) == (PARCEL, (b"P",))

@@ -83,6 +83,10 @@ class Vda5050(_Table, frozen=True, kw_only=True, tag="vda5050", tag_field="kind"
     # Turn it on if the vehicle has such a sensor. One that fails a drop of nothing, as vda-5050-lib's does,
     # needs it. See journal/bugs/234-a-vehicle-that-has-forgotten-its-orders.md.
     load_sensor: bool = False  # it reports `loads` whenever it has one, also after a power cut
+    # On, a vehicle that always says `loads: []` can work at all. It is off because a sensor is what tells a
+    # lift that has moved nothing. Turn it on only for a vehicle that has none, yet sends the key.
+    # See journal/111-a-finished-lift-is-final.md.
+    ignore_loads: bool = False
     # On, a parcel is still delivered after a power cut of both vehicle and robot, and not rejected. How many
     # that saves was not measured. It is off because a name that comes again makes one parcel pass for
     # another. Turn it on only if no name ever does. See journal/bugs/238-a-loads-name-comes-again.md.
