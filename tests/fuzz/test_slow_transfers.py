@@ -1,4 +1,4 @@
-"""The seeds that run the shipped drivers."""
+"""The seeds that aim at transfers."""
 
 import pytest
 

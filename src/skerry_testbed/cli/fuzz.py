@@ -53,7 +53,7 @@ def fuzz(
 ) -> None:
     """Run random small floors, loads and faults on virtual time, and judge each against the promises.
 
-    Seeds from 100,000,000 on run the shipped drivers, whose transfers take time and can fail half way.
+    Seeds from 100,000,000 on aim their faults at transfers, on hardware that has sensors or not.
     For each odd seed below that, the seed 100,000,000 higher is run as well.
     Those from 200,000,000 on have harsher clients, floors and faults, and one is run for every four.
     Those from 300,000,000 on are harsher on the auction, and are run only if asked for.

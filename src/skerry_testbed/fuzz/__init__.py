@@ -7,7 +7,7 @@ the seeds the site is also changed, by the `site_operator` or, with the commands
 have a `backup_operator` or a split wire.
 
 `harsh_cases` has the seeds from 100,000,000 on. In those the `transfer_nemesis` strikes at
-each step of the shipped drivers' transfers, the `answer_witness` holds each answer against the earlier ones,
+each step of a transfer, the `answer_witness` holds each answer against the earlier ones,
 and the `drain_operator` drains robots. `disk_loss_limit` keeps lost disks within what the promises cover. A
 `trial` runs one seed, and a `campaign` many.
 """

@@ -1,8 +1,8 @@
 """What the later ranges of seeds add to a `random_scenario`. A seed keeps the case that it has always had.
 
-from 100,000,000   the shipped drivers make the transfers
+from 100,000,000   faults aim at transfers, and the hardware has sensors or not
 from 200,000,000   every answer is cross-examined, and robots are drained through the stations. Some cases
-                   have the shipped drivers, a client with no stamps or one that only follows the stream,
+                   aim at transfers, have a client with no stamps or one that only follows the stream,
                    faults that never heal, or a few robots on a large floor
 from 300,000,000   promises 3, 4 and 5 are judged while the site is changed too. Some cases have a crowd,
                    or logical clocks that are far apart
