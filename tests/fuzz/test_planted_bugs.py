@@ -5,6 +5,7 @@ promise in the expected way. So the test is quick while seeds keep their meaning
 """
 
 import pytest
+from msgspec.structs import replace
 
 from skerry.auction import STRATEGY
 from skerry.auction.consensus.claim_table import ClaimTable
@@ -17,12 +18,11 @@ from skerry.ledger.generation_proposer import Proposer
 from skerry.ledger.replica import Replica
 from skerry.ledger.replication import Commits
 from skerry.ledger.state_transfer import Snapshot
-from skerry.model.node_names import Kind, kind_of
-from skerry.model.ports import Label, Transfer
+from skerry.model.node_names import NOBODY, Kind, kind_of
+from skerry.model.ports import Transfer
 from skerry.model.tasks import StatusCode, TaskResponse
 from skerry.net.radio.logical_clock import FIRST_TIME_S
 from skerry.robot import RobotNode
-from skerry.transfer import InterlockedBelt
 from skerry.transfer.station_end import StationEnd
 from skerry_testbed.fuzz import run_trial
 from skerry_testbed.fuzz.transfer_nemesis import FIRST_SEED
@@ -45,15 +45,16 @@ def acknowledging_before_the_write_is_durable(patch):
 
 
 def a_second_token_after_a_restart(patch):
-    """A station that restarts takes every open task in its ledger to be still on its belt."""
+    """A station that restarts takes each parcel whose loading is in doubt to be still on its belt."""
     open_handover = HandoverControl.open
 
     def credulous(self, *args):
-        me, rows = self._context.me, self._ledger.rows.values()
-        labels = [Label(row.task, me, row.eject) for row in rows if row.open]
-        with patch.context() as inner:
-            inner.setattr(InterlockedBelt, "scan", lambda belt: labels)
-            return open_handover(self, *args)
+        self._belt._has_scanner = False
+        for label in self._belt.in_doubt():
+            if label.task not in self.doubts and (row := self._ledger.rows.get(label.task)):
+                self._belt.call_off(label.task)
+                self._ledger.write(replace(row, carrier=NOBODY, call_offs=row.call_offs + 1))
+        return open_handover(self, *args)
 
     patch.setattr(HandoverControl, "open", credulous)
 
