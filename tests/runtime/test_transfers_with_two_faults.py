@@ -345,7 +345,7 @@ def test_an_old_belt_file_brings_no_pruned_task_back(monkeypatch, moment):
     site.run(40)
     assert site.ask(HOME, "read", HOME, "P").code is StatusCode.GONE
     site.crash(0)
-    again = site.ask(HOME, "submit", TaskRequest("P", OTHER_EJECT)).status
+    again = site.ask(HOME, "submit", TaskRequest("P", OTHER_EJECT, attempt=2)).status
     site.crash(HOME, for_s=2)
     site.belt_memory.table = tables[moment == "in doubt"]
     site.run(10)

@@ -183,10 +183,11 @@ def test_the_views_of_a_long_frozen_fleet_stay_the_same_when_a_chute_returns():
     expect_agreement(simulation, 300)
 
 
-def test_the_views_of_a_long_frozen_fleet_stay_the_same_at_a_station_that_hears_only_another():
+@pytest.mark.parametrize("robots", [[(24, 0), (23, 0)], [(23, 0)]], ids=["one is at a dock", "none is"])
+def test_the_views_of_a_long_frozen_fleet_stay_the_same_at_a_station_that_hears_only_another(robots):
     rows = ["E" + "." * 11 + "E" + "." * 11 + "E", "." * 24 + "S"]
     toml = "seed = 2\nradio.fade_share = 0\nburst = [{at_s = 1, tasks = 3}, {at_s = 80, tasks = 6}]" + FROZEN
-    simulation = Simulation(fleet_setup_of(rows, toml, [(23, 0)]), STRATEGY, MemoryWriter)
+    simulation = Simulation(fleet_setup_of(rows, toml, robots), STRATEGY, MemoryWriter)
     simulation.start()
     simulation.run_until(10)
     simulation.inject(FaultSpec(kind="crash", for_s=90), list(simulation.fleet_setup.ejects))

@@ -170,7 +170,7 @@ class HandoverControl:
 
     def _start_loading(self, now: float, *, halted: bool) -> float:
         queue, berths = self._queue, self._berths
-        queue.withhold_if_due(now, halted=halted)
+        queue.withhold_if_due(now, halted=halted or self.hears_of_a_stop)
         if berths.robots or berths.award:
             queue.hold_back_changed(now)
         if berths.award and not self._still_stands(berths.award, now):
