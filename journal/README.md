@@ -127,5 +127,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [121](121-no-outcome-on-a-robots-word.md) `carrier_lost` never rests on a robot's word.
 - [122](122-a-change-during-a-lift.md) A change during a lift gets 409 at once.
 - [123](123-drains-and-halts.md) Drained and halted robots.
+- [130](130-holds.md) A world with solid robots: holds, sight and towing.
+- [131](131-judging-gridlock.md) Judging gridlock from the history.
 - [98](98-figures-of-the-third-round.md) The figures after the third round, with every miss.
 - [100](100-one-side-decides.md) Only one side ever decides a task: volumes in place of forks.

@@ -2,8 +2,11 @@
 
 import json
 import math
+from random import Random
 
+import numpy as np
 import pytest
+from scipy.spatial.distance import cdist
 
 from skerry_testbed.checker import judge
 from skerry_testbed.cli.check import history as print_history
@@ -187,7 +190,7 @@ def test_a_parcel_is_not_diverted_because_the_robot_that_comes_for_it_never_arri
 
 def test_a_carrier_or_a_claimant_has_somewhere_to_go_even_with_no_route():
     story = SolidStory((5, 5), (7, 5), (9, 5)).carries(0).saved("b").view(30, [1, 2], 1, "b")
-    assert story.standing() == [(0, 4), (1, 30)]
+    assert story.standing() == [(0, 1), (1, 30)]
 
 
 def test_dropping_its_route_for_a_moment_does_not_start_the_minute_anew():
@@ -221,7 +224,7 @@ def test_stopping_briefly_on_a_parking_cell_is_not_parking():
     story = SolidStory((18, 0)).carries(0)
     for t in range(10, 190, 20):
         story.drives(0, t, PARKING).drives(0, t + 3, (18, 0))
-    assert story.standing() == [(0, 4)]
+    assert story.standing() == [(0, 1)]
 
 
 def line_of_three(**settings):
@@ -234,7 +237,7 @@ def test_a_line_may_stand_while_its_head_waits_for_a_parcel():
 
 
 def test_but_not_once_its_head_has_been_loaded_or_wants_to_leave():
-    assert line_of_three().carries(0, t=100).standing() == [(0, 103), (1, 103), (2, 103)]
+    assert line_of_three().carries(0, t=100).standing() == [(0, 100), (1, 100), (2, 100)]
     assert line_of_three().bound(0, 100, FAR).standing() == [(0, 100), (1, 100), (2, 100)]
 
 
@@ -265,7 +268,7 @@ def test_shuffling_to_and_fro_or_closing_up_behind_is_not_moving_up():
 def test_a_line_may_stand_while_its_head_waits_for_the_chute():
     story = SolidStory(CHUTE, (1, 10)).carries(0).carries(1, "b").bound(1, 1, CHUTE)
     assert story.standing() == []
-    assert story.add(Drop("a", 0, EJECT, t=100)).standing() == [(1, 103)]
+    assert story.add(Drop("a", 0, EJECT, t=100)).standing() == [(1, 100)]
 
 
 def test_a_line_may_stand_while_its_station_is_down():
@@ -302,20 +305,20 @@ def test_the_line_at_a_charger_may_stand_while_its_head_charges():
     assert story.bound(0, 100, FAR).standing() == [(0, 100), (1, 100), (2, 100), (3, 1)]
 
 
-@pytest.mark.parametrize(("dead_on", "stands"), [(DOOR, [(0, 122)]), ((15, 6), [(0, 4)])])
+@pytest.mark.parametrize(("dead_on", "stands"), [(DOOR, [(0, 122)]), ((15, 6), [(0, 1)])])
 def test_a_dead_robot_excuses_only_if_there_is_no_way_round_it(dead_on, stands):
     story = SolidStory((15, 5), dead_on).carries(0).bound(0, 2, CHUTE)
     assert story.add(Down(1, "crash", t=2)).towed(1, 122).standing() == stands
 
 
 def test_a_robot_that_runs_is_no_excuse_even_in_the_only_door():
-    assert SolidStory((15, 7), DOOR).carries(0).bound(0, 2, CHUTE).standing() == [(0, 4)]
+    assert SolidStory((15, 7), DOOR).carries(0).bound(0, 2, CHUTE).standing() == [(0, 1)]
 
 
 def test_a_carrier_cannot_excuse_itself_by_heading_for_a_dead_robot():
     story = SolidStory((5, 5), (6, 5)).bound(0, 2, (6, 5)).add(Flat(1, t=1))
     assert story.standing() == []
-    assert story.carries(0).standing() == [(0, 4)]
+    assert story.carries(0).standing() == [(0, 1)]
 
 
 def test_a_parcel_may_be_given_up_behind_a_dead_robot_in_the_only_door():
@@ -349,3 +352,24 @@ def test_ghosts_have_a_mean_loaded_trip_too(tmp_path):
     conclude(Story().delivered().save(tmp_path))
     report = json.loads((tmp_path / "report.json").read_text())
     assert math.isclose(report["mean_loaded_trip_s"], 10 - 3) and report["overlaps"] is None
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_a_random_walk_is_judged_as_by_trying_every_minute_and_every_spot(seed):
+    rng, story = Random(seed), SolidStory((10, 4)).bound(0, 0, FAR)
+    t, walk, drift = 0, [(0, (10, 4))], rng.choice((0.7, 0.95))
+    step = (1, 0)
+    while (t := t + rng.randint(1, 4)) < 190:
+        x, y = walk[-1][1]
+        while rng.random() > drift or not (0 <= x + step[0] < 19 and 4 <= y + step[1] < 8):
+            step = rng.choice(((1, 0), (-1, 0), (0, 1), (0, -1)))
+        story.drives(0, t - 0.5, (x + step[0], y + step[1]), step_s=0.5)
+        walk.append((t, (x + step[0], y + step[1])))
+    spots = np.mgrid[0:19:0.25, 0:11:0.25].reshape(2, -1).T
+
+    def stays_from(start):
+        cells = [xy for t, xy in walk if start <= t < start + 60]
+        return cdist(spots, cells).max(axis=1).min() <= 3 + 1e-9
+
+    first = next((t for t, _ in walk if t + 60 <= 200 and stays_from(t)), None)
+    assert story.standing()[:1] == ([] if first is None else [(0, first)])

@@ -11,7 +11,21 @@ from skerry_testbed.dashboard.history_tail import Tail
 from skerry_testbed.dashboard.playback import Playback
 from skerry_testbed.dashboard.server import RunView, application
 from skerry_testbed.history import FileWriter, read_history
-from skerry_testbed.history.events import Ack, Down, End, Groups, Note, OutcomeRead, Positions, Setup
+from skerry_testbed.history.events import (
+    Ack,
+    BayCells,
+    Down,
+    End,
+    Flat,
+    Groups,
+    Layout,
+    Note,
+    OutcomeRead,
+    Positions,
+    Setup,
+    Tow,
+    Up,
+)
 from tests.checker.story import INDUCT, Story
 
 
@@ -43,6 +57,16 @@ def test_a_frame_shows_its_own_time(tmp_path: Path) -> None:
     assert (early["t"], early["queues"], early["longest_wait_s"], early["delivered"]) == (4, [2], 3, 0)
     assert (late["queues"], late["wait_p50_s"], late["delivered"]) == ([0], 4, 1)
     assert (late["island_sizes"], late["islands"][1], late["down"]) == ([1, 1], -1, {"robot-1": "crash"})
+
+
+def test_a_towed_robot_is_off_the_floor_until_it_recovers(tmp_path: Path) -> None:
+    told = story().add(Layout({INDUCT: BayCells([0], [1, 2])}, [], t=0), Tow(1, t=20), Up(1, t=40))
+    run = told.add(Flat(2, t=5), Tow(2, t=25), Down(2, "crash", t=26), Up(2, t=35)).save(tmp_path)
+    towed, back = (answer["frame"] for answer in ask(run, "GET /api/frame?t=30", "GET /api/frame?t=50"))
+    assert (towed["cells"], towed["down"]) == ([0, -1, -1], {"robot-1": "towed", "robot-2": "towed"})
+    assert (back["cells"], back["down"]) == ([0, 6, -1], {"robot-2": "towed"})
+    layout = RunView(run).layout()
+    assert (layout.solid, layout.berths, layout.lines) == (True, [0], [1, 2])
 
 
 def test_a_parcel_in_trouble_is_listed_with_its_last_place(tmp_path: Path) -> None:

@@ -11,6 +11,7 @@ from skerry_testbed.world.scenario import (
     FaultSpec,
     LoadSpec,
     Scenario,
+    TrafficSpec,
     parse_scenario,
     read_scenario,
 )
@@ -21,7 +22,11 @@ SCENARIOS = Path(__file__).parents[2] / "scenarios"
 def test_the_defaults_are_those_that_the_format_shows():
     example = re.search(r"```toml\n(.*?)```", (SCENARIOS / "FORMAT.md").read_text(), re.S)[1]
     defaults = Scenario(
-        battery=BatterySpec(), load=(LoadSpec(to_s=900),), burst=(BurstSpec(),), fault=(FaultSpec(for_s=30),)
+        battery=BatterySpec(),
+        traffic=TrafficSpec(),
+        load=(LoadSpec(to_s=900),),
+        burst=(BurstSpec(),),
+        fault=(FaultSpec(for_s=30),),
     )
     assert parse_scenario(example) == defaults
 

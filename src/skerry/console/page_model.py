@@ -32,6 +32,9 @@ class FloorView(Struct, frozen=True, kw_only=True):
     inducts: dict[str, Cell]
     ejects: dict[str, Cell]
     chargers: list[Cell]
+    solid: bool = False  # no two robots are ever on one cell
+    berths: list[Cell] = []  # those of solid robots, as are
+    lines: list[Cell] = []  # the cells on which they wait for a berth
     window_s: float  # each point of a trend covers this much ...
     trend_s: float  # ... and the points go back this far
 
@@ -68,7 +71,7 @@ class Frame(Struct, frozen=True, kw_only=True):
     induct_islands: list[int] = []
 
     island_sizes: list[int] = []  # in robots
-    down: dict[str, str]  # by node: crash, pause, flat, silent or down
+    down: dict[str, str]  # by node: crash, pause, flat, towed, silent or down
     out_of_service: list[str] = []  # drained or closed
     eject_ages_s: list[int] = []
     alerts: list[Alert]

@@ -8,13 +8,13 @@ Calls return at once.
 """
 
 from collections.abc import Sequence
-from typing import Literal, Protocol
+from typing import Literal, Protocol, runtime_checkable
 
 from msgspec import Struct
 
 from skerry.model.floor import Cell
 from skerry.model.node_names import NodeId
-from skerry.model.ports import Docking, Label, NodeContext
+from skerry.model.ports import Docking, Label, NodeContext, Route
 
 
 class Gate(Protocol):
@@ -86,6 +86,8 @@ class Pose(Struct, frozen=True):
     label: Label | None = None  # of its load, if a scanner on the deck reads it
     to_go_m: float | None = None  # to the cell that is its aim, if it can tell
     to_go_s: float | None = None  # likewise
+    stop_cell: Cell | None = None  # of a solid vehicle, as in `VehicleState`
+    sight: tuple[Cell, ...] = ()  # likewise
 
 
 class Chassis(Protocol):
@@ -98,3 +100,11 @@ class Chassis(Protocol):
     def pursue(self, aim: Aim, now: float) -> Pose | None:
         """Called when the aim changes, and whenever its driver wakes the vehicle. None until it knows where
         it is."""
+
+
+@runtime_checkable
+class RouteFollower(Protocol):
+    """A chassis that can be told which way to take."""
+
+    def follow(self, route: Route, now: float) -> Pose | None:
+        """Called in place of `pursue` while the aim is to reach the route's end by that route."""

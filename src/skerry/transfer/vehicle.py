@@ -16,10 +16,10 @@ from msgspec.structs import replace
 
 from skerry.model.floor import Cell
 from skerry.model.node_names import id_of
-from skerry.model.ports import LIFT_PATIENCE_S, UNKNOWN_PARCEL, Disk, Link, NodeContext, VehicleState
+from skerry.model.ports import LIFT_PATIENCE_S, UNKNOWN_PARCEL, Disk, Link, NodeContext, Route, VehicleState
 from skerry.transfer import deck_checks
 from skerry.transfer.deck import DeckFile
-from skerry.transfer.hardware import Chassis, Lift, Pose
+from skerry.transfer.hardware import Chassis, Lift, Pose, RouteFollower
 from skerry.transfer.interlock import MARK, DeferStop, never_defer
 from skerry.transfer.vehicle_end import VehicleEnd
 
@@ -45,6 +45,7 @@ class ChassisVehicle:
         self._context = context
         self._floor = context.floor
         self._chassis = chassis
+        self._follower = chassis if isinstance(chassis, RouteFollower) else None
         self._bench = bench
         self._file = DeckFile(memory, context.recorder)
         self.end = VehicleEnd(context, self._file, dock, defer_stop, bench=bench)
@@ -53,6 +54,7 @@ class ChassisVehicle:
         self._tried: Lift | None = None  # the lift of the last step
         self._pursued_at = self._lifting_s = 0.0  # for how long that has been tried
         self._goal: Cell | None = None
+        self._route: Route = ()  # to the goal, if the robot has chosen one
         self._reported: tuple[object, ...] = ()
         self._reported_at = 0.0
         self._reported_charge = 1.0
@@ -77,6 +79,10 @@ class ChassisVehicle:
 
     def drive(self, goal: Cell) -> None:
         self._head_for(goal if self._floor.reachable[goal] else None)  # a new plan may just have closed it
+
+    def follow(self, route: Route) -> None:
+        self.drive(route[-1])
+        self._route = route
 
     def reject(self, task: str) -> None:
         cell, deck = self.end.standing_at, self._file.deck
@@ -113,6 +119,7 @@ class ChassisVehicle:
 
     def _head_for(self, goal: Cell | None) -> None:
         self._goal, self.end.has_goal, self._reported = goal, goal is not None, ()
+        self._route = ()
         self.wake()
 
     def _report(self, pose: Pose, now: float, *, is_first: bool) -> Sequence[VehicleState]:
@@ -122,7 +129,7 @@ class ChassisVehicle:
         is_in_vain = pose.halted and deck.label is None and pose.cell in self._floor.inducts
         can_lift, held = end.can_lift and not is_in_vain, end.hold is not None
         is_routed = goal is not None and not (held or deck.lift) and pose.to_go_m is not None
-        halt, route = (pose.halted, pose.stalled), (goal, is_routed)
+        halt, route = (pose.halted, pose.stalled), (goal, is_routed, pose.stop_cell, pose.sight)
         report = (route, deck.label, deck.lift, halt, pose.docking, can_lift, held, pose.charge > 0)
         if report == self._reported:
             if pose.cell == deck.cell and pose.charge == self._reported_charge:
@@ -152,6 +159,8 @@ class ChassisVehicle:
             unproven=end.unproven is not None and deck.label == end.unproven,
             forgets_rejects=self._bench,
             stalled=pose.stalled,
+            stop_cell=pose.stop_cell,
+            sight=pose.sight,
         )
         if is_first and dropped:  # the robot may be the only witness, so it is shown the drop's end again
             return replace(state, deck=dropped, handling=True), state
@@ -167,7 +176,10 @@ class ChassisVehicle:
         is_first, lift = end.pose is None, deck.lift
         stops = lift is not None and (self._inherits_lift or end.jammed or self._has_lost_its_belt(lift))
         goal = self._floor.cell_of(end.hold.station) if end.hold else self._goal
-        end.pose = pose = self._chassis.pursue(None if stops else lift or goal, now)
+        if self._follower and self._route and goal is not None and not (lift or end.hold):
+            end.pose = pose = self._follower.follow(self._route, now)
+        else:
+            end.pose = pose = self._chassis.pursue(None if stops else lift or goal, now)
         if pose is None:
             return None
         self._file.last_lift = pose.last_lift

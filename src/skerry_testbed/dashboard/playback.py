@@ -25,7 +25,12 @@ from skerry_testbed.history import events
 WINDOW_S = 60.0
 TREND_S = 300.0
 _ALERTS = 200
-_DOWN_IN_WORDS = {"crash": "has crashed", "pause": "is paused", "flat": "has a flat battery"}
+_DOWN_IN_WORDS = {
+    "crash": "has crashed",
+    "pause": "is paused",
+    "flat": "has a flat battery",
+    "towed": "has been towed off the floor",
+}
 _NO_GROUPS = events.Groups(b"", b"")
 
 
@@ -55,6 +60,7 @@ class Playback:
     def __init__(self) -> None:
         self.start: events.Start | None = None
         self.setup: events.Setup | None = None
+        self.layout: events.Layout | None = None
         self.ended = False
         self.snapshots: list[Snapshot] = []
         self.marks: dict[int, Mark] = {}
@@ -65,6 +71,7 @@ class Playback:
         self._groups = _NO_GROUPS
         self._charges: events.Charges | None = None
         self._down: dict[NodeId, str] = {}
+        self._flat: set[NodeId] = set()
         self._times: NDArray[np.float64] | None = None
         self._forgotten: Counter[str] = Counter()
 
@@ -82,7 +89,15 @@ class Playback:
                     self._groups = event
                 case events.Charges():
                     self._charges = event
-                case events.Down():
+                case events.Layout():
+                    self.layout = event
+                case events.Flat():
+                    self._flat.add(event.node)
+                case events.Tow():
+                    self._down = self._down | {event.robot: "towed"}
+                case events.Down() | events.Up() if event.node in self._flat and self._is_towed(event.node):
+                    pass  # it never comes back
+                case events.Down() if not self._is_towed(event.node):
                     self._down = self._down | {event.node: event.kind}
                 case events.Up():
                     self._down = {node: kind for node, kind in self._down.items() if node != event.node}
@@ -125,11 +140,15 @@ class Playback:
         down = {name_of(robot): "flat" for robot, charge in enumerate(charges) if charge == 0}
         down |= {name_of(node): kind for node, kind in sorted(snapshot.down.items())}
         stations_first = sorted(down.items(), key=lambda item: item[0].startswith("robot"))[:_ALERTS]
+        cells = snapshot.cells.tolist()
+        for node, kind in snapshot.down.items():
+            if kind == "towed":
+                cells[node] = UNKNOWN
         return Frame(
             t=t,
             first=self.snapshots[0].t,
             last=self.snapshots[-1].t,
-            cells=snapshot.cells.tolist(),
+            cells=cells,
             loaded=snapshot.loaded.astype(int).tolist(),
             charges=charges,
             activities=[Activity.CHARGING if is_charging else "" for is_charging in charging],
@@ -147,6 +166,9 @@ class Playback:
             delivered=int((delivered <= t).sum()) + self._forgotten["delivered"],
             refused=int((refused <= t).sum()) + self._forgotten["refused"],
         )
+
+    def _is_towed(self, node: NodeId) -> bool:
+        return self._down.get(node) == "towed"
 
     def _state_of(self, snapshot: Snapshot, induct: NodeId, queue: int) -> StationState:
         if induct in snapshot.down:

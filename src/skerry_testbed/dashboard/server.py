@@ -66,6 +66,7 @@ class RunView:
     def layout(self) -> FloorView:
         playback = self._caught_up()
         assert playback.setup and playback.start
+        bays = playback.layout.bays.values() if playback.layout else ()
         return FloorView(
             mode="live" if self._live else "replay",
             name=playback.setup.name,
@@ -76,6 +77,9 @@ class RunView:
             inducts={name_of(Kind.INDUCT + number): cell for number, cell in enumerate(playback.inducts)},
             ejects={name_of(Kind.EJECT + number): cell for number, cell in enumerate(playback.ejects)},
             chargers=playback.setup.cells("C"),
+            solid=playback.layout is not None,
+            berths=[cell for bay in bays for cell in bay.berths],
+            lines=[cell for bay in bays for cell in bay.line],
             window_s=WINDOW_S,
             trend_s=TREND_S,
         )

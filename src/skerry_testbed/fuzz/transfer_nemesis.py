@@ -124,7 +124,7 @@ class TransferNemesis(Nemesis):
         physics, now = self._simulation.physics, self._simulation.timeline.now
         if node >= Kind.INDUCT:
             return True
-        return physics.fleet_setup.floor.station_at(physics.motion.cell(node, now)) is not None
+        return physics.fleet_setup.floor.station_at(physics.bodies.cell(node, now)) is not None
 
     def _stops_work(self, node: NodeId) -> bool:
         """A vehicle starts no lift that it can't write down."""

@@ -1,5 +1,5 @@
 """What solid vehicles did, cell by cell. A big fleet makes millions of such *rows* in an hour, so a history
-keeps them in blocks of a few seconds, as `Holds` events, at about five bytes a row.
+keeps them in blocks of a second, as `Holds` events, at about five bytes a row.
 
 Rows are in the order in which things happened, and that order is exact. Times are rounded down to a
 millisecond. A block is compressed, with each time as the step from the one before it, and with the rows'

@@ -62,7 +62,8 @@ class ConnectivityMonitor:
             self._world_recorder.batteries(self._physics, now)
 
     def finish(self) -> None:
-        """Waits until the groups of every tick are recorded."""
+        """Waits until the groups of every tick are recorded, and records the last holds."""
+        self._world_recorder.holds(self._physics, self._writer.clock())
         while self._pending:
             self._pending.popleft().result()
 

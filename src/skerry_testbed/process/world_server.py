@@ -31,9 +31,9 @@ from skerry_testbed.process.world_rpc_server import RpcServer
 from skerry_testbed.world.hardware import Hardware, Pursue
 from skerry_testbed.world.load import Load
 from skerry_testbed.world.physical_events import Admitted, Fact, FaultChange
-from skerry_testbed.world.physics import Physics
 from skerry_testbed.world.radio_links import TICK_S, Links
 from skerry_testbed.world.scenario_site import note_of_signing
+from skerry_testbed.world.solid_physics import physics_of
 from skerry_testbed.world.world_recorder import WorldRecorder
 
 _BOOT_S = 300.0
@@ -65,9 +65,9 @@ class WorldServer:
         self._fork_servers = {
             inducts: IpcStream[ChildStopped](sock, ChildStopped) for inducts, sock in fork_servers.items()
         }
-        self._physics = Physics(run_context.fleet_setup, self._decided, self._mine)
+        self._physics = physics_of(run_context.fleet_setup, self._decided, self._mine)
         self._hardware = Hardware(self._physics)
-        self._links = Links(run_context.fleet_setup)
+        self._links = Links(run_context.fleet_setup, self._physics)
         self._fault_ownership = FaultOwnership(self._physics, load, self._claims, machines)
         self._rpc = RpcServer(run_context.world_server_address, self._serve, self._on_hello)
         self._replaying = False

@@ -21,9 +21,9 @@ from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.load import Load
 from skerry_testbed.world.load_client import LoadClient, drained
 from skerry_testbed.world.physical_events import Fact, FaultChange
-from skerry_testbed.world.physics import Physics
 from skerry_testbed.world.radio_links import TICK_S, Links
 from skerry_testbed.world.scenario import FaultSpec, Scenario
+from skerry_testbed.world.solid_physics import physics_of
 from skerry_testbed.world.world_recorder import WorldRecorder
 
 _AMOUNTS_EVERY_S = 5
@@ -46,12 +46,12 @@ class Simulation:
         self.timeline = Timeline()
         self.writer = writer(self.timeline.clock)
         self.load = Load(fleet_setup)
-        self.physics = Physics(fleet_setup, self._tell)
+        self.physics = physics_of(fleet_setup, self._tell)
         self._failpoints = failpoints or Failpoints()
         self._strategy = strategy
         self._world_recorder = WorldRecorder(fleet_setup, self.writer)
         self._faults = FaultSchedule(fleet_setup, self.load)
-        self._links = Links(fleet_setup)
+        self._links = Links(fleet_setup, self.physics)
         self._network = Network(self.physics, self.timeline, self._failpoints, self._cut_power)
         self.hosts = self._network.hosts
         self.fleet = SimFleet(
@@ -91,6 +91,7 @@ class Simulation:
             self.run_until(timeline.now + TICK_S)
         if second % _AMOUNTS_EVERY_S:
             self._record_amounts()
+        self._world_recorder.holds(self.physics, timeline.now)
         self.writer.write(events.End(drained=done or drain_s is None or drain_s >= scenario.drain_s))
         return done
 

@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 from msgspec.structs import replace
 
 from skerry.model.node_names import NodeId
-from skerry.model.ports import Label, NodeContext
+from skerry.model.ports import Label, NodeContext, Route
 from skerry.transfer.hardware import Aim, Pose
 from skerry_testbed.world import hardware
 from skerry_testbed.world.hardware import Answer, Pursue, Report, StationCall
@@ -19,7 +19,7 @@ class EmulatedChassis:
         self.latest: Report | None = None
         self._tell = tell
         self._aims_told = 0
-        self._aim: Aim = None  # the last that it told
+        self._aim: Aim | Route = None  # the last that it told
 
     def on_report(self, report: Report) -> None:
         self.latest = report
@@ -29,7 +29,10 @@ class EmulatedChassis:
     def on_plan(self, context: NodeContext) -> None:
         """The world routes over its own floor."""
 
-    def pursue(self, aim: Aim, now: float) -> Pose | None:
+    def follow(self, route: Route, now: float) -> Pose | None:
+        return self.pursue(route, now)
+
+    def pursue(self, aim: Aim | Route, now: float) -> Pose | None:
         if (report := self.latest) is None:
             return None
         pose, is_current = report.pose, report.aims_heard == self._aims_told

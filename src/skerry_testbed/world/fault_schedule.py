@@ -102,14 +102,14 @@ class FaultSchedule:
         """The nodes of the fault's target that are in its area, edges included."""
         floor, kind = self._fleet_setup.floor, Kind[target_of(fault).upper()]
         nodes, (left, top, right, bottom) = self._fleet_setup.of_kind[kind], fault.area
-        cells = physics.motion.positions(now)[1].tolist() if kind is Kind.ROBOT else map(floor.cell_of, nodes)
+        cells = physics.bodies.positions(now)[1].tolist() if kind is Kind.ROBOT else map(floor.cell_of, nodes)
         places = zip(nodes, map(floor.xy, cells), strict=True)
         return [node for node, (x, y) in places if left <= x <= right and top <= y <= bottom]
 
     def _island(self, count: int, physics: Physics, now: float) -> tuple[list[NodeId], int]:
         """Robots that are down don't count, but like stations they belong to the side on which they stand."""
         fleet_setup, active_faults = self._fleet_setup, physics.active_faults
-        xs = physics.motion.positions(now)[0][0]
+        xs = physics.bodies.positions(now)[0][0]
         eastward = np.argsort(xs, kind="stable").tolist()
         robots = [robot for robot in eastward if active_faults.running(robot)][:count]
         edge = xs[robots[-1]] if robots else -math.inf

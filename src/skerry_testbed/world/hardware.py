@@ -11,7 +11,7 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from skerry.model.node_names import NodeId
-from skerry.model.ports import Label, VehicleState
+from skerry.model.ports import Label, Route, VehicleState
 from skerry.transfer.hardware import Aim, Lift, Pose
 from skerry_testbed.world.physics import Physics
 
@@ -33,7 +33,7 @@ class _Call(Struct, frozen=True, array_like=True, tag=True):
 class Pursue(_Call, frozen=True):
     """The only call that has no answer."""
 
-    aim: Aim
+    aim: Aim | Route
 
 
 class IsClear(_Call, frozen=True):
@@ -78,7 +78,7 @@ class Answer(Struct, frozen=True, array_like=True):
 
 class Report(Struct, frozen=True, array_like=True):
     aims_heard: int  # since the run began
-    aim: Aim  # the one that the pose speaks of
+    aim: Aim | Route  # the one that the pose speaks of
     pose: Pose
 
 
@@ -86,7 +86,9 @@ class Hardware:
     def __init__(self, physics: Physics) -> None:
         self.sensors: defaultdict[NodeId, Sensors] = defaultdict(Sensors)
         self._physics = physics
-        self._aims: dict[NodeId, tuple[Aim, int]] = {}  # each with how often its robot had stopped by then
+        self._aims: dict[
+            NodeId, tuple[Aim | Route, int]
+        ] = {}  # each with how often its robot had stopped by then
         self._aims_heard: Counter[NodeId] = Counter()
 
     def serve(self, station: NodeId, call: StationCall, now: float) -> Answer:
@@ -108,14 +110,14 @@ class Hardware:
                 physics.divert(station, call.task, now)
         return Answer()
 
-    def pursue(self, robot: NodeId, aim: Aim, now: float) -> None:
+    def pursue(self, robot: NodeId, aim: Aim | Route, now: float) -> None:
         physics = self._physics
         self._aims_heard[robot] += 1
         if physics.active_faults.running(robot):
             self._aims[robot] = aim, physics.stops[robot]
             state = physics.state(robot, now)
             if aim is None and state.goal is not None:
-                physics.drive(robot, state.cell, now)
+                physics.drive(robot, state.cell if state.stop_cell is None else state.stop_cell, now)
             self._work(robot, aim, state, now)
         physics.wake(robot, now)
 
@@ -128,7 +130,7 @@ class Hardware:
         aim, stops = self._aims.get(robot, (None, 0))
         aim = aim if stops == physics.stops[robot] else None
         done, deck = self._work(robot, aim, state, now), state.deck if sensors.load else None
-        is_routed = state.goal is not None and state.goal == aim
+        is_routed = state.goal is not None and state.goal == (aim[-1] if isinstance(aim, tuple) else aim)
         pose = Pose(
             state.cell,
             done,
@@ -141,10 +143,12 @@ class Hardware:
             label=deck if sensors.label else None,
             to_go_m=state.to_go_m if is_routed else None,
             to_go_s=state.to_go_s if is_routed else None,
+            stop_cell=state.stop_cell,
+            sight=state.sight,
         )
         return Report(self._aims_heard[robot], aim, pose)
 
-    def _work(self, robot: NodeId, aim: Aim, state: VehicleState, now: float) -> bool:
+    def _work(self, robot: NodeId, aim: Aim | Route, state: VehicleState, now: float) -> bool:
         """Takes the next step towards the aim. True if that is reached."""
         physics = self._physics
         if physics.lifts.is_under_way(robot):
@@ -153,8 +157,11 @@ class Hardware:
             return True
         if aim is None:
             return state.goal is None
+        if isinstance(aim, tuple):
+            physics.follow(robot, aim, now)
+            return physics.bodies.stands_on(robot, now) == aim[-1] and physics.state(robot, now).goal is None
         goal = aim.cell if isinstance(aim, Lift) else aim
-        if state.goal is not None or physics.motion.stands_on(robot, now) != goal:
+        if state.goal is not None or physics.bodies.stands_on(robot, now) != goal:
             physics.drive(robot, goal, now)
             return False
         if isinstance(aim, Lift):

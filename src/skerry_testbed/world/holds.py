@@ -62,6 +62,10 @@ class Vehicle:
         self.tied = False
         self.due_s = inf
 
+    @property
+    def has_route(self) -> bool:
+        return self.goal != _NONE
+
 
 class Holds:
     """All vehicles of a floor. Times must not go back; an earlier one counts as the latest so far."""
@@ -170,6 +174,14 @@ class Holds:
 
     # Questions.
 
+    def vehicle(self, robot: NodeId, now: float) -> Vehicle:
+        self.advance(now)
+        return self.vehicles[robot]
+
+    def done(self, robot: NodeId, now: float) -> float:
+        """How many steps it has driven in all."""
+        return self.vehicles[robot].leg.done_at(self.advance(now))
+
     def is_free(self, cell: Cell, now: float) -> bool:
         self.advance(now)
         return self._holders[cell] is None
@@ -183,8 +195,7 @@ class Holds:
 
     def stands_on(self, robot: NodeId, now: float) -> Cell | None:
         """None while it drives or is off the floor, and if an emergency stop caught it between two cells."""
-        self.advance(now)
-        vehicle = self.vehicles[robot]
+        vehicle = self.vehicle(robot, now)
         return vehicle.last if len(vehicle.held) == 1 else None
 
     def sight(self, robot: NodeId, now: float) -> tuple[Cell, ...]:

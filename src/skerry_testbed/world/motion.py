@@ -12,7 +12,7 @@ take no time. Distances are in steps, which are the floor's cells.
 import math
 from bisect import bisect_right
 from itertools import groupby
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
@@ -25,6 +25,18 @@ from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.physical_events import Trip
 
 _ROUNDING_STEPS = 1e-6
+
+
+class Bodies(Protocol):
+    """Where the robots are, whether `Motion` moves them or they are solid."""
+
+    def done(self, robot: NodeId, now: float) -> float: ...
+
+    def cell(self, robot: NodeId, now: float) -> Cell: ...
+
+    def stands_on(self, robot: NodeId, now: float) -> Cell | None: ...
+
+    def positions(self, now: float) -> tuple[NDArray[np.float64], NDArray[np.int32]]: ...
 
 
 class Phase(NamedTuple):

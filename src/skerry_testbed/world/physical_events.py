@@ -38,6 +38,12 @@ class RanFlat(_Fact, frozen=True):
     robot: NodeId
 
 
+class Towed(_Fact, frozen=True):
+    """A solid robot has been taken off the floor."""
+
+    robot: NodeId
+
+
 class Admitted(_Fact, frozen=True):
     label: Label
 
@@ -100,4 +106,4 @@ class FaultChange(_Fact, frozen=True):
 
 
 ParcelFact = Admitted | Diverted | Loaded | Unloaded
-Fact = Trip | RanFlat | ParcelFact | GateOpened | GateClosed | LiftBegan | FaultChange
+Fact = Trip | RanFlat | Towed | ParcelFact | GateOpened | GateClosed | LiftBegan | FaultChange

@@ -13,6 +13,8 @@ time, those in the dock are the ones being served and, while berths remain, thos
 time, `Berths` gives out the berths. A robot that crashes, pauses or runs flat in the dock blocks its berth
 until it runs again or is pushed clear. Swap times and batteries need all robots on one machine.
 
+That is so for robots that pass through each other. `solid_physics` has the other kind.
+
 Nothing ticks. Each robot has one timer, which is set for its next report or change, and `_attend` then brings
 its berth, its charger and its battery up to date.
 
@@ -27,15 +29,16 @@ from collections.abc import Callable, Container
 from skerry.model.equipment import PUSH_CLEAR_S
 from skerry.model.floor import Cell
 from skerry.model.node_names import Kind, NodeId
-from skerry.model.ports import Docking, Label, VehicleState
+from skerry.model.ports import Docking, Label, Route, VehicleState
 from skerry.transfer.hardware import Lift
+from skerry_testbed.history import events
 from skerry_testbed.world import physical_events as facts
 from skerry_testbed.world.active_faults import ActiveFaults
 from skerry_testbed.world.batteries import Batteries
 from skerry_testbed.world.berths import Berths
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.lifts import Lifts
-from skerry_testbed.world.motion import Motion
+from skerry_testbed.world.motion import Bodies, Motion
 from skerry_testbed.world.parcels import Parcels
 from skerry_testbed.world.physical_events import Fact, FaultChange
 
@@ -56,6 +59,7 @@ class Physics:
         self.fleet_setup = fleet_setup
         self.active_faults = ActiveFaults()
         self.motion = Motion(fleet_setup)
+        self.bodies: Bodies = self.motion
         self.parcels = Parcels()
         self.lifts = Lifts()
         self.lift_fails: Callable[[NodeId], bool] = lambda robot: False
@@ -101,6 +105,10 @@ class Physics:
         if self._goal(robot, now) is not None or goal != self.motion.stands_on(robot, now):
             self._goals[robot] = goal
             self._plan(robot, now)
+
+    def follow(self, robot: NodeId, route: Route, now: float) -> None:
+        """A vehicle that passes through others has no use for a route but its end."""
+        self.drive(robot, route[-1], now)
 
     def begin_lift(self, robot: NodeId, lift: Lift, now: float) -> None:
         """Unless the vehicle has to wait for a berth. It is then owed a report when it may have one."""
@@ -152,8 +160,7 @@ class Physics:
             self._due_s[robot] = math.inf
             if began := self.lifts.under_way.get(robot):
                 self._end_lift(began, now)
-            if self._places:
-                self._attend(robot, now)
+            self._attend(robot, now)
             if robot in self._push_s:
                 self._push_clear(robot, now)
             if robot in self.active_faults.down:
@@ -165,6 +172,10 @@ class Physics:
             elif self._batteries:
                 self.wake(robot, now + STANDING_REPORT_S)
         return reports
+
+    def take_holds(self, now: float) -> events.Holds | None:
+        """What solid vehicles have done since the last call."""
+        return None
 
     # Belts and chutes.
 
@@ -240,7 +251,7 @@ class Physics:
             self._on_lift_began(fact)
         elif isinstance(fact, facts.GateClosed):
             self.lifts.on_gate_closed(fact)
-        else:
+        elif not isinstance(fact, facts.Towed):
             is_new = self.parcels.apply(fact)
             if is_new and isinstance(fact, facts.Loaded | facts.Unloaded):
                 self.lifts.on_made(fact.robot)
@@ -266,8 +277,8 @@ class Physics:
         if now < self._handled_s[robot]:
             self.wake(robot, self._handled_s[robot])
             return
-        station, label = self._floor.station_at(lift.cell), self.parcels.deck(robot)
-        if station is None or self.motion.cell(robot, now) != lift.cell or self.lift_fails(robot):
+        station, label = self._station_at(lift.cell), self.parcels.deck(robot)
+        if station is None or self.bodies.cell(robot, now) != lift.cell or self.lift_fails(robot):
             del self.lifts.under_way[robot]
         elif lift.action == "pick":
             # A parcel that is not on the belt is picked all the same, for the checker to see.
@@ -291,15 +302,20 @@ class Physics:
             if self._batteries and robot in self._mine:  # a crash may begin or end within a pause
                 self.wake(robot, 0.0)
         if self.active_faults.frozen != was_frozen:
-            for robot in sorted(self._mine):
-                self.wake(robot, 0.0)
-                if self._goal(robot, change.t) is not None:
-                    self._plan(robot, change.t)
+            self._on_freeze(change.t)
+
+    def _on_freeze(self, now: float) -> None:
+        """An emergency stop has begun or ended."""
+        for robot in sorted(self._mine):
+            self.wake(robot, 0.0)
+            if self._goal(robot, now) is not None:
+                self._plan(robot, now)
 
     def _attend(self, robot: NodeId, now: float) -> None:
         """Brings the robot's place and battery up to date, and sets its timer for their next change."""
-        if self._batteries and robot not in self.flat and not self._batteries.charge(robot, now):
-            self._decide(facts.RanFlat(now, robot))
+        if not self._places:
+            return
+        self._notice_flat(robot, now)
         if (cell := self._placed.get(robot)) is not None and not self._keeps_place(robot, cell, now):
             self._places[self._placed.pop(robot)].leave(robot, now)
             self._call_next(self._places[cell])
@@ -318,9 +334,16 @@ class Physics:
                 on_charger_since_s = places.holders.get(robot, math.inf)
             if now < self.motion.trips[robot].t:
                 self.wake(robot, self.motion.trips[robot].t)
+        self._update_battery(robot, now, self.motion.ends_s[robot], on_charger_since_s)
+
+    def _notice_flat(self, robot: NodeId, now: float) -> None:
+        if self._batteries and robot not in self.flat and not self._batteries.charge(robot, now):
+            self._decide(facts.RanFlat(now, robot))
+
+    def _update_battery(self, robot: NodeId, now: float, stands_s: float, on_charger_since_s: float) -> None:
         if self._batteries:
             crashed = robot in self.active_faults.down and robot in self.active_faults.suffering("crash")
-            working_until_s = max(self._handled_s[robot], self.motion.ends_s[robot])
+            working_until_s = max(self._handled_s[robot], stands_s)
             self._batteries.update(robot, now, working_until_s, on_charger_since_s, crashed=crashed)
             self.wake(robot, max(self._batteries.empty_s(robot), now + _LEAST_WAIT_S))
 
@@ -376,6 +399,10 @@ class Physics:
         served = {robot for robot, until_s in self._served[station].items() if now < until_s}
         return served | {r for r, at in self._blockers.items() if at == station and now < self._push_s[r]}
 
+    def _station_at(self, cell: Cell) -> NodeId | None:
+        """The station that serves a robot on this cell."""
+        return self._floor.station_at(cell)
+
     def _can_drive(self, robot: NodeId) -> bool:
         return robot not in self.active_faults.down and robot not in self.flat
 
@@ -396,7 +423,7 @@ class Physics:
         self._decide(self.motion.set_out(robot, goal, now, free_s, frozen=self.active_faults.frozen))
 
     def _meter(self, robot: NodeId, now: float) -> None:
-        done = self.motion.done(robot, now)
+        done = self.bodies.done(robot, now)
         driven_m = max(done - self._metered[robot], 0.0) * self._floor.cell_m
         self._metered[robot] = done
         if self.parcels.deck(robot):

@@ -19,6 +19,7 @@ from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.line_of_sight import Shelving
 from skerry_testbed.world.motion import Motion
 from skerry_testbed.world.physical_events import Fact, FaultChange, Trip
+from skerry_testbed.world.physics import Physics
 from skerry_testbed.world.radio_fades import TICK_S, Fades
 from skerry_testbed.world.scenario import CAPTURE_RATIO
 
@@ -103,8 +104,10 @@ class LinkInputs:
 class Links:
     """Follows the robots and the faults, and works out the radio links."""
 
-    def __init__(self, fleet_setup: FleetSetup) -> None:
+    def __init__(self, fleet_setup: FleetSetup, physics: Physics | None = None) -> None:
+        """Solid robots make no trips that it could follow, so it asks `physics` where they are."""
         self.motion = Motion(fleet_setup)
+        self._bodies = physics.bodies if physics and fleet_setup.scenario.traffic else self.motion
         self.active_faults = ActiveFaults()
         self._fleet_setup = fleet_setup
         self._radio = fleet_setup.scenario.radio
@@ -128,7 +131,7 @@ class Links:
         return self.mesh(self.layout(now))
 
     def layout(self, now: float) -> LinkInputs:
-        robot_xy, robot_cells = self.motion.positions(now)
+        robot_xy, robot_cells = self._bodies.positions(now)
         xy_m = np.concatenate((robot_xy, self._induct_xy), axis=1) * self._fleet_setup.floor.cell_m
         cells = np.concatenate((robot_cells, self._induct_cells))
         fade_time_s = self.active_faults.fade_time_s(now)

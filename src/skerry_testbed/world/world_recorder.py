@@ -46,6 +46,8 @@ class FactRecorder:
                 self._write(events.Drop(fact.label.task, fact.robot, at, fact.charge))
             case facts.RanFlat():
                 self._write(events.Flat(fact.robot))
+            case facts.Towed():
+                self._write(events.Tow(fact.robot))
             case FaultChange():
                 self._change(fact)
 
@@ -108,6 +110,9 @@ class WorldRecorder(FactRecorder):
                 build="" if driver == "sim" else " and ".join(sorted({skerry.BUILD, skerry_testbed.BUILD})),
             )
         )
+        if layout := self._fleet_setup.layout:
+            bays = {station: events.BayCells(bay.berths, bay.line) for station, bay in layout.bays.items()}
+            self._write(events.Layout(bays, layout.parking))
 
     def groups(self, mesh: Mesh, t: float = math.nan) -> None:
         """Records them if they have changed."""
@@ -120,7 +125,13 @@ class WorldRecorder(FactRecorder):
     def positions(self, physics: Physics, now: float) -> None:
         robots = self._fleet_setup.robots
         loaded = [physics.parcels.deck(robot) is not None for robot in robots]
-        self._write(events.Positions.of(robots, physics.motion.positions(now)[1], loaded))
+        self._write(events.Positions.of(robots, physics.bodies.positions(now)[1], loaded))
+        self.holds(physics, now)
+
+    def holds(self, physics: Physics, now: float) -> None:
+        """They go with the positions, and once more when the run ends."""
+        if block := physics.take_holds(now):
+            self._write(block)
 
     def batteries(self, physics: Physics, now: float) -> None:
         if charges := physics.charges(now):

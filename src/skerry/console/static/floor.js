@@ -74,7 +74,7 @@ export class Floor {
     // Robots that share a cell, as they do at a dock, are fanned out round it so that all can be seen.
     const sharing = new Map();
     frame.cells.forEach((cell, robot) => {
-      if (cell < 0) return this.to.set([NaN, NaN], 2 * robot); // never seen; nothing is drawn there
+      if (cell < 0) return this.to.set([NaN, NaN], 2 * robot); // never seen, or towed; nothing is drawn there
       const before = sharing.get(cell) ?? 0;
       sharing.set(cell, before + 1);
       const [x, y] = this.#xy(cell);
@@ -121,7 +121,7 @@ export class Floor {
     const scale = (this.scale = fit * this.#view.zoom);
     this.left = width / 2 + (this.#view.x - this.columns / 2) * scale;
     this.top = height / 2 + (this.#view.y - this.rows.length / 2) * scale;
-    this.radius = Math.min(8, Math.max(1.6, 0.62 * scale));
+    this.radius = Math.min(8, Math.max(1.6, (this.plan.solid ? 0.46 : 0.62) * scale));
     this.pen = sharp(this.canvas);
 
     const pen = sharp(this.#ground, width, height);
@@ -137,6 +137,10 @@ export class Floor {
     });
     pen.fillStyle = "#27334a";
     pen.fill();
+    for (const [cells, colour] of [[this.plan.lines, "#29271c"], [this.plan.berths, "#4a4220"]]) {
+      pen.fillStyle = colour;
+      for (const [x, y] of cells.map((cell) => this.#xy(cell))) pen.fillRect(x - 0.5, y - 0.5, 1, 1);
+    }
     pen.strokeStyle = "#41537a";
     pen.lineWidth = 0.1;
     this.rows.forEach((row, y) => {

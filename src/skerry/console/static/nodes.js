@@ -3,7 +3,7 @@
 import { $, duration, element, list, operate } from "./page.js";
 
 const NAMED_IN_FULL = 20; // with more induct stations, their buttons show only their numbers
-const DOWN = { crash: "crashed", pause: "paused", flat: "flat battery", silent: "not heard lately" };
+const DOWN = { crash: "crashed", pause: "paused", flat: "flat battery", towed: "towed off the floor", silent: "not heard lately" };
 const ACTIVITIES = { handling: "loading or unloading", estopped: "under an emergency stop", flat: "", drained: "parked" };
 
 export class Nodes {

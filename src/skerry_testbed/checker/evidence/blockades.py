@@ -6,10 +6,10 @@ that run are no obstacle here, since they could make way.
 """
 
 import math
-from collections.abc import Collection, Iterator
-from functools import lru_cache
+from collections.abc import Iterator
 from heapq import heappop, heappush
 from itertools import pairwise
+from typing import NamedTuple
 
 import numpy as np
 
@@ -22,7 +22,16 @@ from skerry_testbed.checker.evidence.outages import STOPS
 from skerry_testbed.checker.intervals import Span, union
 from skerry_testbed.history.events import Layout
 
-_SEARCHES_KEPT = 1 << 16
+
+class _Proof(NamedTuple):
+    """What a search found. It holds for as long as none of an open way's cells is closed, or all those that
+    barred the way are. Few of the changes of the dead cells touch it."""
+
+    is_open: bool
+    cells: frozenset[Cell]
+
+    def holds(self, closed: frozenset[Cell]) -> bool:
+        return self.cells.isdisjoint(closed) if self.is_open else self.cells <= closed
 
 
 def immobile(evidence: Evidence, robot: NodeId) -> list[Span]:
@@ -41,7 +50,7 @@ class Blockades:
         self._dead_cell, self._dead_from, self._dead_until = np.array(
             [*_dead_cells(evidence, floor_use), (-1, math.inf, math.inf)]
         ).T
-        self._has_way = lru_cache(_SEARCHES_KEPT)(self._search)
+        self._proofs: dict[tuple[Cell, frozenset[Cell]], list[_Proof]] = {}
 
     def dead(self, cell: Cell) -> list[Span]:
         chosen = self._dead_cell == cell
@@ -80,9 +89,12 @@ class Blockades:
         behind = frozenset((*bay.line, *bay.berths)) - {here}
         return self._has_way(here, goals, behind) and not self._has_way(here, goals, behind.union(dead))
 
-    def _search(self, here: Cell, goals: frozenset[Cell], closed: frozenset[Cell]) -> bool:
-        """Best first, since a way is nearly always open, and then few cells are looked at."""
-        return _is_reachable(self._floor, here, goals - closed, closed)
+    def _has_way(self, here: Cell, goals: frozenset[Cell], closed: frozenset[Cell]) -> bool:
+        proofs = self._proofs.setdefault((here, goals), [])
+        proof = next((proof for proof in proofs if proof.holds(closed)), None)
+        if proof is None:
+            proofs.append(proof := _search(self._floor, here, goals, closed))
+        return proof.is_open
 
 
 def _dead_cells(evidence: Evidence, floor_use: FloorUse) -> Iterator[tuple[Cell, float, float]]:
@@ -94,18 +106,24 @@ def _dead_cells(evidence: Evidence, floor_use: FloorUse) -> Iterator[tuple[Cell,
                     yield cell, max(start, taken_s), min(end, freed_s)
 
 
-def _is_reachable(floor: Floor, here: Cell, goals: Collection[Cell], closed: Collection[Cell]) -> bool:
-    if not goals:
-        return False
+def _search(floor: Floor, here: Cell, goals: frozenset[Cell], closed: frozenset[Cell]) -> _Proof:
+    """Best first, since a way is nearly always open, and then few cells are looked at."""
+    if goals <= closed:
+        return _Proof(False, goals)
     goal_x, goal_y = floor.xy(min(goals))
-    seen, frontier = {here, *closed}, [(0, here)]
+    came_from, frontier, barring = {here: here}, [(0, here)], set()
     while frontier:
         cell = heappop(frontier)[1]
         if cell in goals:
-            return True
+            way = [cell]
+            while way[-1] != here:
+                way.append(came_from[way[-1]])
+            return _Proof(True, frozenset(way))
         for near in floor.ways_out(cell):
-            if near not in seen:
-                seen.add(near)
+            if near in closed:
+                barring.add(near)
+            elif near not in came_from:
+                came_from[near] = cell
                 x, y = floor.xy(near)
                 heappush(frontier, (abs(x - goal_x) + abs(y - goal_y), near))
-    return False
+    return _Proof(False, frozenset(barring))

@@ -42,7 +42,7 @@ class Errands:
             if not isinstance(event, Handover | Drop):
                 continue
             own, parcel = self.carrying[event.robot], evidence.parcels[event.task]
-            self.handling[event.robot].append((event.t, event.t + evidence.start.handling_s))
+            self.handling[event.robot].append((event.t - evidence.start.handling_s, event.t))
             if own and own[-1].end == math.inf:
                 own[-1] = own[-1]._replace(end=event.t)
             if isinstance(event, Handover):

@@ -92,9 +92,9 @@ class Traffic:
         since = np.maximum(trail.reached_s[trail.reached_s < end], start)
         until, cells = np.append(since[1:], end), trail.cell[: len(since)]
         xy = np.array(np.divmod(cells, self.floor.width))
-        a_minute_on = xy[:, since.searchsorted(since + STAND_S) - 1]
-        # Nearly always it has got well away within the minute.
-        maybe = (np.hypot(*(a_minute_on - xy)) <= 2 * self._radius) & (since + STAND_S <= end)
+        maybe = since + STAND_S <= end
+        for later_s in (STAND_S / 2, STAND_S):  # nearly always it has got well away by then
+            maybe &= np.hypot(*(xy[:, since.searchsorted(since + later_s) - 1] - xy)) <= 2 * self._radius
         stays, next_first = [], 0
         for first in np.flatnonzero(maybe).tolist():
             if first >= next_first:

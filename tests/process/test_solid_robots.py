@@ -1,0 +1,44 @@
+"""Solid robots as real processes."""
+
+import json
+from pathlib import Path
+
+from skerry.model.floor import map_text
+from skerry_testbed.history import events, read_history
+from skerry_testbed.history.json_lines import hold_lines
+from tests.process.tiny_floor import Command, loopback_hosts
+
+ROWS = ["..............", "......E.......", *[".............."] * 4, "......S.......", ".............."]
+SCENARIO = """
+duration_s = 6
+floor.map = "room.map"
+fleet = { robots = 1, speed_m_s = [5.0, 5.0], handling_s = 0.3 }
+traffic = { sense_s = 0.05, line = 3, tow_s = 1 }
+burst = [{ at_s = 3, tasks = 2 }]
+fault = [{ at_s = 1, kind = "pause", nodes = ["robot-0"], for_s = 4 }]
+"""
+
+
+def scenario_in(folder: Path) -> Path:
+    (folder / "room.map").write_text(map_text(ROWS))
+    (folder / "room.toml").write_text(SCENARIO)
+    return folder / "room.toml"
+
+
+def test_one_robot_is_towed_comes_back_and_delivers(tmp_path: Path) -> None:
+    with Command("run", scenario_in(tmp_path), tmp_path / "out") as run:
+        assert run.finish() == 0
+    report, history = json.loads((run.out / "report.json").read_text()), read_history(run.out)
+    assert (report["delivered"], report["overlaps"], report["long_stands"]) == (2, 0, 0)
+    assert (report["promises"][6]["status"], report["promises"][6]["not_judged"]) == ("kept", "")
+    lines = list(map(json.loads, hold_lines(history)))
+    assert [line["ev"] for line in lines].count("tow") == len(history.of(events.Tow)) == 1
+    assert [line["cell"] for line in lines if line["ev"] == "hold"].count([6, 6]) >= 2
+
+
+def test_they_are_refused_on_several_machines(tmp_path: Path) -> None:
+    (key := tmp_path / "fleet.key").write_text("k" * 44)
+    several = ("--machines", loopback_hosts(2), "--place", 0, "--key-file", key)
+    with Command("run", scenario_in(tmp_path), tmp_path / "out", *several) as run:
+        assert run.finish() == 2
+    assert "[traffic] runs on one machine only" in run.output

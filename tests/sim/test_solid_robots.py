@@ -1,0 +1,83 @@
+"""Whole sites with solid robots, which don't yet route round each other."""
+
+import pytest
+
+from skerry.auction import STRATEGY
+from skerry.model.node_names import Kind
+from skerry_testbed.checker import Evidence
+from skerry_testbed.checker.evidence.traffic import traffic_of
+from skerry_testbed.history import MemoryWriter, events
+from skerry_testbed.history.json_lines import hold_lines
+from skerry_testbed.report import record_of
+from skerry_testbed.sim import Simulation
+from tests.sim.sim_site import SimSite
+from tests.world.floors import fleet_setup_of
+
+ROWS = [
+    "........................",
+    ".....E...........E......",
+    *["........................"] * 5,
+    "..C.....................",
+    "........................",
+    ".....S...........S......",
+    "........................",
+]
+BODY = "fleet.accel_m_s2 = 2\nfleet.turn_s = 0.5\n"
+
+
+def history_of(robots, tables, per_hour=120):
+    toml = (
+        f"duration_s = 200\ndrain_s = 200\nfleet.robots = {robots}\n{BODY}[[load]]\nper_hour = {per_hour}\n"
+    )
+    simulation = Simulation(fleet_setup_of(ROWS, toml + tables), STRATEGY, MemoryWriter)
+    simulation.run()
+    return simulation.writer.history()
+
+
+@pytest.mark.parametrize("sense_s", [0, 0.2])
+def test_one_robot_delivers_every_parcel_as_fast_as_a_ghost(sense_s):
+    solid, ghost = (record_of(history_of(1, tables)) for tables in (f"[traffic]\nsense_s = {sense_s}", ""))
+    flow = solid.figures.flow
+    assert solid.promises_kept and solid.judgement.findings[6].status == "kept"
+    assert flow.delivered == flow.saved > 3 and (flow.overlaps, flow.long_stands) == (0, 0)
+    assert flow.mean_loaded_trip_s == pytest.approx(ghost.figures.flow.mean_loaded_trip_s, abs=0.5)
+
+
+def test_one_robot_charges_is_towed_comes_back_and_delivers():
+    battery = "[battery]\nrun_s = 600\ncharge_s = 30\nstart = [0.15, 0.15]\n"
+    history = history_of(1, f"[traffic]\ntow_s = 10\n{battery}[[fault]]\nat_s = 120\nfor_s = 30\n")
+    record = record_of(history)
+    assert record.promises_kept and record.figures.flow.delivered == record.figures.flow.saved
+    assert [round(tow.t) for tow in history.of(events.Tow)] == [130]
+    assert any(sample.charging for sample in history.of(events.Battery))
+
+
+def test_a_crowd_locks_up_without_an_overlap_and_the_checker_says_so():
+    record = record_of(history := history_of(14, "[traffic]", per_hour=900))
+    assert record.figures.flow.overlaps == 0 < record.figures.flow.long_stands
+    assert "long stand" in {violation.clause for violation in record.judgement.findings[6].violations}
+    assert list(hold_lines(history)) == list(hold_lines(history_of(14, "[traffic]", per_hour=900)))
+    # The record of holds and that of positions are made apart, and must agree.
+    trails, last = traffic_of(Evidence(history)).floor_use.trails, history.of(events.Positions)[-1]
+    for robot, cell in enumerate(last.arrays()[1].tolist()):
+        assert cell in trails[robot].between(last.t, last.t + 0.001).cell
+
+
+def test_a_robots_vehicle_port_takes_a_route_and_reports_sight():
+    fleet_setup = fleet_setup_of(ROWS, "[traffic]", [(10, 4), (12, 5)])
+    site = SimSite(fleet_setup)
+    site.crash(1)
+    site.run(0.5)
+    states, at = [], fleet_setup.floor.cell_at
+    route = at(10, 4), at(10, 5), at(11, 5), at(12, 5), at(13, 5)
+
+    def take_over(node, now):
+        vehicle = node._vehicle
+        node.step = lambda now, frames: states.extend(vehicle.step(now)) or vehicle.due_at
+        vehicle.follow(route)
+
+    site.simulation.hosts[Kind.ROBOT + 0].call(take_over)
+    site.run(10)
+    assert (states[-1].goal, states[-1].stop_cell, states[-1].sight) == (at(13, 5), at(11, 5), (at(12, 5),))
+    site.run(130)
+    assert (states[-1].goal, states[-1].cell, states[-1].sight) == (None, at(13, 5), ())
