@@ -1,7 +1,7 @@
 """Builds a node from a signed plan. A site's commands and both of the test bed's drivers all start here.
 
-    assembly = Assembly(me, computer)                  # chooses the plan, and derives keys and settings
-    robot = assembly.robot(radio, dock, vehicle)       # or `induct`, or `eject`
+    assembly = Assembly(me, computer)              # chooses the plan, and derives keys and settings
+    station = assembly.eject(dock, wire, gate)     # or `induct`, or `robot`: the logic, on links and hardware
 
 There are two steps because the plan says which addresses the ports must have. Like the logic that it builds,
 this module reads no clock and opens nothing.
@@ -24,14 +24,11 @@ from skerry.induct import InductConfig, InductNode
 from skerry.model.floor import Floor
 from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.ports import (
-    Belt,
-    Chute,
     Link,
     Memo,
     NodeContext,
     Radio,
     Recorder,
-    Vehicle,
     WallClock,
     afresh,
 )
@@ -50,6 +47,9 @@ from skerry.site_plan import (
     keep_successor,
 )
 from skerry.strategies import strategy_named
+from skerry.transfer import ChassisVehicle, InterlockedBelt, InterlockedChute
+from skerry.transfer.hardware import Chassis, Conveyor, Gate
+from skerry.transfer.interlock import DeferStop, never_defer
 
 _FIELDS_KEPT = 4
 
@@ -101,6 +101,7 @@ class Computer:
     key_path: Path = Path("node.key")
     unpack: Callable[[SignedPlan, UnpackedPlan | None, Path], UnpackedPlan] = unpack_alone
     memo: Memo = afresh
+    defer_stop: DeferStop = never_defer
 
 
 class Assembly:
@@ -144,22 +145,31 @@ class Assembly:
     def strategy(self) -> Strategy:
         return self._unpacked.strategy
 
-    def robot(self, radio: Radio, dock: Link, vehicle: Vehicle) -> RobotNode:
-        context, disk = self.context, self._computer.disk
+    def robot(
+        self, radio: Radio, dock: Link, chassis: Chassis, deck_file: LabelledDisk, *, bench: bool = False
+    ) -> tuple[RobotNode, ChassisVehicle]:
+        """The caller wakes the vehicle when the chassis has news. On a `bench` nothing is really carried."""
+        context, computer = self.context, self._computer
         self.exchange.use_radio(radio)
-        return RobotNode(
-            context, self.strategy.bidder(context, radio), vehicle, dock, disk, self.robot_config
-        )
+        vehicle = ChassisVehicle(context, chassis, dock, deck_file, computer.defer_stop, bench=bench)
+        self.on_plan.append(vehicle.on_plan)
+        bidder = self.strategy.bidder(context, radio)
+        return RobotNode(context, bidder, vehicle, dock, computer.disk, self.robot_config), vehicle
 
-    def induct(self, radio: Radio, dock: Link, wire: Link, belt: Belt) -> InductNode:
-        context, disk = self.context, self._computer.disk
+    def induct(
+        self, radio: Radio, dock: Link, wire: Link, conveyor: Conveyor, belt_file: LabelledDisk
+    ) -> InductNode:
+        context, computer = self.context, self._computer
         self.exchange.use_radio(radio)
-        self.exchange.use_acceptor(PlanAcceptor(context.me, disk, wire, context.random))
+        self.exchange.use_acceptor(PlanAcceptor(context.me, computer.disk, wire, context.random))
+        belt = InterlockedBelt(context, conveyor, dock, belt_file, computer.defer_stop)
         auctioneer = self.strategy.auctioneer(context, radio)
-        return InductNode(context, auctioneer, belt, dock, wire, disk, self.induct_config)
+        return InductNode(context, auctioneer, belt, dock, wire, computer.disk, self.induct_config)
 
-    def eject(self, dock: Link, wire: Link, chute: Chute) -> EjectNode:
-        return EjectNode(self.context, chute, dock, wire, self._computer.disk, self.eject_config)
+    def eject(self, dock: Link, wire: Link, gate: Gate) -> EjectNode:
+        context, computer = self.context, self._computer
+        chute = InterlockedChute(context, gate, dock, computer.defer_stop)
+        return EjectNode(context, chute, dock, wire, computer.disk, self.eject_config)
 
     def _adopt(self, fetched: SignedPlan) -> NodeKeyring:
         computer, me = self._computer, self.context.me

@@ -2,14 +2,10 @@
 
 from typing import NoReturn
 
-from skerry.model.ports import Chute
-from skerry.runtime.assembly import Assembly
+from skerry.eject import EjectNode
 from skerry.runtime.drivers.interfaces import Clock, LinkDriver, node_clock
 from skerry.runtime.event_loop import Feed, run_loop
 
 
-def run_eject(
-    assembly: Assembly, *, chute: Chute, dock: LinkDriver, wire: LinkDriver, clock: Clock = node_clock
-) -> NoReturn:
-    eject = assembly.eject(dock, wire, chute)
+def run_eject(eject: EjectNode, *, dock: LinkDriver, wire: LinkDriver, clock: Clock = node_clock) -> NoReturn:
     run_loop(eject, None, [Feed(dock, eject.on_dock), Feed(wire, eject.on_wire)], clock)

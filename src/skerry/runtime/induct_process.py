@@ -7,7 +7,6 @@ from typing import NoReturn
 from starlette.types import Scope
 
 from skerry.model.errors import RunFailed
-from skerry.model.ports import Belt
 from skerry.runtime.api.app import build_app, warm_up
 from skerry.runtime.api.backend import Backend
 from skerry.runtime.api.metrics import Metrics
@@ -18,7 +17,8 @@ from skerry.runtime.drivers.interfaces import Clock, LinkDriver, RadioDriver, no
 from skerry.runtime.event_loop import Feed
 from skerry.runtime.server_thread import Incarnation, ServerThread
 from skerry.runtime.wire_routes import shares_the_wire
-from skerry.site_plan import PlanChanged
+from skerry.site_plan import LabelledDisk, PlanChanged
+from skerry.transfer.hardware import Conveyor
 
 _LAST_ANSWERS_S = 0.05
 
@@ -67,7 +67,8 @@ class InductProcess:
         server: ServerThread,
         *,
         radio: RadioDriver,
-        belt: Belt,
+        conveyor: Conveyor,
+        belt_file: LabelledDisk,
         dock: LinkDriver,
         wire: LinkDriver,
         plan_confirmed: bool = False,
@@ -79,7 +80,7 @@ class InductProcess:
         server.attach(self.incarnation)
 
         async def main() -> None:
-            station = self._assembly.induct(radio, dock, wire, belt)
+            station = self._assembly.induct(radio, dock, wire, conveyor, belt_file)
             station.requests.client_vouches = partial(client_vouches, wire_host)
             if plan_confirmed:
                 station.plan_confirmation.confirm()

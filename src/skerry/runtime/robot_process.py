@@ -2,22 +2,20 @@
 
 from typing import NoReturn
 
-from skerry.runtime.assembly import Assembly
+from skerry.robot import RobotNode
 from skerry.runtime.drivers.interfaces import Clock, Inbox, LinkDriver, RadioDriver, node_clock
 from skerry.runtime.event_loop import Feed, run_loop
 from skerry.transfer import ChassisVehicle
 
 
 def run_robot(
-    assembly: Assembly,
+    robot: RobotNode,
+    vehicle: ChassisVehicle,
     *,
     radio: RadioDriver,
     dock: LinkDriver,
-    vehicle: ChassisVehicle,
     news: Inbox[object],
     clock: Clock = node_clock,
 ) -> NoReturn:
     """`news` has something whenever the vehicle is to ask its chassis."""
-    assembly.on_plan.append(vehicle.on_plan)
-    robot = assembly.robot(radio, dock, vehicle)
     run_loop(robot, radio, [Feed(news, lambda *_: vehicle.wake()), Feed(dock, robot.on_dock)], clock)

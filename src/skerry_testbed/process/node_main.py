@@ -18,7 +18,7 @@ from skerry.runtime.drivers.udp_link import UdpLink
 from skerry.runtime.eject_process import run_eject
 from skerry.runtime.logs import log_as
 from skerry.runtime.robot_process import run_robot
-from skerry.transfer import ChassisVehicle, InterlockedBelt, InterlockedChute
+from skerry.site_plan import LabelledDisk
 from skerry_testbed.history import NodeRecorder, events
 from skerry_testbed.link_emulator.node_radio import EmulatedRadio
 from skerry_testbed.machine.run_context import RunContext, bind_tcp
@@ -70,9 +70,10 @@ class _Incarnation:
         world = self._world_client
         chassis = EmulatedChassis(self._run_context.fleet_setup.speeds_m_s[self._node], world.tell)
         dock, news = EmulatedDock(world, alone=False), ChassisNews(world, chassis)
-        vehicle = ChassisVehicle(assembly.context, chassis, dock, self._transfer_file("deck"))
+        file = self._transfer_file("deck")
         self._await_start()
-        run_robot(assembly, radio=radio, dock=dock, vehicle=vehicle, news=news, clock=self._clock)
+        robot, vehicle = assembly.robot(radio, dock, chassis, file)
+        run_robot(robot, vehicle, radio=radio, dock=dock, news=news, clock=self._clock)
 
     def as_induct(self) -> NoReturn:
         # Only the induct stations' fork server has loaded the web framework.
@@ -96,20 +97,20 @@ class _Incarnation:
         wire = UnpluggableWire(self._wire, plugged)
         file = self._transfer_file("belt")
         self._await_start()
-        belt = InterlockedBelt(assembly.context, EmulatedConveyor(world.ask), dock, file)
-        induct.run(server, radio=radio, belt=belt, dock=dock, wire=wire)
+        conveyor = EmulatedConveyor(world.ask)
+        induct.run(server, radio=radio, conveyor=conveyor, belt_file=file, dock=dock, wire=wire)
 
     def as_eject(self) -> NoReturn:
         gate = EmulatedConveyor(WorldClient(self._run_context, self._node, listens=False).ask)
         dock = EmulatedDock(self._world_client, alone=True)
         assembly = self._assemble(NodeRecorder(self._writer, self._node), SystemRandom())
-        chute = InterlockedChute(assembly.context, gate, dock)
         self._await_start()
-        run_eject(assembly, chute=chute, dock=dock, wire=self._wire, clock=self._clock)
+        run_eject(assembly.eject(dock, self._wire, gate), dock=dock, wire=self._wire, clock=self._clock)
 
-    def _transfer_file(self, name: str) -> SqliteDisk:
+    def _transfer_file(self, name: str) -> LabelledDisk:
         """It is always kept, whatever a fault does to the node's own disk."""
-        return SqliteDisk(self._disk.home.parent / f"{name}.sqlite")
+        file = SqliteDisk(self._disk.home.parent / f"{name}.sqlite")
+        return LabelledDisk(file, self._run_context.plan.site, self._node, name)
 
     def _await_start(self) -> None:
         self._world_client.say_hello()

@@ -9,6 +9,7 @@ from typing import Any
 from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.strategy import Strategy
 from skerry.runtime.assembly import Assembly
+from skerry.site_plan import LabelledDisk
 from skerry_testbed.baselines.central import STRATEGY as CENTRAL
 from skerry_testbed.baselines.central import Dispatcher
 from skerry_testbed.history import Writer, events
@@ -112,14 +113,16 @@ class SimFleet:
             SimLink(me, "dock", self._failpoints, self._network.dock),
             SimLink(me, "wire", self._failpoints, self._network.wire),
         )
-        context, hardware = assembly.context, self.hardware
+        hardware, site = self.hardware, assembly.signed.site
         if kind_of(me) is Kind.EJECT:
-            return assembly.eject(dock, wire, hardware.chute(context, dock))
+            return assembly.eject(dock, wire, hardware.conveyor(me, "chute"))
         if kind_of(me) is Kind.INDUCT:
-            return assembly.induct(self._radio(me), dock, wire, hardware.belt(context, dock))
-        vehicle = hardware.vehicle(context, dock)
-        assembly.on_plan.append(vehicle.on_plan)
-        return assembly.robot(self._radio(me), dock, vehicle)
+            file = LabelledDisk(hardware.files[me], site, me, "belt")
+            return assembly.induct(self._radio(me), dock, wire, hardware.conveyor(me, "belt"), file)
+        chassis, file = hardware.chassis(me), LabelledDisk(hardware.files[me], site, me, "deck")
+        robot, vehicle = assembly.robot(self._radio(me), dock, chassis, file)
+        hardware.report_to(me, vehicle, chassis)
+        return robot
 
     def _radio(self, node: NodeId) -> SimRadio:
         network, dispatcher, spec = self._network, self._dispatcher, self._fleet_setup.scenario.radio

@@ -1,4 +1,4 @@
-"""Each node's end of the transfer protocol in a simulation, on emulated hardware and a file of its own.
+"""Each node's emulated hardware in a simulation, and the file in which it notes its transfers.
 
 Each call that moves something, each write of those files and the end of each lift is a port at which the
 failpoints can strike.
@@ -10,8 +10,7 @@ from functools import partial
 from typing import Any
 
 from skerry.model.node_names import Kind, NodeId, kind_of
-from skerry.model.ports import Link, NodeContext
-from skerry.transfer import ChassisVehicle, InterlockedBelt, InterlockedChute
+from skerry.transfer import ChassisVehicle
 from skerry.transfer.deck import read_deck
 from skerry.transfer.hardware import Lift
 from skerry_testbed.sim.disk import MemoryDisk
@@ -47,22 +46,20 @@ class SimHardware:
         self._cables: dict[NodeId, _Cable] = {}
         self._vehicles: dict[NodeId, tuple[ChassisVehicle, EmulatedChassis]] = {}
 
-    def vehicle(self, context: NodeContext, dock: Link) -> ChassisVehicle:
-        me, physics = context.me, self._physics
+    def chassis(self, me: NodeId) -> EmulatedChassis:
+        physics = self._physics
         lift = read_deck(self.files[me]).lift
         if lift and lift.cell != physics.state(me, self._timeline.now).cell:
             self._failpoints.on_moved_in_a_lift(me)
         cable = self._cables[me] = _Cable()
-        chassis = EmulatedChassis(physics.fleet_setup.speeds_m_s[me], partial(self._pursue, me, cable))
-        vehicle = ChassisVehicle(context, chassis, dock, self.files[me])
-        self._vehicles[me] = vehicle, chassis
-        return vehicle
+        return EmulatedChassis(physics.fleet_setup.speeds_m_s[me], partial(self._pursue, me, cable))
 
-    def belt(self, context: NodeContext, dock: Link) -> InterlockedBelt:
-        return InterlockedBelt(context, self._conveyor(context.me, "belt"), dock, self.files[context.me])
+    def report_to(self, robot: NodeId, vehicle: ChassisVehicle, chassis: EmulatedChassis) -> None:
+        self._vehicles[robot] = vehicle, chassis
 
-    def chute(self, context: NodeContext, dock: Link) -> InterlockedChute:
-        return InterlockedChute(context, self._conveyor(context.me, "chute"), dock)
+    def conveyor(self, station: NodeId, port: Port) -> EmulatedConveyor:
+        cable = self._cables[station] = _Cable()
+        return EmulatedConveyor(partial(self._ask, station, port, cable))
 
     def report(self, now: float) -> None:
         for robot, report in self.world.reports(now):
@@ -86,10 +83,6 @@ class SimHardware:
         self._vehicles.pop(node, None)
         if node in self.files:
             self.files[node] = self.files[node].copy(node)
-
-    def _conveyor(self, station: NodeId, port: Port) -> EmulatedConveyor:
-        cable = self._cables[station] = _Cable()
-        return EmulatedConveyor(partial(self._ask, station, port, cable))
 
     def _ask(self, station: NodeId, port: Port, cable: _Cable, call: StationCall) -> Answer:
         if not cable.attached and isinstance(call, _AT_THE_GATE):
