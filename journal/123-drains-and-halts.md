@@ -9,6 +9,13 @@
 
 Its parcels are off offer meanwhile, or it would draw robots that it can't load. The cost is on sites of over six induct stations: one of 16 that restarts while 12 are down still saves tasks, but loads only once 9 run.
 
+## A drained robot stays away
+[Bug 380](bugs/380-a-drained-robot-comes-back-for-an-ordered-loading.md): a station that can't know whether it has sent a `Go` goes on ordering the same vehicle, which came back though it was drained. Somebody may be working on it.
+
+The `Go` is also the question, so the station can't just fall silent: a robot that is drained in its lift must still be heard. So its `Go` has no ticket while the robot is drained, or while the station has not yet read the drains, and renews no hold.
+The vehicle refuses too, since a station behind a split may not know. It also confirms no loading, so one that can still be called off goes to another robot. Each side has a test in which only it knows.
+The cost is a task that ends `unconfirmed` with its parcel on the belt.
+
 ## A halted robot's intent expires
 [Bug 587](bugs/587-a-lone-halted-robot-counts-as-about-to-arrive.md) proposed that a robot should count as stalled once it hears others drive. But the robots that matter are those that it seldom hears.
 So after 60 s any halted robot names no dock, and keeps its claims. A fleet that stands still changes no view by that.

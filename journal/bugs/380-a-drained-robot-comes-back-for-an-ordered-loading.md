@@ -1,4 +1,6 @@
-# 380. A drained robot comes back for a loading that had been ordered (open)
+# 380. A drained robot comes back for a loading that had been ordered
+
+This has since been fixed: see [entry 123](../123-drains-and-halts.md). What follows is from when it was open.
 
 ## How it showed
 While mending 358. A station is killed between the commit of a carrier and its first `Go`. The robot is drained meanwhile. When the station is back, the robot picks the parcel up.

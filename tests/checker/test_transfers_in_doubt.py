@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from skerry.model.node_names import NOBODY
-from skerry_testbed.history.events import Agreed, Drop, Event, Fault, FaultEnd, Flat, Handover, Settled
+from skerry_testbed.history.events import Agreed, Drain, Drop, Event, Fault, FaultEnd, Flat, Handover, Settled
 from tests.checker.story import EJECT, INDUCT, RADIOS, Story
 from tests.checker.test_undeliverable import FETCHABLE, HASTY, UNCONFIRMED, Broken, crashed, given_up, paused
 
@@ -53,6 +53,16 @@ def test_a_vehicle_that_cannot_tell_excuses_it(events: tuple[Event, ...]) -> Non
 def test_nothing_else_does(events: tuple[Event, ...]) -> None:
     assert loading(*events) == UNCONFIRMED | FETCHABLE
     assert unloading(*events) == UNCONFIRMED
+
+
+def test_a_drain_excuses_only_a_loading_that_was_interrupted_and_never_made() -> None:
+    interrupted, drained, broken = crashed(INDUCT, 20.1, 22), Drain(0, True, t=21), UNCONFIRMED | FETCHABLE
+    assert loading(*interrupted, drained) == set()
+    assert loading(drained) == loading(*interrupted) == broken
+    assert loading(*interrupted, Drain(1, True, t=21)) == broken
+    assert loading(*interrupted, Drain(0, True, t=35)) == broken  # it had had time to come back
+    assert loading(*interrupted, drained, Drain(0, False, t=25), read_s=200) == broken
+    assert unloading(*crashed(EJECT, 20.1, 22), drained) == UNCONFIRMED
 
 
 @pytest.mark.parametrize(("crashed_s", "broken"), [(24, set()), (35, UNCONFIRMED)])

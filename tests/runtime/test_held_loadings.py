@@ -441,15 +441,52 @@ def test_and_at_a_lone_station_that_never_hears_another(monkeypatch):
     assert not site.nodes[HOME]._own.ledger.committed[task_of(site)].open
 
 
-@known_issue(380, "a restarted station can't know that the vehicle was never told to lift")
-def test_a_robot_that_is_drained_while_its_station_is_down_is_not_loaded(monkeypatch):
-    site = Site(monkeypatch, inducts=6, robots=1)
+def drained_in_an_interrupted_loading(monkeypatch, who_knows):
+    """The station is killed before its first `Go`, which it can't know once it is back."""
+    site = Site(monkeypatch, inducts=6, robots=1, give_up_s=60.0)
     site.once(HOME, "before Go", lambda site: site.kill(HOME, for_s=20))
     site.submit("P")
     site.run(5)
-    drain(site, 0)
+    if who_knows == "the robot":
+        site.call(0, lambda node, now: node.drain(True, now))
+    else:
+        site.nodes[0]._store.heed = lambda *_: False
+        site.run(10, until=lambda: site.ask(FIRST, "drain_robot", 0, True).code is StatusCode.OK)
+    return site
+
+
+@pytest.mark.parametrize("who_knows", ["the stations", "the robot"])
+def test_a_robot_that_is_drained_while_its_station_is_down_is_not_loaded(monkeypatch, who_knows):
+    """Bug 380. No other robot may have that parcel, so its task ends after `give_up_s`."""
+    site = drained_in_an_interrupted_loading(monkeypatch, who_knows)
+    site.run(90)
+    assert (site.read("P"), site.vehicles[0].lifted) == ("unconfirmed", set())
+
+
+@pytest.mark.parametrize("who_knows", ["the stations", "the robot"])
+def test_but_it_comes_back_for_that_parcel_if_its_drain_is_undone_in_time(monkeypatch, who_knows):
+    site = drained_in_an_interrupted_loading(monkeypatch, who_knows)
     site.run(40)
-    expect(not site.vehicles[0].lifted, "a drained robot has picked a parcel up")
+    assert site.ask(FIRST, "drain_robot", 0, False).code is StatusCode.OK
+    assert site.follow("P") == ["delivered"]
+
+
+def test_a_robot_that_is_drained_in_its_lift_delivers_that_parcel(monkeypatch):
+    site = Site(monkeypatch, inducts=6, robots=1)
+    site.once(HOME, "Begun", lambda site: site.kill(HOME, for_s=20))
+    site.submit("P")
+    site.run(1)
+    drain(site, 0)
+    assert (site.when, site.follow("P")) == (None, ["delivered"])
+
+
+def test_a_vehicle_that_knows_of_its_drain_confirms_no_loading_so_another_gets_the_parcel(monkeypatch):
+    site = cut_as_a_robot_agrees(monkeypatch)
+    site.call(0, lambda node, now: node.drain(True, now))
+    site.cut.clear()
+    site.run(5)
+    site.start(1)
+    assert (site.follow("P"), site.vehicles[0].lifted) == (["delivered"], set())
 
 
 @pytest.mark.parametrize("belt_disk", ["works", "is full"])

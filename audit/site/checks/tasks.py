@@ -1,7 +1,9 @@
 """Checks of one task: that it stays saved, and that all that is said about it is true."""
 
 import re
+from itertools import takewhile
 from math import inf
+from operator import itemgetter
 from typing import Any
 
 from audit.site.checks.evidence import (
@@ -223,9 +225,22 @@ def _nobody_can_know(judge: Judge, task: Task) -> bool:
     for disk in judge.of["disk"]:
         if loses_deck(disk) and disk["node"] == robot and began < disk["t"] < t:
             return not judge.could_tell(robot, station, began, disk["t"])
+    if not task.picks and _stayed_away(judge, robot, station, began, t):
+        return True
     away_s = judge.out(robot, began, t, ["dead", "paused"])
     is_lasting = away_s >= judge.rules["give_up_s"] - LIFT_S - SLACK_S
     return is_lasting and not judge.could_tell(robot, station, began, t)
+
+
+def _stayed_away(judge: Judge, robot: str, station: str, began: float, ended: float) -> bool:
+    """A fault had interrupted its loading, and before it could come back it was drained until the end."""
+    writes = [
+        one for one in judge.http if one["op"] == "drain" and one["node"] == robot and one["t0"] < ended
+    ]
+    if not (lasting := list(takewhile(itemgetter("on"), sorted(writes, key=itemgetter("t0"), reverse=True)))):
+        return False
+    was_interrupted = any(judge.out(node, began, began + LIFT_S + SLACK_S) for node in (robot, station))
+    return was_interrupted and not judge.could_tell(robot, station, began, max(began, lasting[-1]["t0"]))
 
 
 def check_reasons(judge: Judge, task: Task) -> None:

@@ -198,6 +198,9 @@ class InterlockedBelt:
         self._held.add(task)
         return True
 
+    def may_call_back(self, task: str, on: bool) -> None:
+        self._end.orders[task].calls_back = on
+
     def result(self, task: str) -> Transfer:
         if task in self._held:
             self._held.remove(task)

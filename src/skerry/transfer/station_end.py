@@ -60,6 +60,7 @@ class _Order:
     urgent_until: float = -inf  # the vehicle may be holding still for this `Go`
     expected_until: float = -inf  # it has lately said that it will come
     lifted_by: float = inf  # a lift that goes well is over by then
+    calls_back: bool = True  # otherwise its `Go` has no ticket, and so renews no hold
     was_unsensed: bool = False  # since the order, the gate has said that the parcel had not passed
 
     def note(self, event: Event) -> None:
@@ -141,7 +142,7 @@ class StationEnd:
             return Transfer.MOVED
         elif order.state is not OrderState.MOVED and self.now >= order.due:
             self._send_go(order)
-        is_expected = order.go.deck is not None and self.now < order.expected_until
+        is_expected = order.go.deck is not None and order.calls_back and self.now < order.expected_until
         return Transfer.PUT_OFF if is_expected else Transfer.IN_DOUBT
 
     def on_signal(self, robot: NodeId, answer: Signal) -> None:
@@ -166,8 +167,9 @@ class StationEnd:
         self._defer_stop(0.0)
 
     def _send_go(self, order: _Order) -> None:
-        order.due = self.now + (_REPEAT_S if self.now < order.urgent_until else _REMIND_S)
-        self.send(order.go, order.robot)
+        is_urgent = order.calls_back and self.now < order.urgent_until
+        order.due = self.now + (_REPEAT_S if is_urgent else _REMIND_S)
+        self.send(order.go if order.calls_back else replace(order.go, ticket=b""), order.robot)
 
     def _has_moved(self, task: str, order: _Order) -> bool:
         """A parcel that had passed before this order may have left with another vehicle."""

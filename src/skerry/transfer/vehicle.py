@@ -94,6 +94,9 @@ class ChassisVehicle:
             self.end.begin(replace(deck, label=None, lift=lift, rejected=rejected))
             self.wake()
 
+    def stay_away(self, on: bool) -> None:
+        self.end.stays_away = on
+
     def on_signal(self, datagram: bytes, now: float) -> bool:
         if not datagram.startswith(MARK):
             return False

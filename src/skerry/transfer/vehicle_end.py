@@ -5,7 +5,8 @@ What it answers to a `Go` follows from the deck's file, and so outlasts a restar
     the hold is         the answer is
     not in the file     none: the file may be old or empty
     unused, in force    the lift is written down and starts, if the vehicle stands in the berth; `Begun`
-    unused, lapsed      `Ended`, not moved. With a fresh ticket the hold is renewed, and the vehicle returns
+    unused, lapsed      `Ended`, not moved. With a fresh ticket the hold is renewed, and the vehicle returns,
+                        but not for a pick if it is drained
     being lifted        `Begun`
     used                `Ended`, moved. That is also sent unasked, as the lift ends
 
@@ -68,6 +69,7 @@ class VehicleEnd:
         self.pose: Pose | None = None
         self.has_goal = False
         self.jammed = False  # a lift has been given up, so a person has to look, and restart the robot
+        self.stays_away = False  # its robot is drained
         self.hold: Hold | None = None  # while it is in force
         deck = file.deck
         # This may have left the deck since the file was written. A drop that has begun there always ends.
@@ -189,7 +191,7 @@ class VehicleEnd:
         file = self._file
         if self.pose is None or (begun := dict(file.deck.holds).get(hold)) is None:
             return False
-        if begun or (self.pose.loaded is None and hold in self._inherited):
+        if begun or self.stays_away or (self.pose.loaded is None and hold in self._inherited):
             return begun
         # The question is repeated, so the disk is tried only once. The station would not wait for a slow one.
         if hold != self._confirmed and not file.is_failing and (file.is_slow or file.probe()):
@@ -217,6 +219,8 @@ class VehicleEnd:
         may_be_used = (go.deck or self._bench) and go.hold in self._inherited
         if pose.loaded is None and (go.begun or may_be_used):
             return None  # its disk may be old, and no sensor shows that the lift is still to be done
+        if go.deck and self.stays_away:
+            return Ended(go.nonce, False)
         station = go.deck.induct if go.deck else (deck.label or UNKNOWN_PARCEL).eject
         is_free = not (deck.lift or (self.hold and self.hold.id != go.hold))
         is_able = self.can_lift and (deck.lift is not None or sensor_agrees(deck, pose))

@@ -138,14 +138,15 @@ class HandoverControl:
 
     def load(self, now: float, *, halted: bool = False) -> float:
         """Follows the loadings in doubt, starts another if one can start, and says when to look again."""
+        knows_drains = self._drains.catch_up()
         for loading in list(self.doubts.values()):
             self._follow(loading, now, halted=halted)
-        self._queue.resume_if_due(now, knows_drains=self._drains.catch_up(), halted=halted)
+        self._queue.resume_if_due(now, knows_drains=knows_drains, halted=halted)
         self.undecided = False
         wake = inf if self.is_held else self._start_loading(now, halted=halted)
         if self.doubts:
             return min(wake, now + TRANSFER_POLL_S)
-        return wake if self._queue.knows_drains else now + ASK_AGAIN_S
+        return wake if knows_drains else now + ASK_AGAIN_S
 
     def suspend(self, now: float) -> None:
         """Takes the place of `load` while the station is not serving."""
@@ -222,7 +223,8 @@ class HandoverControl:
         return max(self._berths.next_free_at, now)
 
     def _follow(self, loading: Loading, now: float, *, halted: bool = False) -> None:
-        self._loadings.follow(loading, now, is_excused=halted or not self.on_the_wire)
+        is_cut_off = not (self.on_the_wire and self._drains.has_caught_up)
+        self._loadings.follow(loading, now, is_excused=halted or is_cut_off)
         match loading.stage:
             case Stage.MOVED:
                 self._record_pickup(loading)

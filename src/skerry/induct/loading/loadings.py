@@ -92,7 +92,7 @@ class Loadings:
             self._commit_carrier(loading, now)
         if loading.waits_for_ledger or not loading.is_in_doubt:
             return
-        match result := Transfer.IN_DOUBT if loading.stage is Stage.LOST else self._belt.result(loading.task):
+        match result := Transfer.IN_DOUBT if loading.stage is Stage.LOST else self._ask_belt(loading):
             case Transfer.HELD:
                 self._on(loading, Event.BELT_HOLDS)
                 self.follow(loading, now, is_excused=is_excused)
@@ -102,6 +102,11 @@ class Loadings:
                 self._on(loading, Event.BELT_NEVER_WILL)
             case _:
                 self._count_doubt(loading, gap_s, is_put_off=is_excused or result is Transfer.PUT_OFF)
+
+    def _ask_belt(self, loading: Loading) -> Transfer:
+        """A drained robot is not fetched back. If it has not lifted the parcel, the loading stays in doubt."""
+        self._belt.may_call_back(loading.task, self._drains.is_in_service(loading.robot))
+        return self._belt.result(loading.task)
 
     def _add(self, loading: Loading) -> None:
         assert loading.task not in self.in_doubt, "a parcel has one loading at a time"

@@ -63,6 +63,7 @@ class RobotDrains:
         self._checked_at: dict[NodeId, float] = {}
         self.overruled: dict[NodeId, int] = {}  # robots, each with its lost version, until it is told
         self._catching_up = self.read(me)
+        self.has_caught_up = False
 
     @property
     def voters(self) -> set[NodeId]:
@@ -70,7 +71,12 @@ class RobotDrains:
 
     def catch_up(self) -> bool:
         """Whether it has learned every drain from before its start. If not, call again in `ASK_AGAIN_S`."""
-        return next(self._catching_up, "done") is not None
+        self.has_caught_up = next(self._catching_up, "done") is not None
+        return self.has_caught_up
+
+    def is_in_service(self, robot: NodeId) -> bool:
+        """False too while this station may have missed its drain."""
+        return self.has_caught_up and not self.is_drained(robot)
 
     def is_drained(self, robot: NodeId) -> bool:
         """As far as this station knows."""

@@ -10,13 +10,14 @@ How long a station has to wait is what the run's `Start` says that it was config
     carried          something held it up for longer than its station had to wait, or than its battery lasted
     unconfirmed      its eject station is gone, or lost what it knew, or died as it took the parcel, and
                      the carrier then stopped or used the reject lane;
-                     or its vehicle agreed to a transfer, and a fault kept it from telling the result
+                     or its vehicle agreed to a transfer, and a fault kept it from telling the result,
+                     or interrupted a loading whose robot was then drained
 
 A ledger that can't commit is no excuse by itself: its parcels have to wait.
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 from skerry.model.equipment import Equipment
 from skerry.model.floor import Floor
@@ -36,6 +37,7 @@ _MOMENT_S = 2.0  # for a step at a dock, and for a robot to speak to a station t
 _BLINK_S = 1.0  # a station that is back for no longer may not have been heard
 _HOLD_S = 3.0  # for which a vehicle waits for the order to lift
 _LIFT_PATIENCE_S = 60.0  # a vehicle gives up a lift that has failed for so long, until it is restarted
+_UNDRAIN_S = 90.0  # a parked robot hears that it is wanted again only at its next turn in a berth
 _DRIFT = 0.001  # of a station's clock, which shows over an hour
 _RESERVE = 0.03  # of a battery: with more than this beyond the drive to a charger, a robot can wait
 
@@ -191,6 +193,8 @@ class UndeliverableCauses:
         losses = ("deck_file_lost",) if never_picked else _LOSES_ITS_RECORD
         if any(f.kind in losses and f.start <= self._told_by(agreed, lifted) for f in faults):
             return True
+        if never_picked and self._stayed_away(agreed):
+            return True
         able_from = agreed.t
         failing = [f.span for f in faults if f.kind == "lift_fails"]
         if covered_s(failing, agreed.t, min(lifted, self._by)) >= _LIFT_PATIENCE_S:
@@ -201,6 +205,18 @@ class UndeliverableCauses:
             able_from = min(given_up, default=math.inf)
         return bool(faults) and self._told_by(agreed, able_from) >= self._since
 
+    def _stayed_away(self, agreed: Agreed) -> bool:
+        """A fault had interrupted the loading, and its robot was drained whenever it could have come back."""
+        outages = self._outages.of(agreed.robot)
+        drains = [(one.start, one.end + _UNDRAIN_S) for one in outages if one.kind == "drain"]
+        unhindered_by = self._told_by(agreed, agreed.t)
+        was_interrupted = unhindered_by > agreed.t + self._transfer_s
+        return was_interrupted and unhindered_by < self._since <= self._told_by(agreed, agreed.t, drains)
+
+    @property
+    def _transfer_s(self) -> float:
+        return _HOLD_S + self._evidence.start.handling_s + _MOMENT_S
+
     def _other_work_from(self, agreed: Agreed) -> float:
         """When its vehicle next agreed to a transfer of another parcel."""
         later = (one for one in self._evidence.history.of(Agreed) if one.t > agreed.t)
@@ -208,14 +224,14 @@ class UndeliverableCauses:
             (one.t for one in later if one.robot == agreed.robot and one.task != agreed.task), math.inf
         )
 
-    def _told_by(self, agreed: Agreed, start: float) -> float:
+    def _told_by(self, agreed: Agreed, start: float, away: Sequence[Span] = ()) -> float:
         """The end of the first stretch in which no fault kept a transfer from being finished and told."""
-        needs_s = _HOLD_S + self._evidence.start.handling_s + _MOMENT_S
+        needs_s = self._transfer_s
         outages = (*self._outages.of(agreed.robot), *self._outages.of(agreed.at))
         faults = [outage.span for outage in outages if outage.kind not in ("drain", "wire_cut")]
         if agreed.at == self._submit.induct:  # a stand orders no loading until its carrier is committed
             faults += self._quorums.unable_to_save()
-        quiet = gaps([*faults, *self._evidence.freezes], start, math.inf)
+        quiet = gaps([*faults, *away, *self._evidence.freezes], start, math.inf)
         return next((since + needs_s for since, until in quiet if until - since >= needs_s), math.inf)
 
     def _berth_blocked(self) -> Iterator[Span]:
