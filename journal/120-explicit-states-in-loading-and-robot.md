@@ -6,7 +6,8 @@ A loading's state was the flags `held` and `lost`, and whether `call_off_at` was
 `RobotNode`'s mode was the order of the branches in `_destination`, and the same class gave the drive orders, which traffic control has to replace.
 
 ## What was built
-- A `Loading` has a `Stage`, and every change goes through one table. The hidden state turned out to be a pair of stages: `ORDERED` and `HELD` can be called off, and `TAKEN_UP` and `BOUND` can't.
+- A `Loading` has a `Stage`, and every change goes through one table. The hidden state turned out to be a pair of stages: `HELD` can be called off, and `BOUND` can't.
+  The table first had six stages in doubt. Once every belt held its loadings, two of them went, with the belt's answers `HELD` and `NOT_MOVED`, which no belt gave any more.
   Tests now hold the rules on the table itself, such as that no path leads from a lift to a call-off.
 - The queue, the ranks, the berths and the withheld chutes each have a file. The longest has about 240 lines.
 - A robot has one `Job`, with a purpose and a place. `Navigator` is given only the place and the rules for keeping a berth.

@@ -170,7 +170,6 @@ class FakeSite:
             robots=self.vehicles.keys(),
             plan_port=self.plan,
         )
-        hardware.restart()
         self._origins[node] = rng.randrange(1000) - self.now
         if kind_of(node) is Kind.INDUCT:
             auctioneer = self.auctioneers[node] = FakeAuctioneer()

@@ -1,7 +1,5 @@
 """Every saved task gets a true outcome in the end, whatever has become of its chute, belt or robot."""
 
-from itertools import cycle
-
 import pytest
 
 from skerry.model.equipment import Equipment
@@ -243,10 +241,9 @@ def test_so_does_one_that_is_passed_over_for_ever() -> None:
     assert (site.outcome("shunned"), len(site.delivered)) == ("no_robot", 6)
 
 
-def test_so_does_one_whose_loadings_all_come_to_nothing() -> None:
+def test_so_does_one_whose_loadings_are_all_called_off() -> None:
     site = FakeSite(no_robot_s=60.0, standstill_max_s=30.0)
-    site.hardware[HOME].hand_over = lambda *_: True
-    site.hardware[HOME].result = lambda _: Transfer.NOT_MOVED
+    site.hardware[HOME].confirm = lambda _: False
     assert site.submit("p") is StatusCode.SAVED
     site.run(60 + 60 + 30)
     assert site.outcome("p") == "no_robot"
@@ -388,12 +385,14 @@ def test_a_lone_station_on_an_old_disk_learns_of_a_pickup_from_its_belts_record(
     assert site.outcome("p") == "delivered"
 
 
-def test_a_task_ends_though_its_held_loading_is_resumed_in_vain_for_ever() -> None:
+def test_a_task_ends_though_its_held_loading_is_resumed_in_vain() -> None:
     site = FakeSite(no_robot_s=60.0, standstill_max_s=30.0, give_up_s=28.0)
-    belt, results = site.hardware[HOME], cycle([Transfer.HELD, Transfer.IN_DOUBT, Transfer.NOT_MOVED])
+    belt = site.hardware[HOME]
     belt.hand_over = belt.resume = lambda *_: True
-    belt.result = lambda _: next(results)
+    belt.result = lambda _: Transfer.IN_DOUBT
     assert site.submit("p") is StatusCode.SAVED
+    site.run(3)
+    site.restart(HOME)
     assert ends_within(site, "p", 300), site.status("p")
 
 
@@ -488,26 +487,28 @@ def test_an_old_disk_brings_back_no_renewed_wait_though_no_time_of_the_pickup_sh
     assert site.outcome("q") == "waiting"
 
 
-def test_a_task_ends_though_its_station_keeps_restarting_in_loadings_that_come_to_nothing() -> None:
+def test_a_task_ends_though_its_station_keeps_restarting_in_loadings_that_are_called_off() -> None:
     site = FakeSite(no_robot_s=60.0, standstill_max_s=30.0, give_up_s=28.0)
-    belt, ordered_at = site.hardware[HOME], []
-    belt.hand_over = lambda *_: not ordered_at.append(site.now)
-    belt.result = lambda _: Transfer.NOT_MOVED if site.now > ordered_at[-1] + 8 else Transfer.IN_DOUBT
+    site.hardware[HOME].confirm = lambda _: False
     assert site.submit("p") is StatusCode.SAVED
-    keep_restarting(site, 10)
-    assert site.outcome("p") == "no_robot"
+    for _ in range(10):
+        site.pause(0)  # a loading that a restart finds under way can't be called off
+        site.run(6)
+        site.restart(HOME)
+        site.resume(0)
+        site.run(19)
+    assert site.outcome("p") == "no_robot" and site.counts["loading_called_off"] > 10
 
 
 @pytest.mark.parametrize(("verb", "change"), [("prioritise", 5), ("redirect", OTHER_EJECT)])
-def test_a_change_in_a_loading_that_comes_to_nothing_is_made_once_the_parcel_is_back(
+def test_a_change_in_a_loading_that_is_called_off_is_made_once_the_parcel_is_back(
     verb: str, change: int
 ) -> None:
     site = FakeSite()
-    belt, ordered_at = site.hardware[HOME], []
-    belt.hand_over = lambda *_: not ordered_at.append(site.now)
-    belt.result = lambda _: Transfer.NOT_MOVED if site.now > ordered_at[0] + 0.5 else Transfer.IN_DOUBT
+    belt = site.hardware[HOME]
+    belt.confirm = lambda _: False
     assert site.submit("p") is StatusCode.SAVED
-    site.run(20, until=lambda: ordered_at)
+    site.run(20, until=lambda: belt.ordered)
     site.pause(0)
     first = site.ask(HOME, verb, "p", change)
     assert site.ask(HOME, verb, "p", change).code is StatusCode.OK

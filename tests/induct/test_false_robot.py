@@ -158,8 +158,6 @@ def test_nor_while_the_chute_has_yet_to_say_what_came_of_an_unloading() -> None:
     site.take_the_vehicles_word()
     site.hardware[EJECT].result = lambda task: Transfer.IN_DOUBT
     site.say(HOME, said.Dropped(site.label), 4)
-    site.hardware[EJECT].result = lambda task: Transfer.NOT_MOVED
-    site.say(HOME, said.Dropped(site.label), 10)
     assert site.outcome("p") == "picked_up"
 
 

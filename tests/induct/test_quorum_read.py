@@ -565,8 +565,8 @@ def test_the_times_stand_though_the_missing_one_comes_during_the_vote(
 
 def test_a_loading_that_is_confirmed_too_late_gives_an_outcome_no_time_of_pickup() -> None:
     site = FakeSite(inducts=6, give_up_s=28.0)
-    belt, results = site.hardware[HOME], iter([Transfer.HELD])
-    belt.hand_over, belt.result = lambda *_: True, lambda _: next(results, Transfer.IN_DOUBT)
+    belt = site.hardware[HOME]
+    belt.hand_over, belt.result = lambda *_: True, lambda _: Transfer.IN_DOUBT
     site.submit("p")
     rows = site.nodes[HOME]._own.ledger.rows
     site.run(60, until=lambda: not all(row.open for row in rows.values()))

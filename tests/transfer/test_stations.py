@@ -35,7 +35,7 @@ def lifting(conveyor=None, memory=None):
     belt = link.belt(memory or Memory(), conveyor)
     belt.admit(P)
     assert link.hand_over(belt, "P", 0)
-    assert [belt.result("P"), belt.result("P")] == [Transfer.HELD, Transfer.IN_DOUBT]
+    assert belt.result("P") is Transfer.IN_DOUBT
     return link, belt
 
 
@@ -62,7 +62,7 @@ def test_a_belt_hands_a_parcel_over_once_across_restarts():
     belt.admit(P)
     assert belt.scan() == [] and not link.hand_over(belt, "P", 0)
     assert belt.in_doubt() == {P: 0}
-    assert belt.result("P") is Transfer.HELD and not any(isinstance(one, Go) for one in link.sent)
+    assert not any(isinstance(one, Go) for one in link.sent)
     link.has_lifted = True
     assert belt.result("P") is Transfer.IN_DOUBT
     link.deliver(belt)
@@ -126,7 +126,7 @@ def test_a_parcel_that_had_passed_before_the_order_may_have_left_with_another_ve
     belt = link.belt(memory, conveyor)
     for _ in range(5):
         link.wait(belt, HANDLING_S)
-        assert belt.result("P") in (Transfer.HELD, Transfer.IN_DOUBT)
+        assert belt.result("P") is Transfer.IN_DOUBT
 
 
 def test_a_scanner_finds_the_parcels_that_an_empty_file_lacks_and_misses_those_taken_off():

@@ -5,9 +5,9 @@ If the conveyor has a scanner, a parcel counts as being there only while that se
 
 A vehicle's "not moved" is never believed, since a late signal or a lie could still put the parcel aboard. So
 a loading that has been ordered stays with its vehicle until it is done. And a file, unlike a belt, can come
-back old. So a loading is `HELD` until the station has had its ledger record the carrier. A ledger that has no
-mirror may be as old as the file, and no file shows whether it had one. So without a scanner, a start begins
-with a roll call of the vehicles.
+back old. So a loading is held back until the station has had its ledger record the carrier. A ledger that has
+no mirror may be as old as the file, and no file shows whether it had one. So without a scanner, a start
+begins with a roll call of the vehicles.
 """
 
 from collections.abc import Mapping, Sequence
@@ -58,7 +58,6 @@ class InterlockedBelt:
         self._doubts = {entry.label.task: entry for entry in entries if entry.hold}
         for task, entry in self._doubts.items():
             self._end.follow(task, entry.robot, entry.hold or b"", entry.label)
-        self._held = set(self._doubts)  # those whose result this incarnation has yet to ask for
         self._unwritten: dict[str, bytes | None] = {}
         self._handovers = entries[-1].handover if entries else 0
         self._roll_call: RollCaller | None = None
@@ -169,7 +168,6 @@ class InterlockedBelt:
         label = self._waiting[task] = self._doubts.pop(task).label
         del self._gone[task]
         self._conveyor.close(task)
-        self._held.discard(task)
         self._end.forget(task)
         self._write({task: msgpack.encode(_Entry(label, serial=self._serials[task]))})
 
@@ -195,16 +193,13 @@ class InterlockedBelt:
         self._waiting.pop(task, None)
         for old in forgotten:
             del self._gone[old]
-        self._held.add(task)
         return True
 
     def may_call_back(self, task: str, on: bool) -> None:
-        self._end.orders[task].calls_back = on
+        if order := self._end.orders.get(task):  # one that a roll call has told of has none
+            order.calls_back = on
 
     def result(self, task: str) -> Transfer:
-        if task in self._held:
-            self._held.remove(task)
-            return Transfer.HELD
         if (result := self._end.result(task)) is Transfer.MOVED:
             self._end_doubt(task)
         return result
@@ -212,7 +207,6 @@ class InterlockedBelt:
     def _end_doubt(self, task: str) -> None:
         self._conveyor.close(task)
         entry = self._doubts.pop(task)
-        self._held.discard(task)
         del self._serials[task]
         self._write({task: msgpack.encode(_Entry(entry.label, entry.handover))})
 

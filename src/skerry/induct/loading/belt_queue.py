@@ -163,14 +163,11 @@ class BeltQueue:
         return self.parcels.pop(task)
 
     def put_back(self, loading: Loading, now: float) -> None:
-        assert loading.stage in (Stage.NOT_MOVED, Stage.CALLED_OFF), "the parcel may have left"
-        self.parcels[loading.task] = loading.parcel
-        if loading.stage is Stage.NOT_MOVED:
-            self.on_change(loading.task, now)
-        else:  # the next loading would wait for its carrier to be committed, and so for the call-off to be
-            self.called_off = loading.task
-            for task in self.parcels:  # or the robots would keep coming back for what they can't be given
-                self._hold_back(task, now)
+        """The next loading would wait for its carrier to be committed, and so for this call-off to be."""
+        assert loading.stage is Stage.CALLED_OFF, "the parcel may have left"
+        self.parcels[loading.task], self.called_off = loading.parcel, loading.task
+        for task in self.parcels:  # or the robots would keep coming back for what they can't be given
+            self._hold_back(task, now)
 
     def resume_if_due(self, now: float, *, knows_drains: bool, halted: bool) -> None:
         if not self.is_paused:
@@ -198,8 +195,7 @@ class BeltQueue:
         is_seen = any(label.task == row.task for label in self._belt.scan())
         epoch = row.serial >> EPOCH_SHIFT
         is_intact = bool(self._ledger.peers) and epoch > self._ledger.header.doubt_epoch
-        lacks_carrier = row.carrier == NOBODY
-        never_left = lacks_carrier and (is_intact or not self._belt.has_handed_over(row.task))
+        never_left = row.carrier == NOBODY and (is_intact or not self._belt.has_handed_over(row.task))
         if (fresh := epoch == self._epoch) or is_seen or never_left:
             self._switch_withholding(now)
             arrived_at = self._ranking.arrived_at(row.task, now)

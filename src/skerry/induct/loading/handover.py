@@ -4,12 +4,12 @@ A parcel is in one of two places, and this module moves it between them. It wait
 (`belt_queue.py`) until the auctioneer awards it to a robot in a berth (`berths.py`). From when the belt
 accepts the order to load, it belongs to that loading (`loading.py`), which ends in one of these ways:
 
-    moved                    the row gets its pickup, and the robot its token
-    not moved, called off    the parcel goes back into the queue
-    overtaken                the row has ended, or the parcel has turned up at an eject station
+    moved        the row gets its pickup, and the robot its token
+    called off   the parcel goes back into the queue
+    overtaken    the row has ended, or the parcel has turned up at an eject station
 
 No parcel is handed over twice, since it leaves the queue in the same step in which its loading is ordered,
-and comes back only if it is certain that the vehicle has not lifted it and never will.
+and comes back only if the vehicle has never been told to lift it.
 """
 
 from math import inf
@@ -87,7 +87,7 @@ class HandoverControl:
     def is_past_recall(self, task: str) -> bool:
         """Its carrier is committed, and its loading can no longer be called off."""
         loading, row = self.doubts.get(task), self._ledger.committed.get(task)
-        if loading is None or row is None or loading.stage in (Stage.ORDERED, Stage.HELD):
+        if loading is None or row is None or loading.stage is Stage.HELD:
             return False
         return row.carrier != NOBODY and row.call_offs == self._ledger.rows[task].call_offs
 
@@ -217,7 +217,7 @@ class HandoverControl:
         self._berths.on_ordered(award, now)
         loading = self._loadings.begin(award, self._queue.take(task, now), offer.rank_s, now)
         # With mirrors, a lying robot is likelier than an old row.
-        if loading.stage is Stage.TAKEN_UP and not self._ledger.peers:
+        if loading.stage is Stage.BOUND and not self._ledger.peers:
             self._forgotten.add(task)
         self._follow(loading, now)
         return max(self._berths.next_free_at, now)
@@ -225,14 +225,10 @@ class HandoverControl:
     def _follow(self, loading: Loading, now: float, *, halted: bool = False) -> None:
         is_cut_off = not (self.on_the_wire and self._drains.has_caught_up)
         self._loadings.follow(loading, now, is_excused=halted or is_cut_off)
-        match loading.stage:
-            case Stage.MOVED:
-                self._record_pickup(loading)
-            case Stage.NOT_MOVED:
-                self._recorder.count("handover_came_to_nothing")
-                self._queue.put_back(loading, now)
-            case Stage.CALLED_OFF:
-                self._queue.put_back(loading, now)
+        if loading.stage is Stage.MOVED:
+            self._record_pickup(loading)
+        elif loading.stage is Stage.CALLED_OFF:
+            self._queue.put_back(loading, now)
 
     def _record_pickup(self, loading: Loading) -> None:
         if (row := self._ledger.rows.get(loading.task)) is None:

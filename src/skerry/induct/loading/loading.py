@@ -1,13 +1,13 @@
 """The stages of one *loading*, which is the move of a parcel from the belt onto a robot.
 
-A loading begins when the belt is ordered to make it, and is *in doubt* until it reaches one of the last four
+A loading begins when the belt is ordered to make it, and is *in doubt* until it reaches one of the last three
 stages. The belt holds it back until the ledger has committed its robot as the parcel's *carrier*. So a
 parcel whose row has no carrier has not left, whatever an old scan or a second copy of the station says.
 
 If that commit takes long, the robot moves on, and may be drained or switched off. So the station *calls the
 loading off*, which frees the row of its carrier. Only the sequencer that ordered it may do so, and only while
 it still holds it back: nobody else knows that the vehicle has not been told to lift. That is the difference
-between `ORDERED` and `HELD` on the one hand, and `TAKEN_UP` and `BOUND` on the other.
+between `HELD` and `BOUND`.
 
 `TRANSITIONS` has every change that is allowed. `loadings.py` finds out which event has happened.
 """
@@ -22,23 +22,18 @@ from skerry.model.node_names import NodeId
 
 
 class Stage(Enum):
-    ORDERED = auto()  # by this sequencer
-    TAKEN_UP = auto()  # an earlier sequencer ordered it, and may have started it
     HELD = auto()  # until its carrier is committed and its vehicle confirms
-    BOUND = auto()  # until its carrier is committed; it can't be called off
+    BOUND = auto()  # until its carrier is committed; an earlier sequencer may have started it
     LIFTING = auto()  # the vehicle may have been told to lift
     LOST = auto()  # the belt can't be asked, so only the parcel's arrival can settle it
 
     MOVED = auto()
-    NOT_MOVED = auto()
     CALLED_OFF = auto()
     OVERTAKEN = auto()  # the ledger has learned of a pickup or an outcome before the belt could tell
 
 
 class Event(Enum):
-    BELT_HOLDS = auto()
     BELT_HAS_MOVED_IT = auto()
-    BELT_NEVER_WILL = auto()
     CARRIER_COMMITTED = auto()
     MAY_HAVE_LEFT = auto()  # the ledger has another carrier, or has pruned the row that would say
     TOO_LATE = auto()  # the commit is slow, or the robot is drained or silent
@@ -46,21 +41,30 @@ class Event(Enum):
     ROW_SETTLED = auto()  # it has a pickup, a rejection or a committed outcome
 
 
-_BELT_ANSWERS = {Event.BELT_HAS_MOVED_IT: Stage.MOVED, Event.BELT_NEVER_WILL: Stage.NOT_MOVED}
-_LEDGER_ANSWERS = {Event.CARRIER_COMMITTED: Stage.LIFTING, Event.MAY_HAVE_LEFT: Stage.LOST}
-
 TRANSITIONS: Mapping[Stage, Mapping[Event, Stage]] = {
-    stage: {Event.NEW_EPOCH: stage, Event.ROW_SETTLED: Stage.OVERTAKEN} | moves
-    for stage, moves in {
-        Stage.ORDERED: _BELT_ANSWERS | {Event.BELT_HOLDS: Stage.HELD, Event.NEW_EPOCH: Stage.TAKEN_UP},
-        Stage.TAKEN_UP: _BELT_ANSWERS | {Event.BELT_HOLDS: Stage.BOUND},
-        Stage.HELD: _LEDGER_ANSWERS | {Event.TOO_LATE: Stage.CALLED_OFF, Event.NEW_EPOCH: Stage.BOUND},
-        Stage.BOUND: _LEDGER_ANSWERS,
-        Stage.LIFTING: _BELT_ANSWERS | {Event.BELT_HOLDS: Stage.BOUND},
-        Stage.LOST: {},
-    }.items()
+    Stage.HELD: {
+        Event.CARRIER_COMMITTED: Stage.LIFTING,
+        Event.MAY_HAVE_LEFT: Stage.LOST,
+        Event.TOO_LATE: Stage.CALLED_OFF,
+        Event.NEW_EPOCH: Stage.BOUND,
+        Event.ROW_SETTLED: Stage.OVERTAKEN,
+    },
+    Stage.BOUND: {
+        Event.CARRIER_COMMITTED: Stage.LIFTING,
+        Event.MAY_HAVE_LEFT: Stage.LOST,
+        Event.NEW_EPOCH: Stage.BOUND,
+        Event.ROW_SETTLED: Stage.OVERTAKEN,
+    },
+    Stage.LIFTING: {
+        Event.BELT_HAS_MOVED_IT: Stage.MOVED,
+        Event.NEW_EPOCH: Stage.LIFTING,
+        Event.ROW_SETTLED: Stage.OVERTAKEN,
+    },
+    Stage.LOST: {
+        Event.NEW_EPOCH: Stage.LOST,
+        Event.ROW_SETTLED: Stage.OVERTAKEN,
+    },
 }
-"""The stages that are in doubt. A row that is settled ends each, and a new epoch changes only two."""
 
 
 @dataclass(slots=True)

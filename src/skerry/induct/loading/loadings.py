@@ -48,11 +48,12 @@ class Loadings:
 
     def begin(self, award: Award, parcel: Parcel, rank_s: float, now: float) -> Loading:
         """The belt has just accepted the order."""
-        assert not self.wait_for_ledger, "no loading is ordered while another is held back"
+        held = (other for other in self.in_doubt.values() if other.stage is Stage.HELD)
+        assert not any(held), "one loading at a time can be called off"
         if self._belt.had_forgotten(award.task):  # a call-off would offer a parcel that has already left
-            loading = Loading(award.task, parcel, award.robot, award.speed_m_s, Stage.TAKEN_UP, now, rank_s)
+            loading = Loading(award.task, parcel, award.robot, award.speed_m_s, Stage.BOUND, now, rank_s)
         else:
-            loading = Loading(award.task, parcel, award.robot, award.speed_m_s, Stage.ORDERED, now, rank_s)
+            loading = Loading(award.task, parcel, award.robot, award.speed_m_s, Stage.HELD, now, rank_s)
             doublings = min(self._ledger.rows[award.task].call_offs, _DOUBLINGS_MAX)
             loading.call_off_at, loading.check_at = now + _COMMIT_S * 2**doublings, now + _COMMIT_S
         self._add(loading)
@@ -61,14 +62,14 @@ class Loadings:
     def take_up(self, task: str, parcel: Parcel, robot: NodeId, now: float) -> None:
         """A loading that the belt has in doubt when the station starts."""
         if task not in self.in_doubt:
-            self._add(Loading(task, parcel, robot, 0.0, Stage.TAKEN_UP, now))
+            self._add(Loading(task, parcel, robot, 0.0, Stage.BOUND, now))
 
     def resume(self, row: Row, parcel: Parcel, now: float) -> None:
         """A loading that the ledger has, and that the belt has forgotten."""
         resumed = not parcel.has_waited_in_vain(self._config) and self._belt.resume(row.task, row.carrier)
         if not resumed:
             self._belt.divert(row.task)
-        stage = Stage.TAKEN_UP if resumed else Stage.LOST
+        stage = Stage.BOUND if resumed else Stage.LOST
         self._add(Loading(row.task, parcel, row.carrier, row.speed_m_s, stage, now))
 
     def on_new_epoch(self) -> None:
@@ -92,19 +93,14 @@ class Loadings:
             self._commit_carrier(loading, now)
         if loading.waits_for_ledger or not loading.is_in_doubt:
             return
-        match result := Transfer.IN_DOUBT if loading.stage is Stage.LOST else self._ask_belt(loading):
-            case Transfer.HELD:
-                self._on(loading, Event.BELT_HOLDS)
-                self.follow(loading, now, is_excused=is_excused)
-            case Transfer.MOVED:
-                self._on(loading, Event.BELT_HAS_MOVED_IT)
-            case Transfer.NOT_MOVED:
-                self._on(loading, Event.BELT_NEVER_WILL)
-            case _:
-                self._count_doubt(loading, gap_s, is_put_off=is_excused or result is Transfer.PUT_OFF)
+        result = self._ask_belt(loading) if loading.stage is Stage.LIFTING else Transfer.IN_DOUBT
+        if result is Transfer.MOVED:
+            self._on(loading, Event.BELT_HAS_MOVED_IT)
+        else:
+            self._count_doubt(loading, gap_s, is_put_off=is_excused or result is Transfer.PUT_OFF)
 
     def _ask_belt(self, loading: Loading) -> Transfer:
-        """A drained robot is not fetched back. If it has not lifted the parcel, the loading stays in doubt."""
+        """A drained robot is not fetched back. Unless it has lifted the parcel, the doubt lasts."""
         self._belt.may_call_back(loading.task, self._drains.is_in_service(loading.robot))
         return self._belt.result(loading.task)
 
