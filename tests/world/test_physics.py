@@ -100,6 +100,13 @@ def test_a_lift_that_fails_moves_nothing():
     assert reports_until(physics, 60)[-1][1].deck is None and physics.scan(INDUCT) == [A, B]
 
 
+def test_a_vehicle_whose_lift_keeps_failing_takes_turns_with_one_that_waits():
+    physics, _ = world((0, 0), (0, 0))
+    physics.lift_fails = lambda robot: robot == 0
+    pick(physics, INDUCT, "A", 0, 0.0)
+    assert [pick(physics, INDUCT, "AB"[robot], robot, 3.0) for robot in (0, 1)] == [False, True]
+
+
 def test_physics_hides_no_second_handover_but_admits_no_parcel_twice():
     physics, facts = world((0, 0), (0, 0))
     pick(physics, INDUCT, "A", 0, 0.0)

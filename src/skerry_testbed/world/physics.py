@@ -47,6 +47,7 @@ STANDING_REPORT_S = 2.0
 _LEAST_WAIT_S = 1e-6
 _SOON_CLEAR_S = 0.05  # a station may ask the next vehicle while a lift is about to end
 _BLOCKED_S = 0.5  # a vehicle that can't begin its lift looks again after this long, at the latest
+_RETRY_LIFT_S = 0.1  # after a lift has failed, so that a vehicle that waits for the berth gets its turn
 _LEAVING_S = 0.25  # for which one that drives out of a berth after its lift still has the dock link
 
 
@@ -88,6 +89,7 @@ class Physics:
         self._places.update({cell: Berths(1, 0.0) for cell in self._chargers})
         self._placed: dict[NodeId, Cell] = {}  # by robot: where it holds a place or waits for one
         self.flat: set[NodeId] = set()
+        self._retry_s: dict[NodeId, float] = {}  # by robot: when it may try again after a failed lift
         self._blockers: dict[NodeId, NodeId] = {}  # by robot: the station in whose dock it stopped
         self._push_s: dict[NodeId, float] = {}  # by robot: when it is to be pushed clear
         self._goals: dict[NodeId, Cell] = {}
@@ -116,6 +118,9 @@ class Physics:
         if station is None or not self._at(station, robot, now):
             return
         if lift.station == "reject" and station < Kind.EJECT:  # it has no reject lane
+            return
+        if now < self._retry_s.get(robot, now):
+            self.wake(robot, self._retry_s[robot])
             return
         if self._swaps:
             has_berth = robot in self._places[lift.cell].holders
@@ -280,6 +285,7 @@ class Physics:
         station, label = self._station_at(lift.cell), self.parcels.deck(robot)
         if station is None or self.bodies.cell(robot, now) != lift.cell or self.lift_fails(robot):
             del self.lifts.under_way[robot]
+            self._retry_s[robot] = now + _RETRY_LIFT_S
         elif lift.action == "pick":
             # A parcel that is not on the belt is picked all the same, for the checker to see.
             label = self.parcels.labels.get((station, lift.task), Label(lift.task, station, Kind.EJECT.value))
