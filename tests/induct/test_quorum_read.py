@@ -441,12 +441,13 @@ def test_nor_while_a_client_that_does_not_need_that_cable_keeps_asking() -> None
 
 
 def test_a_mirror_that_lags_does_not_take_a_carrier_back_to_where_it_was_seen_before() -> None:
-    site = FakeSite(inducts=6)
+    site = FakeSite(inducts=6, replace_after_s=1000.0)
     site.hardware[EJECT].take = lambda *_: False
     site.submit("p")
     site.run(5)
     site.parted |= {frozenset((LAST, other)) for other in (HOME, EJECT)}
-    site.run(20, until=lambda: site.nodes[HOME]._own.ledger.committed[site.handovers[0][1]].permits)
+    committed = site.nodes[HOME]._own.ledger.committed
+    site.run(100, until=lambda: committed[site.handovers[0][1]].carrier_status.at_eject)
     assert [site.status("p", at).last_seen for at in (HOME, LAST)] == [site.floor.cell_of(EJECT)] * 2
 
 

@@ -7,7 +7,6 @@ import pytest
 from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import FIRST, HOME, SECOND, FakeSite, on_time
 from tests.induct.test_quorum_read import listed
-from tests.known_issues import expect, known_issue
 
 
 @pytest.mark.parametrize("inducts", [3, 6])
@@ -37,7 +36,6 @@ def test_a_mirror_that_had_the_row_from_another_asks_again_until_it_hears_of_the
     assert site.outcome("p", SECOND) == "waiting"
 
 
-@known_issue(385, "the station may have committed the permit, and told a client")
 def test_its_mirrors_tell_of_a_task_whose_carrier_has_since_come_to_the_chute() -> None:
     site = FakeSite(3)
     assert site.submit("p") is StatusCode.SAVED
@@ -45,5 +43,6 @@ def test_its_mirrors_tell_of_a_task_whose_carrier_has_since_come_to_the_chute() 
     assert site.outcome("p", FIRST) == "picked_up"
     site.crash(HOME)
     site.run(60)
-    answer = site.ask(FIRST, "read", HOME, "p")
-    expect(answer.code is StatusCode.OK, answer)
+    assert site.nodes[FIRST]._held[HOME].ledger.rows[site.handovers[0][1]].permits
+    for mirror in (FIRST, SECOND):
+        assert (site.outcome("p", mirror), listed(site, mirror)) == ("picked_up", {"p": "picked_up"})

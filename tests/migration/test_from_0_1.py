@@ -49,7 +49,9 @@ def test_a_finished_task_still_shows_where_its_carrier_was_last_seen():
         (OF_0_1_0, [], False),
         (OF_0_2_0, [[1, 1]], False),
     ):
-        assert migrated(row(tail, 3, permits, OutcomeKind.CARRIER_LOST))[1].seen_at_eject == at_eject
+        assert (
+            migrated(row(tail, 3, permits, OutcomeKind.CARRIER_LOST))[1].carrier_status.at_eject == at_eject
+        )
 
 
 def test_a_replica_that_was_behind_joins_to_the_row_of_one_that_was_not():

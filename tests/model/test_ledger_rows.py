@@ -128,4 +128,4 @@ def test_a_permit_that_comes_after_the_outcome_does_not_move_where_the_carrier_w
     """Bug 372."""
     row = Row("p", Terms(Kind.EJECT), 1, b"")
     permitted, lost = replace(row, permits=((1, 1),)), replace(row, end=RowOutcome(OutcomeKind.CARRIER_LOST))
-    assert permitted.seen_at_eject and not lost.join(permitted).seen_at_eject
+    assert lost.join(permitted).carrier_status == lost.carrier_status

@@ -8,11 +8,9 @@ range is small it is sent the rows.
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Mapping
 from functools import cached_property
-from hashlib import blake2b
 from itertools import accumulate, islice
 from math import inf
-from operator import xor
-from zlib import crc32
+from operator import attrgetter, xor
 
 from msgspec import msgpack
 
@@ -77,7 +75,7 @@ class Snapshot:
         batches = list(islice(in_batches(self.between(fetch.after, fetch.upto)), _PAGES_AT_ONCE + 1)) or [()]
         after = fetch.after
         for number, batch in enumerate(batches[:_PAGES_AT_ONCE], 1):
-            upto = fetch.upto if number == len(batches) else _position(batch[-1])
+            upto = fetch.upto if number == len(batches) else batch[-1].fingerprint[0]
             yield RowPage(*about, after, upto, batch, more=number < min(len(batches), _PAGES_AT_ONCE))
             after = upto
 
@@ -86,17 +84,16 @@ class Snapshot:
 
     @cached_property
     def _ordered(self) -> list[Row]:
-        return sorted(self.rows.values(), key=_position)
+        return sorted(self.rows.values(), key=attrgetter("fingerprint"))
 
     @cached_property
     def _positions(self) -> list[Position]:
-        return list(map(_position, self._ordered))
+        return [row.fingerprint[0] for row in self._ordered]
 
     @cached_property
     def _digests(self) -> list[int]:
         """Of the first 0, 1, 2... rows."""
-        hashes = (blake2b(msgpack.encode(row), digest_size=8).digest() for row in self._ordered)
-        return list(accumulate(map(int.from_bytes, hashes), xor, initial=0))
+        return list(accumulate([row.fingerprint[1] for row in self._ordered], xor, initial=0))
 
 
 class Transfer:
@@ -142,7 +139,3 @@ class Transfer:
             self.due = self.due if found.more else -inf
         if self._after == _END:
             self.result = Snapshot(page.header, self._rows)
-
-
-def _position(row: Row) -> Position:
-    return row.serial, crc32(row.task.encode())

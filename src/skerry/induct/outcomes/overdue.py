@@ -336,12 +336,14 @@ class OverdueTracker:
         return task in self._ledger.committed and self._ledger.committed[task].void
 
     def _write_status(self, row: Row, *, overdue: bool, at_eject: bool) -> None:
-        status = CarrierStatus(row.carrier_status.version + 1, overdue, at_eject)
+        """A permit proves where the carrier was, but clients are shown only what is written here. Or else
+        mirrors that have written a permit, and can't commit it, could say nothing about the task."""
+        status = CarrierStatus(row.carrier_status.version + 1, overdue, at_eject or bool(row.permits))
         self._ledger.write(replace(row, carrier_status=status))
 
     def _end(self, row: Row, kind: OutcomeKind, counter: str) -> None:
         self._recorder.count(counter)
-        if row.seen_at_eject and not row.carrier_status.at_eject:
+        if row.open and row.permits and not row.carrier_status.at_eject:
             self._write_status(row, overdue=row.carrier_status.overdue, at_eject=True)
         self._sequencer.end(row.task, kind)
 

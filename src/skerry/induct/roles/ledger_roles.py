@@ -269,7 +269,7 @@ def _status_of(ledger: Replica, task: str, floor: Floor, claimant: NodeId | None
     barcode, attempt, _, _ = parse_task(task) or TaskId(task, 1, ledger.owner)
     state, times = _state(row, claimant), row.times
     robot = claimant if state in (State.WAITING, State.CLAIMED) else row.carrier
-    seen_at = row.eject if row.seen_at_eject else ledger.owner
+    seen_at = row.eject if row.carrier_status.at_eject else ledger.owner
     # A mirror whose plan is older than the task may not know where the eject station is.
     seen = state in (State.PICKED_UP, State.UNDELIVERABLE) and floor.knows(seen_at)
     return TaskStatus(

@@ -152,8 +152,8 @@ def _statuses_in(answer: TaskResponse | TaskListing | OutcomeListing) -> Iterabl
 
 
 def _shown(row: Row) -> tuple[object, ...]:
-    overdue, times = row.carrier_status.overdue, row.times
-    return row.end.kind, row.route, row.priority, row.picked, row.carrier, overdue, row.seen_at_eject, times
+    _, overdue, at_eject = row.carrier_status
+    return row.end.kind, row.route, row.priority, row.picked, row.carrier, overdue, at_eject, row.times
 
 
 def meant(barcode: str, attempt: int, induct: NodeId, uid: str | None) -> TaskId | None:
