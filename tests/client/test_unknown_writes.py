@@ -567,3 +567,14 @@ def test_a_gateways_200_counts_as_silence_in_a_survey(hub, answers):
     answers["induct-0"] = station("induct-0", ("induct-0", ["induct-0"]))
     answers["induct-3"] = httpx.Response(200, json={"status": "maintenance"})
     assert hub.transport.held_ledgers()[:2] == (["induct-0"], False)
+
+
+@pytest.mark.parametrize(
+    ("other", "error"), [({"retired": []}, Refused), ({"retired": ["induct-0"]}, Unknown), (None, Unknown)]
+)
+def test_a_station_whose_api_answers_is_refused_only_if_no_other_can_hold_a_grant(hub, answers, other, error):
+    for name in hub.inducts:
+        answers[name] = httpx.Response(200, json={"name": name, "phase": "serving", "retired": []})
+    answers["induct-1"] = httpx.Response(200, json={"phase": "serving", **other}) if other else DOWN
+    with pytest.raises(error, match="induct-0 is alive"):
+        hub.retire("induct-0")

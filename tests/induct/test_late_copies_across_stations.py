@@ -11,7 +11,6 @@ from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import FIRST, HOME, SECOND, FakeSite, on_time
 from tests.induct.fakes import Point, PowerCut
 from tests.induct.test_late_copies import stamp
-from tests.known_issues import expect, known_issue
 from tests.ledger.test_changed_sites import cut
 
 GIVEN_UP_AFTER_S = 5.0
@@ -144,14 +143,13 @@ def test_a_retirement_that_was_refused_does_not_take_effect(
     assert not is_retired_after_a_refusal(mishap)
 
 
-@known_issue(143, "the one station that a grant has reached dies before it tells any other")
 def test_a_retirement_that_was_refused_does_not_take_effect_after_two_faults() -> None:
     def mishap(site: FakeSite, point: Point) -> float:
         if point.node == HOME and point.to != SECOND:
             return math.inf
         return dies_as_it_writes(site, point, SECOND)
 
-    expect(not is_retired_after_a_refusal(mishap), "it is retired")
+    assert not is_retired_after_a_refusal(mishap)
 
 
 def granted_behind_a_cut() -> FakeSite:
@@ -175,7 +173,7 @@ def test_a_retirement_is_not_refused_just_as_the_holders_of_its_grant_are_connec
     assert site.ask(FIRST, "retire", HOME + 5).code is StatusCode.OK
 
 
-def test_a_refusal_names_the_silent_stations_that_may_hold_a_grant() -> None:
+def test_no_refusal_is_final_while_stations_that_may_hold_a_grant_are_silent() -> None:
     told = granted_behind_a_cut().ask(FIRST, "retire", HOME + 5)
-    assert told.code is StatusCode.CONFLICT and "induct-0, induct-2 did not answer" in told.detail
+    assert told.code is StatusCode.UNAVAILABLE and "induct-0, induct-2 did not answer" in told.detail
     assert FakeSite(6, robots=0).ask(FIRST, "retire", HOME).detail == "induct-0 is alive: drain it instead"

@@ -303,6 +303,12 @@ def test_a_ledger_that_has_moved_restarts_without_one_dead_station(
     assert (site.submit("q"), site.outcome("p")) == (StatusCode.SAVED, "waiting")
 
 
+def is_refused_amid_silence(answer):
+    """A silent station may hold an earlier request's grant, so the refusal is a 503."""
+    is_explained = "--accept-loss" in answer.detail and "This request did nothing" in answer.detail
+    return answer.code is StatusCode.UNAVAILABLE and is_explained
+
+
 class TestRetirement:
     @pytest.mark.parametrize(("size", "behind"), [(2, 1), (6, 3), (6, 4), (12, 6), (12, 9), (40, 20)])
     def test_no_station_behind_a_cut_is_retired(self, size: int, behind: int) -> None:
@@ -314,7 +320,7 @@ class TestRetirement:
         ]
         for station in far:
             answer = retire(site, station, site.inducts[-1])
-            assert answer.code is StatusCode.CONFLICT and "--accept-loss" in answer.detail
+            assert is_refused_amid_silence(answer)
         site.parted.clear()
         site.run(8)
         assert {site.ask(at, "read", at, "p").code for at in saved} <= {StatusCode.OK}
@@ -353,7 +359,8 @@ class TestRetirement:
         site.submit("p")
         for station in (gone := site.inducts[1 : 1 + dead]):
             site.crash(station)
-        assert retire(site, gone[0]).code is StatusCode.CONFLICT
+        refusal = retire(site, gone[0])
+        assert is_refused_amid_silence(refusal) if gone[1:] else refusal.code is StatusCode.CONFLICT
         for station in gone:
             if power_cut:
                 restart_all(site, *gone)

@@ -14,7 +14,7 @@ from skerry.net.wire.messages import ServiceStates
 from skerry.site_plan import successor
 from skerry.site_plan.succession import draft_of
 from tests.induct.fake_site import EJECT, FIRST, HOME, FakeSite
-from tests.ledger.test_changed_sites import cut, grow, retire, site_of
+from tests.ledger.test_changed_sites import cut, grow, is_refused_amid_silence, retire, site_of
 from tests.ledger.test_generations import all_take_tasks, code, replicas
 from tests.ledger.test_witnesses import move, save_and_cancel
 from tests.site_plan.sites import signed
@@ -79,7 +79,7 @@ def test_a_station_founds_no_second_ledger_after_its_site_has_got_more_hosts():
 def test_nor_is_the_silent_one_retired_meanwhile():
     site, late = spread_while_stopped()
     with patch.object(LedgerCensus, "_owners", lambda census: [HOME]):  # other ledgers need it too
-        assert retire(site, late).code is StatusCode.CONFLICT
+        assert is_refused_amid_silence(retire(site, late))
 
 
 def with_hosts_added_while_stopped():
@@ -120,7 +120,7 @@ def test_a_station_founds_no_second_ledger_after_hosts_have_only_been_added():
 def test_nor_is_the_last_holder_of_that_ledger_retired():
     site, late = with_hosts_added_while_stopped()
     with patch.object(LedgerCensus, "_owners", lambda census: [HOME]):  # other ledgers need it too
-        assert retire(site, late, FIRST).code is StatusCode.CONFLICT
+        assert is_refused_amid_silence(retire(site, late, FIRST))
 
 
 def test_a_station_that_was_added_a_plan_ago_does_not_wait_for_one_dead_station_of_six():

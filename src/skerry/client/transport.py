@@ -176,17 +176,28 @@ class Transport:
         own = self.ask(induct, "GET", "/v1/station") if induct in self.inducts else None
         path = f"/v1/nodes/{induct}/retire"
         if own and own.phase not in ("", "retired") and own.body["name"] == induct:
-            detail = (
-                f"{induct} is alive, for its API answers: drain it, or switch it off. If an earlier request "
-                "to retire it got no clear answer, that one may yet take effect"
-            )
-            return self.unless_in_doubt(Reply.problem(409, detail), others, path)
+            return self.unless_in_doubt(self._refusal_to_retire(induct), others, path)
         if own and own.status == HTTPStatus.UNAUTHORIZED:  # it may be working beyond a cut, on an older plan
             detail = f"{induct} may be alive, for its API answers: {own.detail}"
             return self.unless_in_doubt(Reply.problem(own.status, detail), others, path)
         if preview:
             return self.insist_at_any(others, "GET", path)
         return self.insist_at_any(others, "POST", path + "?accept_loss=true" * accept_loss)
+
+    def _refusal_to_retire(self, induct: str) -> Reply:
+        """It is final only if every station in service says that it holds no grant of an earlier request."""
+        replies = self._survey()
+        states = {name: reply.body for name, reply in replies.items() if reply.ok and reply.phase}
+        retired = {name for state in states.values() for name in state.get("retired", ())}
+        why = f"{induct} is alive, for its API answers: drain it, or switch it off"
+        if induct in retired:
+            return Reply.problem(
+                NO_ANSWER, f"{why}. Other stations have retired it, and it has yet to learn that"
+            )
+        if silent := sorted(replies.keys() - states.keys() - retired - {induct}):
+            doubt = "did not answer, so an earlier request that got no clear answer may yet take effect"
+            return Reply.problem(NO_ANSWER, f"{why}. Nothing was done, but {', '.join(silent)} {doubt}")
+        return Reply.problem(HTTPStatus.CONFLICT, why)
 
     def unless_in_doubt(self, refusal: Reply, inducts: Sequence[str], subject: str) -> Reply:
         """The refusal, or "unknown" if an earlier write about the subject is in doubt at one of these."""

@@ -21,7 +21,7 @@ PROBLEM_HEADERS = {
 }
 BODY_BYTES = 32_768
 
-_DETAIL_CHARS = 500
+_DETAIL_CHARS = 1500  # a refused retirement names stations, a remedy and its cost
 
 
 def problem(status: int, detail: str, headers: Mapping[str, str] | None = None, **more: object) -> Response:

@@ -216,7 +216,7 @@ class LoadClient:
             self._write(events.Retired(request.induct))
             if not request.accept_loss:
                 self._retired_without_loss.add(request.induct)
-        elif _asks_to_accept_a_loss(answer, StatusCode.UNAVAILABLE):
+        elif request.verb != "retire" and _asks_to_accept_a_loss(answer):
             # The station that granted a retirement may not have known of this ledger, so it is asked again.
             for node in sorted(self._retired_without_loss & self._gone_for_good):
                 self.retire(node, now)
@@ -224,7 +224,7 @@ class LoadClient:
         if request.arrival is None:
             if answer is None or answer.code is not StatusCode.OK:
                 mirrors = self._mirrors[request.induct]
-                refused = _asks_to_accept_a_loss(answer, StatusCode.CONFLICT)
+                refused = _asks_to_accept_a_loss(answer)
                 accept_loss = (refused or request.accept_loss) and request.induct in self._gone_for_good
                 if accept_loss and not request.accept_loss:
                     self._plan(now, replace(request, accept_loss=True))
@@ -350,8 +350,9 @@ def outcome_in(answer: TaskResponse | None) -> TaskStatus | None:
     return TaskStatus(task_request, gone.induct, gone.state, reason=gone.reason)
 
 
-def _asks_to_accept_a_loss(answer: TaskResponse | None, code: StatusCode) -> bool:
-    return answer is not None and answer.code is code and "--accept-loss" in answer.detail
+def _asks_to_accept_a_loss(answer: TaskResponse | None) -> bool:
+    refusals = StatusCode.CONFLICT, StatusCode.UNAVAILABLE
+    return answer is not None and answer.code in refusals and "--accept-loss" in answer.detail
 
 
 def drained(now: float, client: LoadClient, faults: FaultSchedule, physics: Physics) -> bool:

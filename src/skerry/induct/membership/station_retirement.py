@@ -11,7 +11,8 @@ instead, this one decides only if some station on the wire, of either kind, has 
 
 A grant that only this station knew of could take effect long after another had refused a later request. So it
 offers the grant to all that have answered, while the request lasts, and learns of it only from their replies.
-Nor does it refuse before it has asked every station for such a grant. Its refusal names the silent ones.
+Nor does it refuse before every station has said that it holds no such grant. While one is silent, it gives
+its reason with a 503.
 """
 
 from collections.abc import Iterable, Iterator
@@ -229,12 +230,13 @@ class Retirement:
 
     def _refusal(self, why: str) -> TaskResponse:
         silent = self._census.silent_about(self._induct, self._asked_at) - {self._induct}
-        if silent and self._induct not in self._registry.retired:
-            why += (
-                f". {in_words(silent)} did not answer, so if an earlier request to retire "
-                f"{name_of(self._induct)} got no clear answer, that one may yet take effect"
-            )
-        return TaskResponse(StatusCode.CONFLICT, detail=why)
+        if not silent or self._induct in self._registry.retired:
+            return TaskResponse(StatusCode.CONFLICT, detail=why)
+        doubt = (
+            f"This request did nothing, but {in_words(silent)} did not answer, so an earlier one that got "
+            "no clear answer may yet take effect"
+        )
+        return TaskResponse(StatusCode.UNAVAILABLE, detail=f"{why}. {doubt}")
 
     def _objection(self, *, repeat: bool) -> str:
         """Why the station can't be spared. Once it is retired, it only matters whether enough are left."""
