@@ -18,6 +18,7 @@ def judged_record(events: list[Event]) -> Judge:
         return judge
     for task in judge.tasks.values():
         tasks.check_saved(judge, task)
+        tasks.check_tombstones(judge, task)
         tasks.check_submissions(judge, task)
         if task.sightings:
             tasks.check_outcome(judge, task)

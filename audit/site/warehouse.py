@@ -64,14 +64,18 @@ class Warehouse:
             newest=newest,
             name_station=name_station,
         )
-        if status == 200 and answer["attempt"] == parcel.attempt:
+        if answer.get("state") and answer["attempt"] == parcel.attempt:
             parcel.saved, parcel.ended = True, answer["state"] in ENDED
         return status, answer
 
     def read_anywhere(self, parcel: Parcel) -> tuple[int, Any]:
         """At its own station, or where that is down or retired, at whichever other holds its ledger."""
         for station in sorted(self.site.in_service(), key=lambda name: name != parcel.induct):
-            if station in self.site.processes and (result := self.read(parcel, station))[0] in (200, 404):
+            if station in self.site.processes and (result := self.read(parcel, station))[0] in (
+                200,
+                404,
+                410,
+            ):
                 return result
         return 0, {}
 
@@ -366,7 +370,7 @@ class Warehouse:
                 self._spawn(self._follow, owner, self._fork())
 
     def _follow(self, owner: str, dice: random.Random) -> None:
-        """Hangs up now and then, and comes back with the last event's id."""
+        """Hangs up now and then, and comes back with the last event's id, or the one that a gap names."""
         cursor = "0"
         while not self.over.wait(0.3):
             if self.readers_away:
@@ -380,9 +384,15 @@ class Warehouse:
                     headers={"Authorization": f"Bearer {self.site.token}", "Last-Event-ID": cursor},
                 )
                 response = connection.getresponse()
+                if response.status == 410:
+                    cursor = self._note_gap(station, json.load(response))
+                elif cursor == "0":
+                    cursor = response.headers.get("Skerry-Cursor", cursor)
                 for line in map(bytes.decode, response if response.status == 200 else ()):
                     if line.startswith("id: "):
                         id = line[4:].strip()
+                    elif line.startswith("data: ") and "resume_after" in json.loads(line[6:]):
+                        cursor = self._note_gap(station, json.loads(line[6:]))
                     elif line.startswith("data: "):
                         self.site.record.add("outcome", at=station, id=id, answer=json.loads(line[6:]))
                         cursor = id or cursor
@@ -392,6 +402,10 @@ class Warehouse:
                 pass
             finally:
                 connection.close()
+
+    def _note_gap(self, station: str, problem: dict[str, str]) -> str:
+        self.site.record.add("gap", at=station, induct=problem["induct"])
+        return problem["resume_after"]
 
     # The end
 
@@ -404,7 +418,9 @@ class Warehouse:
         left = None
         while site.now() < progress + 2 * site.rules["give_up_s"] + 30:
             still = [
-                p for p in self.parcels if not p.ended and self.read_anywhere(p)[0] != 404 and not p.ended
+                p
+                for p in self.parcels
+                if not p.ended and self.read_anywhere(p)[0] not in (404, 410) and not p.ended
             ]
             if not still:
                 break

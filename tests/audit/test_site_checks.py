@@ -357,3 +357,34 @@ def test_the_views_of_a_fleet_that_stands_still_are_the_same_and_stay(t, claiman
 def test_a_false_outcome_beside_a_captured_robot_breaks_that_promise_too(captured):
     middle = [PICK, lift(9, "drop", "eject-0"), *[line(1, "captured", node="robot-0")] * captured]
     assert ("S5" in broken(record(middle, "undeliverable", "carrier_lost"))) == captured
+
+
+GONE = {"id": "P", "induct": "induct-0", "attempt": 1, "next_attempt": 2} | shown("delivered")
+del GONE["uid"]
+
+
+@pytest.mark.parametrize(
+    ("t", "status", "answer", "found"),
+    [
+        (300, 410, GONE, set()),
+        (100, 410, GONE, {"B1", "R2"}),
+        (300, 404, {}, {"B1"}),
+        (300, 410, GONE | {"state": None, "reason": "written_off"}, {"B1"}),
+        (300, 410, GONE | {"state": "cancelled"}, {"R2"}),
+        (300, 410, GONE | {"eject": "eject-1"}, {"R2"}),
+        (300, 410, GONE | {"next_attempt": 1}, {"R2"}),
+    ],
+)
+def test_a_pruned_task_has_to_get_a_true_410_and_not_too_soon(t, status, answer, found):
+    events = [*delivery(), request(t, "read", status, answer, **PROBLEM)]
+    events[1]["rules"]["retention_s"] = 200
+    assert broken(events) - {"B10"} == found
+
+
+@pytest.mark.parametrize(
+    ("is_streamed", "gap_at", "found"), [(False, 300, False), (False, 100, True), (True, 300, True)]
+)
+def test_only_a_gap_excuses_the_stream_and_only_a_missed_outcome_a_gap(is_streamed, gap_at, found):
+    events = [event for event in delivery() if is_streamed or event["ev"] != "outcome"]
+    events[1]["rules"]["retention_s"] = 200
+    assert ("C20" in broken([*events, line(gap_at, "gap", at="induct-0", induct="induct-0")])) == found

@@ -14,6 +14,9 @@ from skerry.induct.requests.request_stamps import Stamps
 from skerry.induct.roles.quorum_read import Evidence
 from skerry.induct.saving.refusals import Refusals
 from skerry.induct.service.robot_drains import RobotDrains
+from skerry.ledger.sequencer import Sequencer
+from skerry.ledger.tombstones import Tombstone
+from skerry.model.ledger_rows import OutcomeKind
 from skerry.model.requests import TaskListing
 from skerry.model.tasks import BARE, TaskResponse
 from skerry_testbed.fuzz import run_trial
@@ -21,6 +24,7 @@ from skerry_testbed.fuzz.harsh_cases import (
     FIRST_AUCTION_SEED,
     FIRST_HARSH_SEED,
     FIRST_NEW_KEY_SEED,
+    FIRST_PRUNING_SEED,
     draw_any_case,
     with_harsh_cases,
 )
@@ -84,9 +88,29 @@ def earlier_attempts_for_which_no_quorum_is_asked(patch):
     patch.setattr(Evidence, "supports", of_one_attempt)
 
 
+def pruning_that_leaves_no_trace(patch):
+    """Bug 34."""
+    patch.setattr(Tombstone, "of", lambda row: None)
+
+
+def a_stream_that_skips_without_a_word(patch):
+    """Bug 563."""
+    patch.setattr(Sequencer, "would_skip", lambda *_: False)
+
+
+def a_410_with_another_outcome(patch):
+    of = Tombstone.of
+    patch.setattr(Tombstone, "of", lambda row: (one := of(row)) and one._replace(kind=OutcomeKind.CANCELLED))
+
+
+_PRUNING = FIRST_PRUNING_SEED - FIRST_HARSH_SEED
+
 BUGS = {  # the clauses that give each away, and where to start looking
     a_drain_that_one_station_saves: ({"drain undone"}, 162),
     a_bare_write_that_is_taken_for_new: ({"picked up", "wrong eject", "unasked cancel", "404 undone"}, 92),
+    pruning_that_leaves_no_trace: ({"saved again", "forgotten"}, _PRUNING),
+    a_stream_that_skips_without_a_word: ({"skipped"}, _PRUNING),
+    a_410_with_another_outcome: ({"goes back"}, _PRUNING),
     a_list_that_asks_no_quorum: ({"goes back"}, 3),
     a_repeat_that_asks_no_quorum: ({"goes back"}, 25),
     a_mirror_that_asks_no_quorum: ({"goes back"}, 3),
@@ -116,7 +140,7 @@ def small_seed(first, suits):
 
 
 def test_a_campaign_adds_them_and_earlier_seeds_keep_their_cases():
-    assert with_harsh_cases(range(7)) == [*range(7), FIRST_HARSH_SEED + 2, FIRST_HARSH_SEED + 6]
+    assert with_harsh_cases(range(7)) == [*range(7), FIRST_HARSH_SEED + 2, FIRST_PRUNING_SEED + 6]
     for seed in (0, FIRST_HARSH_SEED - 1):
         case = draw_any_case(seed)
         assert (case.scenario, case.config) == (draw_case(seed).scenario, draw_case(seed).config)

@@ -21,7 +21,7 @@ _LATE_S = 600  # no copy of a request is taken to be later
 
 def check_newest(judge: Judge) -> None:
     for read in judge.http:
-        if read["op"] == "read" and read["newest"] and read["status"] == 200:
+        if read["op"] == "read" and read["newest"] and "state" in read["answer"]:
             task, answer = judge.tasks[read["task"]], read["answer"]
             if not judge.holds(read, task):
                 continue
@@ -308,16 +308,31 @@ def check_availability(judge: Judge) -> None:
             )
 
 
+def _skips(judge: Judge, gap: Event, task: Task) -> bool:
+    """The follower was told of a gap, which may have held this task's outcome."""
+    is_over = task.saved_by < gap["t"] and not judge.is_retained(task, gap["t"])
+    is_unread = not any(
+        one.event["ev"] == "outcome" and one.outcome == task.ends[-1].outcome for one in task.ends
+    )
+    return task.induct == gap["induct"] and is_over and is_unread
+
+
 def check_ends(judge: Judge) -> None:
     if not judge.complete or judge.story["name"] == "lost-disks":
         return
+    for gap in judge.of["gap"]:
+        is_true = any(_skips(judge, gap, task) for task in judge.tasks.values())
+        judge.case(
+            "C20", is_true, gap["t"], "a gap in the stream, though no outcome was missed", gap["induct"]
+        )
     listed = {one["induct"]: one["uids"] for one in judge.of["listing"]}
     for task in judge.tasks.values():
         if task.ends:
             streamed = [one.outcome for one in task.ends if one.event["ev"] == "outcome"]
             judge.case(
                 "C20",
-                streamed[-1:] == [task.ends[-1].outcome],
+                streamed[-1:] == [task.ends[-1].outcome]
+                or any(_skips(judge, gap, task) for gap in judge.of["gap"]),
                 judge.end,
                 f"ended {task.state}, and the stream had {streamed}",
                 task.name,

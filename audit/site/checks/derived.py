@@ -57,7 +57,7 @@ def check_derived(judge: Judge) -> None:
                 one
                 for one in task.made("read")
                 if one["t0"] > judge.end
-                and one["status"] in (200, 404)
+                and one["status"] in (200, 404, 410)
                 and one["answer"].get("state") != state
                 and reason != "unconfirmed"
             ]

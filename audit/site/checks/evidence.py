@@ -68,6 +68,11 @@ def acknowledged(event: Event) -> bool:
     return event["status"] in (200, 201) and "given_up" not in event
 
 
+def denies(event: Event) -> bool:
+    """A 404, or a 410 that has no outcome."""
+    return bool(event["status"] == 404 or (event["status"] == 410 and not event["answer"].get("state")))
+
+
 def in_doubt(event: Event) -> bool:
     return event["status"] in (0, 503) or "given_up" in event
 
@@ -98,6 +103,7 @@ class Task:
         self.requests: list[Event] = []
         self.sightings: list[Sighting] = []
         self.lifts: list[Event] = []
+        self.tombstones: list[Event] = []  # the 410s that told its outcome
         parts = re.fullmatch(r"(.*)#(\d+)@(\d+)", name)
         assert parts
         self.barcode, attempt, station = parts.groups()
@@ -211,6 +217,9 @@ class Judge:
                 if event.get("task"):
                     task(event["task"]).requests.append(event)
                 answer = event["answer"]
+                if event.get("status") == 410 and answer.get("state"):
+                    name = f"{answer['id']}#{answer['attempt']}@{answer['induct'].removeprefix('induct-')}"
+                    task(name).tombstones.append(event)
                 for seen in (answer, *answer.get("earlier", ()), *answer.get("tasks", ())):
                     if "uid" in seen:
                         task(name_of(seen["uid"])).sightings.append(Sighting(event, seen))

@@ -184,7 +184,7 @@ def check_commands(judge: Judge) -> None:
         if "expect" in command:
             judge.case(
                 "O3",
-                command["exit"] in command["expect"],
+                command["exit"] in command["expect"] and command.get("undone", "") in command["text"],
                 command["t"],
                 f"{command['arguments']}: {command['text']}",
             )
@@ -211,16 +211,23 @@ def check_commands(judge: Judge) -> None:
 
 
 def check_refused_retirements(judge: Judge) -> None:
-    """A station is not retired from a refusal until somebody asks again."""
+    """A station is not retired from a refusal until somebody asks again.
+
+    While stations are silent a refusal is a 503. A story marks a command as `undone`, with the remedy that it
+    must name, if it has to be such a one and no earlier request is in doubt. That counts as a refusal too.
+    """
     asked = [one for one in judge.events if "retire" in (one.get("op"), one.get("change"))]
     for refusal in asked:
-        if refusal.get("status") == 409 or refusal.get("exit") == 1:
+        if refusal.get("status") == 409 or refusal.get("exit") == 1 or "undone" in refusal:
             node, t = refusal["node"], refusal["t"]
             until = min((one["t0"] for one in asked if one["node"] == node and one["t"] > t), default=inf)
             phases = [
-                one["answer"].get("phase")
+                "retired" if node in one["answer"].get("retired", ()) else one["answer"].get("phase")
                 for one in judge.http
-                if one["op"] == "station" and one["at"] == node and t < one["t0"] and one["t"] < until
+                if one["op"] == "station" and t < one["t0"] and one["t"] < until
+                if one["at"] == node
+                or node in one["answer"].get("retired", ())
+                or one["answer"].get("phase") == "serving"
             ]
             if phases:
                 judge.case("O3", "retired" not in phases, t, "is retired, though that was refused", node)

@@ -15,6 +15,7 @@ from audit.site.checks.evidence import (
     Sighting,
     Task,
     acknowledged,
+    denies,
     in_doubt,
     loses_deck,
     may_stand,
@@ -39,13 +40,8 @@ def check_saved(judge: Judge, task: Task) -> None:
     )
     kept_until = last_open + judge.rules["retention_s"] if task.ends else inf
     missing = [
-        one
-        for one in task.requests
-        if one["status"] == 404
-        and task.saved_by < one["t0"]
-        and one["t"] < kept_until
-        and judge.holds(one, task)
-    ]
+        one for one in task.requests if denies(one) and task.saved_by < one["t0"] and judge.holds(one, task)
+    ] + [one for one in task.tombstones if one["t"] < kept_until]
     if judge.story["name"] == "lost-disks":
         accepted = min((one["t0"] for one in judge.http if one["op"] == "accept_loss"), default=inf)
         judge.none_of("O6", task, [one for one in missing if one["t"] < accepted], "saved, but")
@@ -58,8 +54,30 @@ def check_saved(judge: Judge, task: Task) -> None:
     if judge.rules["retention_s"] < 3600 and task.ends:
         late = [one for one in task.made("read") if task.ended_by + 15 < one["t0"] and one["t"] < kept_until]
         if late:
-            denied = [one for one in late if one["status"] == 404 and judge.holds(one, task)]
+            denied = [
+                one for one in late if (denies(one) and judge.holds(one, task)) or one in task.tombstones
+            ]
             judge.none_of("R2", task, denied, "forgotten early")
+
+
+def check_tombstones(judge: Judge, task: Task) -> None:
+    """A 410 has the task's own outcome and chute, and offers an attempt that is free."""
+    if not task.tombstones:
+        return
+
+    def is_true(event: Event) -> bool:
+        answer = event["answer"]
+        saved = [one.attempt for one in judge.family(task) if one.saved_by < event["t0"]]
+        outcome = answer["state"], answer["reason"], answer["eject"]
+        return outcome == (task.state, task.reason, task.eject) and answer["next_attempt"] > max(
+            saved, default=0
+        )
+
+    wrong = [one for one in task.tombstones if not is_true(one)]
+    judge.none_of("R2", task, wrong, f"ended {task.state}/{task.reason} for {task.eject}, but")
+    first = min(one["t"] for one in task.tombstones)
+    anew = [one for one in task.made("submit", "conflict") if one["status"] == 201 and one["t0"] > first]
+    judge.none_of("C1", task, anew, "was pruned, and saved again")
 
 
 def check_submissions(judge: Judge, task: Task) -> None:

@@ -216,9 +216,11 @@ def retirement_refused_late(stage: Stage) -> None:
         site.start("induct-5", may_refuse=True)
         stage.ready(inducts(5), 20)
         time.sleep(5)  # as docs/integration.md asks, before another station is asked
-        writer.insist(retire("induct-1", "induct-5"))
+        writer.insist(retire("induct-1", "induct-5"))  # 200 if it knows of the grant, and otherwise 503
         site.start("induct-0")
         time.sleep(15)
+        writer.insist(retire("induct-1", "induct-5") | {"promise": "O3", "expect": [200, 409]})
+        time.sleep(5)
         if send(site, "induct-5", "GET", "/v1/station", op="station")[1].get("phase") == "retired":
             site.kill("induct-5")
             need(site.retire("induct-5") == 0, "the retirement could not be repeated")

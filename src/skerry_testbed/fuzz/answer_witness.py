@@ -4,6 +4,10 @@ It hears what the load's client gets, and adds reads, lists and repeats of its o
 follows each station's stream. If the load's client doesn't poll, the stream is all that either of them has.
 No answer may show a task in an earlier state, or with another final outcome, or leave out one that is still
 retained. Nor may it show one that its station has denied since its submission was given up.
+
+A 410 counts as showing its task. However late a request comes, a task that a client has had is neither denied
+nor saved again. Where stations prune, a second follower keeps falling behind: once it has caught up, it must
+have had every outcome, or a 410 that can account for those that it lacks.
 """
 
 from collections import Counter, defaultdict
@@ -15,18 +19,20 @@ from skerry.induct import InductNode
 from skerry.model.node_names import NodeId, name_of
 from skerry.model.requests import PAGE_MAX, OutcomeListing, Query, TaskListing
 from skerry.model.task_id import NEWEST, TaskId
-from skerry.model.tasks import OUTCOMES, State, StatusCode, TaskResponse, TaskStatus
+from skerry.model.tasks import OUTCOMES, WRITTEN_OFF, State, StatusCode, TaskResponse, TaskStatus
 from skerry_testbed.fuzz.random_scenario import Case
 from skerry_testbed.fuzz.side_requests import ask
 from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.http import deliver
-from skerry_testbed.world.load_client import ANSWER_S, Request
+from skerry_testbed.world.load_client import Request, outcome_in
 
 _BUSY_S = 150.0  # after this, faults are mostly over, and it asks less often
 _SLOW_CLOCKS = 0.99  # a station measures its retention time by a clock of its own
 _STREAM_LOOKS = 16  # for news, before an idle stream asks again
 _LOOK_MS = 250
 _RECONNECT_MS = 1000
+_BEFORE_ALL = 1  # the cursor before a ledger's first outcome
+_AWAY_MS = (200, 1000, 15_000, 40_000, 90_000)
 _ON_THE_BELT, _CARRIED, _UNCONFIRMED, _FINAL = range(4)
 
 
@@ -50,13 +56,17 @@ class AnswerWitness:
         self._open_s: defaultdict[TaskId, float] = defaultdict(float)  # it had not ended before this
         self._denied: set[TaskId] = set()
         self._saved: list[Request] = []
+        self._may_be_written_off = False
         for induct in simulation.fleet_setup.inducts if not self._polls or self._rng.random() < 0.5 else ():
             simulation.timeline.after(1, partial(self._follow, induct, 0, 0))
         if self._polls:
             simulation.timeline.after(self._every_ms, self._question)
+        for induct in simulation.fleet_setup.inducts if case.prunes else ():
+            simulation.timeline.after(1, partial(self._lag, induct, _BEFORE_ALL, set()))
 
     def on_answer(self, request: Request, answer: TaskResponse | None, sent_s: float) -> None:
         if (arrival := request.arrival) is None:
+            self._may_be_written_off |= request.accept_loss
             return
         task = TaskId(arrival.barcode, arrival.attempt, request.induct)
         if request.verb == "submit":
@@ -92,7 +102,7 @@ class AnswerWitness:
                 lambda at, now, reply: at.requests.read(induct, barcode, now, reply, attempt),
                 on_read,
             )
-        elif now + ANSWER_S < self._open_s[task] + self._retained_s:  # or it might be saved anew
+        else:
             on_repeat = partial(self._judge, "repeat", induct, task, now)
             ask(simulation, induct, lambda at, now, reply: deliver(submission, reply, at, now), on_repeat)
 
@@ -104,7 +114,8 @@ class AnswerWitness:
 
         def on_batch(batch: OutcomeListing | None) -> None:
             if batch is None or batch.code is not StatusCode.OK:
-                simulation.timeline.after(_RECONNECT_MS, partial(self._follow, induct, cursor, source + 1))
+                after = batch.first_cursor if batch and batch.code is StatusCode.GONE else cursor
+                simulation.timeline.after(_RECONNECT_MS, partial(self._follow, induct, after, source + 1))
                 return
             statuses = [outcome.status for outcome in batch.outcomes]
             self._shown("stream", sources[source], sent_s, statuses)
@@ -128,20 +139,83 @@ class AnswerWitness:
 
         ask(simulation, sources[source], request, on_batch)
 
+    def _lag(self, induct: NodeId, cursor: int, accounted_for: set[TaskId]) -> None:
+        """Reads a few outcomes, and then is away for a while."""
+        simulation, rng, sent_s = self._simulation, self._rng, self._simulation.timeline.now
+        source, limit = (
+            rng.choice((induct, induct, *simulation.fleet.mirrors[induct][:2])),
+            rng.choice((1, 3, 50)),
+        )
+
+        def on_batch(batch: OutcomeListing | None) -> None:
+            after, now = cursor, simulation.timeline.now
+            if batch and batch.code is StatusCode.GONE:
+                self._counts["answer: a gap in the stream"] += 1
+                after = batch.first_cursor
+                accounted_for.update(task for task in list(self._open_s) if self._may_be_pruned(task, now))
+            elif batch and batch.outcomes:
+                after, statuses = batch.outcomes[-1].cursor, [outcome.status for outcome in batch.outcomes]
+                self._shown("stream", source, sent_s, statuses)
+                accounted_for.update(map(_name_in, statuses))
+            elif batch and batch.code is StatusCode.OK:
+                self._counts["answer: a stream that has caught up"] += 1
+                for task, steps in self._told.items():
+                    has_ended = any(one.at_s < sent_s and one.status.state in OUTCOMES for one in steps)
+                    if task.induct == induct and has_ended and task not in accounted_for:
+                        self._complain(
+                            "skipped", task, f"the stream at {name_of(source)} has caught up without it"
+                        )
+            away_ms = rng.choice(_AWAY_MS) if batch and batch.code is StatusCode.OK else _RECONNECT_MS
+            simulation.timeline.after(away_ms, partial(self._lag, induct, after, accounted_for))
+
+        def request(station: InductNode, now: float, reply: Callable[[OutcomeListing], None]) -> None:
+            station.requests.outcomes(cursor, limit, now, reply, induct)
+
+        ask(simulation, source, request, on_batch)
+
     def _on_list(self, by: NodeId, induct: NodeId, sent_s: float, listing: TaskListing | None) -> None:
         if listing and listing.code is StatusCode.OK:
             owed = [task for task in self._told if task.induct == induct]
             self._shown("list", by, sent_s, listing.tasks, owed)
 
     def _judge(self, verb: str, by: NodeId, task: TaskId, sent_s: float, answer: TaskResponse | None) -> None:
-        if answer is None or not (answer.status or answer.code is StatusCode.NOT_FOUND):
+        if answer is None or not (answer.status or answer.code in (StatusCode.NOT_FOUND, StatusCode.GONE)):
             return
+        if answer.gone and answer.gone.reason == WRITTEN_OFF and self._may_be_written_off:
+            self._counts["answer: written off"] += 1
+            return
+        status = answer.status or outcome_in(answer)
+        self._judge_forgetting(f"a {verb} at {name_of(by)}", task, sent_s, answer)
+        if verb == "repeat" and answer.code is StatusCode.SAVED:
+            self._complain("saved again", task, "a repeat got 201")
+        if answer.gone:
+            self._counts[f"answer: 410 to a {verb}{' at a mirror' * (by != task.induct)}"] += 1
         owed = [task]
-        if verb == "read" and (answer.status or task.attempt == NEWEST):
+        if verb == "read" and (status or task.attempt == NEWEST):
             attempts = (one for one in self._told if (one.barcode, one.induct) == (task.barcode, task.induct))
             owed = [one for one in attempts if task.attempt == NEWEST or one.attempt <= task.attempt]
         self._counts["answer: with earlier attempts"] += bool(answer.earlier)
-        self._shown(verb, by, sent_s, [answer.status, *answer.earlier] if answer.status else [], owed)
+        self._shown(verb, by, sent_s, [status, *answer.earlier] if status else [], owed)
+
+    def _judge_forgetting(self, what: str, asked: TaskId, sent_s: float, answer: TaskResponse) -> None:
+        """The rules that hold however long ago a task has ended."""
+        known = [
+            task.attempt
+            for task, steps in self._told.items()
+            if (task.barcode, task.induct) == (asked.barcode, asked.induct) and steps[0].at_s < sent_s
+        ]
+        pruned, newest = outcome_in(answer), max(known, default=0)
+        status = answer.status or pruned
+        owed = newest if asked.attempt == NEWEST else asked.attempt if asked.attempt in known else 0
+        if (status.task_request.attempt if status else 0) < owed:
+            self._complain("forgotten", asked, f"{what} said {_words(status)}, and not how attempt {owed} is")
+        if pruned and not self._may_be_pruned(_name_in(pruned), self._simulation.timeline.now):
+            self._complain("pruned early", asked, f"{what} got 410 within the retention time")
+        if pruned and answer.gone and (answer.gone.next_attempt or 0) <= newest:
+            self._complain("attempt in use", asked, f"{what} offered attempt {answer.gone.next_attempt}")
+
+    def _may_be_pruned(self, task: TaskId, now: float) -> bool:
+        return now >= self._open_s[task] + self._retained_s
 
     def _shown(
         self,
@@ -153,7 +227,7 @@ class AnswerWitness:
     ) -> None:
         """An answer has these tasks, and should have those that are `owed`."""
         now, answer = self._simulation.timeline.now, f"a {verb} at {name_of(by)}"
-        shown = {TaskId(s.task_request.barcode, s.task_request.attempt, s.induct): s for s in statuses}
+        shown = {_name_in(status): status for status in statuses}
         for task in dict.fromkeys((*shown, *owed)):
             status = shown.get(task)
             self._counts[f"answer: {verb}{' at a mirror' * (by != task.induct)}"] += 1
@@ -173,7 +247,9 @@ class AnswerWitness:
 
     def _goes_back(self, task: TaskId, before: TaskStatus, status: TaskStatus | None) -> bool:
         if status is None:
-            return self._simulation.timeline.now < self._open_s[task] + self._retained_s
+            return not self._may_be_pruned(task, self._simulation.timeline.now)
+        if before.task and status.task and before.task != status.task:
+            return True
         if _stage(before) == _FINAL:
             return _words(status) != _words(before)
         is_rerouted = status.task_request.eject != before.task_request.eject
@@ -184,6 +260,10 @@ class AnswerWitness:
             self.complaints.append(
                 (clause, f"{clause} at {self._simulation.timeline.now:.3f} s: {task.name}: {story}")
             )
+
+
+def _name_in(status: TaskStatus) -> TaskId:
+    return TaskId(status.task_request.barcode, status.task_request.attempt, status.induct)
 
 
 def _stage(status: TaskStatus) -> int:

@@ -4,6 +4,9 @@ from 100,000,000   faults aim at transfers, and the hardware has sensors or not
 from 200,000,000   every answer is cross-examined, and robots are drained through the stations. Some cases
                    aim at transfers, have a client with no stamps or one that only follows the stream,
                    faults that never heal, or a few robots on a large floor
+from 220,000,000   as those, and ledgers prune after seconds, or because they are small
+from 260,000,000   without that, and with one-way aisles
+from 280,000,000   with both
 from 300,000,000   promises 3, 4 and 5 are judged while the site is changed too. Some cases have a crowd,
                    or logical clocks that are far apart
 from 350,000,000   as those, and the operator's plans also change the radio's key
@@ -15,11 +18,13 @@ from random import Random
 
 from msgspec.structs import replace
 
-from skerry_testbed.fuzz.random_scenario import Case, draw_case, draw_floor
+from skerry_testbed.fuzz.one_way_floors import FIRST_ONE_WAY_SEED
+from skerry_testbed.fuzz.random_scenario import SHORT_RETENTION_S, Case, draw_case, draw_floor
 from skerry_testbed.fuzz.transfer_nemesis import FIRST_SEED
 from skerry_testbed.world.scenario import FaultKind, FaultSpec, Target
 
 FIRST_HARSH_SEED = 200_000_000
+FIRST_PRUNING_SEED = 220_000_000
 FIRST_AUCTION_SEED = 300_000_000
 FIRST_NEW_KEY_SEED = 350_000_000
 
@@ -39,8 +44,9 @@ _AGES_S = (0.0, 1e3, 1e6, 1e8)
 
 
 def with_harsh_cases(seeds: Sequence[int]) -> list[int]:
-    """These seeds, and a harsh one for every fourth of those in the first range."""
-    return [*seeds, *(FIRST_HARSH_SEED + seed for seed in seeds if seed % 4 == 2 and 0 <= seed < FIRST_SEED)]
+    """These seeds, and a harsh one for every fourth of those in the first range. Half of those prune."""
+    firsts = {2: FIRST_HARSH_SEED, 6: FIRST_PRUNING_SEED}
+    return [*seeds, *(firsts[seed % 8] + seed for seed in seeds if seed % 4 == 2 and 0 <= seed < FIRST_SEED)]
 
 
 def draw_any_case(seed: int) -> Case:
@@ -48,7 +54,9 @@ def draw_any_case(seed: int) -> Case:
     if seed >= FIRST_AUCTION_SEED:
         return dataclasses.replace(_for_the_auction(case, rng), changes_radio_key=seed >= FIRST_NEW_KEY_SEED)
     if seed >= FIRST_HARSH_SEED:
-        return _for_the_stations(case, rng)
+        case = _for_the_stations(case, rng)
+        prunes = (seed - FIRST_HARSH_SEED) % FIRST_ONE_WAY_SEED >= FIRST_PRUNING_SEED - FIRST_HARSH_SEED
+        return _pruning(case, rng) if prunes else case
     return dataclasses.replace(case, slow_transfers=seed >= FIRST_SEED)
 
 
@@ -60,6 +68,25 @@ def _for_the_stations(case: Case, rng: Random) -> Case:
         if rng.random() < share:
             case = dataclasses.replace(worsen(case, rng), has_deadline=False)
     return case
+
+
+def _pruning(case: Case, rng: Random) -> Case:
+    """The scenario has the retention that the stations are held to. A small ledger keeps an outcome for a
+    minute, but goes by wall clocks for those from before its start, so it is held to none."""
+    scenario, config = case.scenario, case.config
+    retention_s, settings = rng.choice((3.0, 10.0, 20.0)), {}
+    if rng.random() < 0.3:
+        retention_s, settings = 0.001, {"retention_s": 3600.0, "rows_max": rng.choice((4, 10, 30))}
+    stations = replace(scenario.stations, retention_s=retention_s)
+    config = replace(
+        config,
+        induct={**config.induct, **settings},
+        eject={**config.eject, "retention_s": SHORT_RETENTION_S},
+        client=replace(config.client, polls=True),
+    )
+    return dataclasses.replace(
+        case, scenario=replace(scenario, stations=stations), config=config, prunes=True
+    )
 
 
 def _far_apart(case: Case, rng: Random) -> Case:
