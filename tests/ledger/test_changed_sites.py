@@ -320,7 +320,8 @@ class TestRetirement:
         ]
         for station in far:
             answer = retire(site, station, site.inducts[-1])
-            assert is_refused_amid_silence(answer)
+            is_final = answer.code is StatusCode.CONFLICT and "--accept-loss" in answer.detail
+            assert is_final if size == 2 else is_refused_amid_silence(answer)
         site.parted.clear()
         site.run(8)
         assert {site.ask(at, "read", at, "p").code for at in saved} <= {StatusCode.OK}
