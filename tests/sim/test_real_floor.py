@@ -241,3 +241,25 @@ def test_the_auction_keeps_a_busy_fleet_charged_through_several_batteries_full(f
     found = record.figures.batteries
     assert (found.flat_robots, record.figures.flow.refusals) == (0, 0)
     assert found.mean_charge_at_duration > 0.3
+
+
+def test_an_idle_robot_makes_way_for_one_that_comes_back_for_its_loading():
+    """Found by the fuzzer: that one stood in the line for half an hour, and its task ended `unconfirmed`."""
+    toml = "duration_s = 30\nstations.swap_s = 1\nburst = [{at_s = 5, tasks = 1}]"
+    simulation = simulation_of(toml, [(0, 0), (0, 0)], AUCTION)
+    begin_lift, struck = simulation.physics.begin_lift, []
+
+    def crash_the_first(robot, lift, now):
+        if not struck:
+            struck.append(robot)
+            simulation.timeline.after(
+                1, lambda: simulation.inject(FaultSpec(kind="crash", for_s=12), [robot])
+            )
+        if now > 10:
+            begin_lift(robot, lift, now)
+
+    simulation.physics.begin_lift = crash_the_first
+    history, _ = judged(simulation)
+    assert outcomes(history) == {"delivered": 1}
+    [handover] = history.of(events.Handover)
+    assert handover.robot == struck[0] and 17 < handover.t < 40

@@ -49,7 +49,7 @@ class Welcome(_Message, frozen=True, tag=2):
     service_version: int  # of this robot's `ServiceState`; 0 if there is none
     drained: bool
     overrules: int = 0  # a version that the robot has named, and that a quorum of the stations doesn't have
-    make_way: bool = False  # there is nothing to load, and a carrier may be in the line with `AskOutcome`
+    make_way: bool = False  # a robot may be in the line with `AskOutcome`, or for an interrupted loading
 
 
 class Leaving(_Message, frozen=True, tag=3):

@@ -74,6 +74,10 @@ class HandoverControl:
         """Nothing has been loaded for a while, so the robots in its berths may stay there for ever."""
         return not (now < self._berths.all_free_at + _IDLE_S or self.doubts or self._queue.has_offers)
 
+    def needs_a_berth(self, now: float) -> bool:
+        """A vehicle is coming back for its loading, and no other loading is moving the line up."""
+        return now >= self._berths.all_free_at and any(loading.is_put_off for loading in self.doubts.values())
+
     @property
     def unfetched(self) -> int:
         """How many parcels have waited for `give_up_s` while the line did not move."""

@@ -78,6 +78,7 @@ class Loading:
     rank_s: float = inf  # the parcel's, when it was on offer
     waited_s: float = 0.0  # for the vehicle's word
     put_off_s: float = 0.0  # by an emergency stop or the vehicle's other work, which don't count as waiting
+    is_put_off: bool = False  # its vehicle says that it has yet to come back for it
     # These count only while it is `HELD`:
     call_off_at: float = inf
     check_at: float = inf  # from then on, it starts only once a quorum has said that the robot is in service

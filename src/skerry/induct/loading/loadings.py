@@ -94,10 +94,11 @@ class Loadings:
         if loading.waits_for_ledger or not loading.is_in_doubt:
             return
         result = self._ask_belt(loading) if loading.stage is Stage.LIFTING else Transfer.IN_DOUBT
+        loading.is_put_off = result is Transfer.PUT_OFF
         if result is Transfer.MOVED:
             self._on(loading, Event.BELT_HAS_MOVED_IT)
         else:
-            self._count_doubt(loading, gap_s, is_put_off=is_excused or result is Transfer.PUT_OFF)
+            self._count_doubt(loading, gap_s, is_put_off=is_excused or loading.is_put_off)
 
     def _ask_belt(self, loading: Loading) -> Transfer:
         """A drained robot is not fetched back. Unless it has lifted the parcel, the doubt lasts."""
