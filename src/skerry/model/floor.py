@@ -249,6 +249,10 @@ class Floor:
 
         return min(cells, key=drawbacks, default=cell)
 
+    def has_room_beside(self, cell: Cell) -> bool:
+        """Whether a robot can step aside from this cell and come straight back. In a one-way aisle it can't."""
+        return self.bars is None or self.may_move(self.beside(cell), cell)
+
     def off_the_stations(self, origin: Cell) -> Cell:
         """The cell without a station to which the drive is shortest, or this one if there is none."""
         others = (int(one) for one in np.flatnonzero(self.reachable) if one not in self._station_at)

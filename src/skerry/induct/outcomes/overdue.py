@@ -202,7 +202,7 @@ class OverdueTracker:
                 if row.carrier_status.overdue or not row.carrier_status.at_eject:
                     self._write_status(row, overdue=False, at_eject=True)
                 continue
-            if task in report.unseen and timer.unseen_s < self._trips.line_s(timer.stuck_s):
+            if task in report.unseen and timer.unseen_s < self._trips.line_s(row.eject, timer.stuck_s):
                 timer.on_unseen(now, lift_is_late=report.lift_is_late)
                 continue
             if timer.on_absent(incarnation, now):

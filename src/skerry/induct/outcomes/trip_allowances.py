@@ -6,7 +6,7 @@ from skerry.induct.config import InductConfig
 from skerry.induct.outcomes.carrier_timer import ASK_AHEAD_S, CarrierTimer
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import Row
-from skerry.model.node_names import NOBODY
+from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import LIFT_PATIENCE_S, NodeContext
 from skerry.net.dock import UNLOADING_TURN_S
 
@@ -70,12 +70,14 @@ class TripAllowances:
         late_s = max(trip_s + max(config.grace_s, trip_s / 4), overdue_s + ASK_AHEAD_S)
         return CarrierTimer(now + overdue_s, now + late_s, now + config.give_up_s)
 
-    def line_s(self, stuck_s: float) -> float:
+    def line_s(self, eject: NodeId, stuck_s: float) -> float:
         """By then a carrier in the line has had the berth, even behind the whole fleet.
 
         It allows for one stuck lift that goes unheard, and for those that were heard, one to a robot.
         """
-        context = self._context
+        context, floor = self._context, self._context.floor
+        if floor.has(eject) and not floor.has_room_beside(floor.cell_of(eject)):
+            return self._config.standstill_max_s  # in a one-way aisle, carriers don't take turns
         turn_s = UNLOADING_TURN_S + context.handling_s + context.equipment.swap_s
         lifts_s = min(LIFT_PATIENCE_S + stuck_s, len(context.robots) * LIFT_PATIENCE_S)
         return min(lifts_s + len(context.robots) * turn_s, self._config.standstill_max_s)
