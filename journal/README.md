@@ -42,6 +42,11 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [18](18-checking-generations.md) Checking generations: a second model, ordeals, and planted bugs.
 - [19](19-quorums-do-not-shrink.md) Quorums do not shrink: old disks on a changed site, and retirement across a cut.
 
+**The floor**
+- [125](125-a-directed-floor.md) One-way aisles, and distances that name their direction.
+- [126](126-a-local-layout.md) Lanes, bays and blocks from nothing but a cell's surroundings.
+- [127](127-guidance.md) Guidance, which no local rule could replace.
+
 **The test world**
 - [20](20-links.md) Links that any shard can work out for itself.
 - [21](21-physics.md) Physics as a stream of facts.

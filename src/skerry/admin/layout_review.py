@@ -48,7 +48,7 @@ def review(floor: Floor, layout: TrafficLayout, pace: Pace, berths: int, line: i
     yield ""
     yield f"Chargers: {len(layout.chargers):,}. Parking cells: {len(layout.parking):,}."
     yield (
-        f"Under an even load, the stations can load {round(loading, -1):,.0f} parcels an hour and unload "
+        f"Together, the stations can load {round(loading, -1):,.0f} parcels an hour and unload "
         f"{round(unloading, -1):,.0f}."
     )
     necks = [

@@ -250,7 +250,7 @@ class Floor:
         return min(cells, key=drawbacks, default=cell)
 
     def has_room_beside(self, cell: Cell) -> bool:
-        """Whether a robot can step aside from this cell and come straight back. In a one-way aisle it can't."""
+        """Whether a robot can step aside from this cell and come straight back."""
         return self.bars is None or self.may_move(self.beside(cell), cell)
 
     def off_the_stations(self, origin: Cell) -> Cell:

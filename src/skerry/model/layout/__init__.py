@@ -50,7 +50,6 @@ __all__ = [
     "Role",
     "Rule",
     "TrafficLayout",
-    "derive_bays",
     "derive_layout",
 ]
 
@@ -87,10 +86,6 @@ def derive_layout(floor: Floor, berths: int = 1, line: int = 8) -> TrafficLayout
         chargers=floor.chargers,
         parking=road.cells(parking),
     )
-
-
-def derive_bays(floor: Floor, berths: int = 1, line: int = 8) -> dict[NodeId, Bay]:
-    return dict(derive_layout(floor, berths, line).bays)
 
 
 def _bays(road: Road, sidings: dict[Spot, Siding], queues: Queues, induct_line: int) -> dict[NodeId, Bay]:
