@@ -65,6 +65,13 @@ def test_a_drain_excuses_only_a_loading_that_was_interrupted_and_never_made() ->
     assert unloading(*crashed(EJECT, 20.1, 22), drained) == UNCONFIRMED
 
 
+def test_a_loading_need_not_wait_for_a_vehicle_that_was_revoked_before_it_could_tell() -> None:
+    assert loading(Fault(1, "removed", [0], t=21), read_s=38) == set()
+    assert loading(Fault(1, "removed", [0], t=35), read_s=38) == UNCONFIRMED | FETCHABLE
+    assert loading(*crashed(0, 21, 100), read_s=38) == UNCONFIRMED | FETCHABLE
+    assert loading(*crashed(0, 21, 100), Fault(1, "removed", [0], t=39), read_s=38) == UNCONFIRMED | FETCHABLE
+
+
 @pytest.mark.parametrize(("crashed_s", "broken"), [(24, set()), (35, UNCONFIRMED)])
 def test_nor_does_a_record_that_was_lost_after_there_had_been_time_to_tell(
     crashed_s: int, broken: Broken

@@ -174,6 +174,9 @@ class UndeliverableCauses:
 
     def _never_told(self, agreed: Agreed) -> bool:
         loading = agreed.at == self._submit.induct
+        removals = (one.start for one in self._outages.of(agreed.robot) if one.kind == "removed")
+        if loading and min(removals, default=math.inf) <= min(self._by, self._told_by(agreed, agreed.t)):
+            return True  # no station can hear it any more, so none need wait
         stops = (outage.span for outage in self._outages.of(agreed.at) if outage.kind in STOPS)
         asking = gaps(stops)  # a station that is stopped asks nothing
         if covered_s(asking, agreed.t, self._by) < (
