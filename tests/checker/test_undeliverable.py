@@ -337,6 +337,18 @@ class TestCannotSave:
         confirmations = (Note(station, "plan_confirmed", {"version": 1}, t=66) for station in everybody)
         assert emptied(59, everybody, *confirmations) == NEEDLESS
 
+    def test_on_two_hosts_a_new_plan_renews_the_wait_only_of_stations_that_have_yet_to_recover(self) -> None:
+        def new_plan_at(*times_s: float) -> Broken:
+            named = {name_of(INDUCT + number): host for number, host in enumerate("aabb")}
+            events: list[Event] = [Note(INDUCT, "plan_signed", {"hosts": named}, t=0)]
+            for station in (INDUCT, *MIRRORS, STRANGER):
+                events += crashed(station, 60, 61)
+                events += [Note(station, "plan_held", {"ejects": ["eject-0"]}, t=t) for t in (0, *times_s)]
+            return refused(*events, *paused(MIRRORS[0], 61.5, 80), *crashed(EJECT, 70, 71, "empty"))
+
+        assert not new_plan_at(75)
+        assert new_plan_at() == new_plan_at(65) == new_plan_at(90) == NEEDLESS
+
     def test_on_two_hosts_new_eject_disks_excuse_only_a_wait_that_a_station_has_to_make(self) -> None:
         def after_a_power_cut(ejects: int, disks: list[DiskFate], *more: Event) -> Broken:
             named = {name_of(INDUCT + number): host for number, host in enumerate("aabb")}

@@ -65,6 +65,7 @@ class Quorums:
         self._starts_on_new_disks, self._ejects_named = evidence.starts_on_new_disks, evidence.ejects_named
         self._mirrors_of = evidence.planned_mirrors
         self._checking_plan = cache(self._find_plan_checks)
+        self._recoveries = cache(self._find_recoveries)
         self._catching_up = cache(self._find_catching_up)
         groups = [group for _, generation in self._generations for group in generation]
         self.nodes = tuple(dict.fromkeys(node for group in groups for node in group))
@@ -156,8 +157,7 @@ class Quorums:
         stations, or an operator has confirmed that plan. A new plan meanwhile makes it ask again.
         Most of the eject stations of that plan, or of an earlier one, must also have been vouched for."""
         held = self._ejects_in_plan.get(station) or [(0.0, list(self._ejects))]
-        crashes = (outage for outage in self._outages.of(station) if outage.kind == "crash")
-        starts = [held[0][0], *(crash.end for crash in crashes)] if self._signed_plans else []
+        starts = [held[0][0], *self._restarts(station)] if self._signed_plans else []
 
         def asked(t: float) -> list[NodeId]:
             """The eject stations whose word it needs, if it needs any."""
@@ -196,6 +196,20 @@ class Quorums:
                 waits.append((start, end))
         return waits
 
+    def _find_recoveries(self, station: NodeId) -> list[Span]:
+        """From each restart until it could have its ledger back, if it did not wait for any eject station."""
+        outages = self._outages
+        if not (restarts := [outage.end for outage in outages.of(station) if outage.kind == "crash"]):
+            return []
+        no_quorum = self._too_few(TO_RECOVER, lambda node: outages.away(node, [station]))
+        return [(start, _first_gap([*outages.away(station), *no_quorum], start)) for start in restarts]
+
+    def _restarts(self, station: NodeId) -> list[float]:
+        """A new plan counts as one, if it comes before the station has recovered."""
+        spans, plans = self._recoveries(station), self._ejects_in_plan.get(station, [])
+        renewed = {t for t, _ in plans if any(start < t < end + _CATCH_UP_S for start, end in spans)}
+        return sorted(renewed.union(start for start, _ in spans))
+
     def _unconfirmed(self) -> list[Span]:
         """From each start until the station has had the chance to hear enough witnesses of its plan, one
         after the other, or an operator has confirmed that."""
@@ -232,9 +246,10 @@ class Quorums:
         first_s = min((t for one in self._ejects for t in self._new_at(one, stations)), default=math.inf)
 
         def chance(node: NodeId, since: float) -> float:
-            starts = (one.end for one in outages.of(node) if one.kind == "crash" and one.end > first_s)
+            starts = (start for start in self._restarts(node) if start > first_s)
             waits = waiting if node == station else [(start, math.inf) for start in starts]
-            return _first_gap([*outages.away(eject, [node]), *outages.away(node), *waits], since)
+            away = [*outages.away(eject, [node]), *outages.away(node), *self._recoveries(node)]
+            return _first_gap([*away, *waits], since)
 
         return [(t, min(chance(node, t) for node in stations)) for t in self._new_at(eject, [station])]
 
