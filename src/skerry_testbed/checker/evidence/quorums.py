@@ -12,25 +12,29 @@ site's plan has changed, a ledger that has had time to grow to its planned size 
 import math
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from functools import cache, cached_property
+from functools import cache, cached_property, partial
 from itertools import pairwise
 
 from skerry.model.node_names import NodeId, name_of
+from skerry_testbed.checker.evidence.chances import (
+    CATCH_UP_S,
+    HOSTS_KEPT_APART,
+    first_chance,
+    when,
+)
 from skerry_testbed.checker.evidence.indexed_history import Evidence
-from skerry_testbed.checker.evidence.plan_witnesses import are_enough_witnesses
+from skerry_testbed.checker.evidence.plan_witnesses import PlanWaits
 from skerry_testbed.checker.intervals import Span, common, gaps, union
 from skerry_testbed.history import events
 
 Generation = tuple[float, list[tuple[NodeId, ...]]]
 """From when a ledger was on which stations: two groups of them while it moved."""
 
-_CATCH_UP_S = 3.0
 _GROWING_S = 10.0
 _RETIRING_S = 5.0  # from an operator's request until the replicas know of it
 _OLD_DISK_S = 60.0  # no fault puts a disk further back
 _LOSSES_THAT_MAY_STOP_IT = 3
 _ENOUGH_REPLICAS = 5
-_HOSTS_KEPT_APART = 3  # with fewer hosts, replicas share them
 
 # By the number of replicas. These are written down a second time on purpose: the checker trusts no node.
 TO_COMMIT = {1: 1, 2: 2, 3: 3, 4: 3, 5: 4, 6: 4}
@@ -61,21 +65,23 @@ class Quorums:
             self._generations = list(self._grown(self._generations))
         self._granted_s = {event.node: event.t for event in reversed(evidence.history.of(events.Retired))}
         self._signed_plans, self._ejects = evidence.plans, evidence.floor.eject_ids if evidence.floor else ()
-        self._ejects_in_plan, self._confirmations = evidence.ejects_in_plan, evidence.plan_confirmations
-        self._starts_on_new_disks, self._ejects_named = evidence.starts_on_new_disks, evidence.ejects_named
+        self._ejects_in_plan = evidence.ejects_in_plan
+        self._ejects_named = evidence.ejects_named
         self._mirrors_of = evidence.planned_mirrors
-        self._checking_plan = cache(self._find_plan_checks)
-        self._recoveries = cache(self._find_recoveries)
         self._catching_up = cache(self._find_catching_up)
         groups = [group for _, generation in self._generations for group in generation]
         self.nodes = tuple(dict.fromkeys(node for group in groups for node in group))
+        without_quorum = partial(self._too_few, TO_RECOVER)
+        self._plan_waits = PlanWaits(
+            evidence, {*self.nodes, *self._stations}, self._granted_s, without_quorum
+        )
 
     def unable_to_save(self) -> list[Span]:
         """The station takes a task if it is in service itself, and enough of its mirrors are."""
         own = self._own
         drains = [outage.span for outage in self._outages.of(own) if outage.kind == "drain"]
         unable = [*self._out(own, own), *self._unable_to_commit(own), *self._unable_to_grow()]
-        return union([*unable, *drains, *self._damaged(), *self._unconfirmed()])
+        return union([*unable, *drains, *self._damaged(), *self._plan_waits.for_witnesses(own)])
 
     def unable_to_clear(self, eject: NodeId) -> list[Span]:
         """An unloading needs one replica that the eject station can reach, and a quorum that this one can."""
@@ -94,7 +100,7 @@ class Quorums:
             return any(len(set(group) - away) < TO_COMMIT[len(group)] for group in groups)
 
         changes = [*(t for t, _ in self._generations), *self._granted_s.values()]
-        return _when(short, {node: parted(node) for node in self.nodes}, changes)
+        return when(short, {node: parted(node) for node in self.nodes}, changes)
 
     def was_sealed(self, since: float, until: float) -> bool:
         """A write-off in that time left neither a majority of its replicas, nor one of two."""
@@ -125,7 +131,7 @@ class Quorums:
             had_then = next((hosts for since, hosts in reversed(self._plans) if since <= formed_s), {})
             if not (_falls_short(replicas, hosts) and _falls_short(replicas, had_then)):
                 return False
-            if min(_size(hosts, present), _HOSTS_KEPT_APART) < min(_size(hosts, hosts), _HOSTS_KEPT_APART):
+            if min(_size(hosts, present), HOSTS_KEPT_APART) < min(_size(hosts, hosts), HOSTS_KEPT_APART):
                 return True
             held = [plan for since, plan in self._ejects_in_plan.get(own, []) if since <= t]
             earlier = [named for since, named in self._ejects_named if since <= t][:-1]
@@ -136,8 +142,8 @@ class Quorums:
         nodes = {*self._ejects, *(node for _, hosts in self._plans for node in hosts)}
         changes = [t for t, _ in (*self._plans, *self._generations, *self._ejects_in_plan.get(own, []))]
         changes += self._granted_s.values()
-        stuck = _when(is_stuck, {node: self._outages.away(node, [own]) for node in nodes}, changes)
-        return [(start, end + _CATCH_UP_S) for start, end in stuck]
+        stuck = when(is_stuck, {node: self._outages.away(node, [own]) for node in nodes}, changes)
+        return [(start, end + CATCH_UP_S) for start, end in stuck]
 
     def _out(self, replica: NodeId, viewer: NodeId) -> list[Span]:
         retired = self._retired_s.get(replica, math.inf) - _RETIRING_S, math.inf
@@ -145,127 +151,12 @@ class Quorums:
 
     def _find_catching_up(self, replica: NodeId) -> list[Span]:
         def away(node: NodeId) -> list[Span]:
-            return [*self._outages.away(node, [replica]), *self._checking_plan(node)]
+            return [*self._outages.away(node, [replica]), *self._plan_waits.for_ejects(node)]
 
         no_quorum = self._too_few(TO_RECOVER, away)
-        hindered = [*self._outages.away(replica), *self._checking_plan(replica), *no_quorum]
+        hindered = [*self._outages.away(replica), *self._plan_waits.for_ejects(replica), *no_quorum]
         restarts = [outage.end for outage in self._outages.of(replica) if outage.kind == "crash"]
-        return [self._founding, *((start, _first_chance(hindered, start)) for start in restarts)]
-
-    def _find_plan_checks(self, station: NodeId) -> list[Span]:
-        """On one or two hosts, a station that starts waits until it has reached most of its plan's eject
-        stations, or an operator has confirmed that plan. A new plan meanwhile makes it ask again.
-        Most of the eject stations of that plan, or of an earlier one, must also have been vouched for."""
-        held = self._ejects_in_plan.get(station) or [(0.0, list(self._ejects))]
-        starts = [held[0][0], *self._restarts(station)] if self._signed_plans else []
-
-        def asked(t: float) -> list[NodeId]:
-            """The eject stations whose word it needs, if it needs any."""
-            hosts = next((hosts for since, hosts in reversed(self._signed_plans) if since <= t), {})
-            since, ejects = next((plan for plan in reversed(held) if plan[0] <= t), held[0])
-            few_hosts = len({hosts[node] for node in hosts.keys() - self._granted(t)}) < _HOSTS_KEPT_APART
-            return ejects if few_hosts and not any(since <= at <= t for at in confirmations) else []
-
-        def too_few_answer(t: float, silent: set[NodeId]) -> bool:
-            return bool(ejects := asked(t)) and 2 * len(silent.intersection(ejects)) >= len(ejects)
-
-        def too_few_know(t: float, useless: set[NodeId]) -> bool:
-            plans = (plan for its in self._ejects_in_plan.values() for plan in its)
-            ejects, lasts = asked(t), {max(earlier) for since, earlier in plans if since <= t}
-            groups = [set(ejects), *({eject for eject in ejects if eject <= last} for last in lasts)]
-            return bool(ejects) and all(2 * len(group & useless) >= len(group) for group in groups if group)
-
-        confirmations = self._confirmations.get(station, [])
-        absences = {eject: self._outages.away(eject, [station]) for eject in self._ejects if starts}
-        changes = [*(t for t, _ in (*held, *self._signed_plans)), *confirmations, *self._granted_s.values()]
-
-        def end_of_wait(start: float) -> float:
-            """The eject stations need not be there at the same time."""
-            asks = [start, *(since for since, _ in held if since > start)]
-            waiting = [*waits, (start, math.inf)]
-            useless = {e: [*away, *self._unvouched(e, station, waiting)] for e, away in absences.items()}
-            hindered: list[Span] = []
-            for too_few, spans in ((too_few_answer, absences), (too_few_know, useless)):
-                unheard = {eject: [(t, _first_gap(away, t)) for t in asks] for eject, away in spans.items()}
-                hindered += _when(too_few, unheard, changes)
-            return _first_gap(hindered, start)
-
-        waits: list[Span] = []
-        for start in starts:
-            if (end := end_of_wait(start)) > start:
-                waits.append((start, end))
-        return waits
-
-    def _find_recoveries(self, station: NodeId) -> list[Span]:
-        """From each restart until it could have its ledger back, if it did not wait for any eject station."""
-        outages = self._outages
-        if not (restarts := [outage.end for outage in outages.of(station) if outage.kind == "crash"]):
-            return []
-        no_quorum = self._too_few(TO_RECOVER, lambda node: outages.away(node, [station]))
-        return [(start, _first_gap([*outages.away(station), *no_quorum], start)) for start in restarts]
-
-    def _restarts(self, station: NodeId) -> list[float]:
-        """A new plan counts as one, if it comes before the station has recovered."""
-        spans, plans = self._recoveries(station), self._ejects_in_plan.get(station, [])
-        renewed = {t for t, _ in plans if any(start < t < end + _CATCH_UP_S for start, end in spans)}
-        return sorted(renewed.union(start for start, _ in spans))
-
-    def _unconfirmed(self) -> list[Span]:
-        """From each start until the station has had the chance to hear enough witnesses of its plan, one
-        after the other, or an operator has confirmed that."""
-        own, outages = self._own, self._outages
-        held = self._ejects_in_plan.get(own) or [(0.0, list(self._ejects))]
-        waits = self._checking_plan(own)
-        stations = {node for _, hosts in self._signed_plans for node in hosts}
-        useless = {node: outages.away(node, [own]) for node in (*stations, *self._ejects)}
-        for eject in self._ejects:
-            useless[eject] += self._unvouched(eject, own, waits)
-        changes = [*(t for t, _ in (*held, *self._signed_plans)), *self._granted_s.values()]
-
-        def end_of_wait(start: float) -> float:
-            heard_s = {n: _first_chance([*its, *outages.away(own)], start) for n, its in useless.items()}
-            confirmed_s = min((t for t in self._confirmations.get(own, []) if t >= start), default=math.inf)
-            for t in sorted(t for t in {*heard_s.values(), *changes} if start <= t < confirmed_s):
-                hosts = next(hosts for since, hosts in reversed(self._signed_plans) if since <= t)
-                ejects = next((plan for plan in reversed(held) if plan[0] <= t), held[0])[1]
-                heard = {node for node, since in heard_s.items() if since <= t}
-                if are_enough_witnesses(hosts.keys() - self._granted(t) - {own}, ejects, heard):
-                    return t
-            return confirmed_s
-
-        crashes = (outage for outage in outages.of(own) if outage.kind == "crash")
-        starts = [held[0][0], *(crash.end for crash in crashes)] if self._signed_plans else []
-        return [(start, end_of_wait(start)) for start in starts]
-
-    def _unvouched(self, eject: NodeId, station: NodeId, waiting: list[Span]) -> list[Span]:
-        """From when an eject station was new, until it has had a moment with a station that serves.
-
-        That is this one unless it is `waiting`, or another that has not started since any was new.
-        """
-        outages, stations = self._outages, {*self.nodes, *self._stations, station}
-        first_s = min((t for one in self._ejects for t in self._new_at(one, stations)), default=math.inf)
-
-        def chance(node: NodeId, since: float) -> float:
-            starts = (start for start in self._restarts(node) if start > first_s)
-            waits = waiting if node == station else [(start, math.inf) for start in starts]
-            away = [*outages.away(eject, [node]), *outages.away(node), *self._recoveries(node)]
-            return _first_gap([*away, *waits], since)
-
-        return [(t, min(chance(node, t) for node in stations)) for t in self._new_at(eject, [station])]
-
-    def _new_at(self, eject: NodeId, stations: Iterable[NodeId]) -> Iterator[float]:
-        """When it came into their plans, or lost its disk. An old disk counts only if the station says that
-        it is from when it was new."""
-        for station in stations:
-            for (_, before), (t, after) in pairwise(self._ejects_in_plan.get(station, [])):
-                if eject in after and eject not in before:
-                    yield t
-        outages = self._outages.of(eject)
-        yield from (outage.start for outage in outages if outage.disk == "empty")
-        for t in self._starts_on_new_disks.get(eject, []):
-            crashes = [outage for outage in outages if outage.kind == "crash" and outage.start <= t]
-            if crashes and max(crashes, key=lambda outage: outage.start).disk == "old":
-                yield t
+        return [self._founding, *((start, first_chance(hindered, start)) for start in restarts)]
 
     @cached_property
     def _founding(self) -> Span:
@@ -296,7 +187,7 @@ class Quorums:
 
         changes = [*(since for since, _ in self._plans), *(t + _RETIRING_S for t in self._granted_s.values())]
         changes += [*self._granted_s.values(), *(moves[0][0] for moves in self._all_moves if moves)]
-        return 0.0, _first_chance([*_when(hindered, absences, changes), *self._checking_plan(own)], 0.0)
+        return 0.0, first_chance([*when(hindered, absences, changes), *self._plan_waits.for_ejects(own)], 0.0)
 
     def _may_alone_know(self, silent: NodeId, t: float) -> bool:
         """Of this ledger, if its owner was in an earlier plan with three or more shared hosts, unless
@@ -304,7 +195,7 @@ class Quorums:
         were in the silent station's first plan or have founded their ledgers."""
         plans = [hosts for since, hosts in self._plans if since <= t]
         for old, new in pairwise(plans):
-            were_shared = _HOSTS_KEPT_APART <= len(set(old.values())) < len(old)
+            were_shared = HOSTS_KEPT_APART <= len(set(old.values())) < len(old)
             left = {host for station, host in old.items() if station not in self._granted(t)}
             stays_large = len(left) >= _ENOUGH_REPLICAS and old.items() <= new.items()
             if self._own in old and were_shared and old != new and not stays_large:
@@ -329,7 +220,7 @@ class Quorums:
         changes = [t for moves in (self._generations, *self._all_moves) for t, _ in moves]
         changes += [*self._retired_s.values(), *self._written_off_s.values(), *self._granted_s.values()]
         changes += [t for t, _ in self._signed_plans]
-        return _when(short, {node: out(node) for node in {*self.nodes, *self._stations}}, changes)
+        return when(short, {node: out(node) for node in {*self.nodes, *self._stations}}, changes)
 
     def _indispensable(self, t: float) -> set[NodeId]:
         """Some ledger can't commit without them, so their retirement is refused unless a loss is accepted."""
@@ -385,7 +276,7 @@ class Quorums:
 
         losses = {node: self._disk_lost(node) for node in self.nodes}
         changes = (t for t, _ in (*self._generations, *self._plans))
-        return [(start, math.inf) for start, _ in _when(too_many, losses, changes)]
+        return [(start, math.inf) for start, _ in when(too_many, losses, changes)]
 
     def _has_latest_generation(self, t: float) -> bool:
         """Whether the owner's last lost disk came back with a generation from after the growth, and with the
@@ -412,38 +303,18 @@ class Quorums:
 
 def _are_enough(hosts: list[str]) -> bool:
     """Whether stations on these hosts give a ledger five replicas."""
-    return (len(hosts) if len(set(hosts)) < _HOSTS_KEPT_APART else len(set(hosts))) >= _ENOUGH_REPLICAS
+    return (len(hosts) if len(set(hosts)) < HOSTS_KEPT_APART else len(set(hosts))) >= _ENOUGH_REPLICAS
 
 
 def _size(hosts: Mapping[NodeId, str], stations: Iterable[NodeId]) -> int:
     """How many replicas a ledger can have on these stations of a site."""
     theirs = [hosts[station] for station in stations if station in hosts]
-    return len(theirs if len(set(hosts.values())) < _HOSTS_KEPT_APART else set(theirs))
+    return len(theirs if len(set(hosts.values())) < HOSTS_KEPT_APART else set(theirs))
 
 
 def _falls_short(replicas: tuple[NodeId, ...], hosts: Mapping[NodeId, str]) -> bool:
     """Two disks or two hosts are enough for it to commit, on a site that can do better."""
-    if len(replicas) < _HOSTS_KEPT_APART:
+    if len(replicas) < HOSTS_KEPT_APART:
         return len(replicas) < _size(hosts, hosts)
     on_two_hosts = sum(count for _, count in Counter(map(hosts.get, replicas)).most_common(2))
-    return on_two_hosts >= TO_COMMIT[len(replicas)] and len(set(hosts.values())) >= _HOSTS_KEPT_APART
-
-
-def _first_chance(hindered: list[Span], start: float) -> float:
-    return _first_gap(hindered, start) + _CATCH_UP_S
-
-
-def _first_gap(hindered: list[Span], start: float) -> float:
-    return next((a for a, b in gaps(hindered, start) if b - a >= _CATCH_UP_S), math.inf)
-
-
-def _when(
-    holds: Callable[[float, set[NodeId]], bool], spans: Mapping[NodeId, list[Span]], changes: Iterable[float]
-) -> list[Span]:
-    """The times at which something holds of the set of nodes that are then within one of their spans."""
-    edges = {-math.inf, math.inf, *changes, *(t for its in spans.values() for span in its for t in span)}
-    return union(
-        (start, end)
-        for start, end in pairwise(sorted(edges))
-        if holds(start, {node for node, its in spans.items() if any(a <= start < b for a, b in its)})
-    )
+    return on_two_hosts >= TO_COMMIT[len(replicas)] and len(set(hosts.values())) >= HOSTS_KEPT_APART
