@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from skerry.induct.roles.gone_tasks import CLOCKS_DIFFER_S
 from skerry.ledger.tombstones import PAGE_PREFIX, PER_PAGE, Tombstone
-from skerry.model.ledger_rows import OutcomeKind
+from skerry.model.ledger_rows import OutcomeKind, RowOutcome
 from skerry.model.tasks import BARE, GoneTask, State, StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, SECOND, UNIX_S, FakeSite, on_time
 from tests.induct.fakes import PowerCut
@@ -240,3 +240,27 @@ class TestTheStream:
         cursor = site.get(HOME, "outcomes", 0, 50).outcomes[-1].cursor
         await_pruning(site)
         assert self.outcomes(site, cursor) == (StatusCode.OK, [])
+
+
+@pytest.mark.parametrize("moment", ["long before", "as it expires", "once it has a tombstone"])
+def test_no_tombstone_lacks_a_late_receipt_of_which_a_mirror_has_told(moment):
+    site = FakeSite(6, robots=0, retention_s=30.0, replace_after_s=1000.0)
+    site.submit("p")
+    task, own = site.status("p").task, site.nodes[HOME]._own
+    site.call(HOME, lambda *_: own.role.sequencer.end(task, OutcomeKind.UNCONFIRMED))
+    site.run(3)
+    if moment != "long before":
+        has_come = (
+            own.ledger.index.tombstones.__len__
+            if "tombstone" in moment
+            else lambda: own.ledger.rows[task].expiring
+        )
+        site.run(60, until=has_come)
+    site.parted.add(frozenset((HOME, FIRST)))
+    mirror = site.nodes[FIRST]._held[HOME].ledger
+    receipt = replace(mirror.rows[task], end=RowOutcome(OutcomeKind.DELIVERED, at=UNIX_S))
+    site.call(FIRST, lambda *_: mirror.write(receipt))
+    told = site.ask(FIRST, "read", HOME, "p").status
+    assert told or moment != "long before"
+    await_pruning(site)
+    assert told is None or site.ask(HOME, "read", HOME, "p").gone.state is told.state is State.DELIVERED

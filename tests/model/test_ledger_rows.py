@@ -52,6 +52,7 @@ rows = st.builds(
     st.lists(st.builds(Vote, st.integers(0, 3), st.builds(Times, times, times))).map(
         lambda votes: join_votes((), tuple(votes))
     ),
+    expiring=st.booleans(),
 )
 headers = st.builds(LedgerHeader, small, small, small, small, small, small)
 service_states = st.builds(ServiceState, st.just(1), small, st.sampled_from(ServiceMode))

@@ -71,7 +71,7 @@ class Evidence:
         """Whether the answer may be given now. If not, it asks for what is lacking."""
         tasks = [status.task for status in _statuses_in(answer)]
         self.is_out_of_date = any(map(self.held.is_out_of_date, tasks))
-        if self.is_out_of_date or any(self._ledger.committed[task].needs_vote for task in tasks):
+        if self.is_out_of_date or any(self._ledger.committed[task].is_withheld for task in tasks):
             return False
         if answer.code in _PROMISE_NOTHING or (self.saved and answer.code is StatusCode.SAVED):
             return True
