@@ -4,7 +4,19 @@ import pytest
 from msgspec.structs import replace
 
 from skerry.model.node_names import NOBODY
-from skerry_testbed.history.events import Agreed, Drain, Drop, Event, Fault, FaultEnd, Flat, Handover, Settled
+from skerry_testbed.history.events import (
+    Agreed,
+    Drain,
+    Drop,
+    Event,
+    Fault,
+    FaultEnd,
+    Flat,
+    Handover,
+    Refuse,
+    Settled,
+    Submit,
+)
 from tests.checker.story import EJECT, INDUCT, RADIOS, Story
 from tests.checker.test_undeliverable import FETCHABLE, HASTY, UNCONFIRMED, Broken, crashed, given_up, paused
 
@@ -138,6 +150,18 @@ def test_it_excuses_no_other_reason_and_no_haste_and_no_doubt_that_has_ended() -
     assert loading(*down, reason="carrier_lost") == FETCHABLE
     assert loading(*down, read_s=35) == UNCONFIRMED | FETCHABLE
     assert loading(*down, Settled("a", t=20.5)) == UNCONFIRMED | FETCHABLE
+
+
+@pytest.mark.parametrize(
+    ("crashed_s", "refused_s", "is_full"), [(23, 28, True), (23, 31, False), (24, 28, False)]
+)
+def test_a_station_that_crashes_as_a_loading_is_settled_keeps_its_place_until_it_has_asked_again(
+    crashed_s: float, refused_s: float, is_full: bool
+) -> None:
+    story = Story(queue=1).saved().add(Agreed("a", 0, INDUCT, t=20), Handover("a", 0, "token", t=23))
+    story.add(Settled("a", t=23), *crashed(INDUCT, crashed_s, 27))
+    story.add(Submit("c", INDUCT, EJECT, t=refused_s), Refuse("c", 429, True, t=refused_s + 0.01))
+    assert ((6, "not full") not in story.broken()) == is_full
 
 
 def test_a_carrier_that_has_lost_its_decks_file_is_held_up_for_good() -> None:

@@ -25,6 +25,7 @@ PATIENCE_S = 30.0
 
 _LAST_TRY_S = 10.0  # in this long a client has asked again, and been answered
 _BOOKING_S = 0.25  # between a parcel's leaving the belt and the ledger's saying so, in either order
+_ASKING_S = 3.0  # for a station that has started to hear again from the vehicle of a loading
 
 
 def check(evidence: Evidence) -> Finding:
@@ -110,7 +111,7 @@ def _may_hold(evidence: Evidence, parcel: Parcel) -> Span:
     if parcel.handover and not parcel.agreed:
         ends.append(parcel.handover.t)
     elif parcel.handover and parcel.settled and parcel.settled.t >= parcel.handover.t:
-        ends.append(parcel.settled.t)  # until then its station had to keep its place
+        ends.append(_known_to_have_left(evidence, parcel, parcel.settled.t))
     if parcel.refuse and parcel.induct is not None and not (parcel.ack or parcel.admit):
         troubled = evidence.outages.during(parcel.induct, came, parcel.refuse.t)
         if parcel.turned_away:
@@ -118,6 +119,18 @@ def _may_hold(evidence: Evidence, parcel: Parcel) -> Span:
             return came, parcel.refuse.t if troubled else came
         ends.append(parcel.refuse.t + PATIENCE_S)
     return came - evidence.clock_error_s, min(ends, default=math.inf) + _BOOKING_S + evidence.clock_error_s
+
+
+def _known_to_have_left(evidence: Evidence, parcel: Parcel, settled: float) -> float:
+    """A station keeps a place until its loading is settled. One that crashes just then has to ask again."""
+    if parcel.induct is None or parcel.handover is None:
+        return settled
+    stops = evidence.outages.during(parcel.induct, settled, settled + _BOOKING_S)
+    if not any(outage.kind == "crash" for outage in stops):
+        return settled
+    outages = (*evidence.outages.of(parcel.induct), *evidence.outages.of(parcel.handover.robot))
+    quiet = gaps((outage.span for outage in outages if outage.kind != "drain"), settled, math.inf)
+    return next((since + _ASKING_S for since, until in quiet if until - since >= _ASKING_S), math.inf)
 
 
 def _must_hold(evidence: Evidence, parcel: Parcel) -> Span:
