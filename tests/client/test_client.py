@@ -107,7 +107,9 @@ def test_refusals_and_bad_input(tmp_path):
         hub.drain("robot-0")
         status = hub.status()
         assert status.robots[0].drained
-        assert [(one.kind, one.node) for one in status.problems] == [("station_full", "induct-0")]
+        problems = [(one.kind, one.node) for one in status.problems]
+        yet_to_report = [("not_heard_yet", eject.name) for eject in status.ejects if eject.age_s is None]
+        assert problems == [("station_full", "induct-0"), *yet_to_report]
         assert list(hub.floor().ejects) == ["eject-0", "eject-1"]
 
         stranger = Client(site.folder, token="wrong-wrong-wrong")

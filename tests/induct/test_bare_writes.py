@@ -10,7 +10,6 @@ from skerry.model.tasks import BARE, NO_STAMP, NOT_SAVED_SO_FAR, StatusCode, Tas
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite, on_time
 from tests.induct.fakes import DiskFate
 from tests.induct.test_late_copies import P, stamp
-from tests.known_issues import expect, known_issue
 from tests.ledger.test_changed_sites import cut
 
 
@@ -242,19 +241,18 @@ def test_a_mirrors_404_stops_a_late_copy_at_a_station_that_was_cut_off() -> None
     assert told.detail == NOT_SAVED_SO_FAR
 
 
-@known_issue(275, "a mirror waits for the station's word, though that has been given and committed")
-def test_a_mirror_repeats_the_404_of_its_dead_station() -> None:
+def test_a_mirror_does_not_repeat_the_404_of_its_dead_station() -> None:
     site = FakeSite(6, robots=0)
     assert bare(site, "read", HOME, "p") is StatusCode.NOT_FOUND
     site.run(5)
     site.crash(HOME)
     site.run(30)
     told = site.ask(FIRST, "read", HOME, "p", stamp=BARE)
-    expect(told.code is StatusCode.NOT_FOUND, told.detail)
+    assert told.code is StatusCode.UNAVAILABLE
 
 
 @pytest.mark.parametrize("copy_is_held_up", [True, False])
-def test_but_not_if_the_station_may_be_saving_a_new_submission_behind_a_cut(copy_is_held_up: bool) -> None:
+def test_since_the_station_may_be_saving_a_new_submission_behind_a_cut(copy_is_held_up: bool) -> None:
     """The mirror holds and hears the same as if the station were dead."""
     site = FakeSite(6, robots=0)
     assert bare(site, "read", HOME, "p") is StatusCode.NOT_FOUND

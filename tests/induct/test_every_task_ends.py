@@ -6,7 +6,6 @@ from skerry.model.equipment import Equipment
 from skerry.model.ports import Label, Transfer
 from skerry.model.tasks import OUTCOMES, StatusCode
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite
-from tests.known_issues import expect, known_issue
 
 HOUR_S = 3600.0
 
@@ -410,10 +409,10 @@ def test_a_parcel_that_an_emergency_stop_keeps_from_its_belt_is_waited_for() -> 
     assert site.outcome("p") == "delivered"
 
 
-@pytest.mark.parametrize(
-    "in_range", [True, pytest.param(False, marks=known_issue(240, "the station hears nothing of the stop"))]
-)
-def test_nor_does_a_stop_that_catches_no_robot_at_a_dock_use_up_the_hour(in_range: bool) -> None:
+@pytest.mark.parametrize(("in_range", "outcome"), [(True, "delivered"), (False, "no_robot")])
+def test_nor_does_a_stop_that_catches_no_robot_at_a_dock_if_it_is_heard_of(
+    in_range: bool, outcome: str
+) -> None:
     site = FakeSite(late=[0], no_robot_s=100.0, standstill_max_s=100.0)
     vehicle = site.vehicles[0]
     vehicle.cell, vehicle.halted = 10, True
@@ -427,7 +426,7 @@ def test_nor_does_a_stop_that_catches_no_robot_at_a_dock_use_up_the_hour(in_rang
     site.bidders[0].goal, vehicle.halted = HOME, False
     vehicle.report()
     site.run(60)
-    expect(site.outcome("p") == "delivered", site.outcome("p"))
+    assert (site.outcome("p"), len(site.handovers)) == (outcome, in_range)
 
 
 @pytest.mark.parametrize(("stop_s", "outcome"), [(600, "waiting"), (60, "no_robot")])

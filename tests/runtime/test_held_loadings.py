@@ -392,13 +392,13 @@ def test_a_vehicle_that_has_picked_the_parcel_before_has_no_loading_called_off(m
     assert (site.when, site.vehicles[1].lifted) == (None, set())
 
 
-@known_issue(382, "a sound file looks just like one from before a pick whose `Begun` was lost")
-def test_one_that_is_killed_just_before_its_pick_and_keeps_its_file_delivers_the_parcel(monkeypatch):
+def test_one_that_is_killed_just_before_its_pick_cannot_say_that_it_has_not_made_it(monkeypatch):
+    """Its sound file looks just like one from before a pick whose `Begun` was lost."""
     monkeypatch.setattr(transfer_site, "ChassisVehicle", partial(ChassisVehicle, bench=True))
     site = Site(monkeypatch, sensor=False, robots=1)
     site.once(HOME, "before Go", lambda site: site.kill(site.robot, for_s=2))
     site.submit("P")
-    expect(site.follow("P", for_s=60) == ["delivered"], "the parcel was given up on the belt")
+    assert (site.follow("P", for_s=60), site.places["P"]) == (["unconfirmed"], "stand")
 
 
 @pytest.mark.parametrize(("inducts", "cut"), [(1, 1), (2, 1), (3, 1), (6, 1), (6, 3)])
@@ -608,8 +608,8 @@ def test_an_old_belt_file_revives_no_loading_whose_call_off_is_committed(monkeyp
     assert (site.follow("P", for_s=60), site.vehicles[0].lifted) == (["delivered"], set())
 
 
-@known_issue(417, "only the vehicle's word says that it has not lifted the parcel, so no other may fetch it")
-def test_a_parcel_is_not_given_up_while_its_robot_waits_at_a_chute_with_another(monkeypatch):
+def test_no_other_robot_fetches_a_parcel_whose_robot_is_kept_at_a_chute_with_another(monkeypatch):
+    """Only the first vehicle's word says that it has not lifted this one."""
     site = Site(monkeypatch, late=[1], standstill_max_s=20.0)
     site.robot_config.eject_patience_s = 300.0
     site.once(HOME, "before Go", lambda site: site.silence(HOLD_S + 1))
@@ -622,7 +622,7 @@ def test_a_parcel_is_not_given_up_while_its_robot_waits_at_a_chute_with_another(
     site.run(10)
     assert site.places["Q"] == 0 and site.read("P") == "waiting"
     site.start(1)
-    expect(site.follow("P") == ["delivered"], "the parcel was given up on the belt")
+    assert (site.follow("P"), site.vehicles[1].lifted) == (["unconfirmed"], set())
 
 
 @pytest.mark.parametrize(

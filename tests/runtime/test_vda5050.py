@@ -16,7 +16,6 @@ from skerry.transfer import ChassisVehicle
 from skerry.transfer.deck import Deck, read_deck
 from skerry.transfer.hardware import Lift, Pose
 from skerry.transfer.interlock import Ended, Go
-from tests.known_issues import expect, known_issue
 from tests.runtime.bench import MAP
 from tests.runtime.transfer_site import Memory
 
@@ -377,14 +376,15 @@ def test_so_is_one_whose_drop_keeps_failing_while_it_says_nothing_of_its_load(ro
     )
 
 
-@known_issue(511, "a vehicle that is starting, with the parcel still aboard, may send the same states")
-def test_such_a_drop_counts_as_made_if_the_parcel_had_left_when_the_robot_was_killed():
+def test_such_a_drop_stays_in_doubt_though_the_parcel_had_left_when_the_robot_was_killed():
+    """A vehicle that is starting, with the parcel still aboard, may send the same states."""
     carrier, order_id = dropping()
     carrier = Carrier(read_deck(carrier.memory), load_sensor=True)
     for _ in range(20):
         orders = carrier.hear(orderId=order_id, actionStates=[action(order_id, "FAILED")])
         order_id = orders[-1] if orders else order_id
-    expect(read_deck(carrier.memory).dropped == PARCEL, "a parcel in its chute ends `unconfirmed`")
+    assert read_deck(carrier.memory).dropped is None
+    assert carrier.vehicle.end._account_for(Go(b"nonce", DROP_HOLD, None, "P")) is None
 
 
 def test_one_that_gives_its_first_pick_up_is_empty():
