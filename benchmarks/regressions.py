@@ -1,8 +1,8 @@
-"""The main scenarios on virtual time, here and at an earlier commit: `python benchmarks/regressions.py COMMIT`.
+"""The main scenarios on virtual time, against an earlier commit: `python benchmarks/regressions.py COMMIT`.
 
 It builds that commit in a temporary folder, and runs both on today's scenarios and the same seeds. A cell is
-the mean of the seeds, "earlier > now". On 32 cores it takes about ten minutes. It exits with 1 if a promise is
-broken now, or if a figure has become worse by more than both a quarter and the range of the earlier seeds.
+the mean of the seeds, "earlier > now". It exits with 1 if a promise is broken now, or if a figure has become
+worse by more than both a quarter and the range of the earlier seeds.
 """
 
 import json
@@ -88,9 +88,8 @@ def main(earlier: str, scenarios: str, first_seed: int, seeds: int) -> None:
             ]
             for name in scenarios.split(",")
         }
-        click.echo(
-            f"| scenario | {' | '.join(FIGURES)} | promises broken |\n{'| --- ' * (len(FIGURES) + 2)}|"
-        )
+        click.echo(f"| scenario | {' | '.join(FIGURES)} | promises broken |")
+        click.echo("| --- " * (len(FIGURES) + 2) + "|")
         verdicts = []
         for name, sides in runs.items():
             cells, is_well = row(*([run.result() for run in side] for side in sides))
