@@ -410,9 +410,7 @@ def test_a_parcel_that_an_emergency_stop_keeps_from_its_belt_is_waited_for() -> 
 
 
 @pytest.mark.parametrize(("in_range", "outcome"), [(True, "delivered"), (False, "no_robot")])
-def test_nor_does_a_stop_away_from_the_docks_if_it_is_heard_of(
-    in_range: bool, outcome: str
-) -> None:
+def test_nor_does_a_stop_away_from_the_docks_if_it_is_heard_of(in_range: bool, outcome: str) -> None:
     site = FakeSite(late=[0], no_robot_s=100.0, standstill_max_s=100.0)
     vehicle = site.vehicles[0]
     vehicle.cell, vehicle.halted = 10, True
