@@ -7,7 +7,7 @@ import pytest
 
 from skerry.model.node_names import NOBODY, NodeId
 from skerry_testbed.checker.metrics.who_chose import Chooser
-from skerry_testbed.history.events import Handover
+from skerry_testbed.history.events import Agreed, Handover
 from skerry_testbed.report import conclude, record_of
 from tests.checker.story import INDUCT, RADIOS, Story
 
@@ -35,6 +35,17 @@ def tell(story: Story, task: str, changes: list[Change]) -> Story:
 @pytest.mark.parametrize(("chooser", "changes"), STORIES)
 def test_the_views_of_station_and_carrier_tell_who_chose(chooser: Chooser, changes: list[Change]) -> None:
     assert record_of(tell(Story(), "a", changes).history()).parcel_metrics[0].chosen_by is chooser
+
+
+@pytest.mark.parametrize(("chooser", "changes"), STORIES)
+def test_nor_does_it_matter_how_long_the_carriers_commit_and_the_lift_take(chooser, changes) -> None:
+    story = Story()
+    for t, node, claimant in changes:
+        story.view(t, [node], claimant, "a")
+    story.saved("a").add(Agreed("a", 0, INDUCT, t=5.01)).view(5.2, RADIOS, NOBODY, "a")
+    story.add(Handover("a", 0, "token", lift_s=3, t=8.5))
+    metrics = record_of(story.history()).parcel_metrics[0]
+    assert (metrics.chosen_by, metrics.t + metrics.belt_wait_s) == (chooser, pytest.approx(5.5))
 
 
 def test_every_report_gives_the_shares_of_the_parcels_that_were_picked_up(

@@ -34,5 +34,5 @@ def test_a_parcel_moves_a_whole_lift_after_its_vehicle_agreed_and_a_seed_repeats
 
 @pytest.mark.full
 def test_a_fixed_sample_passes_and_reaches_the_rare_paths():
-    tally = tally_of([FIRST_SEED + number for number in (*range(40), 56, 57)], jobs=4)
+    tally = tally_of([FIRST_SEED + number for number in (*range(41), 56, 57)], jobs=4)
     assert not [path for path in RARE_PATHS if not tally.reached[path]]

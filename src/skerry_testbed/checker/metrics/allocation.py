@@ -88,7 +88,7 @@ def _metrics(evidence: Evidence, parcel: Parcel, submit: Submit, dock_bound_s: f
     metrics.unheard = bool(handover) and not heard
     if handover and track:
         carrier = track.of_node_index(int(evidence.node_indices.node_index[handover.robot]))
-        metrics.chosen_by = chooser(views, carrier, handover)
+        metrics.chosen_by = chooser(views, carrier, handover, parcel.agreed)
     at = allocated(evidence, parcel, submit, ack)
     # A task that was cancelled before it had a robot never needed one.
     if math.isfinite(at) or not parcel.cancel:
