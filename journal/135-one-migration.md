@@ -20,7 +20,7 @@ Old data was met by special cases in the handover, the delivery, the rows, the q
 | Belt entries without serials | A step copies the serial from the state disk. If that lacks the row, the entry keeps 0, and proves no gap. |
 | Unsealed ballots | Dropped. They could no longer be fetched, and a station that restarts would have waited for them for ever. |
 | Unsealed plans | Read from files and disks (`migration/unsealed_plan.py`), since no node can sign them anew. They are not passed on. |
-| A commit on two of three | Gone from the quorums. |
+| A commit on two of three | Gone from the quorums and the checker. A ledger of three now bears two lost disks without saying `lost`. This waited for sealed ledgers: before them, the third station answered 404 once the other two were written off. |
 | SQLite files without a count | They stay in the driver. It decides whether a file is sound before there are entries to migrate. |
 
 ## What it costs

@@ -144,11 +144,12 @@ class TestEvidenceLost:
         assert carried(*failing, *crashed(EJECT, 6, 7)) == UNCONFIRMED
         assert not carried(*failing, *crashed(EJECT, 14, 16))
 
-    def test_a_station_and_its_mirror_that_are_both_retired_are_beyond_the_bound(self) -> None:
+    def test_a_whole_commit_quorum_that_is_retired_is_beyond_the_bound(self) -> None:
         own = Retire(INDUCT, [INDUCT + 1, INDUCT + 2], t=300), given_up("unconfirmed")
         assert on_belt(*own) == UNCONFIRMED
         assert on_belt(*own, Retire(INDUCT + 3, t=300)) == UNCONFIRMED
-        assert not on_belt(*own, Retire(INDUCT + 1, t=300))
+        assert on_belt(*own, Retire(INDUCT + 1, t=300)) == UNCONFIRMED
+        assert not on_belt(*own, Retire(INDUCT + 1, t=300), Retire(INDUCT + 2, t=300))
 
     def test_only_a_write_off_that_leaves_no_majority_ends_the_tasks_of_a_living_station(self) -> None:
         def written_off(*mirrors: NodeId, t: float = 300, accept_loss: bool = True) -> Broken:

@@ -181,14 +181,14 @@ def test_a_mirror_that_lags_and_is_alone_does_not_guess() -> None:
 
 
 def test_beyond_the_bound_a_station_says_so_until_an_operator_accepts_the_loss() -> None:
-    site = FakeSite()
+    site = FakeSite(4)
     site.submit("known")
     site.run(30)
-    site.cut.add(SECOND)
-    site.submit("forgotten")
+    site.cut.add(site.inducts[3])
+    assert site.submit("forgotten") is StatusCode.SAVED
     site.run(30)
-    site.crash(HOME, "empty", for_s=1)
-    site.crash(FIRST, "empty", for_s=1)
+    for station in (HOME, FIRST, SECOND):
+        site.crash(station, "empty", for_s=1)
     site.cut.clear()
     site.run(3)
     assert site.get(HOME, "health").phase == "lost"

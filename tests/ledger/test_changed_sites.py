@@ -277,8 +277,8 @@ def test_two_replicas_that_restart_wait_for_a_third_station_that_is_cut_off(disk
     assert refusal.code is StatusCode.CONFLICT and "the ledger of induct-2 has 2 of its 3" in refusal.detail
     site.cut.clear()
     site.run(3)
-    if disks == "old":  # two lost disks of three may stop new tasks until an operator comes
-        assert (site.outcome("p"), site.get(HOME, "health").phase) == ("waiting", "lost")
+    if disks == "old":  # the third disk has all that was committed
+        assert site.outcome("p") == "waiting" and all_take_tasks(site, "r")
     else:
         assert code(site, HOME, "p") is StatusCode.NOT_FOUND and all_take_tasks(site, "r")
 

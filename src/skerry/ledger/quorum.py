@@ -32,14 +32,9 @@ def commit_size(replicas: int) -> int:
     return replicas if replicas <= LOST_DISKS_BORNE + 1 else min(replicas - 1, LOST_DISKS_BORNE + 2)
 
 
-def _fewest_holders(replicas: int) -> int:
-    """Earlier versions of Skerry committed on two of three, and a disk doesn't say which version wrote it."""
-    return 2 if replicas == 3 else commit_size(replicas)
-
-
 def covering_size(replicas: int) -> int:
     """So many good disks hold between them all that was committed."""
-    return replicas - _fewest_holders(replicas) + 1
+    return replicas - commit_size(replicas) + 1
 
 
 def recovery_size(replicas: int) -> int:
@@ -53,7 +48,7 @@ def read_size(replicas: int) -> int:
 
 def disks_borne(replicas: int) -> int:
     """So many disks may have gone back unnoticed, and a recovery still finds all that was committed."""
-    return _fewest_holders(replicas) + recovery_size(replicas) - replicas - 1
+    return commit_size(replicas) + recovery_size(replicas) - replicas - 1
 
 
 def can_commit(generation: Generation, voters: Collection[NodeId]) -> bool:

@@ -38,9 +38,8 @@ _ENOUGH_REPLICAS = 5
 
 # By the number of replicas. These are written down a second time on purpose: the checker trusts no node.
 TO_COMMIT = {1: 1, 2: 2, 3: 3, 4: 3, 5: 4, 6: 4}
-FEWEST_HOLDERS = TO_COMMIT | {3: 2}  # a ledger of three may be from when two were enough to commit
 TO_RECOVER = {1: 1, 2: 2, 3: 3, 4: 4, 5: 4, 6: 5}
-DISKS_BORNE = {1: 0, 2: 1, 3: 1, 4: 2, 5: 2, 6: 2}
+DISKS_BORNE = {1: 0, 2: 1, 3: 2, 4: 2, 5: 2, 6: 2}
 
 
 class Quorums:

@@ -26,7 +26,7 @@ from skerry.model.travel_times import TravelTimes
 from skerry_testbed.checker.evidence.indexed_history import Evidence
 from skerry_testbed.checker.evidence.outages import STOPS, Outage
 from skerry_testbed.checker.evidence.parcels import Parcel
-from skerry_testbed.checker.evidence.quorums import FEWEST_HOLDERS, Quorums
+from skerry_testbed.checker.evidence.quorums import TO_COMMIT, Quorums
 from skerry_testbed.checker.evidence.traffic import traffic_of
 from skerry_testbed.checker.intervals import Span, common, covered_s, gaps, union
 from skerry_testbed.history.events import Agreed, Handover, OutcomeRead, Positions, Retire, Submit
@@ -319,7 +319,7 @@ class UndeliverableCauses:
         retired = self._retired(self._by)
         if (own := retired.get(self._submit.induct)) is None:
             return False
-        holders = FEWEST_HOLDERS[len(own.mirrors) + 1]
+        holders = TO_COMMIT[len(own.mirrors) + 1]
         return sum(mirror in retired for mirror in own.mirrors) >= max(holders - 1, 1)
 
     def _unloading(self, carrier: NodeId, t: float) -> bool:
