@@ -2,6 +2,7 @@
 
 import pytest
 
+from skerry.induct.membership.plan_confirmation import PlanConfirmation
 from skerry.ledger import environment, generation_proposer
 from skerry.ledger.witnesses import PlanWitnesses
 from skerry.site_plan import labelled_disk
@@ -9,13 +10,20 @@ from tests.site_plan import test_grown_sites as stories
 
 
 def the_wait_for_eject_stations_times_out(patch):
-    awaited, since = PlanWitnesses.awaited_to_start, {}
+    """A station waits for them twice: to recover its ledger, and to believe its clients' tokens."""
+    awaited, step, since = PlanWitnesses.awaited_to_start, PlanConfirmation.step, {}
 
     def for_five_seconds(self):
         now = self._wire.now
         return awaited(self) if now <= 0 or now < since.setdefault(self, now) + 5 else []
 
+    def confirming_after_five_seconds(self, now):
+        if now >= since.setdefault(self, now) + 5:
+            self.confirm()
+        return step(self, now)
+
     patch.setattr(PlanWitnesses, "awaited_to_start", for_five_seconds)
+    patch.setattr(PlanConfirmation, "step", confirming_after_five_seconds)
 
 
 def test_a_wait_that_times_out(monkeypatch):
