@@ -128,6 +128,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [95](95-untangling-the-stations.md) Untangling the stations' logic, with the same histories.
 - [96](96-one-http-stack.md) One HTTP stack, one schema, and a small install.
 - [97](97-a-compiled-step.md) A compiled step, a filter in the kernel, and the emulator's stall.
+- [115](115-one-way-to-build-a-node.md) One way to build a node, on a site and in the test bed.
 - [120](120-explicit-states-in-loading-and-robot.md) Explicit states in the handover and the robot.
 - [121](121-no-outcome-on-a-robots-word.md) `carrier_lost` never rests on a robot's word.
 - [122](122-a-change-during-a-lift.md) A change during a lift gets 409 at once.
