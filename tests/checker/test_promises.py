@@ -6,6 +6,7 @@ from skerry.model.node_names import NOBODY
 from skerry_testbed.checker import judge
 from skerry_testbed.history.events import (
     Ack,
+    Agreed,
     Cancel,
     Clock,
     Divert,
@@ -134,6 +135,14 @@ class TestOnePickup:
 
     def test_a_handover_needs_a_token(self) -> None:
         assert Story().delivered().without(Handover).add(Handover("a", 0, "", t=5)).broken() == {(2, "token")}
+
+    def test_a_view_is_not_judged_if_the_moment_of_the_choice_was_lost_with_a_machine(self) -> None:
+        def lost(since: float, until: float) -> Story:
+            story = Story().saved().add(Agreed("a", 0, INDUCT, t=5), Handover("a", 0, "x", t=8))
+            return story.add(Unwitnessed([INDUCT], until, t=since))
+
+        assert (2, "unnamed") not in lost(4, 6).broken()
+        assert (2, "unnamed") in lost(7, 9).broken()
 
     def test_only_to_the_robot_that_the_station_names(self) -> None:
         assert Story().delivered().view(4.9, [INDUCT], 1).broken() == {(2, "unnamed")}

@@ -25,12 +25,14 @@ def check(evidence: Evidence) -> Finding:
             finding.add("token", t, task, f"handed to {robot} without a token")
         elif (other := spent.setdefault(handover.token, handover)) is not handover:
             finding.add("token", t, task, f"handed to {robot} against the token of {other.task}")
-        if parcel.induct is not None and any(a <= t <= b for a, b in evidence.unwitnessed(parcel.induct)):
+        agreed = [one.t for one in parcel.agreed if one.robot == handover.robot and one.t <= t]
+        chosen_s = max(agreed, default=t)
+        unwitnessed = () if parcel.induct is None else evidence.unwitnessed(parcel.induct)
+        if any(since <= chosen_s <= until for since, until in unwitnessed):
             finding.not_judged = evidence.lost_views
             continue
         finding.judged["held against the station's view"] += 1
-        agreed = [one.t for one in parcel.agreed if one.robot == handover.robot and one.t <= t]
-        named = _named(evidence, parcel, max(agreed, default=t))
+        named = _named(evidence, parcel, chosen_s)
         if handover.robot not in named:
             story = f"handed to {robot}; the station named {claimant_name(named[-1])}"
             finding.add("unnamed", t, task, story)
