@@ -41,6 +41,9 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [17](17-how-many-replicas.md) Six replicas, of which four commit.
 - [18](18-checking-generations.md) Checking generations: a second model, ordeals, and planted bugs.
 - [19](19-quorums-do-not-shrink.md) Quorums do not shrink: old disks on a changed site, and retirement across a cut.
+- [105](105-tombstones.md) Forgetting leaves a trace: tombstones, and 410 for a gap in the stream.
+- [106](106-unused-input.md) No part of a request is ignored.
+- [107](107-permits-and-silent-grants.md) Mirrors show no permit, and a retirement amid silence gets 503.
 
 **The floor**
 - [125](125-a-directed-floor.md) One-way aisles, and distances that name their direction.

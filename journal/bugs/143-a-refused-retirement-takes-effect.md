@@ -33,3 +33,7 @@ Two stations held a grant behind a cut. The cut healed, a third station refused 
 A majority rule would not close what is left. If a grant took effect only once a majority held it, a station that hears a majority would know of it. But a retirement is refused exactly when too few stations answer, and a loss is accepted with no majority, on either side of a cut. To a station that refuses, a silent one that holds a grant looks the same as one that holds none. So in that case a refusal can't be final, and the choice is only between saying so in a 409 and answering 503. A majority rule could still narrow the case for "is alive". It needs a saved state between offer and grant, and was not built.
 
 A station can learn of a write-off as a plain retirement from the answers to its questions. The write-off wins once it is heard, and no retirement turns into one. But meanwhile returned rows were dropped: bug 283, fixed.
+
+## Later
+
+[Entry 107](../107-permits-and-silent-grants.md) mended it.

@@ -29,3 +29,7 @@ At first the client judged the age itself, by `Skerry-Retention`. A real station
 ## Attempt to break it
 
 Two faults in how the client keeps its position were found: see bug 248. With the check at the station taken out, the three tests with real stations fail.
+
+## Later
+
+[Tombstones](../105-tombstones.md) mended it, but for what that entry says is left.

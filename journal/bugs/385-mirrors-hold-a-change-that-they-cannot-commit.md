@@ -1,4 +1,4 @@
-# 385. Mirrors answer 503 about a change that they can't commit (open)
+# 385. Mirrors answer 503 about a change that they can't commit
 
 ## How it showed
 While [354](354-mirrors-forget-that-the-writer-held-a-row.md) was mended, on the fake site. One station of three dies while a robot carries its parcel. The robot comes to the chute, and a mirror writes its permit.
@@ -23,3 +23,7 @@ None.
 
 ## What was tried and failed
 The fix of 354 does not reach it. Mirrors could write no permit while they know the station to be silent. That would make it rarer, but they learn of the silence only by asking, and it was not built.
+
+## Later
+
+[Entry 107](../107-permits-and-silent-grants.md) mended it.

@@ -1,4 +1,4 @@
-# 563. A follower is not told of outcomes that were pruned before it read them (open)
+# 563. A follower is not told of outcomes that were pruned before it read them
 
 ## How it showed
 The entry of 512 recorded it as left over. A follower that never leaves, but falls `retention_s` behind, misses outcomes and gets no error. So does one that is only a minute behind a ledger that is nearly at its bound, though C20 promises it an hour.
@@ -18,3 +18,7 @@ None.
 ## What was tried and failed
 A ledger at its bound was made to refuse new tasks, and prune nothing within `retention_s`. That mends the case that C20 promises. But the belt then stops for up to an hour, where docs/bounds.md says a minute, and five older tests failed, such as `test_a_full_ledger_whose_station_keeps_restarting_goes_on_taking_tasks`. It was undone.
 The event for a gap was not built. Every client would also need a way to go on after it.
+
+## Later
+
+[Tombstones](../105-tombstones.md) mended it, but for what that entry says is left.

@@ -1,4 +1,4 @@
-# 572. A mirror with no read quorum can tell an outcome that was pruned early (open)
+# 572. A mirror with no read quorum can tell an outcome that was pruned early
 
 ## How it showed
 It is what the fix of [bug 571](571-a-mirror-told-a-pruned-task-s-outcome.md) leaves. A mirror is cut from all other replicas. The ledger fills, so the station prunes an outcome before `retention_s` has passed, and then saves a task with the same barcode and attempt. The mirror tells the former task's outcome.
@@ -12,3 +12,7 @@ A read that names the task's `uid` would be right in both cases, but the API has
 
 ## Test
 `test_one_that_is_cut_from_all_tells_no_outcome_that_was_pruned_early` in `tests/induct/test_pruning_at_mirrors.py`, which is expected to fail.
+
+## Later
+
+[Tombstones](../105-tombstones.md) mended it, but for what that entry says is left.

@@ -1,4 +1,4 @@
-# 573. A mirror with no read quorum withholds an outcome that is older than `retention_s` (open)
+# 573. A mirror with no read quorum withholds an outcome that is older than `retention_s`
 
 ## How it showed
 A tester who attacked the fix of 571 found it, on real processes. docs/promises.md says that such a mirror tells the final outcomes that it has.
@@ -17,3 +17,7 @@ None.
 
 ## What was tried and failed
 Nothing.
+
+## Later
+
+[Tombstones](../105-tombstones.md) mended it, but for what that entry says is left.

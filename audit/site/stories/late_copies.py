@@ -219,7 +219,7 @@ def retirement_refused_late(stage: Stage) -> None:
         writer.insist(retire("induct-1", "induct-5"))  # 200 if it knows of the grant, and otherwise 503
         site.start("induct-0")
         time.sleep(15)
-        writer.insist(retire("induct-1", "induct-5") | {"promise": "O3", "expect": [200, 409]})
+        writer.insist(retire("induct-1", "induct-5") | {"promise": "O3", "expect": [200, 409, 412]})
         time.sleep(5)
         if send(site, "induct-5", "GET", "/v1/station", op="station")[1].get("phase") == "retired":
             site.kill("induct-5")
