@@ -18,6 +18,10 @@ A loading's state was the flags `held` and `lost`, and whether `call_off_at` was
 - **The award as a loading's first stage.** During an award the parcel is still on offer and can be cancelled, so it would have been in two places at once.
 - **A table of transitions between a robot's jobs.** Any job can follow any other, since the job is worked out from the deck and must be after a restart. A table would allow everything.
 
+## What the one transfer path then showed
+In a fuzz seed, a robot that had crashed just before its pick came back for it, and stood in the line behind idle robots. The station asked nobody to make way while it had a loading in doubt, so after 30 minutes the task ended `unconfirmed`.
+It now asks whenever a vehicle says that it is coming back and no other loading moves the line.
+
 ## How we know that nothing changed
 `benchmarks/history_digests.py` hashes the counters and all events but `usage` of fuzz seeds from four ranges, with slow transfers, drains, late copies and changes of the site.
 The first 40 of each range gave the same 160 digests before the split of the handover, after it, and after that of the robot. The first 25 of each gave the same before and after the split of the tracker.
