@@ -14,6 +14,7 @@ from skerry_testbed.history.events import (
     Flat,
     Handover,
     Refuse,
+    Reopened,
     Settled,
     Submit,
 )
@@ -65,6 +66,12 @@ def test_a_vehicle_that_cannot_tell_excuses_it(events: tuple[Event, ...]) -> Non
 def test_nothing_else_does(events: tuple[Event, ...]) -> None:
     assert loading(*events) == UNCONFIRMED | FETCHABLE
     assert unloading(*events) == UNCONFIRMED
+
+
+def test_a_loading_that_was_settled_excuses_nothing_unless_a_restart_has_reopened_it() -> None:
+    lost = (Settled("a", t=20.5), *crashed(0, 21, 100))
+    assert loading(*lost) == UNCONFIRMED | FETCHABLE
+    assert loading(*lost, Reopened("a", t=22)) == set()
 
 
 def test_a_drain_excuses_only_a_loading_that_was_interrupted_and_never_made() -> None:

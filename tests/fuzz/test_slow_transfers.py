@@ -32,6 +32,11 @@ def test_a_parcel_moves_a_whole_lift_after_its_vehicle_agreed_and_a_seed_repeats
     assert all(handover.t >= first_agreed[handover.task] + lift_s for handover in history.of(events.Handover))
 
 
+@pytest.mark.parametrize("seed", [62000092, 100000040, 162000199])
+def test_seeds_that_have_failed(seed):
+    assert not run_trial(seed, STRATEGY, site_changes=True, late_copies=True).failures
+
+
 @pytest.mark.full
 def test_a_fixed_sample_passes_and_reaches_the_rare_paths():
     tally = tally_of([FIRST_SEED + number for number in (*range(41), 56, 57)], jobs=4)

@@ -151,3 +151,13 @@ def test_a_chute_that_is_not_clear_asks_no_vehicle_and_its_sensor_ends_an_unload
     gate.passed.add("P")
     link.wait(chute, HANDLING_S)
     assert chute.result("P") is Transfer.MOVED
+
+
+def test_while_its_file_cant_be_written_a_belt_asks_no_vehicle_after_the_first():
+    link, memory = Vehicles(), Memory()
+    belt = link.belt(memory)
+    belt.admit(P)
+    memory.failing = "unwritten"
+    assert not any(link.hand_over(belt, "P", 0) for _ in range(5)) and len(link.sent) == 1
+    memory.failing = ""
+    assert link.hand_over(belt, "P", 0)

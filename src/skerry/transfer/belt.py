@@ -143,6 +143,8 @@ class InterlockedBelt:
         return {entry.label: entry.robot for entry in self._doubts.values()}
 
     def hand_over(self, task: str, robot: NodeId, token: str) -> bool:
+        if self._unwritten and not self._write({}):  # or a vehicle and the conveyor would get ready in vain
+            return False
         label = self._waiting.get(task)
         if label is None or (hold := self._end.hold(task, robot, loading=True)) is None:
             return False

@@ -125,8 +125,9 @@ def never_defer(for_s: float) -> None:
 
 
 def seal(signal: Signal, context: NodeContext, to: NodeId) -> bytes:
+    """Empty if there is no key for that node, as after a plan has removed it."""
     body = context.me.to_bytes(_SENDER_BYTES) + msgpack.encode(signal)
-    return MARK + _tag(body, context, to) + body
+    return MARK + tag + body if (tag := _tag(body, context, to)) else b""
 
 
 def unseal(datagram: bytes, context: NodeContext) -> tuple[NodeId, Signal] | None:

@@ -156,8 +156,8 @@ class StationEnd:
         return self._context.random.randbytes(NONCE_BYTES)
 
     def send(self, signal: Signal, robot: NodeId) -> None:
-        if robot in self._context.robots:
-            self._dock.send(robot, seal(signal, self._context, robot))
+        if sealed := seal(signal, self._context, robot):
+            self._dock.send(robot, sealed)
 
     def _start(self, task: str, order: _Order) -> None:
         order.was_unsensed = self._gate.has_passed(task) is False

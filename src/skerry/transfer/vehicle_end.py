@@ -116,7 +116,8 @@ class VehicleEnd:
         station, signal = opened
 
         def tell(answer: Signal) -> None:
-            sealed = seal(answer, self._context, station)
+            if not (sealed := seal(answer, self._context, station)):
+                return
             if isinstance(datagram, Datagram):  # the station may have a newer address than the robot's plan
                 datagram.reply(sealed)
             else:

@@ -238,6 +238,12 @@ class Settled(Event):
     task: str
 
 
+class Reopened(Event):
+    """That doubt is back after a restart, since the belt's file had not taken its end."""
+
+    task: str
+
+
 class Handover(Event):
     task: str
     robot: NodeId

@@ -17,7 +17,7 @@ class Lifts:
 
     def on_gate_opened(self, fact: GateOpened) -> None:
         if fact.at < Kind.EJECT:
-            self.tokens[fact.task, fact.robot] = fact.token
+            self.tokens[fact.task, fact.robot] = fact.token or self.tokens.get((fact.task, fact.robot), "")
             self.awaited.add(fact.task)
 
     def on_gate_closed(self, fact: GateClosed) -> None:

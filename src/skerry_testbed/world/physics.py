@@ -203,7 +203,8 @@ class Physics:
         return self._swaps or len(self._busy(station, now + _SOON_CLEAR_S)) < self._berths[station]
 
     def open_gate(self, station: NodeId, task: str, robot: NodeId, token: str, now: float) -> None:
-        if token or station >= Kind.EJECT:  # otherwise a belt only takes up an earlier loading
+        """With no token, a belt takes up an earlier loading."""
+        if token or station >= Kind.EJECT or task not in self.lifts.awaited:
             self._decide(facts.GateOpened(now, task, robot, station, token))
 
     def close_gate(self, task: str, now: float) -> None:

@@ -35,6 +35,8 @@ class FactRecorder:
                 self._write(events.Admit(label.task, label.induct, label.eject))
             case facts.Diverted(label=label):
                 self._write(events.Divert(label.task, label.induct))
+            case facts.GateOpened() if fact.at < Kind.EJECT and not fact.token:
+                self._write(events.Reopened(fact.task))
             case facts.GateOpened():
                 self._write(events.Agreed(fact.task, fact.robot, fact.at))
             case facts.GateClosed():

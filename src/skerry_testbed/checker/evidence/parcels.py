@@ -93,6 +93,8 @@ class Parcel:
                 self.agreed.append(event)
             case events.Settled():
                 self.settled = event
+            case events.Reopened():
+                self.settled = None
             case events.Handover():
                 self.handovers.append(event)
             case events.Drop():
