@@ -73,6 +73,8 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [40](40-the-shell.md) The shell round a node, and what it costs.
 - [41](41-the-api.md) The HTTP API, and what its tests found.
 - [42](42-hardware.md) A site with no emulator, and a third party's vehicle.
+- [110](110-one-transfer-path.md) One transfer path for a site and the test bed, and what it costs.
+- [111](111-a-finished-lift-is-final.md) A finished lift is never ordered again.
 - [43](43-the-site-plan.md) A site plan that is recorded, not computed.
 - [44](44-spreading-a-plan.md) How a plan reaches 600 robots.
 - [45](45-a-second-copy.md) A second live copy of a node.
