@@ -60,3 +60,19 @@ Seed 7200054 revoked a robot during its lift, which the promises excuse. In seed
 - I took the announcements to double the cost of simulating 600 robots: 23 s against 13 s. My copy of the tree lacked the C file of the shared air. With it, the difference was within the noise.
 - A story about restored stations began to answer 404 for a saved task once stations pinged at their start. Its fake plan had grown without a new version, which no real plan does, and that disabled one of two guards.
   The other guard works only if the right replica happens to propose first, so the story had been passing by luck.
+
+## A new key on a jammed radio
+With 60 robots on 1 Mbit/s, the last one gets a new key 2.5 s late on average, and 2 seeds of 54 break promise 3. That is [bug 330](bugs/330-a-bid-under-the-old-key.md).
+The plan's pieces took up to 130% of the air, because each holder that is asked has a burst of its own, and the requests that should warn the others are lost.
+None of these helped, each on the same 30 seeds, and none was kept.
+
+| change | a robot's mean delay | the last robot's, mean |
+| --- | --- | --- |
+| none | 0.68 s | 2.50 s |
+| a node puts off its stamp, and its request, when a neighbour has sent the same | 0.96 s | 2.60 s |
+| that, and a third as many requests | 0.95 s | 2.79 s |
+| a holder's burst cut to a third | 0.88 s | 2.54 s |
+| cut to a ninth | 1.06 s | 2.70 s |
+| cut to a third, and the pieces in random order | 0.90 s | 2.63 s |
+
+Putting off the stamps alone passed 24 seeds of 24, and I took it for a fix. It had only moved the seeds.
