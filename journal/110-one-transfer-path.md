@@ -48,6 +48,8 @@ On a small site an induct station's turns are the largest part of the profile, a
 - A halted robot was loaded and unloaded in an emergency stop, which no vehicle does. With that gone, a station that heard no robot listed its withheld parcels in a fleet that had long stood still.
   Word of a stop from any robot now puts that off.
 - For the same reason more parcels are auctioned in the frozen crowd that gets a new radio key, and 2 seeds of 24 then broke promise 3, against none before.
+  The views showed why: a robot that lacks the key can't ask for a bid that it has missed. For 5 s after a node gets a new key, its records now ride on six more of its frames, in place of one or none.
+  Over 36 seeds the longest disagreement fell from 3.9 s to 1.0 s, and its mean from 0.95 s to 0.53 s. No other values were tried.
 - A robot counted `handling_s` twice in its bids during a drop, since its deck keeps the label until the drop has ended.
 - A belt whose file could not be written asked its vehicle to hold still 70 times a second.
 
@@ -56,4 +58,4 @@ On a small site an induct station's turns are the largest part of the profile, a
 - The conveyor was first opened after the belt's write. A crash between the two gave a pickup with no token. It is now opened first, and a start repeats `open` and `close`.
 - A failing lift began again at once, and starved another that had been ordered at the same dock. It now waits 0.1 s.
 - "Who chose the carrier" was read at the lift's start, by when the carrier has heard that the parcel is gone. The share "already in a berth" rose from 34% to 66% in one seed. Read at the award, it is 41%.
-- For the crowd with a new key, robots that lack it were given a quarter of their share of the air. That cleared both failures in the 12 seeds that I tuned on, but 1 of 24 fresh seeds failed with it and without. It was dropped.
+- For the crowd with a new key, robots that lack it were given a quarter of their share of the air. That cleared both failures in the 12 seeds that I tuned on, but 1 of 24 fresh seeds failed with it and without. It was dropped, as was suppressing whole-plan broadcasts. Both aimed at a faster key, which was not the cause.
