@@ -7,7 +7,7 @@ from typing import Any
 
 import pytest
 
-from benchmarks.soak import DIGESTS, PAGES, TOMBSTONE_PAGES, Soak
+from benchmarks.soak import DIGESTS, HANDED_OVER, PAGES, TOMBSTONE_PAGES, Soak
 from skerry.eject.receipt_store import ReceiptStore
 from skerry.induct.saving.refusals import Refusals
 from skerry.ledger.sequencer import Sequencer
@@ -138,6 +138,7 @@ def test_refusals_that_no_task_accounts_for_are_caught(
         ("tables", lambda t: {"auction.Book.new": 1000}, "robot: auction.Book.new is beyond its bound"),
         ("tables", lambda t: {PAGES: t // 25}, f"induct: {PAGES} outgrows its causes"),
         ("tables", lambda t: {TOMBSTONE_PAGES: t // 25}, f"induct: {TOMBSTONE_PAGES} outgrows its causes"),
+        ("tables", lambda t: {HANDED_OVER: 2 * t}, f"induct: {HANDED_OVER} outgrows its causes"),
         ("tables", lambda t: {"induct.Refusals.new": t // 10}, "induct: induct.Refusals.new still grows"),
         ("tables", lambda t: {}, "induct: pruning was not seen"),
     ],
