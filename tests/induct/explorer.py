@@ -281,6 +281,7 @@ def write_off(run: Run) -> None:
     site.crash(0)
     site.run(2.0)
     run.save()
+    site.run(2.0)
     site.parted = {frozenset((left, other)) for other in site.inducts[:-1]}
     for station in site.inducts[:-1]:
         while site.ask(left, "retire", station, accept_loss=True).code is not StatusCode.OK:

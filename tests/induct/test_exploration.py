@@ -53,12 +53,11 @@ def test_no_fault_in_a_change_of_replicas_breaks_a_promise() -> None:
 
 
 @pytest.mark.full
-@pytest.mark.parametrize("first", range(4))
-def test_no_fault_in_a_write_off_makes_two_answers_contradict(first: int) -> None:
+def test_no_fault_in_a_write_off_makes_two_answers_contradict() -> None:
     """At every eighth point. `python -m tests.induct.explorer 1 4 write_off` strikes them all."""
     run = next(explore(explorer.write_off, 0))
     assert run.site.counts["ledger_sealed"] and {"unconfirmed", "delivered"} <= set(run.told)
-    for number in range(8 * first, len(run.points), 32):
+    for number in range(0, len(run.points), 8):
         for fault in explorer.faults_at(run.points[number]):
             next(explore(explorer.write_off, 0, {number: fault}))
 

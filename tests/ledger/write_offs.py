@@ -101,9 +101,13 @@ class WriteOff:
             assert self.site.ask(station, "accept_loss").code is StatusCode.OK
 
     def follow_stream(self) -> dict[str, str]:
-        """The last word on each barcode, for a client that has never gone back to an earlier cursor."""
+        """The last word on each barcode, for a client that starts again only when it is told of a gap."""
         for station in filter(self.site.running, self.near):
-            for one in self.site.get(station, "outcomes", self._cursor, 1000, induct=HOME).outcomes:
+            listing = self.site.get(station, "outcomes", self._cursor, 1000, induct=HOME)
+            if listing.code is StatusCode.GONE:
+                assert self.site.counts["ledger_pruned"], "a gap in the stream, though nothing was pruned"
+                listing = self.site.get(station, "outcomes", 0, 1000, induct=HOME)
+            for one in listing.outcomes:
                 self._cursor, status = one.cursor, one.status
                 word = self._streamed[status.task_request.barcode] = status.reason or status.state.value
                 self.told[status.task_request.barcode].append(word)

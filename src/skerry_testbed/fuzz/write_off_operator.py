@@ -41,16 +41,16 @@ def with_write_offs(seeds: Sequence[int], among: range) -> list[int]:
 def draw_write_off_case(seed: int) -> Case:
     """Every fault ends, and only the operator retires a station. The load lasts into the cut."""
     case, rng = draw_case(seed), Random(f"write-offs/{seed}")
-    inducts = rng.choice((2, 3, 4, 4, 5, 6, 6, 6, 7))
+    inducts = rng.choice((2, 3, 4, 4, 4, 5, 5, 6, 6, 6, 7))
     while len((floor := draw_floor(rng, (6, 32), (3, 12))).inducts) != inducts:
         pass
     scenario = case.scenario
     retention_s = rng.choice((SHORT_RETENTION_S, SHORT_RETENTION_S, _LONG_RETENTION_S))
     scenario = replace(
         scenario,
-        duration_s=scenario.duration_s * 3,
+        duration_s=scenario.duration_s * 2,
         battery=None,
-        stations=replace(scenario.stations, retention_s=retention_s),
+        stations=replace(scenario.stations, queue=rng.choice((2, 16, 16)), retention_s=retention_s),
         fault=tuple(fault for fault in scenario.fault if fault.for_s is not None),
     )
     config = replace(case.config, client=replace(case.config.client, retire_after_s=math.inf))
@@ -71,19 +71,23 @@ class WriteOffOperator:
         self._rng = rng = case.scenario.rng("write-offs")
         inducts, after = list(simulation.fleet_setup.inducts), simulation.timeline.after
         size = min(len(inducts), REPLICAS)
-        self.far = rng.sample(inducts, rng.randint(size - commit_size(size) + 1, len(inducts) - 1))
+        # Mostly they are enough to commit by themselves. Otherwise they are just enough to be missed.
+        can_go_on = commit_size(size) < size and rng.random() < 0.7
+        fewest = commit_size(size) if can_go_on else size - commit_size(size) + 1
+        self.far = rng.sample(inducts, rng.choice((fewest, rng.randint(fewest, len(inducts) - 1))))
         self.near = [induct for induct in inducts if induct not in self.far]
-        self._far_ejects = [eject for eject in simulation.fleet_setup.ejects if rng.random() < 0.5]
+        ejects = simulation.fleet_setup.ejects[len(self.near) == 1 :]  # one that hears nobody retires nobody
+        self._far_ejects = [eject for eject in ejects if rng.random() < 0.5]
         self.written_off: set[NodeId] = set()
         self.deserter: NodeId | None = None
         """The station in service that has joined the written-off, with a disk that doesn't know of that."""
         self.cut_at_s = rng.uniform(3, case.scenario.duration_s / 2)
-        self.heals_at_s = self.cut_at_s + rng.uniform(*rng.choice(((10, 40), (40, 120))))
+        self.heals_at_s = self.cut_at_s + rng.uniform(*rng.choice(((15, 40), (40, 100))))
         after(ms_of(self.cut_at_s), self._cut)
         for induct in self.far:
             after(ms_of(self.cut_at_s + rng.uniform(0, 8)), partial(self._write_off, induct))
         for induct in self.near if rng.random() < 0.7 else ():
-            after(ms_of(self.cut_at_s + rng.uniform(10, 30)), partial(self.accept_loss, induct))
+            after(ms_of(self.cut_at_s + rng.uniform(10, 20)), partial(self.accept_loss, induct))
         if len(self.near) > 1 and rng.random() < 0.4:
             after(ms_of(rng.uniform(self.cut_at_s + 10, self.heals_at_s)), self._desert)
         if rng.random() < 0.3:

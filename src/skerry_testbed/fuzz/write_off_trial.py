@@ -2,11 +2,13 @@
 
 from collections import Counter
 from collections.abc import Callable
+from math import ceil
 from pathlib import Path
 
 from skerry.model.strategy import Strategy
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.nemesis import Nemesis
+from skerry_testbed.fuzz.plan_confirmer import PlanConfirmer
 from skerry_testbed.fuzz.random_scenario import SHORT_RETENTION_S
 from skerry_testbed.fuzz.task_operator import TaskOperator
 from skerry_testbed.fuzz.transfer_nemesis import TransferNemesis
@@ -16,7 +18,7 @@ from skerry_testbed.history import MemoryWriter, Writer, events, read_history
 from skerry_testbed.sim import Simulation
 from skerry_testbed.world.fleet_setup import FleetSetup
 
-_OUTAGE_S = 75.0  # no fault lasts longer
+_OUTAGE_S = 90.0  # no fault lasts longer, nor a wait for the plan to be confirmed
 _SETTLE_S = 60.0
 _ANSWER_S = 6.0
 
@@ -42,7 +44,13 @@ class WriteOffTrial:
         """Gives the witness's complaints. `out` is where the history is being written, if not to memory."""
         simulation, scenario = self.simulation, self._case.scenario
         simulation.start()
-        simulation.run_until(max(scenario.duration_s + _OUTAGE_S, self._operator.heals_at_s + _SETTLE_S))
+        # A write-off may leave one or two hosts, which wait for that if an eject station has a new disk.
+        confirmer = PlanConfirmer(simulation, lambda: simulation.fleet.site.plan.version, self.counts)
+        for second in range(
+            ceil(max(scenario.duration_s + _OUTAGE_S, self._operator.heals_at_s + _SETTLE_S))
+        ):
+            simulation.run_until(second + 1)
+            confirmer.watch()
         for induct in self._operator.near:
             self._operator.accept_loss(induct)
         simulation.run_until(simulation.timeline.now + _ANSWER_S)

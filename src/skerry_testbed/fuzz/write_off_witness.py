@@ -17,16 +17,19 @@ from skerry.induct import InductNode
 from skerry.model.node_names import NodeId, name_of
 from skerry.model.requests import PAGE_MAX, OutcomeListing, Reply
 from skerry.model.task_id import TaskId
-from skerry.model.tasks import OUTCOMES, WRITTEN_OFF, StatusCode, TaskResponse, TaskStatus
+from skerry.model.tasks import BARE, OUTCOMES, WRITTEN_OFF, StatusCode, TaskResponse, TaskStatus
 from skerry_testbed.fuzz.side_requests import ask
 from skerry_testbed.fuzz.write_off_operator import WriteOffOperator
 from skerry_testbed.history import History, events
 from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.http import deliver
+from skerry_testbed.world.load import Arrival
 from skerry_testbed.world.load_client import Request
 
-_ASK_EVERY_MS = 150
+_ASK_EVERY_MS = 200
 _FOLLOW_EVERY_MS = 2000
+_SUBMIT_EVERY_MS = 700
+_CANCEL_AFTER_MS = 50
 _SETTLES_S = 45.0  # after a cut has healed, for stations that were down to return and hear of it
 _OPEN_WORDS = {"waiting", "claimed", "picked_up", "unconfirmed", WRITTEN_OFF}
 
@@ -59,6 +62,7 @@ class WriteOffWitness:
         self._cursors = dict.fromkeys(simulation.fleet_setup.inducts, 0)
         simulation.timeline.after(_ASK_EVERY_MS, self._question)
         simulation.timeline.after(_FOLLOW_EVERY_MS, self._follow_streams)
+        simulation.timeline.after(_SUBMIT_EVERY_MS, partial(self._submit, 0))
 
     def on_answer(self, request: Request, answer: TaskResponse | None, sent_s: float) -> None:
         if (arrival := request.arrival) is not None:
@@ -91,6 +95,22 @@ class WriteOffWitness:
             ]
         return found
 
+    def _submit(self, number: int) -> None:
+        """Tasks of its own, most of which it cancels, keep both sides deciding until the cut has healed."""
+        simulation, rng, now = self._simulation, self._rng, self._simulation.timeline.now
+        induct, eject = rng.choice(simulation.fleet_setup.inducts), rng.choice(simulation.fleet_setup.ejects)
+        arrival = Arrival(now, f"W{number}", induct, eject, cutoff_s=3600.0)
+        self._send(Request("submit", induct, induct, arrival, stamp=BARE))
+        if rng.random() < 0.8:
+            cancel = partial(self._send, Request("cancel", induct, induct, arrival, stamp=BARE))
+            simulation.timeline.after(rng.randint(_CANCEL_AFTER_MS, rng.choice((5000, 25_000))), cancel)
+        if now < self._operator.heals_at_s:
+            simulation.timeline.after(_SUBMIT_EVERY_MS, partial(self._submit, number + 1))
+
+    def _send(self, request: Request) -> None:
+        on_answer = partial(self.on_answer, request, sent_s=self._simulation.timeline.now)
+        ask(self._simulation, request.to, lambda at, now, reply: deliver(request, reply, at, now), on_answer)
+
     def _question(self) -> None:
         simulation, rng = self._simulation, self._rng
         simulation.timeline.after(_ASK_EVERY_MS, self._question)
@@ -100,9 +120,7 @@ class WriteOffWitness:
         if rng.random() < 0.8:
             self._read(name, rng.choice(simulation.fleet_setup.inducts), [])
         else:
-            repeat = self._tasks[name].submission
-            hear = partial(self._hear, name, name.induct, simulation.timeline.now)
-            ask(simulation, name.induct, lambda at, now, reply: deliver(repeat, reply, at, now), hear)
+            self._send(self._tasks[name].submission)
 
     def _read(self, name: TaskId, to: NodeId, answers: list[TaskResponse]) -> None:
         sent_s = self._simulation.timeline.now
