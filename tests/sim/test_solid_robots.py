@@ -1,9 +1,10 @@
-"""Whole sites with solid robots, which don't yet route round each other."""
+"""Whole sites with solid robots."""
 
 import pytest
 
 from skerry.auction import STRATEGY
 from skerry.model.node_names import Kind
+from skerry.robot.navigator import DirectNavigator
 from skerry_testbed.checker import Evidence
 from skerry_testbed.checker.evidence.traffic import traffic_of
 from skerry_testbed.history import MemoryWriter, events
@@ -52,7 +53,15 @@ def test_one_robot_charges_is_towed_comes_back_and_delivers():
     assert any(sample.charging for sample in history.of(events.Battery))
 
 
-def test_a_crowd_locks_up_without_an_overlap_and_the_checker_says_so():
+def test_a_crowd_delivers_every_parcel():
+    record = record_of(history_of(14, "[traffic]", per_hour=900))
+    flow = record.figures.flow
+    assert record.promises_kept and flow.delivered == flow.saved > 30
+    assert (flow.overlaps, flow.long_stands) == (0, 0)
+
+
+def test_a_crowd_on_the_shortest_ways_locks_up_without_an_overlap_and_the_checker_says_so(monkeypatch):
+    monkeypatch.setattr("skerry.robot.node.navigator_for", DirectNavigator)
     record = record_of(history := history_of(14, "[traffic]", per_hour=900))
     assert record.figures.flow.overlaps == 0 < record.figures.flow.long_stands
     assert "long stand" in {violation.clause for violation in record.judgement.findings[6].violations}
@@ -63,7 +72,8 @@ def test_a_crowd_locks_up_without_an_overlap_and_the_checker_says_so():
         assert cell in trails[robot].between(last.t, last.t + 0.001).cell
 
 
-def test_a_robots_vehicle_port_takes_a_route_and_reports_sight():
+def test_a_robots_vehicle_port_takes_a_route_and_reports_sight(monkeypatch):
+    monkeypatch.setattr("skerry.robot.node.navigator_for", DirectNavigator)  # so both stay where they start
     fleet_setup = fleet_setup_of(ROWS, "[traffic]", [(10, 4), (12, 5)])
     site = SimSite(fleet_setup)
     site.crash(1)

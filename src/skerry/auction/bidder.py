@@ -54,6 +54,10 @@ class DefaultBidder:
         self._review_s = self._renew_s = 0.0
         self._bid_s = inf
 
+    @property
+    def is_awaited(self) -> bool:
+        return bool(self._bundle.claims())
+
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         logical_now_s = self._gossip.receive(frames, now)
         bundle = self._bundle

@@ -6,10 +6,12 @@ docks with one berth in which one robot replaces another at once. scenarios/FORM
 
 from typing import Annotated
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 PUSH_CLEAR_S = 10.0
 """A vehicle that has broken down in a berth is pushed clear after this long."""
+
+_SLOWED_BY_TRAFFIC = 1.15
 
 _DETOUR_S = 20.0
 """The drive from a charger that turns out to be taken to another."""
@@ -44,6 +46,10 @@ class BatteryModel(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
         return min(_MOST_ALLOWANCE, self.used(_DETOUR_S))
 
 
+class TrafficSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    line: Annotated[int, Meta(ge=0, le=1000)] = 8  # cells at an induct station, where the floor has room
+
+
 class Equipment(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     accel_m_s2: _Amount = 0.0  # speeding up and braking; 0 means at once
     turn_s: _Amount = 0.0  # for a quarter turn, standing
@@ -53,11 +59,29 @@ class Equipment(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # m, and without one it stopped on the way (journal/47-vehicle-battery.md). It is off because the figures
     # must come from the vehicles' data sheets. Turn it on for any vehicle that can run down.
     battery: BatteryModel | None = None
+    # With this, robots keep to lanes, queue and park, without which solid ones lock up within minutes
+    # (journal/140-each-robot-routes-itself.md). It is off because it needs vehicles that follow a route and
+    # report what stands beside them. Turn it on for those. Unset, it is left out of a plan's encoding.
+    traffic: TrafficSettings | UnsetType = UNSET
+
+    @property
+    def is_solid(self) -> bool:
+        return self.traffic is not UNSET
+
+    @property
+    def has_lines(self) -> bool:
+        """Whether a robot may have to wait for a berth where it has no dock link."""
+        return self.swap_s > 0 or self.traffic is not UNSET
 
     @property
     def has_body(self) -> bool:
         """Whether corners cost time, so that vehicles take the ways with the fewest."""
         return bool(self.accel_m_s2 or self.turn_s)
+
+    @property
+    def traffic_factor(self) -> float:
+        """By which lanes and other robots make a usual drive longer than the shortest on an empty floor."""
+        return _SLOWED_BY_TRAFFIC if self.is_solid else 1.0
 
     def leg_overhead_s(self, speed_m_s: float) -> float:
         """What a straight leg costs beyond its length: a quarter turn before it, speeding up and braking."""

@@ -4,7 +4,7 @@ A strategy is a `Bidder` in each robot and an `Auctioneer` in each induct statio
 node's view. Safety does not rest on them: whatever they decide, the station's ledger gives one token.
 
 A class that inherits from `Bidder` or `Auctioneer` may leave out the methods that return nothing, and
-`dock_sync`, `fleet_halted` and `take_reports`. docs/research.md has a worked example.
+`dock_sync`, `is_awaited`, `fleet_halted` and `take_reports`. docs/research.md has a worked example.
 """
 
 from collections.abc import Callable, Sequence
@@ -64,6 +64,12 @@ class Bidder(Participant, Protocol):
     def charger(self) -> Cell | None:
         """The cell of a charger to drive to once the deck is empty, and to stay on. It comes before `goal`,
         and holds for a drained robot too."""
+
+    @property
+    def is_awaited(self) -> bool:
+        """Whether a parcel is known to wait for it at its goal. If so, a solid robot is quicker to take the
+        one ahead of it in a line for dead."""
+        return False
 
     def on_availability(self, availability: Availability, now: float) -> None:
         """Called with every vehicle report."""

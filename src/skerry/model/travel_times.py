@@ -8,6 +8,7 @@ its pages:
 
 It allows one quarter turn for setting off, where the truth is none, one or two.
 It overrates a leg that is too short to reach full speed on. With ideal equipment it is distance / speed.
+For solid robots it is multiplied by `Equipment.traffic_factor`.
 """
 
 import numpy as np
@@ -67,11 +68,11 @@ class TravelTimes:
         if self._has_body:
             legs = int(floor.legs_to_inducts[origin, induct - Kind.INDUCT])
             time_s += legs * self._equipment.leg_overhead_s(speed_m_s)
-        return time_s
+        return time_s * self._equipment.traffic_factor
 
     def _times_s(self, steps: Field, legs: Field | None, speed_m_s: float | Seconds) -> Seconds:
         times_s: Seconds = steps * (self._floor.cell_m / np.asarray(speed_m_s))
         if legs is not None:
             accel_m_s2 = self._equipment.accel_m_s2 or np.inf
             times_s += legs * (self._equipment.turn_s + speed_m_s / accel_m_s2)
-        return times_s
+        return times_s * self._equipment.traffic_factor if self._equipment.is_solid else times_s

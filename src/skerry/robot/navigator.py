@@ -1,17 +1,45 @@
 """Turns the place of a robot's job into drive orders. Nothing else in a robot's node gives one.
 
-It sends the vehicle straight there, and leaves the route to the vehicle. It sends it elsewhere only to give
+Solid robots have the navigator in `traffic/`. The one here is for vehicles that find their own way. It sends
+the vehicle straight there, and leaves the route to the vehicle. It sends it elsewhere only to give
 way at a berth or a charger (`berth_yielding.py`), or to leave an aisle that a new plan closes.
 """
 
 from math import inf
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
-from skerry.model.floor import Cell, Floor
-from skerry.model.ports import Vehicle, VehicleState
+from skerry.model.floor import Cell
+from skerry.model.ports import NodeContext, Vehicle, VehicleState
 from skerry.robot.berth_yielding import BerthYielding, Turns
+from skerry.robot.traffic import TrafficNavigator
 
 _REORDER_S = 0.5
+
+
+class Navigator(Protocol):
+    """How long a drive will take is for `NodeContext.travel` to say, which allows for traffic."""
+
+    way_out: Cell | None
+    """From an aisle that is closed in a plan which the robot has yet to adopt."""
+    due: float
+    """When `steer` is to be called again, if no vehicle report comes first."""
+
+    def on_plan(self) -> None: ...
+
+    def locate(self, state: VehicleState) -> VehicleState:
+        """Is shown each report of the vehicle, and gives it in the robot's terms: one that has a berth or
+        waits for one is on the station's cell, and the goal is the place of its job."""
+
+    def steer(self, state: VehicleState, target: Cell | None, turns: Turns, now: float) -> bool:
+        """Gives the vehicle its order. True if the robot means to stay on the cell where it is.
+
+        The target is a station's cell for any of its berths, a charger's cell to charge there, or None to
+        wait out of the way nearby. `state` is what `locate` last gave.
+        """
+
+
+def navigator_for(context: NodeContext, vehicle: Vehicle) -> Navigator:
+    return (TrafficNavigator if context.equipment.is_solid else DirectNavigator)(context, vehicle)
 
 
 class _Order(NamedTuple):
@@ -19,21 +47,25 @@ class _Order(NamedTuple):
     at: float
 
 
-class Navigator:
-    def __init__(self, floor: Floor, vehicle: Vehicle) -> None:
+class DirectNavigator:
+    def __init__(self, context: NodeContext, vehicle: Vehicle) -> None:
+        self._context = context
+        self._floor = floor = context.floor
         self._vehicle = vehicle
         self._yielding = BerthYielding(floor)
         self._order: _Order | None = None  # the last one
         self.way_out: Cell | None = None
-        """From an aisle that is closed in a plan which the robot has yet to adopt."""
         self.due = inf
-        """When `steer` is to be called again, if no vehicle report comes first."""
 
-    def on_floor(self, floor: Floor) -> None:
-        self._yielding = BerthYielding(floor)
+    def on_plan(self) -> None:
+        if self._floor is not self._context.floor:
+            self._floor = self._context.floor
+            self._yielding = BerthYielding(self._floor)
+
+    def locate(self, state: VehicleState) -> VehicleState:
+        return state
 
     def steer(self, state: VehicleState, target: Cell | None, turns: Turns, now: float) -> bool:
-        """Gives the vehicle its order. True if the robot means to stay on the cell where it is."""
         self.due = inf
         if state.charge <= 0:
             return False

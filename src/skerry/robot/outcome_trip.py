@@ -49,7 +49,7 @@ class OutcomeTrip:
         travel = self._context.travel
         drive_s = _DRIVE_MARGIN * travel.to_induct_s(state.cell, station, state.speed_m_s)
         round_trip_s = _DRIVE_MARGIN * travel.round_trip_s(state.cell, station, state.speed_m_s)
-        stay_s = max(_STAY_S, _LINE_SHARE * patience_s if self._context.equipment.swap_s else 0.0)
+        stay_s = max(_STAY_S, _LINE_SHARE * patience_s if self._context.equipment.has_lines else 0.0)
         if not spare_charge.affords_round_trip(self._context, state, round_trip_s, stay_s):
             self._end()
         elif not self.away_s:

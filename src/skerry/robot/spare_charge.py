@@ -36,7 +36,7 @@ def lasts_by_way_of(context: NodeContext, state: VehicleState, station: NodeId, 
         return True
     floor = context.floor
     cell = floor.cell_of(station)
-    there_s = floor.drive_m(origin=state.cell, goal=cell) / state.speed_m_s
+    there_s = floor.drive_m(origin=state.cell, goal=cell) / state.speed_m_s * context.equipment.traffic_factor
     kept = battery.reserve + (battery.allowance if state.docking is Docking.ON_CHARGER else 0.0)
     return _spare(context, state, cell) > battery.used(there_s, stay_s) + kept
 

@@ -34,6 +34,7 @@ from skerry.model.ports import (
 )
 from skerry.model.strategy import Strategy
 from skerry.robot import RobotConfig, RobotNode
+from skerry.robot.traffic import road_map_of
 from skerry.runtime.config_files import blaming, convert
 from skerry.site_plan import (
     LabelledDisk,
@@ -199,6 +200,8 @@ class Assembly:
         context.keyring, context.site_key = keyring, keyring.radio_key()
         if kind_of(context.me) is Kind.ROBOT:  # a station needs fewer of the floor's tables, or none
             context.travel.prepare()
+            if context.equipment.is_solid:
+                road_map_of(context.floor, context.equipment)
 
 
 def config_of(settings: Settings, hosts: Mapping[NodeId, str], source: Path) -> Configs:

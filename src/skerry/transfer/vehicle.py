@@ -129,7 +129,7 @@ class ChassisVehicle:
         """Nothing, unless something has changed."""
         end, deck, goal = self.end, self._file.deck, self._goal
         # One that is halted in a berth agrees to no loading, so it must not go on asking for a parcel.
-        is_in_vain = pose.halted and deck.label is None and pose.cell in self._floor.inducts
+        is_in_vain = pose.halted and deck.label is None and self._is_at_a_belt(pose.cell)
         can_lift, held = end.can_lift and not is_in_vain, end.hold is not None
         is_routed = goal is not None and not (held or deck.lift) and pose.to_go_m is not None
         halt, route = (pose.halted, pose.stalled), (goal, is_routed, pose.stop_cell, pose.sight)
@@ -169,7 +169,12 @@ class ChassisVehicle:
             return replace(state, deck=dropped, handling=True), state
         return (state,)
 
+    def _is_at_a_belt(self, cell: Cell) -> bool:
+        return cell in self._floor.inducts or self._context.station_at(cell) in self._floor.induct_ids
+
     def _distance_m(self, cell: Cell) -> float:
+        if self._route and self._goal is not None:
+            return (len(self._route) - 1) * self._floor.cell_m
         return 0.0 if self._goal is None else self._floor.drive_m(origin=cell, goal=self._goal)
 
     def _pursue(self, now: float) -> Pose | None:
@@ -178,7 +183,7 @@ class ChassisVehicle:
         # A lift from before a restart waits until the deck has been checked, and the robot has seen it once.
         is_first, lift = end.pose is None, deck.lift
         stops = lift is not None and (self._inherits_lift or end.jammed or self._has_lost_its_belt(lift))
-        goal = self._floor.cell_of(end.hold.station) if end.hold else self._goal
+        goal = end.hold.berth if end.hold else self._goal
         if self._follower and self._route and goal is not None and not (lift or end.hold):
             end.pose = pose = self._follower.follow(self._route, now)
         else:

@@ -10,7 +10,7 @@ What it answers to a `Go` follows from the deck's file, and so outlasts a restar
     being lifted        `Begun`
     used                `Ended`, moved. That is also sent unasked, as the lift ends
 
-An `Ask` is heeded, and a lift started, only from the station on whose cell the vehicle is.
+An `Ask` is heeded, and a lift started, only from the station in whose berth the vehicle is.
 """
 
 from collections.abc import Callable
@@ -51,6 +51,7 @@ class Hold(NamedTuple):
     station: NodeId
     task: str
     until: float
+    berth: Cell
 
 
 class _Follower(NamedTuple):
@@ -130,7 +131,7 @@ class VehicleEnd:
             tell(answer)
 
     def answer(self, station: NodeId, signal: Signal) -> Signal | None:
-        is_here = self.pose is not None and self._context.floor.station_at(self.pose.cell) == station
+        is_here = self.pose is not None and self._context.station_at(self.pose.cell) == station
         match signal:
             case RollCall():
                 return Used(signal.nonce, self._file.deck.used_holds)
@@ -172,7 +173,7 @@ class VehicleEnd:
             if ask.nonce == self._first_nonce:
                 return Held(ask.nonce, None)
         fits = self.can_lift and self._fits(ask.station, ask.task, loading=ask.loading)
-        if not fits or self.standing_at != self._context.floor.cell_of(ask.station):
+        if not fits or self.standing_at != self._berth(ask.station):
             return Held(ask.nonce, None)
         if hold and (hold.station, hold.task) != (ask.station, ask.task):  # its `Go` may be on the way
             return Held(ask.nonce, None)
@@ -183,7 +184,9 @@ class VehicleEnd:
             return Held(ask.nonce, None)
         self._inherited.discard(hold_id)  # a station asks only for what it has not yet ordered
         self._confirmed, self._is_hold_new = b"", not hold
-        self.hold = Hold(hold_id, ask.nonce, ask.station, ask.task, self._now + HOLD_S)
+        self.hold = Hold(
+            hold_id, ask.nonce, ask.station, ask.task, self._now + HOLD_S, self._berth(ask.station)
+        )
         self._defer_stop(HOLD_S)
         return Held(ask.nonce, hold_id)
 
@@ -203,7 +206,7 @@ class VehicleEnd:
         hold, pose, deck = self.hold, self.pose, self._file.deck
         if not (hold and pose and hold.id == go.hold and sensor_agrees(deck, pose)):
             return
-        cell, loading = self._context.floor.cell_of(hold.station), kind_of(hold.station) is Kind.INDUCT
+        cell, loading = self._berth(hold.station), kind_of(hold.station) is Kind.INDUCT
         if _is_settled(pose) and pose.cell == cell:
             label = go.deck if loading else deck.label
             lift = Lift(hold.id.hex(), "pick" if loading else "drop", cell, name_of(hold.station), hold.task)
@@ -228,9 +231,17 @@ class VehicleEnd:
         will_come = is_able and pose.charge > 0
         if self._fits(station, go.task, loading=bool(go.deck)) and is_free and is_able:
             if self._redeem(go.ticket):
-                self.hold = Hold(go.hold, go.nonce, station, go.task, self._now + HOLD_S)
+                self.hold = Hold(
+                    go.hold, go.nonce, station, go.task, self._now + HOLD_S, self._berth(station)
+                )
             return Ended(go.nonce, False, self._ticket, will_come)
         return Ended(go.nonce, False, will_come=will_come)
+
+    def _berth(self, station: NodeId) -> Cell:
+        """The one that the vehicle is on, or else the station's own cell."""
+        pose, context = self.pose, self._context
+        is_there = pose is not None and context.station_at(pose.cell) == station
+        return pose.cell if pose and is_there else context.floor.cell_of(station)
 
     def _redeem(self, ticket: bytes) -> bool:
         """Whether a signal is fresh: it has the present ticket, which that uses up."""

@@ -9,9 +9,10 @@ from msgspec.structs import replace
 
 from skerry.model.errors import BadInput
 from skerry.model.floor import Cell, Floor
-from skerry.model.layout import derive_layout
+from skerry.model.layout import layout_of
 from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
 from skerry.model.travel_times import TravelTimes
+from skerry.robot.traffic import road_map_of
 from skerry_testbed.world.csv_arrivals import read_arrivals
 from skerry_testbed.world.scenario import FaultSpec, Scenario
 
@@ -31,9 +32,10 @@ class FleetSetup:
         self.floor = floor
         self.equipment = scenario.equipment()
         TravelTimes(floor, self.equipment).prepare()
-        traffic = scenario.traffic
-        self.layout = derive_layout(floor, scenario.stations.berths, traffic.line) if traffic else None
+        self.layout = layout_of(floor, self.equipment) if scenario.traffic else None
         """The bays and parking cells of solid robots."""
+        if scenario.traffic:
+            road_map_of(floor, self.equipment).complete()
         self.robots = range(scenario.fleet.robots)
         self.inducts = range(Kind.INDUCT, Kind.INDUCT + len(floor.inducts))
         self.ejects = range(Kind.EJECT, Kind.EJECT + len(floor.ejects))

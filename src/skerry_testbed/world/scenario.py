@@ -8,10 +8,10 @@ from random import Random
 from typing import Annotated, Literal, get_args
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct
 from msgspec.structs import replace
 
-from skerry.model.equipment import BatteryModel, Equipment
+from skerry.model.equipment import BatteryModel, Equipment, TrafficSettings
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.floor import Floor, read_floor
 from skerry.model.node_names import CAPACITY, Kind
@@ -195,6 +195,7 @@ class Scenario(_Table, frozen=True):
             berths=stations.berths,
             swap_s=stations.swap_s,
             battery=battery,
+            traffic=TrafficSettings(line=self.traffic.line) if self.traffic else UNSET,
         )
 
     def rng(self, purpose: str) -> Random:

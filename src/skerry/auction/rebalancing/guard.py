@@ -28,7 +28,8 @@ def longest_errand_s(
     floor: Floor, equipment: Equipment, handling_s: float, induct: NodeId, speed_m_s: float
 ) -> float:
     steps, legs = _longest_errand(floor, induct, equipment.has_body)
-    return steps * floor.cell_m / speed_m_s + legs * equipment.leg_overhead_s(speed_m_s) + 2 * handling_s
+    drive_s = steps * floor.cell_m / speed_m_s + legs * equipment.leg_overhead_s(speed_m_s)
+    return drive_s * equipment.traffic_factor + 2 * handling_s
 
 
 @lru_cache(maxsize=1024)

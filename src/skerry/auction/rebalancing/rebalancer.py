@@ -18,6 +18,7 @@ from operator import attrgetter
 from typing import NamedTuple
 
 from skerry.auction.rebalancing.adverts import Adverts, Target
+from skerry.auction.rebalancing.bay_room import BayRoom
 from skerry.auction.rebalancing.chargers import chargers_of
 from skerry.auction.rebalancing.charging import Charging
 from skerry.auction.rebalancing.config import RebalancingConfig
@@ -50,6 +51,7 @@ class Rebalancer:
         self._table = table_for(config)
         self._chargers = chargers_of(context.floor)
         self._beside = self._chargers.beside if context.equipment.battery else {}
+        self._bays = BayRoom(context, adverts) if context.equipment.is_solid else None
         self._view = SupplyView(context, adverts, config)
 
     def choose(
@@ -70,7 +72,7 @@ class Rebalancer:
                 return target
             options, _ = self._options(station, target, trips, logical_now_s)
             if not looking:
-                return max(options).target
+                return max(options, default=_Option(0.0, NOBODY)).target
         held = max(options, default=None)
 
         count = config.far_choices if random.random() < config.far_chance else config.choices
@@ -104,8 +106,15 @@ class Rebalancer:
         else:
             travel_cost += (1 - trust) * config.stale_travel_cost
 
-        net = scale * value(supply, lag_s + trips.cost_s(induct)) - travel_cost * trips.drive_s(induct)
-        options = [_Option(net, induct)]
+        ready_s: float | None = trips.cost_s(induct)
+        if self._bays:
+            ready_s = self._bays.served_in_s(
+                demand, trips.cost_s(induct), logical_now_s, chosen=target == induct
+            )
+        options = []
+        if ready_s is not None:
+            net = scale * value(supply, lag_s + ready_s) - travel_cost * trips.drive_s(induct)
+            options.append(_Option(net, induct))
         for charger in self._beside.get(induct, ()):
             if charging.may_top_up_at(charger, logical_now_s, chosen=charger == target):
                 drive_s, return_s = charging.drive_s(charger), self._view.return_s(charger, trips.speed_m_s)

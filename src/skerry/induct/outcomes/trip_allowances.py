@@ -14,6 +14,11 @@ from skerry.net.dock import UNLOADING_TURN_S
 _SLOWEST_M_S = 0.1
 _FASTEST_M_S = 10.0
 
+# A solid carrier may queue or make a detour, and may be held up by a dead robot until that is taken away.
+_DETOUR_SHARE = 0.25
+_QUEUE_S = 15.0
+_BLOCKED_S = 180.0
+
 
 class TripAllowances:
     def __init__(self, context: NodeContext, ledger: Replica, config: InductConfig) -> None:
@@ -66,8 +71,11 @@ class TripAllowances:
     def timer(self, drive_s: float, now: float) -> CarrierTimer:
         config = self._config
         trip_s = drive_s + 2 * self._context.handling_s
+        blocked_s = 0.0
+        if self._context.equipment.is_solid:
+            trip_s, blocked_s = trip_s + _DETOUR_SHARE * drive_s + _QUEUE_S, _BLOCKED_S
         overdue_s = trip_s + config.overdue_s
-        late_s = max(trip_s + max(config.grace_s, trip_s / 4), overdue_s + ASK_AHEAD_S)
+        late_s = max(trip_s + max(config.grace_s, trip_s / 4), overdue_s + ASK_AHEAD_S) + blocked_s
         return CarrierTimer(now + overdue_s, now + late_s, now + config.give_up_s)
 
     def line_s(self, eject: NodeId, stuck_s: float) -> float:
@@ -78,6 +86,8 @@ class TripAllowances:
         context, floor = self._context, self._context.floor
         if floor.has(eject) and not floor.has_room_beside(floor.cell_of(eject)):
             return self._config.standstill_max_s  # in a one-way aisle, carriers don't take turns
+        if context.equipment.is_solid:
+            return self._config.standstill_max_s  # nor do robots that find a line full come back in order
         turn_s = UNLOADING_TURN_S + context.handling_s + context.equipment.swap_s
         lifts_s = min(LIFT_PATIENCE_S + stuck_s, len(context.robots) * LIFT_PATIENCE_S)
         return min(lifts_s + len(context.robots) * turn_s, self._config.standstill_max_s)

@@ -16,9 +16,13 @@ nearby, and robots that still have the earlier plan agree with the others everyw
 `guidance` adds tolls that spread the traffic, and `capacity` estimates what bays and blocks can serve.
 """
 
+from functools import lru_cache
+
 import numpy as np
+from msgspec import UNSET
 from numpy.typing import NDArray
 
+from skerry.model.equipment import Equipment
 from skerry.model.floor import Floor
 from skerry.model.layout.bays import Siding, take_sidings
 from skerry.model.layout.blocks import find_blocks
@@ -51,9 +55,17 @@ __all__ = [
     "Rule",
     "TrafficLayout",
     "derive_layout",
+    "layout_of",
 ]
 
 _CHUTE_LINE = 3
+
+
+@lru_cache(maxsize=4)
+def layout_of(floor: Floor, equipment: Equipment) -> TrafficLayout:
+    """That of a site with solid robots. All parts of a process share it."""
+    assert equipment.traffic is not UNSET
+    return derive_layout(floor, equipment.berths, equipment.traffic.line)
 
 
 def derive_layout(floor: Floor, berths: int = 1, line: int = 8) -> TrafficLayout:
@@ -82,6 +94,7 @@ def derive_layout(floor: Floor, berths: int = 1, line: int = 8) -> TrafficLayout
         lanes=road.unrimmed(leads),
         costs=road.unrimmed(price_moves(road, leads, roles)),
         bays=bays,
+        station_at={berth: station for station, bay in bays.items() for berth in bay.berths},
         blocks=tuple(blocks),
         chargers=floor.chargers,
         parking=road.cells(parking),

@@ -29,11 +29,21 @@ class Pace(Struct, frozen=True, kw_only=True):
 
 
 def bay_per_hour(layout: TrafficLayout, bay: Bay, pace: Pace) -> float:
-    turn_s, blocks = pace.equipment.turn_s, (b for b in layout.blocks if b.rule is not Rule.ONE_WAY)
+    blocks = (block for block in layout.blocks if block.rule is not Rule.ONE_WAY)
     if not bay.line and (block := next((b for b in blocks if bay.berths[0] in b.cells), None)):
         return 3600 / (3600 / block_per_hour(block, pace) + pace.handling_s)
-    swap_s = 2 * pace.drive_s(1 if bay.line else 2)
-    return 3600 / max((pace.handling_s + swap_s + turn_s) / len(bay.berths), swap_s + turn_s / 2)
+    return 3600 / cycle_s(len(bay.berths), pace, has_line=bool(bay.line))
+
+
+def cycle_s(berths: int, pace: Pace, *, has_line: bool = True) -> float:
+    """From one robot's being served in a bay to the next one's."""
+    swap_s, turn_s = 2 * pace.drive_s(1 if has_line else 2), pace.equipment.turn_s
+    return max((pace.handling_s + swap_s + turn_s) / berths, swap_s + turn_s / 2)
+
+
+def usual_pace(equipment: Equipment, cell_m: float, handling_s: float) -> Pace:
+    """For a node, which knows no vehicle's speed or sensing. In a queue, speed hardly matters."""
+    return Pace(equipment=equipment, speed_m_s=1.5, cell_m=cell_m, handling_s=handling_s, sense_s=0.2)
 
 
 def lane_per_hour(pace: Pace) -> float:

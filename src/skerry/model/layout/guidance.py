@@ -9,6 +9,7 @@ far away. Robots needn't agree on it. It is no rule, and never makes driving aga
 See journal/127-guidance.md for the local rules that were tried.
 """
 
+from collections import deque
 from collections.abc import Iterator, Sequence
 from typing import TypeVar
 
@@ -44,6 +45,11 @@ class Guidance(Struct, frozen=True, eq=False):
 
 def derive_guidance(floor: Floor, layout: TrafficLayout) -> Guidance:
     """It takes several times as long as the layout does."""
+    return deque(guidance_rounds(floor, layout), maxlen=1)[0]
+
+
+def guidance_rounds(floor: Floor, layout: TrafficLayout) -> Iterator[Guidance]:
+    """The guidance so far after each round, for a caller that has other things to do in between."""
     base = layout.costs.reshape(len(MOVES), *floor.free.shape).astype(np.int32)
     entered = np.zeros_like(base)  # by the move that led into the cell
     turned = np.zeros_like(base[0])
@@ -62,8 +68,8 @@ def derive_guidance(floor: Floor, layout: TrafficLayout) -> Guidance:
         parcels = count * max(turn + 1, _ROUNDS // 3)
         tolls = _traffic_met(entered, turned) * (_TOLL * len(floor.induct_ids)) // parcels
         costs = np.minimum(base + np.minimum(tolls, _MOST_TOLL), BARRED)
-    passes = entered.sum(axis=0, dtype=np.int32).ravel()
-    return Guidance(costs.reshape(len(MOVES), -1).astype(np.uint16), passes, count * _ROUNDS)
+        passes = entered.sum(axis=0, dtype=np.int32).ravel()
+        yield Guidance(costs.reshape(len(MOVES), -1).astype(np.uint16), passes, count * (turn + 1))
 
 
 def _backwards(costs: Numbers) -> Numbers:

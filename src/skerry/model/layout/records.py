@@ -89,6 +89,8 @@ class TrafficLayout(Struct, frozen=True, eq=False):
     costs: NDArray[np.uint16]
     """By move and cell: what a route pays for that move. It is at least `STEP_COST`, without any turn."""
     bays: Mapping[NodeId, Bay]
+    station_at: Mapping[Cell, NodeId]
+    """By berth."""
     blocks: tuple[Block, ...]
     chargers: tuple[Cell, ...]
     """No lane leads through one, since a robot stands there for minutes."""

@@ -63,5 +63,5 @@ class VehicleDock(UdpInbox):
 
     def _station(self) -> NodeId | None:
         cell = self.vehicle.cell
-        station = None if cell is None else self._context.floor.station_at(cell)
+        station = None if cell is None else self._context.station_at(cell)
         return station if station in self._docks else None

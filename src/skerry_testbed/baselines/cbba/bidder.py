@@ -40,6 +40,10 @@ class CbbaBidder:
         induct = self.bundle.path[0].beliefs.induct if self.bundle.path else self._idle_at
         return None if induct is None else Kind.INDUCT + induct
 
+    @property
+    def is_awaited(self) -> bool:
+        return bool(self.bundle.path)
+
     def on_plan(self, now: float) -> None:
         if self._floor is not self._context.floor:
             self.bundle.release_from(0, now)

@@ -24,6 +24,7 @@ from skerry_testbed.baselines.central.node_strategy import (
     Assignment,
     CentralRobotReport,
     CentralStationReport,
+    berth_cycle_s,
     decode_report,
     encode,
 )
@@ -49,7 +50,7 @@ class Dispatcher:
         self._floor = floor
         self._line = line
         self._demand = Demand(len(floor.inducts), _TOP_RATE)
-        self._matcher = Matcher(self._demand.rates, handling_s + equipment.swap_s)
+        self._matcher = Matcher(self._demand.rates, berth_cycle_s(floor, equipment, handling_s))
         self._travel = TravelTimes(floor, equipment)
         self._battery = battery = equipment.battery
         self._charging = ChargingPolicy(floor, equipment, handling_s) if battery else None

@@ -9,7 +9,9 @@ from math import inf
 
 from msgspec import Struct, msgpack
 
-from skerry.model.floor import Cell
+from skerry.model.equipment import Equipment
+from skerry.model.floor import Cell, Floor
+from skerry.model.layout.capacity import cycle_s, usual_pace
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext, Radio
 from skerry.model.strategy import Availability
@@ -46,6 +48,18 @@ decode_report = msgpack.Decoder(CentralRobotReport | CentralStationReport).decod
 _decode_assignment = msgpack.Decoder(Assignment).decode
 
 
+def berth_cycle_s(floor: Floor, equipment: Equipment, handling_s: float) -> float:
+    """From the start of one loading in a berth to the start of the next."""
+    return handling_s + _swap_s(floor, equipment, handling_s)
+
+
+def _swap_s(floor: Floor, equipment: Equipment, handling_s: float) -> float:
+    if not equipment.is_solid:
+        return equipment.swap_s
+    pace = usual_pace(equipment, floor.cell_m, handling_s)
+    return equipment.berths * cycle_s(equipment.berths, pace) - handling_s
+
+
 class _NoDockSync:
     def dock_sync(self, now: float) -> bytes:
         return b""
@@ -70,6 +84,10 @@ class CentralBidder(_NoDockSync):
     @property
     def charger(self) -> Cell | None:
         return self._assignment.charger
+
+    @property
+    def is_awaited(self) -> bool:
+        return self._assignment.task_key is not None
 
     def on_plan(self, now: float) -> None:
         """The dispatcher has no plan: it knows the whole world."""
@@ -163,7 +181,8 @@ class CentralAuctioneer(_NoDockSync):
         parcel = self._parcels[waiting[0]]
         parcel.awarded_to = ready[0]
         self._context.recorder.view(parcel.task_key, ready[0])
-        free_at = now + self._context.handling_s + self._context.equipment.swap_s
+        context = self._context
+        free_at = now + context.handling_s + _swap_s(context.floor, context.equipment, context.handling_s)
         self._busy_until = [*self._busy_until[1:], free_at]
         return waiting[0], ready[0]
 

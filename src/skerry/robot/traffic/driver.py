@@ -1,0 +1,196 @@
+"""Follows one route, notices when another robot blocks it, and finds a way round.
+
+A robot sees only that a cell beside it is taken. It can't tell one that is about to drive on from one that is
+dead, except by waiting. So a cell on which it has seen a robot stand for t seconds costs a route 1 + 3t
+seconds, and it plans again and again while it is blocked. It first waits, then changes lanes, and in the end
+backs out against a lane. Random waits and steps aside keep two robots from mirroring each other for ever.
+"""
+
+from collections.abc import Mapping, Sequence
+from math import inf
+from random import Random
+
+from skerry.model.floor import Cell
+from skerry.model.layout import BARRED, STEP_COST
+from skerry.model.ports import Route, Vehicle, VehicleState
+from skerry.robot.traffic.road_map import RoadMap
+from skerry.robot.traffic.router import ANY_HEADING
+
+_PATIENCE_S = 0.6
+_UNSEEN_S = 3.0  # a vehicle that can't start for so long is blocked, even if it sees nothing
+_REMEMBERED_S = 30.0
+_DEAREST_S = 120.0
+_STEP_ASIDE_AFTER_S = 8.0
+_STEP_ASIDE_CHANCE = 0.3
+_LEAD = 2  # cells that a vehicle may have taken since its last report
+_SALTS = 1 << 16
+
+
+class Driver:
+    def __init__(self, road_map: RoadMap, vehicle: Vehicle, random: Random, state: VehicleState) -> None:
+        self.road_map = road_map
+        self.random = random
+        self.state = state
+        self.now = 0.0
+        self.here: Cell = state.cell
+        """The last cell that the vehicle holds."""
+        self.route: Route = ()
+        self.blocker: Cell | None = None
+        """The next cell of the route, while the vehicle stands and another has that cell."""
+        self.moved_at = self.blocked_at = -inf
+        self.due = inf
+        self._vehicle = vehicle
+        self._at = 0  # the place of `here` in the route
+        self._heading = ANY_HEADING
+        self._goal: Cell | None = None
+        self._line: Sequence[Cell] = ()
+        self._barred: Cell | None = None
+        self._salt = 0
+        self._plan_at = inf
+        self._seen: dict[Cell, tuple[float, float]] = {}  # when a robot was first and last seen there
+
+    @property
+    def stands(self) -> bool:
+        return self.state.cell == self.here
+
+    @property
+    def has_arrived(self) -> bool:
+        return self.stands and self.route[-1:] == (self.here,) and self.state.goal is None
+
+    @property
+    def can_drive(self) -> bool:
+        state = self.state
+        return not (state.handling or state.held or (state.halted and not state.stalled))
+
+    def ahead(self, steps: int) -> Cell | None:
+        return self.route[self._at + steps] if self._at + steps < len(self.route) else None
+
+    def has_seen(self, cell: Cell) -> bool:
+        return cell in self._seen
+
+    def is_past(self, at: float) -> bool:
+        """If not, it asks to be woken then."""
+        if self.now < at:
+            self.due = min(self.due, at)
+        return self.now >= at
+
+    def observe(self, state: VehicleState, now: float) -> None:
+        before, self.state, self.now, self.due = self.here, state, now, inf
+        self.here = state.cell if state.stop_cell is None else state.stop_cell
+        if self.here != before or not (self.stands and self.can_drive) or self.moved_at == -inf:
+            self.moved_at = now
+        self._keep_to_the_route()
+        blocker = self.ahead(1) if self.stands and self.can_drive else None
+        if blocker is not None and blocker not in state.sight:
+            sees = state.stop_cell is not None  # any other vehicle finds its own way
+            blocker = blocker if sees and self.is_past(self.moved_at + _UNSEEN_S) else None
+        if blocker != self.blocker:
+            self.blocker, self.blocked_at = blocker, now
+            self._plan_at = now + _PATIENCE_S * self.random.uniform(0.5, 1.5)
+        self._remember(state.sight if blocker is None else (*state.sight, blocker))
+
+    def head_for(self, goal: Cell, line: Sequence[Cell] = (), barred: Cell | None = None) -> None:
+        """Where the route first meets the `line`, it goes on along that. It avoids `barred` if it can."""
+        self._goal, self._line, self._barred = goal, line, barred
+        self._salt = self.random.randrange(1, _SALTS)
+        self._plan(self._committed())
+
+    def move_up(self, cells: Sequence[Cell]) -> None:
+        """Along these cells, of which the vehicle holds the first."""
+        self._goal, self._line, self._barred = cells[-1], cells, None
+        self._follow(tuple(cells))
+
+    def get_round(self) -> None:
+        """Plans again, if it has been blocked for long enough."""
+        if self.blocker is None or not self.is_past(self._plan_at):
+            return
+        self._plan_at = self.now + _PATIENCE_S * self.random.uniform(0.7, 1.7)
+        self.is_past(self._plan_at)
+        is_stuck = self.now >= self.moved_at + _STEP_ASIDE_AFTER_S
+        if is_stuck and self.random.random() < _STEP_ASIDE_CHANCE and (aside := self._aside()) is not None:
+            self._plan_at += _UNSEEN_S
+            self._plan([self.here, aside])
+        else:
+            self._plan([self.here])
+
+    def nearest(self, count: int) -> list[Cell]:
+        """So many cells, in the order of what it would cost to drive there."""
+        return self.road_map.router.nearest(self.here, self._heading, self._tolls(), count)
+
+    def _keep_to_the_route(self) -> None:
+        """The vehicle may have been towed or pushed, or have passed the cell at which a new route began."""
+        if not self.route:
+            return
+        try:
+            self._at = self.route.index(self.here, self._at)
+        except ValueError:
+            if self.state.stop_cell is not None or self.state.goal is None:
+                self._plan([self.here])
+            return
+        if self.stands and (onward := self.ahead(1)) is not None:
+            self._heading = self.road_map.floor.strides.index(onward - self.here)
+            if self.state.goal is None:  # a new plan, or the end of a hold, has cleared it
+                self._vehicle.follow(self.route[self._at :])
+        elif self._at:
+            self._heading = self.road_map.floor.strides.index(self.here - self.route[self._at - 1])
+
+    def _remember(self, taken: Sequence[Cell]) -> None:
+        now, seen, cell = self.now, self._seen, self.state.cell
+        if seen:
+            beside = [cell + stride for stride in (0, *self.road_map.floor.strides)]
+            for gone in [
+                one
+                for one, (_, last_at) in seen.items()
+                if one not in taken and (one in beside or now > last_at + _REMEMBERED_S)
+            ]:
+                del seen[gone]
+        for one in taken:
+            seen[one] = seen[one][0] if one in seen else now, now
+
+    def _tolls(self) -> dict[Cell, int]:
+        per_s = STEP_COST * self.state.speed_m_s / self.road_map.floor.cell_m
+        return {
+            cell: min(BARRED - 1, int(per_s * min(_DEAREST_S, 1 + 3 * (last_at - first_at))))
+            for cell, (first_at, last_at) in self._seen.items()
+        }
+
+    def _committed(self) -> list[Cell]:
+        """The cells with which a new route has to begin."""
+        if self.stands or self.ahead(0) != self.here:
+            return [self.here]
+        return list(self.route[self._at : self._at + 1 + _LEAD])
+
+    def _plan(self, first: list[Cell]) -> None:
+        assert self._goal is not None
+        strides, tolls = self.road_map.floor.strides, self._tolls()
+        heading = strides.index(first[-1] - first[-2]) if len(first) > 1 else self._heading
+        cells = [] if self._barred is None else self._search(first, heading, tolls | {self._barred: BARRED})
+        cells = cells or self._search(first, heading, tolls) or first
+        for place in range(max(1, len(first) - 1) if len(cells) > 1 else 0, len(cells)):
+            if cells[place] in self._line:
+                cells[place:] = self._line[self._line.index(cells[place]) :]
+                break
+        self._follow(tuple(cells))
+
+    def _search(self, first: list[Cell], heading: int, tolls: Mapping[Cell, int]) -> list[Cell]:
+        assert self._goal is not None
+        cells = self.road_map.router.route(first[-1], heading, self._goal, tolls, self._salt)
+        return cells and first[:-1] + cells
+
+    def _follow(self, route: Route) -> None:
+        if route != self.route[self._at :]:
+            if route[1:2] != (self.ahead(1),):
+                self.blocker, self.moved_at = None, max(self.moved_at, self.now - _UNSEEN_S / 3)
+            self.route, self._at = route, 0
+            self._vehicle.follow(route)
+
+    def _aside(self) -> Cell | None:
+        """A cell beside it that seems free, and more likely one to which a lane leads."""
+        road_map, strides = self.road_map, self.road_map.floor.strides
+        costs = {
+            cell: road_map.layout.costs.item(strides.index(cell - self.here), self.here)
+            for cell in road_map.floor.ways_out(self.here)
+            if cell not in self._seen and cell not in road_map.inside
+        }
+        drawn = [(cost * self.random.uniform(1, 2), cell) for cell, cost in costs.items() if cost != BARRED]
+        return min(drawn)[1] if drawn else None

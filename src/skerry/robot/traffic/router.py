@@ -1,0 +1,128 @@
+"""The cheapest route over the layout's costs, by A*. A *state* is a cell and a heading, since turns cost too.
+
+It keeps no table for any goal. One for each station would take hundreds of megabytes in every robot, and a
+robot searches only a few times a minute.
+
+Each search adds a small toll of its own to each row and column, which its `salt` decides. Otherwise all
+robots would take the same one of several ways that cost nearly the same (journal/127-guidance.md).
+"""
+
+from collections.abc import Mapping
+from heapq import heappop, heappush
+
+import numpy as np
+from numpy.typing import NDArray
+
+from skerry.model.floor import Cell
+from skerry.model.grid import Move
+from skerry.model.layout import BARRED, STEP_COST
+
+ANY_HEADING = -1
+_NOWHERE = -1
+
+
+class Router:
+    def __init__(self, costs: NDArray[np.uint16], width: int, turn_cost: int) -> None:
+        """`costs` are by move and cell."""
+        cells = costs.shape[1]
+        self._width = width
+        self._turn_cost = turn_cost
+        self._barred, self._step_cost = BARRED, STEP_COST
+        self._strides = np.array([-width, -1, 1, width], np.intc).data
+        self._tolls = np.zeros(cells, np.intc).data
+        # By state. An entry counts only if its stamp is the present search's, so nothing has to be cleared.
+        self._stamps = np.zeros(4 * cells, np.intc).data
+        self._paid = np.zeros(4 * cells, np.intc).data
+        self._came_by = np.zeros(4 * cells, np.int8).data
+        self._stamp = 0
+        self.set_costs(costs)
+
+    def set_costs(self, costs: NDArray[np.uint16]) -> None:
+        self._costs = costs.T.flatten().data
+
+    def route(
+        self, origin: Cell, heading: Move, goal: Cell, tolls: Mapping[Cell, int], salt: int = 0
+    ) -> list[Cell]:
+        """With both ends, or empty if there is none. `tolls` are for entering cells, and may be `BARRED`."""
+        state = self._search_with(tolls, origin, heading, goal, salt, {}, 0)
+        if state < 0:
+            return []
+        cells = [goal]
+        while self._came_by[state] >= 0:
+            cells.append(cells[-1] - self._strides[state & 3])
+            state = 4 * cells[-1] + self._came_by[state]
+        return cells[::-1]
+
+    def nearest(self, origin: Cell, heading: Move, tolls: Mapping[Cell, int], count: int) -> list[Cell]:
+        """So many cells, in the order of what it costs to drive to them."""
+        reached: dict[Cell, None] = {}
+        self._search_with(tolls, origin, heading, _NOWHERE, 0, reached, count)
+        return list(reached)
+
+    def _search_with(
+        self,
+        tolls: Mapping[Cell, int],
+        origin: Cell,
+        heading: Move,
+        goal: Cell,
+        salt: int,
+        reached: dict[Cell, None],
+        most: int,
+    ) -> int:
+        for cell, toll in tolls.items():
+            self._tolls[cell] = toll
+        state = self._search(origin, heading, goal, salt, reached, most)
+        for cell in tolls:
+            self._tolls[cell] = 0
+        return state
+
+    def _search(
+        self, origin: Cell, heading: Move, goal: Cell, salt: int, reached: dict[Cell, None], most: int
+    ) -> int:
+        """The state in which it reaches the goal, or -1. With no goal it fills `reached`, up to `most`."""
+        self._stamp += 2  # one more marks a state that is settled
+        stamp, width, heap = self._stamp, self._width, []
+        for move in range(4):
+            if heading < 0 or heading == move:
+                state = 4 * origin + move
+                self._stamps[state], self._paid[state], self._came_by[state] = stamp, 0, -1
+                heap.append(state)
+        while heap:
+            key = heappop(heap)
+            state = key & 0x3FFFFFFF
+            if self._stamps[state] != stamp:
+                continue
+            self._stamps[state] = stamp + 1
+            cell, heading = state >> 2, state & 3
+            if cell == goal:
+                return state
+            if goal < 0:
+                reached[cell] = None
+                if len(reached) >= most:
+                    break
+            for move in range(4):
+                cost = self._costs[4 * cell + move]
+                if cost == self._barred:
+                    continue
+                onward = cell + self._strides[move]
+                after = 4 * onward + move
+                if self._tolls[onward] >= self._barred or self._stamps[after] == stamp + 1:
+                    continue
+                cost += self._paid[state] + self._tolls[onward]
+                if move != heading:
+                    cost += self._turn_cost + (self._turn_cost // 2 if move + heading == 3 else 0)
+                x, y = onward % width, onward // width
+                if salt:
+                    key = 2 * y if 0 < move < 3 else 2 * x + 1
+                    cost += ((key + salt) * (key + 7919) * 40503 >> 7) % 7
+                if self._stamps[after] != stamp or cost < self._paid[after]:
+                    self._stamps[after], self._paid[after], self._came_by[after] = stamp, cost, heading
+                    if goal >= 0:
+                        x, y = x - goal % width, y - goal // width
+                        x, y = max(x, -x), max(y, -y)
+                        # Counting the mean toll makes a route a little dearer at times, and the search short.
+                        cost += (x + y) * (self._step_cost + (3 if salt else 0))
+                        cost += self._turn_cost if x and y else 0
+                    key = cost
+                    heappush(heap, key << 30 | after)
+        return -1
