@@ -47,6 +47,14 @@ One limit remains in every design: an owner that has lost both its quorum and it
 The stream's omission (bug 619) had the cause that was suspected: a running sequencer queued only the cursors that it had found at its start or given itself. Volumes remove that path,
 but a mirror that outlives five lost disks had the same effect. The sequencer now gives a new cursor to any outcome whose cursor it has not queued.
 
+## The fuzzer
+
+At first only the scenario's load ran through the cut. That passed 299 of 300 seeds, but two of three planted bugs went unnoticed in 14 seeds, since few tasks were saved behind the cut.
+So most cuts now leave the written-off a commit quorum, and the witness submits and cancels tasks of its own on both sides.
+
+Both failures so far were the fuzzer's. Its operator did not confirm the plan of a lone survivor, as the runbook says to. And it gave the written-off 45 s from the heal to learn
+of their retirement, though the only survivor was paused for longer. They now get 20 s in which every station is in reach.
+
 ## Disks of version 0.2.0
 
 Each `abandoned/` page counts as a seal, and rows under `aside/` become a closed copy that is taken whole. Those disks don't say how far they are committed.

@@ -30,7 +30,7 @@ _ASK_EVERY_MS = 200
 _FOLLOW_EVERY_MS = 2000
 _SUBMIT_EVERY_MS = 700
 _CANCEL_AFTER_MS = 50
-_SETTLES_S = 45.0  # after a cut has healed, for stations that were down to return and hear of it
+_SETTLES_S = 20.0  # for news of the write-offs, once the cut has healed and every station is in reach
 _OPEN_WORDS = {"waiting", "claimed", "picked_up", "unconfirmed", WRITTEN_OFF}
 
 
@@ -59,6 +59,7 @@ class WriteOffWitness:
         self._rng = simulation.fleet_setup.scenario.rng("witness")
         self._tasks: dict[TaskId, _Task] = {}
         self.complaints: list[tuple[str, str]] = []
+        self._parted_until_s = operator.heals_at_s  # or until a station that was out of reach came back
         self._cursors = dict.fromkeys(simulation.fleet_setup.inducts, 0)
         simulation.timeline.after(_ASK_EVERY_MS, self._question)
         simulation.timeline.after(_FOLLOW_EVERY_MS, self._follow_streams)
@@ -114,6 +115,9 @@ class WriteOffWitness:
     def _question(self) -> None:
         simulation, rng = self._simulation, self._rng
         simulation.timeline.after(_ASK_EVERY_MS, self._question)
+        faults, now = simulation.physics.active_faults, simulation.timeline.now
+        if not all(faults.running(one) and faults.wired(one) for one in simulation.fleet_setup.inducts):
+            self._parted_until_s = max(self._parted_until_s, now)
         if not (shown := [name for name, task in self._tasks.items() if task.shown_at_s is not None]):
             return
         name = rng.choice(shown)
@@ -184,7 +188,7 @@ class WriteOffWitness:
 
     def _cannot_know(self, name: TaskId, by: NodeId, sent_s: float) -> bool:
         operator = self._operator
-        if sent_s >= operator.heals_at_s + _SETTLES_S:
+        if sent_s >= self._parted_until_s + _SETTLES_S:
             return False
         if name.induct == operator.deserter:
             return self._tasks[name].is_newer
