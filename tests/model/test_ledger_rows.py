@@ -54,7 +54,7 @@ rows = st.builds(
     ),
     expiring=st.booleans(),
 )
-headers = st.builds(LedgerHeader, small, small, small, small, small, small)
+headers = st.builds(LedgerHeader, *[small] * len(LedgerHeader.__struct_fields__))
 service_states = st.builds(ServiceState, st.just(1), small, st.sampled_from(ServiceMode))
 
 

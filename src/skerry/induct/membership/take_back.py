@@ -218,16 +218,28 @@ class _ClosedVolume:
         if found := ledger.index.tombstones.find(parts.barcode, parts.attempt):
             if found.tombstone.kind is not OutcomeKind.OPEN:
                 return False
-        elif row.position < ledger.header.horizon and row.serial >> EPOCH_SHIFT <= ledger.header.volume_epoch:
-            return False  # it was pruned so long ago that it has no tombstone
+        elif self._was_pruned_without_a_trace(row):
+            return False
         else:
             self._mark_gap()
         self.sequencer.restore(row)
         return True
 
+    def _was_pruned_without_a_trace(self, row: Row) -> bool:
+        """Its tombstone has been overwritten, or it is from before there were any.
+
+        An old volume that went on has used the same epochs as the next, so a later one proves nothing.
+        """
+        header, epoch = self._ledger.header, row.serial >> EPOCH_SHIFT
+        is_overwritten = row.saved_at <= self._ledger.index.tombstones.dropped_until(self._context.wall())
+        latest = header.volume_epoch if is_overwritten else header.first_volume_epoch
+        return row.position < header.horizon and epoch <= latest
+
     def _check_for_a_later_epoch(self, status: ReplicaStatus) -> None:
         """An owner that has lost its disk knows of no write-off, and may have gone on in the old volume."""
-        has_gone_on = status.committed_upto >> EPOCH_SHIFT > self._ledger.header.volume_epoch
+        header = self._ledger.header
+        closed_in = header.volume_epoch if self._number else header.first_volume_epoch
+        has_gone_on = status.committed_upto >> EPOCH_SHIFT > closed_in
         if has_gone_on and status.generation and self._ledger.owner in status.generation.members:
             self._mark_gap()
 
