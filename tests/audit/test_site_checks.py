@@ -388,3 +388,16 @@ def test_only_a_gap_excuses_the_stream_and_only_a_missed_outcome_a_gap(is_stream
     events = [event for event in delivery() if is_streamed or event["ev"] != "outcome"]
     events[1]["rules"]["retention_s"] = 200
     assert ("C20" in broken([*events, line(gap_at, "gap", at="induct-0", induct="induct-0")])) == found
+
+
+@pytest.mark.parametrize(("streamed_at", "found"), [(301, False), (299, True)])
+def test_but_not_for_an_outcome_that_the_stream_had_already_passed(streamed_at, found):
+    events = [event for event in delivery() if event["ev"] != "outcome"]
+    events[1]["rules"]["retention_s"] = 200
+    later, body = {"uid": UID.replace("P", "Q", 1)}, {"eject": "eject-0", "priority": 0}
+    events += [
+        request(250, "submit", 201, shown("waiting") | later, body=body, task=TASK.replace("P", "Q", 1)),
+        line(streamed_at, "outcome", at="induct-0", answer=shown("cancelled") | later),
+        line(300, "gap", at="induct-0", induct="induct-0"),
+    ]
+    assert ("C20" in broken(events)) == found

@@ -160,6 +160,12 @@ class TestEvidenceLost:
         assert written_off(MIRRORS[0]) and written_off(MIRRORS[0], STRANGER)
         assert written_off(*MIRRORS[:2], accept_loss=False) and written_off(*MIRRORS[:2], t=950)
 
+    def test_and_it_excuses_no_other_reason(self) -> None:
+        sealed = FOUR_REPLICAS, *(Retire(mirror, accept_loss=True, t=300) for mirror in MIRRORS[:2])
+        assert not carried(*sealed, given_up("unconfirmed"))
+        assert carried(*sealed, given_up("carrier_lost")) == HASTY
+        assert on_belt(*sealed, given_up("eject_down")) == FETCHABLE
+
 
 class TestCrashInTheActOfTaking:
     """The eject station, on cell 9, crashes at 30 s and is back at 35 s with its disk."""

@@ -10,8 +10,10 @@ from click.testing import CliRunner
 from skerry.auction import STRATEGY
 from skerry.cli import skerry
 from skerry.induct.loading.handover import HandoverControl
+from skerry.induct.membership.plan_confirmation import PlanConfirmation
 from skerry.induct.requests.request_stamps import Stamps
 from skerry.induct.roles.quorum_read import Evidence
+from skerry.induct.roles.readiness import Readiness
 from skerry.induct.saving.refusals import Refusals
 from skerry.induct.service.robot_drains import RobotDrains
 from skerry.ledger.sequencer import Sequencer
@@ -205,3 +207,15 @@ def test_a_campaign_holds_a_seed_to_both_ends(monkeypatch, at_the_usual_end, run
     result = CliRunner().invoke(skerry, ["fuzz", "--seeds", "1"])
     assert result.exit_code == 1 and figures in result.output
     assert ("--run-on" in result.output) == bool(run_on)
+
+
+def test_a_full_ledger_excuses_only_the_503s_of_its_own_time(monkeypatch):
+    monkeypatch.setattr(Readiness, "obstacle", lambda self: "it would rather not")
+    seed = small_seed(FIRST_PRUNING_SEED, lambda case: "rows_max" in case.config.induct)
+    assert "needless 503" in {failure.clause for failure in run_trial(seed, STRATEGY).failures}
+
+
+def test_an_operator_who_confirms_plans_hides_no_station_that_never_does_so_itself(monkeypatch):
+    monkeypatch.setattr(PlanConfirmation, "on_heard", lambda *_: None)
+    seed = small_seed(FIRST_HARSH_SEED, lambda case: True)
+    assert "needless wait" in {failure.clause for failure in run_trial(seed, STRATEGY).failures}

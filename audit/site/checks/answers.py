@@ -314,7 +314,18 @@ def _skips(judge: Judge, gap: Event, task: Task) -> bool:
     is_unread = not any(
         one.event["ev"] == "outcome" and one.outcome == task.ends[-1].outcome for one in task.ends
     )
-    return task.induct == gap["induct"] and is_over and is_unread
+    return task.induct == gap["induct"] and is_over and is_unread and not _was_passed(judge, task, gap["t"])
+
+
+def _was_passed(judge: Judge, task: Task, t: float) -> bool:
+    """By then the stream had given the outcome of a task that was submitted after this one had ended."""
+    ended_by = next(one.event["t"] for one in task.ends if one.outcome == task.ends[-1].outcome)
+    return any(
+        all(ended_by < submit["t0"] for submit in later.made("submit"))
+        for later in judge.tasks.values()
+        if later.induct == task.induct and later.made("submit")
+        if any(one.event["ev"] == "outcome" and one.event["t"] < t for one in later.ends)
+    )
 
 
 def check_ends(judge: Judge) -> None:

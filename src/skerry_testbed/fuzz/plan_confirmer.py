@@ -1,14 +1,18 @@
 """An operator who follows "Confirm a plan" in the runbook, when a station has long waited for witnesses."""
 
-from collections import Counter
-from collections.abc import Callable
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
 from functools import partial
 
 from skerry.induct import InductNode
-from skerry.model.node_names import NodeId
+from skerry.model.node_names import NodeId, name_of
+from skerry_testbed.checker import Evidence
+from skerry_testbed.checker.evidence.quorums import Quorums
+from skerry_testbed.checker.intervals import Span, common, gaps, union
 from skerry_testbed.sim import Simulation
 
 _PATIENCE_S = 20
+_NEEDLESS_S = 12.0
 
 
 class PlanConfirmer:
@@ -19,6 +23,7 @@ class PlanConfirmer:
         self._newest = newest
         self._counts = counts
         self._waited_s: Counter[NodeId] = Counter()
+        self._waits: defaultdict[NodeId, list[Span]] = defaultdict(list)
 
     def watch(self) -> None:
         """Call it every second."""
@@ -29,10 +34,21 @@ class PlanConfirmer:
                 self._waited_s[induct] = 0
             elif station.plan_confirmation.doubt() or _waits_for_ejects(station, host.clock()):
                 self._waited_s[induct] += 1
+                now = self._simulation.timeline.now
+                self._waits[induct].append((now, now + 1))
             if self._waited_s[induct] >= _PATIENCE_S:
                 self._waited_s[induct] = 0
                 host.call(partial(_confirm, self._newest()))
                 self._counts["operator: confirm a station's plan"] += 1
+
+    def needless_waits(self, evidence: Evidence) -> Iterator[str]:
+        """It ends a wait before any client gives up, so the checker would never see one that had no cause."""
+        for induct, seconds in self._waits.items():
+            if waits := [(a, b) for a, b in union(seconds, 0.5) if b - a >= _NEEDLESS_S]:
+                for since, until in common(waits, gaps(Quorums(evidence, induct).unable_to_save())):
+                    if until - since >= _NEEDLESS_S:
+                        span = f"from {since:.0f} s to {until:.0f} s"
+                        yield f"{name_of(induct)} waited for witnesses of its plan {span}, with no cause"
 
 
 def _waits_for_ejects(station: InductNode, now: float) -> bool:

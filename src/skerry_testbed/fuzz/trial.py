@@ -14,12 +14,13 @@ from skerry.model.node_names import kind_of, name_of
 from skerry.model.strategy import Strategy
 from skerry.model.tasks import StatusCode
 from skerry_testbed.baselines.central import STRATEGY as CENTRAL
-from skerry_testbed.checker import Violation, judge
+from skerry_testbed.checker import Evidence, Violation, judge
 from skerry_testbed.fuzz.answer_witness import AnswerWitness
 from skerry_testbed.fuzz.backup_operator import BackupOperator, restores_backups, with_time_to_rebuild
 from skerry_testbed.fuzz.barcode_reuse import BarcodeReuse
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.drain_operator import DrainOperator
+from skerry_testbed.fuzz.full_ledgers import FullLedgers
 from skerry_testbed.fuzz.harsh_cases import draw_any_case
 from skerry_testbed.fuzz.late_copies import LateCopies
 from skerry_testbed.fuzz.nemesis import Nemesis, plan_wire_split
@@ -114,6 +115,7 @@ def run_trial(
     confirmer = PlanConfirmer(
         simulation, lambda: site_operator.plans[-1].version if site_operator else 1, nemesis.counts
     )
+    full = FullLedgers(simulation)
     usual_end_s = case.scenario.duration_s + case.scenario.drain_s
     open_at_s = 0.0  # when the client last lacked an outcome, before its last reading
 
@@ -128,6 +130,8 @@ def run_trial(
         if site_operator:
             site_operator.watch(second)
         confirmer.watch()
+        if "rows_max" in case.config.induct:
+            full.watch()
 
     reached, judged, combined = nemesis.counts, {}, False
     try:
@@ -137,7 +141,7 @@ def run_trial(
     else:
         kept = simulation.writer
         history = kept.history() if isinstance(kept, MemoryWriter) else read_history(out or Path())
-        judgement = judge(history)
+        judgement = judge(evidence := Evidence(history))
         violations = judgement.violations
         if site_operator:
             judgement.findings[:] = [
@@ -145,9 +149,8 @@ def run_trial(
             ]
             violations = list(_through_changes(judgement.violations, history, site_operator))
             reached += site_operator.counts
-        if "rows_max" in case.config.induct:  # the checker can't see that a ledger is full
-            violations = [violation for violation in violations if violation.clause != "needless 503"]
-        failures = [Failure(violation.clause, str(violation)) for violation in violations]
+        failures = [Failure(one.clause, str(one)) for one in violations if not full.excuse(one, history)]
+        failures += [Failure("needless wait", story) for story in confirmer.needless_waits(evidence)]
         for onlooker in (site_operator, nemesis.witness, nemesis.drains):
             failures += [Failure(*complaint) for complaint in onlooker.complaints] if onlooker else []
         if open_at_s >= case.scenario.duration_s + RUN_ON_S:

@@ -115,7 +115,7 @@ def unjustified(
     if read.reason != UNCONFIRMED and parcel.delivery:
         yield "untrue", _whereabouts(parcel)
     causes = UndeliverableCauses(evidence, parcel, submit, read)
-    if read.reason == UNCONFIRMED and causes.left_in_doubt():
+    if read.reason == UNCONFIRMED and (causes.was_sealed() or causes.left_in_doubt()):
         return
     if read.reason == UNCONFIRMED and not causes.evidence_lost():
         yield UNCONFIRMED, f"{eject} was neither gone nor had lost its disk"

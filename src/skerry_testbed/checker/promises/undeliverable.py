@@ -11,7 +11,8 @@ How long a station has to wait is what the run's `Start` says that it was config
     unconfirmed      its eject station is gone, or lost what it knew, or died as it took the parcel, and
                      the carrier then stopped or used the reject lane;
                      or its vehicle agreed to a transfer, and a fault kept it from telling the result,
-                     or interrupted a loading whose robot was then drained
+                     or interrupted a loading whose robot was then drained;
+                     or a write-off sealed its ledger
 
 A ledger that can't commit is no excuse by itself: its parcels have to wait.
 """
@@ -147,7 +148,7 @@ class UndeliverableCauses:
         return held_s >= needed_s or (self._battery_ran_low() and self._was_kept_waiting(start, delays))
 
     def evidence_lost(self) -> bool:
-        if self._eject_gone(self._by) or self._beyond_the_bound() or self._was_sealed():
+        if self._eject_gone(self._by) or self._beyond_the_bound():
             return True
         if not (handover := self.handover):
             return False
@@ -163,6 +164,10 @@ class UndeliverableCauses:
             for crash in outages
             if crash.kind == "crash" and crash.start >= start
         )
+
+    def was_sealed(self) -> bool:
+        """A write-off left its ledger no majority, and so ended it wherever it was."""
+        return self._quorums.was_sealed(self._submit.t, self._by)
 
     def left_in_doubt(self) -> bool:
         """Nobody could know what came of a transfer that was still the latest when this was decided."""
@@ -263,10 +268,7 @@ class UndeliverableCauses:
 
     def _lacks_a_station(self, by: float) -> bool:
         ends = {self._submit.induct, self._submit.eject}
-        return not ends.isdisjoint(self._retired(by)) or self._eject_gone(by) or self._was_sealed()
-
-    def _was_sealed(self) -> bool:
-        return self._quorums.was_sealed(self._submit.t, self._by)
+        return not ends.isdisjoint(self._retired(by)) or self._eject_gone(by)
 
     def _eject_gone(self, by: float) -> bool:
         """Away for all of a working ledger's patience, when the outcome may have been decided."""
