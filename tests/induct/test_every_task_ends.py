@@ -497,6 +497,14 @@ def test_a_task_ends_though_its_station_keeps_restarting_in_loadings_that_are_ca
     assert site.outcome("p") == "no_robot" and site.counts["loading_called_off"] > 10
 
 
+def test_and_though_a_restart_finds_such_a_loading_under_way() -> None:
+    site = FakeSite(no_robot_s=60.0, standstill_max_s=30.0, give_up_s=28.0)
+    site.hardware[HOME].confirm = lambda _: False
+    assert site.submit("p") is StatusCode.SAVED
+    keep_restarting(site, 19)
+    assert (site.outcome("p"), site.handovers) == ("unconfirmed", [])
+
+
 @pytest.mark.parametrize(("verb", "change"), [("prioritise", 5), ("redirect", OTHER_EJECT)])
 def test_a_change_in_a_loading_that_is_called_off_is_made_once_the_parcel_is_back(
     verb: str, change: int

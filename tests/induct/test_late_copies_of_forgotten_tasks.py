@@ -1,5 +1,7 @@
 """A late copy of a submission saves nothing, even if its task has ended and been forgotten meanwhile."""
 
+import pytest
+
 from skerry.model.tasks import BARE, StatusCode
 from tests.induct.fake_site import HOME, FakeSite
 from tests.induct.test_late_copies import P, stamp
@@ -22,11 +24,12 @@ def test_a_bare_copy_is_refused() -> None:
     assert late_copy_after_two_minutes(stamped=False) is StatusCode.GONE
 
 
-def test_a_barcode_that_is_also_the_key_of_a_page_is_forgotten_like_any_other() -> None:
-    """Bug 593. Its tombstone is on that very page."""
+@pytest.mark.parametrize("barcode", ["refusals/0", "tombstones/0"])
+def test_a_barcode_that_is_also_the_key_of_a_page_is_forgotten_like_any_other(barcode: str) -> None:
+    """Bug 593. Its tombstone may be on that very page."""
     site = FakeSite(retention_s=30.0)
-    site.submit("tombstones/0")
+    site.submit(barcode)
     site.run(40)
-    assert site.outcome("tombstones/0") == "delivered"
+    assert site.outcome(barcode) == "delivered"
     site.run(60)
-    assert site.ask(HOME, "read", HOME, "tombstones/0").code is StatusCode.GONE
+    assert site.ask(HOME, "read", HOME, barcode).code is StatusCode.GONE

@@ -448,6 +448,8 @@ def test_a_mirror_that_lags_does_not_take_a_carrier_back_to_where_it_was_seen_be
     site.parted |= {frozenset((LAST, other)) for other in (HOME, EJECT)}
     committed = site.nodes[HOME]._own.ledger.committed
     site.run(100, until=lambda: committed[site.handovers[0][1]].carrier_status.at_eject)
+    lagging = site.nodes[LAST]._held[HOME].ledger.rows[site.handovers[0][1]]
+    assert not lagging.carrier_status.at_eject
     assert [site.status("p", at).last_seen for at in (HOME, LAST)] == [site.floor.cell_of(EJECT)] * 2
 
 
@@ -553,10 +555,11 @@ def test_the_times_stand_though_the_missing_one_comes_during_the_vote(
 ) -> None:
     site = FakeSite(inducts=6, late=[0])
     site.submit("p")
-    part(site, HOME)
+    site.as_the_next_lift_starts(lambda: part(site, HOME))
     site.start(0)
     held = [site.nodes[mirror]._held[HOME].ledger for mirror in site.inducts[1:]]
     site.run(60, until=lambda: any(not row.open for one in held for row in one.rows.values()))
+    assert site.counts["receipt_at_mirror"]
     site.at(site.now + heals_after_ms / 1000, site.parted.clear)
     site.at(site.now + heals_after_ms / 1000, lambda: site.send(HOME, "read", HOME, "p"))
     told = {site.status("p", at) for _ in range(20)}

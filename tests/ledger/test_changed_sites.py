@@ -101,12 +101,13 @@ class TestOldDisks:
         assert site.submit("q") is StatusCode.SAVED
 
     @pytest.mark.parametrize(("size", "grown"), [(1, 2), (1, 3), (2, 4), (3, 6)])
+    @pytest.mark.parametrize("version", [1, 0], ids=["the plan shows the growth", "only the disks do"])
     def test_they_say_lost_though_they_restart_just_as_the_last_is_written_off(
-        self, size: int, grown: int
+        self, size: int, grown: int, version: int
     ) -> None:
         site = site_of(size, room_for=grown)
         site.back_up()
-        site.plan.version = site.plan.hosts_since = 1  # as every plan that adds a station has it
+        site.plan.version = site.plan.hosts_since = version
         grow(site, grown - size)
         assert (site.submit("p"), site.ask(HOME, "cancel", "p").code) == (201, 200)
         for station in site.inducts[size:]:

@@ -27,6 +27,21 @@ def test_two_old_disks_of_three_never_deny_a_task_that_was_saved(third_is_off: b
     assert not is_saved or read(site, HOME, "p") == "delivered"
 
 
+def test_two_empty_disks_of_three_cost_only_a_task_that_was_never_saved() -> None:
+    site = FakeSite(3)
+    assert site.submit("known") is StatusCode.SAVED
+    site.run(30)
+    site.cut.add(SECOND)
+    assert site.submit("unsaved") is StatusCode.UNAVAILABLE
+    site.run(30)
+    for station in (HOME, FIRST):
+        site.crash(station, "empty", for_s=1)
+    site.cut.clear()
+    site.run(3)
+    assert site.get(HOME, "health").phase == "serving"
+    assert (read(site, HOME, "known"), read(site, HOME, "unsaved")) == ("delivered", "NOT_FOUND")
+
+
 def test_while_one_of_three_is_down_the_others_answer_reads_and_save_nothing() -> None:
     site = FakeSite(3, robots=0)
     assert site.submit("p") is StatusCode.SAVED

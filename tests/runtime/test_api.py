@@ -175,11 +175,25 @@ def outcomes_across_a_lost_disk(site):
     assert outcomes(site, events[-1][0]) == []
 
 
+def lose_disks(site, *names):
+    site.kill(*names)
+    for name in names:
+        for file in (site.folder / "state").glob(f"{name}.db*"):
+            file.unlink()
+    site.start(*names)
+
+
 def two_lost_disks(site):
-    site.kill("induct-0", "induct-1")
-    for file in (site.folder / "state").glob("induct-[01].db*"):
-        file.unlink()
-    site.start("induct-0", "induct-1")
+    """The third has all that was saved."""
+    lose_disks(site, "induct-0", "induct-1")
+    site.await_ready()
+    assert site.insist("GET", "/v1/tasks/later").json()["state"] == "cancelled"
+    assert_problem(site.insist("GET", "/v1/tasks/unheard-of"), 404)
+
+
+def three_lost_disks(site):
+    """The two stations that have parcels on their belts can tell."""
+    lose_disks(site, "induct-0", "induct-1", "induct-2")
     for name in ("induct-0", "induct-1"):
         eventually(lambda name=name: site.ask("GET", "/v1/station", name).json()["phase"] == "lost")
         assert_problem(site.ask("GET", "/v1/tasks/unheard-of", name), 503, "may be missing")
@@ -215,6 +229,7 @@ def test_a_day_at_three_stations(site):
     outcomes_across_a_lost_disk(site)
     writes_that_name_another_task(site)
     two_lost_disks(site)
+    three_lost_disks(site)
     a_station_that_never_returns(site)
     assert "request_failed" not in site.log("induct-0")
 

@@ -75,16 +75,17 @@ def test_also_if_the_stations_have_restarted_since_it_was_pruned(robots: int) ->
     site.save("p")
     assert site.run(60, site.physics.carriers)
     site.simulation.inject(FaultSpec(kind="wire_cut"), [EJECT])
-    while not site.has_ended("p"):
+    while site.ask(HOME, "read", HOME, "p").code is not StatusCode.GONE:
         site.run(1)
-    site.run(15)
+    site.run(3)
+    assert site.physics.carriers()
     for station in (HOME, HOME + 1):
         site.crash(station, for_s=1)
     assert site.run(600, lambda: not site.physics.carriers()), "it still has the parcel"
 
 
 def test_also_if_it_comes_over_an_hour_after_the_outcome() -> None:
-    """Bug 293, with the shipped retention."""
+    """Bug 293, with the shipped retention. The hour begins again as the task's row is pruned."""
     rows = ["E" + "." * 18 + "S", "." * 20, "E" + "." * 18 + "S"]
     bodies = BODIES.replace("berths = 2", "berths = 1")
     site = SimSite(fleet_setup_of(rows, f"fleet.robots = 3\n{bodies}"), HASTY)
@@ -93,8 +94,8 @@ def test_also_if_it_comes_over_an_hour_after_the_outcome() -> None:
     assert site.run(60, site.physics.carriers)
     site.simulation.inject(FaultSpec(kind="wire_cut"), [EJECT])
     site.run(6)
-    site.crash(site.physics.carriers()[0], for_s=3900)
-    site.run(3900)
+    site.crash(site.physics.carriers()[0], for_s=7500)
+    site.run(7500)
     assert site.run(600, lambda: not site.physics.carriers()), "it still has the parcel"
 
 

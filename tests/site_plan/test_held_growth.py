@@ -111,10 +111,12 @@ def test_once_its_ledger_has_moved_a_restored_station_loses_no_task_and_no_outco
     )
 
 
-@pytest.mark.parametrize("backup", ["before the tasks", "before the growth"])
-def test_until_then_a_lone_one_that_is_restored_to_before_the_growth_says_that_it_has_lost_tasks(backup):
+@pytest.mark.parametrize(
+    ("backup", "state"), [("before the tasks", StatusCode.UNAVAILABLE), ("before the growth", "cancelled")]
+)
+def test_until_then_a_lone_one_that_is_restored_to_before_the_growth_says_it_has_lost_tasks(backup, state):
     site = restored_after_two_cancels(1, backup, has_moved=False)
-    assert site.health().phase == "lost" and site.state("ENDED") in ("cancelled", StatusCode.UNAVAILABLE)
+    assert (site.health().phase, site.state("ENDED")) == ("lost", state)
 
 
 @pytest.mark.parametrize(
@@ -211,7 +213,7 @@ def test_once_its_ledger_has_moved_a_task_that_was_pruned_since_the_backup_does_
     site = pruned_since_its_backup()
     site.run(30)
     site.restore(-1)
-    assert site.state("PRUNED") in (StatusCode.NOT_FOUND, StatusCode.GONE)
+    assert site.state("PRUNED") is StatusCode.GONE
 
 
 @pytest.mark.parametrize("when", ["before the restoration", "after it"])

@@ -9,25 +9,31 @@ from skerry.site_plan import labelled_disk
 from tests.site_plan import test_grown_sites as stories
 
 
-def the_wait_for_eject_stations_times_out(patch):
-    """A station waits for them twice: to recover its ledger, and to believe its clients' tokens."""
-    awaited, step, since = PlanWitnesses.awaited_to_start, PlanConfirmation.step, {}
+def the_wait_to_recover_times_out(patch):
+    awaited, since = PlanWitnesses.awaited_to_start, {}
 
     def for_five_seconds(self):
         now = self._wire.now
         return awaited(self) if now <= 0 or now < since.setdefault(self, now) + 5 else []
+
+    patch.setattr(PlanWitnesses, "awaited_to_start", for_five_seconds)
+
+
+def the_wait_for_eject_stations_times_out(patch):
+    """A station waits for them twice: to recover its ledger, and to believe its clients' tokens."""
+    step, since = PlanConfirmation.step, {}
 
     def confirming_after_five_seconds(self, now):
         if now >= since.setdefault(self, now) + 5:
             self.confirm()
         return step(self, now)
 
-    patch.setattr(PlanWitnesses, "awaited_to_start", for_five_seconds)
+    the_wait_to_recover_times_out(patch)
     patch.setattr(PlanConfirmation, "step", confirming_after_five_seconds)
 
 
 def test_a_wait_that_times_out(monkeypatch):
-    the_wait_for_eject_stations_times_out(monkeypatch)
+    the_wait_to_recover_times_out(monkeypatch)
     with pytest.raises(AssertionError, match="it went on alone"):
         stories.test_an_old_disk_waits_for_the_eject_stations_however_long_they_are_silent()
 
