@@ -15,6 +15,7 @@ from skerry.model.layout import derive_layout
 from skerry.model.map_file import letters_of
 from skerry_testbed.fuzz.one_way_floors import with_arrows
 from skerry_testbed.fuzz.random_scenario import draw_floor
+from skerry_testbed.fuzz.solid_cases import rooms, rubble, shelves
 from tests.layout.rules import check, differences
 
 SCENARIOS = Path(__file__).parents[2] / "scenarios"
@@ -32,30 +33,6 @@ def test_sixteen_halls_give_every_induct_station_a_bay_of_its_own():
     floor = read_floor(SCENARIOS / "hallbrook-chargers.map", tile=(4, 4))
     bays = derive_layout(floor, 2, 8).bays
     assert all(bays[induct].is_off_the_road and len(bays[induct].berths) == 2 for induct in floor.induct_ids)
-
-
-def shelves(rng, width, height):
-    """In rows, with aisles of one to four cells."""
-    across, down, aisle = rng.randint(1, 9), rng.randint(1, 3), rng.randint(1, 4)
-    y, x = np.indices((height, width))
-    return (x % (across + aisle) < aisle) | (y % (down + aisle) < aisle)
-
-
-def rooms(rng, width, height):
-    """Walls with doors of one or two cells."""
-    free = np.ones((height, width), bool)
-    for _ in range(rng.randint(1, 6)):
-        view = free if rng.random() < 0.5 else free.T
-        at, thick = rng.randrange(len(view)), rng.randint(1, 4)
-        view[at : at + thick] = False
-        for door in rng.choices(range(view.shape[1]), k=rng.randint(1, 5)):
-            view[at : at + thick, door : door + rng.randint(1, 2)] = True
-    return free
-
-
-def rubble(rng, width, height):
-    share = rng.uniform(0.05, 0.35)
-    return np.array([[rng.random() > share for _ in range(width)] for _ in range(height)])
 
 
 def random_floor(rng):

@@ -1,5 +1,6 @@
 """What the later ranges of seeds add to a `random_scenario`. A seed keeps the case that it has always had.
 
+from  30,000,000   robots are solid, up to 40,000,000 (see `solid_cases`)
 from 100,000,000   faults aim at transfers, and the hardware has sensors or not
 from 200,000,000   every answer is cross-examined, and robots are drained through the stations. Some cases
                    aim at transfers, have a client with no stamps or one that only follows the stream,
@@ -20,6 +21,7 @@ from msgspec.structs import replace
 
 from skerry_testbed.fuzz.one_way_floors import FIRST_ONE_WAY_SEED
 from skerry_testbed.fuzz.random_scenario import SHORT_RETENTION_S, Case, draw_case, draw_floor
+from skerry_testbed.fuzz.solid_cases import SOLID_SEEDS, with_solid_robots
 from skerry_testbed.fuzz.transfer_nemesis import FIRST_SEED
 from skerry_testbed.world.scenario import FaultKind, FaultSpec, Target
 
@@ -51,6 +53,8 @@ def with_harsh_cases(seeds: Sequence[int]) -> list[int]:
 
 def draw_any_case(seed: int) -> Case:
     case, rng = draw_case(seed), Random(f"harshness/{seed}")
+    if seed in SOLID_SEEDS:
+        return with_solid_robots(case, rng)
     if seed >= FIRST_AUCTION_SEED:
         return dataclasses.replace(_for_the_auction(case, rng), changes_radio_key=seed >= FIRST_NEW_KEY_SEED)
     if seed >= FIRST_HARSH_SEED:

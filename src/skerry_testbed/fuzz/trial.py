@@ -89,7 +89,7 @@ def run_trial(
     started_s = time.process_time()
     case = draw_any_case(seed)
     run_on |= not case.has_deadline
-    site_changes &= not case.cross_examined
+    site_changes &= not (case.cross_examined or case.scenario.traffic)  # a solid world keeps its floor
     if restoring := site_changes and restores_backups(case):
         case = with_time_to_rebuild(case)
     nemesis = (TransferNemesis if case.slow_transfers else Nemesis)(case.scenario.rng("gremlins"))

@@ -4,11 +4,12 @@ A robot can't see whom it has met, so each only waits, and the one with less pat
 
     it is going in, to a place in the block     hardly any
     it is driving through, south or east        hardly any
-    it is driving through, north or west        some seconds, so that all who follow it keep going too
+    it is driving through, north or west        enough for a whole row of robots to back out before it
     it is coming out, or is backing out         longer than any of those
 
-Each time that a robot has backed out of a door, it is more patient, so neither direction waits for ever. One
-that has no way out behind it stays, so whoever comes out of a dead end has the right of way.
+A robot that has backed out of a door several times outwaits the other direction once it is half way through,
+so that neither waits for ever. One that has no way out behind it stays, so whoever comes out of a dead end
+has the right of way.
 """
 
 from typing import NamedTuple
@@ -18,10 +19,10 @@ from skerry.model.layout import Block, Mouth
 from skerry.robot.traffic.driver import Driver
 
 _YIELDING_S = 0.7
-_INSISTING_S = 5.0
-_PER_RETREAT_S = 2.5
+_INSISTING_S = 12.0
+_OUTWAITING_S = 20.0
+_COMING_OUT_S = 30.0
 _MOST_RETREATS = 3
-_COMING_OUT_S = 15.0
 
 
 class Retreat(NamedTuple):
@@ -47,8 +48,11 @@ def patience_s(driver: Driver, block: Block, retreats: int) -> float:
     if inside.get(driver.route[0]) is block:
         return _COMING_OUT_S
     mouths = [cell for cell in driver.route if any(cell == mouth.cell for mouth in block.mouths)]
-    insists = bool(mouths) and mouths[-1] < mouths[0]
-    return (_INSISTING_S if insists else _YIELDING_S) + _PER_RETREAT_S * min(retreats, _MOST_RETREATS)
+    if mouths and mouths[-1] < mouths[0]:
+        return _INSISTING_S
+    apart_m = driver.road_map.apart_m
+    is_half_way = bool(mouths) and apart_m(driver.here, mouths[-1]) < apart_m(driver.here, mouths[0])
+    return _OUTWAITING_S if is_half_way and retreats >= _MOST_RETREATS else _YIELDING_S
 
 
 def retreat(driver: Driver, block: Block) -> Retreat | None:

@@ -24,6 +24,8 @@ class Manoeuvre:
     """It may stand where it is for as long as it likes."""
     is_queueing = False
     """It waits for the berth or the charger that its robot wants."""
+    makes_room = False
+    """It is finished even if the robot's job changes."""
 
     def __init__(self, driver: Driver) -> None:
         self._driver = driver
@@ -42,6 +44,8 @@ OVER: Final = Manoeuvre.__new__(Manoeuvre)
 
 class DriveOff(Manoeuvre):
     """To a cell on the road, only to get away from where it is."""
+
+    makes_room = True
 
     def __init__(self, driver: Driver, cell: Cell, barred: Cell | None = None) -> None:
         super().__init__(driver)
@@ -74,6 +78,7 @@ class Rest(Manoeuvre):
     def __init__(self, driver: Driver, for_s: float = inf, *, is_queueing: bool = False) -> None:
         super().__init__(driver)
         self.is_queueing = is_queueing
+        self.makes_room = not for_s
         self._for_s = for_s
         self._cell = driver.here
         self._tried: set[Cell] = set()

@@ -24,6 +24,7 @@ from skerry.robot.traffic.road_map import road_map_of
 _JAMMED_S = (25.0, 35.0)
 _LINGER_S = 3.0  # a robot that has just restarted is soon told where it is wanted
 _GUIDANCE_GAP_S = (0.5, 1.5)
+_LOOK_AGAIN_S = 2.0
 _MOST_MANOEUVRES = 4
 _MOST_CHANGES = 6  # of the stack, in one call
 
@@ -77,14 +78,15 @@ class TrafficNavigator:
         target = target if self.way_out is None else self.way_out
         if not self._lingers(driver, target):
             if target != self._target or not self._stack:
-                self._begin(driver, target, turns)
+                self._begin(driver, target)
             if isinstance(errand := self._stack[0], Errand):
                 errand.turns = turns
             if driver.can_drive:
                 self._change(self._out_of_a_block(driver) or self._out_of_a_jam(driver))
             if driver.can_drive and not blocks.block_ahead(driver):
                 self._change(self._stack[-1].step())
-        self.due = driver.due
+        is_blocked = driver.blocker is not None and not self._stack[-1].is_settled
+        self.due = min(driver.due, now + _LOOK_AGAIN_S if is_blocked else inf)
         return len(self._stack) == 1 and isinstance(visit := self._stack[0], Visit) and visit.is_in_berth
 
     def _work_on_guidance(self, driver: Driver) -> None:
@@ -100,7 +102,8 @@ class TrafficNavigator:
         self._idle_at = min(self._idle_at, driver.now + _LINGER_S)
         return not driver.is_past(self._idle_at)
 
-    def _begin(self, driver: Driver, target: Cell | None, turns: Turns) -> None:
+    def _begin(self, driver: Driver, target: Cell | None) -> None:
+        unfinished = [manoeuvre for manoeuvre in self._stack[-1:] if manoeuvre.makes_room]
         self._target, self._stack, self._retreats = target, [], 0
         first: Manoeuvre
         if target is None:
@@ -109,7 +112,10 @@ class TrafficNavigator:
             first = Visit(driver, self._context, bay)
         else:
             first = Charge(driver, self._context, target)
-        self._change(first)
+        if unfinished:
+            self._stack, unfinished[0].is_queueing = [first, *unfinished], False
+        else:
+            self._change(first)
 
     def _change(self, manoeuvre: Manoeuvre | None) -> None:
         """Puts a manoeuvre on the stack, or takes off one that is `OVER`. Then it starts the one on top."""
@@ -122,7 +128,7 @@ class TrafficNavigator:
                 self._stack[_MOST_MANOEUVRES - 1 :] = [manoeuvre]
             manoeuvre = self._stack[-1].start()
             assert self._driver is not None
-            self._driver.is_past(self._driver.now + _LINGER_S)  # in case its route is the one that it had
+            self._driver.is_past(self._driver.now + _LOOK_AGAIN_S)  # in case its route is the one that it had
 
     def _out_of_a_block(self, driver: Driver) -> Manoeuvre | None:
         if (block := blocks.block_ahead(driver)) is None:
@@ -131,7 +137,7 @@ class TrafficNavigator:
         if not driver.is_past(driver.blocked_at + patience_s) or not (way := blocks.retreat(driver, block)):
             return None
         self._context.recorder.count("robot_backed_out")
-        self._retreats, self._jitter = self._retreats + 1, driver.random.uniform(0.8, 1.3)
+        self._retreats, self._jitter = self._retreats + 1, driver.random.uniform(0.9, 1.2)
         errand, stay_s = self._stack[0], 0.0
         if isinstance(errand, Errand) and self._target in self._road_map.inside:
             errand.is_at_the_gate = self._road_map.inside[self._target] is block

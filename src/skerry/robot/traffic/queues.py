@@ -28,6 +28,9 @@ _MOST_RETRY_FACTOR = 6
 _TRIES_PER_PASS = 3
 _AT_A_CHARGER_S = (6.0, 12.0)
 _SHOW_S = 1.5  # at the first place before a block, so that the next robot sees it there
+_LONGEST_GATE_S = 45.0  # robots use only so many of the places that none stands there for longer
+_OVERSTAY_S = 8.0
+_TRIES_PER_GATE = 3
 
 
 class Errand(Manoeuvre):
@@ -200,30 +203,37 @@ class Gate(Manoeuvre):
 
     def __init__(self, driver: Driver, mouth: Mouth, *, behind_s: float, wait_s: float = 0.0) -> None:
         super().__init__(driver)
-        self._way: Sequence[Cell] = mouth.waiting[::-1]
+        places = max(1, int(_LONGEST_GATE_S / behind_s)) if behind_s else len(mouth.waiting)
+        self._way: Sequence[Cell] = mouth.waiting[:places][::-1]
         self._behind_s = behind_s
         self._wait_s = _SHOW_S + wait_s
         self._until = inf
+        self._is_behind = False
+        self._refusals = 0
 
     def start(self) -> Manoeuvre | None:
-        self._until, self.is_queueing = inf, False
+        self._until, self.is_queueing, self.is_settled, self._is_behind = inf, False, False, False
         self._driver.head_for(self._way[-1], self._way)
         return None
 
     def step(self) -> Manoeuvre | None:
         driver = self._driver
-        self.is_queueing = bool(self._behind_s) and driver.here in self._way
+        self.is_settled = driver.here in self._way
+        self.is_queueing = self.is_settled and bool(self._behind_s)
+        self._is_behind |= any(cell in self._way for cell in driver.state.sight if cell == driver.ahead(1))
         if driver.has_arrived:
-            self._until = min(self._until, driver.now + self._wait_s)
+            self._until = min(self._until, driver.now + max(self._wait_s, self._behind_s * self._is_behind))
             return OVER if driver.is_past(self._until) else None
         if driver.blocker not in self._way:
             driver.get_round()
-        elif driver.here in self._way:
-            if driver.blocker == self._way[-1] and driver.is_past(driver.blocked_at + _AT_THE_SIDE_S):
-                self._wait_s = max(self._wait_s, self._behind_s)
+        elif self.is_settled:  # the one ahead is dead, if it stays for longer than any would
+            return OVER if driver.is_past(driver.moved_at + self._behind_s + _OVERSTAY_S) else None
         elif driver.blocker != self._way[0]:
             if driver.is_past(driver.blocked_at + _AT_THE_SIDE_S):
                 driver.head_for(self._way[0], self._way, barred=driver.blocker)
         elif driver.is_past(driver.blocked_at + _AT_THE_TAIL_S):
-            return Rest(driver, driver.random.uniform(*_RETRY_S) + self._behind_s, is_queueing=True)
+            self._refusals += 1
+            if self._refusals > _TRIES_PER_GATE:  # the one on the last place may be dead
+                return OVER
+            return Rest(driver, driver.random.uniform(*_RETRY_S), is_queueing=bool(self._behind_s))
         return None

@@ -119,10 +119,11 @@ class Router:
                     self._stamps[after], self._paid[after], self._came_by[after] = stamp, cost, heading
                     if goal >= 0:
                         x, y = x - goal % width, y - goal // width
+                        if (x if move == 0 or move == 3 else y) or (x + y) * self._strides[move] > 0:
+                            cost += self._turn_cost  # the goal is not straight ahead
                         x, y = max(x, -x), max(y, -y)
                         # Counting the mean toll makes a route a little dearer at times, and the search short.
                         cost += (x + y) * (self._step_cost + (3 if salt else 0))
-                        cost += self._turn_cost if x and y else 0
                     key = cost
                     heappush(heap, key << 30 | after)
         return -1

@@ -1,0 +1,166 @@
+"""Stories of a few solid robots, which have no radio and see only the cells beside them."""
+
+from itertools import pairwise
+
+import pytest
+
+from skerry.model.layout import Role, Rule
+from skerry.model.ports import Docking
+from tests.traffic.drivers import Fleet
+
+HALL = [
+    "........................",
+    "...........E............",
+    *["........................"] * 6,
+    "..C.....................",
+    "........................",
+    "......S.........S.......",
+    "...@@@@@@@@@@@@@@@@@@...",
+]
+TWO_BERTHS = "stations.berths = 2\n[traffic]\nline = 4"
+DOOR = [
+    "..........@@@@@..........",
+    "..E.......@@@@@..........",
+    *["..........@@@@@.........."] * 2,
+    ".........................",
+    *["..........@@@@@.........."] * 2,
+    "..........@@@@@......S...",
+    "..........@@@@@..........",
+]
+DEAD_END = [
+    "..............@@@@@@",
+    "....E.........@@@@@@",
+    *["..............@@@@@@"] * 3,
+    "...................S",
+    *["..............@@@@@@"] * 4,
+]
+CROWD = [(x, y) for y in (4, 6) for x in (2, 4, 6, 8)]
+JOINING = Role.ROAD, Role.LINE
+SEEDS = pytest.mark.parametrize("seed", range(5))
+
+
+def bay_of(fleet, cell):
+    return fleet.layout.bays[fleet.floor.station_at(cell)]
+
+
+def keeps_to_the_lanes(fleet, robot):
+    """A line may be joined at its side."""
+    layout, strides = fleet.layout, fleet.floor.strides
+    return all(
+        layout.lanes[strides.index(after - cell), cell] or (layout.roles[[cell, after]] == JOINING).all()
+        for cell, after in pairwise(robot.cells)
+    )
+
+
+def test_a_robot_alone_keeps_to_the_lanes_and_drives_down_the_line():
+    fleet = Fleet(HALL, [(20, 8)], TWO_BERTHS)
+    (robot,), belt = fleet.robots, fleet.floor.inducts[0]
+    for target in (belt, *fleet.floor.ejects):
+        robot.go(target)
+        assert fleet.run(60, lambda: robot.is_there) and robot.stays
+    assert keeps_to_the_lanes(fleet, robot) and bay_of(fleet, belt).line[0] in robot.cells
+
+
+@SEEDS
+def test_robots_fill_both_berths_and_the_line_and_the_rest_wait_elsewhere(seed):
+    fleet = Fleet(HALL, CROWD, TWO_BERTHS, seed)
+    belt = fleet.floor.inducts[0]
+    for robot in fleet.robots:
+        robot.turns = robot.turns._replace(awaited=False)
+        robot.go(belt)
+    fleet.run(90)
+    bay = bay_of(fleet, belt)
+    assert {robot.cells[-1] for robot in fleet.robots} > set(bay.cells)
+    assert sum(robot.is_there for robot in fleet.robots) == 2
+    in_line = [robot.state for robot in fleet.robots if robot.cells[-1] in bay.line]
+    assert {(state.cell, state.docking) for state in in_line} == {(belt, Docking.WAITING_FOR_BERTH)}
+
+
+@SEEDS
+def test_an_awaited_robot_passes_a_dead_one_in_the_line(seed):
+    line = bay_of(fleet := Fleet(HALL, [(0, 5)], TWO_BERTHS), fleet.floor.inducts[0]).line
+    fleet = Fleet(HALL, [fleet.floor.xy(line[seed % 3]), (20, 8)], TWO_BERTHS, seed)
+    dead, robot = fleet.robots
+    dead.is_dead = True
+    robot.go(fleet.floor.inducts[0])
+    assert fleet.run(70, lambda: robot.is_there)
+    assert fleet.counted == ["robot_passed_in_line"]
+
+
+@SEEDS
+def test_a_robot_drives_round_a_wall_of_dead_ones(seed):
+    fleet = Fleet(HALL, [(2, 9), *((11, y) for y in range(5, 11))], seed=seed)
+    for robot in fleet.robots[1:]:
+        robot.is_dead = True
+    fleet.robots[0].go(fleet.floor.ejects[1])
+    assert fleet.run(55, lambda: fleet.robots[0].is_there)
+
+
+@SEEDS
+def test_robots_with_nothing_to_do_park_each_on_a_cell_of_its_own(seed):
+    fleet = Fleet(HALL, CROWD, seed=seed)
+    fleet.run(90)
+    cells = [robot.cells[-1] for robot in fleet.robots]
+    fleet.run(60)
+    assert cells == [robot.cells[-1] for robot in fleet.robots] and set(cells) <= set(fleet.layout.parking)
+
+
+def test_where_there_is_no_parking_an_idle_robot_moves_on_for_one_that_it_blocks():
+    rows = ["E.........S", ".@@@@@@@@@.", "..........."]
+    fleet = Fleet(rows, [(5, 0), (5, 2)])
+    assert not fleet.layout.parking
+    robot = fleet.robots[1]
+    for target in (*fleet.floor.inducts, *fleet.floor.ejects) * 2:
+        robot.go(target)
+        assert fleet.run(50, lambda: robot.is_there)
+
+
+def test_a_robot_that_is_asked_to_make_way_leaves_by_the_exit_and_joins_the_line_again():
+    fleet = Fleet(HALL, [(20, 3), (20, 9)], "[traffic]\nline = 4")
+    (first, second), belt = fleet.robots, fleet.floor.inducts[0]
+    first.go(belt)
+    assert fleet.run(60, lambda: first.is_there)
+    second.turns = second.turns._replace(awaited=False)
+    second.go(belt)
+    assert fleet.run(60, lambda: second.state.docking is Docking.WAITING_FOR_BERTH)
+    first.turns, first.cells = first.turns._replace(asked=True, awaited=False), first.cells[-1:]
+    first.go(belt)
+    assert fleet.run(60, lambda: second.is_there and first.state.docking is Docking.WAITING_FOR_BERTH)
+    assert keeps_to_the_lanes(fleet, first)
+
+
+def test_a_robot_waits_for_a_charger_and_takes_it_when_it_is_free():
+    fleet = Fleet(HALL, [(2, 8), (20, 8)], "[battery]\n[traffic]")
+    (holder, robot), charger = fleet.robots, fleet.floor.chargers[0]
+    holder.go(charger)
+    robot.go(charger)
+    assert fleet.run(40, lambda: robot.state.docking is Docking.WAITING_FOR_CHARGER)
+    holder.go(None)
+    assert fleet.run(40, lambda: robot.is_there) and fleet.layout.roles[robot.cells[-1]] == Role.CHARGER
+
+
+@SEEDS
+def test_robots_from_both_sides_all_get_through_the_only_door(seed):
+    fleet = Fleet(DOOR, [(2, 5), (4, 5), (6, 5), (18, 2), (20, 2), (22, 2)], "[traffic]\nline = 3", seed)
+    assert [block.rule for block in fleet.layout.blocks] == [Rule.ONE_DIRECTION]
+    assert max(fleet.shuttle(900, [*fleet.floor.inducts, *fleet.floor.ejects])) < 150
+    assert "robot_backed_out" in fleet.counted
+
+
+@SEEDS
+def test_robots_take_turns_in_a_dead_end(seed):
+    fleet = Fleet(DEAD_END, CROWD[:4], "[traffic]\nline = 3", seed)
+    assert [block.rule for block in fleet.layout.blocks] == [Rule.ONE_ROBOT]
+    assert max(fleet.shuttle(900, [*fleet.floor.inducts, *fleet.floor.ejects])) < 150
+
+
+@SEEDS
+def test_one_that_comes_out_of_a_dead_end_has_the_right_of_way(seed):
+    fleet = Fleet(DEAD_END, [(19, 5), (13, 4)], "[traffic]\nline = 3", seed)
+    (inner, outer), belt, chute = fleet.robots, fleet.floor.inducts[0], fleet.floor.ejects[0]
+    inner.go(chute)
+    outer.go(chute)
+    assert fleet.run(30, lambda: outer.xy == (16, 5))
+    inner.go(belt)
+    assert fleet.run(60, lambda: inner.is_there and outer.is_there)
+    assert fleet.counted == ["robot_backed_out"] and len(set(inner.cells)) == len(inner.cells)
