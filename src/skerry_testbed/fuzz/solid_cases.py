@@ -20,6 +20,7 @@ from skerry_testbed.world.scenario import TrafficSpec
 
 SOLID_SEEDS = range(30_000_000, 40_000_000)
 _CELLS_A_ROBOT = 12
+_LEAST_RUN_S = 1200.0  # a battery of a minute or two is used up by one queue
 
 
 def with_solid_robots(case: Case, rng: Random) -> Case:
@@ -40,8 +41,9 @@ def with_solid_robots(case: Case, rng: Random) -> Case:
             continue
         if (roles == Role.ROAD).sum() >= _CELLS_A_ROBOT * robots:
             break
+    battery = scenario.battery and replace(scenario.battery, run_s=max(scenario.battery.run_s, _LEAST_RUN_S))
     fleet = replace(scenario.fleet, robots=robots)
-    scenario = replace(scenario, traffic=traffic, stations=stations, fleet=fleet)
+    scenario = replace(scenario, traffic=traffic, stations=stations, fleet=fleet, battery=battery)
     return dataclasses.replace(case, scenario=scenario, floor=floor)
 
 

@@ -14,6 +14,9 @@ from skerry.model.equipment import BatteryModel, Equipment
 from skerry.model.floor import Floor
 from skerry.model.node_names import Kind, NodeId
 
+_FULL_LINES_S = 60.0
+"""The driving that a solid robot may need besides, to come back to lines that it has found full."""
+
 
 def margin(battery: BatteryModel) -> float:
     """How far above the guard a robot that had to stop work charges before it makes way for the next.
@@ -29,7 +32,7 @@ def longest_errand_s(
 ) -> float:
     steps, legs = _longest_errand(floor, induct, equipment.has_body)
     drive_s = steps * floor.cell_m / speed_m_s + legs * equipment.leg_overhead_s(speed_m_s)
-    return drive_s * equipment.traffic_factor + 2 * handling_s
+    return drive_s * equipment.traffic_factor + 2 * handling_s + _FULL_LINES_S * equipment.is_solid
 
 
 @lru_cache(maxsize=1024)

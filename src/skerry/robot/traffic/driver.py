@@ -17,7 +17,7 @@ from skerry.robot.traffic.road_map import RoadMap
 from skerry.robot.traffic.router import ANY_HEADING
 
 _PATIENCE_S = 0.6
-_UNSEEN_S = 3.0  # a vehicle that can't start for so long is blocked, even if it sees nothing
+_UNSEEN_S = 2.5  # a vehicle that has turned and can't start for so long is blocked, even if it sees nothing
 _REMEMBERED_S = 30.0
 _DEAREST_S = 120.0
 _STEP_ASIDE_AFTER_S = 8.0
@@ -45,6 +45,8 @@ class Driver:
         self._goal: Cell | None = None
         self._line: Sequence[Cell] = ()
         self._barred: Cell | None = None
+        self._set_off_at = -inf  # when it last moved, or was given another cell to move to
+        self._unseen_s = _UNSEEN_S + 2 * road_map.equipment.turn_s
         self._salt = 0
         self._plan_at = inf
         self._seen: dict[Cell, tuple[float, float]] = {}  # when a robot was first and last seen there
@@ -78,12 +80,12 @@ class Driver:
         before, self.state, self.now, self.due = self.here, state, now, inf
         self.here = state.cell if state.stop_cell is None else state.stop_cell
         if self.here != before or not (self.stands and self.can_drive) or self.moved_at == -inf:
-            self.moved_at = now
+            self.moved_at = self._set_off_at = now
         self._keep_to_the_route()
         blocker = self.ahead(1) if self.stands and self.can_drive else None
         if blocker is not None and blocker not in state.sight:
             sees = state.stop_cell is not None  # any other vehicle finds its own way
-            blocker = blocker if sees and self.is_past(self.moved_at + _UNSEEN_S) else None
+            blocker = blocker if sees and self.is_past(self._set_off_at + self._unseen_s) else None
         if blocker != self.blocker:
             self.blocker, self.blocked_at = blocker, now
             self._plan_at = now + _PATIENCE_S * self.random.uniform(0.5, 1.5)
@@ -108,7 +110,7 @@ class Driver:
         self.is_past(self._plan_at)
         is_stuck = self.now >= self.moved_at + _STEP_ASIDE_AFTER_S
         if is_stuck and self.random.random() < _STEP_ASIDE_CHANCE and (aside := self._aside()) is not None:
-            self._plan_at += _UNSEEN_S
+            self._plan_at += self._unseen_s
             self._plan([self.here, aside])
         else:
             self._plan([self.here])
@@ -180,7 +182,7 @@ class Driver:
     def _follow(self, route: Route) -> None:
         if route != self.route[self._at :]:
             if route[1:2] != (self.ahead(1),):
-                self.blocker, self.moved_at = None, max(self.moved_at, self.now - _UNSEEN_S / 3)
+                self.blocker, self._set_off_at = None, self.now
             self.route, self._at = route, 0
             self._vehicle.follow(route)
 

@@ -9,7 +9,7 @@ from skerry.model.floor import Cell
 from skerry.model.layout import Role
 from skerry.robot.traffic.driver import Driver
 
-CLEAR_M = 7.0
+_CLEAR_M = 7.0
 """A robot that has driven so far has left a jam."""
 
 _NEARBY = 400  # cells
@@ -129,5 +129,5 @@ class Rest(Manoeuvre):
         driver, road_map = self._driver, self._driver.road_map
         cells = [cell for cell in driver.nearest(_NEARBY) if road_map.roles[cell] == Role.ROAD]
         cells = [cell for cell in cells if cell != driver.here and not driver.has_seen(cell)]
-        clear = [cell for cell in cells if road_map.apart_m(cell, driver.here) >= CLEAR_M]
+        clear = [cell for cell in cells if road_map.apart_m(cell, driver.here) >= _CLEAR_M]
         return driver.random.choice(clear[: _NEARBY // 10] or cells or [driver.here])

@@ -17,11 +17,14 @@ from skerry.model.ports import Docking, NodeContext, Vehicle, VehicleState
 from skerry.robot.berth_yielding import Turns
 from skerry.robot.traffic import blocks
 from skerry.robot.traffic.driver import Driver
-from skerry.robot.traffic.manoeuvres import CLEAR_M, OVER, DriveOff, Manoeuvre, Rest
+from skerry.robot.traffic.manoeuvres import OVER, DriveOff, Manoeuvre, Rest
 from skerry.robot.traffic.queues import Charge, Errand, Gate, Visit
 from skerry.robot.traffic.road_map import road_map_of
 
-_JAMMED_S = (25.0, 35.0)
+_JAM_ACROSS_M = 6.0
+_JAMMED_S = 30.0
+_JAMMED_AT_A_BLOCK_S = 48.0
+_JITTER = (0.9, 1.2)
 _LINGER_S = 3.0  # a robot that has just restarted is soon told where it is wanted
 _GUIDANCE_GAP_S = (0.5, 1.5)
 _LOOK_AGAIN_S = 2.0
@@ -41,8 +44,10 @@ class TrafficNavigator:
         self._target: Cell | None = None
         self._stack: list[Manoeuvre] = []
         self._retreats = 0
-        self._jitter = 1.0
-        self._anchor, self._jammed_at = 0, inf  # it is in a jam if it is still near that cell by then
+        self._jitter = context.random.uniform(*_JITTER)
+        self._trail: dict[
+            Cell, float
+        ] = {}  # its last cells, as far as all are near each other, and since when
         self._idle_at = inf
         self._guide_at = -inf
 
@@ -137,25 +142,45 @@ class TrafficNavigator:
         if not driver.is_past(driver.blocked_at + patience_s) or not (way := blocks.retreat(driver, block)):
             return None
         self._context.recorder.count("robot_backed_out")
-        self._retreats, self._jitter = self._retreats + 1, driver.random.uniform(0.9, 1.2)
+        self._retreats, self._jitter = self._retreats + 1, driver.random.uniform(*_JITTER)
         errand, stay_s = self._stack[0], 0.0
         if isinstance(errand, Errand) and self._target in self._road_map.inside:
             errand.is_at_the_gate = self._road_map.inside[self._target] is block
             stay_s = errand.stay_s if errand.is_at_the_gate else 0.0
-        gate = Gate(driver, way.mouth, behind_s=stay_s, wait_s=driver.random.uniform(0, _LINGER_S))
-        if not way.is_inside:
-            del self._stack[1:]
-            return gate
-        self._stack[1:] = [gate]
-        return DriveOff(driver, way.mouth.exit, barred=driver.blocker)
+        plan: list[Manoeuvre] = [
+            Gate(driver, way.mouth, behind_s=stay_s, wait_s=driver.random.uniform(0, _LINGER_S))
+        ]
+        if isinstance(errand, Errand) and driver.blocker == self._target and self._retreats > 1:
+            plan.append(errand.try_later())  # a robot may wait in that berth for a parcel
+        if way.is_inside:
+            plan.append(DriveOff(driver, way.mouth.exit, barred=driver.blocker))
+        self._stack[1:] = plan[:-1]
+        return plan[-1]
 
     def _out_of_a_jam(self, driver: Driver) -> Manoeuvre | None:
-        is_excused = self._stack[-1].is_settled or driver.here in self._road_map.inside
-        has_left = self._road_map.apart_m(driver.here, self._anchor) >= CLEAR_M
-        is_jammed = not (is_excused or has_left) and driver.is_past(self._jammed_at)
-        if is_excused or has_left or is_jammed or self._jammed_at == inf:
-            self._anchor, self._jammed_at = driver.here, driver.now + driver.random.uniform(*_JAMMED_S)
-        if not is_jammed:
+        """One that has a turn in a block to lose holds out for longer."""
+        top, inside = self._stack[-1], self._road_map.inside
+        if top.is_settled:
+            self._trail.clear()
             return None
+        has_a_turn = self._retreats or driver.here in inside or self._target in inside
+        patience_s = _JAMMED_AT_A_BLOCK_S if has_a_turn else _JAMMED_S * self._jitter
+        if not driver.is_past(self._near_here_since(driver) + patience_s):
+            return None
+        if isinstance(top, Gate) and driver.has_arrived:
+            return OVER
+        if has_a_turn and isinstance(top, Errand) and driver.blocker is None:
+            return None  # it is driving in
         self._context.recorder.count("robot_left_a_jam")
+        self._trail.clear()
         return Rest(driver, 0.0)
+
+    def _near_here_since(self, driver: Driver) -> float:
+        trail, here = self._trail, driver.here
+        if here not in trail:
+            far = [cell for cell in trail if self._road_map.apart_m(cell, here) > _JAM_ACROSS_M]
+            left_at = max((trail[cell] for cell in far), default=None)
+            if left_at is not None:
+                self._trail = trail = {cell: at for cell, at in trail.items() if at > left_at}
+            trail[here] = driver.now
+        return next(iter(trail.values()))

@@ -23,12 +23,13 @@ _AT_THE_TAIL_S = 2.0
 _MOVE_UP_S = 4.0
 _FURTHER_BACK_S = 1.0
 _UNAWAITED_S = 120.0  # an empty robot stands in a line for as long as no parcel comes
+_IDLE_TURN_S = (30.0, 45.0)
 _RETRY_S = (2.0, 8.0)
 _MOST_RETRY_FACTOR = 6
 _TRIES_PER_PASS = 3
 _AT_A_CHARGER_S = (6.0, 12.0)
 _SHOW_S = 1.5  # at the first place before a block, so that the next robot sees it there
-_LONGEST_GATE_S = 45.0  # robots use only so many of the places that none stands there for longer
+_LONGEST_GATE_S = 40.0  # robots use only so many of the places that none stands there for longer
 _OVERSTAY_S = 8.0
 _TRIES_PER_GATE = 3
 
@@ -63,7 +64,7 @@ class Errand(Manoeuvre):
         self.is_at_the_gate = True
         return Gate(driver, road_map.mouths[driver.route[entry]][1], behind_s=self.stay_s)
 
-    def _try_later(self) -> Manoeuvre:
+    def try_later(self) -> Manoeuvre:
         self._refusals += 1
         factor = 1 if self.turns.awaited else min(self._refusals, _MOST_RETRY_FACTOR)
         return Rest(self._driver, factor * self._driver.random.uniform(*_RETRY_S), is_queueing=True)
@@ -79,6 +80,7 @@ class Visit(Errand):
         self._berths = sorted(bay.berths, key=lambda berth: berth != straight_on)
         self._way = (*reversed(bay.line), self._berths[0])  # in the order of driving
         self._entry = self._way[0 if bay.is_off_the_road else -1]
+        self._idle_turn_s = driver.random.uniform(*_IDLE_TURN_S)
         self._passes_from: Cell | None = None
         self._awaited_at = self._in_berth_at = inf
 
@@ -132,7 +134,7 @@ class Visit(Errand):
         # A dead robot may stand in a full line, with nobody ahead of it.
         tries_the_head = self.turns.awaited and self._refusals % _TRIES_PER_PASS == _TRIES_PER_PASS - 1
         self._entry = self._way[max(0, len(self._way) - 2) if tries_the_head else 0]
-        return self._try_later()
+        return self.try_later()
 
     def _wait_in_line(self) -> None:
         driver = self._driver
@@ -152,15 +154,20 @@ class Visit(Errand):
             driver.head_for(beyond[0], beyond, barred=blocker)
 
     def _take_turns(self) -> Manoeuvre | None:
-        """It leaves by the exit and joins the line again, if it can't be served and another waits."""
+        """It leaves by the exit and joins the line again, if it can't be served and another waits.
+
+        So does one for which no parcel comes, since the robot behind it may be boxed in and want to leave.
+        """
         driver, state, turns = self._driver, self._driver.state, self.turns
         if driver.route[-1:] != (driver.here,):
             driver.move_up([driver.here])
-        if not (state.deck or turns.parking or turns.asked) or turns.stands or not driver.can_drive:
+        is_due = bool(state.deck or turns.parking or turns.asked)
+        is_idle = not turns.awaited and bool(self._bay.line)
+        if not (is_due or is_idle) or turns.stands or not driver.can_drive:
             self._in_berth_at = inf
             return None
         self._in_berth_at = min(self._in_berth_at, driver.now)
-        if not driver.is_past(self._in_berth_at + turn_s(turns)):
+        if not driver.is_past(self._in_berth_at + (turn_s(turns) if is_due else self._idle_turn_s)):
             return None
         self._entry = self._way[0]
         if turns.parking:
@@ -190,7 +197,7 @@ class Charge(Errand):
         if not self.is_queueing:
             driver.get_round()
         elif driver.is_past(driver.blocked_at + self._patience_s):
-            return self._try_later()
+            return self.try_later()
         return None
 
 
@@ -212,21 +219,21 @@ class Gate(Manoeuvre):
         self._refusals = 0
 
     def start(self) -> Manoeuvre | None:
-        self._until, self.is_queueing, self.is_settled, self._is_behind = inf, False, False, False
+        self._until, self.is_queueing, self._is_behind = inf, False, False
         self._driver.head_for(self._way[-1], self._way)
         return None
 
     def step(self) -> Manoeuvre | None:
         driver = self._driver
-        self.is_settled = driver.here in self._way
-        self.is_queueing = self.is_settled and bool(self._behind_s)
+        has_a_place = driver.here in self._way
+        self.is_queueing = has_a_place and bool(self._behind_s)
         self._is_behind |= any(cell in self._way for cell in driver.state.sight if cell == driver.ahead(1))
         if driver.has_arrived:
             self._until = min(self._until, driver.now + max(self._wait_s, self._behind_s * self._is_behind))
             return OVER if driver.is_past(self._until) else None
         if driver.blocker not in self._way:
             driver.get_round()
-        elif self.is_settled:  # the one ahead is dead, if it stays for longer than any would
+        elif has_a_place:  # the one ahead is dead, if it stays for longer than any would
             return OVER if driver.is_past(driver.moved_at + self._behind_s + _OVERSTAY_S) else None
         elif driver.blocker != self._way[0]:
             if driver.is_past(driver.blocked_at + _AT_THE_SIDE_S):

@@ -25,6 +25,7 @@ _TOLLS = {Role.PARKING: 2 * STEP_COST, Role.WAITING: STEP_COST}
 class RoadMap:
     def __init__(self, floor: Floor, equipment: Equipment) -> None:
         self.floor = floor
+        self.equipment = equipment
         self.layout = layout = layout_of(floor, equipment)
         self.roles = layout.roles.tobytes()
         self.bay_at = {floor.cell_of(station): bay for station, bay in layout.bays.items()}
