@@ -10,7 +10,6 @@ from skerry.robot.traffic import TrafficNavigator
 from skerry_testbed.world.solid_physics import SolidPhysics
 from tests.world.floors import fleet_setup_of
 
-BODY = "fleet.accel_m_s2 = 2\nfleet.turn_s = 0.5\n"
 TICK_S = 0.1
 
 
@@ -59,8 +58,9 @@ class Robot:
 
 
 class Fleet:
-    def __init__(self, rows, starts, toml="[traffic]", seed=0):
-        self.setup = fleet_setup_of(rows, f"seed = {seed}\n{BODY}{toml}", starts)
+    def __init__(self, rows, starts, toml="[traffic]", seed=0, turn_s=0.5):
+        body = f"fleet.accel_m_s2 = 2\nfleet.turn_s = {turn_s}"
+        self.setup = fleet_setup_of(rows, f"seed = {seed}\n{body}\n{toml}", starts)
         self.floor, self.layout = self.setup.floor, self.setup.layout
         self.physics = SolidPhysics(self.setup, lambda fact: None)
         self.now = 0.0

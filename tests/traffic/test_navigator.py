@@ -68,12 +68,31 @@ def test_robots_fill_both_berths_and_the_line_and_the_rest_wait_elsewhere(seed):
     for robot in fleet.robots:
         robot.turns = robot.turns._replace(awaited=False)
         robot.go(belt)
-    fleet.run(90)
     bay = bay_of(fleet, belt)
-    assert {robot.cells[-1] for robot in fleet.robots} > set(bay.cells)
+    assert fleet.run(
+        90, lambda: {r.cells[-1] for r in fleet.robots if r.state.goal is None} >= set(bay.cells)
+    )
     assert sum(robot.is_there for robot in fleet.robots) == 2
     in_line = [robot.state for robot in fleet.robots if robot.cells[-1] in bay.line]
     assert {(state.cell, state.docking) for state in in_line} == {(belt, Docking.WAITING_FOR_BERTH)}
+
+
+def test_idle_robots_in_the_berths_do_not_box_in_the_head_of_the_line_for_a_minute():
+    bay = bay_of(fleet := Fleet(HALL, [(0, 5)], TWO_BERTHS), fleet.floor.inducts[0])
+    fleet = Fleet(HALL, list(map(fleet.floor.xy, bay.cells[:4])), TWO_BERTHS)
+    for robot in fleet.robots:
+        robot.turns = robot.turns._replace(awaited=False)
+        robot.go(bay.berths[0])
+    head = fleet.robots[2]
+    head.go(fleet.floor.ejects[0])
+    assert fleet.run(55, lambda: head.cells[-1] not in bay.cells)
+
+
+def test_a_vehicle_that_turns_slowly_does_not_take_a_free_berth_for_blocked():
+    fleet = Fleet(HALL, [(20, 8)], "stations.berths = 3\n[traffic]\nline = 1", turn_s=3)
+    (robot,) = fleet.robots
+    robot.go(fleet.floor.inducts[0])
+    assert fleet.run(60, lambda: robot.is_there)
 
 
 @SEEDS

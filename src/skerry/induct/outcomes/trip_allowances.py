@@ -17,7 +17,7 @@ _FASTEST_M_S = 10.0
 # A solid carrier may queue or make a detour, and may be held up by a dead robot until that is taken away.
 _DETOUR_SHARE = 0.25
 _QUEUE_S = 15.0
-_BLOCKED_S = 180.0
+_BLOCKED_S = 270.0
 
 
 class TripAllowances:
