@@ -79,7 +79,7 @@ class Fleet:
         return False
 
     def shuttle(self, for_s, stops):
-        """Each robot goes round the stops, and stays 3 s at each. Gives each one's longest time between two."""
+        """Each robot goes round the stops, and stays 3 s at each. Gives each one's longest trip."""
         turn = {robot: robot.number for robot in self.robots}
         leave_at, last_at = dict.fromkeys(self.robots, inf), dict.fromkeys(self.robots, self.now)
         longest_s = dict.fromkeys(self.robots, 0.0)

@@ -1,7 +1,7 @@
 """Solid robots on random floors, for the seeds from 30,000,000 to 39,999,999.
 
-A case keeps the load and the faults of its `random_scenario`. It gets a floor of shelves, rooms or rubble that
-the layout accepts, and at most one robot for each `_CELLS_A_ROBOT` cells of its road.
+A case keeps the load and the faults of its `random_scenario`. It gets a floor of shelves, rooms or rubble
+that the layout accepts, and at most one robot for each `_CELLS_A_ROBOT` cells of its road.
 """
 
 import dataclasses
