@@ -15,11 +15,21 @@ from skerry_testbed.history.events import (
     Handover,
     Refuse,
     Reopened,
+    Retire,
     Settled,
     Submit,
 )
 from tests.checker.story import EJECT, INDUCT, RADIOS, Story
-from tests.checker.test_undeliverable import FETCHABLE, HASTY, UNCONFIRMED, Broken, crashed, given_up, paused
+from tests.checker.test_undeliverable import (
+    FETCHABLE,
+    FOUR_REPLICAS,
+    HASTY,
+    UNCONFIRMED,
+    Broken,
+    crashed,
+    given_up,
+    paused,
+)
 
 AGREED_S, READ_S = 20, 60
 
@@ -82,6 +92,13 @@ def test_a_drain_excuses_only_a_loading_that_was_interrupted_and_never_made() ->
     assert loading(*interrupted, Drain(0, True, t=35)) == broken  # it had had time to come back
     assert loading(*interrupted, drained, Drain(0, False, t=25), read_s=200) == broken
     assert unloading(*crashed(EJECT, 20.1, 22), drained) == UNCONFIRMED
+
+
+def test_a_retirement_that_came_to_nothing_neither_takes_that_excuse_away_nor_gives_one() -> None:
+    three_replicas = replace(FOUR_REPLICAS, mirrors_of={INDUCT: (INDUCT + 1, INDUCT + 2)})
+    faults = three_replicas, Retire(INDUCT + 1, t=19), *crashed(INDUCT, 20.1, 22)
+    assert loading(*faults, Drain(0, True, t=21)) == set()
+    assert loading(*faults) == loading(*faults, Drain(0, True, t=35)) == UNCONFIRMED | FETCHABLE
 
 
 def test_a_loading_need_not_wait_for_a_vehicle_that_was_revoked_before_it_could_tell() -> None:

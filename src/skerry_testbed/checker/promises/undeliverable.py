@@ -19,6 +19,7 @@ A ledger that can't commit is no excuse by itself: its parcels have to wait.
 
 import math
 from collections.abc import Iterator, Sequence
+from functools import partial
 
 from skerry.model.equipment import Equipment
 from skerry.model.floor import Floor
@@ -214,12 +215,18 @@ class UndeliverableCauses:
         return bool(faults) and self._told_by(agreed, able_from) >= self._since
 
     def _stayed_away(self, agreed: Agreed) -> bool:
-        """A fault had interrupted the loading, and its robot was drained whenever it could have come back."""
+        """A fault had interrupted the loading, and its robot was drained whenever it could have come back.
+
+        The history shows when its ledger may have been unable to commit, and when it certainly was. By one
+        of the two, the drain must be what kept the robot away.
+        """
         outages = self._outages.of(agreed.robot)
         drains = [(one.start, one.end + _UNDRAIN_S) for one in outages if one.kind == "drain"]
-        unhindered_by = self._told_by(agreed, agreed.t)
-        was_interrupted = unhindered_by > agreed.t + self._transfer_s
-        return was_interrupted and unhindered_by < self._since <= self._told_by(agreed, agreed.t, drains)
+        quiet_by = partial(self._quiet_by, agreed, agreed.t)
+        return any(
+            agreed.t + self._transfer_s < quiet_by(unable) < self._since <= quiet_by([*unable, *drains])
+            for unable in (self._quorums.unable_to_save(), self._quorums.split_spans())
+        )
 
     @property
     def _transfer_s(self) -> float:
@@ -232,14 +239,16 @@ class UndeliverableCauses:
             (one.t for one in later if one.robot == agreed.robot and one.task != agreed.task), math.inf
         )
 
-    def _told_by(self, agreed: Agreed, start: float, away: Sequence[Span] = ()) -> float:
+    def _told_by(self, agreed: Agreed, start: float) -> float:
         """The end of the first stretch in which no fault kept a transfer from being finished and told."""
+        loading = agreed.at == self._submit.induct  # a stand orders none until its carrier is committed
+        return self._quiet_by(agreed, start, self._quorums.unable_to_save() if loading else ())
+
+    def _quiet_by(self, agreed: Agreed, start: float, hindrances: Sequence[Span]) -> float:
         needs_s = self._transfer_s
         outages = (*self._outages.of(agreed.robot), *self._outages.of(agreed.at))
         faults = [outage.span for outage in outages if outage.kind not in ("drain", "wire_cut")]
-        if agreed.at == self._submit.induct:  # a stand orders no loading until its carrier is committed
-            faults += self._quorums.unable_to_save()
-        quiet = gaps([*faults, *away, *self._evidence.freezes], start, math.inf)
+        quiet = gaps([*faults, *hindrances, *self._evidence.freezes], start, math.inf)
         return next((since + needs_s for since, until in quiet if until - since >= needs_s), math.inf)
 
     def _berth_blocked(self) -> Iterator[Span]:
