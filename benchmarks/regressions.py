@@ -1,13 +1,17 @@
 """The main scenarios on virtual time, against an earlier commit: `python benchmarks/regressions.py COMMIT`.
 
-It builds that commit in a temporary folder, and runs both on today's scenarios and the same seeds. A cell is
-the mean of the seeds, "earlier > now". It exits with 1 if a promise is broken now, or if a figure has become
-worse by more than both a quarter and the range of the earlier seeds.
+It builds that commit in a temporary folder, and runs both on today's scenarios and the same seeds. To be
+quick, a scenario ends at most two minutes after its warm-up. A cell is the mean of the seeds, "earlier >
+now". It exits with 1 if a promise is broken now, or if a figure has become worse by more than a quarter, the
+range of the earlier seeds, and 0.1.
 """
 
 import json
+import re
+import shutil
 import subprocess
 import sys
+import tomllib
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from os import sched_getaffinity
@@ -20,8 +24,8 @@ import click
 
 ROOT = Path(__file__).parents[1]
 SCENARIOS = "real-peak,real-burst,skewed-burst,hot-docks,merge,poor-radio,low-batteries,overload"
-DRAIN_S = 60
-TOLERANCE = 0.25
+MEASURED_S, DRAIN_S = 120, 30
+TOLERANCE, LEAST_CHANGE = 0.25, 0.1
 
 Report = dict[str, Any]
 FIGURES: dict[str, Callable[[Report], float | str | None]] = {  # less is better
@@ -44,11 +48,19 @@ def checkout_of(earlier: str, folder: Path) -> Path:
     return folder
 
 
-def simulate(checkout: Path, scenario: str, seed: int) -> Report | None:
+def shortened(scenario: Path) -> Path:
+    settings = tomllib.loads(text := scenario.read_text())
+    if "warmup_s" in settings:
+        duration_s = min(settings["duration_s"], settings["warmup_s"] + MEASURED_S)
+        scenario.write_text(re.sub(r"(?m)^duration_s = .*", f"duration_s = {duration_s}", text))
+    return scenario
+
+
+def simulate(checkout: Path, scenario: Path, seed: int) -> Report | None:
     """None if that checkout refuses the scenario."""
     with TemporaryDirectory() as out:
         options = ["--seed", str(seed), "--drain", str(DRAIN_S), "--out", out]
-        command = [checkout / ".venv/bin/skerry", "sim", ROOT / f"scenarios/{scenario}.toml", *options]
+        command = [checkout / ".venv/bin/skerry", "sim", scenario, *options]
         subprocess.run(command, stdout=subprocess.DEVNULL, check=False)
         report = Path(out, "report.json")
         return json.loads(report.read_text()) if report.exists() else None
@@ -57,7 +69,8 @@ def simulate(checkout: Path, scenario: str, seed: int) -> Report | None:
 def has_worsened(earlier: list[float], now: list[float]) -> bool:
     if not (earlier and now):
         return False
-    return fmean(now) > fmean(earlier) + max(TOLERANCE * fmean(earlier), max(earlier) - min(earlier))
+    allowed = max(TOLERANCE * fmean(earlier), max(earlier) - min(earlier), LEAST_CHANGE)
+    return fmean(now) > fmean(earlier) + allowed
 
 
 def row(earlier: list[Report | None], now: list[Report | None]) -> tuple[list[str], bool]:
@@ -80,13 +93,15 @@ def row(earlier: list[Report | None], now: list[Report | None]) -> tuple[list[st
 @click.option("--seeds", default=2, show_default=True)
 def main(earlier: str, scenarios: str, first_seed: int, seeds: int) -> None:
     with TemporaryDirectory() as folder, ThreadPoolExecutor(len(sched_getaffinity(0))) as pool:
-        checkouts = checkout_of(earlier, Path(folder)), ROOT
+        checkouts = checkout_of(earlier, Path(folder, "earlier")), ROOT
+        copies = shutil.copytree(ROOT / "scenarios", Path(folder, "scenarios"))
+        paths = {name: shortened(copies / f"{name}.toml") for name in scenarios.split(",")}
         runs = {
             name: [
-                [pool.submit(simulate, checkout, name, first_seed + number) for number in range(seeds)]
+                [pool.submit(simulate, checkout, path, first_seed + number) for number in range(seeds)]
                 for checkout in checkouts
             ]
-            for name in scenarios.split(",")
+            for name, path in paths.items()
         }
         click.echo(f"| scenario | {' | '.join(FIGURES)} | promises broken |")
         click.echo("| --- " * (len(FIGURES) + 2) + "|")

@@ -22,6 +22,7 @@ def report(allocation_s=0.5, broken=0):
         ([report(), report()], [report(0.6), report(0.6)], True),
         ([report(), report()], [report(), report(2.0)], False),
         ([report(0.2), report(0.8)], [report(1.0), report(1.0)], True),
+        ([report(0.01)], [report(0.05)], True),
         ([report()], [report("inf")], False),
         ([report()], [report(broken=1)], False),
         ([None], [report()], True),
