@@ -27,6 +27,7 @@ from audit.site.stories import STORIES, Stage
 
 SLOW_FIRST = (
     "random-faults",
+    "random-faults-and-pruning",
     "random-records",
     "late-datagrams",
     "stations-replaced-in-turn",

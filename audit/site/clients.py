@@ -2,8 +2,10 @@
 
 import http.client
 import json
+import random
 import time
 from collections.abc import Callable
+from datetime import UTC, datetime, timedelta
 from typing import Any, Protocol
 from urllib.parse import quote, urlparse
 
@@ -95,10 +97,12 @@ class Parcel:
         attempt: int = 1,
         priority: int = 0,
         cutoff: str | None = None,
+        scanned_at: str | None = None,
     ) -> None:
         self.barcode, self.induct, self.attempt = barcode, induct, attempt
         self.terms: dict[str, Any] = {"id": barcode, "eject": eject, "attempt": attempt, "priority": priority}
         self.terms |= {"cutoff": cutoff} if cutoff else {}
+        self.terms |= {"scanned_at": scanned_at} if scanned_at else {}
         self.name, self.path = f"{barcode}#{attempt}@{induct[7:]}", f"/v1/tasks/{quote(barcode, safe='')}"
         self.saved = self.ended = False
 
@@ -136,6 +140,12 @@ class Parcel:
 
     def prioritise(self, level: int) -> Request:
         return self._write("priority", "PATCH", f"{self.path}?attempt={self.attempt}", {"priority": level})
+
+
+def scan_time(dice: random.Random) -> str | None:
+    """None, or the time by a scanner's clock, which may be a month behind or nearly a day ahead."""
+    error_h = dice.choice([None, None, 0, -720, 23])
+    return None if error_h is None else (datetime.now(UTC) + timedelta(hours=error_h)).isoformat()
 
 
 def drain(station: str, node: str, on: bool) -> Request:

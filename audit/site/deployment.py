@@ -84,9 +84,14 @@ class Site:
         ejects: int = 3,
         hosts: Sequence[int] | None = None,
         false_clocks: bool = False,
+        release: Path | None = None,
         **rules: Any,
     ) -> None:
-        """`hosts` gives the machine of each induct station. Any other node has a machine to itself."""
+        """`hosts` gives the machine of each induct station. Any other node has a machine to itself.
+
+        `release` is a folder with another Skerry than the installed one.
+        """
+        self.release = release
         self.record, self.now, self.work = record, record.now, Path(work)
         self.folder = self.work / "operator"
         self.rules = {"queue": 16, "retention_s": 3600, **rules}
@@ -118,7 +123,10 @@ class Site:
             f"type octile\nheight 5\nwidth {width}\nmap\n" + "\n".join(rows) + "\n"
         )
         init = [*SKERRY, "init", str(self.work / "m.map"), "--out", str(self.folder), "--robots", str(robots)]
-        subprocess.run(init + ["--accept", "single-copy"] * (inducts == 1), check=True, capture_output=True)
+        if inducts == 1 and not release:
+            self.command(*init[len(SKERRY) :], promise="O22", expect=[1, 2], undone="single-copy")
+            init += ["--accept", "single-copy"]
+        subprocess.run(init, check=True, capture_output=True, env=self._env())
         for node in self.nodes():
             self.give_address(node)
         self.edit(
@@ -175,7 +183,7 @@ class Site:
                 capture_output=True,
                 text=True,
                 timeout=150,
-                env={**os.environ, "SKERRY_SITE": str(folder or self.folder)},
+                env={**self._env(), "SKERRY_SITE": str(folder or self.folder)},
             )
             status, text = done.returncode, (done.stdout + done.stderr).strip().replace(str(self.work), "")
         except subprocess.TimeoutExpired:
@@ -195,7 +203,7 @@ class Site:
 
     def grow(self, added: Sequence[str], *arguments: Any) -> None:
         """From one or two computers. The command must not call that done before the new stations run."""
-        status, text = self.apply(*arguments, change="grow", expect=[3])
+        status, text = self.apply(*arguments, change="grow", promise="O20", expect=[3])
         if "the plan is made" not in text:
             raise SetupFailed(f"the growth ended with {status}: {text}")
         if (new := self.folder / "new-tokens.json").exists():
@@ -290,9 +298,11 @@ class Site:
                 )
                 self._pumps[node].start()
 
-    def _env(self, node: str) -> dict[str, str] | None:
-        if not self._false_clocks:
-            return None
+    def _env(self, node: str | None = None) -> dict[str, str]:
+        if self.release:
+            return {**os.environ, "PYTHONPATH": str(self.release)}
+        if not (node and self._false_clocks):
+            return dict(os.environ)
         if not (link := self.home(node) / "clock").is_symlink():
             link.symlink_to("0")
         folders = [str(Path(__file__).parent / "false_clock"), *filter(None, [os.getenv("PYTHONPATH")])]
@@ -418,6 +428,13 @@ class Site:
         return host, int(port)
 
     # Disks. The files .belt and .deck stand for parcels: see `replace_state` and `replace_record`.
+
+    def export(self, node: str) -> None:
+        """Has `skerry export` print the disk of a station that is not running."""
+        before = self.backup(node)
+        status, text = self.command("export", "--json", self.home(node) / f"state/{node}.db", quiet=True)
+        rows = [json.loads(line) for line in text.splitlines() if line.startswith("{")]
+        self.record.add("export", node=node, exit=status, rows=rows, unchanged=self.backup(node) == before)
 
     def _disk_files(self, node: str) -> list[Path]:
         return [

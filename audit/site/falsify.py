@@ -78,7 +78,7 @@ def a_saved_task_reads_404_after_a_restart(j: Judge) -> None:
     )
 
 
-@lie("O4", "O5", "O11", "O12")
+@lie("O4", "O5", "O11", "O12", "O26")
 def a_task_of_such_a_story_is_lost(j: Judge) -> None:
     lose(last(t for t in tasks(j) if j.story["about"] and all(f.subject != t.name for f in j.failures)))
 
@@ -253,7 +253,7 @@ def a_late_copy_acts(j: Judge) -> None:
             j.events.append(late | {"stamp": None})
 
 
-@lie("C19", "C22", "O3", "S1", "S2", "S3", "S4", "R1")
+@lie("C19", "C22", "C32", "O3", "O16", "O21", "S1", "S2", "S3", "S4", "R1")
 def requests_that_must_be_refused_get_200(j: Judge) -> None:
     for probe in requests(j, op="probe"):
         probe["status"] = 200
@@ -308,7 +308,7 @@ def a_station_stays_on_an_old_plan(j: Judge) -> None:
     survey["text"] = survey["text"].replace("induct-0: version ", "induct-0: version 1, not ")
 
 
-@lie("O13")
+@lie("O13", "O25")
 def a_node_runs_on_another_disk(j: Judge) -> None:
     last(j.of["wrong_disk"])["status"] = None
 
@@ -448,6 +448,83 @@ def a_fleet_that_stands_still_changes_its_mind(j: Judge) -> None:
 def a_captured_robot_has_a_delivered_parcel_called_lost(j: Judge) -> None:
     task = last(t for t in tasks(j, state="delivered") if j.of["captured"])
     rewrite(task, state="undeliverable", reason="carrier_lost")
+
+
+@lie("C29")
+def a_tombstone_has_another_outcome(j: Judge) -> None:
+    last(one for task in tasks(j) for one in task.tombstones)["answer"]["reason"] = "no_robot"
+
+
+@lie("C30")
+def a_fresh_scan_is_too_old(j: Judge) -> None:
+    submit = last(one for one in requests(j, op="submit", command=None) if "scanned_at" in one["body"])
+    submit.update(status=410, answer={"reason": "scanned_too_long_ago"})
+
+
+@lie("C31")
+def the_client_skips_outcomes_with_no_gap(j: Judge) -> None:
+    last(one for one in j.of["followed"] if one["gaps"])["gaps"].clear()
+
+
+@lie("C33")
+def a_change_in_a_lift_is_put_off(j: Judge) -> None:
+    last(requests(j, promise="C33"))["status"] = 503
+
+
+@lie("C34")
+def a_chute_that_crashed_with_a_permit_believes_the_robot(j: Judge) -> None:
+    rewrite(
+        j.tasks[last(j.of["crashed_with_a_permit"])["task"]], state="undeliverable", reason="carrier_lost"
+    )
+
+
+@lie("O16")
+def a_sealed_task_stays_open(j: Judge) -> None:
+    last(j.of["sealed"])
+    for task in tasks(j):
+        rewrite(task, state="waiting")
+
+
+@lie("O17")
+def the_preview_leaves_a_ledger_out(j: Judge) -> None:
+    preview = last(one for one in j.of["command"] if one.get("seals"))
+    preview["text"] = preview["text"].replace("of induct-0, ", "of ")
+
+
+@lie("O18")
+def an_outcome_does_not_come_back(j: Judge) -> None:
+    returned = last(j.of["returned"])
+    for read in requests(j, op="read", status=200):
+        if read["t0"] > returned["t"]:
+            read["answer"].update(state="undeliverable", reason="unconfirmed")
+
+
+@lie("O19")
+def an_export_has_another_outcome(j: Judge) -> None:
+    last(row for row in last(j.of["export"])["rows"] if row["certain"]).update(state="cancelled", reason="no")
+
+
+@lie("O20", "O22", "O27")
+def a_command_that_must_not_succeed_does(j: Judge) -> None:
+    for command in j.of["command"]:
+        command["exit"] = 0 if "expect" in command else command["exit"]
+
+
+@lie("O23")
+def nothing_is_wrong_with_a_robot_that_never_ran(j: Judge) -> None:
+    last(j.of["status"]).update(exit=0, problems=[])
+
+
+@lie("O24")
+def a_drained_robot_is_loaded(j: Judge) -> None:
+    bar = last(j.of["barred"])
+    j.events.append(last(j.of["lift"][:1]) | {"t": bar["t"] - 1, "robot": bar["robot"]})
+
+
+@lie("O28")
+def two_lost_disks_need_an_operator(j: Judge) -> None:
+    episode = last(one for one in j.of["episode"] if one["kind"] == "disks are lost together")
+    j.events.append({"t": episode["t"] - 0.001, "ev": "said_lost", "node": "induct-0"})
 
 
 def report(paths: Sequence[Path]) -> int:

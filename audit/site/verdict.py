@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Sequence
 from pathlib import Path
 
-from audit.site.checks import answers, auction, derived, operations, tasks
+from audit.site.checks import answers, auction, derived, operations, tasks, write_offs
 from audit.site.checks.evidence import (
     IDS,
     Judge,
@@ -19,6 +19,7 @@ def judged_record(events: list[Event]) -> Judge:
     for task in judge.tasks.values():
         tasks.check_saved(judge, task)
         tasks.check_tombstones(judge, task)
+        tasks.check_scans(judge, task)
         tasks.check_submissions(judge, task)
         if task.sightings:
             tasks.check_outcome(judge, task)
@@ -42,6 +43,12 @@ def judged_record(events: list[Event]) -> Judge:
         answers.check_answers,
         answers.check_availability,
         answers.check_ends,
+        answers.check_all_clear,
+        write_offs.check_previews,
+        write_offs.check_seals,
+        write_offs.check_returns,
+        write_offs.check_exports,
+        operations.check_lost_pairs,
         operations.check_drains,
         operations.check_barred,
         operations.check_commands,

@@ -9,7 +9,18 @@ from collections.abc import Callable, Sequence
 from typing import Any
 from urllib.parse import quote
 
-from audit.site.clients import ENDED, MARK, NEEDS_STAMP, UNKNOWN, Parcel, Request, Writer, connect, send
+from audit.site.clients import (
+    ENDED,
+    MARK,
+    NEEDS_STAMP,
+    UNKNOWN,
+    Parcel,
+    Request,
+    Writer,
+    connect,
+    scan_time,
+    send,
+)
 from audit.site.deployment import Site
 
 
@@ -143,6 +154,7 @@ class Warehouse:
                     "eject": dice.choice(self._ejects()),
                     "priority": dice.choice([0, 0, 0, 3]),
                     "cutoff": dice.choice([None, None, "2040-01-31T17:00:00Z"]),
+                    "scanned_at": scan_time(dice),
                 }
                 if settled and dice.random() < 0.2:
                     used = settled.pop(dice.randrange(len(settled)))
@@ -293,7 +305,28 @@ class Warehouse:
             {"id": None},
             {"attempt": 1e99},
         ]
+        unused: list[Request] = [
+            post | {"path": "/v1/tasks?priority=9"},
+            post | {"body": parcel.terms | {"prioritty": 9}},
+            post | {"body": json.dumps(parcel.terms)[:-1] + ', "eject": "eject-0"}'},
+            {"method": "GET", "path": "/v1/tasks", "body": {"state": "waiting"}},
+            {"method": "GET", "path": f"{parcel.path}?atempt=2"},
+            *(
+                {"method": "GET", "path": f"/v1/{path}"}
+                for path in (
+                    "tasks?stat=delivered",
+                    "tasks?state=",
+                    "tasks?state=waiting&state=delivered",
+                    "outcomes?follow=false&folow=true",
+                    "robots?within=5",
+                    "station?induct=induct-0",
+                    "floor?x=1",
+                )
+            ),
+        ]
         choices: list[tuple[str, list[int], Request]] = [
+            ("C32", [422], dice.choice(unused)),
+            ("C32", [422], dice.choice(unused)),
             (
                 "S1",
                 [401],

@@ -370,9 +370,9 @@ del GONE["uid"]
         (100, 410, GONE, {"B1", "R2"}),
         (300, 404, {}, {"B1"}),
         (300, 410, GONE | {"state": None, "reason": "written_off"}, {"B1"}),
-        (300, 410, GONE | {"state": "cancelled"}, {"R2"}),
-        (300, 410, GONE | {"eject": "eject-1"}, {"R2"}),
-        (300, 410, GONE | {"next_attempt": 1}, {"R2"}),
+        (300, 410, GONE | {"state": "cancelled"}, {"C29"}),
+        (300, 410, GONE | {"eject": "eject-1"}, {"C29"}),
+        (300, 410, GONE | {"next_attempt": 1}, {"C29"}),
     ],
 )
 def test_a_pruned_task_has_to_get_a_true_410_and_not_too_soon(t, status, answer, found):
@@ -382,7 +382,8 @@ def test_a_pruned_task_has_to_get_a_true_410_and_not_too_soon(t, status, answer,
 
 
 @pytest.mark.parametrize(
-    ("is_streamed", "gap_at", "found"), [(False, 300, False), (False, 100, True), (True, 300, True)]
+    ("is_streamed", "gap_at", "found"),
+    [(False, 300, set()), (False, 100, {"C20", "C31"}), (True, 300, {"C31"})],
 )
 def test_only_a_gap_excuses_the_stream_and_only_a_missed_outcome_a_gap(is_streamed, gap_at, found):
     events = [event for event in delivery() if is_streamed or event["ev"] != "outcome"]
@@ -401,3 +402,59 @@ def test_but_not_for_an_outcome_that_the_stream_had_already_passed(streamed_at, 
         line(300, "gap", at="induct-0", induct="induct-0"),
     ]
     assert ("C20" in broken(events)) == found
+
+
+    assert broken([*events, line(gap_at, "gap", at="induct-0", induct="induct-0")]) - {"B10"} == found
+
+
+def write_off(t, seals="induct-0"):
+    """induct-1 dies, and is written off."""
+    words = {"arguments": ["retire", "induct-1", "--accept-loss"], "text": f"seals the ledgers of {seals}:"}
+    return [
+        line(t, "kill", node="induct-1"),
+        line(t + 2, "command", t0=t + 1, change="retire", node="induct-1", exit=0, **words),
+        line(t + 4, "settled", t0=t + 3, whole=True, judged=False),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("middle", "excused"),
+    [
+        pytest.param(write_off(20), True, id="it was open at the seal"),
+        pytest.param(write_off(20, "induct-2"), False, id="another ledger was sealed"),
+        pytest.param(write_off(-10), False, id="it was saved in the next volume"),
+        pytest.param(write_off(85), False, id="it had ended before"),
+    ],
+)
+def test_a_seal_excuses_only_the_tasks_that_it_found_open(middle, excused):
+    assert ("C14" not in broken(record(middle, "undeliverable", "unconfirmed"))) == excused
+
+
+DOUBT, SURE = shown("undeliverable", "unconfirmed"), shown("undeliverable", "induct_retired")
+
+
+@pytest.mark.parametrize(
+    ("reads", "found"),
+    [
+        pytest.param([(30, DOUBT), (40, SURE)], False, id="it comes back"),
+        pytest.param([(30, DOUBT), (40, SURE), (50, DOUBT)], True, id="it goes again"),
+        pytest.param([(10, SURE), (30, DOUBT)], True, id="all had noted it"),
+    ],
+)
+def test_a_seal_takes_back_no_outcome_that_its_survivors_knew(reads, found):
+    middle = [*write_off(20), *(request(t, "read", 200, answer) for t, answer in reads)]
+    assert ("C8" in broken(record(middle, "undeliverable", "induct_retired"))) == found
+
+
+@pytest.mark.parametrize(
+    ("status", "ended_at", "excused"), [(200, 70, True), (412, 70, False), (200, 20, False)]
+)
+def test_only_a_lasting_drain_excuses_an_interrupted_loading(status, ended_at, excused):
+    middle = [
+        AGREED,
+        stop(3),
+        request(5, "drain", status, {}, task=None, node="robot-0", on=True, **PROBLEM),
+        go_on(10),
+        request(ended_at, "read", 200, DOUBT),
+    ]
+    assert ("C14" not in broken(record(middle, "undeliverable", "unconfirmed"))) == excused

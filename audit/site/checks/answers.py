@@ -222,7 +222,7 @@ def check_answers(judge: Judge) -> None:
                 f"{said}, as {event['type']}",
             )
         if "expect" in event and status:
-            saved = status == 201 or event.get("forbidden") in acted
+            saved = (status == 201 and 201 not in event["expect"]) or event.get("forbidden") in acted
             put_off = _awaits_witnesses(judge, event) or (status == 503 and event.get("may_wait"))
             ok = (status in event["expect"] or put_off) and not saved and not event["answer"].get("barcodes")
             judge.case(
@@ -334,8 +334,15 @@ def check_ends(judge: Judge) -> None:
     for gap in judge.of["gap"]:
         is_true = any(_skips(judge, gap, task) for task in judge.tasks.values())
         judge.case(
-            "C20", is_true, gap["t"], "a gap in the stream, though no outcome was missed", gap["induct"]
+            "C31", is_true, gap["t"], "a gap in the stream, though no outcome was missed", gap["induct"]
         )
+    for follower in judge.of["followed"]:  # the Python client, from a cursor that was taken at `since`
+        for task in judge.tasks.values():
+            if follower["since"] < task.saved_by and task.ended_by < follower["t0"]:
+                got = task.name in map(name_of, follower["uids"])
+                ok = follower["exit"] == 0 and (got or (task.induct in follower["gaps"] and task.tombstones))
+                text = f"the client skipped it, with gaps at {follower['gaps']}: {follower['error']}"
+                judge.case("C31", ok, follower["t"], text, task.name)
     listed = {one["induct"]: one["uids"] for one in judge.of["listing"]}
     for task in judge.tasks.values():
         if task.ends:
@@ -413,3 +420,14 @@ def check_unserved(judge: Judge) -> None:
         shown = belt["exit"] == 1 and set(belt["problems"]) - set(belt["problems_before"])
         text = f"no robot came for {belt['t'] - belt['t0']:.0f} s, and its problems are {belt['problems']}"
         judge.case("B2", shown, belt["t"], text, belt["station"])
+
+
+def check_all_clear(judge: Judge) -> None:
+    """`skerry status` names each robot and eject station that has never run, and ends with 1."""
+    for look in judge.of["status"]:
+        started = {one["node"] for one in judge.of["start"] if one["t"] < look["t"]}
+        for node in judge.of["site"][0]["nodes"]:
+            kinds = [one["kind"] for one in look["problems"] if one["node"] == node]
+            if node not in started:
+                text = f"has never run, but status exited with {look['exit']} and listed {kinds}"
+                judge.case("O23", look["exit"] == 1 and kinds, look["t"], text, node)

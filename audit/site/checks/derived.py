@@ -10,7 +10,21 @@ from audit.site.checks.evidence import (
 
 ABOUT_PARCELS = {"B1", "B2", "B3", "C1", "C4", "C6", "C7", "C8", "C9", "C10"}
 ABOUT_FATES = {"B1", "B2", "B3", "C6", "C7", "C9"}
-ABOUT_ANSWERS = ABOUT_PARCELS | {"C2", "C3", "C5", "C11", "C12", "C17", "C18", "C20", "C21", "O1", "O2"}
+ABOUT_ANSWERS = ABOUT_PARCELS | {
+    "C2",
+    "C3",
+    "C5",
+    "C11",
+    "C12",
+    "C17",
+    "C18",
+    "C20",
+    "C21",
+    "C29",
+    "C30",
+    "O1",
+    "O2",
+}
 
 
 def check_derived(judge: Judge) -> None:

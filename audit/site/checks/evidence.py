@@ -14,10 +14,11 @@ from audit.site.record import Event
 
 IDS = [
     f"{letter}{n}"
-    for letter, count in zip("BCOSR", (15, 28, 15, 6, 4), strict=True)
+    for letter, count in zip("BCOSR", (15, 34, 28, 6, 4), strict=True)
     for n in range(1, count + 1)
 ]
 ENDED = ("delivered", "undeliverable", "cancelled")
+UNCONFIRMED = ("undeliverable", "unconfirmed")
 ON_BELT = ("waiting", "claimed")
 
 

@@ -92,7 +92,8 @@ def check_barred(judge: Judge) -> None:
             for one in judge.of["lift"]
             if (one["robot"], one["action"]) == (bar["robot"], "pick") and bar["t0"] < one["t"] < bar["t"]
         ]
-        judge.case("O1", not picks, bar["t"], f"got a parcel at {picks}, though {bar['why']}", bar["robot"])
+        text = f"got a parcel at {picks}, though {bar['why']}"
+        judge.case(bar.get("promise", "O1"), not picks, bar["t"], text, bar["robot"])
 
 
 def check_commands(judge: Judge) -> None:
@@ -183,7 +184,7 @@ def check_commands(judge: Judge) -> None:
     for command in judge.of["command"]:
         if "expect" in command:
             judge.case(
-                "O3",
+                command.get("promise", "O3"),
                 command["exit"] in command["expect"] and command.get("undone", "") in command["text"],
                 command["t"],
                 f"{command['arguments']}: {command['text']}",
@@ -203,7 +204,7 @@ def check_commands(judge: Judge) -> None:
         judge.case("O11", one["ready"], one["t"], "not ready 5 s after a change of keys", one["node"])
     for one in judge.of["wrong_disk"]:
         judge.case(
-            "O13",
+            one.get("promise", "O13"),
             one["status"] == 2 and one["unchanged"],
             one["t"],
             f"exit {one['status']}, unchanged: {one['unchanged']}",
@@ -230,7 +231,8 @@ def check_refused_retirements(judge: Judge) -> None:
                 or one["answer"].get("phase") == "serving"
             ]
             if phases:
-                judge.case("O3", "retired" not in phases, t, "is retired, though that was refused", node)
+                promise = refusal.get("promise", "O3")
+                judge.case(promise, "retired" not in phases, t, "is retired, though that was refused", node)
 
 
 def check_nodes(judge: Judge) -> None:
@@ -269,3 +271,12 @@ def check_nodes(judge: Judge) -> None:
         for node, _, level, _, lines in end["log_lines"]:
             # The node's minutes begin at other times than the record's.
             judge.case("R4", lines <= 1200, end["t"], f"{lines} lines of {level} in a minute", node)
+
+
+def check_lost_pairs(judge: Judge) -> None:
+    """Two lost disks of a ledger on three computers need no operator."""
+    for episode in judge.of["episode"]:
+        if episode["kind"] == "disks are lost together":
+            lost = {one["node"] for one in judge.of["said_lost"] if episode["t0"] < one["t"] < episode["t"]}
+            text = f"{sorted(lost)} said `lost` after {episode['nodes']} had lost their disks"
+            judge.case("O28", not lost, episode["t"], text)

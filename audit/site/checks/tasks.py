@@ -1,6 +1,5 @@
 """Checks of one task: that it stays saved, and that all that is said about it is true."""
 
-import re
 from itertools import takewhile
 from math import inf
 from operator import itemgetter
@@ -10,6 +9,7 @@ from audit.site.checks.evidence import (
     LIFT_S,
     ON_BELT,
     SLACK_S,
+    UNCONFIRMED,
     Failure,
     Judge,
     Sighting,
@@ -21,9 +21,9 @@ from audit.site.checks.evidence import (
     may_stand,
     name_of,
 )
+from audit.site.checks.write_offs import was_sealed
 from audit.site.record import Event
 
-UNCONFIRMED = ("undeliverable", "unconfirmed")
 FINAL = ("robot", "eject", "priority", "cutoff", "saved_at", "picked_up_at", "ended_at")
 
 
@@ -74,10 +74,26 @@ def check_tombstones(judge: Judge, task: Task) -> None:
         )
 
     wrong = [one for one in task.tombstones if not is_true(one)]
-    judge.none_of("R2", task, wrong, f"ended {task.state}/{task.reason} for {task.eject}, but")
+    judge.none_of("C29", task, wrong, f"ended {task.state}/{task.reason} for {task.eject}, but")
     first = min(one["t"] for one in task.tombstones)
     anew = [one for one in task.made("submit", "conflict") if one["status"] == 201 and one["t0"] > first]
     judge.none_of("C1", task, anew, "was pruned, and saved again")
+    back = [one for one in task.sightings if one.fresh and one.event["t0"] > first and not one.outcome]
+    judge.none_of("C29", task, back, "was pruned, and is open again")
+
+
+def check_scans(judge: Judge, task: Task) -> None:
+    """No station of these sites has yet dropped a tombstone, so `scanned_at` never makes it refuse."""
+    if scanned := [one for one in task.made("submit") if "scanned_at" in one.get("body", ())]:
+        wrong = [
+            one
+            for one in scanned
+            if one["answer"].get("reason") == "scanned_too_long_ago"
+            or (one["status"] == 422 and "scanned_at" in one["answer"].get("detail", ""))
+        ]
+        judge.none_of(
+            "C30", task, wrong + [one for one in scanned if one["status"] == 201][1:], "scanned, but"
+        )
 
 
 def check_submissions(judge: Judge, task: Task) -> None:
@@ -102,23 +118,21 @@ def check_submissions(judge: Judge, task: Task) -> None:
         judge.none_of("C24", task, task.sightings, f"the command exited with {told[-1]['exit']}")
 
 
-def _was_sealed(judge: Judge, task: Task) -> bool:
-    """Before the task ended, a write-off that then took effect had named its ledger as one that it seals."""
-    for command in judge.retired.values():
-        named = re.search("seals the ledgers of ([^:]*):", command["text"])
-        if named and task.induct in named[1].split(", ") and command["t0"] < task.ended_by:
-            return True
-    return False
-
-
 def check_outcome(judge: Judge, task: Task) -> None:
     if not task.ends:
         return
     certain = [one for one in task.ends if one.outcome != UNCONFIRMED]
     first = (certain or task.ends)[0]
     outcomes = [one for one in certain if one.outcome != first.outcome]
-    if first.outcome != ("delivered", None) and certain and not _was_sealed(judge, task):
+    if first.outcome != ("delivered", None) and certain and not was_sealed(judge, task):
         outcomes += [one for one in task.ends if one.outcome == UNCONFIRMED]
+    for station in {one.event["at"] for one in certain}:  # a seal excuses no station that goes back itself
+        said = [one for one in task.ends if one.fresh and one.event["at"] == station]
+        sure_by = min((one.event["t"] for one in said if one.outcome != UNCONFIRMED), default=inf)
+        doubted_by = min((one.event["t"] for one in said if one.outcome == UNCONFIRMED), default=inf)
+        outcomes += [
+            one for one in said if one.outcome == UNCONFIRMED and doubted_by < sure_by < one.event["t0"]
+        ]
     delivered_by = min((one.event["t"] for one in task.ends if one.task["state"] == "delivered"), default=inf)
     outcomes += [
         one
@@ -253,8 +267,13 @@ def _nobody_can_know(judge: Judge, task: Task) -> bool:
 def _stayed_away(judge: Judge, robot: str, station: str, began: float, ended: float) -> bool:
     """A fault had interrupted its loading, and before it could come back it was drained until the end."""
     writes = [
-        one for one in judge.http if one["op"] == "drain" and one["node"] == robot and one["t0"] < ended
+        one
+        for one in judge.http
+        if one["op"] == "drain" and one["node"] == robot and one["t0"] < ended
+        if acknowledged(one) or in_doubt(one)
     ]
+    if ended - began < judge.rules["give_up_s"] - LIFT_S - SLACK_S:
+        return False
     if not (lasting := list(takewhile(itemgetter("on"), sorted(writes, key=itemgetter("t0"), reverse=True)))):
         return False
     was_interrupted = any(judge.out(node, began, began + LIFT_S + SLACK_S) for node in (robot, station))
@@ -282,8 +301,9 @@ def check_reasons(judge: Judge, task: Task) -> None:
     if reason == "unconfirmed":
         lost = any(one["node"] == task.eject and since < one["t"] < t for one in judge.lost_disks())
         rejected = any(lift["at"] == "reject" and lift["t"] < t for lift in task.lifts)  # by its word alone
-        both = judge.out(task.eject, since, t, ["dead"]) and (
-            rejected or any(judge.out(p["robot"], since, t) for p in task.picks)
+        both = (rejected and judge.out(task.eject, task.picked_at, t, ["dead"])) or (
+            judge.out(task.eject, since, t, ["dead"])
+            and any(judge.out(p["robot"], since, t) for p in task.picks)
         )
         out_s = judge.out(task.eject, since, t)
         text = f"unconfirmed, though {task.eject} kept its disk and was out for {out_s:.0f} s"
@@ -291,7 +311,7 @@ def check_reasons(judge: Judge, task: Task) -> None:
             one.get("beyond_bound") for one in judge.of["episode"]
         )
         if not beyond:
-            is_excused = gone or lost or both or _was_sealed(judge, task) or _nobody_can_know(judge, task)
+            is_excused = gone or lost or both or was_sealed(judge, task) or _nobody_can_know(judge, task)
             judge.case("C14", is_excused, t, text, task.name)
     elif reason == "eject_down":
         judge.case(
@@ -337,7 +357,15 @@ def check_reasons(judge: Judge, task: Task) -> None:
 
 
 def check_permits(judge: Judge) -> None:
-    """A chute that has long had no answer can't be taking the parcel, so its crash excuses nothing."""
+    """A chute that has long had no answer can't be taking the parcel, so its crash excuses nothing.
+
+    One that crashed with a permit may have taken it, whatever the robot says.
+    """
+    for one in judge.of["crashed_with_a_permit"]:
+        task = judge.tasks[one["task"]]
+        ok = task.ends and all(end.outcome in (UNCONFIRMED, ("delivered", None)) for end in task.ends)
+        text = f"ended {task.state}/{task.reason}, though {task.eject} crashed with a permit"
+        judge.case("C34", ok or not judge.complete, one["t"], text, task.name)
     for one in judge.of["never_permitted"]:
         task = judge.tasks[one["task"]]
         reasons = {end.task["reason"] for end in task.ends}

@@ -208,5 +208,6 @@ def false_rejection_after_a_crash(stage: Stage) -> None:
         with stage.episode("a restart"):
             site.kill("eject-0")
             site.start("eject-0")
+        site.record.add("crashed_with_a_permit", task=parcel.name)
         stage.settle()
         need(robot.ask("eject-0", dock.RECEIPT_COMMITTED, dock.REJECTED, label), "its report was not heard")

@@ -11,6 +11,7 @@ from msgspec import msgpack
 from audit.site.clients import Writer, drain
 from audit.site.deployment import Site, rows_of
 from audit.site.stories.stage import Stage, need, story
+from audit.site.stories.transfers import stop_at
 
 
 def _until(site: Site, is_so: Callable[[], object], what: str) -> None:
@@ -63,6 +64,43 @@ def drained_in_a_long_hold(stage: Stage) -> None:
         site.start("robot-1")
         warehouse.wait_for(parcel, seconds=60)
         site.record.add("barred", t0=began, robot="robot-0", why="it was drained while its loading was held")
+    stage.settle()
+
+
+@story()
+def drained_while_its_station_is_off(stage: Stage) -> None:
+    """A station with parcels on its belt misses a drain, loses its disk, and starts beside that robot."""
+    site, warehouse, writer = stage.open(6, robots=2, without=["robot"])
+    parcels = [stage.save(writer, "induct-0") for _ in range(3)]
+    with stage.episode("a drain is missed"):
+        site.kill("induct-0")
+        began = _drain(stage, writer)
+        if stage.seed % 2:
+            site.replace_disk("induct-0", "empty")
+        site.start("robot-0")
+        time.sleep(5)
+        site.start("induct-0")
+        time.sleep(20)
+        site.start("robot-1")
+        warehouse.wait_for(parcels[-1], seconds=60)
+        site.record.add("barred", promise="O24", t0=began, robot="robot-0", why="it had been drained")
+    stage.settle()
+
+
+@story()
+def drained_after_an_interrupted_loading(stage: Stage) -> None:
+    """A robot dies as it agrees to a loading. It is drained, and starts again."""
+    site, warehouse, writer = stage.open(3, robots=1)
+    with stage.episode("a fault in a transfer"):
+        parcel = stop_at(stage, writer, "induct-0", "Held", ["robot-0"])
+        need(parcel, "no loading began")
+        assert parcel
+        site.kill("robot-0")
+        began = _drain(stage, writer)
+        time.sleep(5)
+        site.start("robot-0")
+        warehouse.wait_for(parcel, seconds=site.rules["give_up_s"] + 15)
+        site.record.add("barred", promise="O24", t0=began, robot="robot-0", why="it had been drained")
     stage.settle()
 
 

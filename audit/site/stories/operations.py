@@ -23,7 +23,7 @@ def accept_loss(stage: Stage) -> None:
     with stage.episode("split", beyond_bound=True):
         site.cut(far, near)
         site.cut_operator(far)
-        site.retire("induct-0", expect=[3], undone="--accept-loss")
+        site.retire("induct-0", promise="O27", expect=[3], undone="--accept-loss")
         for station in far:
             site.retire(station, "--accept-loss")
         stage.ready(near, 15)
@@ -51,7 +51,7 @@ def retire(stage: Stage) -> None:
     need(warehouse.wait_for(parcels[0], ["picked_up", *ENDED]), "no pickup")
     with stage.episode("too few are left"):
         site.kill(*inducts(1, 2, 3))
-        site.retire("induct-1", expect=[3], undone="--accept-loss")
+        site.retire("induct-1", promise="O27", expect=[3], undone="--accept-loss")
         site.start(*inducts(2, 3))
         stage.ready(inducts(0, 2, 3, 4, 5), 30)
         for station in inducts(0, 2, 3, 4, 5):

@@ -99,6 +99,17 @@ def _problems(stage: Stage, station: str) -> tuple[int | None, list[str]]:
     return status, [one["kind"] for one in json.loads(text)["problems"] if one["node"] == station]
 
 
+@story()
+def nodes_that_never_ran(stage: Stage) -> None:
+    """The induct stations start, and then the chutes and one robot. The operator asks what is wrong."""
+    site, _, writer = stage.open(3, robots=2, without=["robot", "eject"])
+    for nodes in ([], site.nodes("eject"), ["robot-0"]):
+        site.start(*nodes)
+        status, text = site.command("status", "--json", quiet=True)
+        site.record.add("status", exit=status, problems=json.loads(text)["problems"])
+    stage.save(writer, "induct-0")
+
+
 def _no_robot(stage: Stage, **rules: Any) -> None:
     """No robot can hear one station, by radio or at its dock. They work on for the others."""
     site, warehouse, writer = stage.open(3, robots=3, **rules)

@@ -1,6 +1,7 @@
 """Sites of few computers, whose eject stations are their witnesses, or whose stations share disks' fates."""
 
 import time
+from itertools import product
 
 from audit.site.clients import accept_loss_at, send
 from audit.site.stories.stage import Stage, carried, inducts, need, read_everywhere, story
@@ -44,7 +45,7 @@ def grown_with_a_chute_off(stage: Stage) -> None:
     stage.settle()
 
 
-@story("O12")
+@story("O12", "O20")
 def restored_to_before_its_growth(stage: Stage) -> None:
     """One computer becomes five, but only with its chute running. It loses its disk as soon as that is done.
     Later every computer that the site first had is restored, and the others are off."""
@@ -59,10 +60,13 @@ def restored_to_before_its_growth(stage: Stage) -> None:
     with stage.episode("growth, and an empty disk"):
         added = [site.add_node("induct", x, 2) for x in (4, 6, 8, 10)]
         site.kill("eject-0")
-        site.apply(change="grow", expect=[1])
+        site.apply(change="grow", promise="O20", expect=[1])
         site.start("eject-0")
         time.sleep(3)
+        old_tokens = [site.token, *site.tokens.values()]
         site.grow(added)
+        for station, token in product(site.in_service(), old_tokens):
+            send(site, station, "GET", parcel.path, token=token, op="probe", promise="O21", expect=[401])
         site.kill("induct-0")
         site.replace_disk("induct-0", "empty", newest_plan=True)
         site.start("induct-0")
@@ -76,7 +80,7 @@ def restored_to_before_its_growth(stage: Stage) -> None:
         site.start(*first)
         time.sleep(5)
         for _ in range(5):
-            send(site, "induct-0", "GET", parcel.path, op="probe", promise="O12", expect=[401, 503])
+            send(site, "induct-0", "GET", parcel.path, op="probe", promise="O21", expect=[401, 503])
             time.sleep(1)
         site.start(*site.nodes())
         time.sleep(10)

@@ -166,6 +166,43 @@ def pauses_in_unloading(stage: Stage) -> None:
     _at_every_moment(stage, "eject-0", kill=False)
 
 
+@story()
+def changes_in_a_lift(stage: Stage) -> None:
+    """A cancel, a redirect and a priority come while the vehicle lifts, or has stopped in its lift."""
+    site, warehouse, writer = stage.open(stage.size, robots=1)
+    for stopped in ([], ["robot-0"]) * 2:
+        with stage.episode("a change in a lift", stopped):
+            parcel = stop_at(stage, writer, "induct-0", "lift", stopped)
+            need(parcel, "no loading began")
+            assert parcel
+            changes = [parcel.cancel(), parcel.redirect("eject-1"), parcel.prioritise(7)]
+            for request in stage.dice.sample(changes, 3):
+                writer.insist(request | {"promise": "C33", "expect": [409, 412]}, 3)
+            if stopped:
+                arguments = parcel.barcode, "eject-1", "--induct", "induct-0", "--json"
+                site.command("redirect", *arguments, promise="C33", expect=[1], undone="409")
+            site.resume(*stopped)
+        warehouse.wait_for(parcel)
+    stage.settle()
+
+
+@story()
+def chute_dies_with_a_permit(stage: Stage) -> None:
+    """It crashes as it tells the robot to unload. That robot stays away until its task has an outcome."""
+    site, warehouse, writer = stage.open(3, robots=1, ejects=1)
+    with stage.episode("a fault in a transfer"):
+        parcel = stop_at(stage, writer, "eject-0", "Go", ["robot-0", "eject-0"])
+        need(parcel, "no unloading began")
+        assert parcel
+        site.kill("robot-0", "eject-0")
+        site.record.add("crashed_with_a_permit", task=parcel.name)
+        site.start("eject-0")
+        warehouse.wait_for(parcel, seconds=2 * site.rules["give_up_s"])
+        site.start("robot-0")
+        time.sleep(10)
+    stage.settle()
+
+
 def _robot_forgets(stage: Stage, station: str) -> None:
     """A robot dies in a transfer. It is back with an old `state`, with none, or only after the outcome."""
     site, warehouse, writer = stage.open(min(stage.size, 3), robots=1, ejects=1)

@@ -2,7 +2,7 @@
 
 import time
 
-from audit.site.clients import Parcel, Writer, accept_loss_at
+from audit.site.clients import Parcel, Writer, accept_loss_at, send
 from audit.site.stories.stage import Stage, inducts, need, story
 
 FAR, NEAR, LEFT = inducts(0, 1, 2), inducts(3, 4), "induct-5"
@@ -163,3 +163,85 @@ def fork_with_repeats_at_the_heal(stage: Stage) -> None:
     for parcel in stage.dice.sample(parcels, len(parcels)):
         writer.submit(parcel, 30)
     _heal(stage, writer, cancelled)
+
+
+def _write_off(stage: Stage, writer: Writer, stations: list[str], seals: list[str]) -> None:
+    """The steps of the runbook, with a dry run first."""
+    site = stage.site
+    time.sleep(4)
+    site.command("retire", stations[0], "--accept-loss", "--dry-run", seals=seals)
+    for station in sorted(set(site.in_service()) - set(stations)):
+        send(site, station, "GET", "/v1/station", op="station")
+    for station in stations:
+        notes = {"seals": seals} if station == stations[0] else {}
+        need(site.retire(station, "--accept-loss", **notes) == 0, f"{station} could not be written off")
+    need(stage.ready(site.in_service(), 40), "the others did not go on")
+    time.sleep(5)
+    for station in site.in_service():
+        writer.insist(accept_loss_at(station), 5)
+    if seals:
+        site.record.add("sealed")
+
+
+@story("O5")
+def dead_majority_comes_back(stage: Stage) -> None:
+    """Under load, three stations of six die and are written off. Later they start again."""
+    site, warehouse, writer = stage.open(6, robots=4, queue=4)
+    warehouse.start_load(pause_s=4, extras=False)
+    time.sleep(20)
+    with stage.episode("too few are left"):
+        site.kill(*FAR)
+        for station in FAR:
+            site.export(station)
+        _write_off(stage, writer, FAR, seals=inducts(*range(6)))
+    stage.settle()
+    time.sleep(10)
+    with stage.episode("the written-off start"):
+        site.start(*FAR, may_refuse=True)
+        time.sleep(25)
+        site.record.add("returned")
+    stage.power_cut()
+
+
+@story("O5")
+def dead_minority_is_written_off(stage: Stage) -> None:
+    """Under load, one station of three or two of five die. The others continue every ledger."""
+    size, dead = (5, inducts(1, 2)) if stage.size > 4 else (3, inducts(1))
+    site, warehouse, writer = stage.open(size, robots=4, queue=4)
+    warehouse.start_load(pause_s=4, extras=False)
+    time.sleep(15)
+    with stage.episode("too few are left"):
+        site.kill(*dead)
+        site.export(dead[0])
+        _write_off(stage, writer, dead, seals=[])
+    stage.settle()
+    time.sleep(10)
+
+
+@story("O5")
+def outcomes_come_back(stage: Stage) -> None:
+    """Four stations are written off behind a cut, and there end one old task and one that is newer."""
+    site, warehouse, writer = stage.open(6, robots=2, without=["robot"])
+    far, near = inducts(0, 1, 2, 3), inducts(4, 5)
+    ended, old, *others = _cancelled(stage, writer, far[0]), *(stage.save(writer, one) for one in far + near)
+    time.sleep(8)
+    with stage.episode("split"):
+        site.cut(far, near)
+        site.cut_operator(far)
+        newer = _cancelled(stage, writer, far[0])
+        need(writer.insist(old.cancel()) == 200, "a task could not be cancelled")
+        for parcel in (old, *others):
+            parcel.ended = True  # so that only this story chooses which side is asked
+        _write_off(stage, writer, far, seals=far + near)
+        for station in near:
+            for parcel in (ended, old, *others):
+                warehouse.read(parcel, station)
+            path = newer.look_up(station)["path"]
+            send(site, station, "GET", path, op="probe", promise="O16", expect=[410])
+        site.heal()
+        time.sleep(20)
+        site.record.add("returned")
+        for station in near:
+            for parcel in (old, newer):
+                warehouse.read(parcel, station)
+    stage.power_cut()
