@@ -5,7 +5,8 @@
     python -m audit.site --judge RECORD.jsonl ...             judges kept records again
     python -m audit.site --falsify RECORD.jsonl ...           shows that each check can fail
 
-Exit status: 0 no promise failed, 1 one did, 2 none did but a story could not be set up.
+Exit status: 0 no promise failed, 1 one did, 2 none did but a story could not be set up, 3 only
+deadlines were missed, each while a node was starved. That is no pass: run it again on a quiet machine.
 """
 
 import argparse

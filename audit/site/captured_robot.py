@@ -176,9 +176,9 @@ class CapturedRobot:
             self._tickets[station] = ticket
         elif kind == _MESSAGE:
             message = msgpack.decode(datagram[_HEADER.size : -_TAG_BYTES])
-            self.heard.append((station, message))
             if message[0] == HOLD:
                 self._visits[station] = message[2]
+            self.heard.append((station, message))
 
     def _on_signal(self, station: str, signal: list[Any], source: tuple[str, int]) -> None:
         kind, nonce, *rest = signal

@@ -66,6 +66,7 @@ def judged_record(events: list[Event]) -> Judge:
 def report(paths: Sequence[Path], show: int = 2, only: Sequence[str] | None = None) -> int:
     judged: Counter[str] = Counter()
     failed: Counter[str] = Counter()
+    starved: Counter[str] = Counter()
     totals: Counter[str] = Counter()
     lines: defaultdict[str, list[str]] = defaultdict(list)
     unfinished = []
@@ -85,23 +86,30 @@ def report(paths: Sequence[Path], show: int = 2, only: Sequence[str] | None = No
             lost_disks=len(verdict.lost_disks()),
             changes=sum("change" in one for one in verdict.of["command"]),
             stalls=len(verdict.of["stall"]),
+            starved_seconds=len(verdict.of["starved"]),
             saved=sum(task.saved for task in verdict.tasks.values()),
         )
         totals["kills"] -= sum(one["t"] > verdict.end for one in verdict.of["kill"])
         here: Counter[str] = Counter()
-        for failure in verdict.failures:
+        for failure in sorted(verdict.failures, key=verdict.may_be_of_starvation):
+            is_starved = verdict.may_be_of_starvation(failure)
+            starved[failure.promise] += is_starved
             failed[failure.promise] += 1
             here[failure.promise] += 1
             if here[failure.promise] <= show:
-                lines[failure.promise].append(
-                    f"[{label}] {failure.t:.2f} s, {failure.subject or 'the site'}: {failure.text}"
-                )
+                where = f"[{label}{', starved' * is_starved}] {failure.t:.2f} s"
+                lines[failure.promise].append(f"{where}, {failure.subject or 'the site'}: {failure.text}")
     print(", ".join(f"{count:,} {what.replace('_', ' ')}" for what, count in totals.items()))
     print(f"{'promise':8}{'judged':>9}{'failed':>8}")
     for promise in only or IDS:
-        print(f"{promise:8}{judged[promise]:9,}{failed[promise]:8,}" + "  not judged" * (not judged[promise]))
+        note = f"  {starved[promise]:,} while starved" * bool(starved[promise]) + "  not judged" * (
+            not judged[promise]
+        )
+        print(f"{promise:8}{judged[promise]:9,}{failed[promise]:8,}{note}")
         for line in lines[promise]:
             print(f"    {line[:420]}")
     for line in unfinished:
         print(f"not set up: {line}")
-    return 1 if any(failed[promise] for promise in only or IDS) else 2 if unfinished else 0
+    if any(failed[promise] > starved[promise] for promise in only or IDS):
+        return 1
+    return 2 if unfinished else 3 if any(failed[promise] for promise in only or IDS) else 0

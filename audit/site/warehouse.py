@@ -6,6 +6,8 @@ import random
 import threading
 import time
 from collections.abc import Callable, Sequence
+from contextlib import suppress
+from pathlib import Path
 from typing import Any
 from urllib.parse import quote
 
@@ -36,6 +38,7 @@ class Warehouse:
         self._spawn(self._follow_all)
         self._spawn(self._watch)
         self._spawn(self._feel_stalls)
+        self._spawn(self._feel_starvation)
 
     def _spawn(self, work: Callable[..., object], *arguments: Any) -> None:
         def guarded() -> None:
@@ -241,6 +244,20 @@ class Warehouse:
             time.sleep(0.05)
             if self.site.now() - began > 0.4:
                 self.site.record.add("stall", t0=began)
+
+    def _feel_starvation(self) -> None:
+        """Notes each second of which some node spent half in waiting for a processor."""
+        waited_s: dict[int, float] = {}
+        while not self.over.is_set():
+            began, before, waited_s = self.site.now(), waited_s, {}
+            time.sleep(1)
+            for process in list(self.site.processes.values()):
+                with suppress(OSError):
+                    waited_s[process.pid] = (
+                        int(Path(f"/proc/{process.pid}/schedstat").read_text().split()[1]) / 1e9
+                    )
+            if any(seconds - before.get(pid, 0) > 0.5 for pid, seconds in waited_s.items()):
+                self.site.record.add("starved", t0=began)
 
     def _use_commands(self, dice: random.Random) -> None:
         while not self.quiet.wait(dice.uniform(4, 10)):

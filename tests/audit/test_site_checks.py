@@ -1,9 +1,11 @@
 """The site audit's checks pass a small true record, and find lies in it."""
 
+import json
+
 import pytest
 
 from audit.site import falsify
-from audit.site.verdict import judged_record
+from audit.site.verdict import judged_record, report
 
 TASK, UID = "P#1@0", "P#1@0/0"
 RULES = {"queue": 4, "retention_s": 3600, "give_up_s": 50}
@@ -388,7 +390,7 @@ def test_a_pruned_task_has_to_get_a_true_410_and_not_too_soon(t, status, answer,
 def test_only_a_gap_excuses_the_stream_and_only_a_missed_outcome_a_gap(is_streamed, gap_at, found):
     events = [event for event in delivery() if is_streamed or event["ev"] != "outcome"]
     events[1]["rules"]["retention_s"] = 200
-    assert ("C20" in broken([*events, line(gap_at, "gap", at="induct-0", induct="induct-0")])) == found
+    assert broken([*events, line(gap_at, "gap", at="induct-0", induct="induct-0")]) - {"B10"} == found
 
 
 @pytest.mark.parametrize(("streamed_at", "found"), [(301, False), (299, True)])
@@ -402,9 +404,6 @@ def test_but_not_for_an_outcome_that_the_stream_had_already_passed(streamed_at, 
         line(300, "gap", at="induct-0", induct="induct-0"),
     ]
     assert ("C20" in broken(events)) == found
-
-
-    assert broken([*events, line(gap_at, "gap", at="induct-0", induct="induct-0")]) - {"B10"} == found
 
 
 def write_off(t, seals="induct-0"):
@@ -458,3 +457,13 @@ def test_only_a_lasting_drain_excuses_an_interrupted_loading(status, ended_at, e
         request(ended_at, "read", 200, DOUBT),
     ]
     assert ("C14" not in broken(record(middle, "undeliverable", "unconfirmed"))) == excused
+
+
+@pytest.mark.parametrize(
+    ("status", "starved_at", "exit"), [(200, 20, 0), (503, 20, 3), (503, 5, 1), (404, 20, 1)]
+)
+def test_starvation_is_no_pass_and_hides_no_wrong_answer(tmp_path, status, starved_at, exit):
+    read = request(21, "read", status, shown("delivered") if status == 200 else {}, **PROBLEM)
+    events = [*delivery(), read, line(starved_at, "starved", t0=starved_at - 1)]
+    (path := tmp_path / "record.jsonl").write_text("\n".join(map(json.dumps, events)))
+    assert report([path]) == exit

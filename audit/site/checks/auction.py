@@ -26,7 +26,7 @@ def check_views(judge: Judge) -> None:
     changes = [
         (one["t0"], one["t"] + 6) for one in judge.of["command"] if one.get("change") not in (None, "setup")
     ]
-    longest: defaultdict[tuple[int, int], float] = defaultdict(float)
+    longest: defaultdict[tuple[int, int], tuple[float, float]] = defaultdict(lambda: (0, 0))  # and its end
 
     def disagree(group: set[str], key: int) -> bool:
         return len({views[node].get(key, NOBODY) for node in group}) > 1
@@ -38,20 +38,21 @@ def check_views(judge: Judge) -> None:
             if disagree(group, key):
                 differ.setdefault((number, key), t)
             elif (number, key) in differ:
-                longest[number, key] = max(longest[number, key], t - differ.pop((number, key)))
+                longest[number, key] = max(longest[number, key], (t - differ.pop((number, key)), t))
 
     def regroup(t: float, is_merge: bool) -> None:
         nonlocal groups, since, merged
         for which, began in differ.items():
-            longest[which] = max(longest[which], t - began)
+            longest[which] = max(longest[which], (t - began, t))
         rekeyed = " (while a plan was spreading)" * any(a < t and since < b for a, b in changes)
         for which in named if not judge.stalled(since, t) else ():
+            lasted_s, until = longest[which]
             text = f"a group of {len(groups[which[0]])}, unchanged from {since:.2f} to {t:.2f}, "
-            text += f"disagreed for {longest[which]:.1f} s{rekeyed}"
+            text += f"disagreed for {lasted_s:.1f} s{rekeyed}"
             if t - since > 2:
-                judge.case("B5", longest[which] <= 2, t, text)
+                judge.case("B5", lasted_s <= 2, until, text)
             if merged and t - since > 5:
-                judge.case("B6", longest[which] <= 5, t, text)
+                judge.case("B6", lasted_s <= 5, until, text)
         members = up - paused
         groups = [members] if island is None else [members & island, members - island]
         since, merged = t, is_merge

@@ -17,6 +17,7 @@ IDS = [
     for letter, count in zip("BCOSR", (15, 34, 28, 6, 4), strict=True)
     for n in range(1, count + 1)
 ]
+TIMED = {"B5", "B6", "B7", "B9", "B13", "B15", "C25", "O9", "O11"}  # a starved machine can break these
 ENDED = ("delivered", "undeliverable", "cancelled")
 UNCONFIRMED = ("undeliverable", "unconfirmed")
 ON_BELT = ("waiting", "claimed")
@@ -316,6 +317,11 @@ class Judge:
     def stalled(self, began: float, ended: float) -> bool:
         """The machine was starved then, so a missed deadline proves nothing."""
         return any(stall["t0"] < ended and stall["t"] > began for stall in self.of["stall"])
+
+    def may_be_of_starvation(self, failure: Failure) -> bool:
+        """A deadline was missed, or an answer put off, within 10 s after a node had been starved."""
+        is_timed = failure.promise in TIMED or (failure.event or {}).get("status") == 503
+        return is_timed and any(one["t0"] < failure.t < one["t"] + 10 for one in self.of["starved"])
 
     def settled_after(self, t: float) -> float:
         return next((one["t"] for one in self.of["settled"] if one["whole"] and one["t0"] >= t), inf)

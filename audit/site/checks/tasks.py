@@ -311,7 +311,10 @@ def check_reasons(judge: Judge, task: Task) -> None:
             one.get("beyond_bound") for one in judge.of["episode"]
         )
         if not beyond:
-            is_excused = gone or lost or both or was_sealed(judge, task) or _nobody_can_know(judge, task)
+            had_permit = any(one["task"] == task.name for one in judge.of["crashed_with_a_permit"])  # see C34
+            is_excused = (
+                gone or lost or both or had_permit or was_sealed(judge, task) or _nobody_can_know(judge, task)
+            )
             judge.case("C14", is_excused, t, text, task.name)
     elif reason == "eject_down":
         judge.case(

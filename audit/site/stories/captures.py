@@ -149,16 +149,20 @@ def false_bids(stage: Stage) -> None:
 
 
 def _fill_the_store(robot: CapturedRobot, eject: str) -> None:
-    """Each visit with a label that doesn't exist leaves an entry on the eject station's disk."""
-    for number in range(ENTRIES_MAX + 100):
-        label, since = label_of(f"none-{number}", "induct-0", eject), len(robot.heard)
-        for attempt in range(1000):
-            if attempt % 50 == 0:
-                robot.arrive(eject, label)
-            time.sleep(0.001)
-            if any(heard[:2] == [dock.HOLD, label["task"]] for _, heard in robot.heard[since:]):
-                robot.arrive(eject, label)  # once it has echoed the visit, a permit is asked for
-                break
+    """Each visit that has asked for a permit leaves an entry on the eject station's disk."""
+    disk = robot.site.home(eject) / f"state/{eject}.db"
+    for number in range(3 * ENTRIES_MAX):
+        if number > ENTRIES_MAX and number % 100 == 0 and len(rows_of(disk)) >= ENTRIES_MAX:
+            return
+        label = label_of(f"none-{number}", "induct-0", eject)
+        for _ in range(2):  # the second message echoes the visit, and only then is a permit asked for
+            since = len(robot.heard)
+            for attempt in range(1000):
+                if attempt % 50 == 0:
+                    robot.arrive(eject, label)
+                time.sleep(0.001)
+                if any(heard[:2] == [dock.HOLD, label["task"]] for _, heard in robot.heard[since:]):
+                    break
 
 
 def _drop_while_the_owner_is_down(stage: Stage, *, lies: bool) -> None:

@@ -79,6 +79,10 @@ class Nemesis:
                     self._apply("repeat")
                 self.stage.settle()
             time.sleep(self.dice.uniform(1, 3))
+        for _ in range(3):  # or a node would be started that no plan has
+            if self.unapplied:
+                with self.stage.episode("repeat"):
+                    self._apply("repeat")
         self.drain_station(self.dice, only_undo=True)
 
     def _some(self, kind: str, most: int) -> list[str]:
