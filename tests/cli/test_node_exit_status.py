@@ -25,7 +25,7 @@ def test_a_passing_error_is_not_bad_input(monkeypatch, capsys, command, number, 
     monkeypatch.setattr("sys.argv", ["skerry", command, "eject-0.toml"])
     monkeypatch.setattr(node.signal, "signal", lambda *_: None)
     with monkeypatch.context() as patch, pytest.raises(SystemExit) as ended:
-        patch.setattr(Path, "read_text", fail)
+        patch.setattr(Path, "open", fail)
         cli.main()
     assert ended.value.code == status
     assert f"eject-0.toml: can't read it: {os.strerror(number)}" in capsys.readouterr().err

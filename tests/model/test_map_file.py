@@ -13,7 +13,6 @@ TEXT = map_text(ROWS)
     "data",
     [
         TEXT.encode("utf-8-sig"),
-        TEXT.encode("utf-16"),
         TEXT.replace("\n", "\r\n").encode(),
         TEXT.replace("\n", "\r").encode(),
         TEXT.replace("\n", " \t\n").encode(),
@@ -36,6 +35,7 @@ def test_it_gives_the_clean_files_floor(data, tmp_path):
         (TEXT.replace("P@", " P@").encode(), "m.map:6:1: ' ': expected one of"),
         (TEXT.replace("P@", "P").encode(), "m.map:6: has 3 cells, expected 4"),
         ("\n".join(ROWS).encode(), "m.map:1: expected the lines 'type'"),
+        (TEXT.encode("utf-16"), "m.map: expected text in UTF-8, not UTF-16"),
         (b"", "m.map:1: expected the lines 'type'"),
     ],
 )

@@ -59,7 +59,7 @@ def test_ignored_columns_are_named_if_one_of_them_may_be_the_cutoff(tmp_path, ca
     [
         ("", r"day.csv:1: expected a header that names the column 'time'"),
         ("time,induct\n", r"day.csv:1: expected a header that names the column 'eject'"),
-        (HEADER.encode("utf-16"), r"day.csv: can't read the arrivals: expected CSV in UTF-8"),
+        (HEADER.encode("utf-16"), r"day.csv: expected text in UTF-8, not UTF-16"),
         (
             "time,induct,eject,Shipping cutoff\n",
             r"day.csv:1: 'Shipping cutoff': expected 'cutoff' for a time",
@@ -68,6 +68,7 @@ def test_ignored_columns_are_named_if_one_of_them_may_be_the_cutoff(tmp_path, ca
         ("time,induct,eject,cutoff,cutoff_s\n", r"day.csv:1: has 2 columns for the cutoff"),
         ("time,induct,eject,cutoff_s\n1,induct-0,eject-0,2030-01-28T06:00Z\n", r":2: cutoff_s: .* seconds"),
         ("time\tinduct\teject\n1,234\tinduct-0\teject-0\n", r":2: time: '1,234': expected a decimal point"),
+        ("time;induct;eject;cutoff_s\n1;induct-0;eject-0;1.800\n", r"'1.800': expected a decimal comma"),
         (HEADER, r"day.csv: has no arrivals"),
         (HEADER + "500,induct-0,eject-0,\n", r"day.csv: the first arrival is at 500 s"),
         (HEADER + "1,induct-0\n", r"day.csv:2: has 2 columns: expected 4"),

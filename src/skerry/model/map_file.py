@@ -1,13 +1,13 @@
 """The text of a map: the MovingAI grid format, with the letters that scenarios/FORMAT.md lists."""
 
-import codecs
 from collections.abc import Sequence
 from pathlib import Path
 
 import numpy as np
 
-from skerry.model.errors import BadInput, as_bad_input
+from skerry.model.errors import BadInput
 from skerry.model.grid import ARROWS, Letters
+from skerry.model.text_file import read_text
 
 PLAIN, SHELVING, PARKING = b".", b"@", b"P"
 INDUCT, EJECT, CHARGER = b"E", b"S", b"C"
@@ -17,14 +17,12 @@ MARKS = [letter.encode() for letter in ARROWS] + [PARKING]
 _LETTERS = f".@ESCP{ARROWS}"
 _SYNONYMS = {"G": ".", "T": "@", "O": "@", "W": "@"}  # MovingAI's ground, trees, out of bounds and water
 _HEADER_LINES = 4
+_MOST_MB = 32
 
 
 def read_map(path: Path) -> str:
     """A byte that is no text becomes a letter that `map_rows` refuses, with its place."""
-    with as_bad_input(f"{path}: can't read the map", OSError):
-        data = path.read_bytes()
-    is_utf_16 = data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
-    return data.decode("utf-16" if is_utf_16 else "utf-8-sig", errors="replace")
+    return read_text(path, _MOST_MB, errors="replace")
 
 
 def map_rows(text: str, source: str) -> list[str]:

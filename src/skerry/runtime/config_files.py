@@ -16,6 +16,7 @@ from msgspec import Meta, Struct, field
 
 from skerry.model.equipment import Equipment
 from skerry.model.errors import BadInput, as_bad_input
+from skerry.model.text_file import read_toml
 from skerry.site_plan import RadioSettings, SignedPlan
 
 _T = TypeVar("_T")
@@ -146,10 +147,8 @@ def read_plan(path: Path, site: str | None = None) -> SignedPlan:
 
 def read_file(path: Path, shape: type[_T]) -> _T:
     try:
-        document = tomllib.loads(path.read_text(encoding="utf-8-sig"))
-    except OSError as error:
-        raise BadInput(f"{path}: can't read it: {error.strerror}") from None
-    except (tomllib.TOMLDecodeError, UnicodeDecodeError) as error:
+        document = tomllib.loads(read_toml(path))
+    except tomllib.TOMLDecodeError as error:
         raise BadInput(f"{path}: not TOML: {error}") from None
     return convert(document, shape, path)
 

@@ -10,9 +10,10 @@ from difflib import SequenceMatcher
 from pathlib import Path
 from typing import NamedTuple
 
-from skerry.model.errors import BadInput, as_bad_input
+from skerry.model.errors import BadInput
 from skerry.model.floor import Floor
 from skerry.model.node_names import NodeId, name_of
+from skerry.model.text_file import read_text
 from skerry_testbed.world.scenario import MOST_TASKS, ReplaySpec
 
 log = logging.getLogger(__name__)
@@ -21,8 +22,9 @@ _REQUIRED = ("time", "induct", "eject")
 _CUTOFFS = ("cutoff", "cutoff_s")
 _DELIMITERS = ",;\t"
 _DECIMAL_COMMA = re.compile(r"\d+,\d+")
-_THOUSANDS = re.compile(r"[1-9]\d{0,2},\d{3}")
+_THOUSANDS = re.compile(r"[1-9]\d{0,2}[.,]\d{3}")
 _LATEST_S = 1e7
+_MOST_MB = 500
 
 
 class ReplayedArrival(NamedTuple):
@@ -62,11 +64,8 @@ def read_arrivals(spec: ReplaySpec, floor: Floor, duration_s: float) -> list[Rep
 
 
 def _read_rows(spec: ReplaySpec, floor: Floor) -> list[tuple[_Time, NodeId, NodeId, float]]:
-    with as_bad_input(f"{spec.csv}: can't read the arrivals", OSError, ValueError):
-        # Spreadsheets begin with a byte-order mark. Only columns that are ignored can hold more than ASCII.
-        text = Path(spec.csv).read_text(encoding="utf-8-sig", errors="replace")
-    if "\0" in text:
-        raise BadInput(f"{spec.csv}: can't read the arrivals: expected CSV in UTF-8, not UTF-16 or binary")
+    # Only columns that are ignored can hold more than ASCII.
+    text = read_text(Path(spec.csv), _MOST_MB, errors="replace")
     inducts, ejects = ({name_of(node): node for node in ids} for ids in (floor.induct_ids, floor.eject_ids))
     delimiter = max(_DELIMITERS, key=text.lstrip().partition("\n")[0].count)
     reader = csv.reader(io.StringIO(text), delimiter=delimiter, strict=True)
@@ -125,8 +124,9 @@ def _resembles_cutoff(name: str) -> bool:
 def _with_point(row: Mapping[str, str], column: str, delimiter: str) -> str:
     """Spreadsheets use semicolons just where the comma is the decimal mark. Tabs don't tell."""
     text = row[column]
-    if delimiter != ";" and _THOUSANDS.fullmatch(text):
-        raise _BadCell(column, text, "a decimal point, and no mark between thousands")
+    decimal_mark, other_mark = ("comma", ".") if delimiter == ";" else ("point", ",")
+    if other_mark in text and _THOUSANDS.fullmatch(text):
+        raise _BadCell(column, text, f"a decimal {decimal_mark}, and no mark between thousands")
     return text.replace(",", ".") if _DECIMAL_COMMA.fullmatch(text) else text
 
 

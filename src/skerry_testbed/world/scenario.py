@@ -12,9 +12,10 @@ from msgspec import UNSET, Meta, Struct
 from msgspec.structs import replace
 
 from skerry.model.equipment import BatteryModel, Equipment, TrafficSettings
-from skerry.model.errors import BadInput, as_bad_input
+from skerry.model.errors import BadInput
 from skerry.model.floor import Floor, read_floor
 from skerry.model.node_names import CAPACITY, Kind
+from skerry.model.text_file import read_toml
 
 # Upper limits also keep out TOML's `inf` and `nan`.
 Amount = Annotated[float, Meta(ge=0, le=1e7)]
@@ -208,9 +209,7 @@ class Scenario(_Table, frozen=True):
 
 def read_scenario(path: Path, seed: int | None = None) -> Scenario:
     """The files' paths come back absolute, so the record can travel to other processes."""
-    with as_bad_input(f"{path}: can't read the scenario", OSError, UnicodeDecodeError):
-        text = path.read_text(encoding="utf-8-sig")
-    scenario = parse_scenario(text, str(path))
+    scenario = parse_scenario(read_toml(path), str(path))
     floor = replace(scenario.floor, map=str((path.parent / scenario.floor.map).absolute()))
     replay = tuple(replace(spec, csv=str((path.parent / spec.csv).absolute())) for spec in scenario.replay)
     seed = scenario.seed if seed is None else seed
