@@ -6,6 +6,7 @@ process dies, the broker stops its vehicle.
 """
 
 import logging
+import sys
 from collections import Counter, deque
 from collections.abc import Callable
 from datetime import UTC, datetime
@@ -38,14 +39,15 @@ class MqttChassis:
         self._pilot = Pilot(floor, config, self._publish, memory)
         self._heard: deque[MQTTMessage | None] = deque(maxlen=_BACKLOG)  # None: the connection was lost
         self._header_ids: Counter[Topic] = Counter()
+        self._failure = ""  # of the last attempt to connect
 
         client_id = f"skerry-{config.manufacturer}-{config.serial_number}"
         self._client = client = Client(CallbackAPIVersion.VERSION2, client_id)
         client.on_connect = lambda _client, _data, _flags, reason, _more: self._on_connect(str(reason))
         client.on_disconnect = lambda *_: self._hear(None)
         client.on_message = lambda _client, _data, message: self._hear(message)
-        last_will = self._encode("instantActions", instant("cancelOrder"))
-        client.will_set(self._prefix + "instantActions", last_will)
+        client.on_pre_connect = lambda *_: self._write_will()
+        client.on_connect_fail = lambda *_: self._on_connect_failed(str(sys.exception()))
         if config.username:
             password = read_secret(config.password_file) if config.password_file else None
             client.username_pw_set(config.username, password)
@@ -74,7 +76,18 @@ class MqttChassis:
                 self._pilot.on_message(message.topic.removeprefix(self._prefix), bytes(message.payload), now)
         return self._pilot.pursue(aim, now)
 
+    def _write_will(self) -> None:
+        """A new one for each connection, since a vehicle may ignore an action whose id it has seen."""
+        topic: Topic = "instantActions"
+        self._client.will_set(self._prefix + topic, self._encode(topic, instant("cancelOrder")))
+
+    def _on_connect_failed(self, why: str) -> None:
+        if why != self._failure:
+            self._failure = why
+            log.warning("broker_unreachable", extra={"broker": self._config.broker, "why": why})
+
     def _on_connect(self, answer: str) -> None:
+        self._failure = ""
         log.info("broker_answered", extra={"answer": answer})
         self._client.subscribe([(self._prefix + "state", 0), (self._prefix + "connection", 1)])
 

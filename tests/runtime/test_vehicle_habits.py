@@ -1,0 +1,97 @@
+"""VDA 5050 vehicles with habits that the standard allows, or that are common all the same."""
+
+import json
+import re
+from unittest.mock import Mock
+
+import pytest
+
+from skerry.runtime.config_files import Vda5050
+from skerry.runtime.drivers import mqtt
+from tests.runtime.test_vda5050 import FAR, FLOOR, IDLE, PICK, Talk, action_in
+from tests.runtime.transfer_site import Memory
+
+AT_ORIGIN = IDLE["agvPosition"]
+
+
+@pytest.mark.parametrize(
+    "state",
+    [
+        {"paused": None},
+        {"errors": [{"errorType": "dust", "errorLevel": "WARNING", "errorDescription": None}]},
+        {"agvPosition": AT_ORIGIN | {"mapId": None}},
+    ],
+)
+def test_a_null_in_an_optional_field_stops_nothing(state):
+    assert Talk().turn(0, FAR, **state)["orderId"].startswith("to-")
+
+
+@pytest.mark.parametrize(
+    ("state", "retried_at"), [({}, [118]), ({"driving": True}, []), ({"operatingMode": "MANUAL"}, [])]
+)
+def test_a_route_that_the_vehicle_has_given_up_is_ordered_anew(state, retried_at):
+    talk = Talk()
+    stuck = {"orderId": talk.turn(0, FAR)["orderId"], "nodeStates": [{}]} | state
+    sent = {now: action_in(talk.turn(now, FAR, **stuck)) for now in range(1, 119)}
+    assert [now for now, action in sent.items() if action == "cancelOrder"] == retried_at
+    if retried_at:
+        again = talk.turn(121, FAR, orderId=stuck["orderId"])["orderId"]
+        assert again != stuck["orderId"] and again.startswith(f"to-{FAR}-")
+        assert talk.turn(123, FAR, orderId=again, nodeStates=[{}]) is None
+
+
+def test_a_pick_that_ends_inside_the_belt_is_done_and_the_way_leads_back_through_the_stations_cell():
+    talk = Talk()
+    order_id = talk.turn(0, PICK)["orderId"]
+    finished = [{"actionId": order_id, "actionStatus": "FINISHED"}]
+    state = {"orderId": order_id, "actionStates": finished, "agvPosition": AT_ORIGIN | {"y": 0.6}}
+    for pilot in (talk, Talk()):
+        pilot.turn(4, PICK, **state)
+        assert (pilot.pose.cell, pilot.pose.done) == (PICK.cell, True)
+        nodes = pilot.turn(5, FAR, **state)["nodes"]
+        assert [node["nodePosition"]["y"] for node in nodes[:2]] == [0.6, 0]
+
+
+@pytest.mark.parametrize(
+    ("position", "cause"),
+    [
+        ("silent", "no state comes"),
+        (None, "no initialized agvPosition"),
+        (AT_ORIGIN | {"mapId": "Hall"}, "its mapId is 'Hall', but map_id is 'hall'"),
+        (AT_ORIGIN | {"y": 1.0}, "check origin_m"),
+    ],
+)
+def test_what_keeps_a_vehicle_from_being_placed_is_logged_once(position, cause, caplog):
+    pilot = Talk().pilot
+    for now in range(60):
+        if position != "silent":
+            pilot.on_message("state", json.dumps(IDLE | {"agvPosition": position}).encode(), now)
+        assert pilot.pursue(None, now) is None
+        assert len(caplog.records) == (now >= 10)
+    assert re.search(cause, caplog.records[0].why)
+
+
+@pytest.fixture
+def client(monkeypatch):
+    """Paho's, of a chassis that has just been made."""
+    monkeypatch.setattr(mqtt, "Client", Mock(return_value=(client := Mock())))
+    config = Vda5050(broker="b:1", manufacturer="m", serial_number="s", map_id="hall")
+    mqtt.MqttChassis(FLOOR, config, Mock(), Memory())
+    return client
+
+
+def test_each_connections_last_will_has_an_id_of_its_own(client):
+    client.on_pre_connect(client, None)
+    client.on_pre_connect(client, None)
+    wills = [json.loads(call.args[1])["actions"][0] for call in client.will_set.call_args_list]
+    assert [will["actionType"] for will in wills] == ["cancelOrder"] * 2
+    assert wills[0]["actionId"] != wills[1]["actionId"]
+
+
+def test_a_broker_that_cannot_be_reached_is_logged_once_with_the_cause(client, caplog):
+    for _ in range(3):
+        try:
+            raise ConnectionRefusedError("refused")
+        except OSError:
+            client.on_connect_fail(client, None)  # as Paho calls it
+    assert [(record.message, record.why) for record in caplog.records] == [("broker_unreachable", "refused")]
