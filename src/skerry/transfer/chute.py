@@ -46,5 +46,8 @@ class InterlockedChute:
     def ask_afresh(self, robot: NodeId) -> None:
         self._end.ask_afresh(robot)
 
+    def lacks(self, task: str) -> bool:
+        return self._gate.has_passed(task) is False
+
     def result(self, task: str) -> Transfer:
         return self._end.result(task)

@@ -27,7 +27,7 @@ class Gate(Protocol):
         """Makes ready for this vehicle to lift this parcel. The token, if known, is only for its log."""
 
     def has_passed(self, task: str) -> bool | None:
-        """Whether its sensor has seen the parcel pass."""
+        """Whether its sensor has seen the parcel pass. None if it can't tell, as after a restart."""
 
 
 class Conveyor(Gate, Protocol):
@@ -53,7 +53,7 @@ class Lift(Struct, frozen=True):
     action: Literal["pick", "drop"]
     cell: Cell
     station: str  # a station's name, or "reject"
-    task: str = ""  # of the parcel to pick
+    task: str = ""  # of the parcel; empty for a drop into a reject lane
 
     @property
     def delivers(self) -> bool:

@@ -221,9 +221,9 @@ class ChassisVehicle:
         return lift.action == "pick" and not self._bench and id_of(lift.station) in self._floor.removed
 
     def _follow(self, lift: Lift, pose: Pose, gap_s: float) -> None:
-        """Ends a lift that is done, or one that keeps failing, unless the sensor shows that it has moved."""
+        """Ends a lift that is done, or gives up one that keeps failing. The sensor can overrule either."""
         end, deck, picks = self.end, self._file.deck, lift.action == "pick"
-        if pose.done and not end.jammed:
+        if pose.done and not end.jammed and pose.loaded in (None, picks):
             label, dropped = (deck.label, None) if picks else (None, deck.label)
             self._file.note(replace(deck, label=label, lift=None, dropped=dropped, load_id=pose.load_id))
             end.on_lift_ended()
