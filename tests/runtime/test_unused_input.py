@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.known_issues import expect, known_issue
 from tests.runtime.bench import bench
 from tests.runtime.test_api import assert_problem
 
@@ -35,6 +36,13 @@ def test_every_route_refuses_an_unknown_query_parameter(site):
 )
 def test_so_is_one_that_is_repeated_or_empty(site, path, words):
     assert_problem(site.insist("GET", path), 422, words)
+
+
+@known_issue(642, "the framework names the methods of only the first route that fits the path")
+def test_a_method_that_a_route_lacks_is_told_all_that_it_has(site):
+    answer = site.ask("PUT", "/v1/tasks/P")
+    assert_problem(answer, 405)
+    expect("PATCH" in answer.headers["allow"], answer.headers["allow"])
 
 
 def test_an_empty_after_is_the_first_page(site):

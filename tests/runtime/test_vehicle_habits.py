@@ -8,6 +8,7 @@ import pytest
 
 from skerry.runtime.config_files import Vda5050
 from skerry.runtime.drivers import mqtt
+from tests.known_issues import expect, known_issue
 from tests.runtime.test_vda5050 import FAR, FLOOR, IDLE, PICK, Talk, action_in
 from tests.runtime.transfer_site import Memory
 
@@ -69,6 +70,26 @@ def test_what_keeps_a_vehicle_from_being_placed_is_logged_once(position, cause, 
         assert pilot.pursue(None, now) is None
         assert len(caplog.records) == (now >= 10)
     assert re.search(cause, caplog.records[0].why)
+
+
+@known_issue(640, "an idle vehicle is sent instant actions without end")
+def test_an_idle_vehicle_that_reports_by_itself_has_few_actions_to_list():
+    talk = Talk()
+    for now in range(600):
+        if now % 30 == 0:
+            talk.pilot.on_message("state", json.dumps(IDLE).encode(), now)
+        talk.pilot.pursue(None, now)
+    has_new_order = any("orderId" in body for body in talk.sent)
+    expect(has_new_order or len(talk.sent) <= 30, f"{len(talk.sent)} actions in ten minutes")
+
+
+@known_issue(641, "the factsheet is not read")
+def test_an_order_keeps_to_the_length_of_ids_in_the_factsheet():
+    talk = Talk()
+    factsheet = {"protocolLimits": {"maxStringLens": {"idLen": 36}}}
+    talk.pilot.on_message("factsheet", json.dumps(factsheet).encode(), 0)
+    longest = max(len(node["nodeId"]) for node in talk.turn(0, FAR)["nodes"])
+    expect(longest <= 36, f"an id of {longest} characters")
 
 
 @pytest.fixture
