@@ -374,6 +374,9 @@ class TestCannotSave:
 
         assert after_a_power_cut(1, ["old"]) == NEEDLESS
         assert not after_a_power_cut(1, ["old"], Note(EJECT, "disk_is_new", {}, t=60))
+        says_so = Note(EJECT, "disk_is_new", {}, t=71)
+        assert not after_a_power_cut(1, ["old"], *crashed(EJECT, 60, 71), says_so)  # it died as it started
+        assert after_a_power_cut(1, ["old"], *crashed(EJECT, 60.5, 71), says_so) == NEEDLESS
         assert after_a_power_cut(3, ["empty"]) == NEEDLESS
         assert not after_a_power_cut(2, ["empty"])
         assert not after_a_power_cut(2, ["empty"], *crashed(EJECT + 1, 50, 900))

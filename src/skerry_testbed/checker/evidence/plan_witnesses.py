@@ -17,7 +17,7 @@ from skerry_testbed.checker.evidence.chances import (
     when,
 )
 from skerry_testbed.checker.evidence.indexed_history import Evidence
-from skerry_testbed.checker.intervals import Span
+from skerry_testbed.checker.intervals import Span, union
 
 WithoutQuorum = Callable[[Callable[[NodeId], list[Span]]], list[Span]]
 """Given when each replica was away, when too few were left to recover a ledger."""
@@ -146,7 +146,7 @@ class PlanWaits:
 
     def _new_at(self, eject: NodeId, stations: Iterable[NodeId]) -> Iterator[float]:
         """When it came into their plans, or lost its disk. An old disk counts only if the station says that
-        it is from when it was new."""
+        it is from when it was new, the next time that it runs."""
         for station in stations:
             for (_, before), (t, after) in pairwise(self._ejects_in_plan.get(station, [])):
                 if eject in after and eject not in before:
@@ -155,8 +155,8 @@ class PlanWaits:
         yield from (outage.start for outage in outages if outage.disk == "empty")
         for t in self._starts_on_new_disks.get(eject, []):
             crashes = [outage for outage in outages if outage.kind == "crash" and outage.start <= t]
-            if crashes and max(crashes, key=lambda outage: outage.start).disk == "old":
-                yield t
+            down_since = max((start for start, _ in union(crash.span for crash in crashes)), default=t)
+            yield from (crash.start for crash in crashes if crash.disk == "old" and crash.start >= down_since)
 
     def _granted(self, t: float) -> set[NodeId]:
         return {node for node, since in self._granted_s.items() if since <= t}
