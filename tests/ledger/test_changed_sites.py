@@ -122,13 +122,17 @@ class TestOldDisks:
         site.run(10)
         assert (code(site, HOME, "p"), site.get(HOME, "health").phase) == (503, "lost")
 
+    @pytest.mark.parametrize("backup_has_the_plan", [False, True])
     @pytest.mark.parametrize(("size", "grown"), [(2, 3), (2, 4), (3, 6)])
     def test_they_say_lost_though_one_is_off_until_the_later_stations_are_written_off(
-        self, size: int, grown: int
+        self, size: int, grown: int, backup_has_the_plan: bool
     ) -> None:
         site = site_of(size, room_for=grown)
-        site.back_up()
         site.plan.version = site.plan.hosts_since = 1
+        if backup_has_the_plan:  # each ledger has formed a generation under it, and has yet to move
+            restart_all(site)
+            site.run(6)
+        site.back_up()
         grow(site, grown - size)
         assert (site.submit("p"), site.ask(HOME, "cancel", "p").code) == (201, 200)
         for station in site.inducts[size:]:
@@ -153,6 +157,19 @@ class TestOldDisks:
         site.plan.version = site.plan.hosts_since = 1
         site.run(10)
         assert site.submit("p") is StatusCode.SAVED
+
+    def test_nor_when_its_last_member_restarts_before_a_second_write_off(self) -> None:
+        site = site_of(3, room_for=3)
+        site.crash(HOME + 2)
+        assert retire(site, HOME + 2, accept_loss=True).code is StatusCode.OK
+        site.run(10)
+        assert site.submit("p") is StatusCode.SAVED
+        site.crash(HOME + 1)
+        site.restart(HOME)
+        site.run(5)
+        assert retire(site, HOME + 1, accept_loss=True).code is StatusCode.OK
+        site.run(10)
+        assert (code(site, HOME, "p"), site.submit("q")) == (200, 201)
 
     @pytest.mark.parametrize("story", ["two on one host", "it never ran", "it was retired first"])
     def test_nor_is_one_that_has_served_since_a_write_off_which_formed_no_generation(

@@ -23,7 +23,7 @@ from skerry.client.replies import NO_ANSWER
 from skerry.client.transport import task_path
 from skerry.model.node_names import name_of
 from skerry.model.task_id import NEWEST, parse_task
-from skerry.model.tasks import State
+from skerry.model.tasks import WRITTEN_OFF, State
 
 _BAD_INPUT = (401, 403, 413, 422)
 
@@ -226,7 +226,7 @@ def the_one_meant(found: Found) -> Task | Reply:
 
 def tasks_in_words(body: Any) -> str:
     lines = [_task_in_words(task) for task in (body, *body.get("others", ()))]
-    lines += map(_gone_in_words, body.get("gone", ()))
+    lines += _all_gone_in_words(body.get("gone", ()))
     lines += [f"{name}: no answer, so it may have one too" for name in body.get("unanswered", ())]
     return "\n".join(lines)
 
@@ -237,6 +237,16 @@ def _task_in_words(task: Any) -> str:
     details = [task["state"], task["reason"], task["robot"], task["overdue"] and "overdue", seen]
     attempt = f", attempt {task['attempt']}" if task["attempt"] > 1 else ""
     return f"{task['id']} ({task['induct']} to {task['eject']}{attempt}): {', '.join(filter(None, details))}"
+
+
+def _all_gone_in_words(gone: Any) -> list[str]:
+    """A sealed ledger that may have lost tasks answers 410 about every barcode that it has no trace of."""
+    unsure = [one for one in gone if one["reason"] == WRITTEN_OFF and not one["next_attempt"]]
+    lines = [_gone_in_words(one) for one in gone if one not in unsure]
+    if unsure:
+        names = ", ".join(one["induct"] for one in unsure)
+        lines.append(f"{names}: no trace of this barcode, but tasks may have been lost in a write-off")
+    return lines
 
 
 def _gone_in_words(gone: Any) -> str:
@@ -258,6 +268,6 @@ def _none(found: Found) -> Reply:
         detail = f"the tasks of {', '.join(found.unanswered)} can't be read. If it is elsewhere, use --induct"
         return Reply.problem(503, detail)
     if gone := to_builtins(found.gone):
-        problem = Reply.problem(410, "\n".join(map(_gone_in_words, gone)))
+        problem = Reply.problem(410, "\n".join(_all_gone_in_words(gone)))
         return Reply(410, problem.body | gone[0] | {"gone": gone})
     return Reply.problem(404, "no such task")

@@ -30,11 +30,11 @@ def hub_in_words(body: Any) -> str:
 
 
 def _lines(status: HubStatus) -> Iterator[str]:
-    details = {station.detail for station in status.stations if station.answers}
-    shared = details.pop() if len(details) == 1 and len(status.stations) > 1 else ""
+    details = [station.detail for station in status.stations if station.answers]
+    shared = details[0] if len(set(details)) == 1 < len(details) else ""
     yield from (_station_in_words(station, shared) for station in status.stations)
     if shared:
-        yield f"each of them: {shared}"
+        yield f"each {'of them' if len(details) == len(status.stations) else 'that answers'}: {shared}"
     if status.robots:
         doing = Counter(
             "drained" if robot.drained else "not heard lately" if robot.silent

@@ -119,7 +119,7 @@ def _of_retired_ledgers(stations: Sequence[Station]) -> Iterator[Problem]:
         if ledger.has_gap and ledger.induct not in in_service and station.name in in_service
     }
     for name, holder in holders.items():
-        remedy = f"check them, then accept the loss at {holder}"
+        remedy = f"check them, then accept the loss at {holder} (POST /v1/station/accept-loss)"
         text = f"is retired, and some of its tasks may be missing: {remedy}"
         yield Problem(Trouble.STATION_NOT_READY, name, text)
 

@@ -131,7 +131,7 @@ class Readiness:
         return Health(
             ready=not obstacle,
             phase="retired" if self.retired else phase,
-            detail="; ".join(filter(None, (obstacle, lacks))),
+            detail=RETIRED if self.retired else "; ".join(filter(None, (obstacle, lacks))),
             protection=protection,
             drained=self.drained,
             epoch=own.role.sequencer.epoch if isinstance(own.role, Primary | TakingOver) else 0,
