@@ -140,7 +140,7 @@ def test_a_retired_station_is_a_problem_only_while_tasks_may_be_missing_from_its
         return [p.text for p in problems_of([heir, Station(name="induct-1", phase="retired")], [], [])]
 
     assert texts(False) == []
-    assert [text.endswith("accept the loss at induct-0") for text in texts(True)] == [True]
+    assert ["accept the loss at induct-0 (POST" in text for text in texts(True)] == [True]
 
 
 def test_so_is_one_that_has_been_removed():

@@ -145,6 +145,46 @@ class TestOldDisks:
         site.run(70)
         assert (code(site, HOME, "p"), site.get(HOME, "health").phase) == (503, "lost")
 
+    @pytest.mark.parametrize("size", [2, 3])
+    def test_so_does_the_last_station_on_an_empty_disk_once_the_others_are_written_off(
+        self, size: int
+    ) -> None:
+        site = site_of(size, room_for=size)
+        assert (site.submit("p"), site.ask(HOME, "cancel", "p").code) == (201, 200)
+        site.run(3)
+        for station in site.inducts[1:]:
+            site.crash(station)
+        site.crash(HOME, "empty", 0.1)
+        site.run(5)
+        for station in site.inducts[1:]:
+            assert retire(site, station, accept_loss=True).code is StatusCode.OK
+        site.run(10)
+        assert (code(site, HOME, "p"), site.submit("p"), site.get(HOME, "health").phase) == (503, 503, "lost")
+        assert site.ask(HOME, "accept_loss").code is StatusCode.OK
+        assert site.submit("q") is StatusCode.SAVED
+
+    @pytest.mark.parametrize(("size", "grown"), [(1, 2), (1, 3), (2, 3), (2, 4), (3, 4), (3, 5), (4, 5)])
+    def test_the_preview_tells_what_a_write_off_of_stations_that_never_ran_will_seal(
+        self, size: int, grown: int
+    ) -> None:
+        site = site_of(size, room_for=grown)
+        assert site.submit("p") is StatusCode.SAVED
+        site.run(3)
+        site.inducts = [HOME + number for number in range(grown)]
+        site.plan.sizes.append(grown)
+        site.plan.version = site.plan.hosts_since = 1
+        site.replan("abcde"[:grown])
+        restart_all(site, *site.inducts[size:])
+        site.run(10)
+        warned = set()
+        for station in site.inducts[size:]:
+            warned.add(
+                "seals the ledgers of induct-0" in site.ask(HOME, "retire", station, preview=True).detail
+            )
+            assert retire(site, station, accept_loss=True).code is StatusCode.OK
+        site.run(10)
+        assert warned == {site.outcome("p") == "unconfirmed"} == {(size, grown) not in ((3, 4), (4, 5))}
+
     @pytest.mark.parametrize("size", [2, 3, 4, 6])
     def test_a_ledger_that_a_write_off_has_shrunk_is_not_taken_for_one(self, size: int) -> None:
         """The site is stopped, and started with a plan that has changed the hosts."""

@@ -1,10 +1,11 @@
 """What all the replicas on one station share."""
 
+from collections.abc import Set
 from dataclasses import dataclass
 
 from skerry.ledger.failure_detector import FailureDetector
 from skerry.ledger.placement import Placement
-from skerry.ledger.quorum import can_commit
+from skerry.ledger.quorum import can_commit, is_outgrown
 from skerry.ledger.witnesses import PlanWitnesses
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
@@ -44,6 +45,14 @@ class ReplicaEnvironment:
         return (
             generation.ballot.number % BALLOTS_A_VOLUME < self.context.plan_port.hosts_since * BALLOTS_A_PLAN
         )
+
+    def newcomers(self, owner: NodeId, generation: Generation, heard: Set[NodeId]) -> frozenset[NodeId]:
+        """The stations, written off or not, to which the ledger may have grown unknown to those heard."""
+        gone = self.retired - self.written_off
+        planned = self.placement.choose(owner, gone, lambda station: station not in gone)
+        if len(planned) > len(generation.members) and is_outgrown(generation, heard, [planned]):
+            return frozenset(planned).difference(generation.members)
+        return frozenset()
 
     def is_stranded(self, generation: Generation) -> bool:
         """So many of its members are retired that it will never commit again."""

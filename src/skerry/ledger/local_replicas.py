@@ -139,6 +139,11 @@ class LocalReplicas:
         others = set(self.placement.planned(owner)) - {env.me}
         return env.me in self.placement.planned(owner) and others <= self._awaited.keys()
 
+    def newcomers_awaited(self, owner: NodeId, generation: Generation, heard: Set[NodeId]) -> Set[NodeId]:
+        """Stations without which the ledger can't restart here. It is sealed if all are written off."""
+        is_waiting = owner in self._replicas and not self._replicas[owner].recovered
+        return self._env.newcomers(owner, generation, heard) if is_waiting else frozenset()
+
     def retire(self, station: NodeId) -> None:
         env = self._env
         env.retired.add(station)

@@ -15,7 +15,7 @@ Nor does it refuse before every station has said that it holds no such grant. Wh
 its reason with a 503.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Set
 from itertools import cycle, islice
 from math import inf
 from typing import NamedTuple
@@ -49,6 +49,7 @@ class LedgerReport(NamedTuple):
     owner: NodeId
     generation: Generation  # the latest that anybody knows of, or else a place where the ledger may be
     heard: set[NodeId]  # the stations in service that have answered about it
+    newcomers: Set[NodeId]  # it waits to hear whether it has grown to these
 
 
 class LedgerCensus:
@@ -106,8 +107,10 @@ class LedgerCensus:
         stations = set(self.in_service())
         for owner in self._owners():
             silent, known = self.silent_about(owner, since), self._latest.get(owner)
+            heard = stations - silent
+            newcomers = self._ledgers.newcomers_awaited(owner, known, heard) if known else frozenset()
             for generation in [known] if known else self._places_of_unknown(owner, silent):
-                yield LedgerReport(owner, generation, stations - silent)
+                yield LedgerReport(owner, generation, heard, newcomers)
 
     def _places_of_unknown(self, owner: NodeId, silent: set[NodeId]) -> list[Generation]:
         """Nobody knows of this ledger. It may be where the plan puts it, or where an earlier plan did."""
@@ -241,7 +244,7 @@ class Retirement:
     def _objection(self, *, repeat: bool) -> str:
         """Why the station can't be spared. Once it is retired, it only matters whether enough are left."""
         induct, name = self._induct, name_of(self._induct)
-        for owner, generation, heard in self._census.reports(self._asked_at):
+        for owner, generation, heard, _ in self._census.reports(self._asked_at):
             left = set(generation.members) - self._registry.retired
             silent, voters = left - heard, left if repeat else heard - {induct}
             # Silent replicas that can commit may also have moved the ledger, to this station among others.
@@ -259,12 +262,15 @@ class Retirement:
         """A ledger waits for its silent replicas, so it is sealed only once those are written off too."""
         name, retired = name_of(self._induct), self._registry.retired
         sealed, awaited = set[NodeId](), set[NodeId]()
-        for owner, generation, heard in self._census.reports(self._asked_at):
+        for owner, generation, heard, newcomers in self._census.reports(self._asked_at):
             left = heard - retired - {self._induct}
             goes_on = can_commit(generation, left) or may_continue(generation, left)
             if self._induct in generation.members and not goes_on:
                 sealed.add(owner)
                 awaited |= set(generation.members) - left - retired - {self._induct}
+            elif self._induct in newcomers and left.isdisjoint(newcomers):
+                sealed.add(owner)
+                awaited |= newcomers - retired - {self._induct}
         if not sealed:
             return f"Writing {name} off seals no ledger"
         too = f" together with {in_words(awaited)}, which did not answer either," if awaited else ""
