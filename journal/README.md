@@ -142,3 +142,4 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [131](131-judging-gridlock.md) Judging gridlock from the history.
 - [98](98-figures-of-the-third-round.md) The figures after the third round, with every miss.
 - [100](100-one-side-decides.md) Only one side ever decides a task: volumes in place of forks.
+- [147](147-breaking-the-stations.md) Trying to break tombstones, write-offs, growth and upgrades.

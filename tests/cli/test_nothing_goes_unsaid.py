@@ -2,9 +2,17 @@
 
 import json
 import re
+from datetime import UTC, datetime
+from unittest.mock import patch
 
 import pytest
+from msgspec import to_builtins
 
+from skerry.api_schema import GoneTask
+from skerry.cli.api_commands import show
+from skerry.cli.site_status import hub_in_words, read_hub
+from skerry.client import Client, Found, HubStatus, Station
+from skerry.client.status_poller import StatusPoller
 from tests.process.tiny_floor import scenario_in
 from tests.runtime.bench import bench, eventually, skerry
 
@@ -36,6 +44,38 @@ def test_status_reports_a_dead_station_that_an_old_endpoints_file_lacks(site_wit
     said = status(older).stdout
     assert "induct-0: " in said
     assert re.search(r"^  induct-2 ", said, re.MULTILINE), said
+
+
+def test_status_says_a_shared_detail_only_of_the_stations_that_answer():
+    now = datetime.now(UTC)
+
+    def lines(*phases):
+        stations = [
+            Station(name=f"induct-{n}", phase=phase, detail=phase, time=None if phase == "down" else now)
+            for n, phase in enumerate(phases)
+        ]
+        return hub_in_words(to_builtins(HubStatus(stations, [], [], []))).splitlines()
+
+    assert "each of them: serving" in lines("serving", "serving")
+    assert "each that answers: serving" in lines("serving", "serving", "down")
+    assert not any(line.startswith("each") for line in lines("serving", "down"))
+
+
+def test_status_does_not_show_a_task_at_each_ledger_that_may_have_lost_some():
+    def lost(induct, attempt=None, next_attempt=None):
+        unknown = {"state": None, "reason": "written_off", "eject": None}
+        return GoneTask(id="P", induct=induct, attempt=attempt, next_attempt=next_attempt, **unknown)
+
+    found = Found([], [])
+    found.gone = lost("induct-1"), lost("induct-2", attempt=1, next_attempt=2), lost("induct-3")
+    first, second = show(found).detail.splitlines()
+    assert first.startswith("P (induct-2, attempt 1): written_off")
+    assert second.startswith("induct-1, induct-3: no trace of this barcode")
+
+
+def test_status_of_one_station_does_not_wait_for_the_robots(site_with_a_dead_station):
+    with patch.object(StatusPoller, "ask_until_heard", side_effect=AssertionError):
+        eventually(lambda: read_hub(Client(site_with_a_dead_station.folder), "induct-0").ok)
 
 
 def test_a_run_says_that_it_leaves_rows_of_a_replay_out(tmp_path):

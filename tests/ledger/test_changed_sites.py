@@ -7,6 +7,7 @@ import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from skerry.induct.roles.readiness import RETIRED
 from skerry.ledger.generation_proposer import Proposer
 from skerry.model.ledger_rows import ServiceMode
 from skerry.model.node_names import NodeId
@@ -184,6 +185,14 @@ class TestOldDisks:
             assert retire(site, station, accept_loss=True).code is StatusCode.OK
         site.run(10)
         assert warned == {site.outcome("p") == "unconfirmed"} == {(size, grown) not in ((3, 4), (4, 5))}
+
+    def test_a_written_off_station_that_returns_says_only_that_it_is_retired(self) -> None:
+        site = site_of(3, room_for=3)
+        site.crash(HOME + 2)
+        assert retire(site, HOME + 2, accept_loss=True).code is StatusCode.OK
+        site.start(HOME + 2)
+        site.run(5)
+        assert site.get(HOME + 2, "health").detail == RETIRED
 
     @pytest.mark.parametrize("size", [2, 3, 4, 6])
     def test_a_ledger_that_a_write_off_has_shrunk_is_not_taken_for_one(self, size: int) -> None:

@@ -16,7 +16,7 @@ _LISTED = 10  # problems of one kind
 def read_hub(client: Client, induct: str | None) -> Reply:
     if induct is not None and induct not in client.inducts:
         raise BadInput(f"{induct}: the site has no such induct station")
-    status = client.status()
+    status = client.status(wait=induct is None)
     if induct is not None:
         stations = [station for station in status.stations if station.name == induct]
         status = HubStatus(stations, [], [], [one for one in status.problems if one.node == induct])

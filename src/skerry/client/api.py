@@ -186,13 +186,19 @@ class Client:
     def floor(self) -> FloorPlan:
         return self.transport.insist_at_any(self.inducts, "GET", "/v1/floor").as_type(FloorPlan)
 
-    def status(self) -> HubStatus:
-        """The stations, the robots as last seen, the eject stations, and what is wrong with any of them."""
+    def status(self, *, wait: bool = True) -> HubStatus:
+        """The stations, the robots as last seen, the eject stations, and what is wrong with any of them.
+
+        Unless `wait` is false, it gives nodes that have never been heard the time for their first reports.
+        """
         poller = StatusPoller(self.transport)
-        status = poller.ask_until_heard()
+        if wait:
+            poller.ask_until_heard()
+        else:
+            poller.ask_all()
         if poller.floor is None and poller.refusal is not None:
             raise poller.refusal
-        return status
+        return poller.status()
 
     def outcomes(self, cursor: str = "", follow: bool = True) -> Iterator[Outcome]:
         """The outcomes of all stations, from a stored cursor on, or else all that are still retained.
