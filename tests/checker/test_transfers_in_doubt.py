@@ -116,6 +116,13 @@ def test_nor_does_a_record_that_was_lost_after_there_had_been_time_to_tell(
     assert unloading(Drop("a", 0, EJECT, t=23), *lost) == broken
 
 
+def test_a_record_that_was_lost_while_the_hold_was_on_its_way_excuses_it() -> None:
+    lost = fault("deck_file_lost", 19.5, 19.501)
+    assert unloading(*crashed(0, 19.5, 22, "old"), *lost) == set()
+    assert unloading(*crashed(0, 19.5, 19.8, "old"), *lost) == UNCONFIRMED  # it agreed after that
+    assert unloading(*crashed(0, 19.5, 22, "old")) == UNCONFIRMED
+
+
 def test_being_pushed_clear_excuses_no_pick_that_a_sensor_shows_to_be_undone() -> None:
     pushed = (*crashed(0, 21, 35), *fault("moved_in_a_lift", 35, 35.001))
     assert (1, "unconfirmed") not in loading(*pushed, Handover("a", 0, "token", t=22)) | unloading(*pushed)

@@ -191,7 +191,10 @@ class UndeliverableCauses:
             return False
         lifts = self._parcel.handovers if loading else self._parcel.drops
         lifted = min((lift.t for lift in lifts if lift.t >= agreed.t), default=math.inf)
-        faults = [f for f in self._outages.during(agreed.robot, agreed.t, self._by) if f.kind != "drain"]
+        # A hold may reach the station after the crash of the vehicle that sent it.
+        crashes = (f for f in self._outages.during(agreed.robot, agreed.t, agreed.t) if f.kind == "crash")
+        sent_by = min((crash.start for crash in crashes), default=agreed.t)
+        faults = [f for f in self._outages.during(agreed.robot, sent_by, self._by) if f.kind != "drain"]
         never_picked, no_sensor = loading and lifted == math.inf, any(f.kind == "no_sensor" for f in faults)
         if never_picked and no_sensor:
             return True  # it has restarted, and nothing bears out its record that it lifted nothing
