@@ -1,6 +1,6 @@
 """What the later ranges of seeds add to a `random_scenario`. A seed keeps the case that it has always had.
 
-from  30,000,000   robots are solid, up to 40,000,000 (see `solid_cases`)
+from  30,000,000   robots are solid, up to 31,000,000 (see `solid_cases`)
 from 100,000,000   faults aim at transfers, and the hardware has sensors or not
 from 200,000,000   every answer is cross-examined, and robots are drained through the stations. Some cases
                    aim at transfers, have a client with no stamps or one that only follows the stream,

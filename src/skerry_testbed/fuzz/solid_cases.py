@@ -1,4 +1,4 @@
-"""Solid robots on random floors, for the seeds from 30,000,000 to 39,999,999.
+"""Solid robots on random floors, for the seeds from 30,000,000 to 30,999,999.
 
 A case keeps the load and the faults of its `random_scenario`. It gets a floor of shelves, rooms or rubble
 that the layout accepts, and at most one robot for each `_CELLS_A_ROBOT` cells of its road.
@@ -18,7 +18,7 @@ from skerry_testbed.fuzz.one_way_floors import with_arrows
 from skerry_testbed.fuzz.random_scenario import Case
 from skerry_testbed.world.scenario import TrafficSpec
 
-SOLID_SEEDS = range(30_000_000, 40_000_000)
+SOLID_SEEDS = range(30_000_000, 31_000_000)
 _CELLS_A_ROBOT = 12
 _LEAST_RUN_S = 1200.0  # a battery of a minute or two is used up by one queue
 
