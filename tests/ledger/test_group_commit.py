@@ -82,8 +82,14 @@ class Batches(RandomFaults):
 
 
 def test_no_row_is_sent_or_committed_before_it_is_on_the_disk(monkeypatch: pytest.MonkeyPatch) -> None:
-    counts = Batches(0, monkeypatch).run()
-    assert counts["outcomes"] and counts["shared a commit"]
+    """Seeds are run until one has had a disk fail in a commit that several ledgers shared."""
+    for seed in range(20):
+        with monkeypatch.context() as patch:
+            counts = Batches(seed, patch).run()
+        assert counts["outcomes"] and counts["shared a commit"]
+        if counts["shared a failure"]:
+            return
+    pytest.fail("no shared commit has failed")
 
 
 def test_an_answer_that_does_not_wait_for_the_disk_is_caught(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -85,11 +85,13 @@ def test_each_of_them_still_asks_the_station_when_its_turn_comes():
 
 
 class CrashAfterTheTake(Failpoints):
+    """The eject station has just sent its order, so the vehicle makes the drop by itself."""
+
     touches = 0
 
     def touch(self, node, port):
-        self.touches += port == "chute"
-        if port == "chute" and self.touches == 2:
+        self.touches += (is_order := (node, port) == (EJECT, "Go"))
+        if is_order and self.touches == 2:
             raise PowerCut(FaultSpec(kind="crash", for_s=273))
 
 
@@ -99,6 +101,7 @@ def test_a_witness_that_passed_the_guard_can_afford_the_trip_with_its_report(cha
     simulation = one_parcel(rows, (0, 0), charge, CrashAfterTheTake(), fleet=FleetSpec(1))
     simulation.run_until(500)
     assert (first_outcome(simulation), bool(simulation.physics.flat)) == ("delivered", False)
+    assert simulation.writer.history().counters["receipt_from_robot"]
 
 
 @pytest.mark.parametrize("seed", [37000877, 37015015])
