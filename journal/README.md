@@ -143,3 +143,4 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [98](98-figures-of-the-third-round.md) The figures after the third round, with every miss.
 - [100](100-one-side-decides.md) Only one side ever decides a task: volumes in place of forks.
 - [147](147-breaking-the-stations.md) Trying to break tombstones, write-offs, growth and upgrades.
+- [145](145-checking-the-changed-tests.md) Checking that the changed tests are as strict as before.
