@@ -1,6 +1,6 @@
 # 145. Checking that the changed tests are as strict as before
 
-Version 0.3.0 changed or deleted tests in about 120 files. Somebody who wrote none of the code read every such change since 2a90ffed, and every new excuse.
+Version 0.3.0 changed or deleted tests in about 110 files. Somebody who wrote none of the code read every such change since 2a90ffed, and every new excuse.
 
 ## Method
 Reading found the loose excuses. It missed the tests that had stopped reaching their paths, since most of those had not been edited at all. Three things found those, and the bug:
