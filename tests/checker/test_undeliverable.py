@@ -384,6 +384,19 @@ class TestCannotSave:
         assert after_a_power_cut(4, [], *added_to(1, 4)) == NEEDLESS
         assert not after_a_power_cut(4, ["empty"], *added_to(1, 4))
 
+    def test_a_station_that_lacks_the_plan_of_a_new_eject_station_cannot_vouch_for_it(self) -> None:
+        def taken_at(t: float, signed_s: float = 50) -> Broken:
+            stations = (INDUCT, *MIRRORS, STRANGER)
+            hosts = {"hosts": {name_of(INDUCT + number): host for number, host in enumerate("aabb")}}
+            events: list[Event] = [Note(INDUCT, "plan_signed", hosts, t=at) for at in (0, signed_s)]
+            for station in stations:
+                events += [Note(station, "plan_held", {"ejects": ["eject-0"]}, t=at) for at in (0, t)]
+                events += crashed(station, 60, 61)
+            return refused(*events, *crashed(EJECT, 49, 51, "empty"))
+
+        assert not taken_at(59)
+        assert taken_at(55) == taken_at(59, signed_s=52) == NEEDLESS
+
     def test_on_two_hosts_a_new_station_waits_while_half_of_its_plans_eject_stations_are_away(self) -> None:
         def on(hosts: str, *more: Event) -> Broken:
             named = {name_of(INDUCT + number): host for number, host in enumerate(hosts)}

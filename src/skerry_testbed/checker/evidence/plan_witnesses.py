@@ -140,9 +140,17 @@ class PlanWaits:
             starts = (start for start in self._restarts(node) if start > first_s)
             waits = waiting if node == station else [(start, math.inf) for start in starts]
             away = [*outages.away(eject, [node]), *outages.away(node), *self._recoveries(node)]
-            return first_gap([*away, *waits], since)
+            return first_gap([*away, *waits, *self._behind(node, eject)], since)
 
         return [(t, min(chance(node, t) for node in stations)) for t in self._new_at(eject, [station])]
+
+    def _behind(self, station: NodeId, eject: NodeId) -> Iterator[Span]:
+        """From when a plan was signed, with which the eject station then started, until the station took
+        one. Only nodes that hold the same plan understand each other."""
+        for signed_s, _ in self._signed_plans[1:]:
+            if any(outage.kind == "crash" for outage in self._outages.during(eject, signed_s, signed_s)):
+                taken = (t for t, _ in self._ejects_in_plan.get(station, []) if t >= signed_s)
+                yield signed_s, min(taken, default=signed_s)
 
     def _new_at(self, eject: NodeId, stations: Iterable[NodeId]) -> Iterator[float]:
         """When it came into their plans, or lost its disk. An old disk counts only if the station says that
