@@ -140,6 +140,8 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [123](123-drains-and-halts.md) Drained and halted robots.
 - [130](130-holds.md) A world with solid robots: holds, sight and towing.
 - [131](131-judging-gridlock.md) Judging gridlock from the history.
+- [140](140-each-robot-routes-itself.md) Each robot routes itself.
+- [141](141-blocks-by-sight.md) Doors and dead ends, with a sight of one cell.
 - [98](98-figures-of-the-third-round.md) The figures after the third round, with every miss.
 - [100](100-one-side-decides.md) Only one side ever decides a task: volumes in place of forks.
 - [147](147-breaking-the-stations.md) Trying to break tombstones, write-offs, growth and upgrades.

@@ -104,9 +104,9 @@ def test_a_wheel_has_the_scenarios_and_runs_the_demo(tmp_path: Path, compiler: s
     for folder in ("skerry_testbed/scenarios", "skerry/console/static"):
         shipped = {path.name for path in (installed / folder).rglob("*")}
         assert shipped == {path.name for path in (ROOT / "src" / folder).rglob("*")}
-    # The demo's scenario is cut to a few seconds: its full length is run by the fleet's own tests.
-    small = installed / "skerry_testbed" / "scenarios" / "small.toml"
-    small.write_text('duration_s = 2\nfloor = { map = "small.map" }\nfleet = { robots = 3 }\n')
+    # The demo's scenario is cut to a few seconds. tests/sim/test_solid_robots.py runs its full length.
+    demo = installed / "skerry_testbed" / "scenarios" / "demo.toml"
+    demo.write_text('duration_s = 2\nfloor = { map = "small.map" }\nfleet = { robots = 3 }\ntraffic = {}\n')
     report = output("demo")
     assert "No promise was broken" in report and re.search(rf"Build +{build}\n", report)
     assert (away / "runs" / "demo" / "report.html").exists()

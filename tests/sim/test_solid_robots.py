@@ -1,8 +1,11 @@
 """Whole sites with solid robots."""
 
+from itertools import groupby
+
 import pytest
 
 from skerry.auction import STRATEGY
+from skerry.model.layout import Role
 from skerry.model.node_names import Kind
 from skerry.robot.navigator import DirectNavigator
 from skerry_testbed.checker import Evidence
@@ -11,7 +14,9 @@ from skerry_testbed.history import MemoryWriter, events
 from skerry_testbed.history.json_lines import hold_lines
 from skerry_testbed.report import record_of
 from skerry_testbed.sim import Simulation
-from tests.sim.sim_site import SimSite
+from skerry_testbed.world.fleet_setup import FleetSetup
+from skerry_testbed.world.scenario import SCENARIOS, read_scenario
+from tests.sim.sim_site import HOME, SimSite
 from tests.world.floors import fleet_setup_of
 
 ROWS = [
@@ -58,6 +63,35 @@ def test_a_crowd_delivers_every_parcel():
     flow = record.figures.flow
     assert record.promises_kept and flow.delivered == flow.saved > 30
     assert (flow.overlaps, flow.long_stands) == (0, 0)
+
+
+def test_a_second_berth_loads_a_robot():
+    fleet_setup = fleet_setup_of(ROWS, "stations.berths = 2\n[traffic]", [(5, 1), (12, 5)])
+    site, bay = SimSite(fleet_setup), fleet_setup.layout.bays[HOME]
+    site.crash(0)  # on the station's own cell
+    site.run(3)
+    site.save("P1")
+    assert site.run(60, lambda: site.physics.handling(1, site.now), step_s=0.1)
+    assert site.physics.holds.vehicles[1].last == bay.berths[1]
+    assert site.run(40, lambda: site.has_ended("P1"))
+
+
+def test_a_drained_robot_parks_and_comes_back_to_a_berth_now_and_then_to_ask():
+    fleet_setup = fleet_setup_of(ROWS, "[traffic]", [(12, 5)])
+    site, roles, seen = SimSite(fleet_setup), fleet_setup.layout.roles, []
+    site.run(1)
+    site.simulation.hosts[0].call(lambda node, now: node.drain(True, now))
+    site.run(150, lambda: seen.append(roles[site.physics.holds.vehicles[0].last]))
+    stays = [role for role, _ in groupby(seen)]
+    assert stays.count(Role.BERTH) >= 3 and seen.count(Role.PARKING) > 80
+
+
+def test_the_demo_keeps_every_promise():
+    scenario = read_scenario(SCENARIOS / "demo.toml")
+    simulation = Simulation(FleetSetup(scenario, scenario.read_floor()), STRATEGY, MemoryWriter)
+    simulation.run()
+    record = record_of(simulation.writer.history())
+    assert record.promises_kept and record.figures.flow.delivered == record.figures.flow.saved > 10
 
 
 def test_a_crowd_on_the_shortest_ways_locks_up_without_an_overlap_and_the_checker_says_so(monkeypatch):

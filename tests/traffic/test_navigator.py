@@ -6,6 +6,7 @@ import pytest
 
 from skerry.model.layout import Role, Rule
 from skerry.model.ports import Docking
+from tests.known_issues import expect, known_issue
 from tests.traffic.drivers import Fleet
 
 HALL = [
@@ -164,6 +165,13 @@ def test_robots_from_both_sides_all_get_through_the_only_door(seed):
     assert [block.rule for block in fleet.layout.blocks] == [Rule.ONE_DIRECTION]
     assert max(fleet.shuttle(900, [*fleet.floor.inducts, *fleet.floor.ejects])) < 150
     assert "robot_backed_out" in fleet.counted
+
+
+@known_issue(700, "a crowd at a passage that is used both ways is not served in turn")
+def test_no_robot_of_a_crowd_waits_for_minutes_at_the_only_door():
+    fleet = Fleet(DOOR, [(x, y) for x in (2, 4, 6, 18, 20, 22) for y in (3, 5)], "[traffic]\nline = 3")
+    longest_s = max(fleet.shuttle(900, [*fleet.floor.inducts, *fleet.floor.ejects]))
+    expect(longest_s < 180, longest_s)
 
 
 @SEEDS

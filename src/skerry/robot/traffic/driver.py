@@ -23,6 +23,7 @@ _DEAREST_S = 120.0
 _STEP_ASIDE_AFTER_S = 8.0
 _STEP_ASIDE_CHANCE = 0.3
 _LEAD = 2  # cells that a vehicle may have taken since its last report
+_MOST_HELD = 4
 _SALTS = 1 << 16
 
 
@@ -66,6 +67,15 @@ class Driver:
 
     def ahead(self, steps: int) -> Cell | None:
         return self.route[self._at + steps] if self._at + steps < len(self.route) else None
+
+    def to_go_s(self, state: VehicleState) -> float | None:
+        """To the end of the route if nobody is in the way, by a report that it has yet to observe."""
+        if state.cell not in (cells := self.route[max(0, self._at - _MOST_HELD) :]):
+            return None
+        cells, equipment = cells[cells.index(state.cell) :], self.road_map.equipment
+        turns = sum(2 * cells[at] != cells[at - 1] + cells[at + 1] for at in range(1, len(cells) - 1))
+        drive_s = (len(cells) - 1) * self.road_map.floor.cell_m / state.speed_m_s
+        return drive_s + (turns + 0.5) * equipment.leg_overhead_s(state.speed_m_s)
 
     def has_seen(self, cell: Cell) -> bool:
         return cell in self._seen

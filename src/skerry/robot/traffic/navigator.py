@@ -25,6 +25,7 @@ _JAM_ACROSS_M = 6.0
 _JAMMED_S = 30.0
 _JAMMED_AT_A_BLOCK_S = 48.0
 _JITTER = (0.9, 1.2)
+_HELD_UP = 1.05  # by stops for others
 _LINGER_S = 3.0  # a robot that has just restarted is soon told where it is wanted
 _GUIDANCE_GAP_S = (0.5, 1.5)
 _LOOK_AGAIN_S = 2.0
@@ -69,7 +70,10 @@ class TrafficNavigator:
             at_charger = isinstance(self._stack[0], Charge)
             docking = Docking.WAITING_FOR_CHARGER if at_charger else Docking.WAITING_FOR_BERTH
             return replace(state, cell=target, goal=None, to_go_m=0.0, docking=docking)
-        return replace(state, goal=target)
+        to_go_s = self._driver.to_go_s(state) if self._driver and len(self._stack) == 1 else None
+        if to_go_s is None:  # it has something else to do first
+            return replace(state, goal=target, to_go_s=None)
+        return replace(state, goal=target, to_go_s=to_go_s * _HELD_UP)
 
     def steer(self, state: VehicleState, target: Cell | None, turns: Turns, now: float) -> bool:
         self.due = inf

@@ -4,8 +4,8 @@ A robot can't see a line until it stands beside it. So it tries one place, and i
 the tail stays taken too, the line is full, and it rests nearby and tries again.
 
 In a line it moves up, and drives round nobody. But if it is awaited, and the line has not moved for longer
-than two transfers take, the robot ahead may be dead, and it tries to pass. Those further back wait longer, so
-the first to try is the one just behind the dead robot.
+than a berth's turn takes, the robot ahead may be dead, and it tries to pass. Those further back wait
+longer, so the first to try is the one just behind the dead robot.
 """
 
 from collections.abc import Sequence
@@ -13,6 +13,7 @@ from math import inf
 
 from skerry.model.floor import Cell
 from skerry.model.layout import Bay, Mouth
+from skerry.model.layout.capacity import cycle_s, usual_pace
 from skerry.model.ports import Docking, NodeContext
 from skerry.robot.berth_yielding import DRAINED_AWAY_S, Turns, turn_s
 from skerry.robot.traffic.driver import Driver
@@ -20,7 +21,7 @@ from skerry.robot.traffic.manoeuvres import OVER, DriveOff, Manoeuvre, Rest
 
 _AT_THE_SIDE_S = 0.5
 _AT_THE_TAIL_S = 2.0
-_MOVE_UP_S = 4.0
+_MOVE_UP_S = 3.0
 _FURTHER_BACK_S = 1.0
 _UNAWAITED_S = 120.0  # an empty robot stands in a line for as long as no parcel comes
 _IDLE_TURN_S = (30.0, 45.0)
@@ -145,7 +146,9 @@ class Visit(Errand):
                 driver.move_up([driver.here, free[0]])
             return
         place = self._bay.line.index(driver.here)
-        patience_s = 2 * self._context.handling_s + _MOVE_UP_S + place * _FURTHER_BACK_S
+        context = self._context
+        pace = usual_pace(context.equipment, context.floor.cell_m, context.handling_s)
+        patience_s = cycle_s(1, pace) + _MOVE_UP_S + place * _FURTHER_BACK_S
         since = min(max(driver.moved_at, self._awaited_at), driver.moved_at + _UNAWAITED_S)
         if driver.is_past(since + patience_s):
             self._context.recorder.count("robot_passed_in_line")

@@ -1,0 +1,34 @@
+# 140. Each robot routes itself
+
+## The problem
+The world had solid robots ([130](130-holds.md)) and the floor had a layout ([126](126-a-local-layout.md)), but robots took the shortest way. narrows.toml delivered nothing, with 228 long stands.
+Ghosts' histories had to stay the same, line for line.
+
+## Choices
+- **The navigator translates the vehicle's reports.** The robot and the auction already knew berths with a swap time: a robot that waits is on the station's cell, with `WAITING_FOR_BERTH`.
+  So the traffic navigator says just that for a robot in a line or resting before a full one, and names the station's cell for any berth. Jobs, dock sessions, reports of drops and charging then needed no change.
+  The other way was to teach each of them about bays. Only the vehicle's end of the transfer had to learn the second berth.
+- **A stack of manoeuvres,** each of which starts anew when the one above it is over. Nothing is stored, so a restart needs no rule.
+- **A\* with no tables.** A table for each of Hallbrook's 340 stations would be 190 MB in every robot. In a profile of narrows.toml with the auction, all of the navigator took 5% of the time, and the bidders 44%. So tables were not built, and nor was a heap in C.
+- **Guidance a round at a time.** Node logic may start no thread. Each robot does one of the 80 rounds about once a second, and uses the plain costs until then. The layout itself is still derived in one piece, which is 3 s on sixteen halls.
+- **The setting is `UNSET` by default,** which msgspec leaves out, so old plans and drafts keep their digests.
+- **An induct station's line is joined at its tail.** With a sight of 1 m a robot learns that a place is taken only by stopping beside it, and going back one place is a loop of four turns. Joining further up was not measured.
+- **A robot with a claim passes sooner.** By sight, an idle line and one behind a dead robot look alike. A claim tells them apart, and with no radio the wait is two minutes.
+
+## What failed
+| what | how it showed | mend |
+| --- | --- | --- |
+| The estimate of the turns to come ignored the heading, so it was not consistent. | One of 40 routes cost 404 instead of 394. | It counts a turn unless the goal is straight ahead. |
+| A vehicle that had not started after 2 s was taken to be blocked. | With 1 s for a quarter turn, a robot changed between two free berths for 346 s (fuzz seed 30,000,043). | The time for an about-turn is added. |
+| Idle robots kept their berths. | With two berths, the head of the line has no free side. One that wanted to leave stood for 150 s on narrows.toml. | An idle robot with another behind it goes round after 30 to 45 s. |
+| A new job ended a robot's drive out of a jam. | Under `central`, which changes goals often, three robots stood for 76 to 85 s in two runs. I inferred the cause, and did not trace it. | That drive is finished first. The same seeds then had none. |
+| Charging had its usual price. | On narrows.toml, seed 1, the mean charge fell by 5.2 points while the ghosts' rose by 3.2. Longer trips make every station seem short of robots. | The price is doubled. On seed 2 the charge rose by 3.1 points in 520 s. No other factor was tried. |
+| A carrier was allowed 180 s more than a ghost. | With the first rule for dead ends, one was given up on narrows.toml after about 460 s. | 270 s, and [a better rule](141-blocks-by-sight.md). |
+
+I guessed that solid robots cost more to simulate because they correct their times of arrival more often. Taking that time from the route, with a wider tolerance near the dock, changed 100 s of narrows.toml from 32 to 30 s of processor time, against the ghosts' 25.
+That is within the noise. It stays because the route's time is the truer one.
+
+The 15% for bids is near what was measured for loaded trips (17 to 27% on narrows.toml). The limit on robots bound for a bay, and the guard's extra minute, were put in by calculation and not measured by themselves.
+
+## Figures
+[docs/traffic.md](../docs/traffic.md#figures) has them. The machine was shared, and a second of 600 robots with the auction took about 4 s of a processor, so there was time for one seed each, and not for every scenario in full.
