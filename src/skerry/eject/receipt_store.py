@@ -3,7 +3,8 @@
 A receipt is sent to the ledger's replicas until one says that it is committed, and is never dropped before.
 Everything else stays for the retention time, or for an hour at least if the parcel has no outcome yet. The
 store only ever states what did happen, and nothing is concluded from what it lacks, so an old or empty disk
-can make an outcome `unconfirmed` but never untrue.
+can make an outcome `unconfirmed` but never untrue. Within one incarnation a missing receipt does count, so
+the store says how far it has pruned them: whoever acknowledged one may have been written off, and not know.
 
 A robot's *report* of a drop is kept like a receipt, but may be false. So reports have a bound of their own,
 are forgotten once the ledger has seen them or their robot is revoked, and never displace anything else.
@@ -60,6 +61,8 @@ class ReceiptStore:
         self.retention_s = retention_s
         self._incarnation = incarnation
         self.disk_is_new = False
+        self.forgotten = 0  # no pruned receipt is for a later request of this incarnation
+        self._taken_by: dict[Label, int] = {}  # the latest request at the time of each of its unloadings
         self._write_vouch_at = -inf
         self._unwritten: dict[str, bytes | None] = {}
         self._entries = {entry.label: entry for entry in self._load()}
@@ -97,8 +100,12 @@ class ReceiptStore:
             self._unwritten[DISK_NEW] = None
             self._write()
 
-    def take(self, label: Label, robot: NodeId, now: float, *, taken_at: float | None) -> None:
-        """A robot's report has no time."""
+    def take(
+        self, label: Label, robot: NodeId, now: float, *, taken_at: float | None, request: int = 0
+    ) -> None:
+        """A robot's report has no time, and no request."""
+        if request:
+            self._taken_by[label] = request
         self.uncommitted[label] = _Uncommitted(robot)
         taken = replace(self[label], taken_from=robot, reported_by_robot=taken_at is None, committed=False)
         self._put(replace(taken, taken_at=taken_at or 0.0), now)
@@ -151,6 +158,7 @@ class ReceiptStore:
                 self._expiry[label], self._undecided_until[label] = now + self.retention_s, until
                 continue
             del self._entries[label]
+            self.forgotten = max(self.forgotten, self._taken_by.pop(label, 0))
             self._unwritten[_key(label)] = None
             pruned = True
         if pruned and not self._expiry:  # otherwise a later write takes the deletions along

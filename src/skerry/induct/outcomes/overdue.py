@@ -213,7 +213,8 @@ class OverdueTracker:
         row = self._ledger.rows.get(voided.label.task)
         if not (row and row.open and row.eject == eject and self._is_void(row.task)):
             return
-        unused = (*voided.unused, *(permit for permit in row.permits if permit[0] == incarnation))
+        remembered = (one for one in row.permits if one[0] == incarnation and one[1] > voided.forgotten)
+        unused = (*voided.unused, *remembered)
         if voided.in_doubt:
             self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_unloading")
         elif row.may_have_used_a_permit(unused):
