@@ -13,6 +13,7 @@ from skerry_testbed.history.events import (
     FaultEnd,
     Flat,
     Handover,
+    Note,
     Refuse,
     Reopened,
     Retire,
@@ -82,6 +83,16 @@ def test_a_loading_that_was_settled_excuses_nothing_unless_a_restart_has_reopene
     lost = (Settled("a", t=20.5), *crashed(0, 21, 100))
     assert loading(*lost) == UNCONFIRMED | FETCHABLE
     assert loading(*lost, Reopened("a", t=22)) == set()
+
+
+def test_a_loading_that_an_old_copy_ordered_has_no_recorded_token_but_must_be_the_only_one() -> None:
+    def ran(until: float, *more: Event, station: int = INDUCT) -> Broken:
+        notes = (Note(station, "old_copy", {"running": on}, t=t) for on, t in ((True, 3), (False, until)))
+        return Story(drained=False).saved().add(*notes, Handover("a", 0, "", t=8), *more).broken()
+
+    assert ran(7.9) == set()
+    assert ran(6) == ran(7.9, station=INDUCT + 1) == {(2, "token"), (2, "unnamed")}
+    assert (2, "twice") in ran(9, Handover("a", 1, "", t=8.5))
 
 
 def test_a_drain_excuses_only_a_loading_that_was_interrupted_and_never_made() -> None:

@@ -10,6 +10,8 @@ from skerry_testbed.checker.evidence.view_tracks import claimant_name
 from skerry_testbed.checker.findings import Finding
 from skerry_testbed.history.events import Handover
 
+_ORDER_S = 1.0  # for an order to reach a vehicle
+
 
 def check(evidence: Evidence) -> Finding:
     finding = Finding(2, "One pickup", {"handovers": 0, "held against the station's view": 0})
@@ -21,6 +23,8 @@ def check(evidence: Evidence) -> Finding:
         if (first := parcel.handovers[0]) is not handover:
             story = f"handed to {name_of(first.robot)} at {first.t:.3f} s, and to {robot}"
             finding.add("twice", t, task, story)
+        elif _by_an_old_copy(evidence, parcel, handover):
+            continue
         elif not handover.token:
             finding.add("token", t, task, f"handed to {robot} without a token")
         elif (other := spent.setdefault(handover.token, handover)) is not handover:
@@ -45,6 +49,14 @@ def check(evidence: Evidence) -> Finding:
                 story = f"dropped by {name_of(drop.robot)}, which had not been handed it"
                 finding.add("no handover", drop.t, parcel.task, story)
     return finding
+
+
+def _by_an_old_copy(evidence: Evidence, parcel: Parcel, handover: Handover) -> bool:
+    """A replaced machine that runs on can order a lift, but neither its token nor its view is recorded."""
+    if handover.token or parcel.induct is None:
+        return False
+    began = handover.t - handover.lift_s
+    return evidence.old_copy_ran(parcel.induct, began - _ORDER_S, began)
 
 
 def _named(evidence: Evidence, parcel: Parcel, t: float) -> list[NodeId]:
