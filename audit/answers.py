@@ -3,7 +3,7 @@
 from collections import defaultdict
 
 from audit.findings import Verdict
-from audit.ground_truth import Truth
+from audit.ground_truth import Line, Truth
 from audit.record import OUTCOMES, UNCONFIRMED, Exchange, Parcel, Record, Status
 
 _STAGE = {"waiting": 0, "claimed": 0, "picked_up": 1, **dict.fromkeys(OUTCOMES, 2)}
@@ -31,13 +31,26 @@ def check_answers(record: Record, truth: Truth, verdict: Verdict) -> None:
             )
 
 
-def _on_belt(truth: Truth, induct: str, from_s: float, to_s: float) -> int:
-    """The most parcels that lay there at one instant."""
+def _known_to_have_left(truth: Truth, induct: str, move: Line) -> float:
+    """When the lift ended. If its robot or its station was out then, when the station heard of that."""
+    ended_s = move.t + move.lift_s
+    if move.ev == "handover" and any(
+        truth.out(node, move.t, ended_s + _BOOKING_S) for node in (induct, move.robot)
+    ):
+        return next((one.t for one in truth.of(move.task, "settled") if one.t > ended_s), ended_s)
+    return ended_s
+
+
+def _on_belt(truth: Truth, induct: str, from_s: float, to_s: float, *, with_lifts: bool = False) -> int:
+    """The most parcels that lay there at one instant. One that is being lifted may still hold its place."""
     stays = []
     for task, moves in truth.moves.items():
         if moves and moves[0].ev == "admit" and moves[0].induct == induct:
             left = truth.of(task, "handover", "divert")
-            stays.append((moves[0].t, left[0].t if left else truth.end_s))
+            left_s = left[0].t if left else truth.end_s
+            if left and with_lifts:
+                left_s = _known_to_have_left(truth, induct, left[0])
+            stays.append((moves[0].t, left_s))
     instants = [from_s, *(came for came, _ in stays if from_s < came <= to_s)]
     return max(sum(came <= t < left for came, left in stays) for t in instants)
 
@@ -81,7 +94,15 @@ class Case:
         views = [change for change in self._truth.views.get(parcel.task, ()) if change[1] == parcel.induct]
         for move in self._handovers:
             expect("2 one pickup", move is self._handovers[0], move.t, parcel.task)
-            named = [claimant for t, _, claimant in views if t <= move.t][-1:]
+            # A station takes a parcel out of the auction once a vehicle has agreed to load it.
+            agreed = [one.t for one in self._truth.of(parcel.task, "agreed") if one.robot == move.robot]
+            chosen_s = max((t for t in agreed if t <= move.t), default=move.t)
+            named = [claimant for t, _, claimant in views if t <= chosen_s][-1:]
+            named += [
+                claimant
+                for t, _, claimant in views
+                if chosen_s < t <= move.t and claimant not in (None, move.robot)
+            ]
             expect("2 to the robot named", named == [move.robot], move.t, f"{parcel.task}: {named}")
         for move in self._deliveries:
             expect(
@@ -204,7 +225,11 @@ class Case:
                 self._expect("api 409, 401 and 422", code == wanted, exchange)
         if code == 429:
             held = _on_belt(
-                self._truth, parcel.induct, exchange.sent_s - _BOOKING_S, exchange.got_s + self._error_s
+                self._truth,
+                parcel.induct,
+                exchange.sent_s - _BOOKING_S,
+                exchange.got_s + self._error_s,
+                with_lifts=True,
             )
             self._expect("6 429 only when full", held >= self._truth.queue, exchange)
             self._expect("6 429 has Retry-After", exchange.retry_after, exchange)

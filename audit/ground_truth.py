@@ -25,6 +25,7 @@ class Line(Struct):
     nodes: list[str] = []
     groups: list[list[str]] = []
     on: bool = False
+    lift_s: float = 0.0
     lease_s: float = 0.0
     queue: int = 0
 
@@ -70,7 +71,7 @@ def read_truth(lines: Iterable[bytes]) -> Truth:
                 (held[line.node].add if line.claimant else held[line.node].discard)(line.task)
             case "start":
                 truth.lease_s, truth.queue = line.lease_s, line.queue
-            case "admit" | "divert" | "handover" | "drop":
+            case "admit" | "divert" | "agreed" | "handover" | "settled" | "drop":
                 truth.moves[line.task].append(line)
             case "groups":
                 truth.groups.append((line.t, line.groups))

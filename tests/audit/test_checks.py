@@ -201,3 +201,18 @@ def test_a_freeze_that_left_nothing_to_judge_is_shown_as_such():
     story.lines.append(line(20, "freeze", on=False))
     story.lines.remove(line(29, "freeze", on=False))
     assert "3 frozen views are identical" in story.verdict().idle
+
+
+@pytest.mark.parametrize(("since", "found"), [(None, False), (R1, True)])
+def test_the_robot_is_named_when_it_agrees_and_no_other_until_the_lift(since, found):
+    story = Story()
+    adding(line(49, "agreed", task="a", robot=R0, at=HOME), *views(49.5, "a", since, [HOME]))(story)
+    assert any(one.check == "2 to the robot named" for one in story.verdict().findings) == found
+
+
+@pytest.mark.parametrize(("t", "found"), [(52, False), (54, True)])
+def test_a_parcel_fills_its_belt_until_its_lift_has_ended(t, found):
+    story = Story()
+    next(one for one in story.lines if one["ev"] == "handover")["lift_s"] = 3
+    adding(answer(t, "submit", "b", 429))(story)
+    assert any(one.check == "6 429 only when full" for one in story.verdict().findings) == found
