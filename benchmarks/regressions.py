@@ -2,8 +2,8 @@
 
 It builds that commit in a temporary folder, and runs both on today's scenarios and the same seeds. To be
 quick, a scenario ends at most two minutes after its warm-up. A cell is the mean of the seeds, "earlier >
-now". It exits with 1 if a promise is broken now, or if a figure has become worse by more than a quarter, the
-range of the earlier seeds, and 0.1.
+now", and a wait is infinite if that parcel was still on its belt at the end. It exits with 1 if a promise is
+broken now, or if a figure has become worse by more than a quarter, the range of the earlier seeds, and 0.1.
 """
 
 import json
@@ -29,6 +29,7 @@ TOLERANCE, LEAST_CHANGE = 0.25, 0.1
 
 Report = dict[str, Any]
 FIGURES: dict[str, Callable[[Report], float | str | None]] = {  # less is better
+    "belt wait p50, s": lambda report: report["belt_wait_s"]["p50"],
     "belt wait p99, s": lambda report: report["belt_wait_s"]["p99"],
     "allocation p50, s": lambda report: report["allocation_s"]["p50"],
     "allocation p99, s": lambda report: report["allocation_s"]["p99"],

@@ -7,7 +7,7 @@ from benchmarks.regressions import row
 
 def report(allocation_s=0.5, broken=0):
     return {
-        "belt_wait_s": {"p99": 9.0},
+        "belt_wait_s": {"p50": 0.0, "p99": 9.0},
         "allocation_s": {"p50": 0.1, "p99": allocation_s},
         "merge_time_s": None,
         "deliveries_an_hour": 12000,
