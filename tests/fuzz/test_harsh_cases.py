@@ -112,7 +112,7 @@ BUGS = {  # the clauses that give each away, and where to start looking
     a_bare_write_that_is_taken_for_new: ({"picked up", "wrong eject", "unasked cancel", "404 undone"}, 92),
     pruning_that_leaves_no_trace: ({"saved again", "forgotten"}, _PRUNING + 6),
     a_stream_that_skips_without_a_word: ({"skipped"}, _PRUNING + 6),
-    a_410_with_another_outcome: ({"goes back"}, _PRUNING),
+    a_410_with_another_outcome: ({"goes back"}, _PRUNING + 6),
     a_list_that_asks_no_quorum: ({"goes back"}, 3),
     a_repeat_that_asks_no_quorum: ({"goes back"}, 261),
     a_mirror_that_asks_no_quorum: ({"goes back"}, 3),
