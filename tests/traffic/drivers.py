@@ -27,7 +27,11 @@ class Robot:
         random = Random(f"{seed}/{number}")
         context = NodeContext(number, setup.floor, 3.0, b"", random, None, recorder, None, None)
         context.equipment = setup.equipment
-        self._navigator = TrafficNavigator(context, self)
+        self._context, self._navigator = context, TrafficNavigator(context, self)
+
+    def adopt(self, floor):
+        self._context.floor, self._reported = floor, None
+        self._navigator.on_plan()
 
     def follow(self, route):
         self._fleet.physics.follow(self.number, route, self._fleet.now)

@@ -4,6 +4,7 @@ from itertools import pairwise
 
 import pytest
 
+from skerry.model.floor import map_text, parse_floor
 from skerry.model.layout import Role, Rule
 from skerry.model.ports import Docking
 from tests.known_issues import expect, known_issue
@@ -114,6 +115,18 @@ def test_a_robot_drives_round_a_wall_of_dead_ones(seed):
         robot.is_dead = True
     fleet.robots[0].go(fleet.floor.ejects[1])
     assert fleet.run(55, lambda: fleet.robots[0].is_there)
+
+
+def test_a_robot_that_takes_a_plan_with_a_closed_aisle_on_its_way_drives_round_that():
+    fleet = Fleet(HALL, [(1, 10)])
+    (robot,), closed = fleet.robots, {(11, y) for y in range(6, 11)}
+    robot.go(fleet.floor.ejects[1])
+    fleet.run(2)
+    rows = [
+        "".join("@" if (x, y) in closed else at for x, at in enumerate(row)) for y, row in enumerate(HALL)
+    ]
+    robot.adopt(parse_floor(map_text(rows)))
+    assert fleet.run(40, lambda: robot.is_there) and closed.isdisjoint(map(fleet.floor.xy, robot.cells))
 
 
 @SEEDS

@@ -13,6 +13,7 @@ from math import inf
 from msgspec.structs import replace
 
 from skerry.model.floor import Cell
+from skerry.model.layout import Role
 from skerry.model.ports import Docking, NodeContext, Vehicle, VehicleState
 from skerry.robot.berth_yielding import Turns
 from skerry.robot.traffic import blocks
@@ -163,13 +164,15 @@ class TrafficNavigator:
 
     def _out_of_a_jam(self, driver: Driver) -> Manoeuvre | None:
         """One that has a turn in a block to lose holds out for longer."""
-        top, inside = self._stack[-1], self._road_map.inside
+        top, roles = self._stack[-1], self._road_map.roles
         if top.is_settled:
             self._trail.clear()
             return None
-        has_a_turn = self._retreats or driver.here in inside or self._target in inside
-        patience_s = _JAMMED_AT_A_BLOCK_S if has_a_turn else _JAMMED_S * self._jitter
-        if not driver.is_past(self._near_here_since(driver) + patience_s):
+        since = self._near_here_since(driver)
+        if not driver.is_past(since + _JAMMED_S * self._jitter):
+            return None
+        has_a_turn = any(roles[cell] in (Role.WAITING, Role.BLOCK) for cell in self._trail)
+        if has_a_turn and not driver.is_past(since + _JAMMED_AT_A_BLOCK_S):
             return None
         if isinstance(top, Gate) and driver.has_arrived:
             return OVER

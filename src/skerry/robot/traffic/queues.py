@@ -19,14 +19,15 @@ from skerry.robot.berth_yielding import DRAINED_AWAY_S, Turns, turn_s
 from skerry.robot.traffic.driver import Driver
 from skerry.robot.traffic.manoeuvres import OVER, DriveOff, Manoeuvre, Rest
 
+_FIRST_TRY = 3  # the place in the line. Nearer the head it is often taken, and further back is a longer way
 _AT_THE_SIDE_S = 0.5
 _AT_THE_TAIL_S = 2.0
 _MOVE_UP_S = 3.0
 _FURTHER_BACK_S = 1.0
 _UNAWAITED_S = 120.0  # an empty robot stands in a line for as long as no parcel comes
 _IDLE_TURN_S = (30.0, 45.0)
-_RETRY_S = (2.0, 8.0)
-_MOST_RETRY_FACTOR = 6
+_RETRY_S = (5.5, 9.0)
+_MOST_RETRY_FACTOR = 4
 _TRIES_PER_PASS = 3
 _AT_A_CHARGER_S = (6.0, 12.0)
 _SHOW_S = 1.5  # at the first place before a block, so that the next robot sees it there
@@ -42,7 +43,7 @@ class Errand(Manoeuvre):
         super().__init__(driver)
         self.turns = Turns(parking=False, stands=False, asked=False)
         self.is_at_the_gate = False
-        """It has been told to wait before the block, and may enter when it starts again."""
+        """A `Gate` comes before it, so it may enter the block when it starts again."""
         self.stay_s = 0.0
         """For how long a robot keeps the block in which the goal lies. 0 if it lies in none."""
         self._context = context
@@ -80,7 +81,7 @@ class Visit(Errand):
         straight_on = 2 * bay.line[0] - bay.line[1] if len(bay.line) > 1 else None
         self._berths = sorted(bay.berths, key=lambda berth: berth != straight_on)
         self._way = (*reversed(bay.line), self._berths[0])  # in the order of driving
-        self._entry = self._way[0 if bay.is_off_the_road else -1]
+        self._entry = bay.line[:_FIRST_TRY][-1] if bay.is_off_the_road and bay.line else self._way[-1]
         self._idle_turn_s = driver.random.uniform(*_IDLE_TURN_S)
         self._passes_from: Cell | None = None
         self._awaited_at = self._in_berth_at = inf
@@ -184,6 +185,8 @@ class Visit(Errand):
 
 class Charge(Errand):
     """Onto a charger. It doesn't wait beside a taken one for long, since it may stand in the only way out."""
+
+    _patience_s = 0.0
 
     def start(self) -> Manoeuvre | None:
         self.is_settled = self.is_queueing = False
