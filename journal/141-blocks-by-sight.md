@@ -19,6 +19,17 @@ In A, a row of three robots needs longer to reverse than the other side's patien
 
 B is the fastest, but lets a robot hover at a mouth for ever: fuzz seed 30,000,065 had one stand for 75 s before an idle robot in a dead end. E gives up about a fifth of an overloaded door's throughput for that.
 
+Four more ideas for the door gained nothing. With 6 robots, on other seeds, E's longest trips were 95 to 209 s.
+
+| idea | door, 6 robots | door, 12 |
+| --- | --- | --- |
+| back out straight onto the first place, in place of a loop by the exit | 256; 51-60 | 530; 55-68 |
+| hardly any pause on the first place | 179; 50-59 | 810; 27-61 |
+| outwait the others anywhere in the door, after two retreats | 437; 29-61 | 809; 21-38 |
+| never leave a jam through a door | 284; 53-63 | 628; 56-69 |
+
+So the story test's bound of 150 s for 6 robots holds for its five seeds, but not for all.
+
 ## What is left
 A dead end works at its capacity of about 200 an hour, since a robot that has queued behind another knows when that one went in. But those that find the places to wait full come back in no order, and nor is a crowded door fair. That is bug 700.
 I see no rule by sight alone that orders more robots than there are places to wait. A longer row of places, or the radio as a hint, would be the next things to try.
