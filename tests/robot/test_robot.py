@@ -124,7 +124,10 @@ def test_so_does_its_word_for_a_drop_and_it_hears_there_that_this_is_committed()
     assert (site.outcome("p"), len(site.nodes[0]._store.drops)) == ("delivered", 0)
 
 
-def test_it_reports_a_drop_though_it_was_paused_during_that_and_pushed_clear() -> None:
+@pytest.mark.parametrize("tells_of_the_push_first", [False, True])
+def test_it_reports_a_drop_though_it_was_paused_during_that_and_pushed_clear(
+    tells_of_the_push_first: bool,
+) -> None:
     """Found by the fuzzer. The eject station has crashed, so only the robot knows."""
     site = FakeSite()
     vehicle = site.vehicles[0]
@@ -138,8 +141,13 @@ def test_it_reports_a_drop_though_it_was_paused_during_that_and_pushed_clear() -
         site.run(60, until=lambda: not site.running(EJECT))
     site.run(1)
     site.pause(0)
-    vehicle.deck, vehicle.cell = None, vehicle.cell - 1
+    vehicle.cell -= 1
     site.run(20)
+    if tells_of_the_push_first:
+        vehicle.busy_until = site.now + 0.001
+        site.resume(0)
+        site.run(0.002)
+    vehicle.deck = None
     site.resume(0)
     site.run(400)
     assert site.outcome("p") == "delivered"

@@ -33,6 +33,7 @@ class DropReporter:
         self.trip: ReportTrip | None = None
         self._stay_until = self._spoke_at = -inf
         self._hearer: NodeId | None = None
+        self._lifting_at: NodeId | None = None  # it may be pushed clear before it tells of the lift's end
         self._stored = ""
 
     @property
@@ -51,9 +52,9 @@ class DropReporter:
             self._begin_trip(self._store.drops[-1], state, now)
         # A vehicle that no longer knows what it carries may still have the parcel.
         gone = before.deck if before and state.deck not in (before.deck, UNKNOWN_PARCEL) else None
-        # It may have been pushed clear since its lift ended.
-        cell = before.cell if before and before.handling else state.cell
-        if gone and gone != self._ordered_reject and self._context.floor.station_at(cell) == gone.eject:
+        station = self._lifting_at or self._context.floor.station_at(state.cell)
+        self._lifting_at = station if state.handling else None
+        if gone and gone != self._ordered_reject and station == gone.eject:
             self._store.keep_drop(gone)
             self.staying_for, self._stay_until = gone, now + self._patience_s
             self._spoke_at = now  # the eject station's own message normally comes before the first reminder
