@@ -25,6 +25,7 @@ class Line(Struct):
     nodes: list[str] = []
     groups: list[list[str]] = []
     on: bool = False
+    lift_after_s: float = 0.0
     lift_s: float = 0.0
     lease_s: float = 0.0
     queue: int = 0
@@ -72,6 +73,7 @@ def read_truth(lines: Iterable[bytes]) -> Truth:
             case "start":
                 truth.lease_s, truth.queue = line.lease_s, line.queue
             case "admit" | "divert" | "agreed" | "handover" | "settled" | "drop":
+                line.t += line.lift_after_s  # a parcel stays where it is until its lift
                 truth.moves[line.task].append(line)
             case "groups":
                 truth.groups.append((line.t, line.groups))

@@ -103,7 +103,9 @@ def plainly(printed: Iterable[bytes]) -> dict[str, dict[str, Any]]:
     tasks: defaultdict[str, dict[str, Any]] = defaultdict(lambda: {"named": []})
     groups: list[list[str]] = []
     down: set[str] = set()
-    for t, events in groupby(map(json.loads, printed), lambda event: event["t"]):
+    # The figures go by the start of a parcel's lift.
+    timed = [one | {"t": round(one["t"] + one.get("lift_after_s", 0), 6)} for one in map(json.loads, printed)]
+    for t, events in groupby(sorted(timed, key=lambda event: event["t"]), lambda event: event["t"]):
         for event in events:
             match event:
                 case {"ev": "groups"}:

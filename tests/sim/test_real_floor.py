@@ -199,9 +199,9 @@ def test_a_flat_robots_parcel_is_overdue_and_then_undeliverable_and_the_report_c
     assert history.counters["overdue"] == 1 and not history.of(events.Drop)
     assert outcomes(history) == {"undeliverable (carrier_lost)": 1}
     assert record.figures.batteries.flat_robots == 1
-    last = shown(history.of(events.Battery)[-1])
+    last = shown(history.of(events.Battery)[-1], 0)
     assert last | {"t": 0} == {"t": 0, "ev": "battery", "mean": 0, "least": 0, "charging": 0, "flat": 1}
-    assert shown(history.of(events.Charges)[0])["percent"] == [90]
+    assert shown(history.of(events.Charges)[0], 0)["percent"] == [90]
 
 
 def test_central_keeps_a_busy_fleet_charged_on_one_charger_through_several_batteries_full():

@@ -1,7 +1,7 @@
 """A history as JSON lines in time order, with the names and fields of docs/promises.md."""
 
 import heapq
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import cache
 from operator import itemgetter
 from typing import Any
@@ -9,9 +9,10 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from skerry.model.node_names import NOBODY, name_of
+from skerry.model.node_names import NOBODY, NodeId, name_of
 from skerry.model.task_id import barcode_of
 from skerry_testbed.history.events import (
+    Agreed,
     Charges,
     Drop,
     Event,
@@ -40,9 +41,9 @@ _encode = msgspec.json.Encoder(enc_hook=str).encode
 def lines(history: History, task: str | None = None) -> Iterator[bytes]:
     """All of it, or only what is about one task, or about all those that have one barcode."""
     events = (e for e in history.events if task is None or _is_about(getattr(e, "task", ""), task))
-    in_order = sorted((event for event in events if not isinstance(event, Holds)), key=_time)
+    in_order = sorted(_timed(event for event in events if not isinstance(event, Holds)), key=itemgetter(0))
     # At one instant, views come first: a station names a robot before it hands over, and a crash wipes last.
-    others = ((_time(event), _encode(shown(event))) for event in in_order)
+    others = ((t, _encode(shown(event, t))) for t, event in in_order)
     timed = heapq.merge(_views(history, task), others, key=itemgetter(0))
     for _, line in timed:
         yield line + b"\n"
@@ -58,8 +59,8 @@ def hold_lines(history: History) -> Iterator[bytes]:
             yield _encode(line | {"cell": (cell % width, cell // width)}) + b"\n"
 
 
-def shown(event: Event) -> dict[str, Any]:
-    head = {"t": round(_time(event), 6), "ev": event.__struct_config__.tag}
+def shown(event: Event, t: float) -> dict[str, Any]:
+    head = {"t": round(t, 6), "ev": event.__struct_config__.tag}
     match event:
         case Groups():
             return head | {"groups": [[_name(node) for node in group] for group in event.lists()]}
@@ -84,6 +85,8 @@ def shown(event: Event) -> dict[str, Any]:
         fields[key] = [_name(node) for node in fields[key]]
     if isinstance(event, Setup):
         fields["mirrors_of"] = {_name(own): list(map(_name, its)) for own, its in event.mirrors_of.items()}
+    if isinstance(event, Handover):
+        fields |= {"lift_after_s": round(event.began - t, 6), "lift_s": round(event.lift_s, 6)}
     if isinstance(event, Drop) and event.at is None:
         fields["at"] = "reject"
     elif isinstance(event, Drop):
@@ -93,9 +96,17 @@ def shown(event: Event) -> dict[str, Any]:
     return head | fields
 
 
-def _time(event: Event) -> float:
-    """A handover is recorded as its lift ends, and shown from when that began."""
-    return event.began if isinstance(event, Handover) else event.t
+def _timed(events: Iterable[Event]) -> Iterator[tuple[float, Event]]:
+    """A handover is recorded as its lift ends. It is shown from when its vehicle agreed to that loading,
+    which is when the station chose the robot."""
+    agreed_at: dict[tuple[str, NodeId], float] = {}
+    for event in events:
+        if isinstance(event, Agreed):
+            agreed_at[event.task, event.robot] = event.t
+        if isinstance(event, Handover):
+            yield min(event.began, agreed_at.get((event.task, event.robot), event.t)), event
+        else:
+            yield event.t, event
 
 
 def _is_about(task: str, wanted: str) -> bool:
