@@ -37,4 +37,4 @@ The 15% for bids is near what was measured for loaded trips (17 to 27% on narrow
 
 Joining at the third place raised solid-overload.toml from 12,300 to 13,180 deliveries an hour. The other runs still joined at the tail. They also came before two mends for the long stands of 61 and 63 s on narrows.toml, whose causes I inferred: a carrier for a dead end held out for 48 s in any jam, and a rest of 2 s beside a block restarted the clock for jams.
 Of 160 solid fuzz seeds on the way, five failed: 30 (a battery of 100 s, which the solid seeds no longer draw), 43 and 65 (mended), 101 (a maze, bug 700) and 191 (a long stand, not traced).
-With the final rules, 230 jammed in a ring of arrows (bug 701), and 232 had a stand of 61 s, which was not traced.
+With the final rules, three of the seeds 200 to 289 failed: 230 jammed in a ring of arrows (bug 701), and 232 and 283 had stands of 61 and 71 s, which were not traced.
