@@ -146,4 +146,5 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [100](100-one-side-decides.md) Only one side ever decides a task: volumes in place of forks.
 - [147](147-breaking-the-stations.md) Trying to break tombstones, write-offs, growth and upgrades.
 - [145](145-checking-the-changed-tests.md) Checking that the changed tests are as strict as before.
+- [146](146-auditing-the-answers.md) Auditing what is new in 0.3.0.
 - [148](148-breaking-the-docks-and-the-floor.md) Trying to break the docks and the floor.
