@@ -250,13 +250,13 @@ class HeldLedger:
     def _adopt(self, sequencer: Sequencer, label: Label) -> None:
         """A parcel is admitted only after its row is committed. With mirrors, this one proves a gap.
 
-        In a sealed ledger its task may be the old volume's to decide, so it is not loaded.
+        Its task may then be another volume's to decide, as in a sealed ledger, so it is not loaded.
         """
         self._context.recorder.count("parcel_adopted")
         ledger, parts = self.ledger, parse_task(label.task)
         has_trace = parts and ledger.index.tombstones.find(parts.barcode, parts.attempt)
         sequencer.adopt(label)
-        if ledger.header.sealed:
+        if ledger.header.sealed or ledger.peers:
             ledger.write(replace(ledger.rows[label.task], void=True))
             sequencer.end(label.task, OutcomeKind.UNCONFIRMED)
         if not has_trace if ledger.header.sealed else ledger.peers:

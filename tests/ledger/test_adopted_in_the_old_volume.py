@@ -1,0 +1,30 @@
+"""A station with an empty disk joins the written-off, and finds a parcel of the new volume on its belt."""
+
+import pytest
+
+from tests.induct.fake_site import EJECT, HOME
+from tests.ledger.write_offs import ROBOT, WriteOff
+
+
+@pytest.mark.parametrize("then", ["a robot comes", "a client cancels", "its eject station dies"])
+def test_the_old_volume_decides_nothing_about_it(then: str) -> None:
+    story = WriteOff(6, 3, owner_is_far=False, retention_s=30)
+    site = story.site
+    story.cut()
+    story.write_off()
+    story.accept_loss()
+    assert story.save("p") == "waiting"
+    story.new_disk_joins_the_written_off(HOME)
+    assert site.counts["parcel_adopted"]
+    if then == "a robot comes":
+        site.start(ROBOT)
+    elif then == "a client cancels":
+        story.cancel("p")
+    else:
+        site.crash(EJECT, for_s=330)
+    site.run(400)  # an outcome would be pruned by now, and only rows are taken back
+    assert (story.ask(HOME, "read", "p"), site.handovers) == ("unconfirmed", [])
+    site.start(ROBOT)
+    story.heal(100)
+    story.read("p")
+    story.check()
