@@ -148,3 +148,4 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [145](145-checking-the-changed-tests.md) Checking that the changed tests are as strict as before.
 - [146](146-auditing-the-answers.md) Auditing what is new in 0.3.0.
 - [148](148-breaking-the-docks-and-the-floor.md) Trying to break the docks and the floor.
+- [149](149-fuzzing-the-new-answers.md) 4,150 fresh fuzz seeds against write-offs, pruning and transfers.
