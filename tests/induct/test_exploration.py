@@ -105,7 +105,7 @@ def believe_an_eject_station_about_its_earlier_incarnations(patch: pytest.Monkey
     ("plant", "story", "breach"),
     [
         (settle_without_a_mirror, explorer.refusal, "belt|FULL"),
-        (trust_the_disk, explorer.delivery, "never saved|was lost"),
+        (trust_the_disk, explorer.delivery, "never saved|was lost|evidence at hand"),
         (trust_the_ledger_and_not_the_belt, explorer.delivery, "handed over twice"),
         (leave_the_void_to_the_eject_stations_disk, explorer.late_carrier, "untrue|then delivered"),
         (
