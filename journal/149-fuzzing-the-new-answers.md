@@ -1,7 +1,7 @@
 # 149: 4,150 fresh seeds against write-offs, pruning and the one transfer path
 
 The aim was 3,000 fresh seeds with no lost task, wrong answer, contradiction or crash. **It was missed: three seeds gave a false or a second outcome.**
-No seed lost a task or crashed a node. The three are mended, but no fresh campaign has run since the last mend. Seeds from 21,000,000 had been used ([77](77-needless-refusals.md)), so these start higher.
+No seed lost a task or crashed a node. The three are mended, but only 100 more write-off seeds, from 421,301,000 at c1692117, have run since the last mend. They passed. Seeds from 21,000,000 had been used ([77](77-needless-refusals.md)), so these start higher.
 
 | `--first` | trials | commit | failed | with a write-off | pruned | combined |
 | --- | --- | --- | --- | --- | --- | --- |
