@@ -5,6 +5,7 @@ interleaving, which needs spin and a C compiler: `ledger.pml` for a parcel, and 
 replicas.
 """
 
+import os
 import re
 import shutil
 import subprocess
@@ -64,7 +65,8 @@ def test_no_fault_in_a_write_off_makes_two_answers_contradict() -> None:
 
 @pytest.mark.full
 def test_no_two_faults_make_a_refusal_untrue() -> None:
-    assert explorer.explore_in_parallel(explorer.refusal, 2, jobs=4).total() > 500
+    jobs = min(16, len(os.sched_getaffinity(0)))
+    assert explorer.explore_in_parallel(explorer.refusal, 2, jobs=jobs).total() > 500
 
 
 def settle_without_a_mirror(patch: pytest.MonkeyPatch) -> None:
