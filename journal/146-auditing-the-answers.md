@@ -31,17 +31,26 @@ All were on one busy machine of 32 cores. Random faults lasted 120 s.
 | 803f633f, before its commit | 1465 | the two floods | 115 | Nothing. |
 | 803f633f | default | the fleet audit, `small.toml --load 90` | 6,409 | Its own two faults, above. No cancel got 409, so that check judged nothing (status 4). |
 | 56b69056 | 1466 to 1468 | random faults, with and without pruning, 3, 4 and 6 stations | 27,474 | Nothing. |
+| 61180560 | 1470 | all 130 stories, 6 stations, 34 at a time on 18 cores, with their disks in memory; 10.5 minutes | 224,427 | 19 of 86 judged promises had a failed case, none of them put down to starvation: the known failures, and the two below. |
+| f3cf379a | 1471, 1472 | random faults with pruning, 3 and 4 stations | 9,978 | Nothing. |
 
-Of the four stories with late agreement, one ran in the disk's stall. In the one that was traced, a restarted station had no view for 2.2 s after it had started, as in the twelfth run. That starvation caused this is inferred from the load.
+The run of seed 1470 also showed these:
+
+- **A seal can turn an acknowledged task into 410 `written_off`** (B1, C21, and B10, C16, C23 and O5, which follow from them; `dead-majority-comes-back`). Three of six stations died 45 ms after its 201, and a survivor still read it as `waiting`.
+  After the write-off it was in no list, and it came back as `unconfirmed` when the three started. The ledger's documents allow that, and the table of limits now says so. The audit does not excuse it.
+  C14 failed there once through the new check, for a task that had only got 503. A seal's excuse now goes by the time of the submission.
+- **Two 429s came from a belt with three parcels of four** (C5, `lossy-docks`). The station had been killed 1.3 s into a lift, under 40% loss, and heard its result 0.08 s after them. The check allows no time for lost datagrams, and was left as it is.
+
+Of the four stories of seed 1461 with late agreement, one ran in the disk's stall. In the one that was traced, a restarted station had no view for 2.2 s after it had started, as in the twelfth run. That starvation caused this is inferred from the load.
 
 ## The known failures
 Each is in [the known issues](../docs/known-issues.md), and the audit goes on failing for it. So a whole run ends with status 1.
 
 | promises | stories | cause |
 | --- | --- | --- |
-| C14 | `kills-in-loading`, `kills-in-confirming`, `belt-forgets`, and now and then any power cut | A robot with no load sensor is killed just as it is told to pick. Its task ends `unconfirmed`, with the parcel on the belt. |
+| C14 | `kills-in-loading`, `kills-in-confirming`, `belt-forgets`, `full-disks-in-transfers`, and now and then any power cut | A robot with no load sensor is killed just as it is told to pick. Its task ends `unconfirmed`, with the parcel on the belt. |
 | B3, C8, C12, B10, B11 | `lone-station-restored`, `lone-station-restored-to-a-hold` | A site with a single copy is restored from a backup. |
-| C16 | `no-such-task-at-mirrors` | Mirrors of a dead station answer 503 about a task that doesn't exist. |
+| C16 | `no-such-task-at-mirrors`, and random faults now and then | Mirrors of a dead station answer 503 about a task that doesn't exist. |
 | B5, B6, and refusals put off with 503 | `slow-disks` | Bug 225. |
 
 ## Not judged

@@ -3,7 +3,7 @@
 import re
 from math import inf
 
-from audit.site.checks.evidence import ENDED, UNCONFIRMED, Judge, Task, name_of
+from audit.site.checks.evidence import ENDED, UNCONFIRMED, Judge, Task, name_of, sent
 from audit.site.record import Event
 
 _NOTED_S = 5  # every replica notes within 2 s what has been committed
@@ -32,9 +32,9 @@ def _in_doubt_from(judge: Judge, task: Task) -> float:
 
 
 def was_sealed(judge: Judge, task: Task) -> bool:
-    """A write-off sealed its ledger when the task was saved, and had no outcome that all had noted."""
+    """A write-off sealed its ledger after the task was submitted, and had no outcome that all had noted."""
     return task.ended_by > _in_doubt_from(judge, task) - _NOTED_S and any(
-        task.saved_by < judge.settled_after(command["t"])
+        min(map(sent, task.made("submit")), default=inf) < judge.settled_after(command["t"])
         and all(one.event["t"] > command["t0"] for one in task.ends if one.outcome == UNCONFIRMED)
         for command in _seals(judge, task)
     )
