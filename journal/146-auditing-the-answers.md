@@ -33,6 +33,8 @@ All were on one busy machine of 32 cores. Random faults lasted 120 s.
 | 56b69056 | 1466 to 1468 | random faults, with and without pruning, 3, 4 and 6 stations | 27,474 | Nothing. |
 | 61180560 | 1470 | all 130 stories, 6 stations, 34 at a time on 18 cores, with their disks in memory; 10.5 minutes | 224,427 | 19 of 86 judged promises had a failed case, none of them put down to starvation: the known failures, and the two below. |
 | f3cf379a | 1471, 1472 | random faults with pruning, 3 and 4 stations | 9,978 | Nothing. |
+| f3cf379a | 1473 | the same, 6 stations | 7,889 | The known failure of C16, 7 times. |
+| 5f0c23a4 | 1474 | random faults for 60 s, and five stories of write-offs, belts, pruning and the upgrade, with disks in memory | 6,496 | Nothing. |
 
 The run of seed 1470 also showed these:
 
