@@ -3,6 +3,7 @@
 import pytest
 
 from tests.induct.fake_site import EJECT, HOME
+from tests.known_issues import expect, known_issue
 from tests.ledger.write_offs import ROBOT, WriteOff
 
 
@@ -28,3 +29,19 @@ def test_the_old_volume_decides_nothing_about_it(then: str) -> None:
     story.heal(100)
     story.read("p")
     story.check()
+
+
+@known_issue(662, "a belt keeps no trace of a parcel that it has diverted")
+def test_nor_does_the_new_volume_load_it_once_it_has_been_diverted() -> None:
+    story = WriteOff(6, 3, owner_is_far=False, retention_s=30)
+    site = story.site
+    story.cut()
+    story.write_off()
+    story.accept_loss()
+    assert story.save("p") == "waiting"
+    story.new_disk_joins_the_written_off(HOME)
+    site.run(400)
+    assert not site.hardware[HOME].parcels
+    site.start(ROBOT)
+    story.heal(100)
+    expect(not site.handovers, "a robot was told to pick a parcel that had been diverted")

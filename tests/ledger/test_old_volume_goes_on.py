@@ -187,6 +187,22 @@ def test_no_task_is_lost_though_a_ledger_has_used_up_whole_ranges_of_ballots(ran
     assert told == ("cancelled",) * 3
 
 
+@pytest.mark.parametrize("stations", [8, 12])
+def test_an_owner_with_an_empty_disk_says_lost_if_all_its_mirrors_are_written_off(stations: int) -> None:
+    site = FakeSite(stations, robots=0)
+    site.run(1)
+    save(site, HOME, "p")
+    mirrors, other = site.inducts[1:6], site.inducts[6]
+    site.crash(HOME, "empty")
+    cut(site, mirrors)
+    for station in mirrors:
+        assert retire(site, station, other, accept_loss=True).code is StatusCode.OK
+    site.start(HOME)
+    site.run(20)
+    assert phases(site, [HOME]) == {"lost"}
+    assert site.ask(HOME, "read", HOME, "p").code is site.submit("p") is StatusCode.UNAVAILABLE
+
+
 def restart_as_the_cut_heals(site: FakeSite, disk: DiskFate = "kept") -> None:
     """It returns at the first moment at which `LEFT` serves."""
     site.crash(LEFT, disk)

@@ -48,11 +48,21 @@ class ReplicaEnvironment:
 
     def newcomers(self, owner: NodeId, generation: Generation, heard: Set[NodeId]) -> frozenset[NodeId]:
         """The stations, written off or not, to which the ledger may have grown unknown to those heard."""
-        gone = self.retired - self.written_off
-        planned = self.placement.choose(owner, gone, lambda station: station not in gone)
+        planned = self._planned_before_the_write_offs(owner)
         if len(planned) > len(generation.members) and is_outgrown(generation, heard, [planned]):
             return frozenset(planned).difference(generation.members)
         return frozenset()
+
+    def has_lost_all_witnesses(self, owner: NodeId) -> bool:
+        """Whether every station that could say that this ledger has existed is written off."""
+        if not self.written_off:
+            return False
+        mirrors = set(self._planned_before_the_write_offs(owner)) - {owner}
+        return self.in_service() == {self.me} or bool(mirrors and mirrors <= self.written_off)
+
+    def _planned_before_the_write_offs(self, owner: NodeId) -> tuple[NodeId, ...]:
+        gone = self.retired - self.written_off
+        return self.placement.choose(owner, gone, lambda station: station not in gone)
 
     def is_stranded(self, generation: Generation) -> bool:
         """So many of its members are retired that it will never commit again."""
