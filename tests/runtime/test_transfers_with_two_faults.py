@@ -364,7 +364,9 @@ def test_a_parcel_that_is_newer_than_all_that_was_pruned_still_shows_that_its_ro
         site.crash(node, for_s=1)
         site.hardware[node].table = table
     site.run(10)
-    assert (site.status("Q").state, site.submit("R")) == ("waiting", StatusCode.UNAVAILABLE)
+    # It looks the same if the mirrors have been written off, and Q is a later volume's to decide.
+    assert (site.read("Q"), site.submit("R")) == ("unconfirmed", StatusCode.UNAVAILABLE)
+    assert not site.hardware[HOME].scan() and site.counts["parcel_adopted"] == 1
 
 
 def push_clear_in_a_later_pick(monkeypatch):
