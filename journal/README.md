@@ -44,11 +44,20 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [105](105-tombstones.md) Forgetting leaves a trace: tombstones, and 410 for a gap in the stream.
 - [106](106-unused-input.md) No part of a request is ignored.
 - [107](107-permits-and-silent-grants.md) Mirrors show no permit, and a retirement amid silence gets 503.
+- [100](100-one-side-decides.md) Only one side ever decides a task: volumes in place of forks.
+- [121](121-no-outcome-on-a-robots-word.md) `carrier_lost` never rests on a robot's word.
+- [122](122-a-change-during-a-lift.md) A change during a lift gets 409 at once.
+- [123](123-drains-and-halts.md) Drained and halted robots.
+- [151](151-what-can-still-be-untrue.md) What can still be untrue, and why.
 
 **The floor**
 - [125](125-a-directed-floor.md) One-way aisles, and distances that name their direction.
 - [126](126-a-local-layout.md) Lanes, bays and blocks from nothing but a cell's surroundings.
 - [127](127-guidance.md) Guidance, which no local rule could replace.
+- [130](130-holds.md) A world with solid robots: holds, sight and towing.
+- [131](131-judging-gridlock.md) Judging gridlock from the history.
+- [140](140-each-robot-routes-itself.md) Each robot routes itself.
+- [141](141-blocks-by-sight.md) Doors and dead ends, with a sight of one cell.
 
 **The test world**
 - [20](20-links.md) Links that any shard can work out for itself.
@@ -98,6 +107,8 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [61](61-central.md) The all-knowing dispatcher.
 - [62](62-central-charges.md) Central on the real floor: a price for charging.
 - [63](63-sizing-hallbrook.md) How many robots, berths and chargers Hallbrook needs.
+- [98](98-figures-of-the-third-round.md) The figures after the third round, with every miss.
+- [150](150-what-the-sites-path-costs.md) What it costs to test the system that a site runs, and the commit to compare with.
 
 **Seeing a site**
 - [80](80-robot-status.md) Telling dead robots from quiet ones, in a few bytes a second.
@@ -122,6 +133,11 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [92](92-review.md) A review by reading: five bugs, and the checks that had become more lenient.
 - [93](93-auditing-late-requests-and-changes.md) Late requests, old disks and an operator who is cut off, audited on real sites.
 - [99](99-auditing-the-bug-fixes.md) The audits of the bug fixes, and what the fixes cost.
+- [145](145-checking-the-changed-tests.md) Checking that the changed tests are as strict as before.
+- [146](146-auditing-the-answers.md) Auditing what is new in 0.3.0.
+- [147](147-breaking-the-stations.md) Trying to break tombstones, write-offs, growth and upgrades.
+- [148](148-breaking-the-docks-and-the-floor.md) Trying to break the docks and the floor.
+- [149](149-fuzzing-the-new-answers.md) 4,150 fresh fuzz seeds against write-offs, pruning and transfers.
 
 **Releases and small sites**
 - [135](135-one-migration.md) One migration, and the end of the first release's protocols.
@@ -135,17 +151,4 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [97](97-a-compiled-step.md) A compiled step, a filter in the kernel, and the emulator's stall.
 - [115](115-one-way-to-build-a-node.md) One way to build a node, on a site and in the test bed.
 - [120](120-explicit-states-in-loading-and-robot.md) Explicit states in the handover and the robot.
-- [121](121-no-outcome-on-a-robots-word.md) `carrier_lost` never rests on a robot's word.
-- [122](122-a-change-during-a-lift.md) A change during a lift gets 409 at once.
-- [123](123-drains-and-halts.md) Drained and halted robots.
-- [130](130-holds.md) A world with solid robots: holds, sight and towing.
-- [131](131-judging-gridlock.md) Judging gridlock from the history.
-- [140](140-each-robot-routes-itself.md) Each robot routes itself.
-- [141](141-blocks-by-sight.md) Doors and dead ends, with a sight of one cell.
-- [98](98-figures-of-the-third-round.md) The figures after the third round, with every miss.
-- [100](100-one-side-decides.md) Only one side ever decides a task: volumes in place of forks.
-- [147](147-breaking-the-stations.md) Trying to break tombstones, write-offs, growth and upgrades.
-- [145](145-checking-the-changed-tests.md) Checking that the changed tests are as strict as before.
-- [146](146-auditing-the-answers.md) Auditing what is new in 0.3.0.
-- [148](148-breaking-the-docks-and-the-floor.md) Trying to break the docks and the floor.
-- [149](149-fuzzing-the-new-answers.md) 4,150 fresh fuzz seeds against write-offs, pruning and transfers.
+- [152](152-ci-side-by-side.md) CI side by side.
