@@ -40,7 +40,10 @@ These ran at abd56fd5 on a machine with a load of 90 to 280, at a high priority,
 | scenario | result |
 | --- | --- |
 | real-peak.toml in full, seed 11301 | All 2,190 parcels were delivered, and every promise was kept. Belt wait p99 was 16.8 s. |
-| chaos.toml, seed 11302 | Promises 1, 2, 3, 5 and 6 were kept. **Promise 4 was broken 40 times** in the first report's window, from 145 to 150 s, while the load was near 280. |
+| chaos.toml, seed 11302 | Promises 1, 2, 3, 5 and 6 were kept. **Promise 4 was broken 40 times,** at about 150 s and 300 s, while the machine's load was above 200. |
+
+chaos.toml then ran again with the same seed at 36f2b5f5, on 26 cores that were mostly free. It kept every promise: 1,041 tasks were saved, 1,035 delivered, and 6 ended `carrier_lost`, as many as it has carriers that crash for good or pause for 420 s.
+So I take the first run's late agreement for starvation, but did not trace it.
 
 `benchmarks/regressions.py` compared 7a8a16ad with 2a90ffed on virtual time, with seed 11401. A second of 600 robots took about 1.5 s of a processor, so it had only three of its scenarios. It flagged none.
 

@@ -9,11 +9,13 @@ from skerry.auction import STRATEGY
 from skerry.auction.consensus.records import RecordStore
 from skerry.model.tasks import OUTCOMES, StatusCode
 from skerry_testbed.checker import judge
+from skerry_testbed.fuzz import run_trial
 from skerry_testbed.fuzz.random_scenario import HASTY
 from skerry_testbed.history import MemoryWriter, events
 from skerry_testbed.sim import Simulation
 from tests.auction.rig import EJECT, INDUCT, OTHER_INDUCT, Rig
 from tests.induct.fake_site import FIRST, HOME, FakeSite
+from tests.known_issues import expect, known_issue
 from tests.world.floors import fleet_setup_of
 
 
@@ -224,3 +226,12 @@ def test_a_new_priority_is_listed_only_once_the_fleet_stirs():
     rig.run(1)
     assert len(rig.tasks) == task_keys + 1
     assert station.award([0], member.now) == ("b", 0)
+
+
+@pytest.mark.full
+@known_issue(664, "not traced, so these are still seeds", strict=False)
+@pytest.mark.parametrize("seed", [82_700_096, 82_700_162, 82_700_360])
+def test_no_station_waits_or_gives_up_without_a_cause(seed):
+    failures = run_trial(seed, STRATEGY, site_changes=True, late_copies=True).failures
+    assert {failure.clause for failure in failures} <= {"needless wait", "needless 503", "hasty"}
+    expect(not failures, failures)

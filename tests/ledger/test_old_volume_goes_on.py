@@ -9,6 +9,7 @@ from skerry.model.tasks import StatusCode, TaskRequest
 from skerry.net.wire.replication import BALLOTS_A_VOLUME, Ballot
 from tests.induct.fake_site import EJECT, HOME, FakeSite
 from tests.induct.fakes import DiskFate
+from tests.known_issues import expect, known_issue
 from tests.ledger.test_changed_sites import cut, retire
 from tests.ledger.test_saved_retirements import losing_service_states
 from tests.ledger.write_offs import in_a_word
@@ -187,8 +188,7 @@ def test_no_task_is_lost_though_a_ledger_has_used_up_whole_ranges_of_ballots(ran
     assert told == ("cancelled",) * 3
 
 
-@pytest.mark.parametrize("stations", [8, 12])
-def test_an_owner_with_an_empty_disk_says_lost_if_all_its_mirrors_are_written_off(stations: int) -> None:
+def with_an_empty_disk_and_no_mirror(stations: int) -> FakeSite:
     site = FakeSite(stations, robots=0)
     site.run(1)
     save(site, HOME, "p")
@@ -197,10 +197,32 @@ def test_an_owner_with_an_empty_disk_says_lost_if_all_its_mirrors_are_written_of
     cut(site, mirrors)
     for station in mirrors:
         assert retire(site, station, other, accept_loss=True).code is StatusCode.OK
+    return site
+
+
+@pytest.mark.parametrize("stations", [8, 12])
+def test_an_owner_with_an_empty_disk_says_lost_if_all_its_mirrors_are_written_off(stations: int) -> None:
+    site = with_an_empty_disk_and_no_mirror(stations)
     site.start(HOME)
     site.run(20)
     assert phases(site, [HOME]) == {"lost"}
     assert site.ask(HOME, "read", HOME, "p").code is site.submit("p") is StatusCode.UNAVAILABLE
+
+
+@known_issue(663, "a plan doesn't say whose mirrors the removed stations were")
+def test_also_once_they_have_been_removed_from_the_plan() -> None:
+    site = with_an_empty_disk_and_no_mirror(8)
+    site.run(5)
+    for station in site.inducts[1:6]:
+        site.crash(station)
+    del site.inducts[1:6]
+    site.replan("")
+    site.plan.version = site.plan.hosts_since = 1
+    for station in site.inducts[1:]:
+        site.restart(station)
+    site.start(HOME)
+    site.run(20)
+    expect(site.ask(HOME, "read", HOME, "p").code is not StatusCode.NOT_FOUND, "a saved task reads 404")
 
 
 def restart_as_the_cut_heals(site: FakeSite, disk: DiskFate = "kept") -> None:
