@@ -22,6 +22,18 @@ real-peak.toml was cut to 380 s, with a warm-up of 160 s and `--drain 30`. It ra
 So the site's path costs 19 ms of the median wait, which is the commit of the carrier, and 9% more cores, most of them at the induct stations.
 The p99 of the wait and of the allocation are within the seeds' range. I had expected both to be worse. The commits also differ by tombstones and volumes, and by a mended bid (110), which may be why more claims are kept.
 
+Bursts and storms ran in the same way at cb1309a5, on seeds 11211 to 11213: real-burst.toml with `--drain 10`, and moving-storm.toml on 16 cores with `--drain 0`. That is too short for their belt waits.
+
+| | 2a90ffed | cb1309a5 |
+| --- | --- | --- |
+| real-burst, allocation p99 | 6.18, 1.03, 0.94 s | 0.96, 1.02, 1.13 s |
+| real-burst, cores | 12.1, 10.9, 10.9 | 11.7, 11.9, 14.2 |
+| moving-storm, merge | 1.52, 1.67, 2.09 s | 1.50, 1.53, 1.67 s |
+| moving-storm, cores | 11.5, 10.3, 11.2 | 11.7, 11.6, 12.0 |
+| seconds that the machine waited for its host | 441, 1, 22 | 9, 1, 40 |
+
+Only the first burst of 2a90ffed broke a promise, the fourth, and its host was busy.
+
 ## A robot's memory
 
 A forked robot's private memory rose from 7.3 to 10.4 MB in the first seconds of a run with 40 robots. In a full real-peak.toml it reached 13 MB, which **misses** the bound of 12 MB.
