@@ -27,7 +27,7 @@ All were on one busy machine of 32 cores. Random faults lasted 120 s.
 | --- | --- | --- | --- | --- |
 | e0ac780d | 1461 | the 119 old stories, 6 stations, on 6 cores | 208,935 | The known failures below. Starved or stalled: B5 and B6 in four more stories, and O9 once. Faults of the audit: two stories not set up, and C14 once. |
 | e0ac780d | 1463 | the new stories, and one with new checks | 14,145 | Nothing. |
-| 62f2d79d, before it was rebased | 1464 | random faults, with and without pruning, 3 stations; the two floods | 9,364 | No pass. The machine's disk stalled for 10 s, and both sites failed deadlines at once (B5, B6, O9, refusals put off). The audit then started a node that no plan had (O15). Neither flood was set up. |
+| a commit that was later rebased | 1464 | random faults, with and without pruning, 3 stations; the two floods | 9,364 | No pass. The machine's disk stalled for 10 s, and both sites failed deadlines at once (B5, B6, O9, refusals put off). The audit then started a node that no plan had (O15). Neither flood was set up. |
 | 803f633f, before its commit | 1465 | the two floods | 115 | Nothing. |
 | 803f633f | default | the fleet audit, `small.toml --load 90` | 6,409 | Its own two faults, above. No cancel got 409, so that check judged nothing (status 4). |
 | 56b69056 | 1466 to 1468 | random faults, with and without pruning, 3, 4 and 6 stations | 27,474 | Nothing. |
@@ -35,6 +35,7 @@ All were on one busy machine of 32 cores. Random faults lasted 120 s.
 | f3cf379a | 1471, 1472 | random faults with pruning, 3 and 4 stations | 9,978 | Nothing. |
 | f3cf379a | 1473 | the same, 6 stations | 7,889 | The known failure of C16, 7 times. |
 | 5f0c23a4 | 1474 | random faults for 60 s, and five stories of write-offs, belts, pruning and the upgrade, with disks in memory | 6,496 | Nothing. |
+| 6b8b940c, after the last fix | 1480 | all 130 stories, as for seed 1470, on 16 cores | 239,686 | 13 of 86 judged promises had a failed case, all in the stories of the known failures below. C16 also failed in `late-datagrams` and `several-berths`, for the same cause. |
 
 The run of seed 1470 also showed these:
 

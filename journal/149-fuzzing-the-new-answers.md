@@ -44,3 +44,15 @@ The one rule replaced both. Its cost is that, after more lost disks than the pro
 - 5157 was the checker's too. It still fails at 4aad417c, and that same history is judged sound from a091e26f on, where the checker learned that a station waits for its plan's witnesses.
 
 Write-off seeds found four of the five failures of the product, from 650 of the 4,150 trials. The next campaign should run mostly those.
+
+## After the last mend
+
+`skerry fuzz --first 22700000 --seeds 1600` ran at 6b8b940c, in two parts. Of its 3,000 trials, 196 wrote off running stations, 928 pruned, and 465 were combined.
+None lost a task, gave two answers that contradict each other, or crashed a node. Seven failed, and none of those is traced (bug 664):
+
+| seeds | verdict |
+| --- | --- |
+| 82700096, 82700537, 122701245, 182701253 | a wait of 13 to 15 s for a plan's witnesses, with no cause |
+| 82700162 | a needless 503 for 10 s |
+| 82700360 | a hasty `carrier_lost`, for a carrier that had been down for 21 s. It did use the reject lane. |
+| 22700418 | `unconfirmed` for a loading, which a receipt corrected to `delivered` 8 s later |
