@@ -9,7 +9,6 @@ from skerry.model.tasks import StatusCode, TaskRequest
 from skerry.net.wire.replication import BALLOTS_A_VOLUME, Ballot
 from tests.induct.fake_site import EJECT, HOME, FakeSite
 from tests.induct.fakes import DiskFate
-from tests.known_issues import expect, known_issue
 from tests.ledger.test_changed_sites import cut, retire
 from tests.ledger.test_saved_retirements import losing_service_states
 from tests.ledger.write_offs import in_a_word
@@ -209,9 +208,10 @@ def test_an_owner_with_an_empty_disk_says_lost_if_all_its_mirrors_are_written_of
     assert site.ask(HOME, "read", HOME, "p").code is site.submit("p") is StatusCode.UNAVAILABLE
 
 
-@known_issue(663, "a plan doesn't say whose mirrors the removed stations were")
-def test_also_once_they_have_been_removed_from_the_plan() -> None:
-    site = with_an_empty_disk_and_no_mirror(8)
+@pytest.mark.parametrize("stations", [8, 12])
+def test_also_once_they_have_been_removed_from_the_plan(stations: int) -> None:
+    """Bug 663."""
+    site = with_an_empty_disk_and_no_mirror(stations)
     site.run(5)
     for station in site.inducts[1:6]:
         site.crash(station)
@@ -222,7 +222,8 @@ def test_also_once_they_have_been_removed_from_the_plan() -> None:
         site.restart(station)
     site.start(HOME)
     site.run(20)
-    expect(site.ask(HOME, "read", HOME, "p").code is not StatusCode.NOT_FOUND, "a saved task reads 404")
+    assert phases(site, [HOME]) == {"lost"}
+    assert site.ask(HOME, "read", HOME, "p").code is site.submit("p") is StatusCode.UNAVAILABLE
 
 
 def restart_as_the_cut_heals(site: FakeSite, disk: DiskFate = "kept") -> None:

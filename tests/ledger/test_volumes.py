@@ -64,6 +64,26 @@ def test_a_majority_continues_a_ledger_and_fewer_seal_it(stations, gone, is_seal
     assert site.delivered == ["open"] * (not is_sealed) + ["new"]
 
 
+@pytest.mark.parametrize("disk", ["empty", "old"])
+@pytest.mark.parametrize(("stations", "gone", "lost"), [(5, 2, 1), (5, 2, 2), (3, 1, 1)])
+def test_the_preview_sees_the_lost_disks_that_make_a_majority_seal(stations, gone, lost, disk):
+    story = WriteOff(stations, gone, owner_is_far=False)
+    site, unlucky = story.site, story.near[-lost:]
+    for station in unlucky:
+        site.hardware[station].backup = dict(site.hardware[station].table)
+    assert story.save("open") == "waiting"
+    site.run(8)
+    stop(story, story.far)
+    for station in unlucky:
+        site.crash(station, disk, for_s=1)
+    site.run(3)
+    preview = site.ask(HOME, "retire", story.far[0], preview=True).detail
+    story.write_off()
+    assert (
+        ("seals the ledgers of induct-0" in preview) == (story.read("open") == "unconfirmed") == (lost == 2)
+    )
+
+
 def test_the_survivors_know_the_outcomes_after_a_power_cut_without_the_owner():
     story = with_tasks()
     stop(story, story.far)

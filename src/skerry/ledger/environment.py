@@ -7,7 +7,7 @@ from skerry.ledger.failure_detector import FailureDetector
 from skerry.ledger.placement import Placement
 from skerry.ledger.quorum import can_commit, is_outgrown
 from skerry.ledger.witnesses import PlanWitnesses
-from skerry.model.node_names import NodeId
+from skerry.model.node_names import NodeId, name_of, number_of
 from skerry.model.ports import NodeContext
 from skerry.net.wire.messages import Wire
 from skerry.net.wire.replication import BALLOTS_A_VOLUME, Generation
@@ -48,21 +48,32 @@ class ReplicaEnvironment:
 
     def newcomers(self, owner: NodeId, generation: Generation, heard: Set[NodeId]) -> frozenset[NodeId]:
         """The stations, written off or not, to which the ledger may have grown unknown to those heard."""
-        planned = self._planned_before_the_write_offs(owner)
+        planned = self._before_the_write_offs(owner, self.placement)
         if len(planned) > len(generation.members) and is_outgrown(generation, heard, [planned]):
             return frozenset(planned).difference(generation.members)
         return frozenset()
 
     def has_lost_all_witnesses(self, owner: NodeId) -> bool:
-        """Whether every station that could say that this ledger has existed is written off."""
+        """Whether every station that could say that this ledger has existed may be written off.
+
+        A plan forgets the hosts of the stations that it removes. Unless it says that some were shared, each
+        had its own.
+        """
         if not self.written_off:
             return False
-        mirrors = set(self._planned_before_the_write_offs(owner)) - {owner}
-        return self.in_service() == {self.me} or bool(mirrors and mirrors <= self.written_off)
+        plan, hosts = self.context.plan_port, self.placement.hosts
+        removed = {station: name_of(station) for station in self.written_off - hosts.keys()}
+        if self.in_service() == {self.me} or (removed and number_of(owner) < plan.inducts_regrouped):
+            return True
+        as_old = {station: hosts[station] for station in plan.inducts_as_old_as(owner) if station in hosts}
+        places = (
+            self._before_the_write_offs(owner, Placement({**kept, **removed})) for kept in (hosts, as_old)
+        )
+        return any(len(replicas) > 1 and set(replicas) - {owner} <= self.written_off for replicas in places)
 
-    def _planned_before_the_write_offs(self, owner: NodeId) -> tuple[NodeId, ...]:
+    def _before_the_write_offs(self, owner: NodeId, placement: Placement) -> tuple[NodeId, ...]:
         gone = self.retired - self.written_off
-        return self.placement.choose(owner, gone, lambda station: station not in gone)
+        return placement.choose(owner, gone, lambda station: station not in gone)
 
     def is_stranded(self, generation: Generation) -> bool:
         """So many of its members are retired that it will never commit again."""

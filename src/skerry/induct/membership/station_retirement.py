@@ -16,15 +16,17 @@ its reason with a 503.
 """
 
 from collections.abc import Iterable, Iterator, Set
-from itertools import cycle, islice
+from itertools import cycle, islice, takewhile
 from math import inf
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from skerry.induct.roles.pause_fence import RETIRE_S
 from skerry.induct.roles.readiness import in_words
 from skerry.induct.service.service_registry import ServiceRegistry
 from skerry.ledger.local_replicas import LocalReplicas
-from skerry.ledger.quorum import can_commit, commit_size
+from skerry.ledger.quorum import can_commit, commit_size, is_damaged
 from skerry.ledger.volumes import may_continue
 from skerry.ledger.witnesses import first_replicas, is_regrouped
 from skerry.model.ledger_rows import ServiceMode, ServiceState
@@ -39,10 +41,11 @@ from skerry.net.wire.messages import (
     ServiceStates,
     Wire,
 )
-from skerry.net.wire.replication import NO_BALLOT, Generation
+from skerry.net.wire.replication import NO_BALLOT, Ballot, DiskVersion, Generation, ReplicaStatus
 
 _PING_S = 0.1
 _EJECTS_A_PING = 2
+_EMPTY_DISK = ReplicaStatus(None, NO_BALLOT, NO_BALLOT, False, DiskVersion(), {})
 
 
 class LedgerReport(NamedTuple):
@@ -50,6 +53,7 @@ class LedgerReport(NamedTuple):
     generation: Generation  # the latest that anybody knows of, or else a place where the ledger may be
     heard: set[NodeId]  # the stations in service that have answered about it
     newcomers: Set[NodeId]  # it waits to hear whether it has grown to these
+    disks: dict[NodeId, ReplicaStatus]  # of the members that have answered
 
 
 class LedgerCensus:
@@ -64,16 +68,23 @@ class LedgerCensus:
         self._registry = registry
         self._latest: dict[NodeId, Generation] = {}
         self._answered_at: dict[tuple[NodeId, NodeId], float] = {}  # by station and owner
+        self._disks: dict[tuple[NodeId, NodeId], ReplicaStatus] = {}  # likewise
         self._since = -inf  # when the request that asked last began
         self.heard_at: dict[NodeId, float] = {}  # when each station last sent anything on the wire
 
     def on_heard(self, station: NodeId, now: float) -> None:
         self.heard_at[station] = now
 
-    def known_here(self, owners: Iterable[NodeId]) -> KnownGenerations:
-        replicas = self._ledgers.replicas
-        latest = {owner: replicas[owner].generation if owner in replicas else None for owner in owners}
-        return KnownGenerations(latest, tuple(sorted(self._registry.retired.intersection(latest))))
+    def known_here(self, owners: Iterable[NodeId], most_disks: float = 1) -> KnownGenerations:
+        """It stops once the message is full, and the asker then asks about the rest."""
+        latest: dict[NodeId, Generation | None] = {}
+        disks: dict[NodeId, ReplicaStatus] = {}
+        for owner in takewhile(lambda _: len(disks) < most_disks, owners):
+            replica = self._ledgers.replicas.get(owner)
+            latest[owner] = replica.generation if replica else None
+            if replica and replica.is_member:
+                disks[owner] = replica.status
+        return KnownGenerations(latest, tuple(sorted(self._registry.retired.intersection(latest))), disks)
 
     def on_report(self, station: NodeId, report: KnownGenerations, now: float) -> None:
         """An answer that brings news earns the next question, so no number of ledgers is too many."""
@@ -83,6 +94,7 @@ class LedgerCensus:
         is_news = not all(self._has_answered(station, owner, self._since) for owner in owners)
         for owner in owners:
             self._answered_at[station, owner] = now
+            self._disks[station, owner] = report.disks.get(owner, _EMPTY_DISK)
             generation, known = report.latest[owner], self._latest.get(owner)
             if generation and (known is None or generation.ballot > known.ballot):
                 self._latest[owner] = generation
@@ -92,7 +104,7 @@ class LedgerCensus:
     def ask(self, since: float, now: float) -> None:
         """Asks each station about the next ledgers on which it has not answered since that time."""
         self._since = since
-        self.on_report(self._context.me, self.known_here(self._owners()), now)
+        self.on_report(self._context.me, self.known_here(self._owners(), inf), now)
         for station in self.in_service():
             self._ask_next(station)
 
@@ -110,7 +122,8 @@ class LedgerCensus:
             heard = stations - silent
             newcomers = self._ledgers.newcomers_awaited(owner, known, heard) if known else frozenset()
             for generation in [known] if known else self._places_of_unknown(owner, silent):
-                yield LedgerReport(owner, generation, heard, newcomers)
+                disks = {node: self._disks[node, owner] for node in heard.intersection(generation.members)}
+                yield LedgerReport(owner, generation, heard, newcomers, disks)
 
     def _places_of_unknown(self, owner: NodeId, silent: set[NodeId]) -> list[Generation]:
         """Nobody knows of this ledger. It may be where the plan puts it, or where an earlier plan did."""
@@ -244,7 +257,7 @@ class Retirement:
     def _objection(self, *, repeat: bool) -> str:
         """Why the station can't be spared. Once it is retired, it only matters whether enough are left."""
         induct, name = self._induct, name_of(self._induct)
-        for owner, generation, heard, _ in self._census.reports(self._asked_at):
+        for owner, generation, heard, *_ in self._census.reports(self._asked_at):
             left = set(generation.members) - self._registry.retired
             silent, voters = left - heard, left if repeat else heard - {induct}
             # Silent replicas that can commit may also have moved the ledger, to this station among others.
@@ -262,9 +275,9 @@ class Retirement:
         """A ledger waits for its silent replicas, so it is sealed only once those are written off too."""
         name, retired = name_of(self._induct), self._registry.retired
         sealed, awaited = set[NodeId](), set[NodeId]()
-        for owner, generation, heard, newcomers in self._census.reports(self._asked_at):
+        for owner, generation, heard, newcomers, disks in self._census.reports(self._asked_at):
             left = heard - retired - {self._induct}
-            goes_on = can_commit(generation, left) or may_continue(generation, left)
+            goes_on = can_commit(generation, left) or _would_continue(generation, left, disks)
             if self._induct in generation.members and not goes_on:
                 sealed.add(owner)
                 awaited |= set(generation.members) - left - retired - {self._induct}
@@ -278,6 +291,19 @@ class Retirement:
             f"Writing {name} off{too} seals the ledgers of {', '.join(map(name_of, sorted(sealed)))}: "
             "their open tasks end as unconfirmed, and those parcels are not delivered"
         )
+
+
+def _would_continue(generation: Generation, left: set[NodeId], disks: dict[NodeId, ReplicaStatus]) -> bool:
+    """As the proposer of the next volume will judge, once each of these disks has given it a promise."""
+    if generation.ballot == NO_BALLOT:
+        return may_continue(generation, left)
+    ballot = Ballot(generation.ballot.number + 1)
+    promised = {
+        node: replace(disk, first_promise=ballot) if disk.first_promise == NO_BALLOT else disk
+        for node, disk in disks.items()
+        if node in left
+    }
+    return may_continue(generation, left) and not is_damaged(generation, promised, frozenset())
 
 
 def _remedy(name: str, silent: set[NodeId]) -> str:
