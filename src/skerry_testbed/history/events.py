@@ -48,6 +48,8 @@ class Start(Event):
     turn_s: float = 0.0
     no_robot_s: float = 3600.0
     standstill_max_s: float = 1800.0
+    belt: str = "any"
+    capabilities: dict[NodeId, tuple[str, ...]] = {}  # of the robots that have any
 
 
 class Setup(Event):
@@ -161,6 +163,12 @@ class Submit(Event):
     eject: NodeId
     cutoff_s: float | None = None  # from now
     outside: bool = False  # sent by a client that records nothing; `t` is when its parcel came onto the belt
+    ejects: tuple[NodeId, ...] = ()  # all of its chutes, with the overflow last
+    overflow: NodeId | None = None
+    requires: tuple[str, ...] = ()
+
+    def __post_init__(self) -> None:
+        self.ejects = self.ejects or (self.eject,)
 
 
 class Ack(Event):
@@ -260,10 +268,18 @@ class Drop(Event):
     robot: NodeId
     at: NodeId | None  # an eject station; None for a reject lane
     charge: float = 1.0  # the robot's, at a reject lane
+    into_full: bool = False  # the chute was full already
 
     @property
     def place(self) -> str:
         return "a reject lane" if self.at is None else name_of(self.at)
+
+
+class Chute(Event):
+    """A chute has become full, or has room again."""
+
+    eject: NodeId
+    full: bool
 
 
 class Groups(Event):

@@ -23,13 +23,14 @@ from skerry_testbed.history.events import (
     Note,
     Positions,
     Setup,
+    Start,
     TaskKey,
 )
 from skerry_testbed.history.hold_rows import Change, rows_of
 from skerry_testbed.history.reader import History, ViewPiece
 from skerry_testbed.history.task_keys import TaskKeyIndex
 
-_NODE_FIELDS = ("node", "robot", "induct", "eject", "at")
+_NODE_FIELDS = ("node", "robot", "induct", "eject", "at", "overflow")
 _ROWS_AT_ONCE = 1 << 16
 
 _CHANGES = [change.name.lower() for change in Change]
@@ -81,8 +82,10 @@ def shown(event: Event, t: float) -> dict[str, Any]:
     for key in _NODE_FIELDS:
         if fields.get(key) is not None:
             fields[key] = _name(fields[key])
-    for key in fields.keys() & {"nodes", "mirrors", "missed_by"}:
+    for key in fields.keys() & {"nodes", "mirrors", "missed_by", "ejects"}:
         fields[key] = [_name(node) for node in fields[key]]
+    if isinstance(event, Start):
+        fields["capabilities"] = {_name(robot): its for robot, its in event.capabilities.items()}
     if isinstance(event, Setup):
         fields["mirrors_of"] = {_name(own): list(map(_name, its)) for own, its in event.mirrors_of.items()}
     if isinstance(event, Handover):

@@ -47,6 +47,8 @@ def launch(
             "[battery] and stations.swap_s run on one machine only:"
             " the queue for a berth or a charger is not shared between machines"
         )
+    if machines.count > 1 and scenario.chutes.holds:
+        raise BadInput("chutes.holds runs on one machine only: machines don't share a chute's level")
     _clear_earlier_run(run_context)
     supervisor = Supervisor(run_context)
     try:

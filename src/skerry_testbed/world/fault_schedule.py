@@ -63,7 +63,7 @@ class FaultSchedule:
                 chosen = self._fleet_setup.named(fault) or self._within(fault, physics, now)
                 # A node that is down still belongs to its side of a split.
                 nodes = [
-                    node for node in chosen if fault.kind == "split" or physics.active_faults.running(node)
+                    node for node in chosen if fault.kind == "split" or _can_suffer(fault, node, physics)
                 ]
                 short = len(chosen) - len(nodes)
             elif fault.kind == "split":
@@ -119,8 +119,13 @@ class FaultSchedule:
         return sorted(robots + down + stations), count - len(robots)
 
 
+def _can_suffer(fault: FaultSpec, node: NodeId, physics: Physics) -> bool:
+    never_fills = fault.kind == "full" and node == physics.fleet_setup.overflow
+    return physics.active_faults.running(node) and not never_fills
+
+
 def _matches(fault: FaultSpec, node: NodeId, physics: Physics, claiming: Claiming, now: float) -> bool:
-    if not physics.active_faults.running(node):
+    if not _can_suffer(fault, node, physics):
         return False
     match fault.when:
         case "claiming":

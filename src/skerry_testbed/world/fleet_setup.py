@@ -14,7 +14,7 @@ from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
 from skerry.model.travel_times import TravelTimes
 from skerry.robot.traffic import road_map_of
 from skerry_testbed.world.csv_arrivals import read_arrivals
-from skerry_testbed.world.scenario import FaultSpec, Scenario
+from skerry_testbed.world.scenario import OVERSIZE, FaultSpec, Scenario
 
 
 class NodeClock(Struct, frozen=True):
@@ -49,14 +49,24 @@ class FleetSetup:
         self.replayed = {spec: read_arrivals(spec, floor, scenario.duration_s) for spec in scenario.replay}
         """Read here, so that a bad file is refused before a run has touched its folder."""
 
+        self.destinations = self._destinations()
+        """The chutes of each."""
+        overflow = scenario.chutes.overflow
+        self.overflow = self._node("chutes.overflow", overflow) if overflow else None
         for fault in scenario.fault:
-            self.named(fault)
+            if self.overflow in self.named(fault) and fault.kind == "full":
+                raise BadInput(f"fault.nodes: {overflow} never fills: expected another than chutes.overflow")
 
         self.start_cells = self._draw_cells()
         rng = scenario.rng("speeds")
         self.speeds_m_s = [rng.uniform(*scenario.fleet.speed_m_s) for _ in self.robots]
         rng, first = scenario.rng("charges"), scenario.battery.start if scenario.battery else (1.0, 1.0)
         self.first_charges = [rng.uniform(*first) for _ in self.robots]
+        share = scenario.fleet.oversize_share
+        able = max(round(share * len(self.robots)), 1) if share else 0
+        chosen = sorted(scenario.rng("capabilities").sample(self.robots, able))
+        self.capabilities: dict[NodeId, tuple[str, ...]] = dict.fromkeys(chosen, (OVERSIZE,))
+        """Of the robots that have any."""
         rng, clocks = scenario.rng("clocks"), scenario.clocks
         self.clocks: dict[NodeId, NodeClock] = {}
         for node in self.nodes:
@@ -71,12 +81,21 @@ class FleetSetup:
 
     def named(self, fault: FaultSpec) -> list[NodeId]:
         """The nodes that a fault names. It is bad input if one of them is not in the run."""
-        nodes = list(dict.fromkeys(map(id_of, fault.nodes)))
-        for node in nodes:
-            if node not in self.place:
-                last = name_of(self.of_kind[kind_of(node)][-1])
-                raise BadInput(f"fault.nodes: there is no {name_of(node)}: expected at most {last}")
-        return nodes
+        return [self._node("fault.nodes", name) for name in dict.fromkeys(fault.nodes)]
+
+    def _node(self, key: str, name: str) -> NodeId:
+        if (node := id_of(name)) not in self.place:
+            last = name_of(self.of_kind[kind_of(node)][-1])
+            raise BadInput(f"{key}: there is no {name}: expected at most {last}")
+        return node
+
+    def _destinations(self) -> list[tuple[NodeId, ...]]:
+        each = self.scenario.chutes.per_destination
+        if not (count := len(self.ejects) // each):
+            raise BadInput(
+                f"chutes.per_destination: expected at most {len(self.ejects)}, the number of eject stations"
+            )
+        return [tuple(self.ejects[first : count * each : count]) for first in range(count)]
 
     def _draw_cells(self) -> list[Cell]:
         # A free cell that shelving walls in is no place to start from.

@@ -1,7 +1,8 @@
 """The load: every task's arrival, drawn from the seed or read from a file before the run starts.
 
 Nothing that happens in a run can change the plan, so both drivers and every strategy meet the same arrivals.
-Stations are ranked once for all loads and bursts, and again at each reshuffle.
+Induct stations and destinations are ranked once for all loads and bursts, and again at each reshuffle. A
+*destination* is a set of chutes, any of which will do. By default each chute is one.
 """
 
 from collections.abc import Iterator
@@ -10,15 +11,18 @@ from typing import Self
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, NodeId, name_of
 from skerry.model.task_id import TaskId, parse_task
+from skerry_testbed.history.events import Submit
 from skerry_testbed.world.fleet_setup import FleetSetup
-from skerry_testbed.world.scenario import LoadSpec, Mix
+from skerry_testbed.world.scenario import OVERSIZE, LoadSpec, Mix
 
 Shares = NDArray[np.float64]
+_Drawn = tuple[float, NodeId, NodeId, float, bool]  # when, from, to, the cutoff, and whether it is oversize
 
 
 class Arrival(Struct, frozen=True):
@@ -29,6 +33,14 @@ class Arrival(Struct, frozen=True):
     cutoff_s: float  # from the submission
     attempt: int = 1
     nonce: str = ""  # known only of a task that an outside client has submitted
+    other_ejects: tuple[NodeId, ...] = ()  # any of these will do as well
+    overflow: NodeId | None = None
+    destination: str = ""
+    requires: tuple[str, ...] = ()
+
+    @property
+    def ejects(self) -> tuple[NodeId, ...]:
+        return self.eject, *self.other_ejects
 
     @property
     def task(self) -> str:
@@ -40,6 +52,11 @@ class Arrival(Struct, frozen=True):
         barcode, attempt, _, nonce = parse_task(task) or TaskId(task, 1, induct)
         return cls(at_s, barcode, induct, eject, cutoff_s, attempt, nonce)
 
+    def submission(self) -> Submit:
+        ejects = self.ejects if self.overflow is None else (*self.ejects, self.overflow)
+        submit = Submit(self.task, self.induct, self.eject, self.cutoff_s)
+        return replace(submit, ejects=ejects, overflow=self.overflow, requires=self.requires)
+
 
 class Load:
     def __init__(self, fleet_setup: FleetSetup) -> None:
@@ -47,10 +64,11 @@ class Load:
         self.scenario = fleet_setup.scenario
         self._flows: dict[tuple[Mix, int], Shares] = {}
         self._inflows: dict[tuple[Mix, int], Shares] = {}  # each flow's sum for each induct station
-        self.arrivals = [
-            Arrival(at_s, f"P{number:06}", induct, eject, cutoff_s)
-            for number, (at_s, induct, eject, cutoff_s) in enumerate(sorted(self._draw(), key=lambda a: a[0]))
-        ]
+        self._destination_of = {
+            eject: number for number, ejects in enumerate(fleet_setup.destinations) for eject in ejects
+        }
+        drawn = sorted(self._draw(), key=lambda one: one[0])
+        self.arrivals = [self._arrival(f"P{number:06}", one) for number, one in enumerate(drawn)]
 
     def busiest(self, kind: Kind, now: float) -> list[NodeId]:
         """The stations of a kind, highest arrival rate first. While no load runs, by tasks planned in all."""
@@ -58,26 +76,43 @@ class Load:
         rates = np.zeros((len(fleet_setup.inducts), len(fleet_setup.ejects)))
         for load in self.scenario.load:
             if load.from_s <= now < self.scenario.end_of(load):
-                rates += load.per_hour * self._flow(load, _shuffle(load, now))
+                flow = np.tile(self._flow(load, _shuffle(load, now)), self.scenario.chutes.per_destination)
+                rates[:, : flow.shape[1]] += load.per_hour * flow
         if not rates.any():
             for arrival in self.arrivals:
                 rates[arrival.induct - Kind.INDUCT, arrival.eject - Kind.EJECT] += 1
         totals = rates.sum(axis=1 if kind is Kind.INDUCT else 0).round(9)
         return [kind + int(number) for number in np.argsort(-totals, kind="stable")]
 
-    def _draw(self) -> Iterator[tuple[float, NodeId, NodeId, float]]:
+    def _arrival(self, barcode: str, drawn: _Drawn) -> Arrival:
+        at_s, induct, eject, cutoff_s, is_oversize = drawn
+        number, overflow = self._destination_of.get(eject), self._fleet_setup.overflow
+        ejects = (eject,) if number is None else self._fleet_setup.destinations[number]
+        return Arrival(
+            at_s,
+            barcode,
+            induct,
+            ejects[0],
+            cutoff_s,
+            other_ejects=ejects[1:],
+            overflow=None if overflow in ejects else overflow,
+            destination=f"destination-{number}" if ejects[1:] else "",
+            requires=(OVERSIZE,) if is_oversize else (),
+        )
+
+    def _draw(self) -> Iterator[_Drawn]:
         scenario = self.scenario
         for number, load in enumerate(scenario.load):
             rng, at_s = scenario.rng(f"load/{number}"), load.from_s
-            end_s = scenario.end_of(load)
+            end_s, sizes = scenario.end_of(load), scenario.rng(f"sizes/load/{number}")
             while load.per_hour and (at_s := at_s + rng.expovariate(load.per_hour / 3600)) < end_s:
-                yield at_s, *self._task(load, _shuffle(load, at_s), rng)
+                yield at_s, *self._task(load, _shuffle(load, at_s), rng), sizes.random() < load.oversize_share
         for number, burst in enumerate(scenario.burst):
-            rng = scenario.rng(f"burst/{number}")
+            rng, sizes = scenario.rng(f"burst/{number}"), scenario.rng(f"sizes/burst/{number}")
             for _ in range(burst.tasks if burst.at_s <= scenario.duration_s else 0):
-                yield burst.at_s, *self._task(burst, 0, rng)
+                yield burst.at_s, *self._task(burst, 0, rng), sizes.random() < burst.oversize_share
         for replay in scenario.replay:
-            yield from self._fleet_setup.replayed[replay]
+            yield from ((*row, False) for row in self._fleet_setup.replayed[replay])
 
     def _task(self, mix: Mix, shuffle: int, rng: Random) -> tuple[NodeId, NodeId, float]:
         flow = self._flow(mix, shuffle)
@@ -85,10 +120,11 @@ class Load:
         return Kind.INDUCT + induct, Kind.EJECT + _pick(flow[induct], rng), rng.uniform(*mix.cutoff_s)
 
     def _flow(self, mix: Mix, shuffle: int) -> Shares:
-        """The share of tasks that go from each induct station (rows) to each eject station."""
+        """The share of tasks that go from each induct station (rows) to each destination."""
         if (mix, shuffle) not in self._flows:
             floor = self._fleet_setup.floor
-            steps = floor.from_inducts[list(floor.ejects)].T
+            cells = np.array([list(map(floor.cell_of, ejects)) for ejects in self._fleet_setup.destinations])
+            steps = floor.from_inducts[cells].min(axis=1).T  # to the nearest of a destination's chutes
             in_reach = steps * floor.cell_m <= (mix.reach_m or np.inf)
             ejects = in_reach * self._shares(Kind.EJECT, mix.eject_zipf, shuffle)
             for number in np.flatnonzero(~ejects.any(axis=1)):
@@ -105,7 +141,7 @@ class Load:
         return self._flows[mix, shuffle]
 
     def _shares(self, kind: Kind, zipf: float, shuffle: int) -> Shares:
-        stations = len(self._fleet_setup.of_kind[kind])
+        stations = len(self._fleet_setup.inducts if kind is Kind.INDUCT else self._fleet_setup.destinations)
         ranks = self.scenario.rng(f"ranks/{kind.name}/{shuffle}").sample(range(1, stations + 1), stations)
         weights: Shares = np.array(ranks, float) ** -zipf
         return weights / float(weights.sum())

@@ -127,7 +127,7 @@ class LoadClient:
             requests.append(replace(request, stamp=stamp))
             if (arrival := request.arrival) and arrival.task not in self._tasks:
                 self._tasks[arrival.task] = _Task(now)
-                self._write(events.Submit(arrival.task, arrival.induct, arrival.eject, arrival.cutoff_s))
+                self._write(arrival.submission())
             elif request.verb == "retire" and (request.induct, request.accept_loss) not in self._retiring:
                 self._retiring.add((request.induct, request.accept_loss))
                 self._write(events.Retire(request.induct, self._mirrors[request.induct], request.accept_loss))

@@ -44,6 +44,13 @@ class Towed(_Fact, frozen=True):
     robot: NodeId
 
 
+class ChuteChanged(_Fact, frozen=True):
+    """A chute has become full, or has room again."""
+
+    eject: NodeId
+    full: bool
+
+
 class Admitted(_Fact, frozen=True):
     label: Label
 
@@ -89,6 +96,7 @@ class Unloaded(_Fact, frozen=True):
     at: NodeId
     rejected: bool
     charge: float = 1.0  # the robot's, if it uses the reject lane
+    into_full: bool = False
 
 
 class FaultChange(_Fact, frozen=True):
@@ -106,4 +114,4 @@ class FaultChange(_Fact, frozen=True):
 
 
 ParcelFact = Admitted | Diverted | Loaded | Unloaded
-Fact = Trip | RanFlat | Towed | ParcelFact | GateOpened | GateClosed | LiftBegan | FaultChange
+Fact = Trip | RanFlat | Towed | ChuteChanged | ParcelFact | GateOpened | GateClosed | LiftBegan | FaultChange

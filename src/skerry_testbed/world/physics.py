@@ -16,9 +16,10 @@ until it runs again or is pushed clear. Swap times and batteries need all robots
 That is so for robots that pass through each other. `solid_physics` has the other kind.
 
 Nothing ticks. Each robot has one timer, which is set for its next report or change, and `_attend` then brings
-its berth, its charger and its battery up to date.
+its berth, its charger and its battery up to date. A full chute has one too, for its emptying.
 
-Physics hides no bug: it never asks whether a parcel ought to change hands, only whether it can.
+Physics hides no bug: it never asks whether a parcel ought to change hands. One that is dropped into a full
+chute, or taken from behind the head of a first-in, first-out belt, is recorded for the checker to see.
 """
 
 import heapq
@@ -36,6 +37,7 @@ from skerry_testbed.world import physical_events as facts
 from skerry_testbed.world.active_faults import ActiveFaults
 from skerry_testbed.world.batteries import Batteries
 from skerry_testbed.world.berths import Berths
+from skerry_testbed.world.chutes import ChuteLevels
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.lifts import Lifts
 from skerry_testbed.world.motion import Bodies, Motion
@@ -65,6 +67,7 @@ class Physics:
         self.lifts = Lifts()
         self.lift_fails: Callable[[NodeId], bool] = lambda robot: False
         """Asked as each lift ends."""
+        self.full_chutes: set[NodeId] = set()
         self.stops: Counter[NodeId] = Counter()
         """How often each robot has crashed, paused or run flat."""
         self.empty_m = self.loaded_m = 0.0
@@ -94,7 +97,9 @@ class Physics:
         self._push_s: dict[NodeId, float] = {}  # by robot: when it is to be pushed clear
         self._goals: dict[NodeId, Cell] = {}
         self._metered = dict.fromkeys(self._mine, 0.0)
-        self._due_s = dict.fromkeys(self._mine, 0.0)
+        self._chutes = ChuteLevels(fleet_setup)
+        self._my_ejects = {eject for eject in fleet_setup.ejects if mine is None or eject in mine}
+        self._due_s = dict.fromkeys(self._mine, 0.0) | dict.fromkeys(fleet_setup.ejects, math.inf)
         self._timers = [(0.0, robot) for robot in sorted(self._mine)]
 
     # Vehicles.
@@ -163,6 +168,10 @@ class Physics:
             if due_s != self._due_s[robot]:
                 continue
             self._due_s[robot] = math.inf
+            if robot in self._chutes.emptied_at:
+                self._chutes.empty(robot)
+                self._sense_chute(robot, now)
+                continue
             if began := self.lifts.under_way.get(robot):
                 self._end_lift(began, now)
             self._attend(robot, now)
@@ -199,7 +208,12 @@ class Physics:
         return list(self.parcels.belts[induct].values())
 
     def is_clear(self, station: NodeId, now: float) -> bool:
-        """With a swap time, only a vehicle that has a berth is asked to lift."""
+        """With a swap time, only a vehicle that has a berth is asked to lift. A chute that can fill is not
+        clear until the last parcel has gone down, since only then can its sensor tell."""
+        if self._chutes.can_fill(station):
+            cell = self._cells[station]
+            if any(one.lift.cell == cell and one.lift.delivers for one in self.lifts.under_way.values()):
+                return False
         return self._swaps or len(self._busy(station, now + _SOON_CLEAR_S)) < self._berths[station]
 
     def open_gate(self, station: NodeId, task: str, robot: NodeId, token: str, now: float) -> None:
@@ -257,7 +271,7 @@ class Physics:
             self._on_lift_began(fact)
         elif isinstance(fact, facts.GateClosed):
             self.lifts.on_gate_closed(fact)
-        elif not isinstance(fact, facts.Towed):
+        elif not isinstance(fact, facts.Towed | facts.ChuteChanged):
             is_new = self.parcels.apply(fact)
             if is_new and isinstance(fact, facts.Loaded | facts.Unloaded):
                 self.lifts.on_made(fact.robot)
@@ -295,14 +309,28 @@ class Physics:
         elif label:
             rejected = lift.station == "reject"
             charge = self.state(robot, now).charge if rejected else 1.0
-            self._decide(facts.Unloaded(now, label, robot, station, rejected, charge))
+            into_full = not rejected and station in self.full_chutes
+            self._decide(facts.Unloaded(now, label, robot, station, rejected, charge, into_full))
+            if not rejected:
+                self._chutes.add_parcel(station, now)
+                self._sense_chute(station, now)
         else:
             self.lifts.on_made(robot)
+
+    def _sense_chute(self, eject: NodeId, now: float) -> None:
+        self.wake(eject, self._chutes.emptied_at.get(eject, math.inf))
+        is_full = eject in self._chutes.emptied_at or eject in self.active_faults.suffering("full")
+        if is_full != (eject in self.full_chutes):
+            self.full_chutes ^= {eject}
+            if eject in self._my_ejects:
+                self._tell(facts.ChuteChanged(now, eject, is_full))
 
     def _apply_fault(self, change: FaultChange) -> None:
         was_down, was_frozen = self.active_faults.down, self.active_faults.frozen
         if not self.active_faults.apply(change):
             return
+        for eject in change.nodes if change.kind == "full" else ():
+            self._sense_chute(eject, change.t)
         for robot in change.nodes:
             if robot in self.fleet_setup.robots and (robot in was_down) != (robot in self.active_faults.down):
                 (self._stop if change.on else self._come_up)(robot, change.t)

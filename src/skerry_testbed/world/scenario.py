@@ -25,7 +25,9 @@ Zipf = Annotated[float, Meta(ge=0, le=10)]
 Count = Annotated[int, Meta(ge=1, le=1_000_000)]
 Copies = Annotated[int, Meta(ge=1, le=16)]
 
-FaultKind = Literal["crash", "pause", "mute", "deaf", "split", "wire_cut", "clock_jump", "freeze"]
+FaultKind = Literal[
+    "crash", "pause", "mute", "deaf", "split", "wire_cut", "clock_jump", "freeze", "full", "drain"
+]
 Target = Literal["robot", "induct", "eject"]
 When = Literal["any", "claiming", "carrying", "docked", "busiest"]
 DiskFate = Literal["kept", "old", "empty"]
@@ -37,12 +39,16 @@ LARGEST_SEED = 2**63 - 1
 SHORTEST_PERIOD_S = 0.1
 SHORTEST_SENSE_S = 0.001
 LONGEST_SIGHT_CELLS = 20
+OVERSIZE = "oversize"
+"""The one capability that a scenario's robots may have, and its tasks require."""
 
 _TARGETS: dict[FaultKind, tuple[Target, ...]] = {
     "mute": ("robot", "induct"),
     "deaf": ("robot", "induct"),
     "split": ("robot",),
     "wire_cut": ("induct",),
+    "full": ("eject",),
+    "drain": ("eject",),
 }
 
 CAPTURE_RATIO = 1.2
@@ -71,6 +77,7 @@ class FleetSpec(_Table, frozen=True):
     handling_s: Amount = 3.0
     accel_m_s2: Amount = 0.0
     turn_s: Amount = 0.0
+    oversize_share: Share = 0.0
 
 
 class BatterySpec(BatteryModel, frozen=True, kw_only=True):
@@ -82,6 +89,14 @@ class StationsSpec(_Table, frozen=True):
     retention_s: Positive = 3600
     berths: Annotated[int, Meta(ge=1, le=64)] = 1
     swap_s: Amount = 0.0
+    belt: Literal["any", "fifo"] = "any"
+
+
+class ChutesSpec(_Table, frozen=True):
+    per_destination: Annotated[int, Meta(ge=1, le=8)] = 1
+    holds: Annotated[int, Meta(ge=0, le=1_000_000)] = 0
+    empty_s: tuple[Amount, Amount] = (60, 120)
+    overflow: str = ""
 
 
 class TrafficSpec(_Table, frozen=True):
@@ -120,6 +135,7 @@ class Mix(_Table, frozen=True, kw_only=True):
     eject_zipf: Zipf = 0.0
     cutoff_s: tuple[Amount, Amount] = (600, 1800)
     reach_m: Amount = 0
+    oversize_share: Share = 0.0
 
 
 class LoadSpec(Mix, frozen=True):
@@ -172,6 +188,7 @@ class Scenario(_Table, frozen=True):
     # because robots don't yet route round each other, so that a fleet locks up, and because it needs one
     # machine. Turn it on to work on the robots' traffic rules.
     traffic: TrafficSpec | None = None
+    chutes: ChutesSpec = ChutesSpec()
     radio: RadioSpec = RadioSpec()
     clocks: ClocksSpec = ClocksSpec()
     load: tuple[LoadSpec, ...] = ()
@@ -260,6 +277,10 @@ def _contradictions(scenario: Scenario) -> Iterator[tuple[str, str]]:
         yield "fleet.speed_m_s", "[slowest, fastest]"
     if scenario.battery and scenario.battery.start[0] > scenario.battery.start[1]:
         yield "battery.start", "[least, most]"
+    if scenario.chutes.empty_s[0] > scenario.chutes.empty_s[1]:
+        yield "chutes.empty_s", "[soonest, latest]"
+    if (overflow := scenario.chutes.overflow) and not _is_name(overflow, ("eject",)):
+        yield "chutes.overflow", f"a name such as eject-0, not {overflow!r}"
     if traffic := scenario.traffic:
         if scenario.stations.swap_s:
             yield "stations.swap_s", "0 with [traffic], where robots take their own time to swap places"
@@ -288,7 +309,6 @@ def _contradictions(scenario: Scenario) -> Iterator[tuple[str, str]]:
 def _misfits(fault: FaultSpec) -> Iterator[tuple[str, str]]:
     yield from _misfits_of_victims(fault)
     targets = _TARGETS.get(fault.kind, ())
-    # A wire cut can only mean an induct station, so its target may be left at the default.
     if targets and target_of(fault) not in targets:
         yield "target", f"{' or '.join(targets)} for a {fault.kind}"
     whens = ("any", "claiming", "carrying", "docked") if target_of(fault) == "robot" else ("any", "busiest")
@@ -316,14 +336,19 @@ def _misfits_of_victims(fault: FaultSpec) -> Iterator[tuple[str, str]]:
         yield "area", "[x0, y0, x1, y1], with x0 <= x1 and y0 <= y1"
     targets = ("robot", "induct") if fault.kind == "split" else _TARGETS.get(fault.kind, get_args(Target))
     for name in fault.nodes:
-        if not re.fullmatch(f"({'|'.join(targets)})-(0|[1-9][0-9]{{0,5}})", name):
+        if not _is_name(name, targets):
             yield "nodes", f"names such as {' or '.join(f'{kind}-0' for kind in targets)}, not {name!r}"
         if fault.target != "robot" and not name.startswith(fault.target):
             yield "nodes", f"only names of the target {fault.target}, not {name!r}"
 
 
+def _is_name(name: str, kinds: tuple[str, ...]) -> bool:
+    return re.fullmatch(f"({'|'.join(kinds)})-(0|[1-9][0-9]{{0,5}})", name) is not None
+
+
 def target_of(fault: FaultSpec) -> Target:
-    return "induct" if fault.kind == "wire_cut" and fault.target == "robot" else fault.target
+    """A fault that can only hit one kind of station may leave its target at the default."""
+    return _TARGETS.get(fault.kind, ("robot",))[0] if fault.target == "robot" else fault.target
 
 
 def shipped_scenarios() -> dict[str, Path]:

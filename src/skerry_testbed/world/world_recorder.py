@@ -45,7 +45,9 @@ class FactRecorder:
                 self._write(events.Handover(fact.label.task, fact.robot, fact.token, fact.lift_s))
             case facts.Unloaded():
                 at = None if fact.rejected else fact.at
-                self._write(events.Drop(fact.label.task, fact.robot, at, fact.charge))
+                self._write(events.Drop(fact.label.task, fact.robot, at, fact.charge, fact.into_full))
+            case facts.ChuteChanged():
+                self._write(events.Chute(fact.eject, fact.full))
             case facts.RanFlat():
                 self._write(events.Flat(fact.robot))
             case facts.Towed():
@@ -95,6 +97,8 @@ class WorldRecorder(FactRecorder):
             turn_s=fleet.turn_s,
             no_robot_s=config.no_robot_s,
             standstill_max_s=config.standstill_max_s,
+            belt=scenario.stations.belt,
+            capabilities=self._fleet_setup.capabilities,
         )
         self._write(start)
         self._write(
