@@ -94,6 +94,8 @@ def shown(event: Event, t: float) -> dict[str, Any]:
         fields["at"] = "reject"
     elif isinstance(event, Drop):
         del fields["charge"]
+    if isinstance(event, Drop) and not event.into_full:
+        del fields["into_full"]
     if "task" in fields and (barcode := barcode_of(fields["task"])) != fields["task"]:
         fields["barcode"] = barcode
     return head | fields
