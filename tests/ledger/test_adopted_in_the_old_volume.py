@@ -3,7 +3,6 @@
 import pytest
 
 from tests.induct.fake_site import EJECT, HOME
-from tests.known_issues import expect, known_issue
 from tests.ledger.write_offs import ROBOT, WriteOff
 
 
@@ -31,7 +30,6 @@ def test_the_old_volume_decides_nothing_about_it(then: str) -> None:
     story.check()
 
 
-@known_issue(662, "a belt keeps no trace of a parcel that it has diverted")
 def test_nor_does_the_new_volume_load_it_once_it_has_been_diverted() -> None:
     story = WriteOff(6, 3, owner_is_far=False, retention_s=30)
     site = story.site
@@ -44,4 +42,6 @@ def test_nor_does_the_new_volume_load_it_once_it_has_been_diverted() -> None:
     assert not site.hardware[HOME].parcels
     site.start(ROBOT)
     story.heal(100)
-    expect(not site.handovers, "a robot was told to pick a parcel that had been diverted")
+    assert not site.handovers, "a robot was told to pick a parcel that had been diverted"
+    assert site.counts["ledger_lacks_a_diversion"]
+    assert story.read("p") == "unconfirmed"

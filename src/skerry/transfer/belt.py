@@ -22,16 +22,17 @@ from skerry.transfer.interlock import MARK, DeferStop, never_defer, unseal
 from skerry.transfer.roll_call import RollCaller
 from skerry.transfer.station_end import StationEnd
 
-_REMEMBERED = 4096  # parcels handed over, so that none is admitted again
+_REMEMBERED = 4096  # parcels handed over, and as many diverted, so that none is admitted again
 
 
 class _Entry(Struct, frozen=True, array_like=True):
     label: Label
-    handover: int = 0  # 0 while it is on the belt; then its place in the order of handovers
+    handover: int = 0  # 0 while it is on the belt; then its place in the order in which parcels left
     robot: NodeId = NOBODY
     hold: bytes | None = None  # while it is in doubt
     serial: int = 0  # of its row; an earlier release noted none
     is_past: bool = False  # only its vehicle has told of this loading, in a roll call or a `Held`
+    is_diverted: bool = False
 
 
 class InterlockedBelt:
@@ -54,7 +55,8 @@ class InterlockedBelt:
         entries.sort(key=lambda entry: entry.handover)
         self._waiting = {entry.label.task: entry.label for entry in entries if not entry.handover}
         self._serials = {one.label.task: one.serial for one in entries if one.hold or not one.handover}
-        self._gone = dict.fromkeys(entry.label.task for entry in entries if entry.handover)
+        self._gone = dict.fromkeys(one.label.task for one in entries if one.handover and not one.is_diverted)
+        self._diverted = dict.fromkeys(one.label.task for one in entries if one.is_diverted)
         self._doubts = {entry.label.task: entry for entry in entries if entry.hold}
         for task, entry in self._doubts.items():
             self._end.follow(task, entry.robot, entry.hold or b"", entry.label)
@@ -63,8 +65,10 @@ class InterlockedBelt:
         self._roll_call: RollCaller | None = None
         seen = conveyor.scan()
         self._has_scanner = seen is not None
+        for task in list(self._diverted)[-1:]:  # a crash may have come before the conveyor was told
+            conveyor.divert(task)
         for label in seen or ():  # an old file lacks some
-            if label.task not in self._gone and label.task not in self._waiting:
+            if not any(label.task in known for known in (self._gone, self._diverted, self._waiting)):
                 self._waiting[label.task], self._serials[label.task] = label, 0
         for task in self._waiting:  # a crash may have come between the conveyor's part and the file's
             conveyor.close(task)
@@ -102,6 +106,8 @@ class InterlockedBelt:
                 self._order(label, pickers[0], self._end.nonce(), is_past=True)
 
     def admit(self, label: Label, serial: int = 0) -> None:
+        if label.task in self._diverted:
+            return
         if label.task not in self._gone or label.task in self._doubts:
             self._conveyor.admit(label)
         known = self._serials.get(label.task, 0)
@@ -119,13 +125,25 @@ class InterlockedBelt:
 
     def divert(self, task: str) -> None:
         if task in self._waiting:
+            self._note_diversion(task)
             self._conveyor.divert(task)
-            self._write({task: None})
-            del self._waiting[task], self._serials[task]
             self._context.recorder.event("parcel_diverted", task=task, remedy="take it off the belt")
         elif task in self._doubts:
             self._end.forget(task)
             self._end_doubt(task)
+
+    def _note_diversion(self, task: str) -> None:
+        forgotten = [next(iter(self._diverted))] if len(self._diverted) >= _REMEMBERED else []
+        self._handovers += 1
+        entry = _Entry(self._waiting.pop(task), self._handovers, is_diverted=True)
+        self._write({task: msgpack.encode(entry), **dict.fromkeys(forgotten)})
+        self._diverted[task] = None
+        del self._serials[task]
+        for old in forgotten:
+            del self._diverted[old]
+
+    def has_diverted(self, task: str) -> bool:
+        return task in self._diverted
 
     def scan(self) -> Sequence[Label]:
         if not self._has_scanner:

@@ -13,6 +13,7 @@ carrier, whatever a scan shows. `on_change` works out from the row and the scan 
 """
 
 from collections.abc import Sequence
+from math import inf
 
 from msgspec.structs import replace
 
@@ -189,14 +190,17 @@ class BeltQueue:
 
         One that was saved in this epoch has not been handed over. If the scan lacks it, it has yet to come.
         Nor has one whose row would have named its carrier first, if mirrors vouch for that row, or else the
-        belt's own record does.
+        belt's own record does. One that the belt has diverted is missing for good.
         """
         self._belt.admit(Label(row.task, self._context.me, row.eject), row.serial)
         is_seen = any(label.task == row.task for label in self._belt.scan())
         epoch = row.serial >> EPOCH_SHIFT
         is_intact = bool(self._ledger.peers) and epoch > self._ledger.header.doubt_epoch
         never_left = row.carrier == NOBODY and (is_intact or not self._belt.has_handed_over(row.task))
-        if (fresh := epoch == self._epoch) or is_seen or never_left:
+        if self._belt.has_diverted(row.task):
+            self._recorder.count("ledger_lacks_a_diversion")
+            self.parcels[row.task] = Parcel(now, row.eject, missing_s=inf)
+        elif (fresh := epoch == self._epoch) or is_seen or never_left:
             self._switch_withholding(now)
             arrived_at = self._ranking.arrived_at(row.task, now)
             self.parcels[row.task] = Parcel(arrived_at, row.eject, fresh, missing_s=None if is_seen else 0.0)

@@ -24,6 +24,7 @@ from skerry.induct.loading.loading import Loading, Stage
 from skerry.induct.loading.loadings import Loadings
 from skerry.induct.service.robot_drains import ASK_AGAIN_S, RobotDrains
 from skerry.ledger.replica import Replica
+from skerry.model.ledger_rows import OutcomeKind
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import TRANSFER_POLL_S, Belt, Label, NodeContext
 from skerry.model.strategy import Auctioneer
@@ -157,8 +158,8 @@ class HandoverControl:
         self._end_award(now)
         self.undecided = False
 
-    def count_waiting(self, tick_s: float, now: float, *, halted: bool) -> list[str]:
-        """Adds to each parcel's wait, and returns those that are to be given up.
+    def count_waiting(self, tick_s: float, now: float, *, halted: bool) -> dict[str, OutcomeKind]:
+        """Adds to each parcel's wait, and returns those that are to be given up, each with its outcome.
 
         Only a pickup ahead of it renews a parcel's wait. A robot that is in sight, or an emergency stop, does
         not use that wait up, but has a limit of its own: the belt may be jammed, or the robot never come.
@@ -171,7 +172,12 @@ class HandoverControl:
         is_put_off = is_stopped or is_claimed or bool(self.robots or self.doubts)
         for parcel in (*self.parcels.values(), *(loading.parcel for loading in self.doubts.values())):
             parcel.count_waiting(tick_s, is_put_off=is_put_off, is_stopped=is_stopped)
-        return [task for task, parcel in self.parcels.items() if parcel.has_waited_in_vain(self._config)]
+        # A diverted parcel had an outcome that this ledger lacks. Only `unconfirmed` contradicts none.
+        return {
+            task: OutcomeKind.UNCONFIRMED if self._belt.has_diverted(task) else OutcomeKind.NO_ROBOT
+            for task, parcel in self.parcels.items()
+            if parcel.has_waited_in_vain(self._config)
+        }
 
     def _start_loading(self, now: float, *, halted: bool) -> float:
         queue, berths = self._queue, self._berths

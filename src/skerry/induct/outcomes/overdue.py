@@ -136,9 +136,10 @@ class OverdueTracker:
             self._end_unsettled(tick_s, now)
         if self._ledger.in_touch and not self._ledger.disk_failing:
             self._end_inherited(tick_s, now)
-            for task in self._handover.count_waiting(tick_s, now, halted=halted) if self._handover else ():
+            in_vain = self._handover.count_waiting(tick_s, now, halted=halted) if self._handover else {}
+            for task, kind in in_vain.items():
                 if task in self._open:
-                    self._end(self._ledger.rows[task], OutcomeKind.NO_ROBOT, "no_robot")
+                    self._end(self._ledger.rows[task], kind, kind.name.lower())
         rows = self.open_rows()
         for row in rows:
             if self._has_become_overdue(row, now):
