@@ -18,6 +18,7 @@ from skerry.strategies import DEFAULT, strategy_named
 
 LINKS = {Kind.ROBOT: ("dock",), Kind.EJECT: ("dock", "wire"), Kind.INDUCT: ("dock", "wire", "http")}
 LETTERS = {Kind.INDUCT: "E", Kind.EJECT: "S"}
+_OPTIONAL = {Kind.ROBOT: "capabilities", Kind.EJECT: "closed"}
 
 
 def read_draft(path: Path) -> Draft:
@@ -61,7 +62,7 @@ def _member(kind: Kind, table: NodeTable, floor: Floor) -> Member:
         given = getattr(table, key) is not None
         if key in needed and not given:
             raise BadInput(f"missing required field `{key}`")
-        if given and key not in needed and (key, kind) != ("closed", Kind.EJECT):
+        if given and key not in needed and key != _OPTIONAL.get(kind):
             raise BadInput(f"`{key}` is not for {kind.name.lower()}s")
     for link in LINKS[kind]:
         address_of(getattr(table, link))
@@ -75,7 +76,8 @@ def _member(kind: Kind, table: NodeTable, floor: Floor) -> Member:
                 "Put it back or, to remove the station, delete this table too"
             )
     status = MemberStatus.CLOSED if table.closed else MemberStatus.OPEN
-    return Member(dock=table.dock, wire=table.wire or "", http=table.http or "", cell=cell, status=status)
+    member = Member(dock=table.dock, wire=table.wire or "", http=table.http or "", cell=cell, status=status)
+    return replace(member, capabilities=tuple(sorted(set(table.capabilities or ()))))
 
 
 def _check_nothing_is_shared(nodes: dict[NodeId, Member]) -> None:

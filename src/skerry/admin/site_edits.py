@@ -128,6 +128,8 @@ def write_draft(folder: SiteFolder, signed: SignedPlan) -> list[Path]:
         keys["public_key"] = member.public_key.hex()
         if member.status is MemberStatus.CLOSED:
             keys["closed"] = True
+        if member.capabilities:
+            keys["capabilities"] = list(member.capabilities)
     map_name = table.map.name if table.map.parent == folder.path else str(table.map.absolute())
     closed = _rectangles(ground & ~free)
     document = _without_none(to_builtins(plan.settings)) | {

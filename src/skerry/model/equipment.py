@@ -4,7 +4,7 @@ The defaults describe ideal equipment: vehicles that start, stop and turn at onc
 docks with one berth in which one robot replaces another at once. scenarios/FORMAT.md gives the meanings.
 """
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
 
@@ -63,6 +63,12 @@ class Equipment(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # (journal/140-each-robot-routes-itself.md). It is off because it needs vehicles that follow a route and
     # report what stands beside them. Turn it on for those. Unset, it is left out of a plan's encoding.
     traffic: TrafficSettings | UnsetType = UNSET
+    # On a first-in, first-out belt only the parcel at the head can be loaded or diverted. Unset means "any".
+    belt: Literal["any", "fifo"] | UnsetType = UNSET
+
+    @property
+    def is_fifo(self) -> bool:
+        return self.belt == "fifo"
 
     @property
     def is_solid(self) -> bool:

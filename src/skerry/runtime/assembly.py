@@ -21,6 +21,7 @@ from msgspec import Struct
 
 from skerry.eject import EjectConfig, EjectNode
 from skerry.induct import InductConfig, InductNode
+from skerry.model.capabilities import Capabilities
 from skerry.model.floor import Floor
 from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.ports import (
@@ -66,12 +67,13 @@ class UnpackedPlan:
     robots: Collection[NodeId]
     strategy: Strategy
     configs: Configs
+    capabilities: Capabilities
 
     @classmethod
     def of(cls, signed: SignedPlan, floor: Floor, strategy: Strategy, source: Path) -> "UnpackedPlan":
         plan = signed.plan
         configs = config_of(plan.settings, plan.hosts(), source)
-        return cls(signed, floor, plan.existing(Kind.ROBOT).keys(), strategy, configs)
+        return cls(signed, floor, plan.existing(Kind.ROBOT).keys(), strategy, configs, plan.capabilities())
 
 
 def unpack_alone(signed: SignedPlan, earlier: UnpackedPlan | None, source: Path) -> UnpackedPlan:
@@ -196,6 +198,7 @@ class Assembly:
     def _fill_context(self, keyring: NodeKeyring) -> None:
         context, settings = self.context, self.signed.plan.settings
         context.floor, context.robots = self._unpacked.floor, self._unpacked.robots
+        context.capabilities = self._unpacked.capabilities
         context.handling_s, context.equipment = settings.handling_s, settings.equipment
         context.keyring, context.site_key = keyring, keyring.radio_key()
         if kind_of(context.me) is Kind.ROBOT:  # a station needs fewer of the floor's tables, or none

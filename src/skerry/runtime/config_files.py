@@ -14,6 +14,7 @@ from typing import Annotated, Any, Literal, TypeVar
 import msgspec
 from msgspec import Meta, Struct, field
 
+from skerry.model.capabilities import Capability
 from skerry.model.equipment import Equipment
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.text_file import read_toml
@@ -43,6 +44,7 @@ class NodeTable(_Table, frozen=True, kw_only=True):
     http: HostPort | None = None  # induct stations
     at: tuple[int, int] | None = None  # stations: x and y of its letter on the map
     closed: bool | None = None  # eject stations
+    capabilities: tuple[Capability, ...] | None = None  # robots
     public_key: str | None = None
 
 

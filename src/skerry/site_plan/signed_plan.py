@@ -20,6 +20,7 @@ from numpy.typing import NDArray
 from skerry import __version__
 from skerry.migration import unsealed_plan
 from skerry.model.api_tokens import ApiToken
+from skerry.model.capabilities import Capabilities
 from skerry.model.equipment import Equipment
 from skerry.model.errors import BadInput
 from skerry.model.floor import Cell, Floor
@@ -51,6 +52,7 @@ class Member(Struct, frozen=True, kw_only=True, omit_defaults=True):
     status: MemberStatus = MemberStatus.OPEN
     public_key: bytes = b""
     radio_key: bytes = b""  # wrapped for this node (see `link_keys`)
+    capabilities: tuple[str, ...] = ()  # a robot's, sorted
 
     @property
     def removed(self) -> bool:
@@ -137,6 +139,7 @@ class SitePlan(Struct, frozen=True, kw_only=True, dict=True):
     format: int = 1  # that of its seal, so that one body gives the same bytes whichever release signs it
     protocol_level: int = 1  # see `model/formats.py`
     grown_at: int = 0  # the last version by which the site, having run, grew from one or two computers
+    capability_bits: tuple[str, ...] = ()  # the name of each bit of a mask (see `model/capabilities.py`)
 
     def identity(self) -> tuple[int, bytes]:
         """Its version, and a hash that tells it from any other plan of that version."""
@@ -160,6 +163,10 @@ class SitePlan(Struct, frozen=True, kw_only=True, dict=True):
 
     def has(self, node: NodeId) -> bool:
         return node in self.nodes and not self.nodes[node].removed
+
+    def capabilities(self) -> Capabilities:
+        robots = self.existing(Kind.ROBOT).items()
+        return Capabilities(self.capability_bits, {robot: member.capabilities for robot, member in robots})
 
     def hosts(self) -> dict[NodeId, str]:
         """Each induct station's, as written, since a name may resolve differently on two nodes."""

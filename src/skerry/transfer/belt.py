@@ -66,7 +66,7 @@ class InterlockedBelt:
         seen = conveyor.scan()
         self._has_scanner = seen is not None
         for task in list(self._diverted)[-1:]:  # a crash may have come before the conveyor was told
-            conveyor.divert(task)
+            self._take_off(task)
         for label in seen or ():  # an old file lacks some
             if not any(label.task in known for known in (self._gone, self._diverted, self._waiting)):
                 self._waiting[label.task], self._serials[label.task] = label, 0
@@ -126,11 +126,35 @@ class InterlockedBelt:
     def divert(self, task: str) -> None:
         if task in self._waiting:
             self._note_diversion(task)
-            self._conveyor.divert(task)
+            self._take_off(task)
             self._context.recorder.event("parcel_diverted", task=task, remedy="take it off the belt")
         elif task in self._doubts:
             self._end.forget(task)
             self._end_doubt(task)
+        elif self._context.equipment.is_fifo and self._stands_at_head(task):  # it was never admitted
+            self._conveyor.divert(task)
+
+    def _take_off(self, task: str) -> None:
+        if not self._context.equipment.is_fifo or self._stands_at_head(task) is not False:
+            self._conveyor.divert(task)
+
+    def _stands_at_head(self, task: str) -> bool | None:
+        seen = self._conveyor.scan_head()
+        return None if seen is None else any(label.task == task for label in seen)
+
+    def head(self) -> Label | None:
+        """Without a scanner there, parcels are taken to stand in the order in which they were saved."""
+        taken_off: set[str] = set()
+        while seen := self._conveyor.scan_head():
+            if (task := seen[0].task) not in self._diverted or task in taken_off:
+                return seen[0]
+            self._conveyor.divert(task)
+            taken_off.add(task)
+        if seen is not None:
+            return None
+        in_doubt = (entry.label for entry in self._doubts.values() if not entry.is_past)
+        first = min(self._waiting.values(), key=lambda label: self._serials[label.task], default=None)
+        return next(in_doubt, first)
 
     def _note_diversion(self, task: str) -> None:
         forgotten = [next(iter(self._diverted))] if len(self._diverted) >= _REMEMBERED else []
@@ -167,6 +191,8 @@ class InterlockedBelt:
         if label is None or (hold := self._end.hold(task, robot, loading=True)) is None:
             return False
         if label not in self.scan():  # somebody has taken it off the belt
+            return False
+        if self._context.equipment.is_fifo and not ((head := self.head()) and head.task == task):
             return False
         # A vehicle that has picked this parcel before gives a hold of another name, which starts no lift.
         is_past = hold != self._end.loading_hold(task, robot)

@@ -39,11 +39,16 @@ class Conveyor(Gate, Protocol):
     def scan(self) -> Sequence[Label] | None:
         """The parcels that its scanner sees. It may miss one."""
 
+    def scan_head(self) -> Sequence[Label] | None:
+        """Only asked of a first-in, first-out belt: the parcel that stands at its head, if one does, or
+        `UNKNOWN_PARCEL` if that one's label can't be read. The next is shown once this one has left."""
+
     def close(self, task: str) -> None:
         """Undoes `open`: the parcel has left, or is no longer waited for."""
 
     def divert(self, task: str) -> None:
-        """Takes a parcel off for a person to deal with."""
+        """Takes a parcel off for a person to deal with. A first-in, first-out belt is told so only for the
+        parcel that `scan_head` has just shown. The task is empty if that can't be read."""
 
 
 class Lift(Struct, frozen=True):

@@ -65,6 +65,9 @@ class EmulatedConveyor:
     def scan(self) -> Sequence[Label] | None:
         return self._ask(hardware.Scan()).labels
 
+    def scan_head(self) -> Sequence[Label] | None:
+        return None if (labels := self.scan()) is None else labels[:1]
+
     def close(self, task: str) -> None:
         self._ask(hardware.CloseGate(task))
 

@@ -25,6 +25,9 @@ class BareStand:
     def scan(self) -> Sequence[Label] | None:
         return None
 
+    def scan_head(self) -> Sequence[Label] | None:
+        return None
+
     def close(self, task: str) -> None:
         pass
 
