@@ -12,7 +12,7 @@ and so does a parcel that is offered in a halt. That counts as demand meanwhile:
 vehicle's, and then another will come.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from itertools import takewhile
 from math import inf
@@ -63,6 +63,7 @@ _GOLDEN_RATIO = (5**0.5 - 1) / 2
 class _Parcel:
     eject: NodeId
     rank_s: float
+    requires: int
     awarded: NodeId | None = None
     untold_until: float = -inf  # the fleet hears nothing of its award before this
     unlisted_key: int | None = None
@@ -78,6 +79,8 @@ class DefaultAuctioneer:
         self._recorder = context.recorder
         self._slots = Slots(context.me, context.recorder)
         self._parcels: dict[str, _Parcel] = {}
+        self._requires: dict[str, int] = {}
+        """Of the parcel that is about to be offered."""
         self._saving = 0
         self._started = inf
         turn = (0.5 + context.me * _GOLDEN_RATIO % 1) * len(context.floor.induct_ids)
@@ -135,6 +138,9 @@ class DefaultAuctioneer:
     def expect(self, saving: int) -> None:
         self._saving = saving
 
+    def require(self, task: str, requires: int) -> None:
+        self._requires = {task: requires}
+
     def offer(self, task: str, eject: NodeId, rank_s: float, now: float, *, fresh: bool) -> None:
         parcel = self._parcels.get(task)
         if fresh:
@@ -144,7 +150,7 @@ class DefaultAuctioneer:
             if self._slots.any_emptied and not fresh:
                 # An island may still have it in its old slot, and no view may hold a parcel twice.
                 self._begin_epoch(now)
-            self._parcels[task] = _Parcel(eject, rank_s)
+            self._parcels[task] = _Parcel(eject, rank_s, self._requires.pop(task, 0))
         elif parcel.awarded is None and parcel.rank_s != rank_s and self.fleet_halted(now):
             parcel.rank_s, parcel.reranked, self._deferring = rank_s, True, True
         elif parcel.awarded is not None or parcel.rank_s != rank_s:
@@ -155,7 +161,7 @@ class DefaultAuctioneer:
         self._list_at = min(self._list_at, now)
 
     def offer_in_halt(self, task: str, eject: NodeId, rank_s: float, now: float) -> None:
-        self._parcels.setdefault(task, _Parcel(eject, rank_s))
+        self._parcels.setdefault(task, _Parcel(eject, rank_s, self._requires.pop(task, 0)))
         self._opening = self._calling = True
 
     def close(self, task: str, now: float) -> None:
@@ -179,12 +185,19 @@ class DefaultAuctioneer:
         return self._gossip.reports.collect()
 
     def award(self, ready: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
-        ready = [robot for robot in ready if robot not in self._late]
-        if not ready or not self._parcels:
+        return self.award_among(dict.fromkeys(self._parcels, ready), now)
+
+    def award_among(self, allowed: Mapping[str, Sequence[NodeId]], now: float) -> tuple[str, NodeId] | None:
+        allowed = {
+            task: ready
+            for task in self._in_order()
+            if (ready := [robot for robot in allowed.get(task, ()) if robot not in self._late])
+        }
+        if not allowed:
             return None
         self._open_if_put_off(now)
         logical_now_s = self._gossip.clock.at(now)
-        task, robot = self._next_pickup(ready, logical_now_s)
+        task, robot = self._next_pickup(allowed, logical_now_s)
         parcel = self._parcels[task]
         parcel.awarded, parcel.untold_until = robot, now + _UNTOLD_AWARD_S
         self._list_at = min(self._list_at, parcel.untold_until)
@@ -314,7 +327,7 @@ class DefaultAuctioneer:
         self._end_unlisted_award(parcel)
         parcel.reranked = False
         rank = max(0, int((logical_now_s - min(now - parcel.rank_s, _LISTED_WAIT_MAX_S)) * TENTHS))
-        listed = self._slots.fill(slot, task, parcel.eject, rank)
+        listed = self._slots.fill(slot, task, parcel.eject, rank, parcel.requires)
         self._gossip.publish(listed, logical_now_s)
         if parcel.awarded is not None:
             self._name_winner(listed, parcel.awarded, logical_now_s)
@@ -339,19 +352,18 @@ class DefaultAuctioneer:
 
     # Awards
 
-    def _next_pickup(self, ready: list[NodeId], logical_now_s: float) -> tuple[str, NodeId]:
+    def _next_pickup(
+        self, allowed: Mapping[str, Sequence[NodeId]], logical_now_s: float
+    ) -> tuple[str, NodeId]:
         """The first parcel in order goes, or one that is tied with it: to its claimant if that is here, else
         to the robot here that has the least to lose. So a claimant that has stopped holds up nothing."""
-        tasks = self._in_order()
-        claimants = [self.claimant(task) for task in tasks]
-        tied = self._tied(tasks, logical_now_s)
-        for task, robot in zip(tied, claimants, strict=False):
-            if robot is not None and robot in ready:
+        tied = self._tied(list(allowed), logical_now_s)
+        for task in tied:
+            if (robot := self.claimant(task)) is not None and robot in allowed[task]:
                 return task, robot
         task = min(tied, key=lambda task: claim.bid_key if (claim := self._claim_on(task)) else 0)
-        return task, max(
-            ready, key=lambda robot: claimants.index(robot) if robot in claimants else len(tasks)
-        )
+        claimants = [self.claimant(task) for task in self._in_order()]
+        return task, max(allowed[task], key=lambda robot: [*claimants, robot].index(robot))
 
     def _tied(self, tasks: list[str], logical_now_s: float) -> list[str]:
         """The first of `tasks`, and those that may overtake it. None overtakes one whose claimant has

@@ -79,8 +79,9 @@ class Slots:
         yield from [record for record in self.records if record.eject == NOBODY]
         yield from (Claim(self._me, slot, self.epoch, 0) for slot in range(used, SLOTS) if used)
 
-    def fill(self, slot: Claim, task: str, eject: NodeId, rank: int) -> Claim:
-        record = self.listed[task] = slot._replace(slot_version=slot.slot_version + 1, eject=eject, rank=rank)
+    def fill(self, slot: Claim, task: str, eject: NodeId, rank: int, requires: int) -> Claim:
+        record = slot._replace(slot_version=slot.slot_version + 1, eject=eject, rank=rank, requires=requires)
+        self.listed[task] = record
         self._recorder.task_key(record.task_key, task)
         return self._write(record)
 

@@ -4,10 +4,11 @@ A strategy is a `Bidder` in each robot and an `Auctioneer` in each induct statio
 node's view. Safety does not rest on them: whatever they decide, the station's ledger gives one token.
 
 A class that inherits from `Bidder` or `Auctioneer` may leave out the methods that return nothing, and
-`dock_sync`, `is_awaited`, `fleet_halted` and `take_reports`. docs/research.md has a worked example.
+`dock_sync`, `is_awaited`, `fleet_halted`, `take_reports` and `award_among`. docs/research.md has a worked
+example.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -90,6 +91,10 @@ class Auctioneer(Participant, Protocol):
     def expect(self, saving: int) -> None:
         """This many new tasks are being saved, and will soon be offered. A strategy may ignore that."""
 
+    def require(self, task: str, requires: int) -> None:
+        """The parcel that is offered next needs a robot with these capabilities (`context.capabilities`).
+        The station calls this just before each offer of such a parcel, and for no other."""
+
     def offer(self, task: str, eject: NodeId, rank_s: float, now: float, *, fresh: bool) -> None:
         """A saved parcel waits on the belt. Parcels go in the order of `rank_s`, a time on this node's
         clock: the arrival, brought forward for a priority or a near cutoff. Offering again changes the
@@ -119,6 +124,14 @@ class Auctioneer(Participant, Protocol):
         parcel. Picks a parcel and a robot. The view then names that robot until the station calls `close`
         or, if the handover failed, `offer`: within a second, or five at a blocked dock. To save traffic, it
         tries this between `offer` and the next `step`."""
+
+    def award_among(self, allowed: Mapping[str, Sequence[NodeId]], now: float) -> tuple[str, NodeId] | None:
+        """Takes the place of `award` while requirements or a first-in, first-out belt rule some pair out.
+
+        `allowed` has the parcels that can leave now, in order, each with the ready robots that may take it.
+        Nothing in it is empty. The station loads no other pair: it offers that parcel again.
+        """
+        return self.award(next(iter(allowed.values())), now)
 
 
 @dataclass(frozen=True, slots=True)

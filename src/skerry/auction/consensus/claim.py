@@ -1,6 +1,6 @@
-"""A claim record: all that the fleet knows about one slot of one belt, in 25 bytes that sort by precedence.
+"""A claim record: all that the fleet knows about one slot of one belt, in 26 bytes that sort by precedence.
 
-    induct, slot | epoch, slot_version | round, bid_key, robot, expiry | eject, rank
+    induct, slot | epoch, slot_version | round, bid_key, robot, expiry | eject, rank, requires
     which slot     written by the station   written by any robot         the parcel
 
 Of two records for a slot, the greater byte string wins, and that is the whole of consensus. The station
@@ -18,7 +18,7 @@ from typing import NamedTuple
 
 from skerry.model.node_names import NOBODY, NodeId
 
-LAYOUT = struct.Struct(">HBHHHIHIHI")
+LAYOUT = struct.Struct(">HBHHHIHIHIB")
 SLOTS = 256
 LAST_COUNT = 0xFFFF
 """The greatest epoch, slot version or round."""
@@ -41,8 +41,9 @@ class Claim(NamedTuple):
     bid_key: int = 0  # see `bid_key_of`
     robot: NodeId = NOBODY
     expiry: int = 0  # the heartbeat interval at whose start the first lease ends; 0 if nobody has bid
-    eject: NodeId = NOBODY  # NOBODY: the slot is empty
+    eject: NodeId = NOBODY  # the chute that the parcel is likely bound for; NOBODY: the slot is empty
     rank: int = 0  # parcels leave the belt in this order
+    requires: int = 0  # a bit for each capability that its robot must have
 
     def pack(self) -> bytes:
         return LAYOUT.pack(*self)
@@ -72,13 +73,13 @@ class Claim(NamedTuple):
 
     def unclaimed(self) -> "Claim":
         """What is left when the claim has lapsed."""
-        return Claim(self.induct, self.slot, self.epoch, self.slot_version, eject=self.eject, rank=self.rank)
+        return Claim(*self[:4], eject=self.eject, rank=self.rank, requires=self.requires)
 
     def claimed(self, robot: NodeId, bid_key: int, expiry: int) -> "Claim":
         """This slot under a new claim, in the next round if it could not win this one."""
         wins = (bid_key, robot, expiry) > (self.bid_key, self.robot, self.expiry)
         round_ = self.round if wins else min(self.round + 1, LAST_COUNT)
-        return Claim(*self[:4], round_, bid_key, robot, expiry, self.eject, self.rank)
+        return Claim(*self[:4], round_, bid_key, robot, expiry, self.eject, self.rank, self.requires)
 
 
 def unpack(record: bytes) -> Claim:

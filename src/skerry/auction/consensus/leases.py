@@ -2,7 +2,7 @@
 
 Logical time is cut into *heartbeat intervals* of three seconds, and leases end only where an interval does.
 A new claim carries its own first lease. To keep its claims for longer, a robot sets its bit in the current
-interval's bitmap. Bitmaps travel in blocks of 144 robots, which merge by OR. So keeping thousands of claims
+interval's bitmap. Bitmaps travel in blocks of 152 robots, which merge by OR. So keeping thousands of claims
 alive costs the fleet a few blocks an interval, where renewing each claim would cost a record for each.
 
 A halted robot has bitmaps of its own, which renew only halted claims. Otherwise it would keep alive a claim

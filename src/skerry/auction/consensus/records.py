@@ -1,4 +1,4 @@
-"""The replicated state as gossip sees it: records of 25 bytes under keys of 3, with hashes to compare.
+"""The replicated state as gossip sees it: records of 26 bytes under keys of 3, with hashes to compare.
 
 The *digest* is the XOR of all records' hashes, and every frame carries it. Equal digests mean equal stores.
 To find out where two stores differ, keys are dealt into buckets, so that four neighbouring slots of a
@@ -9,7 +9,7 @@ there are about as many as are in use. A salt picks which byte is used, so that 
 from array import array
 from zlib import crc32
 
-RECORD_BYTES = 25
+RECORD_BYTES = 26
 KEY_BYTES = 3
 SALTS = 4
 

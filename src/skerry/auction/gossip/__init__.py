@@ -40,6 +40,9 @@ class AdvertStore(Protocol):
     def refresher(self, logical_now_s: float) -> Sequence[bytes]:
         """A few old adverts to repeat, for neighbours that have missed them."""
 
+    def lease_block(self, logical_now_s: float, quiet: bool) -> bytes:
+        """An advert for the frame with a hello that is leaving now, or nothing. It is never queued."""
+
     def expire(self, logical_now_s: float) -> None: ...
 
     def on_jump(self, jump_s: float, logical_now_s: float) -> None:

@@ -31,8 +31,8 @@ USUAL_RECORD_BYTES = 12
 
 _DIGEST_BYTES = 4
 _MASK_BYTES = 3
-_SLOT_COLUMN = 2
-"""This byte of a record is always sent, so that the others need only 24 bits of mask."""
+_SLOT_COLUMN, _ROBOT_COLUMN = 2, 14
+"""These bytes of a record are always sent, so that the others need only 24 bits of mask."""
 
 _Item = Annotated[bytes, msgspec.Meta(min_length=4, max_length=255)]
 
@@ -85,7 +85,7 @@ def shorten(records: Sequence[bytes]) -> bytes:
         mask_at, mask, bit = len(data), 0, 1
         data += bytes(_MASK_BYTES)
         for column in range(RECORD_BYTES):
-            if column == _SLOT_COLUMN:
+            if column in (_SLOT_COLUMN, _ROBOT_COLUMN):
                 data.append(record[column])
                 continue
             if record[column] != former[column]:
@@ -103,10 +103,10 @@ def _restore(data: bytes) -> bytes:
         mask = data[at] << 16 | data[at + 1] << 8 | data[at + 2]
         at += _MASK_BYTES
         for column in range(RECORD_BYTES):
-            if column == _SLOT_COLUMN or mask & 1:
+            if column in (_SLOT_COLUMN, _ROBOT_COLUMN) or mask & 1:
                 row[column] = data[at]
                 at += 1
-            if column != _SLOT_COLUMN:
+            if column not in (_SLOT_COLUMN, _ROBOT_COLUMN):
                 mask >>= 1
         rows += row
     return bytes(rows)

@@ -212,6 +212,10 @@ class Adverts:
             sources += [charger, *self.inbound(charger)]
         return [self._packed[source] for source in sources if source in self._packed]
 
+    def lease_block(self, logical_now_s: float, quiet: bool) -> bytes:
+        """None is needed while each intent's lease runs from its stamp."""
+        return b""
+
     def expire(self, logical_now_s: float) -> None:
         oldest_s = logical_now_s - _CHARGER_INTENT_LASTS_S
         for intent in [intent for intent in self.intents.values() if intent.arrival_s < oldest_s]:

@@ -4,7 +4,7 @@ A message has room for about thirty tasks. If more parcels wait, the most urgent
 renewed every few seconds even if it is the same, which tells robots that the station can be heard.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from math import inf
 
@@ -54,6 +54,9 @@ class CbbaAuctioneer:
     def expect(self, saving: int) -> None:
         pass
 
+    def require(self, task: str, requires: int) -> None:
+        """Textbook bids know nothing of requirements. Only `award_among` heeds them."""
+
     def offer(self, task: str, eject: NodeId, rank_s: float, now: float, *, fresh: bool) -> None:
         parcel = self._parcels.get(task)
         if parcel is not None and parcel.awarded_to is None:
@@ -94,12 +97,15 @@ class CbbaAuctioneer:
         return []
 
     def award(self, ready: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
+        return self.award_among(dict.fromkeys(self._parcels, ready), now)
+
+    def award_among(self, allowed: Mapping[str, Sequence[NodeId]], now: float) -> tuple[str, NodeId] | None:
         """A robot gets the parcel that it won. If no winner has come, the most urgent parcel goes."""
-        waiting = self._waiting(now)
-        if not ready or not waiting:
+        waiting = [task for task in self._waiting(now) if allowed.get(task)]
+        if not waiting:
             return None
-        won = ((task, robot) for task in waiting if (robot := self.claimant(task)) in ready)
-        task, robot = next(won, (waiting[0], ready[0]))
+        won = ((task, robot) for task in waiting if (robot := self.claimant(task)) in allowed[task])
+        task, robot = next(won, (waiting[0], allowed[waiting[0]][0]))
         assert robot is not None
         parcel = self._parcels[task]
         parcel.awarded_to = robot

@@ -4,7 +4,7 @@ Every report is complete and is repeated each BEAT_S, so silence means that a no
 and neither end has anything to catch up on afterwards. The link is perfect, so frames are not sealed.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from math import inf
 
 from msgspec import Struct, msgpack
@@ -142,6 +142,9 @@ class CentralAuctioneer(_NoDockSync):
     def expect(self, saving: int) -> None:
         pass
 
+    def require(self, task: str, requires: int) -> None:
+        """The dispatcher knows nothing of requirements. Only `award_among` heeds them."""
+
     def offer(self, task: str, eject: NodeId, rank_s: float, now: float, *, fresh: bool) -> None:
         if old := self._parcels.get(task):
             task_key = old.task_key
@@ -175,10 +178,12 @@ class CentralAuctioneer(_NoDockSync):
         """The dispatcher has no plan: it knows the whole world."""
 
     def award(self, ready: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
-        waiting = self._waiting()
-        if not ready or not waiting:
+        return self.award_among(dict.fromkeys(self._parcels, ready), now)
+
+    def award_among(self, allowed: Mapping[str, Sequence[NodeId]], now: float) -> tuple[str, NodeId] | None:
+        if not (waiting := [task for task in self._waiting() if allowed.get(task)]):
             return None
-        parcel = self._parcels[waiting[0]]
+        parcel, ready = self._parcels[waiting[0]], allowed[waiting[0]]
         parcel.awarded_to = ready[0]
         self._context.recorder.view(parcel.task_key, ready[0])
         context = self._context
