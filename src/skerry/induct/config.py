@@ -30,6 +30,8 @@ class InductConfig(Struct, kw_only=True, forbid_unknown_fields=True):
     """A parcel is diverted once no robot has come for it, or for one ahead of it, for this long."""
     withhold_s: float = 60.0
     """Parcels stay on the belt while their eject station has been silent for longer than this."""
+    chute_full_s: float = 600.0
+    """A chute that has been full or drained for this long is out of service. Parcels with no other end."""
     slow_m_s: float = 0.5
     """The speed assumed for a carrier when no robot's speed is known."""
 

@@ -65,6 +65,23 @@ class OutcomeListing(Struct, frozen=True):
 AnyAnswer = TypeVar("AnyAnswer", TaskResponse, TaskListing, OutcomeListing)
 
 
+class ChuteStatus(Struct, frozen=True, kw_only=True):
+    eject: NodeId
+    full: bool = False
+    drained: bool = False  # as an operator has last set it
+    pending: bool = False  # the chute has yet to say that it has stored that
+    blocked_s: float | None = None  # for how long it has been full or drained, if it has lately said so
+    out_of_service: bool = False  # that has reached `chute_full_s`
+
+
+class ChuteReport(Struct, frozen=True, kw_only=True):
+    """Every induct station hears of every chute, but counts only its own deliveries, since its start."""
+
+    chutes: tuple[ChuteStatus, ...] = ()  # those that are full, drained or pending
+    delivered_by_chute: dict[NodeId, int] = {}
+    delivered_by_destination: dict[str, int] = {}  # "" for tasks with none, or beyond the first 1,024 names
+
+
 class Protection(StrEnum):
     FULL = "full"  # five or six replicas on hosts of their own, all in step
     DEGRADED = "degraded"  # a replica is silent, catching up or being replaced

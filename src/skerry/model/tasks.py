@@ -3,6 +3,7 @@
 from enum import IntEnum, StrEnum
 
 from msgspec import Struct
+from msgspec.structs import force_setattr
 
 from skerry.model.floor import Cell
 from skerry.model.node_names import NodeId
@@ -61,16 +62,44 @@ class State(StrEnum):
 OUTCOMES = frozenset({State.DELIVERED, State.UNDELIVERABLE, State.CANCELLED})
 
 
+EJECTS_MAX = 8
+DESTINATION_BYTES = 64
+"""In UTF-8. This limit and the two below let a row fit one wire message."""
+REQUIRES_MAX = 4
+REQUIREMENT_BYTES = 20
+
+
 class TaskRequest(Struct, frozen=True):
     barcode: str  # at most 64 printable ASCII characters
-    eject: NodeId
+    eject: NodeId  # the first of its chutes; in a status, the one that it is bound for or went down
     cutoff: float | None = None  # Unix time
     priority: int = 0  # 0 to 9; higher goes first
     attempt: int = 1  # raised by the client each time that this barcode comes to this station anew
+    ejects: tuple[NodeId, ...] = ()  # any of these will do. Left out, it is `eject` alone
+    overflow: NodeId | None = None  # for when none of them can take the parcel
+    destination: str = ""  # a label for people and reports
+    requires: tuple[str, ...] = ()  # capabilities of the robot
+
+    def __post_init__(self) -> None:
+        if not self.ejects:
+            force_setattr(self, "ejects", (self.eject,))
+
+
+class Redirect(Struct, frozen=True):
+    """What replaces those fields of a task."""
+
+    ejects: tuple[NodeId, ...]
+    overflow: NodeId | None = None
+    destination: str = ""
+    requires: tuple[str, ...] | None = None  # None keeps them. They can change only on the belt
+
+    @property
+    def chutes(self) -> tuple[NodeId, ...]:
+        return self.ejects if self.overflow is None else (*self.ejects, self.overflow)
 
 
 class TaskStatus(Struct, frozen=True):
-    task_request: TaskRequest  # with the eject station and the priority that it has now
+    task_request: TaskRequest  # with the chutes and the priority that it has now
     induct: NodeId
     state: State
     robot: NodeId | None = None
@@ -108,6 +137,7 @@ class StatusCode(IntEnum):
 
     OK = 200
     SAVED = 201
+    PENDING = 202  # a chute's drain is saved, and that chute has yet to store it
     NOT_FOUND = 404
     CONFLICT = 409
     GONE = 410  # the task has been pruned or lost, or a stream would skip an outcome

@@ -2,7 +2,7 @@
 
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Link, NodeContext, Transfer
-from skerry.transfer.hardware import Gate
+from skerry.transfer.hardware import FullSensor, Gate
 from skerry.transfer.interlock import MARK, DeferStop, never_defer, unseal
 from skerry.transfer.station_end import StationEnd
 
@@ -15,6 +15,7 @@ class InterlockedChute:
     ) -> None:
         self._context = context
         self._gate = gate
+        self._sensor = gate if isinstance(gate, FullSensor) else None
         self._end = StationEnd(context, gate, dock, defer_stop)
 
     def advance(self, now: float) -> None:
@@ -27,6 +28,9 @@ class InterlockedChute:
         if opened := unseal(datagram, self._context):
             self._end.on_signal(*opened)
         return True
+
+    def is_full(self) -> bool:
+        return self._sensor is not None and self._sensor.is_full()
 
     def take(self, task: str, robot: NodeId) -> bool:
         end = self._end

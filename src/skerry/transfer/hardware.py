@@ -30,6 +30,14 @@ class Gate(Protocol):
         """Whether its sensor has seen the parcel pass. None if it can't tell, as after a restart."""
 
 
+@runtime_checkable
+class FullSensor(Protocol):
+    """A chute's gate that can tell when the chute is full, by a sensor or a button. Any other never is."""
+
+    def is_full(self) -> bool:
+        """It is asked at every step. Its driver has the node stepped at each change, or twice a second."""
+
+
 class Conveyor(Gate, Protocol):
     """An induct station's hardware. Each call may be repeated, also after a restart."""
 

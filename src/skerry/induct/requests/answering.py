@@ -8,6 +8,7 @@ Every answer about tasks leaves through `_answer`, which waits for its evidence 
 
 from collections.abc import Callable, Iterator, Mapping
 
+from skerry.induct.chutes.states import ChuteStates
 from skerry.induct.config import InductConfig
 from skerry.induct.membership.plan_confirmation import PlanConfirmation
 from skerry.induct.membership.station_retirement import LedgerCensus
@@ -47,6 +48,7 @@ class Answering:
         held: Mapping[NodeId, HeldLedger],
         registry: ServiceRegistry,
         drains: RobotDrains,
+        chutes: ChuteStates,
         readiness: Readiness,
         census: LedgerCensus,
         plan_confirmation: PlanConfirmation,
@@ -61,6 +63,7 @@ class Answering:
         self._own = held[context.me]
         self._registry = registry
         self._drains = drains
+        self._chutes = chutes
         self._readiness = readiness
         self._census = census
         self._plan_confirmation = plan_confirmation

@@ -10,8 +10,11 @@ from skerry.induct.saving.intake import STALE
 from skerry.induct.service.robot_drains import quorum_size
 from skerry.model.ledger_rows import LedgerHeader
 from skerry.model.node_names import NodeId, name_of
-from skerry.model.requests import Health, Reply
+from skerry.model.requests import ChuteStatus, Health, Reply
 from skerry.model.tasks import StatusCode, TaskResponse
+
+_CHUTE_ANSWERS_S = 1.0
+_PENDING = TaskResponse(StatusCode.PENDING, detail="it is saved, and the eject station has yet to store it")
 
 
 class OperatorRequests(Answering):
@@ -103,17 +106,43 @@ class OperatorRequests(Answering):
         self, robot: NodeId, on: bool, now: float, reply: Reply, stamp: str | None = None
     ) -> None:
         """Asked of any station; the robot learns of it when it next docks at an induct station."""
+        if robot in self._context.robots:
+            self._drain_node(robot, on, now, reply, stamp, iter([TaskResponse(StatusCode.OK)]))
+        else:
+            reply(TaskResponse(StatusCode.INVALID, detail=f"the site's plan has no robot {name_of(robot)}"))
 
+    def drain_chute(
+        self, eject: NodeId, on: bool, now: float, reply: Reply, stamp: str | None = None
+    ) -> None:
+        """Asked of any station. 200: the chute has stored it. 202: it is saved, and pending. 422, 503."""
+
+        def once_saved() -> Answers:
+            while self._chutes.is_pending(eject):
+                yield _PENDING if self._wire.now >= now + _CHUTE_ANSWERS_S else None
+            yield TaskResponse(StatusCode.OK)
+
+        if eject in self._context.floor.eject_ids:
+            self._drain_node(eject, on, now, reply, stamp, once_saved())
+        else:
+            detail = f"the site's plan has no eject station {name_of(eject)}"
+            reply(TaskResponse(StatusCode.INVALID, detail=detail))
+
+    def chute(self, eject: NodeId, now: float) -> ChuteStatus:
+        return self._chutes.status(eject, now)
+
+    def _drain_node(
+        self, node: NodeId, on: bool, now: float, reply: Reply, stamp: str | None, once_saved: Answers
+    ) -> None:
         def change() -> Answers:
-            known = self._registry.about(robot)
+            known = self._registry.about(node)
             while not self._readiness.serving:  # until then, its plan may lack some of the voters
                 yield None
-            yield from self._drains.settle(robot)
-            if stamp is not None and self._registry.about(robot) != known:
+            yield from self._drains.settle(node)
+            if stamp is not None and self._registry.about(node) != known:
                 yield STALE  # another station has taken a request that this one's client may have made since
             else:
-                yield from self._drains.write(robot, on)
-                yield TaskResponse(StatusCode.OK)
+                yield from self._drains.write(node, on)
+                yield from once_saved
 
         def tell(answer: TaskResponse) -> None:
             if answer.code is StatusCode.UNAVAILABLE and self._readiness.serving:
@@ -125,9 +154,7 @@ class OperatorRequests(Answering):
             reply(answer)
 
         self._wake_up(now)
-        if robot not in self._context.robots:
-            reply(TaskResponse(StatusCode.INVALID, detail=f"the site's plan has no robot {name_of(robot)}"))
-        elif not self.stamps.admit_unexpired(robot, stamp):
+        if not self.stamps.admit_unexpired(node, stamp):
             reply(stale(stamp))
         else:
             self._ask(now, tell, change(), None, ACTS_WITHIN_S)

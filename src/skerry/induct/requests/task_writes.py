@@ -14,11 +14,12 @@ from skerry.induct.roles.gone_tasks import refusal_to_save
 from skerry.induct.roles.ledger_roles import Primary
 from skerry.induct.roles.quorum_read import Evidence, meant, row_of, without_a_row
 from skerry.induct.saving.amendments import Amendment, NewPriority, NewRoute
-from skerry.induct.saving.intake import PRIORITIES, STALE, fault_in
+from skerry.induct.saving.intake import STALE
+from skerry.induct.saving.validation import PRIORITIES, fault_in, fault_in_route, route_of
 from skerry.model.node_names import NodeId
 from skerry.model.requests import Reply
 from skerry.model.task_id import NEWEST, TaskId, parse_task
-from skerry.model.tasks import BARE, MAY_BE_FORGOTTEN, StatusCode, TaskRequest, TaskResponse
+from skerry.model.tasks import BARE, MAY_BE_FORGOTTEN, Redirect, StatusCode, TaskRequest, TaskResponse
 
 _MAY_BE_FORGOTTEN = TaskResponse(StatusCode.UNAVAILABLE, detail=MAY_BE_FORGOTTEN)
 _BEING_LOADED = "the parcel is being loaded, but that may yet be called off; try again"
@@ -47,7 +48,8 @@ class TaskWrites(Answering):
         evidence = Evidence(self._own, task)
         # Even a request with no stamp is new only as it arrives: its repeat may get a 429 while it waits.
         since = self.stamps.latest if stamp in (None, BARE) else stamp
-        to_this_eject = f"{barcode} to {task_request.eject}"  # a 422 says nothing of any other
+        chutes = ", ".join(map(str, route_of(task_request).chutes))
+        to_this_eject = f"{barcode} to {chutes}"  # a 422 says nothing of any other
 
         refusal: TaskResponse | None = None  # it stands while it is being committed, though room may come
 
@@ -85,7 +87,7 @@ class TaskWrites(Answering):
                 self._own.intake.on_answered(task_request, answer)
             reply(answer)
 
-        if fault := fault_in(task_request, self._context.floor):
+        if fault := fault_in(task_request):
             reply(TaskResponse(StatusCode.INVALID, detail=fault))
         else:
             self._ask_intake(now, self.stamps.marking(barcode, stamp, tell), self._polled(poll), evidence)
@@ -143,7 +145,7 @@ class TaskWrites(Answering):
     def redirect(
         self,
         barcode: str,
-        eject: NodeId,
+        to: Redirect | NodeId,
         now: float,
         reply: Reply,
         attempt: int = NEWEST,
@@ -151,7 +153,11 @@ class TaskWrites(Answering):
         uid: str | None = None,
     ) -> None:
         """200 the parcel goes to that eject station, 409 no longer on the belt, 404, 422, 503."""
-        self._amend(barcode, NewRoute(eject), now, reply, attempt, stamp, uid)
+        to = to if isinstance(to, Redirect) else Redirect((to,))
+        if fault := fault_in_route(to):
+            reply(TaskResponse(StatusCode.INVALID, detail=fault))
+        else:
+            self._amend(barcode, NewRoute(to), now, reply, attempt, stamp, uid)
 
     def _amend(
         self,

@@ -272,8 +272,10 @@ def _status_of(ledger: Replica, task: str, floor: Floor, claimant: NodeId | None
     seen_at = row.eject if row.carrier_status.at_eject else ledger.owner
     # A mirror whose plan is older than the task may not know where the eject station is.
     seen = state in (State.PICKED_UP, State.UNDELIVERABLE) and floor.knows(seen_at)
+    overflow = None if row.wanted.overflow == NOBODY else row.wanted.overflow
+    wanted = row.ejects, overflow, row.wanted.destination, row.requires
     return TaskStatus(
-        TaskRequest(barcode, row.eject, row.terms.cutoff, row.level, attempt),
+        TaskRequest(barcode, row.eject, row.terms.cutoff, row.level, attempt, *wanted),
         ledger.owner,
         state,
         robot=None if robot == NOBODY else robot,

@@ -9,21 +9,17 @@ A new task also waits while the site has grown and the ledger has not, which is 
 """
 
 from collections.abc import Callable
-from math import isfinite
 
 from skerry.induct.config import InductConfig
 from skerry.induct.loading.handover import HandoverControl
 from skerry.induct.saving.amendments import Amendment, NewRoute
+from skerry.induct.saving.validation import fault_by_plan, fault_in_chutes, route_of
 from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
-from skerry.model.floor import Floor
 from skerry.model.ledger_rows import OutcomeKind, Terms
-from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry.model.ports import NodeContext
-from skerry.model.task_id import ATTEMPT_MAX, is_barcode
 from skerry.model.tasks import StatusCode, TaskRequest, TaskResponse, TaskStatus
 
-PRIORITIES = range(10)
 _UNTOLD_S = 35.0  # a client that hasn't come back for its answer by now isn't going to
 _RETURN_S = 5.0  # one that is still asking is back by now, so its task can count towards a full belt
 
@@ -32,29 +28,6 @@ STALE = TaskResponse(StatusCode.STALE, detail=_MAY_BE_LATE)
 
 Admit = Callable[[], bool]
 """Called just before a request changes anything. It returns False for a stale one (`request_stamps`)."""
-
-
-def fault_in(task_request: TaskRequest, floor: Floor) -> str | None:
-    """What is wrong with a request, if no station could ever have saved it.
-
-    An eject station that this plan lacks is no such fault: until it has caught up, its plan may be old.
-    """
-    if not is_barcode(task_request.barcode):
-        return "id: expected 1 to 64 printable ASCII characters"
-    if not 1 <= task_request.attempt <= ATTEMPT_MAX:
-        return f"attempt: expected 1 to {ATTEMPT_MAX}"
-    if kind_of(task_request.eject) is not Kind.EJECT:
-        return _fault_in_eject(task_request.eject, floor)
-    if task_request.cutoff is not None and not isfinite(task_request.cutoff):
-        return "cutoff: expected a time"
-    return None if task_request.priority in PRIORITIES else "priority: expected 0 to 9"
-
-
-def _fault_in_eject(eject: NodeId, floor: Floor) -> str | None:
-    """Why no new parcel can be sent there. A task that was saved for it earlier can still be repeated."""
-    if kind_of(eject) is not Kind.EJECT or not floor.has(eject):
-        return f"eject: the site's plan has no eject station {name_of(eject)}"
-    return f"eject: {name_of(eject)} is closed" if eject in floor.closed else None
 
 
 class Intake:
@@ -105,7 +78,7 @@ class Intake:
             return self._too_late(newest)
         if ledger.header.has_gap:  # it may be a repeat of a task that has been forgotten
             return TaskResponse(StatusCode.UNAVAILABLE, detail=obstacle or "")
-        if fault := _fault_in_eject(task_request.eject, self._context.floor):
+        if fault := fault_by_plan(route_of(task_request), self._context):
             return TaskResponse(StatusCode.INVALID, detail=fault)
         rows, belt = ledger.rows, self._handover.parcels
         self._saving = {t for t in self._saving if t in rows and rows[t].open and not rows[t].picked}
@@ -153,12 +126,11 @@ class Intake:
         row = self._ledger.rows[task]
         if amendment.holds_in(row) or not (row.open and task in self._handover.parcels):
             return None
-        is_redirect = isinstance(amendment, NewRoute)
-        if is_redirect and (fault := _fault_in_eject(amendment.applied_to(row).eject, self._context.floor)):
+        if isinstance(amendment, NewRoute) and (fault := fault_by_plan(amendment.to, self._context)):
             return TaskResponse(StatusCode.INVALID, detail=fault)
         if not admit():
             return STALE
-        if is_redirect:
+        if isinstance(amendment, NewRoute):
             self._recorder.count("parcel_redirected")
         self._ledger.write(amendment.applied_to(row))
         return None
@@ -195,11 +167,12 @@ class Intake:
     def _repeat(self, task: str, task_request: TaskRequest) -> TaskResponse | None:
         if (row := self._ledger.committed.get(task)) is None:
             return None
-        same = row.terms == Terms(task_request.eject, task_request.cutoff, task_request.priority)
-        if not same and not (row.adopted and row.terms.eject == task_request.eject):
-            floor, eject = self._context.floor, task_request.eject
-            if not floor.knows(eject):
-                return TaskResponse(StatusCode.INVALID, detail=_fault_in_eject(eject, floor) or "")
+        same = row.terms == Terms.of(task_request)
+        if not same and not (row.adopted and row.terms.eject in route_of(task_request).chutes):
+            floor = self._context.floor
+            unknown = [chute for chute in route_of(task_request).chutes if not floor.knows(chute)]
+            if fault := fault_in_chutes(unknown, floor):
+                return TaskResponse(StatusCode.INVALID, detail=fault)
             detail = "this id was saved with other contents; a parcel that comes again needs a higher attempt"
             return TaskResponse(StatusCode.CONFLICT, self._status(task), detail)
         return TaskResponse(StatusCode.SAVED if task in self._untold else StatusCode.OK, self._status(task))

@@ -18,7 +18,7 @@ from msgspec import DecodeError, msgpack
 
 from skerry.ledger.placement import Placement
 from skerry.model.ledger_rows import ServiceMode, ServiceState
-from skerry.model.node_names import NodeId
+from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.ports import Disk, DiskError, NodeContext
 from skerry.net.wire.messages import SERVICE_STATES_A_MESSAGE, ServiceStates, Wire
 
@@ -46,6 +46,8 @@ class ServiceRegistry:
         self._due = inf
         self.retired: set[NodeId] = set()
         self.written_off: set[NodeId] = set()  # some of the retired
+        self.chutes: set[NodeId] = set()  # the eject stations that have a state
+        self.revision = 0
         self.on_plan(placement, context.me)
         for key, value in stored.items():
             if key.startswith(_PREFIX):
@@ -84,6 +86,9 @@ class ServiceRegistry:
         if (joined := self.about(node).join(state)) != self.about(node):
             self._service_states[node] = joined
             self._unwritten.add(node)
+            self.revision += 1
+            if kind_of(node) is Kind.EJECT:
+                self.chutes.add(node)
             if joined.service >= ServiceMode.RETIRED:
                 self.retired.add(node)
                 self._choose_neighbours()

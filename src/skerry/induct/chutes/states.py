@@ -1,0 +1,126 @@
+"""What an induct station knows of each chute: whether it is full, drained, silent or busy.
+
+A chute that is full or drained is *blocked*. Its eject station tells every induct station of each change at
+once, and again every few seconds while it is blocked or busy (`eject/chute_state.py`). A chute of which
+nothing has been heard lately counts as free. Wrong knowledge here costs only time, since the chute itself
+refuses to unload while it is blocked.
+"""
+
+from math import inf
+from typing import NamedTuple
+
+from skerry.induct.config import InductConfig
+from skerry.induct.service.service_registry import ServiceRegistry
+from skerry.model.ledger_rows import Row, ServiceMode, ServiceState
+from skerry.model.node_names import NodeId
+from skerry.model.ports import NodeContext
+from skerry.model.requests import ChuteStatus
+from skerry.net.wire.messages import CHUTE_STATE_EVERY_S, ChuteDrain, ChuteState, Wire
+
+_BELIEVED_S = 3 * CHUTE_STATE_EVERY_S + 1.0
+_TELL_AGAIN_S = 0.5
+
+
+class _Heard(NamedTuple):
+    state: ChuteState
+    incarnation: int
+    at: float
+
+
+class ChuteStates:
+    def __init__(
+        self, context: NodeContext, wire: Wire, registry: ServiceRegistry, config: InductConfig
+    ) -> None:
+        self._context = context
+        self._wire = wire
+        self._registry = registry
+        self._config = config
+        self._heard: dict[NodeId, _Heard] = {}  # lately, the oldest first
+        self._stored: dict[NodeId, ServiceState] = {}  # what each chute has said that it follows
+        self._drained: set[NodeId] = set()
+        self._registry_revision = -1
+        self._tell_at = -inf
+        self.revision = 0
+        """Rises whenever `where_to` may give another answer for an unchanged row."""
+
+    def where_to(self, row: Row) -> NodeId | None:
+        """The chute to which a parcel can go now, or None if it has to stay on its belt.
+
+        It is `row.eject` or none. If another of its chutes can take it, the row is about to change.
+        """
+        return None if self.is_blocked(row.eject) else row.eject
+
+    def is_blocked(self, chute: NodeId) -> bool:
+        return chute in self._drained or (chute in self._heard and self._heard[chute].state.is_blocked)
+
+    def is_out_of_service(self, chute: NodeId) -> bool:
+        """Only by the chute's own word: it may have been emptied since it last spoke."""
+        heard = self._heard.get(chute)
+        return bool(heard and heard.state.is_blocked and heard.state.blocked_s >= self._config.chute_full_s)
+
+    def load_of(self, chute: NodeId) -> float:
+        return self._heard[chute].state.load if chute in self._heard else 0.0
+
+    def is_pending(self, chute: NodeId) -> bool:
+        """Whether the chute has yet to say that it has stored its latest drain, or the undoing of one."""
+        return self._registry.about(chute) != self._stored.get(chute, ServiceState(chute))
+
+    def status(self, chute: NodeId, now: float) -> ChuteStatus:
+        heard = self._heard.get(chute)
+        return ChuteStatus(
+            eject=chute,
+            full=heard is not None and heard.state.full,
+            drained=self._registry.about(chute).service is ServiceMode.DRAINED,
+            pending=self.is_pending(chute),
+            blocked_s=heard.state.blocked_s + now - heard.at if heard and heard.state.is_blocked else None,
+            out_of_service=self.is_out_of_service(chute),
+        )
+
+    def unusual(self, now: float) -> tuple[ChuteStatus, ...]:
+        chutes = filter(self._context.floor.has, sorted(self._heard.keys() | self._registry.chutes))
+        statuses = (self.status(chute, now) for chute in chutes)
+        return tuple(one for one in statuses if one.full or one.drained or one.pending)
+
+    def on_state(self, chute: NodeId, incarnation: int, state: ChuteState, now: float) -> bool:
+        """True if the station has to act on it."""
+        last, service = self._heard.get(chute), state.service
+        if service.node != chute or service.service > ServiceMode.DRAINED:
+            return False
+        if last and last.incarnation == incarnation and last.state.number > state.number:
+            return False
+        before = self._standing(chute)
+        self._heard.pop(chute, None)
+        self._heard[chute] = _Heard(state, incarnation, now)
+        self._registry.learn(service)  # the stations that knew of it may have lost their disks
+        if state.is_stored:
+            self._stored[chute] = service
+        is_news = self._standing(chute) != before
+        self.revision += is_news
+        return is_news
+
+    def step(self, now: float) -> float:
+        """Forgets old news, and tells chutes of their drains."""
+        registry = self._registry
+        for chute, heard in list(self._heard.items()) if self._lapses_at() <= now else ():
+            if now >= heard.at + _BELIEVED_S:
+                del self._heard[chute]
+                self.revision += heard.state.is_blocked
+        if self._registry_revision != registry.revision:
+            self._registry_revision, self._tell_at = registry.revision, now
+            drained = {one for one in registry.chutes if registry.about(one).service is ServiceMode.DRAINED}
+            self.revision += drained != self._drained
+            self._drained = drained
+        if now >= self._tell_at:
+            self._tell_at = inf
+            for chute in sorted(registry.chutes):
+                if self.is_pending(chute) and self._context.floor.has(chute):
+                    self._wire.send(chute, ChuteDrain(registry.about(chute)))
+                    self._tell_at = now + _TELL_AGAIN_S
+        return min(self._tell_at, self._lapses_at())
+
+    def _lapses_at(self) -> float:
+        return next(iter(self._heard.values())).at + _BELIEVED_S if self._heard else inf
+
+    def _standing(self, chute: NodeId) -> tuple[object, ...]:
+        drain = self._registry.about(chute), self.is_pending(chute)
+        return self.is_blocked(chute), self.is_out_of_service(chute), drain
