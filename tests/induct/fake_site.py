@@ -17,6 +17,8 @@ from msgspec.structs import replace
 
 from skerry.eject import EjectConfig, EjectNode
 from skerry.induct import InductConfig, InductNode
+from skerry.model.capabilities import NO_CAPABILITIES, Capabilities
+from skerry.model.equipment import Equipment
 from skerry.model.floor import parse_floor
 from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.tasks import StatusCode, TaskRequest, TaskResponse, TaskStatus
@@ -39,6 +41,7 @@ FIRST, SECOND = HOME + 1, HOME + 2
 EJECT, OTHER_EJECT = Kind.EJECT + 0, Kind.EJECT + 1
 KEY = b"k" * 32
 UNIX_S = 1.8e9
+_IDEAL = Equipment()
 
 
 class GrowingPlan(FixedPlan):
@@ -66,6 +69,8 @@ class FakeSite:
         trip_m: int = 20,
         robot_config: RobotConfig | None = None,
         fate: Callable[[Point], float] = on_time,
+        equipment: Equipment = _IDEAL,
+        capabilities: Capabilities = NO_CAPABILITIES,
         **config: Any,
     ) -> None:
         """Robots start on the dock of `HOME`, which is `trip_m` from `EJECT`.
@@ -76,6 +81,7 @@ class FakeSite:
         self.floor = parse_floor(f"type octile\nheight 1\nwidth {len(row)}\nmap\n{row}")
         self.inducts = [Kind.INDUCT + number for number in range(inducts)]
         self.config = InductConfig(hosts=self._hosts(hosts), **config)
+        self.equipment, self.capabilities = equipment, capabilities
         self.plan = GrowingPlan()
         self.robot_config = robot_config
         self.fate = fate  # returns a message's delay (inf loses it), or raises PowerCut
@@ -169,6 +175,8 @@ class FakeSite:
             hardware,
             robots=self.vehicles.keys(),
             plan_port=self.plan,
+            equipment=self.equipment,
+            capabilities=self.capabilities,
         )
         self._origins[node] = rng.randrange(1000) - self.now
         if kind_of(node) is Kind.INDUCT:

@@ -32,6 +32,8 @@ class InductConfig(Struct, kw_only=True, forbid_unknown_fields=True):
     """Parcels stay on the belt while their eject station has been silent for longer than this."""
     chute_full_s: float = 600.0
     """A chute that has been full or drained for this long is out of service. Parcels with no other end."""
+    blocked_head_s: float = 15.0
+    """The head of a first-in, first-out belt is diverted once it has had nowhere to go for this long."""
     slow_m_s: float = 0.5
     """The speed assumed for a carrier when no robot's speed is known."""
 

@@ -25,7 +25,7 @@ from skerry.induct.loading.parcel import Offer, Parcel
 from skerry.induct.loading.ranking import Ranking
 from skerry.induct.loading.withholding import Withholding
 from skerry.ledger.replica import Replica
-from skerry.model.ledger_rows import EPOCH_SHIFT, GIVEN_UP_ON_THE_BELT, Row
+from skerry.model.ledger_rows import EPOCH_SHIFT, GIVEN_UP_ON_THE_BELT, OutcomeKind, Row
 from skerry.model.node_names import NOBODY
 from skerry.model.ports import Belt, Label, NodeContext
 from skerry.model.strategy import Auctioneer
@@ -67,6 +67,11 @@ class BeltQueue:
     @property
     def has_offers(self) -> bool:
         return any(parcel.offer for parcel in self.parcels.values())
+
+    def on_offer(self) -> list[str]:
+        """In the order of their ranks."""
+        ranks = {task: parcel.offer.rank_s for task, parcel in self.parcels.items() if parcel.offer}
+        return sorted(ranks, key=ranks.__getitem__)
 
     def is_on_offer(self, task: str) -> bool:
         return task in self.parcels and self.parcels[task].offer is not None
@@ -110,6 +115,8 @@ class BeltQueue:
     def scan_again(self, now: float) -> None:
         """A person may have taken a parcel off the belt, or put it back."""
         seen = {label.task for label in self._belt.scan()}
+        if self._context.equipment.is_fifo:
+            seen -= {task for task, parcel in self.parcels.items() if parcel.never_came}
         for task, parcel in list(self.parcels.items()):
             if (task in seen) == parcel.is_missing:
                 self._recorder.count("parcel_found" if task in seen else "parcel_missing")
@@ -139,12 +146,19 @@ class BeltQueue:
         A new rank voids the bids for a parcel. So it is given only just before an award, and only if it
         changes which parcel is next: the views of a fleet that stands still don't follow the clock.
         """
-        if first := self._ranking.has_become_first(self.parcels):
-            task, rank_s = first
-            parcel = self.parcels[task]
-            assert parcel.offer, "only a parcel on offer has a rank"
-            parcel.offer = Offer(rank_s, parcel.offer.level)
-            self.offer(task, now)
+        if not self._context.equipment.is_fifo and (first := self._ranking.has_become_first(self.parcels)):
+            self._rank_anew(*first, now)
+
+    def keep_in_line(self, head: str | None, now: float) -> None:
+        """Makes the ranks follow the order in which parcels stand on a first-in, first-out belt."""
+        for task, rank_s in self._ranking.out_of_line(self.parcels, head).items():
+            self._rank_anew(task, rank_s, now)
+
+    def _rank_anew(self, task: str, rank_s: float, now: float) -> None:
+        parcel = self.parcels[task]
+        assert parcel.offer, "only a parcel on offer has a rank"
+        parcel.offer = Offer(rank_s, parcel.offer.level)
+        self.offer(task, now)
 
     def offer(self, task: str, now: float, *, in_halt: bool = False) -> None:
         """A parcel that is on offer already keeps its rank, unless its priority has changed."""
@@ -152,6 +166,8 @@ class BeltQueue:
         self._berths.on_offered(task)
         if parcel.offer is None or parcel.offer.level != row.level:
             parcel.offer = Offer(self._ranking.rank_s(row, parcel, self._context.wall()), row.level)
+        if parcel.requires:
+            self._auctioneer.require(task, self._context.capabilities.mask(parcel.requires))
         if in_halt:
             self._auctioneer.offer_in_halt(task, row.eject, parcel.offer.rank_s, now)
         else:
@@ -228,7 +244,8 @@ class BeltQueue:
         in_transition = row.end.kind in GIVEN_UP_ON_THE_BELT or self._is_redirecting(row)
         can_go = not (parcel.is_missing or parcel.has_waited_in_vain(self._config) or self.is_paused)
         has_chute = row.eject not in self._withholding.ejects and self._context.floor.has(row.eject)
-        if routed and can_go and has_chute:
+        parcel.block(None if has_chute else OutcomeKind.EJECT_DOWN)
+        if routed and can_go and not parcel.blocked_by:
             if parcel.offer is None or parcel.offer.level != row.level:
                 self.offer(task, now, in_halt=in_halt)
         elif not (committed and committed.open and in_transition):

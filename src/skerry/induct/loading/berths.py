@@ -8,6 +8,7 @@ A robot that goes on speaking while it is refused is there, so the dock is block
 for longer still: each new award is news that a large floor takes two seconds to agree on.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from math import inf
 from typing import NamedTuple
@@ -81,25 +82,26 @@ class Berths:
     def forgive_silence(self) -> None:
         self._silent_at.clear()
 
-    def candidates(self, now: float) -> list[NodeId]:
+    def candidates(self, now: float, is_of_use: Callable[[NodeId], bool] = lambda _: True) -> list[NodeId]:
         """The robots that may get the next award."""
         self.forget_absent(now)
-        if untried := [robot for robot, waiter in self.robots.items() if waiter.is_untried]:
+        waiters = {robot: waiter for robot, waiter in self.robots.items() if is_of_use(robot)}
+        if untried := [robot for robot, waiter in waiters.items() if waiter.is_untried]:
             earliest = min(self._silent_at.get(robot, -inf) for robot in untried)
             return [robot for robot in untried if self._silent_at.get(robot, -inf) == earliest]
         # A robot that has spoken within the last try is still there. One that hasn't gets no other.
-        return [robot for robot, w in self.robots.items() if w.heard_at > w.failed_at - _TRY_LONG_S / 2]
+        return [robot for robot, w in waiters.items() if w.heard_at > w.failed_at - _TRY_LONG_S / 2]
 
     def make_award(self, task: str, robot: NodeId, now: float) -> Award:
         assert self.award is None, "there is one award at a time"
         self.award = Award(task, robot, self.robots[robot].speed_m_s, now)
         return self.award
 
-    def is_still_tried(self, award: Award, now: float) -> bool:
+    def is_still_tried(self, award: Award, now: float, is_of_use: Callable[[NodeId], bool]) -> bool:
         if (waiter := self.robots.get(award.robot)) is None:
             return False
-        others = (w for robot, w in self.robots.items() if robot not in (award.robot, *self._silent_at))
-        untried = any(other.is_untried for other in others)
+        others = (robot for robot in self.robots if robot not in (award.robot, *self._silent_at))
+        untried = any(self.robots[other].is_untried and is_of_use(other) for other in others)
         in_time = now < award.at + (_TRY_BRIEFLY_S if untried else _TRY_LONG_S)
         if not waiter.is_untried and now < min(award.at + _TRY_BLOCKED_S, waiter.heard_at + PRESENT_S):
             in_time |= not untried or waiter.heard_at > award.at

@@ -17,11 +17,14 @@ from math import inf
 from msgspec.structs import replace
 
 from skerry.induct.config import InductConfig
+from skerry.induct.loading.belt_head import BeltHead
 from skerry.induct.loading.belt_list import correct_belt_list
 from skerry.induct.loading.belt_queue import BeltQueue
 from skerry.induct.loading.berths import Award, Berths
 from skerry.induct.loading.loading import Loading, Stage
 from skerry.induct.loading.loadings import Loadings
+from skerry.induct.loading.pairing import Pairing
+from skerry.induct.loading.parcel import Parcel
 from skerry.induct.service.robot_drains import ASK_AGAIN_S, RobotDrains
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import OutcomeKind
@@ -58,6 +61,9 @@ class HandoverControl:
         self._berths = berths = Berths(context)
         self._loadings = loadings = Loadings(context, belt, ledger, drains, berths, config)
         self._queue = BeltQueue(context, auctioneer, belt, ledger, berths, loadings, config)
+        self._head = BeltHead(context, belt, ledger, self._queue, loadings.in_doubt, config)
+        self._pairing = Pairing(context, auctioneer, self._queue, self._head)
+        self.needs_another_robot = self._pairing.needs_another_robot
         self._forgotten: set[str] = set()  # tasks whose pickup the belt's record has been found to lack
         self.parcels = self._queue.parcels
         self.doubts = loadings.in_doubt
@@ -148,7 +154,9 @@ class HandoverControl:
             self._follow(loading, now, halted=halted)
         self._queue.resume_if_due(now, knows_drains=knows_drains, halted=halted)
         self.undecided = False
-        wake = inf if self.is_held else self._start_loading(now, halted=halted)
+        is_awaited = bool(self.robots) and self._queue.has_offers
+        wake = self._head.watch(now, is_awaited=is_awaited, is_stopped=halted or self.hears_of_a_stop)
+        wake = wake if self.is_held else min(wake, self._start_loading(now, halted=halted))
         if self.doubts:
             return min(wake, now + TRANSFER_POLL_S)
         return wake if knows_drains else now + ASK_AGAIN_S
@@ -172,12 +180,14 @@ class HandoverControl:
         is_put_off = is_stopped or is_claimed or bool(self.robots or self.doubts)
         for parcel in (*self.parcels.values(), *(loading.parcel for loading in self.doubts.values())):
             parcel.count_waiting(tick_s, is_put_off=is_put_off, is_stopped=is_stopped)
-        # A diverted parcel had an outcome that this ledger lacks. Only `unconfirmed` contradicts none.
-        return {
-            task: OutcomeKind.UNCONFIRMED if self._belt.has_diverted(task) else OutcomeKind.NO_ROBOT
-            for task, parcel in self.parcels.items()
-            if parcel.has_waited_in_vain(self._config)
-        }
+        return {task: kind for task, parcel in self.parcels.items() if (kind := self._fate(task, parcel))}
+
+    def _fate(self, task: str, parcel: Parcel) -> OutcomeKind | None:
+        if parcel.has_waited_in_vain(self._config):
+            # A diverted parcel had an outcome that this ledger lacks. Only `unconfirmed` contradicts none.
+            return OutcomeKind.UNCONFIRMED if self._belt.has_diverted(task) else OutcomeKind.NO_ROBOT
+        is_in_the_way = task == self._head.task and parcel.blocked_s >= self._config.blocked_head_s
+        return parcel.blocked_by if is_in_the_way else None
 
     def _start_loading(self, now: float, *, halted: bool) -> float:
         queue, berths = self._queue, self._berths
@@ -191,13 +201,13 @@ class HandoverControl:
             return self._order(berths.award, now)
         if not (berths.robots and queue.has_offers):
             return inf
-        if now < berths.next_free_at:
-            return berths.next_free_at
-        if not (candidates := berths.candidates(now)):
+        if now < (not_before := max(berths.next_free_at, self._pairing.rests_until)):
+            return not_before
+        if not (candidates := berths.candidates(now, self._pairing.has_a_parcel_for)):
             return inf
         if not halted:
             queue.bring_forward(now)
-        if (pair := self._auctioneer.award(candidates, now)) is None:
+        if (pair := self._pairing.choose(candidates, now)) is None:
             berths.forgive_silence()  # they give way only to a robot that can be given a parcel
             self.undecided = True
             return inf
@@ -205,9 +215,9 @@ class HandoverControl:
 
     def _still_stands(self, award: Award, now: float) -> bool:
         is_awaited = award.robot in self.robots and self._belt.awaits_answer(award.robot)
-        is_tried = is_awaited or self._berths.is_still_tried(award, now)
+        is_tried = is_awaited or self._berths.is_still_tried(award, now, self._pairing.has_a_parcel_for)
         is_claimant = self._auctioneer.claimant(award.task) == award.robot
-        return is_tried and is_claimant and self._queue.is_on_offer(award.task)
+        return is_tried and is_claimant and self._pairing.allows(award.task, award.robot)
 
     def _end_award(self, now: float) -> None:
         if award := self._berths.award:

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from skerry.induct.config import InductConfig
+from skerry.model.ledger_rows import OutcomeKind
 from skerry.model.node_names import NodeId
 
 
@@ -21,6 +22,12 @@ class Parcel:
     fresh: bool = False  # it was saved in this epoch, and has never been offered
     offer: Offer | None = None  # None while it is held back
     missing_s: float | None = None  # for how long scans have lacked it
+    requires: tuple[str, ...] = ()
+    blocked_by: OutcomeKind | None = None  # why it has nowhere to go, as the outcome that would say so
+    blocked_s: float = 0.0
+    # On a first-in, first-out belt:
+    empty_head_s: float = 0.0  # for how long the head has been empty while this parcel was to come
+    never_came: bool = False
     # Since it came, or since a robot fetched a parcel that was ahead of it:
     unvisited_s: float = 0.0  # the time in which no robot was to be expected
     put_off_s: float = 0.0  # and the rest
@@ -29,9 +36,13 @@ class Parcel:
     def is_missing(self) -> bool:
         return self.missing_s is not None
 
+    def block(self, by: OutcomeKind | None) -> None:
+        self.blocked_by, self.blocked_s = by, self.blocked_s if by else 0.0
+
     def count_waiting(self, tick_s: float, *, is_put_off: bool, is_stopped: bool) -> None:
         if self.missing_s is not None and not is_stopped:  # or the conveyor may stand still too
             self.missing_s += tick_s
+        self.blocked_s += tick_s if self.blocked_by else 0.0
         if is_put_off or not self.offer:
             self.put_off_s += tick_s
         else:

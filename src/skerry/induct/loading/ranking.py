@@ -23,6 +23,7 @@ class Ranking:
         self._ledger = ledger
         self._config = config
         self._arrivals: dict[str, float] = {}  # of the parcels from before this epoch, the newest first
+        self._last_arrived_at = -inf
 
     def recall_arrivals(self, oldest_first: Sequence[str], now: float) -> None:
         """The wall clock only adds to the waits, so a wrong one can't change the order."""
@@ -35,7 +36,11 @@ class Ranking:
             self._arrivals[task] = arrived_at = min(arrived_at - gap_s, now - waited_s)
 
     def arrived_at(self, task: str, now: float) -> float:
-        return self._arrivals.get(task, now)
+        """No two parcels come onto a first-in, first-out belt at once, though one commit may save both."""
+        if task in self._arrivals or not self._context.equipment.is_fifo:
+            return self._arrivals.get(task, now)
+        self._last_arrived_at = max(now, self._last_arrived_at + _LEAST_GAP_S)
+        return self._last_arrived_at
 
     def rank_s(self, row: Row, parcel: Parcel, wall: float) -> float:
         lead_s = row.level * self._config.priority_s + self._urgency_s(row, wall)
@@ -57,6 +62,18 @@ class Ranking:
         tied = (other for other, rank_s in offered.items() if rank_s <= offered[task] + TIE_S)
         ends_a_tie = due[task] <= due[first] and any(due[task] + TIE_S < due[other] for other in tied)
         return (task, ranks[task]) if due[task] < due[first] or ends_a_tie else None
+
+    @staticmethod
+    def out_of_line(parcels: Mapping[str, Parcel], head: str | None) -> dict[str, float]:
+        """For a first-in, first-out belt: the new ranks that put no parcel after one that is behind it."""
+        in_line = sorted(parcels, key=lambda task: (task != head, parcels[task].arrived_at))
+        new_ranks, behind_s = {}, inf
+        for task in reversed(in_line):
+            if (offer := parcels[task].offer) and offer.rank_s >= behind_s:
+                new_ranks[task] = behind_s = behind_s - _LEAST_GAP_S
+            elif offer:
+                behind_s = offer.rank_s
+        return new_ranks
 
     def _urgency_s(self, row: Row, wall: float) -> float:
         if row.terms.cutoff is None:

@@ -1,0 +1,97 @@
+"""The *head* of a first-in, first-out belt, which is the only parcel that can be loaded or diverted.
+
+Parcels need not stand in the order of their requests, so the station goes by a scan of the head:
+
+    the head                          is
+    is on offer                       loaded, and put first in the auction if it was not
+    is being loaded, or being saved   waited for
+    was cancelled or given up         diverted at once, by the belt itself
+    has nowhere to go                 given up once it has had nowhere for `blocked_head_s`
+    is a *stray*                      diverted after standing there for `blocked_head_s`
+    is absent                         if that lasts, every parcel counts as missing until it gets there
+
+A stray can't be read, or has no open task: its request was refused or has yet to come, or its task has ended.
+
+No parcel can overtake. So a priority or a near cutoff passes to the parcels ahead, which then draw robots
+sooner than those of other belts.
+"""
+
+from collections.abc import Container
+from math import inf
+
+from skerry.induct.config import InductConfig
+from skerry.induct.loading.belt_queue import BeltQueue
+from skerry.ledger.replica import Replica
+from skerry.model.ports import TRANSFER_POLL_S, Belt, NodeContext
+
+_SCAN_EVERY_S = 0.5  # while no robot waits for the head
+_LONGEST_GAP_S = 1.0  # between two scans; in a longer one the station could not have saved a stray's task
+_TRAVEL_S = 30.0  # by then a parcel has reached the head of an empty belt
+
+
+class BeltHead:
+    def __init__(
+        self,
+        context: NodeContext,
+        belt: Belt,
+        ledger: Replica,
+        queue: BeltQueue,
+        loadings: Container[str],
+        config: InductConfig,
+    ) -> None:
+        self._context = context
+        self._belt = belt
+        self._ledger = ledger
+        self._queue = queue
+        self._loadings = loadings
+        self._config = config
+        self._scanned_at = -inf
+        self._stray_s = 0.0
+        self.task: str | None = None
+        """As of the last scan. It is empty if the label can't be read, and None if no parcel is there."""
+
+    def watch(self, now: float, *, is_awaited: bool, is_stopped: bool) -> float:
+        """Scans the head if that is due, and says when to call again. `is_awaited`: by a robot in a berth."""
+        if not self._context.equipment.is_fifo:
+            self.task = None
+            return inf
+        can_leave = self.task is not None and self._queue.is_on_offer(self.task)
+        every_s = TRANSFER_POLL_S if is_awaited and not can_leave else _SCAN_EVERY_S
+        if now >= self._scanned_at + every_s:
+            gap_s, self._scanned_at = min(now - self._scanned_at, _LONGEST_GAP_S), now
+            self._scan(0.0 if is_stopped else gap_s, now)
+        return self._scanned_at + every_s
+
+    def _scan(self, gap_s: float, now: float) -> None:
+        label = self._belt.head()
+        before, self.task = self.task, None if label is None else label.task
+        if self.task is None or not self._is_stray(self.task) or self.task != before:
+            self._stray_s = 0.0
+        else:
+            self._count_stray(self.task, gap_s)
+        self._note_absences(gap_s, now)
+        self._queue.keep_in_line(self.task, now)
+
+    def _is_stray(self, task: str) -> bool:
+        row = self._ledger.rows.get(task)
+        is_being_saved = row is not None and task not in self._ledger.committed
+        return not (task in self._queue.parcels or task in self._loadings or is_being_saved)
+
+    def _count_stray(self, task: str, gap_s: float) -> None:
+        self._stray_s += gap_s
+        if self._stray_s >= self._config.blocked_head_s:
+            self._stray_s = 0.0
+            self._belt.divert(task)
+            why = "it has no open task here" if task else "its label can't be read"
+            self._context.recorder.count("stray_diverted")
+            self._context.recorder.event("parcel_diverted", task=task, why=why, remedy="submit it again")
+
+    def _note_absences(self, gap_s: float, now: float) -> None:
+        has_changed = False
+        for task, parcel in self._queue.parcels.items():
+            if self.task in (None, task):
+                parcel.empty_head_s = 0.0 if self.task else parcel.empty_head_s + gap_s
+                has_changed |= parcel.never_came != (parcel.empty_head_s >= _TRAVEL_S)
+                parcel.never_came = parcel.empty_head_s >= _TRAVEL_S
+        if has_changed:
+            self._queue.scan_again(now)

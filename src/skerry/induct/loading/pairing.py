@@ -1,0 +1,58 @@
+"""Which parcel may go to which robot in a berth. The auctioneer chooses, but only among these pairs.
+
+A robot must have all that the parcel's task requires, and on a first-in, first-out belt the parcel must be
+the head. A strategy that names any other pair is overruled, and is asked again a moment later.
+"""
+
+from collections.abc import Sequence
+from math import inf
+
+from skerry.induct.loading.belt_head import BeltHead
+from skerry.induct.loading.belt_queue import BeltQueue
+from skerry.model.node_names import NodeId
+from skerry.model.ports import NodeContext
+from skerry.model.strategy import Auctioneer
+
+_AFTER_OVERRULING_S = 0.5  # each award, and each end of one, is news for the whole fleet
+
+
+class Pairing:
+    def __init__(
+        self, context: NodeContext, auctioneer: Auctioneer, queue: BeltQueue, head: BeltHead
+    ) -> None:
+        self._context = context
+        self._auctioneer = auctioneer
+        self._queue = queue
+        self._head = head
+        self.rests_until = -inf
+        """The auctioneer has been overruled, and is not asked again before this."""
+
+    def allows(self, task: str, robot: NodeId) -> bool:
+        return self._can_leave(task) and self._context.capabilities.meets(
+            robot, self._queue.parcels[task].requires
+        )
+
+    def has_a_parcel_for(self, robot: NodeId) -> bool:
+        return any(self.allows(task, robot) for task in self._queue.parcels)
+
+    def needs_another_robot(self, robot: NodeId) -> bool:
+        """A parcel could leave, but this robot can take none, so one that can may be waiting behind it."""
+        return any(map(self._can_leave, self._queue.parcels)) and not self.has_a_parcel_for(robot)
+
+    def choose(self, robots: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
+        able = {task: [one for one in robots if self.allows(task, one)] for task in self._queue.on_offer()}
+        allowed = {task: some for task, some in able.items() if some}
+        is_free = all(len(some) == len(robots) for some in able.values())
+        pair = self._auctioneer.award(robots, now) if is_free else self._auctioneer.award_among(allowed, now)
+        if pair is None or pair[1] in allowed.get(pair[0], ()):
+            return pair
+        self._context.recorder.count("award_overruled")
+        self.rests_until = now + _AFTER_OVERRULING_S
+        if self._queue.is_on_offer(pair[0]):
+            self._queue.offer(pair[0], now)
+        return None
+
+    def _can_leave(self, task: str) -> bool:
+        return self._queue.is_on_offer(task) and (
+            task == self._head.task or not self._context.equipment.is_fifo
+        )

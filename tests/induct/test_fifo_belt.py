@@ -1,0 +1,196 @@
+"""A first-in, first-out belt, with the real transfer protocol. Its conveyor fails whatever passes the head."""
+
+import pytest
+
+from skerry.model.equipment import Equipment
+from skerry.model.node_names import NOBODY
+from skerry.model.ports import UNKNOWN_PARCEL, Label
+from skerry.model.task_id import barcode_of
+from skerry.model.tasks import StatusCode
+from skerry.runtime.drivers.bare_stand import BareStand
+from tests.induct.fake_site import OTHER_EJECT
+from tests.induct.fakes import HOME, FakeAuctioneer
+from tests.runtime.transfer_site import MOMENTS, Site
+
+ROBOTS = [0, 1]
+
+
+class FifoConveyor(BareStand):
+    """Its only scanner is at the head. `line` has the barcodes, and a story puts the parcels there itself."""
+
+    def __init__(self, site):
+        self.site, self.line, self.labels, self.smudged = site, [], {}, set()
+        self.left, self.diverted = [], []
+
+    def admit(self, label):
+        self.labels[barcode_of(label.task)] = label
+
+    def scan_head(self):
+        while self.line and self.site.places[self.line[0]] != "stand":
+            self.left.append(self.line.pop(0))
+        assert all(self.site.places[parcel] == "stand" for parcel in self.line), "one overtook the head"
+        return [
+            UNKNOWN_PARCEL if head in self.smudged else self.labels.get(head, Label(head, NOBODY, NOBODY))
+            for head in self.line[:1]
+        ]
+
+    def divert(self, task):
+        assert [label.task for label in self.scan_head()] == [task], "only the head can be diverted"
+        self.diverted.append(self.line.pop(0))
+
+
+class FifoSite(Site):
+    def __init__(self, monkeypatch, scanner=True, **more):
+        self.conveyor = FifoConveyor(self) if scanner else BareStand()
+        super().__init__(monkeypatch, equipment=Equipment(berths=2, belt="fifo"), late=ROBOTS, **more)
+
+    def stand(self, station):
+        return self.conveyor if station == HOME else BareStand()
+
+    def put_on(self, parcels, submitted=None):
+        self.conveyor.line += parcels
+        for parcel in parcels if submitted is None else submitted:
+            assert self.submit(parcel) is StatusCode.SAVED
+
+    def start_robots(self):
+        for robot in ROBOTS:
+            self.start(robot)
+
+    def in_the_auction(self):
+        ranks = self.auctioneers[HOME].ranks
+        return "".join(sorted(ranks, key=ranks.get))
+
+
+@pytest.fixture
+def site(monkeypatch):
+    return FifoSite(monkeypatch)
+
+
+@pytest.mark.parametrize("submitted", ["abcd", "dcba", "badc"])
+def test_parcels_leave_exactly_as_they_stand_whatever_the_order_of_their_requests(site, submitted):
+    site.put_on("abcd", submitted)
+    site.run(1)
+    assert site.in_the_auction()[0] == "a"
+    site.start_robots()
+    assert site.follow(*"abcd") == ["delivered"] * 4
+    assert (site.conveyor.left, site.counts["award_overruled"]) == (list("abcd"), 0)
+
+
+def test_a_strategy_that_names_another_parcel_than_the_head_is_overruled(site, monkeypatch):
+    def name_the_last(self, allowed, now):
+        self.named[task := max(self._ranks, key=self._ranks.get)] = 0
+        return task, 0
+
+    site.put_on("ab")
+    with monkeypatch.context() as patch:
+        patch.setattr(FakeAuctioneer, "award_among", name_the_last)
+        site.start_robots()
+        site.run(10)
+    assert (site.conveyor.left, site.read("b")) == ([], "waiting")
+    assert 0 < site.counts["award_overruled"] <= 21
+    assert site.follow(*"ab") == ["delivered"] * 2
+
+
+def test_a_priority_overtakes_nothing_and_passes_to_the_parcels_ahead(site):
+    site.put_on("abc")
+    before = site.auctioneers[HOME].ranks
+    assert site.ask(HOME, "prioritise", "b", 1).code is StatusCode.OK
+    site.run(1)
+    gains_s = [round(before[parcel] - site.auctioneers[HOME].ranks[parcel]) for parcel in "abc"]
+    assert (site.in_the_auction(), gains_s) == ("abc", [600, 600, 0])
+    offers = len(site.auctioneers[HOME].offers)
+    site.run(10)
+    assert len(site.auctioneers[HOME].offers) == offers
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_cancel_holds_at_once_and_the_parcel_is_diverted_when_it_reaches_the_head(site, restarts):
+    site.put_on("abcd")
+    for parcel in "bc":
+        assert site.ask(HOME, "cancel", parcel).code is StatusCode.OK
+    if restarts:
+        site.restart(HOME)
+    site.run(20)
+    assert (site.read("b"), site.conveyor.diverted) == ("cancelled", [])
+    site.start_robots()
+    assert site.follow(*"ad") == ["delivered"] * 2
+    assert (site.conveyor.diverted, site.counts["stray_diverted"]) == (["b", "c"], 0)
+
+
+def test_a_head_whose_request_comes_a_little_late_is_carried(site):
+    site.start_robots()
+    site.put_on("ab", submitted="b")
+    site.run(12)
+    assert site.submit("a") is StatusCode.SAVED
+    assert site.follow(*"ab") == ["delivered"] * 2
+    assert site.conveyor.left == ["a", "b"]
+
+
+def test_a_head_that_was_refused_is_diverted_after_a_short_wait(monkeypatch):
+    site = FifoSite(monkeypatch, queue=1)
+    site.put_on("ab", submitted="b")
+    assert site.submit("a") is StatusCode.FULL
+    site.start_robots()
+    site.run(14)
+    assert (site.conveyor.diverted, site.conveyor.left) == ([], [])
+    site.run(3)
+    assert site.conveyor.diverted == ["a"]
+    assert site.follow("b") == ["delivered"]
+
+
+def test_each_head_that_cannot_be_read_has_its_own_wait_and_its_task_ends(site):
+    site.conveyor.smudged = {"a", "b"}
+    site.put_on("abc")
+    site.start_robots()
+    site.run(20)
+    assert site.conveyor.diverted == ["a"]
+    assert site.follow(*"abc", for_s=100) == ["no_robot", "no_robot", "delivered"]
+
+
+def test_a_parcel_that_never_reaches_the_head_draws_no_robot_until_it_does(site):
+    site.put_on("", submitted="a")
+    site.run(35)
+    assert (site.in_the_auction(), site.read("a")) == ("", "waiting")
+    site.put_on("a", submitted="")
+    site.start_robots()
+    assert site.follow("a") == ["delivered"]
+
+
+def test_only_the_head_is_diverted_for_a_silent_chute_and_each_parcel_waits_only_once(monkeypatch):
+    site = FifoSite(monkeypatch, give_up_s=270.0)
+    site.crash(OTHER_EJECT)
+    site.put_on("abcd", submitted="a")
+    for parcel in "bc":
+        assert site.submit(parcel, OTHER_EJECT) is StatusCode.SAVED
+    site.run(40)
+    assert site.submit("d") is StatusCode.SAVED
+    site.run(20)
+    assert (site.read("b"), site.in_the_auction()) == ("waiting", "ad")
+    site.start_robots()
+    site.run(12)
+    assert (site.conveyor.diverted, site.conveyor.left) == (["b", "c"], ["a", "d"])
+    assert site.read("b") == site.read("c") == "eject_down"
+
+
+@pytest.mark.parametrize("victim", ["station", "robot"])
+@pytest.mark.parametrize("for_s", [2, 100])
+@pytest.mark.parametrize("moment", MOMENTS)
+def test_no_crash_in_a_loading_lets_a_parcel_pass_the_head_or_stops_the_belt(site, moment, for_s, victim):
+    site.put_on("abc")
+    site.once(HOME, moment, lambda site: site.kill(getattr(site, victim), for_s=for_s))
+    site.start_robots()
+    first, *others = site.follow(*"abc", for_s=150)
+    assert site.when is None
+    assert first in ("delivered", "unconfirmed", "carrier_lost") and others == ["delivered"] * 2
+    assert not site.conveyor.line
+
+
+def test_without_a_scanner_parcels_leave_in_the_order_in_which_they_were_saved(monkeypatch):
+    site = FifoSite(monkeypatch, scanner=False)
+    for parcel, priority in zip("cab", (0, 0, 9), strict=True):
+        assert site.submit(parcel, priority=priority) is StatusCode.SAVED
+    site.restart(HOME)
+    site.start_robots()
+    for count in (1, 2, 3):
+        site.run(60, until=lambda count=count: sum(site.places[one] != "stand" for one in "abc") == count)
+        assert {one for one in "abc" if site.places[one] != "stand"} == set("cab"[:count])
