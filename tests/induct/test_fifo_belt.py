@@ -1,4 +1,4 @@
-"""A first-in, first-out belt, with the real transfer protocol. Its conveyor fails whatever passes the head."""
+"""A first-in, first-out belt, with the real transfer protocol. Its conveyor checks the order."""
 
 import pytest
 

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 from skerry.induct.config import InductConfig
 from skerry.induct.service.service_registry import ServiceRegistry
-from skerry.model.ledger_rows import Row, ServiceMode, ServiceState
+from skerry.model.ledger_rows import ServiceMode, ServiceState
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
 from skerry.model.requests import ChuteStatus
@@ -41,14 +41,10 @@ class ChuteStates:
         self._registry_revision = -1
         self._tell_at = -inf
         self.revision = 0
-        """Rises whenever `where_to` may give another answer for an unchanged row."""
+        """Rises whenever a chute may have become blocked, free or out of service."""
 
-    def where_to(self, row: Row) -> NodeId | None:
-        """The chute to which a parcel can go now, or None if it has to stay on its belt.
-
-        It is `row.eject` or none. If another of its chutes can take it, the row is about to change.
-        """
-        return None if self.is_blocked(row.eject) else row.eject
+    def blocked(self) -> set[NodeId]:
+        return self._drained | {chute for chute, heard in self._heard.items() if heard.state.is_blocked}
 
     def is_blocked(self, chute: NodeId) -> bool:
         return chute in self._drained or (chute in self._heard and self._heard[chute].state.is_blocked)

@@ -5,8 +5,9 @@ carrier, whatever a scan shows. `on_change` works out from the row and the scan 
 
     a parcel that is   becomes      when
     saved              held back    its row is committed, and a scan shows it (`_admit`)
-    held back          on offer     it is open, its label is right, and its eject station is not withheld
-    on offer           held back    one of those three is no longer true, or the whole queue `is_paused`
+    held back          on offer     it is open, its label is right, its eject station is not withheld, and
+                                    some robot of the site has what it requires
+    on offer           held back    one of those four is no longer true, or the whole queue `is_paused`
     on the belt        missing      a scan lacks it, after the belt has refused a loading (`scan_again`)
     missing            held back    a scan shows it again
     on the belt        diverted     an outcome is committed, such as a cancellation
@@ -17,6 +18,7 @@ from math import inf
 
 from msgspec.structs import replace
 
+from skerry.induct.chutes.states import ChuteStates
 from skerry.induct.config import InductConfig
 from skerry.induct.loading.berths import Berths
 from skerry.induct.loading.loading import Loading, Stage
@@ -40,6 +42,7 @@ class BeltQueue:
         ledger: Replica,
         berths: Berths,
         loadings: Loadings,
+        chutes: ChuteStates,
         config: InductConfig,
     ) -> None:
         self._context = context
@@ -52,7 +55,7 @@ class BeltQueue:
         self._config = config
         self._epoch = 0
         self._ranking = Ranking(context, ledger, config)
-        self._withholding = Withholding()
+        self._withholding = Withholding(chutes)
         self.withhold = self._withholding.ask
         self.parcels: dict[str, Parcel] = {}
         self.called_off: str | None = None
@@ -75,6 +78,14 @@ class BeltQueue:
 
     def is_on_offer(self, task: str) -> bool:
         return task in self.parcels and self.parcels[task].offer is not None
+
+    def obstacle(self, task: str) -> OutcomeKind | None:
+        """Why a parcel has nowhere to go, as the outcome that would say so."""
+        if (row := self._ledger.rows.get(task)) is None:
+            return None
+        return (
+            self._withholding.why(row.eject) if self._context.floor.has(row.eject) else OutcomeKind.EJECT_DOWN
+        )
 
     def open(self, epoch: int, now: float) -> Sequence[Label]:
         """Takes in what the belt has at the start of an epoch, and returns it. Serials give the order."""
@@ -237,15 +248,16 @@ class BeltQueue:
         task, parcel = row.task, self.parcels[row.task]
         # A parcel that is being redirected can't be loaded until its label can say what the ledger says.
         routed = committed is not None and row.open and committed.route == row.route
-        if routed and parcel.eject != row.eject:
+        if routed and (parcel.route, parcel.requires) != (row.route.version, row.requires):
             self._hold_back(task, now)
+            parcel.route, parcel.requires = row.route.version, row.requires
+        if routed and parcel.eject != row.eject:
             self._belt.admit(Label(task, self._context.me, row.eject))
             parcel.eject = row.eject
         in_transition = row.end.kind in GIVEN_UP_ON_THE_BELT or self._is_redirecting(row)
         can_go = not (parcel.is_missing or parcel.has_waited_in_vain(self._config) or self.is_paused)
         has_chute = row.eject not in self._withholding.ejects and self._context.floor.has(row.eject)
-        parcel.block(None if has_chute else OutcomeKind.EJECT_DOWN)
-        if routed and can_go and not parcel.blocked_by:
+        if routed and can_go and has_chute and self._context.capabilities.is_met(row.requires):
             if parcel.offer is None or parcel.offer.level != row.level:
                 self.offer(task, now, in_halt=in_halt)
         elif not (committed and committed.open and in_transition):

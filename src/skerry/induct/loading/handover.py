@@ -16,6 +16,7 @@ from math import inf
 
 from msgspec.structs import replace
 
+from skerry.induct.chutes.states import ChuteStates
 from skerry.induct.config import InductConfig
 from skerry.induct.loading.belt_head import BeltHead
 from skerry.induct.loading.belt_list import correct_belt_list
@@ -48,6 +49,7 @@ class HandoverControl:
         dock: Dock,
         ledger: Replica,
         drains: RobotDrains,
+        chutes: ChuteStates,
         config: InductConfig,
     ) -> None:
         self._context = context
@@ -60,7 +62,7 @@ class HandoverControl:
         self._config = config
         self._berths = berths = Berths(context)
         self._loadings = loadings = Loadings(context, belt, ledger, drains, berths, config)
-        self._queue = BeltQueue(context, auctioneer, belt, ledger, berths, loadings, config)
+        self._queue = BeltQueue(context, auctioneer, belt, ledger, berths, loadings, chutes, config)
         self._head = BeltHead(context, belt, ledger, self._queue, loadings.in_doubt, config)
         self._pairing = Pairing(context, auctioneer, self._queue, self._head)
         self.needs_another_robot = self._pairing.needs_another_robot
@@ -88,7 +90,13 @@ class HandoverControl:
     @property
     def unfetched(self) -> int:
         """How many parcels have waited for `give_up_s` while the line did not move."""
-        return sum(one.unvisited_s + one.put_off_s >= self._config.give_up_s for one in self.parcels.values())
+        free = (parcel for parcel in self.parcels.values() if not parcel.blocked_by)
+        return sum(one.unvisited_s + one.put_off_s >= self._config.give_up_s for one in free)
+
+    @property
+    def blocked(self) -> int:
+        """How many parcels have no chute that can take them."""
+        return sum(self._queue.obstacle(task) is not None for task in self.parcels)
 
     def is_out_of_date(self, task: str) -> bool:
         """Its row says that it waits, but it was picked up before the station's files went back in time."""
@@ -180,6 +188,8 @@ class HandoverControl:
         is_put_off = is_stopped or is_claimed or bool(self.robots or self.doubts)
         for parcel in (*self.parcels.values(), *(loading.parcel for loading in self.doubts.values())):
             parcel.count_waiting(tick_s, is_put_off=is_put_off, is_stopped=is_stopped)
+        for task, parcel in self.parcels.items():
+            parcel.count_blocking(self._queue.obstacle(task), tick_s)
         return {task: kind for task, parcel in self.parcels.items() if (kind := self._fate(task, parcel))}
 
     def _fate(self, task: str, parcel: Parcel) -> OutcomeKind | None:

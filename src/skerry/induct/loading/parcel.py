@@ -22,6 +22,7 @@ class Parcel:
     fresh: bool = False  # it was saved in this epoch, and has never been offered
     offer: Offer | None = None  # None while it is held back
     missing_s: float | None = None  # for how long scans have lacked it
+    route: int = 0  # the version of the client's wishes for which it was last offered
     requires: tuple[str, ...] = ()
     blocked_by: OutcomeKind | None = None  # why it has nowhere to go, as the outcome that would say so
     blocked_s: float = 0.0
@@ -36,13 +37,12 @@ class Parcel:
     def is_missing(self) -> bool:
         return self.missing_s is not None
 
-    def block(self, by: OutcomeKind | None) -> None:
-        self.blocked_by, self.blocked_s = by, self.blocked_s if by else 0.0
+    def count_blocking(self, by: OutcomeKind | None, tick_s: float) -> None:
+        self.blocked_by, self.blocked_s = by, self.blocked_s + tick_s if by and self.blocked_by else 0.0
 
     def count_waiting(self, tick_s: float, *, is_put_off: bool, is_stopped: bool) -> None:
         if self.missing_s is not None and not is_stopped:  # or the conveyor may stand still too
             self.missing_s += tick_s
-        self.blocked_s += tick_s if self.blocked_by else 0.0
         if is_put_off or not self.offer:
             self.put_off_s += tick_s
         else:

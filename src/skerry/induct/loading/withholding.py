@@ -1,21 +1,30 @@
 """The eject stations whose parcels are kept on the belt.
 
-A robot sent to a dead eject station is lost to the fleet for minutes, so its parcels are *withheld*. A change
-takes effect when a robot is at the dock or a parcel arrives. Until then it matters little, and a fleet that
-stands still is spared a change of its views. Even so, a change waits for no more than `_SWITCH_S`.
+A robot sent to a dead, full or drained chute is lost to the fleet for minutes, so the parcels that are
+bound for one are *withheld*. They keep their places, and draw no robot.
+
+A fleet that stands still is to be spared a change of its views. So in a halt, and always if a chute has only
+fallen silent or spoken again, a change takes effect when a robot is at the dock or a parcel arrives. Until
+then it matters little. Even so, a change waits for no more than `_SWITCH_S`.
 """
 
 from math import inf
 
+from skerry.induct.chutes.states import ChuteStates
+from skerry.model.ledger_rows import OutcomeKind
 from skerry.model.node_names import NodeId
 
 _SWITCH_S = 120.0
 
 
 class Withholding:
-    def __init__(self) -> None:
+    def __init__(self, chutes: ChuteStates) -> None:
+        self._chutes = chutes
+        self._revision = -1
+        self._blocked: set[NodeId] = set()
+        self._silent: set[NodeId] = set()
+        self._is_urgent = False
         self.ejects: set[NodeId] = set()
-        self._wanted: set[NodeId] = set()  # what that is to become
         self.switch_by = inf
         """When the change is due in any case. A halt of the fleet puts that off."""
         self.release_by = inf
@@ -23,21 +32,39 @@ class Withholding:
 
     @property
     def is_pending(self) -> bool:
-        return self.ejects != self._wanted
+        return self.ejects != self._wanted()
+
+    def why(self, eject: NodeId) -> OutcomeKind | None:
+        """What keeps a chute from taking parcels now, whether or not that has taken effect."""
+        if self._chutes.is_blocked(eject):
+            return OutcomeKind.CHUTE_FULL
+        return OutcomeKind.EJECT_DOWN if eject in self._silent else None
 
     def ask(self, eject: NodeId, on: bool) -> None:
-        self._wanted = self._wanted | {eject} if on else self._wanted - {eject}
+        """For its silence."""
+        self._silent = self._silent | {eject} if on else self._silent - {eject}
 
     def set_deadlines(self, now: float, *, halted: bool) -> None:
         if self.is_pending:
-            self.switch_by = now + _SWITCH_S if halted else min(self.switch_by, now + _SWITCH_S)
+            wait_s = 0.0 if self._is_urgent else _SWITCH_S
+            self.switch_by = now + _SWITCH_S if halted else min(self.switch_by, now + wait_s)
             self.release_by = min(self.release_by, now + _SWITCH_S)
         else:
             self.switch_by = self.release_by = inf
 
     def switch(self, *, releases_only: bool) -> set[NodeId]:
         """Puts what was asked into effect, and returns the eject stations for which that is a change."""
-        withheld = self.ejects & self._wanted if releases_only else self._wanted
+        withheld = self.ejects & self._wanted() if releases_only else self._wanted()
         changed, self.ejects = self.ejects ^ withheld, withheld
         self.switch_by = self.release_by = inf
+        self._is_urgent &= releases_only
         return changed
+
+    def _wanted(self) -> set[NodeId]:
+        if self._revision != self._chutes.revision:
+            self._revision, self._blocked, self._is_urgent = (
+                self._chutes.revision,
+                self._chutes.blocked(),
+                True,
+            )
+        return self._silent | self._blocked
