@@ -57,7 +57,7 @@ class Bench:
     def until(self, until_ms):
         while self.timeline.ms < until_ms:
             ms = self.timeline.advance(until_ms)
-            for call in self.timeline.calls.pop(ms, ()):
+            for call in self.timeline.calls.take(ms):
                 call()
             self.network.run(ms)
 

@@ -12,6 +12,7 @@ from skerry_testbed.world.physical_events import FaultChange
 from skerry_testbed.world.radio_links import Links
 from skerry_testbed.world.radio_model import FrameTooLong
 from tests.world.floors import fleet_setup_of, open_rows
+from tests.world.shared_air import all_ended
 
 CLEAN = "fade_share = 0\nloss = 0\nedge_loss = 0\n"
 FULL_US = 1712  # a frame of 1,200 bytes at 6,000 kbit/s
@@ -51,7 +52,7 @@ def play(air, *offers):
         air.offer(sender, size, at_us, number)
     return [
         (end_us - airtime_us(offers[number][2], 6000), sorted(hearers))
-        for number, end_us, hearers in sorted(air.advance(1 << 60), key=lambda sent: sent[0])
+        for number, end_us, hearers in sorted(all_ended(air), key=lambda sent: sent[0])
     ]
 
 
@@ -140,16 +141,16 @@ def test_a_queue_holds_64_frames_and_drops_the_newest():
     air = air_in_a_row(0, 5)
     for number in range(70):
         air.offer(0, 100, 0, number)
-    sent = [(number, end_us) for number, end_us, _ in air.advance(1 << 60)]
+    sent = [(number, end_us) for number, end_us, _ in all_ended(air)]
     assert sent == [(number, (number + 1) * (34 + SHORT_US)) for number in range(64)]
-    assert (air.dropped_unsent, air.idle) == (6, True)
+    assert (air.dropped_unsent, air.is_idle()) == (6, True)
 
 
 def test_a_frame_that_has_waited_half_a_second_is_dropped():
     air = air_in_a_row(0, 5, radio=CLEAN + "kbit_s = 100")  # 101 ms a frame
     for number in range(10):
         air.offer(0, 1200, 0, number)
-    assert [number for number, _, _ in air.advance(1 << 60)] == [0, 1, 2, 3, 4]
+    assert [number for number, _, _ in all_ended(air)] == [0, 1, 2, 3, 4]
     assert air.dropped_unsent == 5
 
 
@@ -157,7 +158,7 @@ def test_loss_and_delay_then_apply_as_before():
     air = air_in_a_row(20, 35, radio="fade_share = 0", rng=Random(1))
     for number in range(20_000):
         air.offer(0, 100, 1000 * number, None)
-    delays_s = [hearers[1] for _, _, hearers in air.advance(1 << 60) if hearers]
+    delays_s = [hearers[1] for _, _, hearers in all_ended(air) if hearers]
     assert stats.binomtest(len(delays_s), 20_000, 0.7).pvalue > 0.01
     assert stats.kstest(delays_s, "uniform", args=(0.002, 0.002)).pvalue > 0.01
     assert air.lost_to_airtime == 0

@@ -17,6 +17,7 @@ from skerry_testbed.world.csma import SharedAir
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.radio_links import Links
 from skerry_testbed.world.scenario import RadioSpec, read_scenario
+from tests.world.shared_air import all_ended
 
 pytestmark = pytest.mark.full
 
@@ -52,7 +53,7 @@ def by_model(mesh, frames):
     air.tune(mesh)
     for number, (sender, at_us, size) in enumerate(frames):
         air.offer(sender, size, at_us, number)
-    return {(frame, to): end_us for frame, end_us, hearers in air.advance(1 << 60) for to in hearers}
+    return {(frame, to): end_us for frame, end_us, hearers in all_ended(air) for to in hearers}
 
 
 def loss_and_delay_us(receptions, mesh, frames):

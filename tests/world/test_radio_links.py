@@ -72,8 +72,10 @@ def test_links_follow_a_robot_between_cells():
 
 def fade_tape(ticks=3000):
     fleet_setup = fleet_setup_of(open_rows(9, 9), "fleet.robots = 200")
-    fades, a = Fades(fleet_setup), np.arange(200)
-    return np.array([fades.clear(a, (a * 7 + 1) % 200, tick * TICK_S) for tick in range(ticks)])
+    fades = Fades(fleet_setup)
+    return np.array(
+        [[fades.clear(a, (a * 7 + 1) % 200, tick * TICK_S) for a in range(200)] for tick in range(ticks)]
+    )
 
 
 def test_fades_have_their_share_and_exponential_lengths():

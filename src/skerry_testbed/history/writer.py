@@ -8,7 +8,6 @@ import itertools
 import math
 import mmap
 import os
-from abc import ABC, abstractmethod
 from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
@@ -28,7 +27,7 @@ _SLOT_WORDS = COUNT.itemsize // 8
 _NAME_BYTES = COUNT["name"].itemsize
 
 
-class Writer(ABC):
+class Writer:
     """Where one process's events, views and counters go."""
 
     def __init__(self, clock: Callable[[], float]) -> None:
@@ -44,25 +43,35 @@ class Writer(ABC):
             event.t = self.clock()
         self._append(event)
 
-    @abstractmethod
-    def _append(self, event: Event) -> None: ...
+    def _append(self, event: Event) -> None:
+        raise NotImplementedError
 
-    @abstractmethod
-    def view(self, node: NodeId, task_key: int, claimant: NodeId) -> None: ...
+    def view(self, node: NodeId, task_key: int, claimant: NodeId) -> None:
+        raise NotImplementedError
 
-    @abstractmethod
-    def count(self, counter: str, by: int = 1) -> None: ...
+    def count(self, counter: str, by: int = 1) -> None:
+        raise NotImplementedError
 
 
 class NodeRecorder:
-    """Records in the name of one node."""
+    """Records in the name of one node, and notes what it claims, for faults that aim at claimants."""
 
     def __init__(self, writer: Writer, node: NodeId) -> None:
-        self._writer = writer
+        self.claimed: set[int] = set()
+        self._writer = self._counter = writer
         self._node = node
 
     def view(self, task_key: int, claimant: NodeId) -> None:
         self._writer.view(self._node, task_key, claimant)
+        if claimant == self._node:
+            self.claimed.add(task_key)
+            self.on_claimed()
+        elif self.claimed and task_key in self.claimed:
+            self.claimed.remove(task_key)
+            self.on_claimed()
+
+    def on_claimed(self) -> None:
+        """`claimed` may have changed."""
 
     def task_key(self, task_key: int, task: str) -> None:
         self._writer.write(TaskKey(self._node, task_key, task))
@@ -74,7 +83,7 @@ class NodeRecorder:
         self._writer.write(Note(self._node, ev, fields))
 
     def count(self, counter: str, by: int = 1) -> None:
-        self._writer.count(counter, by)
+        self._counter.count(counter, by)
 
 
 class MemoryWriter(Writer):

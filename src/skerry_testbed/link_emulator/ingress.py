@@ -92,11 +92,12 @@ class RadioIngress:
     def _count_and_forward(self, records: list[bytes]) -> list[bytes]:
         """Gives those of the records that are well formed."""
         traffic, transport, audience, good = self._traffic, self._transport, self._shared_memory.audience, []
+        head_bytes = SENT.size
         for record in records:
-            if (size := len(record) - SENT.size) < 0:
+            if (size := len(record) - head_bytes) < 0:
                 continue
-            sender, length, _ = SENT.unpack_from(record)
-            if sender >= self._radios or length != size:
+            sender = record[0] + 256 * record[1]
+            if sender >= self._radios or record[2] + 256 * record[3] != size:
                 continue
             good.append(record)
             if sender < self._robots:

@@ -16,7 +16,6 @@ import struct
 import msgspec
 
 from skerry.model.node_names import NodeId
-from skerry.model.ports import DIGEST_AT, DIGEST_END
 from skerry.runtime.drivers.udp_link import DRAIN_LIMIT, RECEIVE_BUFFER_BYTES, bind_udp
 from skerry_testbed.machine.run_context import LOOPBACK, RunContext
 
@@ -35,14 +34,6 @@ _decode = msgspec.msgpack.Decoder(tuple[int, list[bytes]]).decode
 def socket_number(place: int, *, waking: bool) -> int:
     """The index of one of a radio's two sockets in the shared memory's `radio_port` and `radio_serial`."""
     return 2 * place + waking
-
-
-def digest_in(data: bytes, start: int, end: int) -> int:
-    """The digest of the frame `data[start:end]`, as a number above 0; or -1 if the frame is too short."""
-    if end - start < DIGEST_END:
-        return -1
-    at = start + DIGEST_AT
-    return 1 + (data[at] * 256 + data[at + 1]) * 65536 + data[at + 2] * 256 + data[at + 3]
 
 
 class _Receiver:

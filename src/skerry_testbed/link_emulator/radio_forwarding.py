@@ -14,11 +14,12 @@ import math
 import struct
 import time
 
-from skerry_testbed.link_emulator.node_radio import SENT, digest_in
+from skerry_testbed.link_emulator.node_radio import SENT
 from skerry_testbed.machine.addresses import Port
 from skerry_testbed.machine.peer_transport import PAYLOAD_BYTES, PeerTransport
 from skerry_testbed.machine.run_context import RunContext
 from skerry_testbed.machine.shared_memory import CONTACT_S, PAUSE_S
+from skerry_testbed.world.frame_digest import digest_in
 
 KEEPALIVE_S = 0.02
 

@@ -1,9 +1,12 @@
 cimport cython
 
-from skerry_testbed.link_emulator.node_radio cimport Downlink, digest_in, socket_number
+from skerry_testbed.link_emulator.node_radio cimport Downlink, socket_number
+from skerry_testbed.world.csma cimport SharedAir, Transmission
+from skerry_testbed.world.frame_digest cimport digest_in
+from skerry_testbed.world.radio_model cimport Hearers, RadioModel
 
 cdef double _SLOTS_A_SECOND
-cdef long long _HOLD_SLOTS, _LEAD_SLOTS, _RECHECK_SLOTS, _NEVER
+cdef long long _HOLD_SLOTS, _LEAD_SLOTS, _RECHECK_SLOTS, _NEVER, _HEAD_BYTES
 
 cdef class _Queue:
     cdef list frames
@@ -22,12 +25,25 @@ cdef class RadioShard:
     cdef dict _wheel
     cdef list _queues, _phases_us
 
-    @cython.locals(first=double, after_s=double)
-    cdef _file(self, bytes frame, double sent_s, hearers)
+    @cython.locals(at=Py_ssize_t, end=Py_ssize_t, sender=cython.longlong, sent_s=double)
+    cdef _carry(self, RadioModel air, bytes batch, double now)
+    @cython.locals(
+        at=Py_ssize_t, end=Py_ssize_t, sender=cython.longlong, sent_s=double, until_us=cython.longlong,
+        ended=Transmission,
+    )
+    cdef _share_air(self, SharedAir air, bytes batch, double now, complete_until_s)
+    @cython.locals(first=double, place=Py_ssize_t, due=list)
+    cdef _file(self, bytes frame, double sent_s, Hearers hearers)
     cdef _Slot _slot(self, long long number)
-    @cython.locals(queue=_Queue, slot=_Slot, current=cython.longlong, digest=cython.longlong)
+    @cython.locals(
+        queue=_Queue, slot=_Slot, current=cython.longlong, digest=cython.longlong, number=cython.longlong,
+        at=Py_ssize_t, frame=bytes, wakes=bint, checks=list,
+    )
     cpdef deliver(self)
     @cython.locals(queue=_Queue, at=cython.longlong)
     cdef _release(self, list checks, long long current)
     @cython.locals(nap_ends_at=cython.longlong)
     cdef long long _release_at(self, _Queue queue)
+
+@cython.locals(sent_s=double)
+cdef double _sent_s(bytes batch, Py_ssize_t frame_at, double now)

@@ -26,8 +26,9 @@ import math
 import pickle
 import socket
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from random import Random
+from typing import Any
 
 import numpy as np
 
@@ -39,7 +40,6 @@ from skerry_testbed.link_emulator.node_radio import (
     SENT,
     Datagram,
     Downlink,
-    digest_in,
     socket_number,
 )
 from skerry_testbed.link_emulator.traffic_stats import Overflows, TrafficStats
@@ -47,12 +47,12 @@ from skerry_testbed.machine.child_process import await_data
 from skerry_testbed.machine.run_context import RunContext
 from skerry_testbed.world import radio_links
 from skerry_testbed.world.csma import SharedAir
-from skerry_testbed.world.csma_native import shared_air
-from skerry_testbed.world.radio_model import RadioModel
+from skerry_testbed.world.frame_digest import digest_in
+from skerry_testbed.world.radio_model import Hearers, RadioModel
 
 TICK_S = 0.001
 QUIET_HOLD_S = 0.100
-GC_THRESHOLD = 200_000  # the wheel is full of short-lived tuples, and there are no cycles to find
+GC_THRESHOLD = 200_000  # the wheel is full of short-lived lists, and there are no cycles to find
 
 _SLOTS_A_SECOND = 1 / TICK_S
 _GAP_SLOTS = round(RADIO_GAP_S / TICK_S)
@@ -61,6 +61,8 @@ _LEAD_SLOTS = 2  # quiet frames leave this long before a timed step
 _RECHECK_SLOTS = 10  # a node may move its timer at any step
 _READ_FOR_S = 0.002  # then what is due goes out, however much more has come
 _NEVER = 1 << 62
+_HEAD_BYTES = SENT.size
+_unpack_head = SENT.unpack_from
 
 
 class _Queue:
@@ -83,7 +85,7 @@ class _Slot:
     __slots__ = ("checks", "due")
 
     def __init__(self) -> None:
-        self.due: list[tuple[_Queue, int, bytes]] = []  # a frame, after its receiver and its digest
+        self.due: list[Any] = []  # by turns a receiver's queue, and a frame for it
         self.checks: list[_Queue] = []
 
 
@@ -99,8 +101,8 @@ class RadioShard:
         spec, radios = run_context.fleet_setup.scenario.radio, len(run_context.fleet_setup.radios)
         self._run_context = run_context
         self._sock = sock
-        self._air: RadioModel | SharedAir[tuple[bytes, int]] = (
-            shared_air(spec, radios, Random())
+        self._air: RadioModel | SharedAir = (
+            SharedAir(spec, radios, Random())
             if spec.mac == "csma"
             else RadioModel(run_context.fleet_setup, Random(), receivers)
         )
@@ -151,7 +153,7 @@ class RadioShard:
 
     def idle_s(self, now: float) -> float:
         """For how long it can do without a turn, if no frame is sent."""
-        if isinstance(self._air, SharedAir) and not self._air.idle:
+        if isinstance(self._air, SharedAir) and not self._air.is_idle():
             return 0.0
         return max(0.0, (min(self._wheel) - 2) * TICK_S - now) if self._wheel else 1.0
 
@@ -165,30 +167,39 @@ class RadioShard:
         """Takes a run of records. No frame that was sent before `complete_until_s` is still to come."""
         if notice := self._news_of_links():
             self.tune(notice)
-        air, now, unpack, at = self._air, self._now(), SENT.unpack_from, 0
-        sent_s = None
-        while at < len(batch):
-            sender, length, sent_s = unpack(batch, at)
-            at += SENT.size + length
-            if sent_s > now:  # a clock on another machine may be ahead
-                sent_s = now
-            if isinstance(air, SharedAir):
-                phase_us = self._phases_us[sender]
-                air.offer(sender, length, int(sent_s * 1e6) + phase_us, (batch[at - length : at], phase_us))
-            elif hearers := air.carry(sender, length, sent_s):
-                self._file(batch[at - length : at], sent_s, hearers)
-        if isinstance(air, SharedAir) and (until_s := complete_until_s or sent_s):
-            for (frame, phase_us), end_us, reached in air.advance(int(until_s * 1e6)):
-                self._file(frame, (end_us - phase_us) / 1e6, reached.items())
+        if isinstance(self._air, SharedAir):
+            self._share_air(self._air, batch, self._now(), complete_until_s)
+        else:
+            self._carry(self._air, batch, self._now())
 
-    def _file(self, frame: bytes, sent_s: float, hearers: Iterable[tuple[int, float]]) -> None:
+    def _carry(self, air: RadioModel, batch: bytes, now: float) -> None:
+        end = 0
+        while end < len(batch):
+            at, sender = end + _HEAD_BYTES, batch[end] + 256 * batch[end + 1]
+            end = at + batch[end + 2] + 256 * batch[end + 3]
+            if air.reaches_any(sender):
+                sent_s = _sent_s(batch, at, now)
+                self._file(batch[at:end], sent_s, air.carry(sender, end - at, sent_s))
+
+    def _share_air(self, air: SharedAir, batch: bytes, now: float, complete_until_s: float | None) -> None:
+        end, sent_s = 0, 0.0
+        while end < len(batch):
+            at, sender = end + _HEAD_BYTES, batch[end] + 256 * batch[end + 1]
+            end = at + batch[end + 2] + 256 * batch[end + 3]
+            sent_s, phase_us = _sent_s(batch, at, now), self._phases_us[sender]
+            air.offer(sender, end - at, int(sent_s * 1e6) + phase_us, (batch[at:end], phase_us))
+        until_us = int((complete_until_s or sent_s) * 1e6)
+        while (ended := air.next_ended(until_us)) is not None:
+            frame, phase_us = ended.frame
+            self._file(frame, (ended.end_us - phase_us) / 1e6, ended)
+
+    def _file(self, frame: bytes, sent_s: float, hearers: Hearers) -> None:
         delay_s = self._delay_s
         first = math.ceil((sent_s + delay_s) * _SLOTS_A_SECOND) - delay_s * _SLOTS_A_SECOND + 1e-6
-        digest = digest_in(frame, 0, len(frame))
-        for receiver, after_s in hearers:
-            self._slot(int(first + after_s * _SLOTS_A_SECOND)).due.append(
-                (self._queues[receiver], digest, frame)
-            )
+        for place in range(hearers.count):
+            due = self._slot(int(first + hearers.delays_s[place] * _SLOTS_A_SECOND)).due
+            due.append(self._queues[hearers.receivers[place]])
+            due.append(frame)
 
     def _slot(self, number: int) -> _Slot:
         if (slot := self._wheel.get(number)) is None:
@@ -205,7 +216,9 @@ class RadioShard:
         for number in numbers:
             slot = self._wheel.pop(number)
             checks += slot.checks
-            for queue, digest, frame in slot.due:
+            for at in range(0, len(slot.due), 2):
+                queue, frame = slot.due[at], slot.due[at + 1]
+                digest = digest_in(frame, 0, len(frame))
                 wakes = queue.waking_at == _NEVER and digest != self._digests[queue.receiver]
                 if wakes:
                     queue.waking_at = number
@@ -251,3 +264,9 @@ class RadioShard:
         traffic, self._frames_heard = events.Traffic(over_s, frames_heard=self._frames_heard), 0
         traffic.lost_to_airtime, traffic.dropped_unsent = self._air.take_losses()
         return traffic, self._egress.lags.take()
+
+
+def _sent_s(batch: bytes, frame_at: int, now: float) -> float:
+    """Never after `now`, though a clock on another machine may be ahead."""
+    sent_s: float = _unpack_head(batch, frame_at - _HEAD_BYTES)[2]
+    return min(sent_s, now)

@@ -12,6 +12,8 @@ import zlib
 from collections.abc import Callable
 from typing import Any
 
+from skerry_testbed.machine.true_clock import TrueClock
+
 CONTACT_S = 0.25
 """A machine that has not been heard for this long is out of contact."""
 
@@ -66,16 +68,7 @@ class SharedMemory:
         return [machine for machine, at in enumerate(self.heard_at) if at > since or machine == me]
 
     def true_clock(self) -> Callable[[], float]:
-        """Seconds since the run's start. It never goes back, though the origin is nudged to follow others."""
-        origin, monotonic, latest = self.origin, time.monotonic, -math.inf
-
-        def now() -> float:
-            nonlocal latest
-            if (t := monotonic() - origin[0]) > latest:
-                latest = t
-            return latest
-
-        return now
+        return TrueClock(self.origin).now
 
 
 class SharedRecord:

@@ -93,7 +93,7 @@ class SimFleet:
 
     def claiming(self, robot: NodeId) -> bool:
         """Under the dispatcher too: a robot names itself for the waiting parcel that it is matched to."""
-        return robot in self._recorders[robot].claimants.values()
+        return bool(self._recorders[robot].claimed)
 
     def split_off(self, node: NodeId) -> Host:
         """Makes a running node a second copy, with its disk, but with no hardware and no recorded views."""

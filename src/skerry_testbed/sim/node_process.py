@@ -5,6 +5,7 @@ comes that it does not sleep through, unless it is resting. Every step gets all 
 What comes for a paused node waits in its buffers; what comes for a crashed one is lost.
 """
 
+import math
 import traceback
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -14,6 +15,7 @@ from skerry.model.errors import RunFailed
 from skerry.model.ports import RADIO_GAP_S
 from skerry_testbed.sim.failpoints import PowerCut
 from skerry_testbed.sim.timeline import NEVER_MS, Agenda, Timeline, ms_of
+from skerry_testbed.world.frame_digest import digest_in
 
 _GAP_MS = round(RADIO_GAP_S * 1000)
 _BUFFER_MESSAGES = 2000
@@ -32,17 +34,12 @@ class NodeFailed(RunFailed):
 
 
 class Host:
-    __slots__ = (
-        "_backlog", "_on_power_cut", "_origin_s", "_rate", "_timeline", "_wake_s", "_wakes",
-        "digest", "inbox", "name", "node", "on_exit", "paused", "rest_ms", "timer_ms", "twin", "waking",
-    )  # fmt: skip
-
     def __init__(
         self,
         name: str,
         rate: float,
         timeline: Timeline,
-        wakes: "Agenda[Host]",
+        wakes: Agenda,
         on_power_cut: Callable[[PowerCut], None],
     ) -> None:
         self.name = name
@@ -50,14 +47,14 @@ class Host:
         self.paused = False
         self.inbox: list[bytes] = []
         self.waking = False  # the inbox has a frame that wakes it
-        self.digest: bytes | None = None  # frames with this don't wake it
+        self._digest = 0  # frames with this don't wake it; as from `digest_in`
         self.rest_ms = 0  # frames don't wake it before this
         self.timer_ms = NEVER_MS
         self.twin: Host | None = None  # a second copy of the node, which hears the same frames
         self.on_exit: Callable[[Exception], PowerCut | None] | None = None  # may make a crash of an exception
         self._rate = rate
         self._origin_s = 0.0
-        self._wake_s: float | None = None  # what `timer_ms` was worked out from
+        self._wake_s = math.nan  # what `timer_ms` was worked out from
         self._timeline = timeline
         self._wakes = wakes
         self._on_power_cut = on_power_cut
@@ -76,7 +73,7 @@ class Host:
     def age(self, seconds: float) -> None:
         """Puts its monotonic clock forward, and with that its logical clock."""
         self._origin_s += seconds
-        self._wake_s = None
+        self._wake_s = math.nan
         self.step()
 
     def split_off(self) -> "Host":
@@ -92,9 +89,9 @@ class Host:
         return self._origin_s + self._timeline.now * self._rate
 
     def crash(self) -> None:
-        self.node = self._wake_s = None
+        self.node, self._wake_s = None, math.nan
         self.timer_ms = NEVER_MS
-        self.digest, self.waking = None, False
+        self._digest, self.waking = 0, False
         self.inbox.clear()
         self._backlog.clear()
 
@@ -120,7 +117,15 @@ class Host:
         self.rest_ms = self._timeline.ms + round(seconds * 1000)
 
     def sleep_through(self, digest: bytes) -> None:
-        self.digest = digest
+        self._digest = 1 + int.from_bytes(digest)
+
+    def hear(self, frame: bytes) -> bool:
+        """True if this is the first frame in its inbox that wakes the node."""
+        self.inbox.append(frame)
+        if self.waking or digest_in(frame, 0, len(frame)) == self._digest:
+            return False
+        self.waking = True
+        return True
 
     def step(self) -> None:
         node = self.node
@@ -134,8 +139,8 @@ class Host:
             if self.waking and self.rest_ms <= ms:
                 self.rest_ms = ms + _GAP_MS
             self.waking = False
-        if self.twin and frames:
-            self.twin.inbox += frames
+        if self.twin is not None and frames:
+            self.twin.inbox.extend(frames)
             self.twin.step()
         try:
             wake_s = node.step(self._origin_s + timeline.now * self._rate, frames)
@@ -148,7 +153,7 @@ class Host:
             timer_ms = ms_of((wake_s - self._origin_s) / self._rate)
             self.timer_ms = timer_ms = timer_ms if timer_ms > ms else ms + 1
             if timer_ms != NEVER_MS:
-                self._wakes[timer_ms].append(self)
+                self._wakes.at(timer_ms).append(self)
 
     def _fail(self, error: PowerCut | Exception) -> None:
         if cut := error if isinstance(error, PowerCut) else self.on_exit and self.on_exit(error):

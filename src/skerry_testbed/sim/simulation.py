@@ -115,7 +115,7 @@ class Simulation:
                     self._apply_fault(change)
             if report_s <= now:
                 self.fleet.hardware.report(now)
-            for call in calls.pop(ms, ()):
+            for call in calls.take(ms):
                 call()
             if request_s <= now:
                 for request in client.due(now):

@@ -40,7 +40,9 @@ class FaultSchedule:
 
     @property
     def next_s(self) -> float:
-        return min((heap[0][0] for heap in (self._starts, self._ends) if heap), default=math.inf)
+        return min(
+            self._starts[0][0] if self._starts else math.inf, self._ends[0][0] if self._ends else math.inf
+        )
 
     @property
     def over(self) -> bool:

@@ -1,6 +1,7 @@
 cimport cython
 
 from skerry_testbed.world.leg cimport Leg
+from skerry_testbed.world.positions cimport Positions
 
 cdef int _NONE, _BACK_OFF
 cdef double _ROUNDING_S
@@ -29,7 +30,7 @@ cdef class Holds:
     cpdef long long cell(self, long long robot, double now)
     @cython.locals(vehicle=Vehicle, other=Vehicle, seen=list, around=list)
     cpdef tuple sight(self, long long robot, double now)
-    @cython.locals(vehicle=Vehicle, behind=list, coming=list, parts=list, moves=bint)
+    @cython.locals(vehicle=Vehicle, positions=Positions)
     cpdef tuple positions(self, double now)
     @cython.locals(leg=Leg, held=list, due_s=double)
     cdef _step(self, Vehicle vehicle, double now)

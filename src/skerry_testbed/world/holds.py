@@ -30,6 +30,7 @@ from skerry.model.floor import Cell
 from skerry.model.node_names import NodeId
 from skerry_testbed.history.hold_rows import Change, HoldLog
 from skerry_testbed.world.leg import Leg
+from skerry_testbed.world.positions import Positions
 
 _NONE = -1
 _ROUNDING_S = 1e-9
@@ -211,15 +212,13 @@ class Holds:
 
     def positions(self, now: float) -> tuple[NDArray[np.float64], NDArray[np.int32]]:
         """Every robot's x and y, in cells (two rows), and its cell. A towed one stays where it last stood."""
-        now, behind, coming, parts = self.advance(now), [], [], []
+        now, positions = self.advance(now), Positions(len(self.vehicles), self._width)
         for vehicle in self.vehicles:
-            moves = len(vehicle.held) > 1
-            behind.append(vehicle.held[0] if moves else vehicle.last)
-            coming.append(vehicle.held[1] if moves else vehicle.last)
-            parts.append(self._part(vehicle, now) if moves else 0.0)
-        cells, part = np.array([behind, coming], np.int32), np.array(parts)
-        start, end = np.array(np.divmod(cells, self._width)[::-1]).swapaxes(0, 1)
-        return start + (end - start) * part, np.where(part < 0.5, cells[0], cells[1])
+            if len(vehicle.held) > 1:
+                positions.put(vehicle.robot, vehicle.held[0], vehicle.held[1], self._part(vehicle, now))
+            else:
+                positions.put(vehicle.robot, vehicle.last, vehicle.last, 0.0)
+        return positions.xy, positions.cells
 
     # One vehicle's timer.
 

@@ -1,7 +1,7 @@
 """How much shelving lies on the straight line between two cells' centres.
 
 The cells that a line crosses, and its length in each, depend only on the offset between its ends. They are
-worked out once for every offset in range; a link's shelving is then a gather and a dot product.
+worked out once for every offset in range; a link's shelving is then a walk along that list.
 """
 
 import math
@@ -10,28 +10,38 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
-from skerry.model.floor import Floor
+from skerry.model.floor import Cell, Floor
+
+_LEAST_CELLS = 1e-9  # a line that only touches a cell's corner doesn't cross it
 
 
 class Shelving:
-    def __init__(self, floor: Floor, range_m: float) -> None:
+    def __init__(self, floor: Floor, range_m: float, shelf_cost_m: float) -> None:
         # Robots between cells are up to half a cell from the centre, each.
         reach = math.ceil(range_m / floor.cell_m) + 1
         across, down = min(reach, floor.width - 1), min(reach, floor.height - 1)
         ys, xs, lengths = _lines(across, down)
-        self._crossed = (ys * floor.width + xs).astype(np.int32)
-        self._lengths_m = (lengths * floor.cell_m).astype(np.float32)
-        self._steel = (~floor.free).ravel()
+        crossed = lengths > _LEAST_CELLS
+        self._starts = np.append(0, crossed.sum(axis=1).cumsum()).data
+        self._crossed = (ys * floor.width + xs)[crossed].data
+        # Sums of such short numbers are exact, so equal lines get equal results.
+        self._lengths_m = (lengths[crossed] * floor.cell_m).astype(np.float32).data
+        self._steel = (~floor.free).ravel().data
         # With these, a difference of two cells' keys is the row of their offset.
         y, x = np.divmod(np.arange(floor.free.size), floor.width)
-        self._keys = y * (2 * across + 1) + x
+        self._keys = (y * (2 * across + 1) + x).data
         self._centre = len(lengths) // 2
+        self._cost = shelf_cost_m
 
-    def between_m(self, a: NDArray[np.int32], b: NDArray[np.int32]) -> NDArray[np.float32]:
-        rows = self._keys[b] - self._keys[a] + self._centre
-        steel = self._steel.take(self._crossed.take(rows, axis=0) + a[:, None])
-        metres: NDArray[np.float32] = np.einsum("ij,ij->i", self._lengths_m.take(rows, axis=0), steel)
-        return metres
+    def used_m(self, a: Cell, b: Cell, line_m: float, most_m: float) -> float:
+        """The range that a line of that length between two cells uses up. It stops counting at `most_m`."""
+        row, steel_m = self._keys[b] - self._keys[a] + self._centre, 0.0
+        for at in range(self._starts[row], self._starts[row + 1]):
+            if self._steel[a + self._crossed[at]]:
+                steel_m += self._lengths_m[at]
+                if line_m + self._cost * steel_m > most_m:
+                    break
+        return line_m + self._cost * steel_m
 
 
 @lru_cache(maxsize=4)

@@ -1,8 +1,7 @@
 """Where the robots are: a function of each one's last trip and the time, so nothing has to tick.
 
-Between two cells a robot counts as being on the nearer one. It is kept twice: as lists, to ask about one
-robot, and as arrays, to ask about all. The arrays hold each robot's current phase, and are brought up to date
-when they are read.
+Between two cells a robot counts as being on the nearer one. To ask about all robots at once, each one's
+current phase is also kept in a flat array, which is brought up to date when it is read.
 
 A trip is a list of *phases*, in each of which the acceleration is constant. A vehicle with a body stops at
 every corner. So each straight leg is a turn on the spot, speeding up, cruising and braking, of which any may
@@ -10,6 +9,7 @@ take no time. Distances are in steps, which are the floor's cells.
 """
 
 import math
+from array import array
 from bisect import bisect_right
 from itertools import groupby
 from typing import NamedTuple, Protocol
@@ -23,8 +23,10 @@ from skerry.model.node_names import NodeId
 from skerry.model.routes import cells_of, moves_near_the_line, moves_with_fewest_turns, reverse
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.physical_events import Trip
+from skerry_testbed.world.positions import Positions
 
 _ROUNDING_STEPS = 1e-6
+_TERMS = 5  # of a phase: its start, done, speed, accel and end
 
 
 class Bodies(Protocol):
@@ -102,10 +104,7 @@ class Motion:
         self._changes_s = [[0.0]] * len(self.trips)  # when each phase but the first starts
         self._last_cells = np.array(fleet_setup.start_cells, np.int32)
         self._starts_s = np.zeros(len(self.trips))  # infinite for a trip that is halted
-        self._rows = np.arange(len(self.trips))
-        # Each way ends with its last cell twice, so that there is always a next cell.
-        self._ways = np.repeat(np.array(fleet_setup.start_cells, np.int32)[:, None], 2, axis=1)
-        self._terms = np.zeros((5, len(self.trips)))  # a phase's start, done, speed, accel and end
+        self._terms = array("d", [0.0]) * (_TERMS * len(self.trips))
 
     def apply(self, trip: Trip) -> None:
         robot, steps = trip.robot, len(trip.moves)
@@ -117,10 +116,7 @@ class Motion:
         self.ends_s[robot] = phases[-1].start_s
         self._last_cells[robot] = way[-1]
         self._starts_s[robot] = trip.t if trip.steps_s or not steps else math.inf
-        if steps + 2 > self._ways.shape[1]:
-            self._ways = np.pad(self._ways, ((0, 0), (0, steps)))
-        self._ways[robot, : steps + 2] = [*way, way[-1]]
-        self._terms[4, robot] = -math.inf
+        self._terms[_TERMS * robot + 4] = -math.inf
 
     def done(self, robot: NodeId, now: float) -> float:
         """How many steps along its way it is."""
@@ -145,20 +141,23 @@ class Motion:
 
     def positions(self, now: float) -> tuple[NDArray[np.float64], NDArray[np.int32]]:
         """Every robot's x and y, in cells (two rows), and its cell."""
-        start_s, done, speed, accel, end_s = self._terms
-        for robot in np.flatnonzero((now >= end_s) | (now < start_s)).tolist():
-            changes_s = self._changes_s[robot]
-            index = bisect_right(changes_s, now)
-            until_s = changes_s[index] if index < len(changes_s) else math.inf
-            self._terms[:, robot] = *self._phases[robot][index][:4], until_s
-        since_s = now - start_s
-        done = done + since_s * (speed + accel * since_s / 2)
-        behind = done.astype(np.intp)
-        part = done - behind
-        last, coming = self._ways[self._rows, behind], self._ways[self._rows, behind + 1]
-        start = np.array(np.divmod(last, self._width)[::-1])
-        end = np.array(np.divmod(coming, self._width)[::-1])
-        return start + (end - start) * part, np.where(part < 0.5, last, coming)
+        terms, positions = self._terms, Positions(len(self.trips), self._width)
+        for robot in range(len(self.trips)):
+            at, way = _TERMS * robot, self.ways[robot]
+            if not terms[at] <= now < terms[at + 4]:
+                self._note_phase(robot, now)
+            since_s = now - terms[at]
+            done = terms[at + 1] + since_s * (terms[at + 2] + terms[at + 3] * since_s / 2)
+            behind = int(done)
+            positions.put(robot, way[behind], way[min(behind + 1, len(way) - 1)], done - behind)
+        return positions.xy, positions.cells
+
+    def _note_phase(self, robot: NodeId, now: float) -> None:
+        changes_s = self._changes_s[robot]
+        index = bisect_right(changes_s, now)
+        until_s = changes_s[index] if index < len(changes_s) else math.inf
+        for at, term in enumerate((*self._phases[robot][index][:4], until_s), _TERMS * robot):
+            self._terms[at] = term
 
     def stop_on(self, robot: NodeId, cell: Cell, now: float) -> Trip:
         """The trip of a robot that is stopped at once, or pushed aside."""

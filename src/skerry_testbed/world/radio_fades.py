@@ -2,7 +2,7 @@
 
 One long tape of outages and good spells, both of exponential length, is drawn from the seed. Every pair of
 radios reads that tape from a place of its own. So each link has exactly the scenario's statistics, any number
-of machines agree without a word, and asking about ten thousand links is one gather.
+of machines agree without a word.
 """
 
 import numpy as np
@@ -14,6 +14,7 @@ TICK_S = 0.1
 """Links change this often, and so the tape has one entry a tick."""
 
 _SHORTEST_TAPE_BITS, _LONGEST_TAPE_BITS = 16, 22
+_LOW_HALF = 0xFFFF_FFFF
 
 
 class Fades:
@@ -22,19 +23,22 @@ class Fades:
         rng = np.random.default_rng(fleet_setup.scenario.rng("fades").getrandbits(64))
         # Long enough that two links seldom read the same outage at the same time.
         bits = min(max((radios * radios * 64).bit_length(), _SHORTEST_TAPE_BITS), _LONGEST_TAPE_BITS)
-        self._mask = np.uint64((1 << bits) - 1)
-        self._shift = np.uint64(64 - bits)
-        self._keys = rng.integers(0, 1 << 63, radios, dtype=np.uint64) * np.uint64(2) + np.uint64(1)
-        self._clear = np.ones(1 << bits, np.bool_)
+        self._mask = (1 << bits) - 1
+        self._shift = 32 - bits
+        self._tick_s = TICK_S
+        self._keys = (rng.integers(0, 1 << 63, radios, dtype=np.uint64) * np.uint64(2) + np.uint64(1)).data
+        self._clear = np.ones(1 << bits, np.bool_).data
         if radio.fade_share:
-            self._clear = _tape(1 << bits, radio.fade_share, radio.fade_s / TICK_S, rng)
+            self._clear = _tape(1 << bits, radio.fade_share, radio.fade_s / TICK_S, rng).data
 
-    def clear(self, a: NDArray[np.intp], b: NDArray[np.intp], fade_time_s: float) -> NDArray[np.bool_]:
-        """For each pair of radios, by their indices, whether it is not faded."""
-        tick = np.uint64(max(fade_time_s / TICK_S + 1e-6, 0))
-        offsets = ((self._keys[a] * self._keys[b] >> self._shift) + tick) & self._mask
-        clear: NDArray[np.bool_] = self._clear[offsets.view(np.int64)]
-        return clear
+    def clear(self, a: int, b: int, fade_time_s: float) -> bool:
+        """Whether a pair of radios, by their indices, is not faded."""
+        tick = int(max(fade_time_s / self._tick_s + 1e-6, 0.0))
+        # Its place is in bits 32 to 63 of its keys' product, which is taken in halves so as to fit a word.
+        low_a, low_b = self._keys[a] & _LOW_HALF, self._keys[b] & _LOW_HALF
+        high = low_a * low_b >> 32
+        high += (low_a * (self._keys[b] >> 32) & _LOW_HALF) + (low_b * (self._keys[a] >> 32) & _LOW_HALF)
+        return self._clear[((high & _LOW_HALF) >> self._shift) + tick & self._mask] != 0
 
 
 def _tape(ticks: int, share: float, fade_ticks: float, rng: np.random.Generator) -> NDArray[np.bool_]:

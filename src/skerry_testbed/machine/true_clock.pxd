@@ -1,0 +1,9 @@
+cimport cython
+
+cdef class TrueClock:
+    cdef double[::1] _origin
+    cdef object _monotonic
+    cdef double _latest
+
+    @cython.locals(now=double)
+    cpdef double now(self)

@@ -1,0 +1,11 @@
+"""Reads the digest of a frame, by which both drivers decide whether it wakes its hearer."""
+
+from skerry.model.ports import DIGEST_AT, DIGEST_END
+
+
+def digest_in(data: bytes, start: int, end: int) -> int:
+    """The digest of the frame `data[start:end]`, as a number above 0; or -1 if the frame is too short."""
+    if end - start < DIGEST_END:
+        return -1
+    at = start + DIGEST_AT
+    return 1 + (data[at] * 256 + data[at + 1]) * 65536 + data[at + 2] * 256 + data[at + 3]
