@@ -4,7 +4,7 @@ import pytest
 
 from skerry.auction.bidding.config import BiddingConfig
 from skerry.model.ports import LEASE_S
-from tests.auction.rig import INDUCT, Rig
+from tests.auction.rig import INDUCT, OTHER_INDUCT, Rig
 from tests.auction.test_stories import hall
 
 CONFIG = BiddingConfig()
@@ -40,58 +40,15 @@ def test_a_burst_is_listed_as_fast_as_it_is_claimed() -> None:
     assert listed(rig) == FLOOD[:24]
 
 
-def test_nothing_is_listed_while_a_flood_is_being_saved_and_it_is_paced_afterwards() -> None:
-    """Bug 64."""
+def test_a_trailer_at_one_door_is_allocated_within_a_second() -> None:
+    """The station once took it for a flood, and listed one parcel every 0.8 s."""
     rig = hall(*range(10, 70), halted=False)
-    station = rig.members[INDUCT].participant
-    station.expect(40)
-    rig.offer(*FLOOD[:6])
-    rig.run(CONFIG.pace_s / 2)
-    rig.offer(*FLOOD[6:46])
-    rig.run(CONFIG.pace_s)
-    station.expect(0)
-    rig.run(1.2)
-    assert not rig.tasks
-    rig.run(2 * CONFIG.pace_s + 0.4)
-    assert len(listed(rig)) in (2, 3)
-
-
-def test_a_flood_that_is_saved_one_task_at_a_time_is_not_listed_meanwhile() -> None:
-    """Bug 64. Until its backlog is large, nothing tells it from a burst."""
-    rig = hall(*range(10, 70), halted=False)
-    rig.run(1)
-    for task in FLOOD[:50]:
-        rig.members[INDUCT].participant.expect(2)
-        rig.offer(task)
-        rig.run(0.03)
-    assert not rig.tasks
-
-
-def test_a_task_that_is_being_saved_holds_nothing_back() -> None:
-    rig = hall(*range(10, 40), halted=False)
-    rig.members[INDUCT].participant.expect(1)
-    rig.offer(FLOOD[0])
-    rig.run(0.02)
-    assert listed(rig) == FLOOD[:1]
-
-
-def test_a_few_tasks_are_listed_together_just_after_the_last_has_been_saved() -> None:
-    rig = hall(*range(10, 40), halted=False)
-    rig.run(1)
-    rig.offer(*FLOOD[:6])
-    rig.run(0.17)
-    assert listed(rig) == FLOOD[:6]
-
-
-def test_tasks_that_cannot_be_saved_hold_listings_back_only_for_a_while() -> None:
-    rig = hall(*range(10, 40), halted=False)
-    rig.members[INDUCT].participant.expect(6)
-    rig.offer(*FLOOD[:6])
-    rig.run(6.1)
-    assert listed(rig) == FLOOD[:6]
-    rig.offer(FLOOD[6])
-    rig.run(0.02)
-    assert listed(rig) == FLOOD[:7]
+    for first in range(0, 48, 6):
+        rig.members[INDUCT].participant.expect(42 - first)
+        rig.offer(*FLOOD[first : first + 6])
+        rig.run(0.05)
+    rig.run(0.2)
+    assert len(rig.agreed()) == 48
 
 
 @pytest.mark.parametrize("after_s", [0.0, 1.0, 2.0])
@@ -104,9 +61,18 @@ def test_a_deep_belt_lists_a_new_parcel_at_once_if_the_others_are_claimed(after_
     assert listed(rig) == FLOOD[:41]
 
 
+def storm(**options: object) -> Rig:
+    """A parcel for each robot at its own station, and as many at one for which nobody has bid ahead."""
+    rig = hall(*range(10, 40), choices=1, far_choices=1, **options)
+    rig.station(OTHER_INDUCT)
+    rig.run(1)
+    rig.offer(*FLOOD[:30])
+    rig.offer(*FLOOD[30:60], at=OTHER_INDUCT)
+    return rig
+
+
 def test_in_a_storm_a_robot_bids_for_its_second_parcel_only_later() -> None:
-    rig = hall(*range(10, 40), halted=False, large_backlog=60)  # so that nothing is paced
-    rig.offer(*FLOOD[:60])
+    rig = storm(halted=False)
     while len(rig.view(INDUCT)) < 30:
         rig.run(0.01)
     rig.run(0.4)
@@ -117,8 +83,7 @@ def test_in_a_storm_a_robot_bids_for_its_second_parcel_only_later() -> None:
 
 def test_a_halted_robot_fills_its_bundle_even_in_a_storm() -> None:
     """With long bundles, one parcel between storms kept an island from coming to rest in time."""
-    rig = hall(*range(10, 40), large_backlog=60, most_unclaimed=60)
-    rig.offer(*FLOOD[:60])
+    rig = storm(most_unclaimed=60)
     rig.run(1)
     assert len(rig.view(INDUCT)) > 50
 
@@ -135,30 +100,23 @@ def test_a_parcel_that_is_not_listed_yet_can_be_picked_up() -> None:
 
 @pytest.mark.parametrize("seed", range(2))
 def test_a_still_fleet_comes_to_rest_though_its_robots_have_room_for_more(seed: int) -> None:
-    rig = hall(*range(10, 70), seed=seed, most_unclaimed=2)
+    """They are far off and bid ahead for nothing, so parcels are claimed slowly."""
+    rig = hall(*range(130, 190), seed=seed, most_unclaimed=1, bundle=1, rebalance=False)
     rig.offer(*FLOOD)
     rig.run(LEASE_S + 2)
     changes, claims = rig.view_changes, rig.agreed()
     rig.run(10)
     assert (rig.agreed(), rig.view_changes) == (claims, changes)
-    assert 8 <= len(claims) < len(FLOOD)
+    assert 8 <= len(claims) < len(rig.robots)
 
 
-@pytest.mark.parametrize("is_saved", [True, False])
+@pytest.mark.parametrize("bids_ahead", [True, False])
 @pytest.mark.parametrize("parcels", [6, 40, 100])
-def test_a_still_fleet_comes_to_rest_in_time_though_listings_were_held_back(
-    parcels: int, is_saved: bool
-) -> None:
-    """Bug 64. The hold lasts as long as it can, and the last parcel arrives at its start."""
-    rig = hall(*range(10, 40))
+def test_a_still_fleet_comes_to_rest_in_time_after_a_flood(parcels: int, bids_ahead: bool) -> None:
+    rig = hall(*range(10, 40), rebalance=bids_ahead)
     rig.run(1)
-    station = rig.members[INDUCT].participant
-    station.expect(40)
     rig.offer(*FLOOD[:parcels])
-    rig.run(4)
-    assert not rig.tasks, "nothing was held back"
-    station.expect(0 if is_saved else 40)
-    rig.run(LEASE_S + 2 - 4)
+    rig.run(LEASE_S + 2)
     changes, claims = rig.view_changes, rig.agreed()
     rig.run(10)
     assert claims and (rig.agreed(), rig.view_changes) == (claims, changes)

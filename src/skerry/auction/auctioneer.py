@@ -18,8 +18,8 @@ from itertools import takewhile
 from math import inf
 
 from skerry.auction.bidding.admission import Admission
+from skerry.auction.bidding.bids_ahead import BidsAhead, has_stopped
 from skerry.auction.bidding.damping import Damping
-from skerry.auction.bidding.standing_bids import StandingBids, has_stopped
 from skerry.auction.config import AuctionConfig
 from skerry.auction.consensus.claim import LAST_COUNT, TENTHS, UNBEATABLE, Claim
 from skerry.auction.consensus.claim_table import JUMPED, ClaimTable
@@ -39,7 +39,6 @@ _UNLISTED = 1 << 56
 _LISTED_WAIT_MAX_S = 1800.0
 """No priority counts for more against another belt, which would give its parcels up after an hour."""
 _UNTOLD_AWARD_S = 0.05
-_TICK_S = 0.001
 _REORDER_EVERY_S = 0.2
 _LATE_DOCK_SYNC_S = 4.0
 _LAST_SECONDS = 5.0
@@ -81,7 +80,6 @@ class DefaultAuctioneer:
         self._parcels: dict[str, _Parcel] = {}
         self._requires: dict[str, int] = {}
         """Of the parcel that is about to be offered."""
-        self._saving = 0
         self._started = inf
         turn = (0.5 + context.me * _GOLDEN_RATIO % 1) * len(context.floor.induct_ids)
         self._listen_s = max(_LISTEN_S, turn / _OPENINGS_A_SECOND)
@@ -94,8 +92,8 @@ class DefaultAuctioneer:
         self._calling = False
         """A parcel is not listed until there is word of a robot that can drive."""
         self._list_at = inf
-        self._holding_back = False
-        """Some parcels wait to be admitted to the auction."""
+        self._held_back: set[int] = set()
+        """The requirements of the parcels that wait to be admitted to the auction."""
         self._reorder_at = -inf
         self._late: set[NodeId] = set()
         """Robots whose last word was long on its way: they may have crashed a lease ago."""
@@ -117,7 +115,7 @@ class DefaultAuctioneer:
         context = self._context
         self._basis = basis_of_bids(context, self._radio)
         self._demand = DemandAdvertiser(context, self._adverts, self._gossip, self._config.rebalancing)
-        self._standing_bids = StandingBids(context, self._table, self._config.bidding)
+        self._bids = BidsAhead(context, self._table, self._adverts, self._gossip, self._config.bidding)
 
     def on_plan(self, now: float) -> None:
         """On another floor its parcels stay listed, and their claimants correct their bids."""
@@ -136,7 +134,7 @@ class DefaultAuctioneer:
             self._open_if_put_off(now)
 
     def expect(self, saving: int) -> None:
-        self._saving = saving
+        """Parcels are listed as they are saved."""
 
     def require(self, task: str, requires: int) -> None:
         self._requires = {task: requires}
@@ -157,7 +155,7 @@ class DefaultAuctioneer:
             self._end_unlisted_award(parcel)
             parcel.awarded, parcel.rank_s = None, rank_s
             if listed := self._slots.listed.get(task):
-                self._put_up(task, listed, now)
+                self._relist(task, listed, now)
         self._list_at = min(self._list_at, now)
 
     def offer_in_halt(self, task: str, eject: NodeId, rank_s: float, now: float) -> None:
@@ -198,6 +196,7 @@ class DefaultAuctioneer:
         self._open_if_put_off(now)
         logical_now_s = self._gossip.clock.at(now)
         task, robot = self._next_pickup(allowed, logical_now_s)
+        moved = [] if self.claimant(task) == robot else self._bids.first_claim(robot)
         parcel = self._parcels[task]
         parcel.awarded, parcel.untold_until = robot, now + _UNTOLD_AWARD_S
         self._list_at = min(self._list_at, parcel.untold_until)
@@ -208,6 +207,8 @@ class DefaultAuctioneer:
                 self._slots.on_overtaken(now)
         if task not in self._slots.listed:
             self._name_unlisted_winner(task, parcel, robot)
+        if moved:
+            self._bids.pass_on(moved, self._demand.inbound(logical_now_s), logical_now_s)
         return task, robot
 
     def dock_sync(self, now: float) -> bytes:
@@ -243,9 +244,7 @@ class DefaultAuctioneer:
         else:
             self._list_at = inf
         # What is not urgent waits for the step that the next beacon brings.
-        wake_at = min(self._list_at, self._gossip.send(now, logical_now_s))
-        held_s = self._admission.held_until_s - logical_now_s
-        return min(wake_at, now + held_s + _TICK_S) if self._holding_back and held_s > 0 else wake_at
+        return min(self._list_at, self._gossip.send(now, logical_now_s))
 
     # Epochs
 
@@ -288,53 +287,65 @@ class DefaultAuctioneer:
     # Listing
 
     def _hold_auction(self, now: float, logical_now_s: float) -> None:
-        self._admission.observe(len(self._parcels), self._saving, logical_now_s)
+        self._admission.observe(len(self._parcels), logical_now_s)
         self._damping.observe(self._table.renamings, logical_now_s)
         self._list_at = max(self._list_at, self._started + self._listen_s)
         meeting_s = min(_LONGEST_MEETING_S, len(self._context.robots) / _ROBOTS_MEETING_A_SECOND)
         if meeting_s > _LISTEN_S and logical_now_s < FIRST_TIME_S + meeting_s:
             self._list_at = max(self._list_at, now + _LISTEN_S / 4)  # the clock may jump at any time
-        if now >= self._list_at or (self._holding_back and self._admission.allows(logical_now_s)):
+        if now >= self._list_at or any(self._admission.allows(one, logical_now_s) for one in self._held_back):
             self._list(now, logical_now_s)
         if self._demand.is_due(logical_now_s):
             self._advertise(now, logical_now_s)
         # In a storm the first names may not have reached everyone yet.
         if self._parcels and now >= self._reorder_at and not self._damping.is_storm(logical_now_s):
             self._reorder_at = now + _REORDER_EVERY_S
-            inbound = self._demand.inbound(logical_now_s)
-            for claim in list(self._standing_bids.reordered(inbound, logical_now_s)):
-                self._gossip.publish(claim, logical_now_s)
+            self._bids.reorder(self._demand.inbound(logical_now_s), logical_now_s)
 
     def _list(self, now: float, logical_now_s: float) -> None:
         if self._slots.is_short_of_versions:
             self._begin_epoch(now)
-        self._list_at, self._holding_back = inf, self._calling
-        free = self._slots.free()
+        self._list_at, self._held_back = inf, set()
+        unlisted = []
         for task in self._in_order():
             parcel, listed = self._parcels[task], self._slots.listed.get(task)
             if parcel.awarded is not None and now < parcel.untold_until:
                 self._list_at = min(self._list_at, parcel.untold_until)
             elif listed is not None:
                 self._gossip.resend([] if parcel.awarded is None else [listed.key])
-            elif parcel.awarded is None and (self._holding_back or not self._admission.allows(logical_now_s)):
-                self._holding_back = True
+            else:
+                unlisted.append((task, parcel))
+        if unlisted:
+            self._bids.collect(self._demand.inbound(logical_now_s), logical_now_s)
+        free = self._slots.free()
+        for task, parcel in unlisted:
+            if parcel.awarded is None and not self._admits(parcel.requires, logical_now_s):
+                self._held_back.add(parcel.requires)
             elif (slot := next(free, None)) is not None:
-                self._put_up(task, slot, now)
-                self._admission.on_listed(logical_now_s)
+                listed = self._put_up(task, slot, now)
+                if parcel.awarded is None:
+                    self._bids.tie(listed, logical_now_s)
+                else:
+                    self._name_winner(listed, parcel.awarded, logical_now_s)
 
-    def _put_up(self, task: str, slot: Claim, now: float) -> None:
+    def _admits(self, requires: int, logical_now_s: float) -> bool:
+        if self._calling or requires in self._held_back:
+            return False
+        return self._admission.allows(requires, logical_now_s, has_bid=self._bids.best(requires) is not None)
+
+    def _relist(self, task: str, listed: Claim, now: float) -> None:
+        listed, logical_now_s = self._put_up(task, listed, now), self._gossip.clock.at(now)
+        self._bids.collect(self._demand.inbound(logical_now_s), logical_now_s)
+        self._bids.tie(listed, logical_now_s)
+
+    def _put_up(self, task: str, slot: Claim, now: float) -> Claim:
         parcel, logical_now_s = self._parcels[task], self._gossip.clock.at(now)
         self._end_unlisted_award(parcel)
         parcel.reranked = False
         rank = max(0, int((logical_now_s - min(now - parcel.rank_s, _LISTED_WAIT_MAX_S)) * TENTHS))
         listed = self._slots.fill(slot, task, parcel.eject, rank, parcel.requires)
         self._gossip.publish(listed, logical_now_s)
-        if parcel.awarded is not None:
-            self._name_winner(listed, parcel.awarded, logical_now_s)
-        elif self._config.bidding.list_with_bid:
-            inbound = self._demand.inbound(logical_now_s)
-            if (bid := self._standing_bids.first_bid(listed, inbound, logical_now_s)) is not None:
-                self._gossip.publish(bid, logical_now_s)
+        return listed
 
     def _advertise(self, now: float, logical_now_s: float) -> None:
         waited_s = now - min((parcel.rank_s for parcel in self._parcels.values()), default=now)
@@ -368,7 +379,7 @@ class DefaultAuctioneer:
     def _tied(self, tasks: list[str], logical_now_s: float) -> list[str]:
         """The first of `tasks`, and those that may overtake it. None overtakes one whose claimant has
         stopped, since that would be left to wait for the end of the lease."""
-        last_rank_s = self._parcels[tasks[0]].rank_s + self._config.bidding.tie_s
+        last_rank_s = self._parcels[tasks[0]].rank_s + self._bids.tie_s
         tied = []
         for task in takewhile(lambda task: self._parcels[task].rank_s <= last_rank_s, tasks):
             tied.append(task)
@@ -418,4 +429,4 @@ class DefaultAuctioneer:
         self._open_if_put_off(now)
         for task, listed in list(self._slots.listed.items()):
             if self._parcels[task].reranked and self._parcels[task].awarded is None:
-                self._put_up(task, listed, now)
+                self._relist(task, listed, now)

@@ -18,6 +18,7 @@ from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.gossip import Publisher
 from skerry.auction.rebalancing.adverts import Adverts
 from skerry.auction.trip_times import Trips
+from skerry.model.capabilities import covers
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext
 
@@ -52,6 +53,7 @@ class Selection:
         self._passed_over: set[NodeId] = set()
         """Stations that might have had a bid, but for a doubt about their listings."""
         self._longest_backoff_s = _LONGEST_BACKOFF_S * (0.5 + context.random.random())
+        self._context = context
         self._me = context.me
         self._random = context.random
         self._table = table
@@ -87,6 +89,13 @@ class Selection:
     def backoff_s(self, cost_s: float) -> float:
         return min(self._config.backoff * self._publisher.round_trip_s * cost_s, self._longest_backoff_s)
 
+    def fits(self, parcel: Claim) -> bool:
+        return covers(self._context.capabilities.of(self._me), parcel.requires)
+
+    def fitting(self, induct: NodeId) -> list[Claim]:
+        """A station's parcels whose requirements the robot meets, in order."""
+        return [c for c in self._table.listings[induct].in_order() if not c.requires or self.fits(c)]
+
     def choose(
         self, trips: Trips, mine: Claim | None, is_barred: Callable[[NodeId], bool], *, first: bool
     ) -> Choice | None:
@@ -110,7 +119,8 @@ class Selection:
             if self._table.confirmations.is_doubted(induct):
                 self._passed_over.add(induct)
                 continue
-            parcels = listing.in_order()
+            if not (parcels := self.fitting(induct)):
+                continue
             if parcels[-1].rank > (self._now_s + _RANK_AHEAD_MAX_S) * TENTHS:
                 continue  # it is forged, and its station is not there to overrule it
             if unclaimed := [claim for claim in parcels if claim.robot == NOBODY]:
@@ -126,7 +136,7 @@ class Selection:
             logical_now_s - claim.rank / TENTHS
             for induct, listing in self._table.listings.items()
             if listing.has_unclaimed() and self._adverts.heard_s(induct) > since_s and not is_barred(induct)
-            for claim in listing.in_order()
+            for claim in self.fitting(induct)
             if claim.robot == NOBODY
         )
         return max(waits_s, default=0.0)

@@ -21,6 +21,7 @@ from collections.abc import Mapping, Sequence
 from random import Random
 from typing import NamedTuple
 
+from skerry.auction.rebalancing.bid_leases import BidLeases
 from skerry.auction.rebalancing.chargers import FIRST_CHARGER, chargers_of
 from skerry.model.floor import Floor
 from skerry.model.node_names import NOBODY, Kind, NodeId
@@ -39,12 +40,13 @@ USUAL_RATE = 0.05
 """Parcels a second, for a station of which nothing is known."""
 
 _HEAD = struct.Struct(">HI")  # the source, and the stamp in tenths of a second of logical time
-_INTENT = struct.Struct(">HIHhB")
+_INTENT = struct.Struct(">HIHhBe")
 _DEMAND = struct.Struct(">HIBbBbb")
 _UNUSABLE = struct.Struct(">HI?")
 _TENTHS = 10
 _ETA_STEPS = 4
-_HALTED, _RECHARGING, _QUEUEING = 1, 2, 4
+_HALTED, _RECHARGING, _QUEUEING, _BID = 1, 2, 4, 8
+_MOST_BIDS = 31
 _LEAST_RATE = 0.001
 _RATE_STEP = 1.03
 _LOG_STEPS = 24
@@ -68,11 +70,16 @@ class RobotIntent(NamedTuple):
     halted: bool = False
     recharging: bool = False  # it is on its way to a charger, or on one, and can't be called away
     queueing: bool = False  # it has reached its charger, and found another robot on it
+    bids: int = 0  # it bids ahead until it holds so many of this station's parcels
+    speed_m_s: float = 1.0  # which prices all of those but the first
 
     def pack(self) -> bytes:
         steps = max(-0x7FFF, min(0x7FFF, round((self.arrival_s - self.stamp_s) * _ETA_STEPS)))
         flags = _HALTED * self.halted | _RECHARGING * self.recharging | _QUEUEING * self.queueing
-        return _INTENT.pack(self.robot, round(self.stamp_s * _TENTHS), self.target, steps, flags)
+        flags |= _BID * min(_MOST_BIDS, self.bids)
+        return _INTENT.pack(
+            self.robot, round(self.stamp_s * _TENTHS), self.target, steps, flags, self.speed_m_s
+        )
 
     def remaining_s(self, logical_now_s: float) -> float:
         """Negative once the robot should be there."""
@@ -118,6 +125,7 @@ class Adverts:
         """One of a station's adverts in each period of this length goes to the whole site."""
         self.listening_since_s = 0.0
         """A robot takes no station for unheard because of a silence before this time."""
+        self.leases = BidLeases()
         self._inducts = floor.induct_ids
         self._random = random
         self._chargers = chargers_of(floor)
@@ -190,6 +198,9 @@ class Adverts:
         """Takes any bytes. Says whether they are news that this node should pass on."""
         source = int.from_bytes(packed[:2])
         self._first_heard_s = self._first_heard_s or logical_now_s
+        if source == NOBODY:
+            self.leases.hear(packed, 0, len(packed), logical_now_s)
+            return False
         if packed <= self._packed.get(source, b""):
             return False
         size = len(packed)
@@ -213,8 +224,7 @@ class Adverts:
         return [self._packed[source] for source in sources if source in self._packed]
 
     def lease_block(self, logical_now_s: float, quiet: bool) -> bytes:
-        """None is needed while each intent's lease runs from its stamp."""
-        return b""
+        return self.leases.block(logical_now_s, quiet)
 
     def expire(self, logical_now_s: float) -> None:
         oldest_s = logical_now_s - _CHARGER_INTENT_LASTS_S
@@ -233,6 +243,7 @@ class Adverts:
         that finds its own advert gone makes a new one."""
         for table in (self.current, self.intents, self.unusable, self._packed, self._inbound):
             table.clear()
+        self.leases = BidLeases()
         for induct, demand in self.demands.items():
             heard_s = min(demand.stamp_s, logical_now_s - 1 / _TENTHS)  # a stamp may be a little ahead
             self.demands[induct] = StationDemand(induct, heard_s, USUAL_RATE, 0)
@@ -243,13 +254,14 @@ class Adverts:
         self._packed[source] = packed
 
     def _merge_intent(self, packed: bytes, logical_now_s: float) -> bool:
-        robot, stamp, target, steps, flags = _INTENT.unpack(packed)
+        robot, stamp, target, steps, flags, speed_m_s = _INTENT.unpack(packed)
         stamp_s, station_of = stamp / _TENTHS, self._station_of
         if target not in station_of:
             target = NOBODY
         arrival_s = stamp_s + steps / _ETA_STEPS
         halted, recharging, queueing = flags & _HALTED > 0, flags & _RECHARGING > 0, flags & _QUEUEING > 0
-        intent = RobotIntent(robot, stamp_s, target, arrival_s, halted, recharging, queueing)
+        bids = flags // _BID if 0 < speed_m_s < math.inf else 0
+        intent = RobotIntent(robot, stamp_s, target, arrival_s, halted, recharging, queueing, bids, speed_m_s)
         if not stamp_s - 1 < logical_now_s <= _intent_ends_s(intent):
             return False
         self._hold(robot, packed)
@@ -262,7 +274,7 @@ class Adverts:
         if (
             before
             and before.target == target
-            and before.halted == intent.halted
+            and (before.halted, before.bids) == (halted, bids)
             and (intent.halted or not is_charger)
         ):
             slip_s = intent.remaining_s(logical_now_s) - before.remaining_s(logical_now_s)

@@ -1,0 +1,162 @@
+"""A station ties its parcels to the bids that robots have made ahead for them.
+
+A robot's intent fills the rest of its bundle with *bids ahead*: bids for the next parcels of the station that
+it is bound for. The first is priced at its time of arrival, and each later one a round trip after the one
+before, at its own speed. To *tie* a parcel is to write such a bid into its record, with the robot's own price
+and lease (`bid_leases`). A new parcel is listed tied to the best bid, so the fleet hears one record instead
+of an offer and a scramble.
+
+The first parcel goes to whoever comes first, and the station knows better than any robot who that will be.
+So it keeps the claims of the robots that are about to arrive in their order of arrival. Parcels that came
+within `TIE_S` of each other may leave in any order, so there a robot that overtakes another changes no name.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from skerry.auction.bidding.config import BiddingConfig
+from skerry.auction.consensus.claim import LAST_COUNT, TENTHS, Claim, bid_key_of
+from skerry.auction.consensus.claim_table import ClaimTable
+from skerry.auction.consensus.leases import INTERVAL_S, first_lease
+from skerry.auction.gossip import Publisher
+from skerry.auction.rebalancing.adverts import Adverts, RobotIntent
+from skerry.auction.trip_times import Trips
+from skerry.model.capabilities import covers
+from skerry.model.node_names import NodeId
+from skerry.model.ports import NodeContext
+from skerry.model.strategy import TIE_S
+
+_LEAST_LEASE_S = 2.5
+"""A bid with less than this left of its lease might lapse before the robot could renew it."""
+_AGREEMENT_M_S = 400.0
+"""A name must have crossed the site before the next sets out. News goes about twice this fast."""
+_LATE_S = 1.5
+"""A robot says when it has arrived. One that is this late in saying so has probably stopped."""
+
+
+class Bid(NamedTuple):
+    """A robot's next bid. The greater is the better."""
+
+    bid_key: int
+    waited_s: float
+    robot: NodeId
+    expiry: int
+
+
+class BidsAhead:
+    """`inbound` is always the intents of the robots that are bound for the station, in order of arrival."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        table: ClaimTable,
+        adverts: Adverts,
+        publisher: Publisher,
+        config: BiddingConfig,
+    ) -> None:
+        self.tie_s = 0.0 if context.equipment.is_fifo else TIE_S
+        self._context = context
+        self._hold_down_s = max(config.hold_down_s, context.floor.across_m / _AGREEMENT_M_S)
+        self._table = table
+        self._adverts = adverts
+        self._publisher = publisher
+        self._config = config
+        self._open: dict[NodeId, Bid] = {}
+
+    def collect(self, inbound: Sequence[RobotIntent], logical_now_s: float) -> None:
+        """Works out each robot's next bid, for the calls of `best` and `tie` in this step."""
+        held: dict[NodeId, list[Claim]] = {}
+        for claim in self._parcels():
+            held.setdefault(claim.robot, []).append(claim)
+        bids = (self._next_bid(intent, held.get(intent.robot, ()), logical_now_s) for intent in inbound)
+        self._open = {bid.robot: bid for bid in bids if bid}
+
+    def best(self, requires: int) -> Bid | None:
+        return max((bid for bid in self._open.values() if self._fits(bid.robot, requires)), default=None)
+
+    def tie(self, parcel: Claim, logical_now_s: float) -> None:
+        """To the best bid, if there is any."""
+        if (bid := self.best(parcel.requires)) is None:
+            return
+        self._enter(parcel, bid, logical_now_s)
+        held = [claim for claim in self._parcels() if claim.robot == bid.robot]
+        del self._open[bid.robot]
+        if following := self._next_bid(self._adverts.intents[bid.robot], held, logical_now_s):
+            self._open[bid.robot] = following
+
+    def reorder(self, inbound: Sequence[RobotIntent], logical_now_s: float) -> None:
+        """Gives each robot that is about to arrive the parcel that it will be loaded with."""
+        arriving = [
+            bid
+            for intent in inbound
+            if intent.remaining_s(logical_now_s) <= self._config.approach_s
+            and not intent.halted
+            and (bid := self._bid(intent, (), logical_now_s))
+        ]
+        parcels = [claim for claim in self._parcels() if claim.round < LAST_COUNT]  # those not awarded
+        behind, moved = {bid.robot for bid in arriving}, []
+        for bid in arriving:
+            behind.remove(bid.robot)
+            if not (fitting := [claim for claim in parcels if self._fits(bid.robot, claim.requires)]):
+                continue
+            tied = [claim for claim in fitting if claim.rank <= fitting[0].rank + self.tie_s * TENTHS]
+            # Its own parcel, or else that of the claimant that is farthest off.
+            claim = min(tied, key=lambda c: (c.robot != bid.robot, c.robot in behind, c.bid_key))
+            parcels.remove(claim)
+            if claim.robot != bid.robot:
+                if self._is_held_down(claim, logical_now_s):
+                    break
+                moved += self.first_claim(bid.robot)
+                self._enter(claim, bid, logical_now_s)
+        self.pass_on(moved, inbound, logical_now_s)
+
+    def first_claim(self, robot: NodeId) -> list[Claim]:
+        """The robot's soonest claim at this station, if it has any."""
+        return sorted((c for c in self._parcels() if c.robot == robot), key=lambda c: c.bid_key)[-1:]
+
+    def pass_on(self, claims: Sequence[Claim], inbound: Sequence[RobotIntent], logical_now_s: float) -> None:
+        """Ties these parcels anew, since their bids have gone to others. That saves their withdrawal."""
+        if claims:
+            self.collect(inbound, logical_now_s)
+        for claim in claims:
+            is_free = claim == self._table.parcel(claim.key) and not self._is_held_down(claim, logical_now_s)
+            if is_free and claim.round < LAST_COUNT:
+                self.tie(claim, logical_now_s)
+
+    def _parcels(self) -> list[Claim]:
+        listing = self._table.listings.get(self._context.me)
+        return listing.in_order() if listing else []
+
+    def _fits(self, robot: NodeId, requires: int) -> bool:
+        return not requires or covers(self._context.capabilities.of(robot), requires)
+
+    def _is_held_down(self, claim: Claim, logical_now_s: float) -> bool:
+        return logical_now_s < self._table.named_s(claim) + self._hold_down_s
+
+    def _enter(self, parcel: Claim, bid: Bid, logical_now_s: float) -> None:
+        self._publisher.publish(parcel.claimed(bid.robot, bid.bid_key, bid.expiry), logical_now_s)
+
+    def _next_bid(self, intent: RobotIntent, held: Sequence[Claim], logical_now_s: float) -> Bid | None:
+        return self._bid(intent, held, logical_now_s) if len(held) < intent.bids else None
+
+    def _bid(self, intent: RobotIntent, earlier: Sequence[Claim], logical_now_s: float) -> Bid | None:
+        """The robot's bid for a parcel after those, unless its lease is nearly over or it has stopped."""
+        context, halted = self._context, intent.halted
+        renewed_s = max(intent.stamp_s, self._adverts.leases.renewed_s(intent.robot))
+        expiry = first_lease(renewed_s, halted=halted)
+        if expiry * INTERVAL_S < logical_now_s + _LEAST_LEASE_S or _is_late(intent, logical_now_s):
+            return None
+        remaining_s = intent.remaining_s(logical_now_s)
+        cost_s = max(0.0, remaining_s)
+        for parcel in earlier:
+            at_dock = Trips(context, context.floor.cell_of(context.me), cost_s, intent.speed_m_s)
+            cost_s = at_dock.after(parcel).cost_s(context.me)
+        return Bid(bid_key_of(cost_s, logical_now_s, halted=halted), -remaining_s, intent.robot, expiry)
+
+
+def has_stopped(intent: RobotIntent, logical_now_s: float) -> bool:
+    return intent.halted or _is_late(intent, logical_now_s)
+
+
+def _is_late(intent: RobotIntent, logical_now_s: float) -> bool:
+    return intent.arrival_s > intent.stamp_s and intent.remaining_s(logical_now_s) <= -_LATE_S

@@ -1,0 +1,115 @@
+"""Robots bid ahead for a station's next parcels, and the station lists those with their claimants."""
+
+import pytest
+
+from skerry.auction.consensus.leases import INTERVAL_S
+from skerry.auction.rebalancing.bid_leases import BidLeases
+from skerry.model.ports import LEASE_S
+from tests.auction.rig import INDUCT, OTHER_INDUCT, Rig
+from tests.auction.test_stories import hall
+
+NOW_S = 3000 * INTERVAL_S
+
+
+def listed_with(rig: Rig, *tasks: str) -> dict[str, int]:
+    """The station's view after the step in which it lists these, before any robot has heard of them."""
+    station = rig.members[INDUCT]
+    rig.offer(*tasks)
+    station.participant.step(station.now, ())
+    return rig.view(INDUCT)
+
+
+def records(rig: Rig) -> list:
+    return rig.members[INDUCT].participant._table.listings[INDUCT].in_order()
+
+
+def drive(rig: Rig, cells: dict[int, int], seconds: int) -> None:
+    """Towards INDUCT, just as they have said, so that no intent is sent again."""
+    for _ in range(seconds):
+        rig.run(1)
+        for robot in cells:
+            cells[robot] -= 1
+            rig.place(robot, cells[robot], halted=False)
+
+
+def test_a_bid_stands_for_as_long_as_its_robot_runs_however_many_hops_away() -> None:
+    cells = {robot: 50 + 10 * robot for robot in range(4)}
+    rig = hall(*cells.values(), halted=False, far_choices=1, choices=1)
+    chain = [INDUCT, *cells]
+    rig.hears = lambda sender, hearer: abs(chain.index(sender) - chain.index(hearer)) == 1
+    drive(rig, cells, 25)
+    assert listed_with(rig, *"abcd") == {"a": 0, "b": 1, "c": 2, "d": 3}
+
+
+@pytest.mark.parametrize("dead_s", range(11))
+def test_a_tie_names_no_robot_for_longer_than_a_lease_after_its_crash(dead_s: int) -> None:
+    cells = {0: 50, 1: 60}
+    rig = hall(*cells.values(), halted=False, far_choices=1, choices=1)
+    drive(rig, cells, 15)
+    rig.members[0].running = False
+    drive(rig, cells, dead_s)
+    named = listed_with(rig, "a")
+    assert dead_s > 1 or named == {"a": 0}
+    drive(rig, cells, int(LEASE_S) - dead_s)
+    rig.run(0.3)
+    assert rig.agreed() == {"a": 1}
+
+
+def test_a_later_bid_has_the_price_that_its_robot_would_have_named() -> None:
+    rig = hall(10)
+    assert listed_with(rig, *"abc") == {"a": 0, "b": 0}
+    tied = records(rig)
+    assert [claim.bid_s for claim in tied[:2]] == [10, 10 + 3 + 100 + 3 + 100]
+    rig.run(8)
+    assert [claim.bid_key for claim in records(rig)] == [claim.bid_key for claim in tied]
+
+
+def test_a_robot_whose_bundle_is_full_elsewhere_bids_no_further() -> None:
+    rig = hall(10, halted=False)
+    rig.station(OTHER_INDUCT)
+    rig.offer("a")
+    rig.offer("far", at=OTHER_INDUCT)
+    rig.run(3)
+    assert listed_with(rig, "b") == {"a": 0, "far": 0}
+
+
+def test_two_robots_change_parcels_with_no_withdrawal_if_the_second_comes_first() -> None:
+    rig = hall(20, 60, halted=False, far_choices=1, choices=1)
+    station = rig.members[INDUCT]
+    for task in "ab":
+        rig.offer(task)
+        rig.run(1.2)
+    assert station.participant.award([1], station.now) == ("a", 1)
+    station.participant.close("a", station.now)
+    assert rig.view(INDUCT) == {"b": 0}
+    rig.place(1, 100, halted=False, free_in_s=106)
+    rig.run(2)
+    assert rig.agreed() == {"b": 0}
+
+
+def hear(leases: BidLeases, block: bytes, now_s: float = NOW_S) -> None:
+    leases.hear(b"..." + block + b"\xff", 3, 3 + len(block), now_s)
+
+
+def block_of(robot: int) -> bytes:
+    leases = BidLeases()
+    leases.bidder = robot
+    return leases.block(NOW_S, True)
+
+
+def test_a_relay_sends_each_block_that_has_grown_once_and_a_quiet_node_none() -> None:
+    relay, far = BidLeases(), BidLeases()
+    for robot in (3, 700, 9599):
+        hear(relay, block_of(robot))
+    assert relay.block(NOW_S, True) == b""
+    blocks = [relay.block(NOW_S, False) for _ in range(3)]
+    assert [0 < len(block) < 170 for block in blocks] == [True, True, False]
+    for block in blocks:
+        hear(far, block)
+    assert [robot for robot in range(10_000) if far.renewed_s(robot)] == [3, 700, 9599]
+
+
+def test_a_bit_that_comes_after_its_interval_renews_nothing() -> None:
+    leases = BidLeases()
+    hear(leases, block_of(3), NOW_S + INTERVAL_S)
+    assert leases.renewed_s(3) == 0
