@@ -8,8 +8,10 @@ never found. Compiled modules know each other's layout, and a package therefore 
 """
 
 import os
+import re
 import sys
 from collections.abc import Sequence
+from functools import cache
 from hashlib import sha256
 from importlib.machinery import EXTENSION_SUFFIXES, ModuleSpec
 from importlib.util import spec_from_file_location
@@ -29,14 +31,27 @@ class HotModule(NamedTuple):
 
 
 def hot_modules(package: Path) -> list[HotModule]:
-    declarations = sorted(package.rglob("*.pxd"))
-    shared = b"".join(path.read_bytes() for path in (Path(__file__).with_name("compiler.py"), *declarations))
-    modules = []
-    for source in (path.with_suffix(".py") for path in declarations):
+    compiler, modules = Path(__file__).with_name("compiler.py"), []
+    for declarations in sorted(package.rglob("*.pxd")):
+        source = declarations.with_suffix(".py")
         name = ".".join(source.relative_to(package.parent).with_suffix("").parts)
-        stamp = sha256(shared + source.read_bytes()).hexdigest()[:16]
+        made_from = [compiler, source, *_with_cimported(declarations, package.parent)]
+        stamp = sha256(b"".join(map(_contents, made_from))).hexdigest()[:16]
         modules.append(HotModule(name, source, package / FOLDER / f"{name}-{stamp}{EXTENSION_SUFFIXES[0]}"))
     return modules
+
+
+_contents = cache(Path.read_bytes)
+
+
+def _with_cimported(declarations: Path, root: Path) -> list[Path]:
+    found = [declarations]
+    for path in found:
+        for name in re.findall(r"^from ([\w.]+) cimport", _contents(path).decode(), re.MULTILINE):
+            other = root.joinpath(*name.split(".")).with_suffix(".pxd")
+            if other not in found and other.exists():
+                found.append(other)
+    return found
 
 
 class _Finder:

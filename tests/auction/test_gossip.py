@@ -7,16 +7,21 @@ import pytest
 from skerry.auction.consensus.claim import bid_key_of
 from skerry.auction.consensus.leases import first_lease
 from skerry.auction.consensus.records import RecordStore
-from skerry.auction.gossip import codec
 from skerry.auction.gossip.anti_entropy import AntiEntropy
 from skerry.auction.gossip.config import GossipConfig
 from skerry.auction.gossip.naps import Naps
 from skerry.auction.gossip.neighbours import Neighbours
+from skerry.model.node_names import NOBODY
 from tests.auction.rig import INDUCT
-from tests.auction.test_radio_abuse import MAC, tape
+from tests.auction.test_radio_abuse import tape
 from tests.auction.test_stories import hall
+from tests.frames import decode, open_frame
 
 CONFIG = GossipConfig()
+
+
+def hear(neighbours: Neighbours, sender: int, hello: bytes, quiet: bool, now: float) -> None:
+    neighbours.on_frame(sender, hello, 0, len(hello), quiet, now)
 
 
 def nap_s(delay_s: float, *, quiet: bool = False, weak: bool = False) -> float:
@@ -56,7 +61,7 @@ def test_a_node_that_goes_quiet_keeps_its_share_of_the_air() -> None:
     neighbours, shares = Neighbours(0, CONFIG, 6000, Random(1)), {}
     for _ in range(30):
         for other in range(1, 9):
-            neighbours.on_hello(other, bytes([1, *range(1, 9)]), False, 0.0)
+            hear(neighbours, other, bytes([1, *range(1, 9)]), False, 0.0)
         neighbours.hello(100, 0.0)
         shares[neighbours.quiet] = neighbours.bytes_s
     assert shares[True] == pytest.approx(6000 * 125 * CONFIG.airtime_share / 8)
@@ -65,7 +70,7 @@ def test_a_node_that_goes_quiet_keeps_its_share_of_the_air() -> None:
 def test_relays_whose_hellos_are_lost_still_count_against_a_nodes_share_of_the_air() -> None:
     neighbours = Neighbours(0, CONFIG, 1000, Random(1))
     for other in range(1, 41):
-        neighbours.on_relay_heard(other, 0.0)
+        hear(neighbours, other, b"", False, 0.0)
     neighbours.hello(100, 0.0)
     assert neighbours.count == 40 and 40 * neighbours.bytes_s < 1000 * 125 * CONFIG.airtime_share
     neighbours.hello(100, 2.0)
@@ -77,8 +82,8 @@ def test_a_node_stops_asking_a_crowd_of_which_it_hears_nothing_more() -> None:
     neighbours = Neighbours(0, CONFIG, 1000, random)
     anti_entropy = AntiEntropy(RecordStore(), neighbours, Naps(CONFIG, random), CONFIG, random)
     for neighbour in range(1, 41):
-        anti_entropy.compare(neighbour, codec.Message(digest=neighbour), 100.0, to_me=False)
-    asked = [ms for ms in range(2000) if anti_entropy.question(100, 100 + ms / 1000)[0] is not None]
+        anti_entropy.compare(neighbour, neighbour, 0, 100.0, to_me=False)
+    asked = [ms for ms in range(2000) if anti_entropy.question(100, 100 + ms / 1000)[0] != NOBODY]
     assert asked and max(asked) < 500
 
 
@@ -86,11 +91,11 @@ def test_a_crowd_that_hears_few_senders_asks_within_a_quarter_of_a_slow_radio() 
     random = Random(1)
     neighbours = Neighbours(0, CONFIG, 1000, random)
     for neighbour in range(1, 61):
-        neighbours.on_hello(neighbour, bytes([1]), True, 100.0)
+        hear(neighbours, neighbour, bytes([1]), True, 100.0)
     neighbours.hello(100, 100.0)
     anti_entropy = AntiEntropy(RecordStore(), neighbours, Naps(CONFIG, random), CONFIG, random)
-    anti_entropy.compare(1, codec.Message(digest=1), 100.0, to_me=False)
-    asked = sum(anti_entropy.question(100, 100 + ms / 1000)[0] is not None for ms in range(1000))
+    anti_entropy.compare(1, 1, 0, 100.0, to_me=False)
+    asked = sum(anti_entropy.question(100, 100 + ms / 1000)[0] != NOBODY for ms in range(1000))
     assert 0 < 60 * asked * 100 < 1000 * 125 / 4
 
 
@@ -106,9 +111,9 @@ def test_a_node_asks_nothing_of_a_neighbour_whose_key_it_lacks() -> None:
     gossip.publish(
         claim.claimed(0, bid_key_of(5, now_s, halted=True), first_lease(now_s, halted=True)), now_s
     )
-    opened = [opened for opened in map(MAC.open, tape(rig, 2)) if opened and not opened.greeting]
+    opened = [opened for opened in map(open_frame, tape(rig, 2)) if opened and not opened.greeting]
     assert rig.view(0) == {"a": 0}
-    assert opened and not any(codec.decode(frame.payload).summary for frame in opened[2:])
+    assert opened and not any(decode(frame.payload).summary for frame in opened[2:])
 
 
 def questions(hellos: dict[int, bytes], seed: int) -> list[tuple[int, int]]:
@@ -116,14 +121,14 @@ def questions(hellos: dict[int, bytes], seed: int) -> list[tuple[int, int]]:
     random, asked = Random(seed), []
     neighbours = Neighbours(0, CONFIG, 6000, random)
     for neighbour, hello in hellos.items():
-        neighbours.on_hello(neighbour, hello, False, 100.0)
+        hear(neighbours, neighbour, hello, False, 100.0)
     neighbours.hello(100, 100.0)
     anti_entropy = AntiEntropy(RecordStore(), neighbours, Naps(CONFIG, random), CONFIG, random)
     for ms in range(1000):
         now_s = 100 + ms / 1000
         for neighbour in hellos if ms % 50 == 0 else ():
-            anti_entropy.compare(neighbour, codec.Message(digest=neighbour), now_s, to_me=False)
-        if (peer := anti_entropy.question(100, now_s)[0]) is not None:
+            anti_entropy.compare(neighbour, neighbour, 0, now_s, to_me=False)
+        if (peer := anti_entropy.question(100, now_s)[0]) != NOBODY:
             asked.append((ms, peer))
     return asked
 
@@ -148,6 +153,8 @@ def test_a_node_with_few_neighbours_says_hello_in_every_frame_even_when_it_asks(
     rig.offer(*"abc")
     rig.run(1)
     rig.hears = lambda sender, hearer: True
-    opened = [opened for opened in map(MAC.open, tape(rig, 1)) if opened.sender == 1 and not opened.greeting]
-    messages = [codec.decode(frame.payload) for frame in opened]
+    opened = [
+        opened for opened in map(open_frame, tape(rig, 1)) if opened.sender == 1 and not opened.greeting
+    ]
+    messages = [decode(frame.payload) for frame in opened]
     assert any(message.summary for message in messages) and all(message.hello for message in messages)

@@ -7,10 +7,11 @@ import pytest
 from skerry.auction.consensus.claim import LAST_COUNT, Claim
 from skerry.auction.gossip.dock_sync import write_dock_sync
 from skerry.model.ports import LEASE_S
-from skerry.net.radio.frame_auth import SERIAL_BITS, Opened, mac_for
+from skerry.net.radio.frame_auth import SERIAL_BITS, mac_for
 from skerry.net.radio.logical_clock import FIRST_TIME_S, LAST_TIME_S
 from tests.auction.rig import EJECT, INDUCT, Member, Rig
 from tests.auction.test_stories import hall
+from tests.frames import Opened, open_frame
 
 MAC = mac_for(b"key")
 INTRUDER, TWIN = 2000, -1
@@ -104,7 +105,7 @@ def test_a_frame_with_an_impossible_time_moves_no_clock_even_if_it_meets_the_cha
     rig.offer("a")
     rig.robot(2, 70, halted=False)  # it has just started, so it sends a challenge
     broadcast(rig, [MAC.close(INTRUDER, stamp, bytes(30))])
-    nonces = {opened.payload[:8] for opened in map(MAC.open, tape(rig, 0.2)) if is_only_a_greeting(opened)}
+    nonces = {opened.payload[:8] for opened in map(open_frame, tape(rig, 0.2)) if is_only_a_greeting(opened)}
     assert nonces - {bytes(8)}
     broadcast(
         rig,
@@ -159,7 +160,7 @@ def test_a_replayed_greeting_does_not_multiply_the_fleets_traffic() -> None:
     greetings = [
         frame
         for frame in tape(rig, 2)
-        if is_only_a_greeting(opened := MAC.open(frame)) and any(opened.payload[:8])
+        if is_only_a_greeting(opened := open_frame(frame)) and any(opened.payload[:8])
     ]
     rig.offer("a")
     rig.run(2)
@@ -167,7 +168,7 @@ def test_a_replayed_greeting_does_not_multiply_the_fleets_traffic() -> None:
     for _ in range(30 * 50):
         broadcast(rig, [min(greetings)])
         replayed |= tape(rig, 0.02)
-    answers = sum(is_only_a_greeting(MAC.open(frame)) for frame in replayed)
+    answers = sum(is_only_a_greeting(open_frame(frame)) for frame in replayed)
     assert 0 < answers <= len(rig.members) * (16 + 2 * 30)  # a burst, and then two a second
     assert len(replayed) < 2 * len(quiet)
     assert rig.agreed() == {"a": 0}

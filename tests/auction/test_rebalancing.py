@@ -100,7 +100,7 @@ def test_a_shortage_that_was_met_in_one_island_is_not_met_again_in_the_next(
     carrying: bool, chosen: NodeId, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     if not carrying:
-        monkeypatch.setattr(Adverts, "refresher", lambda self, logical_now_s: ())
+        monkeypatch.setattr(Adverts, "refresher", lambda self, logical_now_s: [])
     messenger, latecomer, crowd = 0, 1, range(2, 8)
     rig = Rig()
     rig.station()
@@ -154,7 +154,7 @@ def test_any_bytes_are_survived_and_all_but_a_stations_demand_expires(heard: lis
     assert choice(adverts) in (INDUCT, OTHER_INDUCT)
     adverts.expire(NOW_S + 10_000)
     assert (adverts.intents, adverts.unusable, adverts.line(INDUCT, NOW_S)) == ({}, {}, [])
-    assert len(adverts.current) <= 2
+    assert len(adverts.held) <= 2
 
 
 def test_a_rate_is_averaged_while_it_is_steady_and_a_jump_is_noticed_within_a_minute() -> None:

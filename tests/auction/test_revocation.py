@@ -6,13 +6,13 @@ import pytest
 
 from skerry.auction.consensus.claim import LAST_COUNT, TENTHS, UNBEATABLE, Claim
 from skerry.auction.consensus.leases import INTERVAL_S
-from skerry.auction.gossip import codec
 from skerry.auction.rebalancing.adverts import USUAL_RATE, RobotIntent, StationDemand, Unusable
 from skerry.model.node_names import NOBODY
 from skerry.net.radio.frame_auth import SERIAL_BITS, mac_for
 from tests.auction.rig import EJECT, INDUCT, OTHER_INDUCT, Rig
 from tests.auction.test_leases import jump
 from tests.auction.test_stories import hall
+from tests.frames import Said, encode
 from tests.known_issues import expect, known_issue
 
 HONEST, CAPTURED = 0, 1
@@ -341,7 +341,7 @@ def test_forged_word_of_a_newer_key_silences_no_robot_for_long() -> None:
     gossip = robot.participant._gossip
     stamp = (int(gossip.clock.at(robot.now) * 1000) << SERIAL_BITS) + 63
     for node in (INDUCT, CAPTURED):
-        frame = made_up.close(node, stamp, codec.encode(codec.Message(digest=1)))
+        frame = made_up.close(node, stamp, encode(Said(digest=1)))
         robot.inbox.append(made_up.with_former_tags(frame, [mac_for(b"key")]))
     rig.run(0.5)
     assert not gossip.is_unheard()

@@ -17,6 +17,7 @@ from pathlib import Path
 from types import FunctionType, GetSetDescriptorType
 from typing import Any
 
+from skerry.model.flat import FlatTable
 from skerry.model.node_names import NodeId
 from skerry_testbed.history import Writer, events
 from skerry_testbed.process.resource_usage import memory_of
@@ -25,7 +26,7 @@ EVERY_S = 60.0
 
 _OURS = ("skerry.", "skerry_testbed.")
 _CONTAINERS = frozenset(
-    {dict, defaultdict, OrderedDict, Counter, set, frozenset, list, deque, tuple, bytearray}
+    {dict, defaultdict, OrderedDict, Counter, set, frozenset, list, deque, tuple, bytearray, FlatTable}
 )
 _GROWING = _CONTAINERS - {tuple, frozenset}
 
@@ -57,6 +58,8 @@ def tables(objects: Iterable[Any]) -> dict[str, int]:
 
 
 def _entries(table: Any) -> int:
+    if isinstance(table, FlatTable):
+        return table.count
     values = table.values() if isinstance(table, dict) else table
     if type(next(iter(values), None)) not in _GROWING:
         return len(table)

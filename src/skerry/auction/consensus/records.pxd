@@ -1,7 +1,7 @@
 cimport cython
 
-cdef int _BUCKETS, _RECORD_BYTES
-cdef unsigned long long _SCRAMBLE_HIGH, _SCRAMBLE_LOW
+cdef int _BUCKETS
+cdef unsigned long long _LOW_32_BITS, _SCRAMBLE_HIGH, _SCRAMBLE_LOW
 
 cdef class RecordStore:
     cdef public unsigned int digest
@@ -12,10 +12,8 @@ cdef class RecordStore:
 
     cpdef list slots_of(self, owner)
     cpdef bytes held(self, bytes key)
-    @cython.locals(held=bytes, number=Py_ssize_t, at=Py_ssize_t)
-    cpdef list not_held(self, bytes rows)
-    @cython.locals(slots=list, slot=int)
-    cdef bytes _held_at(self, bytes rows, Py_ssize_t at)
+    @cython.locals(slots=list, slot=Py_ssize_t)
+    cpdef bytes held_under(self, long long key)
     @cython.locals(owner=int, slot=int, bucket=int, change=cython.uint)
     cpdef put(self, bytes key, bytes record, double logical_now_s)
     @cython.locals(mine=bytes, theirs=bytes, slots=list, record=bytes, owner=int, first=int, width=int, bucket=int)

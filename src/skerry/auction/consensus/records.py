@@ -13,11 +13,11 @@ RECORD_BYTES = 26
 KEY_BYTES = 3
 SALTS = 4
 
-_RECORD_BYTES = RECORD_BYTES  # compiled, this one is a C integer
 _BUCKETS = 512
 _FEWEST_BUCKETS = 16
 _BYTE_ORDER = array("I", [0x03020100]).tobytes()[0]
 """Where this processor keeps the lowest byte of a hash."""
+_LOW_32_BITS = 0xFFFFFFFF
 _SCRAMBLE_HIGH, _SCRAMBLE_LOW = 0x9E3779B9, 0x7F4A7C15
 """A CRC is linear under XOR, so that like changes to two records would cancel out. A product is not."""
 
@@ -45,20 +45,11 @@ class RecordStore:
 
     def held(self, key: bytes) -> bytes:
         """Empty if there is none."""
-        return self._held_at(key, 0)
+        return self.held_under((key[0] << 8 | key[1]) << 8 | key[2])
 
-    def not_held(self, rows: bytes) -> list[bytes]:
-        """Those of some records, given one after another, that differ from what is held."""
-        differing = []
-        for number in range(len(rows) // _RECORD_BYTES):
-            at = number * _RECORD_BYTES
-            held = self._held_at(rows, at)
-            if not held or not rows.startswith(held, at):
-                differing.append(rows[at : at + _RECORD_BYTES])
-        return differing
-
-    def _held_at(self, rows: bytes, at: int) -> bytes:
-        slots, slot = self._by_owner.get(rows[at] << 8 | rows[at + 1]), rows[at + 2]
+    def held_under(self, key: int) -> bytes:
+        """The same, for a key that is given as a number."""
+        slots, slot = self._by_owner.get(key >> 8), key & 0xFF
         return slots[slot] if slots is not None and slot < len(slots) else b""
 
     def put(self, key: bytes, record: bytes, logical_now_s: float) -> None:
@@ -123,4 +114,4 @@ def _bucket_of(owner: int, slot: int) -> int:
 def _hash(record: bytes) -> int:
     """The second 32 bits of a product, worked out within 64 bits. It is 0 for empty bytes."""
     crc = crc32(record)
-    return (crc * _SCRAMBLE_HIGH + (crc * _SCRAMBLE_LOW >> 32)) & 0xFFFFFFFF
+    return (crc * _SCRAMBLE_HIGH + (crc * _SCRAMBLE_LOW >> 32)) & _LOW_32_BITS

@@ -1,22 +1,36 @@
+cimport cython
+
 from skerry.auction.consensus.records cimport RecordStore
 from skerry.auction.gossip.naps cimport Naps
 from skerry.auction.gossip.neighbours cimport Neighbours
+from skerry.model.flat cimport FlatTable
 
-cdef double inf, _LATELY_S, _JAMMED_AFTER_S, _AT_ONCE_S, _AGAIN_S, _FORGOTTEN_AFTER_S
-cdef int SALTS, BUSY, REPLY, FEW, _DIGESTS_REMEMBERED, _TRIES_IN_A_ROW
+cdef double inf, _LATELY_S, _JAMMED_AFTER_S, _AT_ONCE_S, _AGAIN_S, _HASTY_SHARE, _FORGOTTEN_AFTER_S
+cdef long long BUSY, REPLY, FEW, NOBODY, _DIGESTS_REMEMBERED, _FEW_SENDERS, _QUESTION_OVERHEAD_BYTES
+cdef Py_ssize_t _TRIES_IN_A_ROW, _DIGEST, _SENT_S, _ASK_S, _TRIES
 
+@cython.final
 cdef class AntiEntropy:
-    cdef public dict differences, _heard_s, _held_until_s
-    cdef public double ask_s, _rested_s, _changed_s
-    cdef public RecordStore _store
-    cdef public Neighbours _neighbours
-    cdef public Naps _naps
-    cdef public object _config, _random
+    cdef readonly FlatTable differences
+    cdef readonly double ask_s, _rested_s, _patience, _summary_share
+    cdef RecordStore _store
+    cdef Neighbours _neighbours
+    cdef Naps _naps
+    cdef object _chance
+    cdef Py_ssize_t _latest
+    cdef long long[4] _senders
+    cdef double[4] _heard_s
+    cdef long long[128] _digests
+    cdef double[128] _held_until_s
 
-    cpdef on_change(self, former_digest, double logical_now_s)
-    cpdef compare(self, sender, message, double sent_s, bint to_me)
-    cpdef question(self, room_bytes, double logical_now_s)
+    cpdef on_change(self, long long former_digest, double logical_now_s)
+    cpdef compare(self, long long sender, long long digest, long long flags, double sent_s, bint to_me)
+    cpdef tuple question(self, Py_ssize_t room_bytes, double logical_now_s)
+    cpdef bytes summary(self, Py_ssize_t room_bytes)
+    cdef Py_ssize_t _choose(self, double logical_now_s)
+    cdef _put_off_strong_links(self, long long peer, double logical_now_s)
+    cdef _note_sender(self, long long sender, double sent_s)
     cdef bint _hears_few(self, double logical_now_s)
-    cpdef bytes summary(self, room_bytes)
-    cdef bint _was_held(self, digest, double sent_s)
-    cdef _pace(self, difference, summary_bytes, double logical_now_s)
+    cdef double _last_heard_s(self)
+    cdef bint _was_held(self, long long digest, double sent_s)
+    cdef _pace(self, Py_ssize_t row, Py_ssize_t summary_bytes, double logical_now_s)

@@ -1,3 +1,4 @@
+# cython: infer_types=True
 """Anti-entropy: finds the neighbours whose records differ from this node's, and brings the two into line.
 
 Every frame carries its sender's digest. A digest that this node held at about the time of sending means only
@@ -13,19 +14,20 @@ again without waiting for a whole round trip. But if many neighbours differ and 
 air is jammed, and questions would keep it so. The node then waits until it hears of a difference again.
 """
 
-from dataclasses import dataclass
-from itertools import islice
 from math import inf
 from random import Random
 
 from skerry.auction.consensus.records import SALTS, RecordStore
-from skerry.auction.gossip.codec import BUSY, REPLY, Message
 from skerry.auction.gossip.config import GossipConfig
+from skerry.auction.gossip.message_format import BUSY, REPLY
 from skerry.auction.gossip.naps import Naps
 from skerry.auction.gossip.neighbours import FEW, Neighbours
-from skerry.model.node_names import NodeId
+from skerry.model.flat import FlatTable, filled
+from skerry.model.node_names import NOBODY, NodeId
 
 _DIGESTS_REMEMBERED = 128
+_FEW_SENDERS = 3
+"""A node that has lately heard no more neighbours than this asks about a difference at once."""
 _LATELY_S = 0.1
 _JAMMED_AFTER_S = 0.3
 _AT_ONCE_S = 0.02
@@ -36,116 +38,145 @@ _QUESTION_OVERHEAD_BYTES = 100
 _TRIES_IN_A_ROW = 12
 _FORGOTTEN_AFTER_S = 1.0
 
-
-@dataclass(slots=True)
-class _Difference:
-    digest: int
-    sent_s: float
-    """The neighbour had that digest at this time."""
-    ask_s: float
-    tries: int = 0
+# A difference's row. The neighbour had that digest at `_SENT_S`.
+_DIGEST, _SENT_S, _ASK_S, _TRIES = range(1, 5)
 
 
 class AntiEntropy:
     def __init__(
         self, store: RecordStore, neighbours: Neighbours, naps: Naps, config: GossipConfig, random: Random
     ) -> None:
-        self.differences: dict[NodeId, _Difference] = {}
+        self.differences = FlatTable(_TRIES + 1)
         self.ask_s = inf
         self._store = store
         self._neighbours = neighbours
         self._naps = naps
-        self._config = config
-        self._random = random
-        self._heard_s: dict[NodeId, float] = {}
-        """The last few senders, the latest last. It has one more than counts as few."""
-        self._held_until_s: dict[int, float] = {}
-        """Recent digests of this node's, and when each was superseded."""
-        self._rested_s = self._changed_s = 0.0
+        self._patience, self._summary_share = config.strong_link_patience, config.summary_share
+        self._chance = random.random
+        self._senders, self._heard_s = filled(_FEW_SENDERS + 1, NOBODY), filled(_FEW_SENDERS + 1, -inf)
+        """The last few senders, the latest first. There is one more than counts as few."""
+        self._digests, self._held_until_s = filled(_DIGESTS_REMEMBERED, 0), filled(_DIGESTS_REMEMBERED, 0.0)
+        """A ring of this node's recent digests, and when each was superseded."""
+        self._latest = 0
+        self._rested_s = 0.0
 
     def on_change(self, former_digest: int, logical_now_s: float) -> None:
-        if len(held := self._held_until_s) >= _DIGESTS_REMEMBERED:
-            self._held_until_s = held = dict(islice(held.items(), _DIGESTS_REMEMBERED // 2, None))
-        held[former_digest] = self._changed_s = logical_now_s
+        self._latest = (self._latest + 1) % _DIGESTS_REMEMBERED
+        self._digests[self._latest], self._held_until_s[self._latest] = former_digest, logical_now_s
 
-    def compare(self, sender: NodeId, message: Message, sent_s: float, *, to_me: bool) -> None:
-        heard_s = self._heard_s
-        if heard_s.pop(sender, None) is None and len(heard_s) > self._config.few_senders:
-            del heard_s[next(iter(heard_s))]
-        heard_s[sender] = sent_s
-        if self._was_held(message.digest, sent_s):
-            self.differences.pop(sender, None)
+    def compare(self, sender: NodeId, digest: int, flags: int, sent_s: float, *, to_me: bool) -> None:
+        self._note_sender(sender, sent_s)
+        differences = self.differences
+        if self._was_held(digest, sent_s):
+            differences.discard(sender)
             return
-        difference = self.differences.get(sender)
+        row = differences.find(sender)
         if self._hears_few(sent_s):
-            ask_s = min(sent_s + _AT_ONCE_S, difference.ask_s if difference else inf)
-        elif difference is None or message.flags & BUSY or (to_me and message.flags & REPLY):
+            ask_s = min(sent_s + _AT_ONCE_S, differences.floats[row + _ASK_S] if row else inf)
+        elif not row or flags & BUSY or (to_me and flags & REPLY):
             # Over a strong link, what is missing is very likely still to come by another way.
-            patience = self._config.strong_link_patience if sender in self._neighbours.strong else 1
-            ask_s = sent_s + self._naps.round_trip_s * patience * (1 + self._random.random() / 2)
+            patience = self._patience if self._neighbours.is_strong(sender) else 1.0
+            ask_s = sent_s + self._naps.round_trip_s * patience * (1 + float(self._chance()) / 2)
         else:
             return
-        self.differences[sender] = _Difference(message.digest, sent_s, ask_s)
+        row = differences.add(sender)
+        differences.ints[row + _DIGEST], differences.ints[row + _TRIES] = digest, 0
+        differences.floats[row + _SENT_S], differences.floats[row + _ASK_S] = sent_s, ask_s
         self.ask_s = min(self.ask_s, max(ask_s, self._rested_s))
 
-    def question(self, room_bytes: int, logical_now_s: float) -> tuple[NodeId | None, bytes]:
-        """Whom to send a summary now, if anybody, and the summary."""
+    def question(self, room_bytes: int, logical_now_s: float) -> tuple[NodeId, bytes]:
+        """Whom to send a summary now, which may be NOBODY, and the summary."""
         if logical_now_s < self.ask_s:
-            return None, b""
-        is_crowd = len(self.differences) > self._config.few_senders
-        if is_crowd and logical_now_s > max(self._heard_s.values()) + _JAMMED_AFTER_S:
-            self.differences.clear()
-        self.differences = differences = {
-            node: difference
-            for node, difference in self.differences.items()
-            if not self._was_held(difference.digest, difference.sent_s)
-            and (difference.tries < _TRIES_IN_A_ROW or logical_now_s < difference.ask_s)
-        }
-        due = [node for node, difference in differences.items() if difference.ask_s <= logical_now_s]
-        peer, summary = min(due, key=self._doubt, default=None), b""
-        if peer is not None:
-            summary = self.summary(room_bytes)
-            self._pace(differences[peer], len(summary), logical_now_s)
-            # The answer will do for all that are on strong links, since they hear each other.
-            # A deaf peer gives none, and must not keep them waiting.
-            round_trip_s = self._naps.round_trip_s
-            later_s = logical_now_s + self._config.strong_link_patience * round_trip_s
-            strong = set() if self._neighbours.is_deaf(peer) else self._neighbours.strong
-            for node in strong.intersection(differences):
-                if node != peer or self._changed_s > logical_now_s - round_trip_s:
-                    differences[node].ask_s = max(differences[node].ask_s, later_s)
-        self.ask_s = max(self._rested_s, min([d.ask_s for d in differences.values()], default=inf))
+            return NOBODY, b""
+        differences, peer, summary = self.differences, NOBODY, b""
+        if differences.count > _FEW_SENDERS and logical_now_s > self._last_heard_s() + _JAMMED_AFTER_S:
+            differences.clear()
+        if chosen := self._choose(logical_now_s):
+            peer, summary = differences.ints[chosen], self.summary(room_bytes)
+            self._pace(chosen, len(summary), logical_now_s)
+            if not self._neighbours.is_deaf(peer):  # it would give no answer, and must keep nobody waiting
+                self._put_off_strong_links(peer, logical_now_s)
+        ask_s, row = inf, 0
+        while row := differences.after(row):
+            ask_s = min(ask_s, differences.floats[row + _ASK_S])
+        self.ask_s = max(self._rested_s, ask_s)
         return peer, summary
 
     def summary(self, room_bytes: int) -> bytes:
-        return self._store.summary(self._random.randrange(SALTS), room_bytes)
+        return self._store.summary(int(self._chance() * SALTS), room_bytes)
+
+    def _choose(self, logical_now_s: float) -> int:
+        """Forgets the differences that are gone or hopeless, and returns the row of one that is due."""
+        differences, neighbours = self.differences, self._neighbours
+        chosen, least_doubt, row = 0, inf, 0
+        while row := differences.after(row):
+            node, tries = differences.ints[row], differences.ints[row + _TRIES]
+            is_due = differences.floats[row + _ASK_S] <= logical_now_s
+            is_gone = self._was_held(differences.ints[row + _DIGEST], differences.floats[row + _SENT_S])
+            if is_gone or (is_due and tries >= _TRIES_IN_A_ROW):
+                differences.remove(row)
+            elif is_due:
+                doubt = float(tries + _TRIES_IN_A_ROW * neighbours.is_deaf(node) + neighbours.is_quiet(node))
+                doubt += float(self._chance())
+                if doubt < least_doubt:
+                    chosen, least_doubt = row, doubt
+        return chosen
+
+    def _put_off_strong_links(self, peer: NodeId, logical_now_s: float) -> None:
+        """The answer will do for all that are on strong links, since they hear each other."""
+        differences, round_trip_s, row = self.differences, self._naps.round_trip_s, 0
+        later_s = logical_now_s + self._patience * round_trip_s
+        has_just_changed = self._held_until_s[self._latest] > logical_now_s - round_trip_s
+        while row := differences.after(row):
+            node = differences.ints[row]
+            if self._neighbours.is_strong(node) and (node != peer or has_just_changed):
+                differences.floats[row + _ASK_S] = max(differences.floats[row + _ASK_S], later_s)
+
+    def _note_sender(self, sender: NodeId, sent_s: float) -> None:
+        place = 0
+        while place < _FEW_SENDERS and self._senders[place] != sender:
+            place += 1
+        while place:
+            self._senders[place], self._heard_s[place] = self._senders[place - 1], self._heard_s[place - 1]
+            place -= 1
+        self._senders[0], self._heard_s[0] = sender, sent_s
 
     def _hears_few(self, logical_now_s: float) -> bool:
-        heard_s = self._heard_s
-        return len(heard_s) <= self._config.few_senders or min(heard_s.values()) <= logical_now_s - _LATELY_S
+        earliest_s = inf
+        for place in range(_FEW_SENDERS + 1):
+            earliest_s = min(earliest_s, self._heard_s[place])
+        return earliest_s <= logical_now_s - _LATELY_S
+
+    def _last_heard_s(self) -> float:
+        latest_s = -inf
+        for place in range(_FEW_SENDERS + 1):
+            latest_s = max(latest_s, self._heard_s[place])
+        return latest_s
 
     def _was_held(self, digest: int, sent_s: float) -> bool:
-        return (
-            digest == self._store.digest
-            or self._held_until_s.get(digest, 0.0) > sent_s - self._naps.round_trip_s
-        )
+        if digest == self._store.digest:
+            return True
+        since_s = sent_s - self._naps.round_trip_s
+        for age in range(_DIGESTS_REMEMBERED):
+            place = (self._latest - age) & (_DIGESTS_REMEMBERED - 1)
+            if self._held_until_s[place] <= since_s:
+                break
+            if self._digests[place] == digest:
+                return True
+        return False
 
-    def _doubt(self, node: NodeId) -> float:
-        deaf = _TRIES_IN_A_ROW * self._neighbours.is_deaf(node)
-        return self.differences[node].tries + deaf + self._neighbours.is_quiet(node) + self._random.random()
-
-    def _pace(self, difference: _Difference, summary_bytes: int, logical_now_s: float) -> None:
-        difference.tries += 1
-        retry_s = (
-            1.5 * self._naps.round_trip_s if difference.tries < _TRIES_IN_A_ROW else _FORGOTTEN_AFTER_S / 4
-        )
-        difference.ask_s = logical_now_s + retry_s
+    def _pace(self, row: int, summary_bytes: int, logical_now_s: float) -> None:
+        differences, round_trip_s = self.differences, self._naps.round_trip_s
+        differences.ints[row + _TRIES] += 1
+        may_try_again = differences.ints[row + _TRIES] < _TRIES_IN_A_ROW
+        retry_s = 1.5 * round_trip_s if may_try_again else _FORGOTTEN_AFTER_S / 4
+        differences.floats[row + _ASK_S] = logical_now_s + retry_s
         # A large table is always changing somewhere, and asking about it must not crowd out the changes.
-        share = 1.0 if self._neighbours.count <= FEW else self._config.summary_share
-        rest_s = summary_bytes / (share * self._neighbours.bytes_s)
-        self._rested_s = logical_now_s + max(self._naps.round_trip_s, rest_s)
-        if difference.tries < _TRIES_IN_A_ROW and self._hears_few(logical_now_s):
+        share = 1.0 if self._neighbours.count <= FEW else self._summary_share
+        self._rested_s = logical_now_s + max(round_trip_s, summary_bytes / (share * self._neighbours.bytes_s))
+        if may_try_again and self._hears_few(logical_now_s):
             turns_s = self._neighbours.turns_s(summary_bytes + _QUESTION_OVERHEAD_BYTES)
             again_s = max(_AGAIN_S, turns_s / _HASTY_SHARE)
             # At a fixed interval, two nodes that ask the same neighbour would collide every time.
-            difference.ask_s = self._rested_s = logical_now_s + again_s * (0.75 + self._random.random() / 2)
+            self._rested_s = logical_now_s + again_s * (0.75 + float(self._chance()) / 2)
+            differences.floats[row + _ASK_S] = self._rested_s

@@ -1,112 +1,183 @@
-"""What one frame says: the sender's digest, and then a MessagePack array that leaves out empty last fields.
+# cython: infer_types=True
+"""Reads and writes messages, whose layout is in `message_format`.
 
-Every neighbour decodes every frame, and nearly all the records in it are copies of what it has. So a message
-holds its records as one byte string, which the hearer compares with its own without taking it apart.
-
-Sorted records differ in little, and on the air each has only the bytes in which it differs from the one
-before, after a *mask* of three bytes that says which those are. That halves them, and is cheap to undo.
+Every neighbour reads every frame, and nearly all that is in it is a copy of what it has. So a `Message` only
+says where the parts lie, and the hearer compares them in place. Nothing is taken from a message unless all of
+it is well formed.
 """
 
-from collections.abc import Sequence
-from typing import Annotated
-
-import msgspec
-
-from skerry.auction.consensus.records import RECORD_BYTES
-from skerry.model.node_names import NodeId
-
-BUSY = 1
-"""A flag: the sender has more records to send, so a digest that differs means nothing yet."""
-QUIET = 2
-"""A flag: the sender leaves relaying to others that stand beside it."""
-REPLY = 4
-"""A flag: this frame answers `peer`'s summary."""
-
-FRAMING_BYTES = 24
-"""The most that a message takes beyond its fields' contents and their items' framing."""
-ITEM_FRAMING_BYTES = 2
-MOST_RECORD_BYTES = RECORD_BYTES + 3
-USUAL_RECORD_BYTES = 12
-"""About what a record takes on the air, in a full frame."""
+from skerry.auction.consensus.records import KEY_BYTES, RECORD_BYTES, RecordStore
+from skerry.auction.gossip.message_format import (
+    ADVERTS,
+    HELLO,
+    ITEM_FRAMING_BYTES,
+    LEAST_ITEM_BYTES,
+    MOST_RECORD_BYTES,
+    QUESTION,
+    RECORDS,
+    REPORTS,
+)
+from skerry.model.flat import FlatTable, bits_in, filled, number_at
+from skerry.model.node_names import NOBODY, NodeId
 
 _DIGEST_BYTES = 4
 _MASK_BYTES = 3
 _SLOT_COLUMN, _ROBOT_COLUMN = 2, 14
-"""These bytes of a record are always sent, so that the others need only 24 bits of mask."""
-
-_Item = Annotated[bytes, msgspec.Meta(min_length=4, max_length=255)]
+"""These two bytes of a record are always sent, so that the others need only 24 bits of mask."""
 
 
-class Message(msgspec.Struct, array_like=True, gc=False):
-    flags: int = 0
-    records: bytes = b""
-    """One after another: shortened on the air, and in full once decoded."""
-    adverts: Sequence[_Item] = ()
-    hello: bytes = b""
-    """See `neighbours`."""
-    reports: Sequence[_Item] = ()
-    peer: NodeId | None = None
-    """The one neighbour that is to answer the summary, or whose summary is being answered."""
-    summary: bytes = b""
-    digest: int = 0
-    """It goes ahead of the array, where a radio's filter can find it."""
+class Message:
+    """A part is `frame[x_at:x_end]`, which is empty if there is none. One object reads frame after frame."""
 
+    def __init__(self) -> None:
+        self._record = filled(RECORD_BYTES, 0)
 
-_encode = msgspec.msgpack.Encoder().encode
-_decode = msgspec.msgpack.Decoder(Message).decode
-_fields_of = msgspec.structs.astuple
+    def read_head(self, frame: bytes, at: int, end: int) -> bool:
+        """Reads only the digest, the flags and the question, and says whether they are well formed."""
+        if end - at <= _DIGEST_BYTES:
+            return False
+        self.frame, self._at, self._end = frame, at + _DIGEST_BYTES + 1, end
+        self.digest, self.flags = number_at(frame, at, _DIGEST_BYTES), frame[at + _DIGEST_BYTES]
+        self.summary_at = self._pass(QUESTION)
+        self.summary_end, self.peer = self._at, NOBODY
+        if self.flags & QUESTION:
+            if not self.summary_at + 2 <= self.summary_end <= end:
+                return False
+            self.peer = number_at(frame, self.summary_at, 2)
+            self.summary_at += 2
+        return True
 
+    def read(self, frame: bytes, at: int, end: int) -> bool:
+        """Says whether `frame[at:end]` is a message."""
+        if not self.read_head(frame, at, end):
+            return False
+        self.hello_at, self.hello_end = self._pass(HELLO), self._at
+        self.records_at, self.records_end = self._pass(RECORDS), self._at
+        self.reports_at, self.reports_end = self._pass(REPORTS), self._at
+        self.adverts_at, self.adverts_end = self._pass(ADVERTS), self._at
+        if self._at != end:
+            return False
+        at = self.records_at
+        while at + _MASK_BYTES <= self.records_end:
+            at += _MASK_BYTES + 2 + bits_in(number_at(frame, at, _MASK_BYTES))
+        return (
+            at == self.records_end
+            and _are_items(frame, self.reports_at, self.reports_end)
+            and _are_items(frame, self.adverts_at, self.adverts_end)
+        )
 
-def encode(message: Message) -> bytes:
-    """`message.records` must already be shortened."""
-    fields = _fields_of(message)[:-1]
-    used = len(fields)
-    while message.peer is None and used and not fields[used - 1]:
-        used -= 1
-    return message.digest.to_bytes(_DIGEST_BYTES) + _encode(fields[:used])
+    def summary(self) -> bytes:
+        return self.frame[self.summary_at : self.summary_end]
 
-
-def decode(payload: bytes) -> Message | None:
-    """Gives the records in full."""
-    try:
-        message = _decode(payload[_DIGEST_BYTES:])
-        if message.records:
-            message.records = _restore(message.records)
-    except (ValueError, IndexError, msgspec.MsgspecError, RecursionError):
-        return None
-    message.digest = int.from_bytes(payload[:_DIGEST_BYTES])
-    return message
-
-
-def shorten(records: Sequence[bytes]) -> bytes:
-    """What stands for these records on the air."""
-    data, former = bytearray(), bytes(RECORD_BYTES)
-    for record in sorted(records):
-        mask_at, mask, bit = len(data), 0, 1
-        data += bytes(_MASK_BYTES)
+    def records(self, but_those_in: RecordStore | None) -> list[bytes]:
+        """In full."""
+        records, frame, at = [], self.frame, self.records_at
         for column in range(RECORD_BYTES):
-            if column in (_SLOT_COLUMN, _ROBOT_COLUMN):
-                data.append(record[column])
-                continue
-            if record[column] != former[column]:
-                data.append(record[column])
-                mask |= bit
-            bit <<= 1
-        data[mask_at], data[mask_at + 1], data[mask_at + 2] = mask >> 16, mask >> 8 & 0xFF, mask & 0xFF
-        former = record
-    return bytes(data)
+            self._record[column] = 0
+        while at < self.records_end:
+            mask = number_at(frame, at, _MASK_BYTES)
+            at += _MASK_BYTES
+            for column in range(RECORD_BYTES):
+                is_masked = column not in (_SLOT_COLUMN, _ROBOT_COLUMN)
+                if mask & 1 or not is_masked:
+                    self._record[column] = frame[at]
+                    at += 1
+                if is_masked:
+                    mask >>= 1
+            if but_those_in is None or not self._is_held_in(but_those_in):
+                records.append(bytes(self._record[:RECORD_BYTES]))
+        return records
+
+    def _is_held_in(self, store: RecordStore) -> bool:
+        held = store.held_under(self._record[0] << 16 | self._record[1] << 8 | self._record[2])
+        column = KEY_BYTES
+        while column < len(held) and held[column] == self._record[column]:
+            column += 1
+        return column == RECORD_BYTES
+
+    def _pass(self, part: int) -> int:
+        """Moves on to the end of a part, and returns its start. Both may lie beyond the message."""
+        if not self.flags & part:
+            return self._at
+        start = self._at + 2
+        self._at = start + (number_at(self.frame, start - 2, 2) if start <= self._end else 0)
+        return start
 
 
-def _restore(data: bytes) -> bytes:
-    rows, row, at = bytearray(), bytearray(RECORD_BYTES), 0
-    while at < len(data):
-        mask = data[at] << 16 | data[at + 1] << 8 | data[at + 2]
+def _are_items(frame: bytes, at: int, end: int) -> bool:
+    while at < end and frame[at] >= LEAST_ITEM_BYTES:
+        at += ITEM_FRAMING_BYTES + frame[at]
+    return at == end
+
+
+class Draft:
+    """A message that is being written. Its parts must be added in their order."""
+
+    def __init__(self, most_bytes: int) -> None:
+        self._data = bytearray(most_bytes)
+        self.begin()
+
+    def begin(self) -> None:
+        self.size, self._parts, self._part_at = _DIGEST_BYTES + 1, 0, 0
+
+    def ask(self, peer: NodeId, summary: bytes) -> None:
+        self._put_number(self._extend(QUESTION, 2), 2, peer)
+        self.add(QUESTION, summary)
+
+    def add(self, part: int, contents: bytes) -> None:
+        if contents:
+            at = self._extend(part, len(contents))
+            for number in range(len(contents)):
+                self._data[at + number] = contents[number]
+
+    def add_item(self, part: int, item: bytes) -> None:
+        self._put_number(self._extend(part, ITEM_FRAMING_BYTES), ITEM_FRAMING_BYTES, len(item))
+        self.add(part, item)
+
+    def add_held_item(self, part: int, table: FlatTable, cell: int) -> None:
+        at = self._extend(part, ITEM_FRAMING_BYTES + table.string_bytes(cell))
+        self._data[at] = table.string_bytes(cell)
+        table.copy_string(cell, self._data, at + ITEM_FRAMING_BYTES)
+
+    def finish(self, digest: int, flags: int) -> bytes:
+        self._put_number(0, _DIGEST_BYTES, digest)
+        self._data[_DIGEST_BYTES] = flags | self._parts
+        data = self._data  # compiled, this is a pointer, which is cheap to slice
+        return bytes(data[: self.size])
+
+    def _extend(self, part: int, size: int) -> int:
+        """Makes a part longer, and says where the new bytes go."""
+        if not self._parts & part:
+            self._parts, self._part_at = self._parts | part, self.size
+            self.size += 2
+        self.size += size
+        assert self._parts < 2 * part and self.size <= len(self._data)
+        self._put_number(self._part_at, 2, self.size - self._part_at - 2)
+        return self.size - size
+
+    def _put_number(self, at: int, size: int, number: int) -> None:
+        for place in range(size):
+            self._data[at + place] = number >> 8 * (size - 1 - place) & 0xFF
+
+
+def shorten(records: list[bytes]) -> bytes:
+    """What stands for these records on the air.
+
+    Sorted records differ in little. So each has only the bytes in which it differs from the one before, after
+    a *mask* of three bytes that says which those are. That halves them, and is cheap to undo.
+    """
+    data, former, at = bytearray(MOST_RECORD_BYTES * len(records)), bytes(RECORD_BYTES), 0
+    for record in sorted(records):
+        mask_at, mask, bit = at, 0, 1
         at += _MASK_BYTES
         for column in range(RECORD_BYTES):
-            if column in (_SLOT_COLUMN, _ROBOT_COLUMN) or mask & 1:
-                row[column] = data[at]
+            is_masked = column not in (_SLOT_COLUMN, _ROBOT_COLUMN)
+            if record[column] != former[column] or not is_masked:
+                data[at] = record[column]
                 at += 1
-            if column not in (_SLOT_COLUMN, _ROBOT_COLUMN):
-                mask >>= 1
-        rows += row
-    return bytes(rows)
+                mask |= bit if is_masked else 0
+            if is_masked:
+                bit <<= 1
+        data[mask_at], data[mask_at + 1], data[mask_at + 2] = mask >> 16, mask >> 8 & 0xFF, mask & 0xFF
+        former = record
+    return bytes(data[:at])

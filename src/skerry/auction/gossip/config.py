@@ -29,8 +29,6 @@ class GossipConfig:
     """When processors or the air are short, a nap is this many times as long as frames are late."""
     strong_link_patience: float = 3.0
     """How many round trips a difference over a strong link is left to mend itself."""
-    few_senders: int = 3
-    """A node that has lately heard no more neighbours than this asks about a difference at once."""
     airtime_share: float = 0.75
     summary_share: float = 0.2
     """Summaries take at most this much of a node's share of the air."""

@@ -1,17 +1,36 @@
-cdef double _REMEMBERED_S, _RESIGNING_CHANCE
+cimport cython
 
+from skerry.model.flat cimport FlatTable, bits_in
+
+cdef double _REMEMBERED_S, _RESIGNING_CHANCE, _NEVER
+cdef Py_ssize_t _UNREACHABLE_HOPS, _FEW, _HIDDEN, _WORDS
+cdef Py_ssize_t _HELLO_AT, _RELAYED_AT, _HOPS, _IS_QUIET, _IS_STRONG, _RELAYS, _BITMAP
+
+@cython.final
 cdef class Neighbours:
-    cdef public long long count, hops
-    cdef public bint quiet, _is_station
-    cdef public set weak, strong
-    cdef public double _airtime_bytes_s, bytes_s
-    cdef public object _config, _random
-    cdef public dict _known, _relays_heard
+    cdef readonly long long count, hops
+    cdef long long _shared_relays, _spare_relays, _least_relays
+    cdef readonly bint quiet, _is_station
+    cdef readonly FlatTable weak, _heard
+    cdef readonly double _airtime_share, _airtime_bytes_s, bytes_s
+    cdef object _chance
+    cdef long long[5] _relays, _reached
+    cdef unsigned char[257] _hello
 
-    cpdef on_hello(self, sender, bytes hello, bint quiet, double now)
-    cpdef on_relay_heard(self, sender, double now)
-    cpdef bint is_quiet(self, neighbour)
-    cpdef bint is_deaf(self, neighbour)
-    cpdef bytes hello(self, most_bytes, double now)
+    cdef double turns_s(self, Py_ssize_t frame_bytes)
+    cpdef on_frame(self, long long sender, bytes frame, Py_ssize_t at, Py_ssize_t end, bint quiet, double now)
+    cpdef bint is_strong(self, long long neighbour)
+    cpdef bint is_quiet(self, long long neighbour)
+    cpdef bint is_deaf(self, long long neighbour)
+    @cython.locals(needless=bint)
+    cpdef bytes hello(self, Py_ssize_t most_bytes, double now)
+    cdef bint _is_known(self, Py_ssize_t row)
+    cdef bint _is_relay(self, Py_ssize_t row)
+    cdef Py_ssize_t _forget(self, double since)
+    cdef Py_ssize_t _weigh_links(self)
+    cdef bint _are_relays_connected(self)
 
-cdef bint _are_connected(dict relays)
+cdef unsigned char _tag_of(long long node)
+cdef Py_ssize_t _word_of(unsigned char tag)
+@cython.locals(one=cython.longlong)
+cdef long long _bit_of(unsigned char tag)

@@ -1,3 +1,4 @@
+# cython: infer_types=True
 """Which nodes this one hears, and what follows from that for how much this node has to say.
 
 About twice a second a frame carries a *hello*: how many hops the sender is from an induct station, and one
@@ -16,15 +17,14 @@ A full air hides hellos. Were that taken for an empty air, everyone would send a
 counts the *strangers*: relays from which it has heard frames, but no hello.
 """
 
-from collections.abc import Collection
 from random import Random
-from typing import NamedTuple
 
 from skerry.auction.gossip.config import GossipConfig
+from skerry.model.flat import FlatTable, bits_in, filled
 from skerry.model.node_names import Kind, NodeId
 
-UNREACHABLE_HOPS = 24
-FEW = 4
+UNREACHABLE_HOPS = _UNREACHABLE_HOPS = 24  # compiled, the private names are C integers
+FEW = _FEW = 4
 """A node with this many neighbours or fewer has the air to itself, and few chances to hear of anything."""
 
 _REMEMBERED_S = 1.6
@@ -34,89 +34,169 @@ _HIDDEN = 3
 _RESIGNING_CHANCE = 0.3
 """Of two relays that each make the other needless, only one should go quiet."""
 
-
-class _Neighbour(NamedTuple):
-    heard_s: float
-    hops: int
-    relays: bytes
-    quiet: bool
+_TAGS, _WORDS = 256, 5
+"""A relay's byte in a hello is its *tag*. A set of tags is a bitmap of so many words."""
+_NEVER = float("-inf")
+# A neighbour's row. The bitmap of the relays that it hears begins in the last of these columns.
+_HELLO_AT, _RELAYED_AT, _HOPS, _IS_QUIET, _IS_STRONG, _RELAYS, _BITMAP = range(1, 8)
 
 
 class Neighbours:
     def __init__(self, me: NodeId, config: GossipConfig, kbit_s: float, random: Random) -> None:
         self.count = 0
         self.quiet = False
-        self.weak: set[NodeId] = set()
-        self.strong: set[NodeId] = set()
-        """A neighbour that is in neither set is new."""
+        self.weak = FlatTable(1)
+        """A neighbour whose link is neither weak nor strong is new."""
         self.hops = 0 if me >= Kind.INDUCT else UNREACHABLE_HOPS
-        self._airtime_bytes_s = kbit_s * 125 * config.airtime_share
+        self._airtime_share = config.airtime_share
+        self.set_rate(kbit_s)
         self.bytes_s = self._airtime_bytes_s / FEW
         self._is_station = me >= Kind.INDUCT
-        self._config = config
-        self._random = random
-        self._known: dict[NodeId, _Neighbour] = {}
-        self._relays_heard: dict[NodeId, float] = {}
-        """When a frame of any kind was last heard from each relay."""
+        self._shared_relays = config.shared_relays
+        self._spare_relays, self._least_relays = config.spare_relays, config.least_relays
+        self._chance = random.random
+        self._heard = FlatTable(_BITMAP + _WORDS)
+        self._relays = filled(_WORDS, 0)
+        self._reached = filled(_WORDS, 0)
+        self._hello = filled(1 + _TAGS, 0)
 
     def set_rate(self, kbit_s: float) -> None:
         """The node's share follows at its next hello."""
-        self._airtime_bytes_s = kbit_s * 125 * self._config.airtime_share
+        self._airtime_bytes_s = kbit_s * 125 * self._airtime_share
 
     def turns_s(self, frame_bytes: int) -> float:
         """The air time in which every neighbour, quiet or not, could send one such frame."""
         return self.count * frame_bytes / self._airtime_bytes_s
 
-    def on_relay_heard(self, sender: NodeId, now: float) -> None:
-        self._relays_heard[sender] = now
+    def on_frame(self, sender: NodeId, frame: bytes, at: int, end: int, quiet: bool, now: float) -> None:
+        """Its hello is `frame[at:end]`, if it has one."""
+        if quiet and at == end:
+            return
+        heard = self._heard
+        if not (row := heard.find(sender)):
+            row = heard.add(sender)
+            heard.floats[row + _HELLO_AT] = heard.floats[row + _RELAYED_AT] = _NEVER
+        if not quiet:
+            heard.floats[row + _RELAYED_AT] = now
+        if at < end:
+            heard.floats[row + _HELLO_AT] = now
+            heard.ints[row + _HOPS], heard.ints[row + _IS_QUIET] = frame[at], quiet
+            heard.ints[row + _RELAYS] = end - at - 1
+            for word in range(_WORDS):
+                heard.ints[row + _BITMAP + word] = 0
+            for place in range(at + 1, end):
+                heard.ints[row + _BITMAP + _word_of(frame[place])] |= _bit_of(frame[place])
 
-    def on_hello(self, sender: NodeId, hello: bytes, quiet: bool, now: float) -> None:
-        self._known[sender] = tuple.__new__(_Neighbour, (now, hello[0], hello[1:], quiet))
+    def known(self) -> list[NodeId]:
+        heard = self._heard
+        return [node for node in heard.keys() if heard.floats[heard.find(node) + _HELLO_AT] > _NEVER]  # noqa: SIM118
 
-    def known(self) -> Collection[NodeId]:
-        return self._known.keys()
+    def is_strong(self, neighbour: NodeId) -> bool:
+        row = self._heard.find(neighbour)
+        return row > 0 and self._heard.ints[row + _IS_STRONG] > 0
 
     def is_quiet(self, neighbour: NodeId) -> bool:
-        known = self._known.get(neighbour)
-        return known is not None and known.quiet
+        row = self._heard.find(neighbour)
+        return self._is_known(row) and self._heard.ints[row + _IS_QUIET] > 0
 
     def is_deaf(self, neighbour: NodeId) -> bool:
         """Whether it has said that it hears no relay at all."""
-        known = self._known.get(neighbour)
-        return known is not None and not known.relays
+        row = self._heard.find(neighbour)
+        return self._is_known(row) and not self._heard.ints[row + _RELAYS]
 
     def hello(self, most_bytes: int, now: float) -> bytes:
         """Draws the conclusions anew, and returns what to tell the neighbours."""
-        since_s, config = now - _REMEMBERED_S, self._config
-        self._known = known = {node: other for node, other in self._known.items() if other[0] > since_s}
-        relays = {(node ^ node >> 8) & 0xFF: other for node, other in known.items() if not other[3]}
-        tags = bytes(relays)
-        shared = {node: len(other[2]) - len(other[2].translate(None, tags)) for node, other in known.items()}
-        self._relays_heard = {node: at for node, at in self._relays_heard.items() if at > since_s}
-        strangers = len(self._relays_heard.keys() - known.keys())
-        if strangers <= FEW:  # they have only just come
-            strangers = 0
-        self.count = len(known) + strangers
-        self.weak = {node for node, count in shared.items() if count < config.shared_relays}
-        self.strong = known.keys() - self.weak
+        heard = self._heard
+        strangers = self._forget(now - _REMEMBERED_S)
+        self.count = heard.count
+        if strangers <= _FEW:  # they have only just come
+            self.count, strangers = heard.count - strangers, 0
+        for word in range(_WORDS):
+            self._relays[word] = 0
+        tags, hops, crowd, row = 0, _UNREACHABLE_HOPS, _FEW, 0
+        while row := heard.after(row):
+            if self._is_relay(row):
+                hops, crowd = min(hops, heard.ints[row + _HOPS] + 1), max(crowd, heard.ints[row + _RELAYS])
+                tag = _tag_of(heard.ints[row])
+                if not self._relays[_word_of(tag)] & _bit_of(tag):
+                    self._relays[_word_of(tag)] |= _bit_of(tag)
+                    tags += 1
+                    self._hello[tags] = tag
+        least_shared = self._weigh_links()
         if self.quiet:
-            needless = min(shared.values(), default=0) >= config.least_relays
+            needless = least_shared >= self._least_relays
         else:
-            needless = min(shared.values(), default=0) >= config.spare_relays and not self._is_station
-            needless = needless and self._random.random() < _RESIGNING_CHANCE
-        self.quiet = needless and _are_connected(relays)
-        if not self._is_station:
-            self.hops = min([UNREACHABLE_HOPS] + [other[1] + 1 for other in relays.values()])
-        crowd = max([FEW, len(tags) + _HIDDEN * strangers] + [len(other[2]) for other in relays.values()])
-        self.bytes_s = self._airtime_bytes_s / crowd
-        return (bytes([self.hops]) + tags)[:most_bytes]
+            needless = least_shared >= self._spare_relays and not self._is_station
+            needless = needless and self._chance() < _RESIGNING_CHANCE
+        self.quiet = needless and self._are_relays_connected()
+        self._hello[0] = self.hops = 0 if self._is_station else hops
+        self.bytes_s = self._airtime_bytes_s / max(crowd, tags + _HIDDEN * strangers)
+        return bytes(self._hello[: max(0, min(1 + tags, most_bytes))])
+
+    def _is_known(self, row: int) -> bool:
+        return row > 0 and self._heard.floats[row + _HELLO_AT] > _NEVER
+
+    def _is_relay(self, row: int) -> bool:
+        return self._is_known(row) and not self._heard.ints[row + _IS_QUIET]
+
+    def _forget(self, since: float) -> int:
+        """Returns how many of those that are left are strangers."""
+        heard, strangers, row = self._heard, 0, 0
+        while row := heard.after(row):
+            if heard.floats[row + _HELLO_AT] > since:
+                continue
+            if heard.floats[row + _RELAYED_AT] > since:
+                heard.floats[row + _HELLO_AT], heard.ints[row + _IS_STRONG] = _NEVER, False
+                strangers += 1
+            else:
+                heard.remove(row)
+        return strangers
+
+    def _weigh_links(self) -> int:
+        """Finds the weak ones, and returns the fewest relays that this node shares with any neighbour."""
+        heard, least, row = self._heard, -1, 0
+        self.weak.clear()
+        while row := heard.after(row):
+            if self._is_known(row):
+                shared = 0
+                for word in range(_WORDS):
+                    shared += bits_in(heard.ints[row + _BITMAP + word] & self._relays[word])
+                least = shared if least < 0 else min(least, shared)
+                heard.ints[row + _IS_STRONG] = shared >= self._shared_relays
+                if shared < self._shared_relays:
+                    self.weak.add(heard.ints[row])
+        return max(0, least)
+
+    def _are_relays_connected(self) -> bool:
+        """Whether all that this node hears can be reached from the first, through one another."""
+        heard, has_grown, are_all_reached = self._heard, True, False
+        for word in range(_WORDS):
+            self._reached[word] = 0
+        self._reached[_word_of(self._hello[1])] = _bit_of(self._hello[1])
+        while has_grown and not are_all_reached:
+            has_grown, are_all_reached, row = False, True, 0
+            while row := heard.after(row):
+                if not self._is_relay(row):
+                    continue
+                tag = _tag_of(heard.ints[row])
+                if not self._reached[_word_of(tag)] & _bit_of(tag):
+                    are_all_reached = False
+                    continue
+                for word in range(_WORDS):
+                    if heard.ints[row + _BITMAP + word] & ~self._reached[word]:
+                        self._reached[word] |= heard.ints[row + _BITMAP + word]
+                        has_grown = True
+        return are_all_reached
 
 
-def _are_connected(relays: dict[int, _Neighbour]) -> bool:
-    unreached = bytes(relays)
-    frontier, unreached = bytearray(unreached[:1]), unreached[1:]
-    while frontier and unreached:
-        rest = unreached.translate(None, relays[frontier.pop()].relays)
-        frontier += unreached.translate(None, rest)
-        unreached = rest
-    return not unreached
+def _tag_of(node: NodeId) -> int:
+    return (node ^ node >> 8) & 0xFF
+
+
+def _word_of(tag: int) -> int:
+    return tag // 52
+
+
+def _bit_of(tag: int) -> int:
+    one = 1  # compiled, this has 64 bits on any machine
+    return one << tag % 52

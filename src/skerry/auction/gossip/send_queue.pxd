@@ -1,15 +1,21 @@
+cimport cython
+
 from skerry.auction.consensus.records cimport RecordStore
+from skerry.model.flat cimport FlatTable, number_at
 
 cdef double inf
-cdef int KEY_BYTES
+cdef int KEY_BYTES, _MOST_REPEATED, _TIMES, _DIGEST
 
+@cython.final
 cdef class SendQueue:
-    cdef public dict unsent, repeating
-    cdef public double repeat_s
-    cdef public RecordStore _store
-    cdef public object _config
-    cdef public set _unconfirmed
+    cdef readonly FlatTable unsent, repeating, _unconfirmed, _shown
+    cdef readonly double repeat_s
+    cdef RecordStore _store
+    cdef long long _repeats
 
-    cpdef confirm(self, neighbour)
-    cpdef list peek(self, most)
-    cpdef on_sent(self, records, doubtful, double repeat_s, rides)
+    cpdef add(self, keys)
+    cdef confirm(self, long long neighbour)
+    cdef list peek(self, Py_ssize_t most)
+    cdef on_sent(self, list records, FlatTable weak, double repeat_s, long long rides)
+    cdef _look_up(self, long long key, list records)
+    cdef Py_ssize_t _next_doubtful(self, FlatTable weak, Py_ssize_t row)

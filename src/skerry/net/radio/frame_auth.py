@@ -25,21 +25,6 @@ MOST_FORMER_KEYS = 8
 """One hash has enough bytes for a tag in each of this many places."""
 _AS_FORMER, _AS_NEW = b"former key", b"new key"
 _STAMP_MASK = (1 << 47) - 1
-_TIME_MASK, _TIME_SHIFT = _STAMP_MASK << 1, SERIAL_BITS + 1
-
-
-class Opened:
-    """An authentic frame, taken apart."""
-
-    __slots__ = ("greeting", "has_newer_key", "head", "payload", "sender", "sent_s")
-
-    def __init__(self, head: int, payload: bytes) -> None:
-        self.head = head
-        self.sender: NodeId = self.head >> 48
-        self.sent_s = ((self.head & _TIME_MASK) >> _TIME_SHIFT) / 1000
-        self.greeting = self.head & 1 > 0
-        self.payload = payload
-        self.has_newer_key = False
 
 
 class FrameMac:
@@ -60,19 +45,18 @@ class FrameMac:
         body += b"".join(tags) + count
         return body + self._tag_as_new(body)
 
-    def open_several_tags(self, frame: bytes) -> Opened | None:
+    def check_several_tags(self, frame: bytes) -> tuple[int, bool] | None:
+        """Where an authentic frame's payload ends, and whether its sender has a newer key."""
         count = frame[-_TAG_BYTES - 1 : -_TAG_BYTES]
         keys = int.from_bytes(count)
         tags_at = len(frame) - _TAG_BYTES - former_tags_bytes(keys)
         if not 0 < keys <= MOST_FORMER_KEYS or tags_at < _HEAD_BYTES:
             return None
-        opened = Opened(int.from_bytes(frame[:_HEAD_BYTES]), frame[_HEAD_BYTES:tags_at])
         if compare_digest(self._tag_as_new(frame[:-_TAG_BYTES]), frame[-_TAG_BYTES:]):
-            return opened
-        opened.has_newer_key = True
+            return tags_at, False
         expected = self._tags_as_former(frame[:tags_at] + count)
         found = _split_tags(frame[tags_at : -_TAG_BYTES - 1])
-        return opened if any(map(compare_digest, expected, found)) else None
+        return (tags_at, True) if any(map(compare_digest, expected, found)) else None
 
     def _tag_as_new(self, body: bytes) -> bytes:
         return blake2b(body, key=self._key, person=_AS_NEW, digest_size=_TAG_BYTES).digest()
@@ -82,18 +66,13 @@ class FrameMac:
         size = MOST_FORMER_KEYS * _TAG_BYTES
         return _split_tags(blake2b(body, key=self._key, person=_AS_FORMER, digest_size=size).digest())
 
-    def open(self, frame: bytes) -> Opened | None:
-        if len(frame) < OVERHEAD_BYTES:
-            return None
-        data, tag_at = (
-            frame,
-            len(frame) - _TAG_BYTES,
-        )  # compiled, `data` is a pointer, which is cheap to slice
-        tag = self._keyed.copy()
+    def is_authentic(self, frame: bytes) -> bool:
+        if len(frame) < _HEAD_BYTES + _TAG_BYTES:
+            return False
+        data = frame  # compiled, this is a pointer, which is cheap to slice
+        tag_at, tag = len(frame) - _TAG_BYTES, self._keyed.copy()
         tag.update(data[:tag_at])
-        if not compare_digest(tag.digest(), data[tag_at : tag_at + _TAG_BYTES]):
-            return None
-        return Opened(int.from_bytes(data[:_HEAD_BYTES]), data[_HEAD_BYTES:tag_at])
+        return compare_digest(tag.digest(), data[tag_at : tag_at + _TAG_BYTES])
 
 
 def _split_tags(tags: bytes) -> list[bytes]:

@@ -12,23 +12,23 @@ A large jump means that islands have met, and whoever holds a deadline may move 
 FIRST_TIME_S = 10_000.0
 """Above zero, so that a rank that is brought forward still fits an unsigned field."""
 
-LAST_TIME_S = 400_000_000.0
+LAST_TIME_S = _LAST_TIME_S = 400_000_000.0
 """About twelve years, which leaves room in 32 bits of tenths. No clock is moved this far by what it hears.
 A strategy whose clock gets here by running starts afresh, as its neighbours do within the same second."""
 
 
 class LogicalClock:
-    __slots__ = ("_ahead_s",)
+    __slots__ = ("_ahead_s", "_is_set")
 
     def __init__(self) -> None:
-        self._ahead_s: float | None = None
+        self._ahead_s, self._is_set = 0.0, False
 
     def at(self, now: float) -> float:
         """The logical time at which the node's monotonic clock reads `now`."""
-        if self._ahead_s is None:
-            self._ahead_s = FIRST_TIME_S - now
+        if not self._is_set:
+            self._ahead_s, self._is_set = FIRST_TIME_S - now, True
         return now + self._ahead_s
 
     def catch_up(self, heard_s: float, now: float) -> None:
-        if self.at(now) < heard_s < LAST_TIME_S:
+        if self.at(now) < heard_s < _LAST_TIME_S:
             self._ahead_s = heard_s - now

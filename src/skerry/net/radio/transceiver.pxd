@@ -1,22 +1,30 @@
 cimport cython
 
-from skerry.net.radio.frame_auth cimport Opened
+from skerry.model.flat cimport FlatTable, number_at
+from skerry.net.radio.frame_auth cimport FrameMac
 from skerry.net.radio.logical_clock cimport LogicalClock
 
-cdef double LAST_TIME_S
+cdef double LAST_TIME_S, _FRESH_S
+cdef int OVERHEAD_BYTES, SERIAL_BITS, FRAME, PAYLOAD_AT, PAYLOAD_END, SENDER, SENT_S, _NONCE_BYTES
 
+@cython.final
 cdef class Transceiver:
     cdef public LogicalClock clock
-    cdef public object _radio, _count, _context, _random, _mac, _open, _open_several, _key, _nonce
+    cdef public FlatTable heard, _heads
+    cdef public FrameMac _mac
+    cdef public object _radio, _count, _context, _random, _is_authentic, _check_several_tags, _key, _nonce
     cdef public long long payload_bytes, _me, _mtu, _stamp
     cdef public bint _greeted, _asking
-    cdef public double _nonce_until, _greet_after, _greetings_paid_until, _forget_at_s
+    cdef public double _nonce_until, _greet_after, _greetings_paid_until
     cdef public dict _to_echo, _former_macs
     cdef public list stale_times_s
-    cdef public set with_newer_key, _heads, _older_heads
+    cdef public set with_newer_key
 
     cpdef follow_key(self, double now)
     cpdef send(self, bytes payload, double now)
-    @cython.locals(frame=bytes, opened=Opened, head=object, sent_s=double)
-    cpdef list receive(self, frames, double now)
+    cpdef FlatTable sift(self, frames, double now)
+    @cython.locals(end=Py_ssize_t, has_newer_key=bint, asks=bint)
+    cdef bint _sift_one(self, Py_ssize_t place, bytes frame, double now)
+    cdef _forget_heads(self, double logical_now_s)
+    @cython.locals(now_ms=cython.longlong)
     cdef _transmit(self, bytes payload, double now, bint greeting)

@@ -1,3 +1,4 @@
+# cython: infer_types=True
 """Lets through only frames that are authentic, recent and not heard before.
 
 A frame is recent if its logical time is within FRESH_S of the hearer's, and the heads of recent frames are
@@ -19,6 +20,7 @@ across with each of them that gets the plan.
 
 from collections.abc import Sequence
 
+from skerry.model.flat import FlatTable, number_at
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext, Radio
 from skerry.net.radio.frame_auth import (
@@ -29,9 +31,10 @@ from skerry.net.radio.frame_auth import (
     former_tags_bytes,
     mac_for,
 )
+from skerry.net.radio.heard import COLUMNS, FRAME, PAYLOAD_AT, PAYLOAD_END, SENDER, SENT_S
 from skerry.net.radio.logical_clock import LAST_TIME_S, LogicalClock
 
-FRESH_S = 1.0
+FRESH_S = _FRESH_S = 1.0  # compiled, the private name is a C number
 FORMER_KEY_S = 30.0
 """Longer than a plan takes to reach a neighbour, even by the slower way (see `site_plan.exchange`)."""
 _GREETING_GAP_S = 0.02
@@ -51,6 +54,8 @@ class Transceiver:
     def __init__(self, context: NodeContext, radio: Radio) -> None:
         self.clock = LogicalClock()
         self.payload_bytes = radio.mtu - OVERHEAD_BYTES
+        self.heard = FlatTable(COLUMNS)
+        """The frames just received that are to be believed."""
         self.with_newer_key: set[NodeId] = set()
         """Those of the senders just received that can't hear this node, since it lacks their key."""
         self.stale_times_s: list[float] = []
@@ -72,15 +77,13 @@ class Transceiver:
         self._to_echo: dict[bytes, float] = {}
         """The neighbours' nonces, and until when each is worth echoing."""
         self._greet_after = self._greetings_paid_until = float("-inf")
-        self._heads: set[int] = set()
-        self._older_heads: set[int] = set()
-        self._forget_at_s = 0.0
+        self._heads = FlatTable(1)
 
     def _take_key(self) -> None:
         self._key = self._context.site_key
-        self._mac = mac_for(self._key)
-        self._open = self._context.memo(self._mac.open)
-        self._open_several = self._context.memo(self._mac.open_several_tags)
+        self._mac = mac = mac_for(self._key)
+        self._is_authentic = self._context.memo(mac.is_authentic)
+        self._check_several_tags = self._context.memo(mac.check_several_tags)
 
     def follow_key(self, now: float) -> None:
         """A new plan may change the key at any step, and with it `payload_bytes`. `send` and `receive` call
@@ -107,53 +110,78 @@ class Transceiver:
                 self._greet(now)
 
     def receive(self, frames: Sequence[bytes], now: float) -> list[Heard]:
+        heard, payloads, row = self.sift(frames, now), [], 0
+        while row := heard.after(row):
+            payload = frames[heard.ints[row + FRAME]][PAYLOAD_AT : heard.ints[row + PAYLOAD_END]]
+            payloads.append((heard.ints[row + SENDER], payload, heard.floats[row + SENT_S]))
+        return payloads
+
+    def sift(self, frames: Sequence[bytes], now: float) -> FlatTable:
+        """Like `receive`, for a strategy that reads payloads where they lie."""
+        self.heard.clear()
+        if self.stale_times_s or self.with_newer_key:
+            self.stale_times_s, self.with_newer_key = [], set()
+        if not frames:
+            return self.heard
         self.follow_key(now)
-        self.with_newer_key.clear()
-        self.stale_times_s.clear()
-        heard, greeted_by_some = [], False
-        logical_now_s = self.clock.at(now)
-        if logical_now_s >= self._forget_at_s:
-            self._older_heads, self._heads = self._heads, set()
-            self._forget_at_s = logical_now_s + FRESH_S
-        for frame in frames:
-            opened = self._open(frame) or self._open_several(frame) if len(frame) <= self._mtu else None
-            if opened is None:
-                self._count("radio_oversized" if len(frame) > self._mtu else "radio_forged")
-                self._context.plan_port.on_unauthentic_frame(now)
-                continue
-            head, sender, sent_s, payload = opened.head, opened.sender, opened.sent_s, opened.payload
-            if sender == self._me:
-                continue
-            if sent_s >= LAST_TIME_S:
-                self._count("radio_impossible_time")
-                continue
-            if sent_s <= logical_now_s - FRESH_S:
-                self.stale_times_s.append(sent_s)
-            if opened.greeting:
-                nonces_at = max(0, len(payload) - 1 - _NONCE_BYTES * int.from_bytes(payload[-1:]))
-                payload, nonces = payload[:nonces_at], payload[nonces_at:-1]
-                greeted_by_some |= self._on_greeting(nonces, sent_s, now)
-                logical_now_s = self.clock.at(now)
-                if not payload:
-                    continue
-            if not self._greeted or sent_s >= logical_now_s + FRESH_S:
-                self._count("radio_unproven")
-                self._challenge(now)
-            elif sent_s <= logical_now_s - FRESH_S:
-                self._count("radio_stale")
-            elif head in self._heads or head in self._older_heads:
-                self._count("radio_replayed")
-            else:
-                self._heads.add(head)
-                if opened.has_newer_key:
-                    self.with_newer_key.add(sender)
-                    self._context.plan_port.on_unauthentic_frame(now)
-                heard.append((sender, payload, sent_s))
-                if sent_s > logical_now_s:
-                    self.clock.catch_up(logical_now_s := sent_s, now)
+        self._forget_heads(self.clock.at(now))
+        greeted_by_some = False
+        for place in range(len(frames)):
+            greeted_by_some |= self._sift_one(place, frames[place], now)
         if greeted_by_some:
             (self._greet_if_allowed if self._greeted else self._challenge)(now)
-        return heard
+        return self.heard
+
+    def _sift_one(self, place: int, frame: bytes, now: float) -> bool:
+        """Says whether the frame asks for an echo."""
+        end, has_newer_key, asks = len(frame) - OVERHEAD_BYTES + PAYLOAD_AT, False, False
+        if len(frame) > self._mtu or not self._is_authentic(frame):
+            if len(frame) > self._mtu or not (several := self._check_several_tags(frame)):
+                self._count("radio_oversized" if len(frame) > self._mtu else "radio_forged")
+                self._context.plan_port.on_unauthentic_frame(now)
+                return False
+            end, has_newer_key = several
+        sender, stamp = number_at(frame, 0, 2), number_at(frame, 2, PAYLOAD_AT - 2) >> 1
+        sent_s = (stamp >> SERIAL_BITS) / 1000
+        if sender == self._me:
+            return False
+        if sent_s >= LAST_TIME_S:
+            self._count("radio_impossible_time")
+            return False
+        if sent_s <= self.clock.at(now) - _FRESH_S:
+            self.stale_times_s.append(sent_s)
+        if frame[PAYLOAD_AT - 1] & 1:
+            nonces_at = max(PAYLOAD_AT, end - 1 - _NONCE_BYTES * frame[end - 1])
+            asks, end = self._on_greeting(frame[nonces_at : end - 1], sent_s, now), nonces_at
+            if end == PAYLOAD_AT:
+                return asks
+        logical_now_s = self.clock.at(now)
+        if not self._greeted or sent_s >= logical_now_s + _FRESH_S:
+            self._count("radio_unproven")
+            self._challenge(now)
+        elif sent_s <= logical_now_s - _FRESH_S:
+            self._count("radio_stale")
+        elif self._heads.find(stamp << 16 | sender):
+            self._count("radio_replayed")
+        else:
+            self._heads.add(stamp << 16 | sender)
+            if has_newer_key:
+                self.with_newer_key.add(sender)
+                self._context.plan_port.on_unauthentic_frame(now)
+            heard = self.heard
+            row = heard.add(place)
+            heard.ints[row + SENDER], heard.ints[row + PAYLOAD_END] = sender, end
+            heard.floats[row + SENT_S] = sent_s
+            self.clock.catch_up(sent_s, now)
+        return asks
+
+    def _forget_heads(self, logical_now_s: float) -> None:
+        """Those of frames that would be stale by now."""
+        heads, row = self._heads, 0
+        while (row := heads.after(row)) and (
+            heads.ints[row] >> 16 + SERIAL_BITS
+        ) / 1000 <= logical_now_s - _FRESH_S:
+            heads.remove(row)
 
     def _on_greeting(self, packed: bytes, sent_s: float, now: float) -> bool:
         """The first nonce is the sender's own, and the others are echoes. Says whether it asks for an
@@ -200,7 +228,8 @@ class Transceiver:
         self._transmit(self._nonces(self.payload_bytes, now), now, greeting=True)
 
     def _transmit(self, payload: bytes, now: float, *, greeting: bool) -> None:
-        self._stamp = max(self._stamp + 1, int(self.clock.at(now) * 1000) << SERIAL_BITS)
+        now_ms = int(self.clock.at(now) * 1000)
+        self._stamp = max(self._stamp + 1, now_ms << SERIAL_BITS)
         frame = self._mac.close(self._me, self._stamp, payload, greeting=greeting)
         if self._former_macs and len(payload) <= self.payload_bytes:
             frame = self._mac.with_former_tags(frame, list(self._former_macs))

@@ -1,0 +1,113 @@
+"""Adverts are short announcements of what stations expect, and of where robots are going.
+
+A node holds the newest from each source. There are three kinds:
+
+    StationDemand       a station's rate of arrivals, and its surplus: robots at the dock less parcels waiting
+    RobotIntent         the dock or charger that a robot is bound for, and when it will be there
+    Unusable            a robot found a station silent, or a charger held by a robot that says nothing
+
+Adverts are soft state. No promise covers them, they go only as far as they matter, and a lost one is not
+repaired. An intent stays true while its robot drives, so it is sent when it changes and stands until the
+robot is due. From then on the station's surplus speaks for the robot, which renews its intent for the station
+alone.
+
+Where the fleet is partitioned, robots carry adverts from island to island: a station's demand, and with it
+the intents of those who were still on their way. The demand alone would make every island send robots.
+"""
+
+import math
+import struct
+from typing import NamedTuple
+
+from skerry.model.node_names import NodeId
+
+Target = int
+"""An induct station's id, a charger's id, or NOBODY."""
+
+RENEW_S = 6.0
+"""A station advertises at least this often, and so does a robot that is at its dock."""
+RENEWED_WITHIN_S = RENEW_S + 2.5
+CHARGER_RENEW_S = 25.0
+SLIP_S = 3.0
+"""A robot advertises again if its time of arrival is out by this, plus a tenth of the time to go."""
+UNHEARD_PERIODS = 3
+"""A station is *unheard* once it has missed this many of its site-wide adverts."""
+USUAL_RATE = 0.05
+"""Parcels a second, for a station of which nothing is known."""
+
+HEAD = struct.Struct(">HI")  # the source, and the stamp in tenths of a second of logical time
+INTENT = struct.Struct(">HIHhBe")
+DEMAND = struct.Struct(">HIBbBbb")
+UNUSABLE = struct.Struct(">HI?")
+TENTHS = 10
+ETA_STEPS = 4
+HALTED, _RECHARGING, _QUEUEING, BID = 1, 2, 4, 8
+_MOST_BIDS = 31
+_LEAST_RATE = 0.001
+_RATE_STEP = 1.03
+_LOG_STEPS = 24
+
+
+class RobotIntent(NamedTuple):
+    robot: NodeId
+    stamp_s: float
+    target: Target
+    arrival_s: float  # in logical time; a halted robot gives the time that it would arrive if it set off now
+    halted: bool = False
+    recharging: bool = False  # it is on its way to a charger, or on one, and can't be called away
+    queueing: bool = False  # it has reached its charger, and found another robot on it
+    bids: int = 0  # it bids ahead until it holds so many of this station's parcels
+    speed_m_s: float = 1.0  # which prices all of those but the first
+
+    def pack(self) -> bytes:
+        steps = max(-0x7FFF, min(0x7FFF, round((self.arrival_s - self.stamp_s) * ETA_STEPS)))
+        flags = HALTED * self.halted | _RECHARGING * self.recharging | _QUEUEING * self.queueing
+        flags |= BID * min(_MOST_BIDS, self.bids)
+        return INTENT.pack(
+            self.robot, round(self.stamp_s * TENTHS), self.target, steps, flags, self.speed_m_s
+        )
+
+    @staticmethod
+    def unpack(packed: bytes) -> "RobotIntent":
+        robot, stamp, target, steps, flags, speed_m_s = INTENT.unpack(packed)
+        stamp_s, bids = stamp / TENTHS, flags // BID if 0 < speed_m_s < math.inf else 0
+        state = flags & HALTED > 0, flags & _RECHARGING > 0, flags & _QUEUEING > 0
+        fields = robot, stamp_s, target, stamp_s + steps / ETA_STEPS, *state, bids, speed_m_s
+        return tuple.__new__(RobotIntent, fields)
+
+    def remaining_s(self, logical_now_s: float) -> float:
+        """Negative once the robot should be there."""
+        return self.arrival_s - (self.stamp_s if self.halted else logical_now_s)
+
+
+class StationDemand(NamedTuple):
+    induct: NodeId
+    stamp_s: float
+    rate: float  # parcels a second
+    surplus: int
+    waited_s: float = 0.0  # by the oldest parcel
+    scarcity: float = 0.0  # a slow average of the logarithm of one more robot's value
+    log_weight: float = 0.0  # of its values: it follows from how that compares with other stations'
+
+    def pack(self) -> bytes:
+        rate = min(255, round(math.log(max(1.0, self.rate / _LEAST_RATE), _RATE_STEP)))
+        surplus, waited_s = max(-127, min(127, self.surplus)), max(0, min(255, round(self.waited_s)))
+        logs = (max(-127, min(127, round(log * _LOG_STEPS))) for log in (self.scarcity, self.log_weight))
+        return DEMAND.pack(self.induct, round(self.stamp_s * TENTHS), rate, surplus, waited_s, *logs)
+
+    @staticmethod
+    def unpack(packed: bytes) -> "StationDemand":
+        induct, stamp, rate, surplus, waited_s, scarcity, log_weight = DEMAND.unpack(packed)
+        logs = scarcity / _LOG_STEPS, log_weight / _LOG_STEPS
+        return StationDemand(induct, stamp / TENTHS, _LEAST_RATE * _RATE_STEP**rate, surplus, waited_s, *logs)
+
+
+class Unusable(NamedTuple):
+    """A robot says this in the name of a station or a charger. A station's own next advert overrules it."""
+
+    target: Target
+    stamp_s: float
+    withdrawn: bool = False  # by the robot on the charger
+
+    def pack(self) -> bytes:
+        return UNUSABLE.pack(self.target, round(self.stamp_s * TENTHS), self.withdrawn)
