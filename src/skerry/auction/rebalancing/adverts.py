@@ -54,6 +54,9 @@ class Adverts(AdvertTable):
         if jump_s > self.site_wide_s:
             self.start_listening(logical_now_s)
 
+    def is_out_of_touch(self, induct: NodeId, since_s: float) -> bool:
+        return self.listening_since_s < since_s and super().is_out_of_touch(induct, since_s)
+
     def inbound(self, target: Target) -> Mapping[NodeId, RobotIntent]:
         """All intents that name a dock or a charger. Some robots may have come and gone since."""
         return {intent.robot: intent for intent in map(RobotIntent.unpack, self.bound_for(target))}
