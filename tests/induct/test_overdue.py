@@ -206,7 +206,7 @@ def waiting_for_a_ledger_that_cannot_commit() -> FakeSite:
     site = loaded()
     site.cut.add(SECOND)
     site.run(20)
-    assert site.nodes[EJECT]._visits and not site.delivered
+    assert site.nodes[EJECT]._unloading.visits and not site.delivered
     return site
 
 
@@ -261,7 +261,7 @@ def test_a_late_permit_for_an_earlier_parcel_leaves_no_later_request_standing() 
     site.run(60, until=lambda: site.outcome("q") == "picked_up")
     site.cut.add(SECOND)
     site.run(20)
-    assert site.nodes[EJECT]._visits and site.delivered == ["p"]
+    assert site.nodes[EJECT]._unloading.visits and site.delivered == ["p"]
     site.crash(0)
     site.restart(EJECT)
     site.cut.clear()

@@ -138,7 +138,7 @@ def test_an_answer_from_a_carriers_earlier_visit_orders_no_unloading(monkeypatch
     site.submit("P")
 
     def arrive_again(node, now):
-        visit = node._visits[0]
+        visit = node._unloading.visits[0]
         node._end_visit(0, now)
         node._arrived(0, visit.label, visit.token, 0, now)
 
@@ -146,7 +146,7 @@ def test_an_answer_from_a_carriers_earlier_visit_orders_no_unloading(monkeypatch
         site.dock_delay_s = 1.7  # for this answer, and then nothing more gets through for a while
         site.at(site.now + 0.001, partial(site.silence, 5))
         site.at(site.now + 0.1, partial(site.call, EJECT, arrive_again))
-        site.at(site.now + 3, lambda: ordered.append(dict(site.nodes[EJECT]._doubts)))
+        site.at(site.now + 3, lambda: ordered.append(dict(site.nodes[EJECT]._unloading.doubts)))
         site.at(site.now + 4, partial(setattr, site, "dock_delay_s", 0.0))
 
     ordered = []

@@ -97,11 +97,11 @@ def test_a_carrier_that_cannot_be_cleared_gives_way_to_one_that_can():
     def lose_requests_for_the_first_parcel(second):
         if second == 7:  # its lift has ended
             first, tell = simulation.physics.parcels.deck(0), eject.node._tell_replicas
-            eject.node._tell_replicas = lambda label, *rest, **more: (
+            eject.node._unloading._tell_replicas = lambda label, *rest, **more: (
                 label == first or tell(label, *rest, **more)
             )
         elif second == 200:
-            del eject.node._tell_replicas
+            eject.node._unloading._tell_replicas = eject.node._tell_replicas
 
     judged(simulation, lose_requests_for_the_first_parcel)
     second, first = simulation.writer.history().of(events.Drop)

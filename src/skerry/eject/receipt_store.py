@@ -17,11 +17,12 @@ from math import inf
 from msgspec import DecodeError, Struct, msgpack
 from msgspec.structs import replace
 
-from skerry.model.ledger_rows import UnloadPermits
 from skerry.model.node_names import NodeId
+from skerry.model.permits import UnloadPermits
 from skerry.model.ports import DISK_NEW, Disk, DiskError, Label, Recorder
 from skerry.net.backoff import Backoff
 
+DRAIN_KEY = "chute/drain"  # the entry of `chute_state.py`
 ENTRIES_MAX = 4096
 REPORTS_A_ROBOT = 4  # a robot remembers no more drops than this
 _UNDECIDED_KEPT_S = 3600.0  # longer than a ledger waits for a carrier, even through an emergency stop
@@ -219,7 +220,7 @@ class ReceiptStore:
                 if key == DISK_NEW:
                     self.disk_is_new = True
                     self._recorder.event("disk_is_new")
-                else:
+                elif key != DRAIN_KEY:
                     yield msgpack.decode(value, type=ReceiptEntry)
             except (DecodeError, UnicodeDecodeError):
                 self._recorder.count("disk_unreadable")

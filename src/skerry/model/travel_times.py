@@ -20,6 +20,8 @@ from skerry.model.node_names import Kind, NodeId
 
 Seconds = NDArray[np.float64]
 
+_USUAL_LEGS = 4
+
 
 class TravelTimes:
     """Applies that formula to one floor's tables."""
@@ -62,6 +64,12 @@ class TravelTimes:
 
     def round_trip_s(self, cell: Cell, induct: NodeId, speed_m_s: float) -> float:
         return self.to_induct_s(cell, induct, speed_m_s) + self.from_induct_s(induct, cell, speed_m_s)
+
+    def between_s(self, origin: Cell, goal: Cell, speed_m_s: float) -> float:
+        """For any two cells. No table has the legs of such a way, so it allows for a usual number."""
+        drive_s = self._floor.drive_m(origin=origin, goal=goal) / speed_m_s
+        legs_s = _USUAL_LEGS * self._equipment.leg_overhead_s(speed_m_s) if drive_s else 0.0
+        return (drive_s + legs_s) * self._equipment.traffic_factor
 
     def _to_induct_s(self, floor: Floor, origin: Cell, induct: NodeId, speed_m_s: float) -> float:
         time_s = floor.to_induct_m(origin, induct) / speed_m_s

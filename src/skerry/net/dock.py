@@ -3,7 +3,8 @@
     at an induct station                      at an eject station
     robot: Ready     each second              robot: Arrived   each second
     station: Welcome                          station: Hold    until it may unload, or
-    station: Grant   as loading starts        station: TurnedAway, and the robot uses the reject lane
+    station: Grant   as loading starts        station: Directions, to another chute or to wait, or
+                                              station: TurnedAway, and the robot uses the reject lane
                                               station: ReceiptStored     once its own disk has the receipt
                                               station: ReceiptCommitted  once the ledger has it
 
@@ -15,9 +16,12 @@ Robots repeat themselves and stations only answer, so any message may be lost.
 A robot that has long been held takes `AskOutcome` to an induct station, which answers `Outcome`.
 """
 
-from msgspec import Struct
+from typing import Annotated
+
+from msgspec import Meta, Struct
 from msgspec.msgpack import Decoder
 
+from skerry.model.node_names import NodeId
 from skerry.model.ports import Label, Link, NodeContext
 from skerry.net.authenticated_channel import Channel
 
@@ -29,6 +33,8 @@ PRESENT_S = 1.6
 
 UNLOADING_TURN_S = 5.0
 """A carrier gives up the berth after this. It is long enough to tell a silent station from a slow one."""
+
+AVOID_MAX = 8
 
 
 class _Message(Struct, frozen=True, array_like=True):
@@ -63,6 +69,7 @@ class AskToken(_Message, frozen=True, tag=4):
 class Grant(_Message, frozen=True, tag=5):
     task: str
     token: str
+    has_other_chutes: bool = False  # than the one on the label
 
 
 class Arrived(_Message, frozen=True, tag=6):
@@ -73,11 +80,21 @@ class Arrived(_Message, frozen=True, tag=6):
     battery_low: bool = False  # if it waited much longer, it could no longer reach a charger
     away_s: float = 0.0  # it is about to leave with `AskOutcome`, and will be back within this time
     unproven: bool = False  # it may have rejected the parcel before its restart, so no earlier permit counts
+    avoid: Annotated[tuple[NodeId, ...], Meta(max_length=AVOID_MAX)] = ()  # chutes that it has found silent
 
 
 class Hold(_Message, frozen=True, tag=7):
     task: str
     visit: int
+    is_unanswered: bool = False  # the station has asked the ledger in vain
+
+
+class Directions(_Message, frozen=True, tag=17):
+    """Take the parcel to this chute. If that is the sender, wait out of the way, and come back to ask."""
+
+    task: str
+    chute: NodeId
+    by_ledger: bool = True  # otherwise the sender is blocked, and has asked the ledger in vain
 
 
 class TurnedAway(_Message, frozen=True, tag=8):
@@ -119,7 +136,7 @@ class Lifting(_Message, frozen=True, tag=16):
 
 
 _FromRobot = Ready | Leaving | AskToken | AskOutcome | Arrived | Dropped | Rejected | Halted | Lifting
-_FromStation = Welcome | Grant | Hold | TurnedAway | ReceiptStored | ReceiptCommitted | Outcome
+_FromStation = Welcome | Grant | Hold | Directions | TurnedAway | ReceiptStored | ReceiptCommitted | Outcome
 Message = _FromRobot | _FromStation
 Dock = Channel[Message]
 

@@ -51,10 +51,11 @@ class DropReporter:
         if before is None and self._store.drops:
             self._begin_trip(self._store.drops[-1], state, now)
         # A vehicle that no longer knows what it carries may still have the parcel.
-        gone = before.deck if before and state.deck not in (before.deck, UNKNOWN_PARCEL) else None
+        is_aboard = state.deck == UNKNOWN_PARCEL or _is_same(state.deck, before.deck if before else None)
+        gone = before.deck if before and not is_aboard else None
         station = self._lifting_at or self._context.floor.station_at(state.cell)
         self._lifting_at = station if state.handling else None
-        if gone and gone != self._ordered_reject and station == gone.eject:
+        if gone and not _is_same(gone, self._ordered_reject) and station == gone.eject:
             self._store.keep_drop(gone)
             self.staying_for, self._stay_until = gone, now + self._patience_s
             self._spoke_at = now  # the eject station's own message normally comes before the first reminder
@@ -62,7 +63,7 @@ class DropReporter:
 
     def on_reject_ordered(self, label: Label) -> bool:
         """True for the first such order for this parcel."""
-        is_first, self._ordered_reject = label != self._ordered_reject, label
+        is_first, self._ordered_reject = not _is_same(label, self._ordered_reject), label
         return is_first
 
     def on_receipt_stored(self, task: str) -> None:
@@ -113,3 +114,8 @@ class DropReporter:
     def _end_trip(self, task: str) -> None:
         if self.trip and self.trip.label.task == task:
             self.trip = None
+
+
+def _is_same(one: Label | None, other: Label | None) -> bool:
+    """Whether they are of one parcel, which may have changed its chute."""
+    return one is not None and other is not None and one.task == other.task

@@ -12,6 +12,7 @@ from skerry.model.floor import Cell, Floor
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Docking, Label, NodeContext, VehicleState
 from skerry.net.dock import REPEAT_S
+from skerry.robot.course import Course
 from skerry.robot.drop_reporter import DropReporter
 from skerry.robot.parking import Parking
 from skerry.robot.store import RobotStore
@@ -19,6 +20,8 @@ from skerry.robot.store import RobotStore
 
 class Purpose(Enum):
     ASK_OUTCOME = auto()  # a chute keeps it waiting, so it asks an induct station (`outcome_trip.py`)
+    TOP_UP = auto()  # it has a parcel, and too little charge left for a wait or a detour (`course.py`)
+    AWAIT_CHUTE = auto()  # no chute can take its parcel
     DELIVER = auto()  # it has a parcel, and can unload it
     AWAIT_RECEIPT = auto()  # it has been unloaded, and the eject station has yet to store that
     REPORT = auto()  # it is the only witness of a drop (`report_trip.py`)
@@ -59,8 +62,14 @@ class JobChooser:
         self.due = inf
         """When to choose again, if nothing happens first."""
 
-    def choose(self, state: VehicleState, asking_at: NodeId | None, wishes: Wishes, now: float) -> Job:
+    def choose(
+        self, state: VehicleState, course: Course | None, asking_at: NodeId | None, wishes: Wishes, now: float
+    ) -> Job:
         self.due = inf
+        if course and asking_at is None and course.needs_charge:
+            return Job(Purpose.TOP_UP, course.charger(state, wishes.charger))
+        if course and asking_at is None and course.is_waiting:
+            return Job(Purpose.AWAIT_CHUTE)
         if state.deck:
             job = self._for_the_parcel(state, state.deck, asking_at)
         else:

@@ -7,10 +7,13 @@ pays for standing there, and a part of it, the *reserve*, is kept for a detour t
 from math import inf
 
 from skerry.model.floor import Cell
+from skerry.model.next_door import NEXT_DOOR_STAY_S
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Docking, NodeContext, VehicleState
 
 _LOW = 0.03  # of a battery, for the queues at the berth and at a charger
+_NEARLY_FULL = 0.98
+_TOP_UP_BELOW, _TOP_UP_TO = 0.75, 2.0  # times the allowance
 
 
 def is_low(context: NodeContext, state: VehicleState) -> bool:
@@ -45,6 +48,34 @@ def affords_round_trip(context: NodeContext, state: VehicleState, round_trip_s: 
     """And still has its allowance when it is back."""
     battery = context.equipment.battery
     return battery is None or _spare(context, state) > battery.used(round_trip_s, stay_s) + battery.allowance
+
+
+def affords_a_question(context: NodeContext, state: VehicleState, chute: NodeId) -> bool:
+    """At that other chute."""
+    there = context.floor.cell_of(chute)
+    round_trip_s = drive_s(context, state, state.cell, there) + drive_s(context, state, there, state.cell)
+    return affords_round_trip(context, state, round_trip_s, NEXT_DOOR_STAY_S)
+
+
+def must_top_up(context: NodeContext, state: VehicleState, chute: NodeId) -> bool:
+    """A carrier has used up too much of its allowance to go on to that chute, or to wait for it."""
+    return _allowances_at(context, state, chute) < _TOP_UP_BELOW and state.charge < _NEARLY_FULL
+
+
+def has_topped_up(context: NodeContext, state: VehicleState, chute: NodeId) -> bool:
+    return _allowances_at(context, state, chute) >= _TOP_UP_TO or state.charge >= _NEARLY_FULL
+
+
+def drive_s(context: NodeContext, state: VehicleState, origin: Cell, goal: Cell) -> float:
+    return context.travel.between_s(origin, goal, state.speed_m_s)
+
+
+def _allowances_at(context: NodeContext, state: VehicleState, chute: NodeId) -> float:
+    if (battery := context.equipment.battery) is None or not context.floor.has(chute):
+        return inf
+    cell = context.floor.cell_of(chute)
+    used = battery.used(drive_s(context, state, state.cell, cell) + context.handling_s)
+    return (_spare(context, state, cell) - used) / battery.allowance
 
 
 def _spare(context: NodeContext, state: VehicleState, cell: Cell | None = None) -> float:

@@ -3,6 +3,7 @@
 from msgspec import DecodeError, Struct, field, msgpack
 from msgspec.structs import replace
 
+from skerry.model.node_names import NodeId
 from skerry.model.ports import Disk, DiskError, Label, Recorder
 
 _KEY = "pocket"
@@ -15,10 +16,12 @@ class _Kept(Struct, frozen=True):
     drained: bool = False
     service_version: int = field(default=0, name="notice")
     drops: tuple[Label, ...] = ()
+    has_other_chutes: bool = False  # that task has
+    chute: NodeId | None = None  # to which it has been sent on
 
 
 class RobotStore:
-    """Its token, whether it is drained, and its uncommitted drops."""
+    """Its parcel's token and chute, whether it is drained, and its uncommitted drops."""
 
     def __init__(self, disk: Disk, recorder: Recorder) -> None:
         self._disk = disk
@@ -53,8 +56,22 @@ class RobotStore:
     def token(self, task: str) -> str:
         return self._kept.token if self._kept.task == task else ""
 
-    def keep_token(self, task: str, token: str) -> None:
-        self._keep(replace(self._kept, task=task, token=token))
+    def keep_token(self, task: str, token: str, has_other_chutes: bool = False) -> None:
+        self._keep(replace(self._about(task), token=token, has_other_chutes=has_other_chutes))
+
+    def has_other_chutes(self, task: str) -> bool:
+        return self._kept.task == task and self._kept.has_other_chutes
+
+    def chute(self, label: Label) -> NodeId:
+        return self._about(label.task).chute or label.eject
+
+    def keep_chute(self, task: str, chute: NodeId) -> None:
+        self._keep(replace(self._about(task), chute=chute, has_other_chutes=True))
+
+    def _about(self, task: str) -> _Kept:
+        if self._kept.task == task:
+            return self._kept
+        return replace(self._kept, task=task, token="", has_other_chutes=False, chute=None)
 
     def keep_drop(self, label: Label) -> None:
         if label.task != self._committed:  # the station's message can overtake the vehicle's report

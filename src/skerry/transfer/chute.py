@@ -1,12 +1,17 @@
 """An eject station's `Chute` port, on a gate. It has no file: the ledger's permit is its lasting record."""
 
+from math import inf
+
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Link, NodeContext, Transfer
 from skerry.transfer.hardware import FullSensor, Gate
-from skerry.transfer.interlock import MARK, DeferStop, never_defer, unseal
+from skerry.transfer.interlock import HOLD_S, MARK, DeferStop, never_defer, unseal
+from skerry.transfer.states import OrderState
 from skerry.transfer.station_end import StationEnd
 
 _FOLLOWED = 256  # unloadings in doubt; an older one stays in doubt for good
+_NOT_BEGUN = (OrderState.ORDERED, OrderState.LAPSED)
+_HOLDS_LAPSE_S = HOLD_S + 1.0  # a signal that renews a hold may still be on its way
 
 
 class InterlockedChute:
@@ -17,6 +22,7 @@ class InterlockedChute:
         self._gate = gate
         self._sensor = gate if isinstance(gate, FullSensor) else None
         self._end = StationEnd(context, gate, dock, defer_stop)
+        self._barred_at = inf
 
     def advance(self, now: float) -> None:
         self._end.now = now
@@ -31,6 +37,14 @@ class InterlockedChute:
 
     def is_full(self) -> bool:
         return self._sensor is not None and self._sensor.is_full()
+
+    def bar(self, on: bool) -> None:
+        self._barred_at = min(self._barred_at, self._end.now) if on else inf
+        for order in self._end.orders.values():
+            order.calls_back = not on
+
+    def may_yet_begin(self) -> bool:
+        return any(map(self._may_be_held, self._end.orders))
 
     def take(self, task: str, robot: NodeId) -> bool:
         end = self._end
@@ -54,4 +68,10 @@ class InterlockedChute:
         return self._gate.has_passed(task) is False
 
     def result(self, task: str) -> Transfer:
-        return self._end.result(task)
+        return Transfer.IN_DOUBT if self._may_be_held(task) else self._end.result(task)
+
+    def _may_be_held(self, task: str) -> bool:
+        """The question about an order would start it, so a barred chute asks only once no hold is left."""
+        order, now = self._end.orders.get(task), self._end.now
+        is_early = self._barred_at <= now < self._barred_at + _HOLDS_LAPSE_S
+        return is_early and order is not None and order.state in _NOT_BEGUN

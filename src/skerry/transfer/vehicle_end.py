@@ -19,7 +19,7 @@ from typing import NamedTuple
 
 from skerry.model.floor import Cell
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
-from skerry.model.ports import UNKNOWN_PARCEL, Datagram, Docking, Label, Link, NodeContext
+from skerry.model.ports import Datagram, Docking, Label, Link, NodeContext
 from skerry.transfer.deck import Deck, DeckFile
 from skerry.transfer.deck_checks import sensor_agrees
 from skerry.transfer.hardware import Lift, Pose
@@ -142,7 +142,7 @@ class VehicleEnd:
             case Go():
                 if is_here:
                     self._on_go(signal)
-                return self._account_for(signal)
+                return self._account_for(signal, station)
         return None
 
     def on_lift_ended(self) -> None:
@@ -213,7 +213,7 @@ class VehicleEnd:
             holds = tuple((one, begun or one == hold.id) for one, begun in deck.holds)
             self.begin(Deck(label, lift, cell, None, holds, deck.load_id))
 
-    def _account_for(self, go: Go) -> Begun | Ended | None:
+    def _account_for(self, go: Go, sender: NodeId) -> Begun | Ended | None:
         """What became of a hold. It starts no lift, so it may be asked wherever the vehicle is."""
         deck, pose = self._file.deck, self.pose
         if pose is None or (begun := dict(deck.holds).get(go.hold)) is None:  # its disk is old or empty
@@ -225,7 +225,7 @@ class VehicleEnd:
             return None  # its disk may be old, and no sensor shows that the lift is still to be done
         if go.deck and self.stays_away:
             return Ended(go.nonce, False)
-        station = go.deck.induct if go.deck else (deck.label or UNKNOWN_PARCEL).eject
+        station = go.deck.induct if go.deck else sender  # a parcel's label may name another of its chutes
         is_free = not (deck.lift or (self.hold and self.hold.id != go.hold))
         is_able = self.can_lift and (deck.lift is not None or sensor_agrees(deck, pose))
         will_come = is_able and pose.charge > 0

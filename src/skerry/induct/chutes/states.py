@@ -6,19 +6,24 @@ nothing has been heard lately counts as free. Wrong knowledge here costs only ti
 refuses to unload while it is blocked.
 """
 
+from collections.abc import Collection
 from math import inf
 from typing import NamedTuple
 
+from skerry.induct.chutes.choice import choose_chute
 from skerry.induct.config import InductConfig
+from skerry.induct.pending_requests import Steps
+from skerry.induct.service.robot_drains import RobotDrains
 from skerry.induct.service.service_registry import ServiceRegistry
-from skerry.model.ledger_rows import ServiceMode, ServiceState
+from skerry.model.ledger_rows import Row, ServiceMode, ServiceState
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
 from skerry.model.requests import ChuteStatus
+from skerry.net.backoff import Backoff
 from skerry.net.wire.messages import CHUTE_STATE_EVERY_S, ChuteDrain, ChuteState, Wire
 
 _BELIEVED_S = 3 * CHUTE_STATE_EVERY_S + 1.0
-_TELL_AGAIN_S = 0.5
+_TELL_AGAIN_S = 0.25, 2.0  # at first and at most
 
 
 class _Heard(NamedTuple):
@@ -29,22 +34,66 @@ class _Heard(NamedTuple):
 
 class ChuteStates:
     def __init__(
-        self, context: NodeContext, wire: Wire, registry: ServiceRegistry, config: InductConfig
+        self,
+        context: NodeContext,
+        wire: Wire,
+        registry: ServiceRegistry,
+        drains: RobotDrains,
+        config: InductConfig,
     ) -> None:
         self._context = context
         self._wire = wire
         self._registry = registry
+        self._drains = drains
         self._config = config
         self._heard: dict[NodeId, _Heard] = {}  # lately, the oldest first
         self._stored: dict[NodeId, ServiceState] = {}  # what each chute has said that it follows
         self._drained: set[NodeId] = set()
+        self._silent: set[NodeId] = set()
+        self._reads: dict[NodeId, tuple[int, Steps]] = {}  # of each chute's drain, for one incarnation
+        self._backoff = Backoff(*_TELL_AGAIN_S)
         self._registry_revision = -1
         self._tell_at = -inf
         self.revision = 0
-        """Rises whenever a chute may have become blocked, free or out of service."""
+        """Rises whenever a chute may have become blocked, silent, free or out of service."""
 
     def blocked(self) -> set[NodeId]:
         return self._drained | {chute for chute, heard in self._heard.items() if heard.state.is_blocked}
+
+    def best_for(self, row: Row, origin: NodeId, avoid: Collection[NodeId] = (), *, keep: bool) -> NodeId:
+        """The chute for a parcel that is at the station `origin`. If none can take it, it is one to wait
+        for. With `keep`, it stays bound for its present chute unless another is of a better kind."""
+        if len(row.chutes) == 1:
+            return row.eject
+        floor, ejects = self._context.floor, row.ejects
+
+        def kind(chute: NodeId) -> tuple[bool, ...]:
+            is_silent = chute in self._silent or (chute in avoid and chute != origin)
+            is_blocked = chute in avoid or self.is_blocked(chute)
+            return not floor.has(chute), is_silent, is_blocked, not (is_blocked or chute in ejects)
+
+        best = min(map(kind, row.chutes))
+        candidates = [chute for chute in row.chutes if kind(chute) == best]
+        if any(best[:3]):
+            return next(chute for chute in (origin, row.eject, *candidates) if chute in candidates)
+        if keep and row.eject in candidates:
+            return row.eject
+        return choose_chute(self._context, origin, candidates, self.load_of)
+
+    def note_silence(self, chute: NodeId, is_silent: bool) -> None:
+        if is_silent != (chute in self._silent):
+            self._silent ^= {chute}
+            self.revision += 1
+
+    def forget_silences(self) -> None:
+        self._silent.clear()
+        self.revision += 1
+
+    def read_drain(self, chute: NodeId, incarnation: int) -> ServiceState | None:
+        """Call it until it gives the chute's state, as read from a quorum since that incarnation began."""
+        if self._reads.get(chute, (0,))[0] != incarnation:
+            self._reads[chute] = incarnation, self._drains.read(chute)
+        return None if next(self._reads[chute][1], "read") is None else self._registry.about(chute)
 
     def is_blocked(self, chute: NodeId) -> bool:
         return chute in self._drained or (chute in self._heard and self._heard[chute].state.is_blocked)
@@ -90,6 +139,8 @@ class ChuteStates:
         self._registry.learn(service)  # the stations that knew of it may have lost their disks
         if state.is_stored:
             self._stored[chute] = service
+        if self.is_pending(chute):
+            self._tell_at = min(self._tell_at, now + _TELL_AGAIN_S[0])
         is_news = self._standing(chute) != before
         self.revision += is_news
         return is_news
@@ -101,17 +152,19 @@ class ChuteStates:
             if now >= heard.at + _BELIEVED_S:
                 del self._heard[chute]
                 self.revision += heard.state.is_blocked
+                self._tell_at = now
         if self._registry_revision != registry.revision:
             self._registry_revision, self._tell_at = registry.revision, now
+            self._backoff.reset()
             drained = {one for one in registry.chutes if registry.about(one).service is ServiceMode.DRAINED}
             self.revision += drained != self._drained
             self._drained = drained
         if now >= self._tell_at:
-            self._tell_at = inf
-            for chute in sorted(registry.chutes):
-                if self.is_pending(chute) and self._context.floor.has(chute):
-                    self._wire.send(chute, ChuteDrain(registry.about(chute)))
-                    self._tell_at = now + _TELL_AGAIN_S
+            unheard = self._drained - self._heard.keys()  # they may have lost their disks
+            owed = [one for one in sorted(registry.chutes) if one in unheard or self.is_pending(one)]
+            for chute in (owed := list(filter(self._context.floor.has, owed))):
+                self._wire.send(chute, ChuteDrain(registry.about(chute)))
+            self._tell_at = now + self._backoff.count_try() if owed else inf
         return min(self._tell_at, self._lapses_at())
 
     def _lapses_at(self) -> float:

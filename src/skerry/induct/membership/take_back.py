@@ -205,9 +205,13 @@ class _ClosedVolume:
     def _correct(self, known: Row, row: Row) -> bool:
         if not corrects(row, known):
             return False
-        route = Route(max(row.route, known.route).version + 1, row.eject)
-        end, route = row.end._replace(cursor=0), row.route if row.eject == known.eject else route
-        self._ledger.write(replace(row, serial=known.serial, end=end, route=route, renewed=0))
+        wanted, version = row.wanted, max(row.route, known.route).version + 1
+        route = Route(version, wanted.eject, wanted.others, wanted.overflow, wanted.destination, row.requires)
+        row, route = (
+            row.with_end(row.end._replace(cursor=0)),
+            row.route if row.chutes == known.chutes else route,
+        )
+        self._ledger.write(replace(row, serial=known.serial, route=route, renewed=0))
         return True
 
     def _add(self, row: Row) -> bool:

@@ -30,6 +30,14 @@ class CarrierTimer:
     unseen_at: float = -inf
     unseen_s: float = 0.0  # for how long, since it could be voided, the line may have hidden the carrier
     stuck_s: float = 0.0  # the part of that in which a lift was late
+    way: tuple[int, ledger_rows.Heading] = (0, ledger_rows.Heading())  # the route and heading that it is for
+    blocked_s: float = 0.0  # for how long it has stood still, since its chute was full or drained
+
+    def stand_still(self, tick_s: float) -> None:
+        self.blocked_s += tick_s
+        self.overdue_at += tick_s
+        self.late_at += tick_s
+        self.void_from += tick_s
 
     def on_answer(self, eject_incarnation: int, now: float) -> None:
         """The eject station has answered. One that keeps restarting must not put off the outcome for ever."""

@@ -1,7 +1,8 @@
 """What every replica of a ledger does for eject stations: it grants unload permits and commits receipts.
 
 Since any replica can do this, parcels on their way are delivered while their induct station is down.
-A row's `permits` are the incarnations of the eject station that were permitted to unload the parcel.
+A row's `permits` are the incarnations of eject stations that were permitted to unload the parcel. A chute
+that can't be given one is told where to send the carrier (`directions.py`).
 
 A robot may be in false hands, and labels and tokens can be overheard. So its word counts only where the
 station that should know can't say. Whether it was given a parcel is for the belt to say (`_hear_the_belt`),
@@ -15,11 +16,15 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from skerry.induct.chutes.states import ChuteStates
 from skerry.induct.loading.handover import HandoverControl
+from skerry.induct.outcomes.directions import Director, is_welcome
+from skerry.induct.outcomes.permit_recall import PermitRecall
 from skerry.induct.pending_requests import PendingRequests, Steps
 from skerry.ledger.replica import Replica
-from skerry.model.ledger_rows import EPOCH_SHIFT, INCARNATIONS_MAX, OutcomeKind, Row, RowOutcome
+from skerry.model.ledger_rows import EPOCH_SHIFT, OutcomeKind, Row, RowOutcome
 from skerry.model.node_names import NOBODY, NodeId
+from skerry.model.permits import INCARNATIONS_MAX
 from skerry.model.ports import Label, NodeContext
 from skerry.net.dock import AskOutcome, Outcome
 from skerry.net.wire.messages import (
@@ -27,6 +32,7 @@ from skerry.net.wire.messages import (
     AskAccount,
     Receipt,
     RejectReport,
+    SendOn,
     UnloadPermit,
     UnloadRequest,
     Wire,
@@ -53,6 +59,7 @@ class Delivery:
         wire: Wire,
         ledger: Replica,
         pending: PendingRequests,
+        chutes: ChuteStates,
         handover: HandoverControl | None,
     ) -> None:
         """`handover` is given for the station's own ledger."""
@@ -61,19 +68,25 @@ class Delivery:
         self._wire = wire
         self._ledger = ledger
         self._pending = pending
+        self._chutes = chutes
         self._handover = handover
-        self._accounts: dict[str, _Heard] = {}  # those that came lately, by task
+        self.recall = PermitRecall(wire, ledger, context.recorder)
+        self._director = Director(context, ledger, chutes, self.recall)
+        self._accounts: dict[Label, _Heard] = {}  # those that came lately
 
     def on_unload_request(self, eject: NodeId, incarnation: int, request: UnloadRequest, now: float) -> None:
         if request.label.eject == eject:
             known = self._ledger.rows.get(request.label.task)
-            probe = not (known and known.picked)
-            self._start(request.label, partial(self._permit, incarnation, request), now, probe=probe)
+            probe = not (known and known.picked and is_welcome(known, request))
+            if request.asks_drain:
+                self._chutes.read_drain(eject, incarnation)
+            steps = partial(self._permit, incarnation, request)
+            self._start(request.label, steps, now, probe=probe, comes_from=request.avoid)
 
     def on_account(self, account: Account, now: float) -> None:
-        self._accounts = {task: old for task, old in self._accounts.items() if now < old.at + _SILENT_S}
+        self._accounts = {label: old for label, old in self._accounts.items() if now < old.at + _SILENT_S}
         if account.label.task in self._ledger.rows:
-            self._accounts[account.label.task] = _Heard(account, now)
+            self._accounts[account.label] = _Heard(account, now)
 
     def commit(self, report: Receipt | RejectReport, now: float, acknowledge: Callable[[], None]) -> None:
         """Calls back once the report has been committed, or has turned out to be of no use."""
@@ -81,7 +94,7 @@ class Delivery:
             self._start(report.label, partial(self._commit_rejection, report, acknowledge), now, probe=True)
         else:
             known = self._ledger.rows.get(report.label.task)
-            probe = report.reported_by_robot or not (known and known.permits)
+            probe = report.reported_by_robot or not (known and report.label.eject in known.holders)
             self._start(report.label, partial(self._commit_receipt, report, acknowledge), now, probe=probe)
 
     def tell_outcome(
@@ -102,7 +115,13 @@ class Delivery:
         self._start(ask.label, steps, now, probe=True)
 
     def _start(
-        self, label: Label, steps: Callable[[Row | None], Steps], now: float, *, probe: bool = False
+        self,
+        label: Label,
+        steps: Callable[[Row | None], Steps],
+        now: float,
+        *,
+        probe: bool = False,
+        comes_from: tuple[NodeId, ...] = (),
     ) -> None:
         """Starts a request with the parcel's row. This replica may lag, so in doubt it first asks others.
 
@@ -121,13 +140,13 @@ class Delivery:
             row = self._ledger.rows.get(label.task)
             if row is None and self._ledger.header.horizon != horizon:
                 return
-            row = row if row and row.eject == label.eject else None
+            row = row if row and _may_be_bound_for(row, (label.eject, *comes_from)) else None
             self._pending.start(while_held(row), now + _PATIENCE_S + (_SILENT_S if probe else 0.0))
 
         if not self._ledger.recovered:
             return
         held = self._ledger.rows.get(label.task)
-        if probe or held is None or held.eject != label.eject:  # it may have missed a redirection
+        if probe or held is None or label.eject not in held.chutes:  # it may have missed a redirection
             self._ledger.probe(label.task, found)
         else:
             found()
@@ -144,24 +163,52 @@ class Delivery:
             row = yield from self._hear_the_belt(row)
         if row is None or not self._may_carry(row, request):
             self._recorder.count("clearance_unknown_task" if row is None else "clearance_wrong_carrier")
-            self._answer(incarnation, request, granted=False)
+            self._refuse(incarnation, request)
             return
+        if row.deliverable and not is_welcome(row, request):
+            chute = yield from self._director.chute_for(request)
+            row = self._ledger.rows[row.task]
+            if row.deliverable and not is_welcome(row, request):
+                yield from self._send_on(incarnation, request, row, chute)
+                return
         asked, committed = (incarnation, request.number), self._ledger.committed.get(row.task)
         permits = committed.permits if committed else ()
         overtaken = dict(permits).get(incarnation, -inf) > request.number
         if overtaken or (len(permits) >= INCARNATIONS_MAX and incarnation > permits[-1][0]):
             self._ledger.probe(row.task, partial(self._grant_unlisted, incarnation, request))
         elif row.deliverable:
-            if row.picked or self._belts_carrier(row) == request.robot:
-                row = replace(row, picked=True, carrier=request.robot)
-            self._ledger.write(replace(row, permits=(asked,)))
+            self._ledger.write(self._as_carried(row, request.robot).with_permit(request.label.eject, *asked))
         committed = yield from self._until_committed(
             row, lambda row: not row.deliverable or asked in row.permits
         )
-        if committed.deliverable and self._context.me != self._ledger.owner:
-            self._recorder.count("cleared_by_mirror")
-        void = not committed.deliverable and committed.end.kind is not OutcomeKind.DELIVERED
-        self._answer(incarnation, request, granted=committed.deliverable, void=void)
+        if not committed.deliverable:
+            self._refuse(incarnation, request, void=committed.end.kind is not OutcomeKind.DELIVERED)
+        elif is_welcome(committed, request):  # or else another chute or a redirect has come between
+            if self._context.me != self._ledger.owner:
+                self._recorder.count("cleared_by_mirror")
+            yield from self._grant(incarnation, request)
+
+    def _as_carried(self, row: Row, robot: NodeId) -> Row:
+        is_known = row.picked or self._belts_carrier(row) == robot
+        return replace(row, picked=True, carrier=robot) if is_known else row
+
+    def _send_on(self, incarnation: int, request: UnloadRequest, row: Row, chute: NodeId | None) -> Steps:
+        """The new heading is committed first, since the carrier's timer goes by it."""
+        asker = request.label.eject
+        if chute is None:
+            self._recorder.count("clearance_for_no_chute")
+            self._refuse(incarnation, request)
+            return
+        sent = self._as_carried(row, request.robot)
+        if row.open and (chute != row.eject or chute not in request.avoid):
+            sent = sent.bound_for(chute, asker)
+        if sent != row:
+            self._recorder.count("chute_changed_on_the_way", chute != row.eject)
+            self._ledger.write(sent)
+        elif self._ledger.committed.get(row.task) != row:
+            self._ledger.hasten(row.task)
+        yield from self._until_committed(row, lambda later: later.heading >= sent.heading)
+        self._wire.send(asker, SendOn(incarnation, request.number, chute))
 
     def _wait_for_other_incarnations(self, incarnation: int, row: Row) -> Steps:
         """Lists one new incarnation at a time, so that restarts don't fill the list while nothing commits."""
@@ -177,7 +224,7 @@ class Delivery:
         station is down the permit is granted, but does not count as a pickup, and names no carrier.
         """
         until = self._wire.now + _SILENT_S
-        while (latest := self._ledger.rows.get(row.task)) and latest.eject == row.eject:
+        while (latest := self._ledger.rows.get(row.task)) and _may_be_bound_for(latest, row.chutes):
             if latest.picked or self._belts_carrier(latest) is not None or self._wire.now >= until:
                 return latest
             yield
@@ -201,20 +248,31 @@ class Delivery:
         return self._may_have_had(row, request.robot) and request.token in ("", row.token(request.robot))
 
     def _grant_unlisted(self, incarnation: int, request: UnloadRequest) -> None:
-        if (row := self._ledger.rows.get(request.label.task)) and row.deliverable:
+        if (
+            (row := self._ledger.rows.get(request.label.task))
+            and row.deliverable
+            and is_welcome(row, request)
+        ):
             self._recorder.count("cleared_beyond_the_lives_kept")
-            self._answer(incarnation, request, granted=True)
+            self._pending.start(self._grant(incarnation, request), self._wire.now + _PATIENCE_S)
 
-    def _answer(self, incarnation: int, request: UnloadRequest, *, granted: bool, void: bool = False) -> None:
-        self._wire.send(request.label.eject, UnloadPermit(incarnation, request.number, granted, void))
+    def _grant(self, incarnation: int, request: UnloadRequest) -> Steps:
+        chute, service = request.label.eject, None
+        while request.asks_drain and (service := self._chutes.read_drain(chute, incarnation)) is None:
+            yield
+        self._wire.send(chute, UnloadPermit(incarnation, request.number, True, service=service))
+
+    def _refuse(self, incarnation: int, request: UnloadRequest, *, void: bool = False) -> None:
+        self._wire.send(request.label.eject, UnloadPermit(incarnation, request.number, False, void))
 
     def _commit_receipt(self, receipt: Receipt, acknowledge: Callable[[], None], row: Row | None) -> Steps:
         if row and receipt.reported_by_robot and row.end.kind is not OutcomeKind.DELIVERED:
-            account = (yield from self._hear_the_chute(row)) if self._credible(row, receipt) else None
+            is_credible = self._credible(row, receipt)
+            account = (yield from self._hear_the_chute(receipt.label)) if is_credible else None
             if account and account.unloading:  # the robot must keep its word, in case the station crashes
                 return
             row = self._ledger.rows.get(row.task)
-            if row and account and not row.may_have_used_a_permit(account.unused):
+            if row and account and not row.may_have_used_a_permit(account.unused, receipt.label.eject):
                 row = None
         if row is None or not self._credible(row, receipt):
             self._recorder.count("receipt_unmatched")
@@ -224,18 +282,19 @@ class Delivery:
                 has_time = not receipt.reported_by_robot and 0 < receipt.at < _UNIX_MAX_S
                 end = RowOutcome(OutcomeKind.DELIVERED, at=receipt.at if has_time else 0.0)
                 self._count(row, receipt)
-                self._ledger.write(replace(row, picked=True, carrier=receipt.robot, end=end))
+                delivered = row.with_end(end, receipt.label.eject)
+                self._ledger.write(replace(delivered, picked=True, carrier=receipt.robot))
             yield from self._until_committed(row, lambda row: row.end.kind is OutcomeKind.DELIVERED)
         acknowledge()
 
-    def _hear_the_chute(self, row: Row) -> Generator[None, None, Account | None]:
+    def _hear_the_chute(self, label: Label) -> Generator[None, None, Account | None]:
         """The eject station's account of the parcel's permits, or None if that station is silent."""
         since, asked_at, asks = self._wire.now, -inf, 0
-        while (heard := self._accounts.get(row.task)) is None or heard.at < since:
+        while (heard := self._accounts.get(label)) is None or heard.at < since:
             if self._wire.now >= asked_at + _ASK_S:
                 if asks >= _ASKS and self._wire.now >= since + _SILENT_S:
                     return None
-                self._wire.send(row.eject, AskAccount(Label(row.task, self._ledger.owner, row.eject)))
+                self._wire.send(label.eject, AskAccount(label))
                 asked_at, asks = self._wire.now, asks + 1
             yield
         return heard.account
@@ -263,13 +322,14 @@ class Delivery:
         return committed
 
     def _credible(self, row: Row, receipt: Receipt) -> bool:
-        """No parcel is unloaded without a permit, so a receipt for a row that lists none is false."""
+        """No parcel is unloaded without a permit, so a receipt for a chute that holds none is false."""
+        is_holder = receipt.label.eject in row.holders
         if not receipt.reported_by_robot:
             may_have_forgotten = not self._ledger.peers or self._ledger.header.doubt_epoch > 0
-            return bool(row.permits) or may_have_forgotten
+            return is_holder or may_have_forgotten
         # A robot's report counts only where evidence is lacking.
         doubtful = row.end.kind in (OutcomeKind.OPEN, OutcomeKind.UNCONFIRMED, OutcomeKind.DELIVERED)
-        return doubtful and bool(row.permits) and self._may_have_had(row, receipt.robot)
+        return doubtful and is_holder and self._may_have_had(row, receipt.robot)
 
     def _count(self, row: Row, receipt: Receipt) -> None:
         if receipt.reported_by_robot:
@@ -279,3 +339,8 @@ class Delivery:
         if not row.open:
             late = row.end.kind is OutcomeKind.UNCONFIRMED
             self._recorder.count("unconfirmed_corrected" if late else "receipt_contradicts_outcome")
+
+
+def _may_be_bound_for(row: Row, chutes: tuple[NodeId, ...]) -> bool:
+    """If not, the label is false, or newer than a ledger that has lost a redirect."""
+    return row.route.is_late or any(chute in row.chutes for chute in chutes)

@@ -12,6 +12,8 @@ The *carrier* is the robot that has the parcel. The parcel's state is in its row
     overdue or void    unconfirmed    the eject station is gone (`_on_silence`)
     overdue or void    unconfirmed    or it speaks, but settles nothing (`_end_unsettled`)
     on the belt        eject_down     likewise
+    on the belt        chute_full     all its chutes are out of service (`_end_stranded`)
+    carried            void           likewise, and then chute_full in place of carrier_lost
     on the belt        no_robot       no robot fetches it (`HandoverControl.count_waiting`)
     void               unconfirmed    the station answers `Voided`, but its unloading is in doubt
     loading, in doubt  unconfirmed    the vehicle has not said for `give_up_s` that it has it, or is revoked
@@ -23,6 +25,8 @@ Only then is the eject station asked. Its `Voided` speaks for its present incarn
 may have used its permit and lost the receipt, unless it recorded the permit as unused. The carrier may be in
 false hands, so its word that it kept or rejected the parcel does not make that task `carrier_lost`.
 
+A carrier's timer begins anew when it is sent to another chute, and stands still while its chute is blocked.
+
 Waiting counts against a parcel only while the ledger can commit. While a parcel is late or an eject station
 is silent, the sequencer tests that every second, and after a failed test all its waits begin anew. So that
 frequent failures can't put an outcome off for ever, the sum of the times between them has a limit too.
@@ -32,6 +36,7 @@ from math import inf
 
 from msgspec.structs import replace
 
+from skerry.induct.chutes.states import ChuteStates
 from skerry.induct.config import InductConfig
 from skerry.induct.loading.handover import HandoverControl
 from skerry.induct.outcomes.carrier_timer import ASK_AHEAD_S, CarrierTimer
@@ -42,6 +47,7 @@ from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
 from skerry.model import ledger_rows
 from skerry.model.ledger_rows import CarrierStatus, OutcomeKind, Row
+from skerry.model.next_door import ASK_NEXT_DOOR_S
 from skerry.model.node_names import NOBODY, NodeId, name_of
 from skerry.model.ports import Label, NodeContext
 from skerry.net.wire.messages import (
@@ -76,6 +82,7 @@ class OverdueTracker:
         config: InductConfig,
         handover: HandoverControl | None,
         inherited: InheritedWaits,
+        chutes: ChuteStates,
     ) -> None:
         self._context = context
         self._recorder = context.recorder
@@ -85,6 +92,9 @@ class OverdueTracker:
         self._config = config
         self._handover = handover  # None for the ledger of a retired station
         self._inherited = inherited
+        self._chutes = chutes
+        if handover:
+            chutes.forget_silences()
         self._trips = TripAllowances(context, ledger, config)
         self._last_floor = context.floor
         self._open: dict[str, None] = {}
@@ -108,8 +118,11 @@ class OverdueTracker:
             self._open.pop(task, None)
             self._timers.pop(task, None)
             return
-        if task not in self._timers and (row.picked or self._ledger.owner != self._context.me):
+        way, timer = (row.route.version, row.heading), self._timers.get(task)
+        is_new_trip = timer is None or (timer.way != way and not row.void)
+        if is_new_trip and (row.picked or self._ledger.owner != self._context.me):
             self._timers[task] = timer = self._trips.first_timer(row, now)
+            timer.way = way
             if (
                 row.picked and task not in self._open
             ):  # an earlier sequencer may have seen a split or a detour
@@ -129,13 +142,13 @@ class OverdueTracker:
             return self._due
         commits = self._tested_at <= now <= self._tested_at + _STALL_S
         tick_s, self._ticked_at = min(now - self._ticked_at, _TICK_S), now
-        for timer in self._timers.values():
-            timer.count(tick_s, now, self._config.standstill_max_s, halted=halted, commits=commits)
+        self._count(tick_s, now, halted=halted, commits=commits)
         self._end_lasting_doubts()
         if commits:
             self._end_unsettled(tick_s, now)
         if self._ledger.in_touch and not self._ledger.disk_failing:
             self._end_inherited(tick_s, now)
+            self._end_stranded()
             in_vain = self._handover.count_waiting(tick_s, now, halted=halted) if self._handover else {}
             for task, kind in in_vain.items():
                 if task in self._open:
@@ -148,6 +161,7 @@ class OverdueTracker:
                 self._recorder.event("overdue", task=row.task, robot=robot)
                 self._write_status(row, overdue=True, at_eject=row.carrier_status.at_eject)
         wanted = {row.eject for row in rows}
+        wanted |= {one for row in rows if self._has_nowhere_to_go(row) for one in row.chutes}
         urgent = {row.eject for row in rows if self._is_late(row, now)}
         peers = self._ledger.peers
         unwitnessed_max_s = inf if peers else self._config.no_robot_s
@@ -181,13 +195,17 @@ class OverdueTracker:
             self.eject_monitor.watch(suspect.eject, suspect.silent_s)
 
     def on_heard(self, eject: NodeId, now: float, *, relayed: bool = False) -> None:
+        was_long = self.eject_monitor.silent_s(eject) >= ASK_NEXT_DOOR_S / 2
         if self.eject_monitor.heard(eject, relayed=relayed):
             self._ask(eject, now)  # it may not be back for long
             if self._handover:
                 self._handover.withhold(eject, False)
+                self._chutes.note_silence(eject, False)
             for row in self.open_rows():
-                if row.eject == eject and row.task in self._timers:
-                    self._timers[row.task].absent_since = inf
+                if row.eject == eject and (timer := self._timers.get(row.task)):
+                    timer.absent_since = inf
+                    if was_long and timer.missed_s < _SUMMED_PATIENCES * self._config.give_up_s:
+                        timer.void_from = max(timer.void_from, now + self._trips.next_door_s(row))
 
     def on_report(self, eject: NodeId, incarnation: int, report: Report, now: float) -> None:
         for task in (*report.present, *report.absent, *report.unseen):
@@ -231,10 +249,46 @@ class OverdueTracker:
             self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_eject_restarted")
         elif row.serial >> ledger_rows.EPOCH_SHIFT <= self._ledger.header.doubt_epoch:
             self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_ledger_damaged")
+        elif row.is_stranded:
+            self._end(row, OutcomeKind.CHUTE_FULL, "chute_full")
         elif row.picked:
             self._end(row, OutcomeKind.CARRIER_LOST, "carrier_lost")
         else:
             self._end(row, OutcomeKind.INDUCT_RETIRED, "induct_retired")
+
+    def _count(self, tick_s: float, now: float, *, halted: bool, commits: bool) -> None:
+        """A chute that keeps restarting is never out of service, so a timer can't stand still for ever."""
+        config = self._config
+        for task, timer in self._timers.items():
+            row = self._ledger.rows.get(task)
+            is_blocked = (
+                row is not None and row.picked and not row.void and self._chutes.is_blocked(row.eject)
+            )
+            if is_blocked and timer.blocked_s < config.chute_full_s + config.standstill_max_s:
+                timer.stand_still(tick_s)
+            else:
+                timer.count(tick_s, now, config.standstill_max_s, halted=halted, commits=commits)
+
+    def _has_nowhere_to_go(self, row: Row) -> bool:
+        return self._chutes.is_blocked(row.eject) or self.eject_monitor.is_silent(row.eject)
+
+    def _end_stranded(self) -> None:
+        is_out = self._chutes.is_out_of_service
+        for row in self.open_rows():
+            if not is_out(row.eject) or not all(is_out(one) or self._is_gone(one) for one in row.chutes):
+                continue
+            if self._handover and row.task in self._handover.parcels:
+                self._end(row, OutcomeKind.CHUTE_FULL, "chute_full")
+            elif row.picked and not row.void:
+                self._recorder.count("token_voided")
+                self._ledger.write(replace(row, void=True, is_stranded=True))
+
+    def _is_gone(self, eject: NodeId) -> bool:
+        monitor, config = self.eject_monitor, self._config
+        is_proven = monitor.proven_s(eject) >= config.give_up_s + _LOST_S or (
+            monitor.summed_s(eject) >= config.give_up_s + config.standstill_max_s
+        )
+        return is_proven and monitor.watched_s(eject) >= _WATCHED_S
 
     def _end_lasting_doubts(self) -> None:
         for task, doubt in self._handover.doubts.items() if self._handover else ():
@@ -293,19 +347,21 @@ class OverdueTracker:
 
     def _on_silence(self, eject: NodeId, rows: list[Row]) -> None:
         monitor, config = self.eject_monitor, self._config
-        is_gone = monitor.proven_s(eject) >= config.give_up_s + _LOST_S or (
-            monitor.summed_s(eject) >= config.give_up_s + config.standstill_max_s
-        )
+        if self._handover:
+            self._chutes.note_silence(eject, True)
         if self._handover and monitor.suspected_s(eject) >= config.withhold_s:
             self._handover.withhold(eject, True)
-        if is_gone and monitor.watched_s(eject) >= _WATCHED_S:
+        if self._is_gone(eject):
             for row in rows:
                 if row.eject != eject:
                     continue
                 if self._handover and row.task in self._handover.parcels:
-                    self._end(row, OutcomeKind.EJECT_DOWN, "eject_down")
-                elif row.task in self._timers and (row.carrier_status.overdue or not row.picked):
-                    self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_eject_gone")
+                    if all(map(self._is_gone, row.chutes)):
+                        self._end(row, OutcomeKind.EJECT_DOWN, "eject_down")
+                elif (timer := self._timers.get(row.task)) and (row.carrier_status.overdue or not row.picked):
+                    may_go_on = len(row.chutes) > 1 and not row.holders and self._wire.now < timer.void_at
+                    if not may_go_on:
+                        self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_eject_gone")
 
     def _ask(self, eject: NodeId, now: float) -> None:
         late = [row for row in self.open_rows() if row.eject == eject and self._is_late(row, now)]
@@ -340,12 +396,12 @@ class OverdueTracker:
     def _write_status(self, row: Row, *, overdue: bool, at_eject: bool) -> None:
         """A permit proves where the carrier was, but clients are shown only what is written here. Or else
         mirrors that have written a permit, and can't commit it, could say nothing about the task."""
-        status = CarrierStatus(row.carrier_status.version + 1, overdue, at_eject or bool(row.permits))
+        status = CarrierStatus(row.carrier_status.version + 1, overdue, at_eject or row.eject in row.holders)
         self._ledger.write(replace(row, carrier_status=status))
 
     def _end(self, row: Row, kind: OutcomeKind, counter: str) -> None:
         self._recorder.count(counter)
-        if row.open and row.permits and not row.carrier_status.at_eject:
+        if row.open and row.eject in row.holders and not row.carrier_status.at_eject:
             self._write_status(row, overdue=row.carrier_status.overdue, at_eject=True)
         self._sequencer.end(row.task, kind)
 

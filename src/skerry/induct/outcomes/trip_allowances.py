@@ -6,6 +6,7 @@ from skerry.induct.config import InductConfig
 from skerry.induct.outcomes.carrier_timer import ASK_AHEAD_S, CarrierTimer
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import Row
+from skerry.model.next_door import ASK_NEXT_DOOR_S, NEXT_DOOR_STAY_S, next_door
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import LIFT_PATIENCE_S, NodeContext
 from skerry.net.dock import UNLOADING_TURN_S
@@ -19,6 +20,8 @@ _DETOUR_SHARE = 0.25
 _QUEUE_S = 15.0
 _BLOCKED_S = 270.0
 
+_TOP_UP_SHARE = 0.25
+
 
 class TripAllowances:
     def __init__(self, context: NodeContext, ledger: Replica, config: InductConfig) -> None:
@@ -31,7 +34,33 @@ class TripAllowances:
             return CarrierTimer(now, -inf, now)
         # Being overdue says nothing of how long an earlier incarnation waited, since a silent eject station
         # makes a parcel overdue early.
-        return self.timer(0.0 if row.carrier_status.at_eject else self.drive_s(row), now)
+        if row.origin == NOBODY and not row.route.is_late:
+            return self.timer(0.0 if row.carrier_status.at_eject else self.drive_s(row), now)
+        timer = self.timer(0.0 if row.carrier_status.at_eject else self._onward_s(row), now)
+        if battery := self._context.equipment.battery:  # it may have to charge on the way
+            timer.void_from = timer.void_at + _TOP_UP_SHARE * battery.charge_s
+        return timer
+
+    def next_door_s(self, row: Row) -> float:
+        """The longest trip that its carrier may be making from a silent chute, to ask the way."""
+        floor, chute = self._context.floor, row.eject
+        neighbours = next_door(floor, chute) if floor.has(chute) else ()
+        trips_s = (self._between_s(row, chute, one) + self._between_s(row, one, chute) for one in neighbours)
+        return (1 + _DETOUR_SHARE) * max(trips_s, default=0.0) + NEXT_DOOR_STAY_S
+
+    def _onward_s(self, row: Row) -> float:
+        """To a chute that was not its first. Until it has been told of a redirect, a carrier may be on its
+        way to any chute, and may have to wait there before it asks the way."""
+        floor = self._context.floor
+        if floor.has(row.origin) and floor.has(row.eject):
+            return self._between_s(row, row.origin, row.eject)
+        return 2 * self.drive_s(row, to_ask=True) + ASK_NEXT_DOOR_S
+
+    def _between_s(self, row: Row, origin: NodeId, goal: NodeId) -> float:
+        floor = self._context.floor
+        return self._context.travel.between_s(
+            floor.cell_of(origin), floor.cell_of(goal), self._speed_m_s(row)
+        )
 
     def away_s(self, row: Row) -> float:
         """The longest trip that its carrier may be making to ask about its task, with the grace of any."""

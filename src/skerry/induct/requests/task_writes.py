@@ -15,6 +15,7 @@ from skerry.induct.roles.ledger_roles import Primary
 from skerry.induct.roles.quorum_read import Evidence, meant, row_of, without_a_row
 from skerry.induct.saving.amendments import Amendment, NewPriority, NewRoute
 from skerry.induct.saving.intake import STALE
+from skerry.induct.saving.late_redirect import LateRedirect
 from skerry.induct.saving.validation import PRIORITIES, fault_in, fault_in_route, route_of
 from skerry.model.node_names import NodeId
 from skerry.model.requests import Reply
@@ -152,7 +153,7 @@ class TaskWrites(Answering):
         stamp: str | None = None,
         uid: str | None = None,
     ) -> None:
-        """200 the parcel goes to that eject station, 409 no longer on the belt, 404, 422, 503."""
+        """200 the parcel goes down none but those chutes, 409 too late, 404, 422, 503."""
         to = to if isinstance(to, Redirect) else Redirect((to,))
         if fault := fault_in_route(to):
             reply(TaskResponse(StatusCode.INVALID, detail=fault))
@@ -172,8 +173,12 @@ class TaskWrites(Answering):
         admit = partial(self.stamps.admit, barcode, stamp)
 
         def change(task: str) -> Answers:
-            while self._intake.is_in_doubt(task):
+            while self._intake.is_in_doubt(task) and not self._intake.is_on_its_way(task):
                 yield self._intake.amended(task, amendment, 0)
+            if isinstance(amendment, NewRoute) and self._intake.is_on_its_way(task):
+                own = self._own
+                late = LateRedirect(self._context, own.ledger, own.delivery.recall, own.status)
+                yield from late.answers(task, amendment, admit)
             # It writes only once, or two such requests would overwrite each other without end.
             refusal = self._intake.amend(task, amendment, admit)
             row = self._own.ledger.rows[task]

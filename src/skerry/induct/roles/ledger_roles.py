@@ -15,6 +15,8 @@ from math import inf
 
 from msgspec.structs import replace
 
+from skerry.induct.chutes.belt_routing import BeltRouting
+from skerry.induct.chutes.states import ChuteStates
 from skerry.induct.config import InductConfig
 from skerry.induct.loading.handover import HandoverControl
 from skerry.induct.outcomes.delivery import Delivery
@@ -79,6 +81,7 @@ class HeldLedger:
         pending: PendingRequests,
         config: InductConfig,
         stored_waits: StoredWaits,
+        chutes: ChuteStates,
         admits_readers: Callable[[], bool],
         ledger: Replica,
         own_parts: tuple[HandoverControl, Auctioneer] | None,
@@ -90,11 +93,13 @@ class HeldLedger:
         self._wire = wire
         self._config = config
         self._stored_waits = stored_waits
+        self._chutes = chutes
         self._admits_readers = admits_readers
         self._handover = own_parts[0] if own_parts else None
         self._auctioneer = own_parts[1] if own_parts else None
         self.ledger = ledger
-        self.delivery = Delivery(context, wire, ledger, pending, self._handover)
+        self.delivery = Delivery(context, wire, ledger, pending, chutes, self._handover)
+        self.routing = BeltRouting(context, ledger, chutes)
         self.role: Role = Recovering()
         self._heartbeat_at = -inf
         self._fresh_starts = ledger.fresh_starts
@@ -227,11 +232,15 @@ class HeldLedger:
                 self._adopt(sequencer, label)
             if strays or ledger.header.has_gap:
                 refusals.include_any(now)
-            intake = Intake(self._context, ledger, sequencer, handover, self._config, self.status)
+            intake = Intake(
+                self._context, ledger, sequencer, handover, self._chutes, self._config, self.status
+            )
         else:
             self._context.recorder.count("ledger_inherited")
         waits = InheritedWaits(self._stored_waits, ledger, handover)
-        tracker = OverdueTracker(self._context, self._wire, ledger, sequencer, self._config, handover, waits)
+        tracker = OverdueTracker(
+            self._context, self._wire, ledger, sequencer, self._config, handover, waits, self._chutes
+        )
         return Primary(sequencer, tracker, intake, refusals)
 
     def _on_change(self, task: str, now: float) -> None:
@@ -245,6 +254,7 @@ class HeldLedger:
         primary.sequencer.on_change(task)
         if self._handover:
             self._handover.on_change(task, now)
+            self.routing.on_change(task)
         primary.overdue_tracker.on_change(task, now)
 
     def _adopt(self, sequencer: Sequencer, label: Label) -> None:
@@ -269,7 +279,8 @@ def _status_of(ledger: Replica, task: str, floor: Floor, claimant: NodeId | None
     barcode, attempt, _, _ = parse_task(task) or TaskId(task, 1, ledger.owner)
     state, times = _state(row, claimant), row.times
     robot = claimant if state in (State.WAITING, State.CLAIMED) else row.carrier
-    seen_at = row.eject if row.carrier_status.at_eject else ledger.owner
+    came_from = ledger.owner if row.origin == NOBODY else row.origin
+    seen_at = row.eject if row.carrier_status.at_eject else came_from
     # A mirror whose plan is older than the task may not know where the eject station is.
     seen = state in (State.PICKED_UP, State.UNDELIVERABLE) and floor.knows(seen_at)
     overflow = None if row.wanted.overflow == NOBODY else row.wanted.overflow

@@ -153,7 +153,8 @@ def _statuses_in(answer: TaskResponse | TaskListing | OutcomeListing) -> Iterabl
 
 def _shown(row: Row) -> tuple[object, ...]:
     _, overdue, at_eject = row.carrier_status
-    return row.end.kind, row.route, row.priority, row.picked, row.carrier, overdue, at_eject, row.times
+    way = row.route, row.eject, row.origin
+    return row.end.kind, way, row.priority, row.picked, row.carrier, overdue, at_eject, row.times
 
 
 def meant(barcode: str, attempt: int, induct: NodeId, uid: str | None) -> TaskId | None:

@@ -10,13 +10,14 @@ A new task also waits while the site has grown and the ledger has not, which is 
 
 from collections.abc import Callable
 
+from skerry.induct.chutes.states import ChuteStates
 from skerry.induct.config import InductConfig
 from skerry.induct.loading.handover import HandoverControl
 from skerry.induct.saving.amendments import Amendment, NewRoute
 from skerry.induct.saving.validation import fault_by_plan, fault_in_chutes, route_of
 from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
-from skerry.model.ledger_rows import OutcomeKind, Terms
+from skerry.model.ledger_rows import OutcomeKind, Row, Terms
 from skerry.model.ports import NodeContext
 from skerry.model.tasks import StatusCode, TaskRequest, TaskResponse, TaskStatus
 
@@ -39,6 +40,7 @@ class Intake:
         ledger: Replica,
         sequencer: Sequencer,
         handover: HandoverControl,
+        chutes: ChuteStates,
         config: InductConfig,
         status: Callable[[str], TaskStatus],
     ) -> None:
@@ -47,6 +49,7 @@ class Intake:
         self._ledger = ledger
         self._sequencer = sequencer
         self._handover = handover
+        self._chutes = chutes
         self._config = config
         self._status = status
         # Rows that may need a place on the belt; those whose clients haven't been told, with since when.
@@ -90,6 +93,8 @@ class Intake:
             if not admit():
                 return STALE
             task = self._sequencer.save(task_request)
+            if len(rows[task].chutes) > 1:
+                ledger.write(self._with_best_chute(rows[task]))
             self._saving.add(task)
             self._untold[task] = now
         return None
@@ -104,6 +109,11 @@ class Intake:
     def is_in_doubt(self, task: str) -> bool:
         """Its loading has been ordered. It can't be changed now, but may come back onto the belt."""
         return task in self._handover.doubts
+
+    def is_on_its_way(self, task: str) -> bool:
+        """It has a carrier for good, and no outcome."""
+        row = self._ledger.rows[task]
+        return row.open and (row.picked or self._handover.is_past_recall(task))
 
     def cancel(self, task: str, admit: Admit) -> TaskResponse | None:
         """The parcel is off offer as soon as the row is written, so no docked robot can slip in between."""
@@ -132,7 +142,9 @@ class Intake:
             return STALE
         if isinstance(amendment, NewRoute):
             self._recorder.count("parcel_redirected")
-        self._ledger.write(amendment.applied_to(row))
+            self._ledger.write(self._with_best_chute(amendment.applied_to(row)))
+        else:
+            self._ledger.write(amendment.applied_to(row))
         return None
 
     def amended(self, task: str, amendment: Amendment, version: int) -> TaskResponse | None:
@@ -148,6 +160,9 @@ class Intake:
         if 0 < version < latest or (amendment.holds_in(row) and is_in_effect):
             return TaskResponse(StatusCode.OK, self._status(task))
         return self._refusal_to_change(task)
+
+    def _with_best_chute(self, row: Row) -> Row:
+        return row.bound_for(self._chutes.best_for(row, self._context.me, keep=False))
 
     def _refusal_to_change(self, task: str) -> TaskResponse | None:
         if self._ledger.rows[task].picked or not self._ledger.committed[task].open:

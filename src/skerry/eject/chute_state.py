@@ -1,0 +1,106 @@
+"""Whether this station's chute is full or drained, which is to be *blocked*, and the news of that.
+
+Each change is sent to every induct station three times within a second. While the chute is blocked or busy,
+its state is repeated every few seconds, and those who stop hearing it take the chute to be free. So nothing
+is acknowledged, and a chute that is free and quiet sends nothing.
+
+A drain is saved by a quorum of the induct stations, and then stored here. This disk may come back old or
+empty, so each incarnation has the drain read from such a quorum before it unloads its first parcel.
+"""
+
+from contextlib import suppress
+from math import exp, inf
+
+from msgspec import DecodeError, msgpack
+
+from skerry.eject.receipt_store import DRAIN_KEY
+from skerry.model.ledger_rows import ServiceMode, ServiceState
+from skerry.model.node_names import NodeId
+from skerry.model.ports import Chute, Disk, DiskError, NodeContext
+from skerry.net.wire.messages import CHUTE_STATE_EVERY_S, ChuteState, Wire
+
+_REPEATS_S = (0.25, 0.5)  # the gaps after a change
+_STORE_AGAIN_S = 0.25
+_LOAD_OVER_S = 30.0
+_BUSY = 0.5  # a line forms only above about this load
+
+
+class ChuteCondition:
+    def __init__(self, context: NodeContext, chute: Chute, wire: Wire, disk: Disk) -> None:
+        self._context = context
+        self._chute = chute
+        self._wire = wire
+        self._disk = disk
+        self._on_disk = ServiceState(context.me)
+        with suppress(DiskError, DecodeError, KeyError):
+            self._on_disk = msgpack.decode(disk.load()[DRAIN_KEY], type=ServiceState)
+        self._service = self._on_disk
+        self._is_full = False
+        self._is_stored = True
+        self._told = False, ServiceState(context.me), True
+        self._blocked_since = self._tell_at = inf
+        self._repeats_s: tuple[float, ...] = ()
+        self._number = 0
+        self._load, self._load_at = 0.0, -inf
+        self.knows_drain = False
+        """A quorum has been asked since this incarnation began."""
+
+    @property
+    def is_blocked(self) -> bool:
+        return self._is_full or self._service.service is ServiceMode.DRAINED
+
+    def on_drain(self, sender: NodeId, service: ServiceState, now: float) -> None:
+        self.learn(service)
+        self.step(now)
+        self._wire.send(sender, self._state(now))
+
+    def learn(self, service: ServiceState) -> None:
+        if service.node == self._context.me and service.service <= ServiceMode.DRAINED:
+            self._service = self._service.join(service)
+
+    def on_unloading(self, now: float) -> None:
+        self._load, self._load_at = self._load_by(now) + self._context.handling_s / _LOAD_OVER_S, now
+        if self._load >= _BUSY:
+            self._tell_at = min(self._tell_at, now + CHUTE_STATE_EVERY_S)
+
+    def step(self, now: float) -> float:
+        """Reads the sensor, stores a new drain, and sends what is due."""
+        self._is_full = self._chute.is_full()
+        self._chute.bar(self.is_blocked)
+        self._blocked_since = min(self._blocked_since, now) if self.is_blocked else inf
+        if self._service != self._on_disk or not self._is_stored:
+            self._is_stored = self._store() and not self._chute.may_yet_begin()
+        if (news := (self._is_full, self._service, self._is_stored)) != self._told:
+            self._told, self._tell_at, self._repeats_s = news, now, _REPEATS_S
+            drained = self._service.service is ServiceMode.DRAINED
+            self._context.recorder.event("chute_state", full=self._is_full, drained=drained)
+        if now >= self._tell_at:
+            self._tell_all(now)
+        return self._tell_at if self._is_stored else min(self._tell_at, now + _STORE_AGAIN_S)
+
+    def _store(self) -> bool:
+        try:
+            if self._service != self._on_disk:
+                self._disk.commit({DRAIN_KEY: msgpack.encode(self._service)})
+        except DiskError:
+            self._context.recorder.count("disk_error")
+            return False
+        self._on_disk = self._service
+        return True
+
+    def _tell_all(self, now: float) -> None:
+        state = self._state(now)
+        for induct in self._context.floor.induct_ids:
+            self._wire.send(induct, state)
+        if self._repeats_s:
+            self._tell_at, self._repeats_s = now + self._repeats_s[0], self._repeats_s[1:]
+        else:
+            self._tell_at = now + CHUTE_STATE_EVERY_S if self.is_blocked or state.load >= _BUSY else inf
+
+    def _state(self, now: float) -> ChuteState:
+        self._number += 1
+        blocked_s, load = max(0.0, now - self._blocked_since), min(self._load_by(now), 1.0)
+        return ChuteState(self._number, self._is_full, self._service, self._is_stored, blocked_s, load)
+
+    def _load_by(self, now: float) -> float:
+        return self._load * exp(min(self._load_at - now, 0.0) / _LOAD_OVER_S)

@@ -1,0 +1,64 @@
+"""Decides where a carrier goes when the chute at which it stands can't simply be given a permit.
+
+That chute may be full or drained, or none of the task's own, or another may hold a permit. Any replica
+decides, so parcels change chutes while their induct station is down. It only ever picks from the client's
+list, and writes its pick as the row's *heading*. That tells clients and timers where the parcel is bound.
+No permit depends on it.
+"""
+
+from collections.abc import Generator
+
+from skerry.induct.chutes.states import ChuteStates
+from skerry.induct.outcomes.permit_recall import PermitRecall
+from skerry.ledger.replica import Replica
+from skerry.model.ledger_rows import Row
+from skerry.model.node_names import NodeId
+from skerry.model.permits import INCARNATIONS_MAX
+from skerry.model.ports import NodeContext
+from skerry.net.wire.messages import UnloadRequest
+
+_CHANGES_MAX = 32  # each restarts the carrier's timer, so they have to end
+
+
+def is_welcome(row: Row, request: UnloadRequest) -> bool:
+    """Whether the chute that asks can take the parcel, and may."""
+    return request.label.eject not in request.avoid and row.may_unload_at(request.label.eject)
+
+
+class Director:
+    def __init__(
+        self, context: NodeContext, ledger: Replica, chutes: ChuteStates, recall: PermitRecall
+    ) -> None:
+        self._context = context
+        self._ledger = ledger
+        self._chutes = chutes
+        self._recall = recall
+
+    def chute_for(self, request: UnloadRequest) -> Generator[None, None, NodeId | None]:
+        """It may be the one that asks, at which the carrier is then welcome or has to wait. None if the
+        parcel can go down no chute any more."""
+        task, asker = request.label.task, request.label.eject
+        rows = self._ledger.rows
+        if rows[task].proposed:
+            has_answered = yield from self._recall.open_proposed_route(task)
+            if rows[task].proposed and has_answered:
+                return None
+        if not rows[task].proposed:
+            fits = asker in rows[task].chutes and asker not in request.avoid
+            yield from self._recall.recall(task, asker) if fits else self._recall.recall(task)
+        chute = self._choose(rows[task], request)
+        floor = self._context.floor
+        return None if chute is not None and floor.knows(chute) and not floor.has(chute) else chute
+
+    def _choose(self, row: Row, request: UnloadRequest) -> NodeId | None:
+        asker, holders = request.label.eject, row.holders
+        if is_welcome(row, request):
+            return asker
+        is_worn_out = row.heading.version >= _CHANGES_MAX
+        if len(holders) > 1 and (is_worn_out or len(row.permits) >= INCARNATIONS_MAX):
+            return None
+        if holders:
+            return min(holders - {asker}, default=asker)
+        if is_worn_out:
+            return row.eject
+        return self._chutes.best_for(row, asker, request.avoid, keep=row.origin == asker)

@@ -1,0 +1,69 @@
+"""Takes unused permits back from chutes, so that a parcel can go down another (`model/permits.py`).
+
+A client's redirect of a parcel that is on its way needs that too. The sequencer writes the new route as
+*proposed*, which closes the old one: no chute gets a permit meanwhile. Once a value with the proposal and no
+holder is committed, no permit for the old route can be used any more, and any replica opens the new one.
+"""
+
+from collections.abc import Generator
+from math import inf
+
+from msgspec.structs import replace
+
+from skerry.ledger.replica import Replica
+from skerry.model.node_names import NOBODY, NodeId
+from skerry.model.ports import Label, Recorder
+from skerry.net.wire.messages import Recall, Released, Wire
+
+_SILENT_S = 1.0
+_ASK_S = 0.1
+
+
+class PermitRecall:
+    """For one ledger. Its generators must not be resumed once the task's row has gone."""
+
+    def __init__(self, wire: Wire, ledger: Replica, recorder: Recorder) -> None:
+        self._wire = wire
+        self._ledger = ledger
+        self._recorder = recorder
+        self._answered_at: dict[Label, float] = {}  # lately
+
+    def on_released(self, released: Released, now: float) -> None:
+        label = released.label
+        self._answered_at = {old: at for old, at in self._answered_at.items() if now < at + _SILENT_S}
+        if self._ledger.recovered and (row := self._ledger.rows.get(label.task)):
+            self._answered_at[label] = now
+            if (later := row.with_released(label.eject, released.unused)) != row:
+                self._recorder.count("permit_released")
+                self._ledger.write(later)
+
+    def recall(self, task: str, keeper: NodeId = NOBODY) -> Generator[None, None, bool]:
+        """Asks every holder but `keeper` to release its permits. False if one of them stays silent."""
+        wire, since, ask_at = self._wire, self._wire.now, -inf
+        while True:
+            holders = sorted(self._ledger.rows[task].holders - {keeper})
+            labels = (Label(task, self._ledger.owner, chute) for chute in holders)
+            silent = [label for label in labels if self._answered_at.get(label, -inf) <= since]
+            if not silent or wire.now >= since + _SILENT_S:
+                return not silent
+            if wire.now >= ask_at:
+                ask_at = wire.now + _ASK_S
+                for label in silent:
+                    wire.send(label.eject, Recall(label))
+            yield
+
+    def open_proposed_route(self, task: str) -> Generator[None, None, bool]:
+        """Ends once no route is proposed, or a holder stands in its way. False if that one is silent."""
+        ledger = self._ledger
+        ledger.hasten(task)
+        while (row := ledger.rows[task]).proposed:
+            committed = ledger.committed.get(task)
+            if committed and committed.proposed == row.proposed and committed.is_free_to_change:
+                self._recorder.count("parcel_redirected_on_its_way")
+                ledger.write(replace(row.on_the_road(), route=row.proposed))
+            elif row.holders:
+                has_answered = yield from self.recall(task)
+                if ledger.rows[task].holders:
+                    return has_answered
+            yield
+        return True

@@ -1,0 +1,160 @@
+"""Which chute a carrier is bound for, which is the one on the label until a chute says otherwise.
+
+No robot is on the wire, so it learns of a full chute or a redirect only at a chute:
+
+    that chute                    the carrier
+    names another                 drives there
+    can't take it, nor can any    waits off the lanes, and comes back to ask again
+    is silent, or is cut off      asks the way *next door*, at one of the nearest other chutes
+
+Each of those may take more charge than the robot had in hand when it was loaded. So it then charges first,
+with the parcel aboard. No promise rests on any of this: a chute unloads only with the ledger's permit.
+"""
+
+from math import inf
+
+from msgspec.structs import replace
+
+from skerry.model.floor import Cell
+from skerry.model.next_door import ASK_NEXT_DOOR_S, NEXT_DOOR_STAY_S, next_door
+from skerry.model.node_names import Kind, NodeId, kind_of
+from skerry.model.ports import Label, NodeContext, VehicleState
+from skerry.net.dock import AVOID_MAX, Directions
+from skerry.robot import spare_charge
+from skerry.robot.dock_session import DockSession
+from skerry.robot.store import RobotStore
+
+_PASS_OVER_S = 10.0  # in place of `ASK_NEXT_DOOR_S`, the first time, if the task has other chutes
+_ASK_AGAIN_S = 3.0
+_COME_BACK_S = (10.0, 20.0)  # in place of that where each question takes a turn in the berth
+_AVOIDED_S = 120.0
+_DRIVE_MARGIN = 1.5
+_LINE_S = 30.0
+
+
+class Course:
+    """For one parcel."""
+
+    def __init__(self, context: NodeContext, store: RobotStore, label: Label) -> None:
+        self._context = context
+        self._store = store
+        self.label = label
+        self.chute = store.chute(label)
+        self.neighbour: NodeId | None = None
+        """Where it is going to ask the way, or is asking."""
+        self.needs_charge = False
+        self._left: DockSession | None = None  # at its chute, to ask the way
+        self._waits_until = self._avoids_until = -inf
+        self._turn_back_at = self._unanswered_since = inf
+        self._is_unanswered = False  # by the chute's last word, it can't reach the ledger
+        self._avoid: tuple[NodeId, ...] = ()
+        self._asks = 0  # about this chute
+        self._asked_after_s = 0.0  # of its silence
+
+    @property
+    def is_waiting(self) -> bool:
+        return self._waits_until > -inf
+
+    @property
+    def is_held_up(self) -> bool:
+        return self.is_waiting or self.needs_charge or self.neighbour is not None
+
+    @property
+    def due(self) -> float:
+        return self._waits_until if self.is_waiting else self._turn_back_at
+
+    def avoid(self, here: NodeId, now: float) -> tuple[NodeId, ...]:
+        """The chutes that it has lately found silent."""
+        return tuple(chute for chute in self._avoid if chute != here) if now < self._avoids_until else ()
+
+    def relabelled(self, state: VehicleState) -> VehicleState:
+        """The report, as if the label named the station to which the robot is going."""
+        floor = self._context.floor
+        station = floor.station_at(state.cell) if state.handling else None
+        if station is not None and kind_of(station) is Kind.EJECT:  # it may have lost its disk in the drop
+            self._end_detour()
+            self.chute, self.needs_charge = station, False
+        goal = self.chute if self.neighbour is None else self.neighbour
+        is_right = state.deck is None or state.deck.eject == goal
+        return state if is_right else replace(state, deck=replace(self.label, eject=goal))
+
+    def step(self, state: VehicleState, now: float) -> bool:
+        """Ends a wait, a question or a charge that is over. True if anything has changed."""
+        floor = self._context.floor
+        if self.needs_charge and spare_charge.has_topped_up(self._context, state, self.chute):
+            self.needs_charge = False
+        elif now >= self.due or (self.neighbour is not None and not floor.has(self.neighbour)):
+            self._end_detour()
+        elif self.chute in floor.removed and not self._asks and self._store.has_other_chutes(self.label.task):
+            self._ask_at(floor.eject_ids[0], state, now)
+        else:
+            return False
+        return True
+
+    def charger(self, state: VehicleState, wished: Cell | None) -> Cell:
+        """The bidder knows which are free, so the nearest only stands in for its choice."""
+        if wished is not None:
+            return wished
+        return self._context.floor.chargers[int(self._context.floor.to_chargers[state.cell].argmin())]
+
+    def session_at(self, station: NodeId, now: float) -> DockSession:
+        """Back at its own chute, the robot's patience goes on from where it was."""
+        if station == self.neighbour:
+            self._turn_back_at = min(self._turn_back_at, now + NEXT_DOOR_STAY_S)
+        elif (left := self._left) and left.station == station:
+            self._left = None
+            left.resume(now, 0.0)
+            return left
+        return DockSession(station, self.label.task, now)
+
+    def on_hold(self, now: float, *, is_unanswered: bool) -> None:
+        if self.neighbour is None and is_unanswered:
+            self._unanswered_since = min(self._unanswered_since, now)
+        self._is_unanswered = is_unanswered
+
+    def leaves_to_ask(self, session: DockSession, state: VehicleState, now: float) -> bool:
+        """Called while it waits at a chute. True if it now sets off to ask the way."""
+        floor, has_others = self._context.floor, self._store.has_other_chutes(self.label.task)
+        if session.station != self.chute or state.held:
+            return False
+        unanswered_s = now - self._unanswered_since if has_others and self._is_unanswered else 0.0
+        in_vain_s = max(session.silent_s - self._asked_after_s, unanswered_s)
+        if in_vain_s < (_PASS_OVER_S if has_others and not self._asks else ASK_NEXT_DOOR_S):
+            return False
+        self._asked_after_s, self._unanswered_since = session.silent_s, inf
+        neighbours = next_door(floor, self.chute)
+        neighbour = neighbours[self._asks % len(neighbours)] if neighbours else None
+        if neighbour is None or not spare_charge.affords_a_question(self._context, state, neighbour):
+            return False
+        self._left = session
+        self._ask_at(neighbour, state, now)
+        return True
+
+    def on_directions(self, station: NodeId, directions: Directions, state: VehicleState, now: float) -> None:
+        context = self._context
+        self.on_hold(now, is_unanswered=not directions.by_ledger)
+        self._end_detour()
+        if directions.by_ledger:
+            self._unanswered_since = inf
+        if directions.by_ledger and directions.chute != self.chute:
+            context.recorder.count("robot_changed_chute")
+            self.chute, self._left, self._asks, self._asked_after_s = directions.chute, None, 0, 0.0
+            self._store.keep_chute(self.label.task, self.chute)
+        if self.chute == station:
+            context.recorder.count("robot_waits_for_chute")
+            has_lines = context.equipment.has_lines
+            self._waits_until = now + (context.random.uniform(*_COME_BACK_S) if has_lines else _ASK_AGAIN_S)
+            self._asked_after_s = 0.0
+        self.needs_charge = self._left is None and spare_charge.must_top_up(context, state, self.chute)
+
+    def _ask_at(self, neighbour: NodeId, state: VehicleState, now: float) -> None:
+        context = self._context
+        context.recorder.count("robot_asked_next_door")
+        drive_s = spare_charge.drive_s(context, state, state.cell, context.floor.cell_of(neighbour))
+        self.neighbour, self._asks = neighbour, self._asks + 1
+        self._turn_back_at = now + _DRIVE_MARGIN * drive_s + _LINE_S + NEXT_DOOR_STAY_S
+        self._avoid = (*self.avoid(self.chute, now), self.chute)[-AVOID_MAX:]
+        self._avoids_until = self._turn_back_at + _AVOIDED_S
+
+    def _end_detour(self) -> None:
+        self.neighbour, self._turn_back_at, self._waits_until = None, inf, -inf
