@@ -67,17 +67,18 @@ class FakeSite:
         late: Sequence[NodeId] = (),
         hosts: str = "",
         trip_m: int = 20,
+        chutes: str = "SS",
         robot_config: RobotConfig | None = None,
         fate: Callable[[Point], float] = on_time,
         equipment: Equipment = _IDEAL,
         capabilities: Capabilities = NO_CAPABILITIES,
         **config: Any,
     ) -> None:
-        """Robots start on the dock of `HOME`, which is `trip_m` from `EJECT`.
+        """Robots start on the dock of `HOME`, which is `trip_m` from `EJECT`, where `chutes` begins.
 
         `hosts` has a letter for each induct station's host. By default each has its own.
         """
-        row = ("E" * inducts).ljust(trip_m, ".") + "SS"
+        row = ("E" * inducts).ljust(trip_m, ".") + chutes
         self.floor = parse_floor(f"type octile\nheight 1\nwidth {len(row)}\nmap\n{row}")
         self.inducts = [Kind.INDUCT + number for number in range(inducts)]
         self.config = InductConfig(hosts=self._hosts(hosts), **config)
@@ -96,7 +97,7 @@ class FakeSite:
         self.auctioneers: dict[NodeId, FakeAuctioneer] = {}
         self.bidders: dict[NodeId, FakeBidder] = {}
         self.vehicles = {robot: FakeVehicle(self, robot) for robot in range(robots)}
-        everyone = (*self.inducts, EJECT, OTHER_EJECT, *self.vehicles)
+        everyone = (*self.inducts, *self.floor.eject_ids, *self.vehicles)
         self.hardware = {node: FakeHardware(self, node) for node in everyone}
         self._paused: dict[NodeId, list[Callable[[Any, float], object]]] = {}
         self._timers: dict[NodeId, float] = {}

@@ -286,7 +286,7 @@ def test_a_redirected_parcel_goes_to_its_new_chute() -> None:
     assert site.submit("p") is StatusCode.OK  # a late repeat of the first request changes nothing
     site.start(0)
     site.run(5)
-    assert [site.ask(HOME, "redirect", "p", eject).code for eject in (EJECT, OTHER_EJECT)] == [409, 200]
+    assert [site.ask(HOME, "redirect", "p", eject).code for eject in (EJECT, OTHER_EJECT)] == [200, 200]
     site.run(30)
     assert (site.outcome("p"), site.status("p").task_request.eject) == ("delivered", OTHER_EJECT)
 

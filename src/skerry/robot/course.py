@@ -102,8 +102,8 @@ class Course:
         if station == self.neighbour:
             self._turn_back_at = min(self._turn_back_at, now + NEXT_DOOR_STAY_S)
         elif (left := self._left) and left.station == station:
-            self._left = None
-            left.resume(now, 0.0)
+            self._left, self._asked_after_s = None, self._asked_after_s + now - left.due
+            left.interrupt()
             return left
         return DockSession(station, self.label.task, now)
 
@@ -118,6 +118,7 @@ class Course:
         if session.station != self.chute or state.held:
             return False
         unanswered_s = now - self._unanswered_since if has_others and self._is_unanswered else 0.0
+        self._asked_after_s = min(self._asked_after_s, session.silent_s)
         in_vain_s = max(session.silent_s - self._asked_after_s, unanswered_s)
         if in_vain_s < (_PASS_OVER_S if has_others and not self._asks else ASK_NEXT_DOOR_S):
             return False
@@ -144,7 +145,6 @@ class Course:
             context.recorder.count("robot_waits_for_chute")
             has_lines = context.equipment.has_lines
             self._waits_until = now + (context.random.uniform(*_COME_BACK_S) if has_lines else _ASK_AGAIN_S)
-            self._asked_after_s = 0.0
         self.needs_charge = self._left is None and spare_charge.must_top_up(context, state, self.chute)
 
     def _ask_at(self, neighbour: NodeId, state: VehicleState, now: float) -> None:

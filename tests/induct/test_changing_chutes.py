@@ -1,0 +1,170 @@
+"""A parcel with several chutes goes down one that can take it, and its outcome names that one."""
+
+import pytest
+
+from skerry.model.ports import Label
+from skerry.model.tasks import StatusCode
+from tests.induct.chute_site import ALL, FAR, MIDDLE, NEAR, ChuteSite
+from tests.induct.fake_site import FIRST, HOME
+from tests.induct.fakes import PowerCut
+
+
+def test_the_chute_with_the_shortest_cycle_is_chosen_whatever_the_order_of_the_list():
+    site = ChuteSite()
+    site.sort("p", FAR, NEAR, MIDDLE, destination="LEEDS")
+    request = site.status("p").task_request
+    assert (request.eject, request.ejects, request.destination) == (NEAR, (FAR, NEAR, MIDDLE), "LEEDS")
+    site.run(30)
+    assert site.went_down("p") == NEAR
+    assert site.submit("p", FAR, ejects=(FAR, NEAR, MIDDLE), destination="LEEDS") is StatusCode.OK
+    assert site.submit("p", FAR, ejects=(FAR, NEAR), destination="LEEDS") is StatusCode.CONFLICT
+    report = site.nodes[HOME].chute_report(0.0)
+    assert (report.delivered_by_chute, report.delivered_by_destination) == ({NEAR: 1}, {"LEEDS": 1})
+
+
+@pytest.mark.parametrize(
+    "more",
+    [{"ejects": (NEAR, NEAR)}, {"ejects": (NEAR, FAR + 1)}, {"overflow": HOME}, {"destination": "é" * 33}],
+)
+def test_a_bad_list_is_refused(more):
+    assert ChuteSite().submit("p", NEAR, **more) is StatusCode.INVALID
+
+
+def test_on_the_belt_it_goes_to_the_overflow_only_while_no_other_chute_can_take_it():
+    site = ChuteSite(late=[0])
+    site.sort("p", MIDDLE, FAR, overflow=NEAR)
+    bound_for = [site.bound_for("p")]
+    for chute, full in [(MIDDLE, True), (FAR, True), (FAR, False), (MIDDLE, False)]:
+        site.fill(chute, full=full)
+        site.run(0.1)
+        bound_for.append(site.bound_for("p"))
+    assert bound_for == [MIDDLE, FAR, NEAR, FAR, FAR]
+    site.start(0)
+    site.run(30)
+    assert (site.went_down("p"), site.counts["robot_changed_chute"]) == (FAR, 0)
+
+
+def test_a_carrier_is_sent_on_from_each_full_chute_and_the_tombstone_names_the_last():
+    site = ChuteSite(retention_s=60)
+    site.sort("p", NEAR, MIDDLE, overflow=FAR)
+    site.run(5)
+    site.fill(NEAR)
+    site.run(20, until=lambda: site.counts["robot_changed_chute"])
+    assert site.bound_for("p") == MIDDLE
+    site.fill(MIDDLE)
+    site.run(15)
+    assert (site.went_down("p"), site.counts["overdue"]) == (FAR, 0)
+    site.run(120)
+    assert site.ask(HOME, "read", HOME, "p").gone.eject == FAR
+
+
+def test_a_mirror_sends_it_on_while_its_station_is_down():
+    site = ChuteSite(inducts=6)
+    site.sort("p", NEAR, FAR)
+    site.run(5)
+    site.crash(HOME)
+    site.fill(NEAR)
+    site.run(25)
+    assert site.went_down("p", FIRST) == FAR
+
+
+@pytest.mark.parametrize("fault", ["crash", "cut"])
+def test_a_chute_that_is_dead_or_cut_off_is_passed_over_if_it_has_no_permit(fault):
+    site = ChuteSite()
+    site.sort("p", NEAR, FAR)
+    site.run(5)
+    site.crash(NEAR) if fault == "crash" else site.cut.add(NEAR)
+    site.run(35)
+    assert (site.went_down("p"), site.counts["robot_asked_next_door"]) == (FAR, 1)
+    site.sort("next", NEAR, FAR)
+    assert site.bound_for("next") == FAR
+
+
+def test_a_chute_that_fills_while_it_has_a_permit_releases_it():
+    site = ChuteSite()
+    site.hold_with_a_permit("p", NEAR, FAR)
+    site.fill(NEAR)
+    site.free_the_gate()
+    site.run(15)
+    assert (site.went_down("p"), site.counts["permit_released"]) == (FAR, 1)
+
+
+@pytest.mark.parametrize("disk", ["kept", "empty"])
+def test_a_dead_chute_that_has_a_permit_is_not_passed_over(disk):
+    site = ChuteSite()
+    site.hold_with_a_permit("p", *ALL)
+    site.crash(NEAR, disk, for_s=100)
+    site.free_the_gate()
+    site.run(99)
+    assert site.counts["robot_asked_next_door"] and not site.delivered
+    site.run(30)
+    assert site.went_down("p") == NEAR
+
+
+def test_a_parcel_that_an_old_deck_file_brings_back_goes_down_no_second_chute():
+    site = ChuteSite()
+
+    def die_in_the_act(point):
+        if point.what == "after chute":
+            raise PowerCut("empty", for_s=5)
+        return 0.0
+
+    site.fate = die_in_the_act
+    site.sort("p", *ALL)
+    site.run(20, until=lambda: site.delivered)
+    site.heal()
+    site.crash(0, "empty", for_s=4)
+    site.vehicles[0].deck = Label(site.row().task, HOME, NEAR)
+    site.fill(NEAR)
+    site.run(900)
+    assert (site.delivered, site.outcome("p"), site.bound_for("p")) == (["p"], "unconfirmed", NEAR)
+
+
+def test_a_carrier_that_forgets_its_new_chute_is_told_again():
+    site = ChuteSite()
+    site.sort("p", NEAR, FAR)
+    site.run(5)
+    site.fill(NEAR)
+    site.run(20, until=lambda: site.counts["robot_changed_chute"])
+    site.restart(0, "empty")
+    site.run(20)
+    assert (site.went_down("p"), site.counts["robot_changed_chute"]) == (FAR, 2)
+
+
+def test_the_only_witness_of_a_drop_names_the_chute_at_which_it_was_made():
+    site = ChuteSite()
+
+    def both_lose_their_disks(point):
+        if point.what == "after chute":
+            site.crash(0, "empty", for_s=1)
+            raise PowerCut("empty", for_s=5)
+        return 0.0
+
+    site.fate = both_lose_their_disks
+    site.sort("p", NEAR, FAR)
+    site.run(5)
+    site.fill(NEAR)
+    site.run(40)
+    assert (site.went_down("p"), site.counts["receipt_from_robot"] > 0) == (FAR, True)
+
+
+def test_a_carrier_that_dies_after_a_released_permit_is_lost_for_certain():
+    site = ChuteSite()
+    site.hold_with_a_permit("p", NEAR, FAR)
+    site.fill(NEAR)
+    site.run(5, until=lambda: site.counts["robot_changed_chute"])
+    site.crash(0)
+    site.crash(NEAR)
+    site.run(400)
+    assert (site.outcome("p"), site.status("p").last_seen) == ("carrier_lost", site.floor.cell_of(NEAR))
+
+
+def test_a_parcel_ends_eject_down_only_once_all_its_chutes_are_gone():
+    site = ChuteSite(late=[0, NEAR])
+    site.sort("p", NEAR, FAR)
+    site.run(200)
+    site.crash(FAR)
+    site.run(250)
+    assert site.outcome("p") == "waiting"
+    site.run(100)
+    assert site.outcome("p") == "eject_down"

@@ -1,0 +1,112 @@
+"""A client redirects a parcel that is on its way."""
+
+import math
+
+import pytest
+
+from skerry.model.tasks import Redirect, StatusCode
+from tests.induct.chute_site import ALL, FAR, MIDDLE, NEAR, ChuteSite
+from tests.induct.fake_site import FIRST, HOME
+from tests.induct.fakes import PowerCut
+
+
+def on_its_way(*ejects, **more):
+    site = ChuteSite(**more)
+    site.sort("p", *ejects)
+    site.run(5)
+    return site
+
+
+def test_a_robot_with_an_old_label_gets_the_new_route():
+    site = on_its_way(NEAR)
+    answer = site.ask(HOME, "redirect", "p", Redirect((FAR, MIDDLE), destination="YORK"))
+    assert (answer.code, answer.status.task_request.ejects) == (StatusCode.OK, (FAR, MIDDLE))
+    site.run(20)
+    assert (site.went_down("p"), site.status("p").task_request.destination) == (MIDDLE, "YORK")
+    assert site.ask(HOME, "redirect", "p", NEAR).code is StatusCode.CONFLICT
+
+
+def test_no_automatic_change_overrides_a_redirect():
+    site = on_its_way(*ALL)
+    assert site.ask(HOME, "redirect", "p", FAR).code is StatusCode.OK
+    site.fill(FAR)
+    site.run(200)
+    assert not site.delivered
+    site.empty(FAR)
+    site.run(10)
+    assert site.went_down("p") == FAR
+
+
+def test_a_carrier_that_waits_at_a_dead_chute_learns_of_it_next_door():
+    site = on_its_way(NEAR, late=[NEAR])
+    site.run(100)
+    assert site.ask(HOME, "redirect", "p", FAR).code is StatusCode.OK
+    site.run(90)
+    assert site.went_down("p") == FAR
+
+
+def test_a_permit_is_taken_back_first():
+    site = ChuteSite()
+    site.hold_with_a_permit("p", NEAR)
+    assert site.ask(HOME, "redirect", "p", FAR).code is StatusCode.OK
+    site.free_the_gate()
+    site.run(15)
+    assert site.went_down("p") == FAR
+
+
+def test_a_permit_that_cannot_be_taken_back_leaves_the_route_as_it_was():
+    site = ChuteSite()
+    site.hold_with_a_permit("p", NEAR)
+    site.crash(NEAR)
+    assert site.ask(HOME, "redirect", "p", FAR).code is StatusCode.UNAVAILABLE
+    site.start(NEAR)
+    assert site.ask(HOME, "redirect", "p", FAR).code is StatusCode.CONFLICT
+    site.free_the_gate()
+    site.run(15)
+    assert site.went_down("p") == NEAR
+
+
+def test_a_redirect_that_races_a_mirror_s_permit_is_answered_truly():
+    def unheard_at_home():
+        site = on_its_way(NEAR, inducts=6)
+        site.fate = lambda point: math.inf if (point.node, point.to) == (NEAR, HOME) else 0.0
+        return site
+
+    trial, results = unheard_at_home(), set()
+    trial.run(20, until=lambda: trial.delivered)
+    for half_ms in range(30):
+        site = unheard_at_home()
+        site.run(trial.now - half_ms / 2000 - site.now)
+        answers = site.send(HOME, "redirect", "p", FAR)
+        site.run(0.05)
+        site.heal()
+        site.run(20)
+        results.add((answers[0].code, site.went_down("p"), site.status("p").task_request.ejects))
+    assert results == {(StatusCode.OK, FAR, (FAR,)), (StatusCode.CONFLICT, NEAR, (NEAR,))}
+
+
+@pytest.mark.parametrize("disk", ["kept", "empty"])
+def test_a_crash_at_any_point_of_a_redirect_leaves_one_true_route(disk):
+    """The station stays down, so its mirrors finish a redirect that it has begun."""
+    chutes = set()
+    for crash_at in range(1, 22):
+        site = ChuteSite(inducts=6)
+        site.hold_with_a_permit("p", NEAR)
+        points = []
+
+        def fate(point, points=points, crash_at=crash_at):
+            if point.node == HOME and not point.other_ledger:
+                points.append(point)
+                if len(points) == crash_at:
+                    raise PowerCut(disk, for_s=40)
+            return 0.0
+
+        site.fate = fate
+        answer = site.ask(HOME, "redirect", "p", FAR)
+        site.free_the_gate()
+        site.run(25)
+        chutes.add(chute := site.went_down("p", FIRST))
+        assert chute == FAR or answer.code is StatusCode.UNAVAILABLE
+        site.run(30)
+        assert site.status("p").task_request.ejects == (chute,)
+    assert chutes == {NEAR, FAR}
