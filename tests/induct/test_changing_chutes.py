@@ -137,6 +137,9 @@ def test_the_only_witness_of_a_drop_names_the_chute_at_which_it_was_made():
     def both_lose_their_disks(point):
         if point.what == "after chute":
             site.crash(0, "empty", for_s=1)
+            vehicle = site.vehicles[0]
+            vehicle.deck = Label(site.row().task, HOME, NEAR)  # a real one reports it until the drop ends
+            site.at(site.now + 2, lambda: vehicle.handle(None))
             raise PowerCut("empty", for_s=5)
         return 0.0
 

@@ -275,7 +275,9 @@ class OverdueTracker:
     def _end_stranded(self) -> None:
         is_out = self._chutes.is_out_of_service
         for row in self.open_rows():
-            if not is_out(row.eject) or not all(is_out(one) or self._is_gone(one) for one in row.chutes):
+            if not is_out(row.eject):
+                continue
+            if not all(is_out(one) or self._is_gone(one) for one in row.holders or row.chutes):
                 continue
             if self._handover and row.task in self._handover.parcels:
                 self._end(row, OutcomeKind.CHUTE_FULL, "chute_full")
