@@ -13,8 +13,9 @@ from skerry.ledger.placement import REPLICAS, Placement, shortfall
 from skerry.ledger.quorum import commit_size, disks_borne, read_size, recovery_size
 from skerry.ledger.state_transfer import Snapshot, Transfer
 from skerry.ledger.storage import Metadata
-from skerry.model.ledger_rows import LedgerHeader, Row, Terms
+from skerry.model.ledger_rows import LedgerHeader, Row
 from skerry.model.node_names import Kind
+from skerry.model.task_routes import Terms
 from skerry.net.authenticated_channel import BODY_BYTES
 from skerry.net.wire.replication import BALLOTS_A_VOLUME, Ballot, DiskVersion, Purpose, Replicate
 from skerry_testbed.checker.evidence.quorums import DISKS_BORNE, TO_COMMIT, TO_RECOVER

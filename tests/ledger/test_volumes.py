@@ -11,7 +11,8 @@ from skerry.ledger import generation_proposer, volumes
 from skerry.ledger.generation_acceptor import Acceptor
 from skerry.ledger.generation_proposer import Proposer
 from skerry.ledger.tombstones import Tombstone
-from skerry.model.ledger_rows import LedgerHeader, OutcomeKind, Row, RowOutcome, Terms
+from skerry.model.ledger_rows import LedgerHeader, OutcomeKind, Row, RowOutcome
+from skerry.model.task_routes import Terms
 from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, OTHER_EJECT, FakeSite
 from tests.ledger.test_changed_sites import cut, grow, retire, site_of

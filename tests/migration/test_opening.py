@@ -9,7 +9,8 @@ from skerry import migration
 from skerry.cli import skerry
 from skerry.model.errors import BadInput, MustStop
 from skerry.model.formats import FORMAT, PROTOCOL_LEVEL
-from skerry.model.ledger_rows import Route, Row, Terms
+from skerry.model.ledger_rows import Row
+from skerry.model.task_routes import Route, Terms
 from skerry.site_plan import LabelledDisk, SignedPlan
 from tests.site_plan.sites import KEY
 from tests.site_plan.test_labelled_disk import FIRST, ME, Table

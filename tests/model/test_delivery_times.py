@@ -5,8 +5,9 @@ from random import Random
 from msgspec.structs import replace
 
 from skerry.model.delivery_times import Times
-from skerry.model.ledger_rows import OutcomeKind, Row, RowOutcome, Terms
+from skerry.model.ledger_rows import OutcomeKind, Row, RowOutcome
 from skerry.model.node_names import Kind
+from skerry.model.task_routes import Terms
 
 OPEN = Row("p", Terms(Kind.EJECT), 1, b"salt")
 PICKUP = replace(OPEN, picked_up_at=1.0)

@@ -1,28 +1,29 @@
 """The laws that let replicas exchange rows in any order, and the sizes that let rows fit the wire."""
 
+from functools import reduce
+
 from hypothesis import given
 from hypothesis import strategies as st
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from skerry.ledger.state_transfer import in_batches
+from skerry.ledger.state_transfer import _ROW_BYTES_A_MESSAGE, in_batches
 from skerry.model.delivery_times import Times, Vote, join_votes
 from skerry.model.ledger_rows import (
-    INCARNATIONS_MAX,
     CarrierStatus,
     LedgerHeader,
     OutcomeKind,
     Priority,
-    Route,
     Row,
     RowOutcome,
     ServiceMode,
     ServiceState,
-    Terms,
-    join_permits,
 )
 from skerry.model.node_names import NOBODY, Kind
+from skerry.model.permits import INCARNATIONS_MAX, PermitOwner, PermitOwners, join_permits
 from skerry.model.task_id import ID_CHARS
+from skerry.model.task_routes import Heading, Route, Terms
+from skerry.model.tasks import DESTINATION_BYTES, EJECTS_MAX, REQUIREMENT_BYTES, REQUIRES_MAX
 from skerry.net.authenticated_channel import BODY_BYTES
 from skerry.net.wire.messages import SERVICE_STATES_A_MESSAGE, TASKS_A_MESSAGE, Report, ServiceStates
 from skerry.net.wire.replication import Ballot, DiskVersion, Purpose, Replicate, RowPage
@@ -53,7 +54,16 @@ rows = st.builds(
         lambda votes: join_votes((), tuple(votes))
     ),
     expiring=st.booleans(),
-)
+    heading=st.builds(Heading, small, small, small, small),
+    permit_owners=st.lists(st.builds(PermitOwner, st.integers(1, 7), st.integers(1, 7), small)).map(
+        lambda owners: reduce(
+            PermitOwners.join, (PermitOwners((one.chute,), (one,)) for one in owners), PermitOwners()
+        )
+    ),
+    proposed=st.none() | st.builds(Route, small, small),
+    end_chute=st.sampled_from([NOBODY, 1, 2]),
+    is_stranded=st.booleans(),
+).map(lambda row: replace(row, proposed=row.join(row).proposed))
 headers = st.builds(LedgerHeader, *[small] * len(LedgerHeader.__struct_fields__))
 service_states = st.builds(ServiceState, st.just(1), small, st.sampled_from(ServiceMode))
 
@@ -80,9 +90,11 @@ def test_a_token_belongs_to_one_parcel_and_one_robot() -> None:
 def test_the_largest_messages_fit() -> None:
     big, count, task, node = 2**62, 2**31, "x" * ID_CHARS, Kind.EJECT
     cleared = ((big, count),) * INCARNATIONS_MAX
+    requires = ("r" * REQUIREMENT_BYTES,) * REQUIRES_MAX
+    route = Route(count, node, (node,) * (EJECTS_MAX - 1), node, "d" * DESTINATION_BYTES, requires)
     row = Row(
         task,
-        Terms(node, 1e9, 9),
+        Terms(node, 1e9, 9, bytes(8)),
         big,
         bytes(16),
         True,
@@ -95,13 +107,19 @@ def test_the_largest_messages_fit() -> None:
         True,
         RowOutcome(OutcomeKind.DELIVERED, big, 1e9),
         True,
-        Route(count, node),
+        route,
         big,
         1e9,
         1e9,
         (Vote(count, Times(1e9, 1e9)),) * 8,
         count,
+        heading=Heading(count, count, node, node),
+        permit_owners=PermitOwners(
+            (node,) * INCARNATIONS_MAX, (PermitOwner(big, node, count),) * INCARNATIONS_MAX
+        ),
     )
+    undelivered = replace(row, votes=(), proposed=replace(route, requires=()))
+    assert len(msgpack.encode(undelivered)) < len(msgpack.encode(row)) <= _ROW_BYTES_A_MESSAGE
     header = LedgerHeader(count, big, count, count, count, big, count)
     ballot = Ballot(count, big)
     version = DiskVersion(count, big)

@@ -10,8 +10,9 @@ from msgspec.structs import replace
 
 from skerry.induct.service.robot_drains import quorum_size, read_size
 from skerry.ledger.quorum import LOST_DISKS_BORNE
-from skerry.model.ledger_rows import Row, Terms
+from skerry.model.ledger_rows import Row
 from skerry.model.node_names import NOBODY
+from skerry.model.task_routes import Terms
 from skerry.model.tasks import StatusCode
 from skerry.transfer import ChassisVehicle
 from skerry.transfer.interlock import HOLD_S, Ask, Go

@@ -66,7 +66,7 @@ EJECTS_MAX = 8
 DESTINATION_BYTES = 64
 """In UTF-8. This limit and the two below let a row fit one wire message."""
 REQUIRES_MAX = 4
-REQUIREMENT_BYTES = 20
+REQUIREMENT_BYTES = 16
 
 
 class TaskRequest(Struct, frozen=True):
@@ -83,6 +83,11 @@ class TaskRequest(Struct, frozen=True):
     def __post_init__(self) -> None:
         if not self.ejects:
             force_setattr(self, "ejects", (self.eject,))
+
+    @property
+    def route(self) -> "Redirect":
+        """Of a submission."""
+        return Redirect((self.eject, *self.ejects[1:]), self.overflow, self.destination, self.requires)
 
 
 class Redirect(Struct, frozen=True):

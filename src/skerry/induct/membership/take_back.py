@@ -26,7 +26,7 @@ from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
 from skerry.ledger.state_transfer import Snapshot, Transfer
 from skerry.ledger.volumes import ALL_COMMITTED, as_sealed
-from skerry.model.ledger_rows import EPOCH_SHIFT, LedgerHeader, OutcomeKind, Route, Row, RowOutcome
+from skerry.model.ledger_rows import EPOCH_SHIFT, LedgerHeader, OutcomeKind, Row, RowOutcome
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext
 from skerry.model.task_id import parse_task
@@ -205,11 +205,10 @@ class _ClosedVolume:
     def _correct(self, known: Row, row: Row) -> bool:
         if not corrects(row, known):
             return False
-        wanted, version = row.wanted, max(row.route, known.route).version + 1
-        route = Route(version, wanted.eject, wanted.others, wanted.overflow, wanted.destination, row.requires)
+        later = replace(row.wanted, version=max(row.route, known.route).version + 1)
         row, route = (
             row.with_end(row.end._replace(cursor=0)),
-            row.route if row.chutes == known.chutes else route,
+            row.route if row.wanted == known.wanted else later,
         )
         self._ledger.write(replace(row, serial=known.serial, route=route, renewed=0))
         return True

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from math import inf
 
 from skerry.model import ledger_rows
+from skerry.model.task_routes import Heading
 
 ASK_AHEAD_S = 10.0  # so that a robot in a long queue is seen there before it counts as overdue
 _ABSENT_S = 3.0  # an eject station that has just started or woken has yet to hear who is waiting
@@ -30,7 +31,7 @@ class CarrierTimer:
     unseen_at: float = -inf
     unseen_s: float = 0.0  # for how long, since it could be voided, the line may have hidden the carrier
     stuck_s: float = 0.0  # the part of that in which a lift was late
-    way: tuple[int, ledger_rows.Heading] = (0, ledger_rows.Heading())  # the route and heading that it is for
+    way: tuple[int, Heading] = (0, Heading())  # the route and heading that it is for
     blocked_s: float = 0.0  # for how long it has stood still, since its chute was full or drained
 
     def stand_still(self, tick_s: float) -> None:

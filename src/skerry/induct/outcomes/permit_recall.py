@@ -60,7 +60,7 @@ class PermitRecall:
             committed = ledger.committed.get(task)
             if committed and committed.proposed == row.proposed and committed.is_free_to_change:
                 self._recorder.count("parcel_redirected_on_its_way")
-                ledger.write(replace(row.on_the_road(), route=row.proposed))
+                ledger.write(replace(row.on_the_road(), route=replace(row.proposed, requires=row.requires)))
             elif row.holders:
                 has_answered = yield from self.recall(task)
                 if ledger.rows[task].holders:

@@ -16,7 +16,7 @@ from skerry.induct.roles.quorum_read import Evidence, meant, row_of, without_a_r
 from skerry.induct.saving.amendments import Amendment, NewPriority, NewRoute
 from skerry.induct.saving.intake import STALE
 from skerry.induct.saving.late_redirect import LateRedirect
-from skerry.induct.saving.validation import PRIORITIES, fault_in, fault_in_route, route_of
+from skerry.induct.saving.validation import PRIORITIES, fault_in, fault_in_route
 from skerry.model.node_names import NodeId
 from skerry.model.requests import Reply
 from skerry.model.task_id import NEWEST, TaskId, parse_task
@@ -49,7 +49,7 @@ class TaskWrites(Answering):
         evidence = Evidence(self._own, task)
         # Even a request with no stamp is new only as it arrives: its repeat may get a 429 while it waits.
         since = self.stamps.latest if stamp in (None, BARE) else stamp
-        chutes = ", ".join(map(str, route_of(task_request).chutes))
+        chutes = ", ".join(map(str, task_request.route.chutes))
         to_this_eject = f"{barcode} to {chutes}"  # a 422 says nothing of any other
 
         refusal: TaskResponse | None = None  # it stands while it is being committed, though room may come

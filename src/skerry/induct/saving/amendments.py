@@ -7,8 +7,8 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from skerry.model.ledger_rows import OutcomeKind, Priority, Route, Row
-from skerry.model.node_names import NOBODY
+from skerry.model.ledger_rows import OutcomeKind, Priority, Row
+from skerry.model.task_routes import Route
 from skerry.model.tasks import Redirect
 
 
@@ -33,19 +33,13 @@ class NewRoute(NamedTuple):
     to: Redirect
 
     def holds_in(self, row: Row) -> bool:
-        old, new = row, self.applied_to(row)
-        is_alike = old.wanted.destination == new.wanted.destination and old.requires == new.requires
-        return is_alike and (old.ejects, old.chutes) == (new.ejects, new.chutes)
+        return replace(row.wanted, is_late=False) == Route.of(self.to, row.route.version, row.requires)
 
     def version_in(self, row: Row) -> int:
         return row.route.version
 
     def applied_to(self, row: Row) -> Row:
-        to = self.to
-        overflow = NOBODY if to.overflow is None else to.overflow
-        requires = row.requires if to.requires is None else tuple(sorted(set(to.requires)))
-        route = Route(row.route.version + 1, to.ejects[0], to.ejects[1:], overflow, to.destination, requires)
-        return replace(row, route=route)
+        return replace(row, route=Route.of(self.to, row.route.version + 1, row.requires))
 
     def is_needless(self, committed: Row, *, on_the_belt: bool) -> bool:
         """Even after its pickup, the parcel goes where the client wants it."""

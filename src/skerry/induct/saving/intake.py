@@ -14,11 +14,12 @@ from skerry.induct.chutes.states import ChuteStates
 from skerry.induct.config import InductConfig
 from skerry.induct.loading.handover import HandoverControl
 from skerry.induct.saving.amendments import Amendment, NewRoute
-from skerry.induct.saving.validation import fault_by_plan, fault_in_chutes, route_of
+from skerry.induct.saving.validation import fault_by_plan, fault_in_chutes
 from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
-from skerry.model.ledger_rows import OutcomeKind, Row, Terms
+from skerry.model.ledger_rows import OutcomeKind, Row
 from skerry.model.ports import NodeContext
+from skerry.model.task_routes import Terms
 from skerry.model.tasks import StatusCode, TaskRequest, TaskResponse, TaskStatus
 
 _UNTOLD_S = 35.0  # a client that hasn't come back for its answer by now isn't going to
@@ -81,7 +82,7 @@ class Intake:
             return self._too_late(newest)
         if ledger.header.has_gap:  # it may be a repeat of a task that has been forgotten
             return TaskResponse(StatusCode.UNAVAILABLE, detail=obstacle or "")
-        if fault := fault_by_plan(route_of(task_request), self._context):
+        if fault := fault_by_plan(task_request.route, self._context):
             return TaskResponse(StatusCode.INVALID, detail=fault)
         rows, belt = ledger.rows, self._handover.parcels
         self._saving = {t for t in self._saving if t in rows and rows[t].open and not rows[t].picked}
@@ -183,9 +184,9 @@ class Intake:
         if (row := self._ledger.committed.get(task)) is None:
             return None
         same = row.terms == Terms.of(task_request)
-        if not same and not (row.adopted and row.terms.eject in route_of(task_request).chutes):
+        if not same and not (row.adopted and row.terms.eject in task_request.route.chutes):
             floor = self._context.floor
-            unknown = [chute for chute in route_of(task_request).chutes if not floor.knows(chute)]
+            unknown = [chute for chute in task_request.route.chutes if not floor.knows(chute)]
             if fault := fault_in_chutes(unknown, floor):
                 return TaskResponse(StatusCode.INVALID, detail=fault)
             detail = "this id was saved with other contents; a parcel that comes again needs a higher attempt"

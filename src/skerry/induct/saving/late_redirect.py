@@ -14,9 +14,10 @@ from skerry.induct.saving.amendments import NewRoute
 from skerry.induct.saving.intake import STALE, Admit
 from skerry.induct.saving.validation import fault_by_plan
 from skerry.ledger.replica import Replica
-from skerry.model.ledger_rows import OutcomeKind, Route
+from skerry.model.ledger_rows import OutcomeKind
 from skerry.model.node_names import name_of
 from skerry.model.ports import NodeContext
+from skerry.model.task_routes import Route
 from skerry.model.tasks import StatusCode, TaskResponse, TaskStatus
 
 
@@ -51,7 +52,7 @@ class LateRedirect:
             if row.open and not row.void and not row.proposed and row.route == route:
                 if not admit():
                     yield from repeat(STALE)
-                proposed = replace(change.applied_to(row).route, is_late=True)
+                proposed = replace(change.applied_to(row).route, requires=(), is_late=True)
                 self._ledger.write(replace(row, proposed=proposed))
                 yield from self._once_open(task, proposed)
 
@@ -60,7 +61,10 @@ class LateRedirect:
         while True:
             next(opening, None)
             committed = self._ledger.committed[task]
-            if committed.route == proposed or committed.route.version > proposed.version:
+            if (
+                replace(committed.route, requires=()) == proposed
+                or committed.route.version > proposed.version
+            ):
                 yield TaskResponse(StatusCode.OK, self._status(task))
             elif committed.end.kind is OutcomeKind.DELIVERED:
                 yield from self._conflict(task, "the parcel has been delivered")

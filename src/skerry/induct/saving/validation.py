@@ -20,11 +20,6 @@ PRIORITIES = range(10)
 _NO_SUCH_CHUTE = "eject: the site's plan has no eject station {}"
 
 
-def route_of(request: TaskRequest) -> Redirect:
-    ejects = request.eject, *request.ejects[1:]
-    return Redirect(ejects, request.overflow, request.destination, request.requires)
-
-
 def fault_in(task_request: TaskRequest) -> str | None:
     """What is wrong with a request, if no station could ever have saved it.
 
@@ -34,7 +29,7 @@ def fault_in(task_request: TaskRequest) -> str | None:
         return "id: expected 1 to 64 printable ASCII characters"
     if not 1 <= task_request.attempt <= ATTEMPT_MAX:
         return f"attempt: expected 1 to {ATTEMPT_MAX}"
-    if fault := fault_in_route(route_of(task_request)):
+    if fault := fault_in_route(task_request.route):
         return fault
     if task_request.cutoff is not None and not isfinite(task_request.cutoff):
         return "cutoff: expected a time"
