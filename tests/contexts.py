@@ -12,7 +12,7 @@ class FixedPlan:
     binding = b""
     version = hosts_since = inducts_regrouped = 0
     earlier_eject_counts = ()
-    due_at = inf
+    due_at = idle_until = inf
 
     def has(self, node):
         return True

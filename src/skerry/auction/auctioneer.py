@@ -105,7 +105,7 @@ class DefaultAuctioneer:
         context = self._context
         self._table = ClaimTable(context.floor, context.recorder.view, context.me)
         self._admission = Admission(self._me, self._table, self._config.bidding)
-        self._damping = Damping(self._config.bidding)
+        self._damping = Damping(self._config.bidding, self._table.churn)
         self._adverts = Adverts(context.floor, context.random)
         self._gossip = Gossip(context, self._radio, self._config.gossip, self._table, self._adverts)
         self._take_plan()
@@ -288,7 +288,6 @@ class DefaultAuctioneer:
 
     def _hold_auction(self, now: float, logical_now_s: float) -> None:
         self._admission.observe(len(self._parcels), logical_now_s)
-        self._damping.observe(self._table.renamings, logical_now_s)
         self._list_at = max(self._list_at, self._started + self._listen_s)
         meeting_s = min(_LONGEST_MEETING_S, len(self._context.robots) / _ROBOTS_MEETING_A_SECOND)
         if meeting_s > _LISTEN_S and logical_now_s < FIRST_TIME_S + meeting_s:

@@ -1,8 +1,8 @@
 """A robot's part in the auction: it receives, reviews its plan when something calls for that, and sends."""
 
-from collections.abc import Sequence
 from math import inf
 
+from skerry.auction.bidder_steps import BidderSteps
 from skerry.auction.bidding.bundle import Bundle
 from skerry.auction.config import AuctionConfig
 from skerry.auction.consensus.claim import Claim
@@ -24,7 +24,7 @@ _REVIEW_S = 1.0
 """The mean time between reviews that nothing calls for. They wait for a step, and cause none."""
 
 
-class DefaultBidder:
+class DefaultBidder(BidderSteps):
     def __init__(self, context: NodeContext, radio: Radio, config: AuctionConfig) -> None:
         self.goal: NodeId | None = None
         self.charger: Cell | None = None
@@ -40,9 +40,9 @@ class DefaultBidder:
     def _start(self) -> None:
         """Makes everything that holds a logical time."""
         context = self._context
-        self._table = ClaimTable(context.floor, context.recorder.view, context.me)
+        table = ClaimTable(context.floor, context.recorder.view, context.me)
         self._adverts = Adverts(context.floor, context.random)
-        self._gossip = Gossip(context, self._radio, self._config.gossip, self._table, self._adverts)
+        self._step_with(Gossip(context, self._radio, self._config.gossip, table, self._adverts), table)
         self._take_plan()
 
     def _take_plan(self) -> None:
@@ -58,8 +58,7 @@ class DefaultBidder:
     def is_awaited(self) -> bool:
         return bool(self._bundle.claims())
 
-    def step(self, now: float, frames: Sequence[bytes]) -> float:
-        logical_now_s = self._gossip.receive(frames, now)
+    def _think(self, now: float, logical_now_s: float) -> None:
         bundle = self._bundle
         if self._table.has_changes:
             bundle.on_changes(self._table.take_changes(), logical_now_s)
@@ -68,11 +67,11 @@ class DefaultBidder:
                 self._table.clear()
                 self._start()
                 self._started = now
-                return now
+                return
             self._review(now, logical_now_s)
         elif logical_now_s >= self._renew_s:
             self._renew(now, logical_now_s)
-        return self._gossip.send(now, logical_now_s, min(self._bid_s, bundle.due_s))
+        self._bundle_s = bundle.due_s
 
     def on_plan(self, now: float) -> None:
         """On another floor it plans afresh, as after a start, but keeps its claims and drives on."""

@@ -13,7 +13,7 @@ from typing import Any, NamedTuple, NoReturn
 from skerry.model.ports import Node
 from skerry.runtime.drivers.interfaces import Clock, Inbox, RadioInbox
 
-LONGEST_WAIT_S = 60.0
+LONGEST_WAIT_S = _LONGEST_WAIT_S = 60.0  # compiled, the private name is a C number
 _NO_FRAMES: Sequence[bytes] = ()
 
 
@@ -41,31 +41,31 @@ def run_loop(node: Node, radio: RadioInbox | None, feeds: Sequence[Feed], clock:
     if radio is not None:
         radio_fd = radio.fileno()
         listening.register(radio_fd, select.POLLIN)
+    is_radio_shared = radio_fd in feeds_of
+    # Each lookup of a method would touch cold memory.
+    step, listen, rest = node.step, listening.poll, resting.poll
+    drain, rest_after = (radio.drain, radio.rest_s) if radio else (tuple, None)
 
     rest_until = now = clock()
-    wake = node.step(now, _NO_FRAMES)
+    wake = step(now, _NO_FRAMES)
     while True:
         now = clock()
         rests = now < rest_until
         wait_s = (rest_until if rests and rest_until < wake else wake) - now
-        wait_ms = 0.0 if wait_s < 0 else 1000 * (wait_s if wait_s < LONGEST_WAIT_S else LONGEST_WAIT_S)
+        wait_ms = 0.0 if wait_s < 0 else 1000 * (wait_s if wait_s < _LONGEST_WAIT_S else _LONGEST_WAIT_S)
         woken = fed = False
-        for fd, _ in (resting if rests else listening).poll(wait_ms):
+        for fd, _ in (rest if rests else listen)(wait_ms):
             if fd == radio_fd and not rests:
                 woken = True
-            if fd in feeds_of:
+            if fd != radio_fd or is_radio_shared:
                 for inbox, take in feeds_of[fd]:
                     for item in inbox.drain():
                         take(item, clock())
                         fed = True
-        now = clock()
-        if not (woken or fed or now >= wake):
+        if not (woken or fed or clock() >= wake):
             continue
-        if radio is None:
-            wake = node.step(now, _NO_FRAMES)
-        else:
-            frames = radio.drain()
-            now = clock()  # a frame that was sent after `now` would push the fleet's logical clock ahead
-            wake = node.step(now, frames)
-            if rest_s := radio.rest_s(woken, wake - now):
-                rest_until = now + rest_s
+        frames = drain()
+        now = clock()  # a frame that was sent after `now` would push the fleet's logical clock ahead
+        wake = step(now, frames)
+        if rest_after is not None and (rest_s := rest_after(woken, wake - now)):
+            rest_until = now + rest_s

@@ -7,3 +7,7 @@ cdef class TrueClock:
 
     @cython.locals(now=double)
     cpdef double now(self)
+
+cdef class DriftingClock:
+    cdef object _monotonic
+    cdef double _zero, _rate

@@ -17,3 +17,14 @@ class TrueClock:
         if now > self._latest:
             self._latest = now
         return self._latest
+
+
+class DriftingClock:
+    """A node's own monotonic clock."""
+
+    def __init__(self, uptime_s: float, rate: float) -> None:
+        self._monotonic = time.monotonic
+        self._zero, self._rate = time.monotonic() - uptime_s, rate
+
+    def now(self) -> float:
+        return (float(self._monotonic()) - self._zero) * self._rate

@@ -5,7 +5,6 @@ fleet can be made ready first, and begin together at the run's second 0.
 """
 
 import socket
-import time
 from functools import cached_property, partial
 from random import Random, SystemRandom
 from typing import NoReturn
@@ -22,6 +21,7 @@ from skerry.site_plan import LabelledDisk
 from skerry_testbed.history import NodeRecorder, events
 from skerry_testbed.link_emulator.node_radio import EmulatedRadio
 from skerry_testbed.machine.run_context import RunContext, bind_tcp
+from skerry_testbed.machine.true_clock import DriftingClock
 from skerry_testbed.process import emulated_drivers as drivers
 from skerry_testbed.process.emulated_drivers import ChassisNews, EmulatedDock, WorldClient
 from skerry_testbed.process.fork_server import Spawn
@@ -59,9 +59,8 @@ class _Incarnation:
         run_context.shared_memory.claiming[self._node_index] = False
         self._world_client = WorldClient(run_context, spawn.node, listens=True, ready=False)
 
-        rate, monotonic = run_context.fleet_setup.clocks[spawn.node].rate, time.monotonic
-        zero = monotonic() - Random().uniform(0, _UPTIME_S)
-        self._clock = lambda: (monotonic() - zero) * rate
+        rate = run_context.fleet_setup.clocks[spawn.node].rate
+        self._clock = DriftingClock(Random().uniform(0, _UPTIME_S), rate).now
 
     def as_robot(self) -> NoReturn:
         radio = EmulatedRadio(self._run_context, self._node)

@@ -11,39 +11,23 @@ first seconds after a *calm* has ended, which is two seconds in which no claim c
 import math
 
 from skerry.auction.bidding.config import BiddingConfig
+from skerry.auction.consensus.churn import Churn
 
-_CHURN_FADE_S = 0.5
-_CALM_S = 2.0
 _HALTED_TRADING_S = 3.5
 
 
 class Damping:
-    def __init__(self, config: BiddingConfig) -> None:
+    def __init__(self, config: BiddingConfig, churn: Churn) -> None:
         self._config = config
-        self._churn = 0.0
-        """About how many claims changed hands in the half second before `_renamed_s`."""
-        self._renamings = 0
-        self._renamed_s = self._calm_ended_s = 0.0
-
-    def observe(self, renamings: int, logical_now_s: float) -> None:
-        """Takes the claim table's count of parcels that have got a new claimant or lost one."""
-        if renamings > self._renamings:
-            if logical_now_s > self._renamed_s + _CALM_S:
-                self._calm_ended_s = logical_now_s
-            self._churn = self._churn_at(logical_now_s) + renamings - self._renamings
-            self._renamings, self._renamed_s = renamings, logical_now_s
+        self._churn = churn
 
     def is_storm(self, logical_now_s: float) -> bool:
-        return self._churn_at(logical_now_s) > self._config.churn_limit
+        return self._churn.at(logical_now_s) > self._config.churn_limit
 
     def tradable_from_s(self, named_s: float, logical_now_s: float, *, halted: bool) -> float:
         """From when a claim that was first heard at `named_s` may be traded; never, as things stand."""
         if self.is_storm(logical_now_s) or (
-            halted and logical_now_s >= self._calm_ended_s + _HALTED_TRADING_S
+            halted and logical_now_s >= self._churn.calm_ended_s + _HALTED_TRADING_S
         ):
             return math.inf
         return named_s + self._config.hold_down_s
-
-    def _churn_at(self, logical_now_s: float) -> float:
-        """A caller's time may be from before the last renaming, by as much as the clock has jumped."""
-        return self._churn * math.exp(min(0.0, self._renamed_s - logical_now_s) / _CHURN_FADE_S)
