@@ -412,14 +412,13 @@ def test_a_relay_whose_jump_is_unproven_passes_on_the_claims_of_both_sides(halte
     assert rig.agreed() == {"a": 0, "b": 2}
 
 
-@known_issue(542, "a station's own awards are passed on after a jump with no sign that it was one")
 def test_a_frozen_station_that_wakes_to_an_old_dock_message_spreads_no_award_to_a_dead_robot() -> None:
     rig = frozen_while_the_claimant_died(INDUCT, 30)
     station = rig.members[INDUCT]
     assert station.participant.award([0], station.now)
     for _ in range(200):
         rig.run(0.01)
-        expect(0 not in rig.view(1).values(), "a robot that never froze names the dead one")
+        assert 0 not in rig.view(1).values(), "a robot that never froze names the dead one"
 
 
 @known_issue(210, "a node that hears nobody can't know that its clock stood still")

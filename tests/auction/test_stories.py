@@ -9,7 +9,6 @@ from skerry.model.floor import parse_floor
 from skerry.model.ports import LEASE_S
 from skerry.model.strategy import Availability
 from tests.auction.rig import EJECT, INDUCT, OTHER_INDUCT, Member, Rig
-from tests.known_issues import expect, known_issue
 
 
 def hall(*cells: int, halted: bool = True, **options: object) -> Rig:
@@ -558,7 +557,6 @@ def test_it_also_tries_another_goal_while_its_own_still_has_a_parcel() -> None:
     assert (rig.agreed(), goals) == ({}, [INDUCT, OTHER_INDUCT, INDUCT])
 
 
-@known_issue(618, "a robot forgets where it stalled as soon as it moves")
 def test_one_that_gets_free_does_not_turn_straight_back_to_where_it_stalled() -> None:
     rig = hall(2, halted=False)
     rig.station(OTHER_INDUCT)
@@ -571,4 +569,8 @@ def test_one_that_gets_free_does_not_turn_straight_back_to_where_it_stalled() ->
     assert robot.participant.goal == OTHER_INDUCT
     rig.place(0, 3, halted=False)
     rig.run(3)
-    expect(robot.participant.goal == OTHER_INDUCT, "it is bound for the blocked berth again")
+    assert robot.participant.goal == OTHER_INDUCT, "it is bound for the blocked berth again"
+    other = rig.members[OTHER_INDUCT]
+    other.participant.close("b", other.now)
+    rig.run(3)
+    assert robot.participant.goal == INDUCT

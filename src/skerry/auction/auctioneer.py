@@ -366,14 +366,27 @@ class DefaultAuctioneer:
         self, allowed: Mapping[str, Sequence[NodeId]], logical_now_s: float
     ) -> tuple[str, NodeId]:
         """The first parcel in order goes, or one that is tied with it: to its claimant if that is here, else
-        to the robot here that has the least to lose. So a claimant that has stopped holds up nothing."""
+        to the robot here that has the least to lose. So a claimant that has stopped holds up nothing.
+
+        A robot that has come for a parcel with requirements takes one, since few others could.
+        """
+        for task in (task for task in allowed if self._parcels[task].requires):
+            for robot in allowed[task]:
+                if any(claim.requires for claim in self._bids.first_claim(robot)):
+                    return task, robot
         tied = self._tied(list(allowed), logical_now_s)
         for task in tied:
-            if (robot := self.claimant(task)) is not None and robot in allowed[task]:
-                return task, robot
+            if (claimant := self.claimant(task)) is not None and claimant in allowed[task]:
+                return task, claimant
         task = min(tied, key=lambda task: claim.bid_key if (claim := self._claim_on(task)) else 0)
         claimants = [self.claimant(task) for task in self._in_order()]
-        return task, max(allowed[task], key=lambda robot: [*claimants, robot].index(robot))
+        return task, max(
+            allowed[task],
+            key=lambda robot: (
+                -self._context.capabilities.of(robot).bit_count(),
+                [*claimants, robot].index(robot),
+            ),
+        )
 
     def _tied(self, tasks: list[str], logical_now_s: float) -> list[str]:
         """The first of `tasks`, and those that may overtake it. None overtakes one whose claimant has

@@ -99,6 +99,8 @@ class BidsAhead:
             behind.remove(bid.robot)
             if not (fitting := [claim for claim in parcels if self._fits(bid.robot, claim.requires)]):
                 continue
+            if any(claim.requires for claim in self.first_claim(bid.robot)):
+                fitting = [claim for claim in fitting if claim.requires] or fitting
             tied = [claim for claim in fitting if claim.rank <= fitting[0].rank + self.tie_s * TENTHS]
             # Its own parcel, or else that of the claimant that is farthest off.
             claim = min(tied, key=lambda c: (c.robot != bid.robot, c.robot in behind, c.bid_key))

@@ -4,6 +4,9 @@ Robots take turns, or hundreds would bid for one parcel. All know which robots a
 so the k-th of them bids at once for the k-th unclaimed parcel. Everyone else waits, the dearer the longer,
 and mostly hears a better bid first. A claim is outbid only by a margin, and only when `damping` allows.
 
+A *special* parcel is one with requirements. Few robots can take it, and rebalancing brings none of them
+sooner. So those put it before any ordinary parcel, and outbid each other by a narrower margin.
+
 While the robot is halted, no cost or preference depends on the time, so that a still fleet comes to rest.
 """
 
@@ -100,8 +103,12 @@ class Selection:
         self, trips: Trips, mine: Claim | None, is_barred: Callable[[NodeId], bool], *, first: bool
     ) -> Choice | None:
         """The best parcel that can be won at one position of the bundle, if it is better than `mine`."""
+        if first and not self._halted:
+            if mine is not None and mine.requires:
+                return None
+            if choice := self.choose_special(trips, is_barred):
+                return choice
         listings, cost_of = self._table.listings, trips.cost_s
-        bound = self._adverts.target_of(self._me)
         aging = 0.0 if self._halted else self._config.aging / TENTHS
         scores = {
             induct: cost_of(induct) + aging * listing.oldest_rank() for induct, listing in listings.items()
@@ -114,20 +121,31 @@ class Selection:
             cost_s, listing = cost_of(induct), listings[induct]
             if self._now_s + cost_s + least_margin_s >= listing.weakest_s() or is_barred(induct):
                 continue
-            if induct != bound and not self._in_touch(induct):
+            if not self._is_believed(induct) or not (parcels := self.fitting(induct)):
                 continue
-            if self._table.confirmations.is_doubted(induct):
-                self._passed_over.add(induct)
-                continue
-            if not (parcels := self.fitting(induct)):
-                continue
-            if parcels[-1].rank > (self._now_s + _RANK_AHEAD_MAX_S) * TENTHS:
-                continue  # it is forged, and its station is not there to overrule it
             if unclaimed := [claim for claim in parcels if claim.robot == NOBODY]:
                 return self._in_turn(parcels, unclaimed, cost_s, first=first)
             if self._trading and (choice := self._outbid(parcels, cost_s)):
                 return choice
         return None
+
+    def choose_special(self, trips: Trips, is_barred: Callable[[NodeId], bool]) -> Choice | None:
+        """The best parcel with requirements that the robot can win."""
+        if not self._context.capabilities.of(self._me):
+            return None
+        best, best_score = None, inf
+        for induct in self._table.listings:
+            if not (parcels := [claim for claim in self.fitting(induct) if claim.requires]):
+                continue
+            claim, cost_s = min(parcels, key=lambda claim: claim.bid_key), trips.cost_s(induct)
+            theirs_s = inf if claim.halted else claim.remaining_s(self._now_s)
+            open_s = self._table.named_s(claim) if claim.robot == NOBODY else self.tradable_from_s(claim)
+            score = cost_s + self._config.aging * claim.rank / TENTHS
+            if cost_s + self._config.special_margin_s >= theirs_s or open_s == inf or score >= best_score:
+                continue
+            if not is_barred(induct) and self._is_believed(induct):
+                best, best_score = Choice(claim, max(open_s, self._lost_s) + self.backoff_s(cost_s)), score
+        return best
 
     def unclaimed_for_s(self, is_barred: Callable[[NodeId], bool], logical_now_s: float) -> float:
         """The longest wait of an unclaimed parcel, at the stations that the robot hears and could serve."""
@@ -140,6 +158,16 @@ class Selection:
             if claim.robot == NOBODY
         )
         return max(waits_s, default=0.0)
+
+    def _is_believed(self, induct: NodeId) -> bool:
+        """Whether a station's listing is recent and genuine enough to bid on."""
+        if induct != self._adverts.target_of(self._me) and not self._in_touch(induct):
+            return False
+        if self._table.confirmations.is_doubted(induct):
+            self._passed_over.add(induct)
+            return False
+        # A rank in the future is forged, and its station is not there to overrule it.
+        return self._table.listings[induct].in_order()[-1].rank <= (self._now_s + _RANK_AHEAD_MAX_S) * TENTHS
 
     def _in_touch(self, induct: NodeId) -> bool:
         """Otherwise every island would send its own robots after parcels that left long ago."""
