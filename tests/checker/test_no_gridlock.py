@@ -8,10 +8,12 @@ import numpy as np
 import pytest
 from scipy.spatial.distance import cdist
 
-from skerry_testbed.checker import judge
+from skerry_testbed.checker import Evidence, judge
+from skerry_testbed.checker.metrics.traffic_delay import TrafficDelay, traffic_delay
 from skerry_testbed.cli.check import history as print_history
 from skerry_testbed.history.events import (
     BayCells,
+    Chute,
     Divert,
     Down,
     Drop,
@@ -21,6 +23,7 @@ from skerry_testbed.history.events import (
     Layout,
     OutcomeRead,
     Setup,
+    Submit,
     Up,
 )
 from skerry_testbed.history.hold_rows import Change, HoldLog
@@ -125,13 +128,14 @@ def test_ghosts_are_not_judged_by_it():
         4,
         5,
         6,
+        8,
     ]
 
 
 def test_robots_that_follow_each_other_and_then_have_nowhere_to_go_keep_it():
     story = SolidStory((3, 5), (2, 5)).bound(0, 1, (12, 5)).bound(1, 1, (11, 5))
     story.drives(0, 1, (12, 5)).drives(1, 2, (11, 5)).rests(0, 10).rests(1, 11)
-    finding = judge(story.history()).findings[-1]
+    finding = judge(story.history()).findings[6]
     assert (finding.promise, finding.status, finding.judged) == (7, "kept", {"cells held": 20})
 
 
@@ -280,6 +284,22 @@ def test_a_carrier_may_choose_to_wait_anywhere_for_its_eject_station_but_not_be_
     story = SolidStory((5, 5)).carries(0).add(Down(EJECT, "crash", t=30))
     assert story.standing() == []
     assert story.bound(0, 100, CHUTE).standing() == [(0, 100)]
+
+
+def test_it_may_wait_for_a_full_chute_only_while_it_has_no_other():
+    story = SolidStory((5, 5)).add(Submit("a", INDUCT, EJECT, ejects=(EJECT, EJECT + 1), t=0)).carries(0)
+    assert story.add(Chute(EJECT, True, t=10)).standing() == [(0, 1)]
+    assert story.add(Chute(EJECT + 1, True, t=30)).standing() == []
+    assert story.add(Chute(EJECT + 1, False, t=100)).standing() == [(0, 100)]
+
+
+def test_time_is_lost_in_traffic_where_a_running_robot_stands_with_a_route():
+    story = (
+        SolidStory((5, 5), (2, 0), (9, 9)).bound(0, 10, (8, 5)).drives(0, 14, (6, 5)).drives(0, 22, (8, 5))
+    )
+    story.rests(0, 24).bound(1, 50, (0, 0)).add(Down(1, "pause", t=70))
+    lost_s = {cell((2, 0)): 20, cell((5, 5)): 4, cell((6, 5)): 7}
+    assert traffic_delay(Evidence(story.history()), 0, 200) == TrafficDelay(lost_s, 20, 0, 11)
 
 
 @pytest.mark.parametrize("dead", [0, 1])

@@ -43,7 +43,7 @@ def carrier_silent() -> Story:
 def test_a_good_run_keeps_every_promise_and_says_how_much_was_judged() -> None:
     judgement = judge(Story().delivered().history())
     assert judgement.kept
-    assert [finding.status for finding in judgement.findings] == [*["kept"] * 4, "not judged", "kept"]
+    assert [finding.status for finding in judgement.findings] == [*["kept"] * 4, "not judged", "kept", "kept"]
 
 
 def test_an_empty_run_shows_that_nothing_was_judged() -> None:
@@ -70,7 +70,7 @@ class TestSaved:
         assert undropped().broken() == {(1, "untrue")}
         assert undropped().add(Drop("a", 0, EJECT, t=17)).broken() == {(1, "untrue")}
         assert undropped().add(Drop("a", 0, None, t=15)).broken() == {(1, "untrue")}
-        assert undropped().add(Drop("a", 0, EJECT + 1, t=15)).broken() == {(1, "untrue"), (1, "wrong eject")}
+        assert undropped().add(Drop("a", 0, EJECT + 1, t=15)).broken() == {(1, "untrue"), (8, "wrong chute")}
 
     def test_a_late_carrier_must_go_to_a_reject_lane(self) -> None:
         assert not carrier_silent().add(given_up(), Drop("a", 0, None, t=150)).broken()

@@ -38,12 +38,15 @@ def test_one_request_that_became_two_tasks_is_a_second_pickup() -> None:
 def test_a_parcel_goes_where_its_client_was_last_told(status: int, dropped_at: int, kept: bool) -> None:
     story = Story().picked_up().add(Redirect("a", EJECT + 1, t=2), Redirected("a", EJECT + 1, status, t=3))
     story.add(Drop("a", 0, EJECT + dropped_at, t=20), OutcomeRead("a", "delivered", t=21))
-    assert ((1, "wrong eject") not in story.broken()) == kept
+    assert ((8, "wrong chute") not in story.broken()) == kept
 
 
 def test_delivered_is_untrue_if_it_names_another_chute() -> None:
     story = Story().picked_up().add(Redirect("a", EJECT + 1, t=2), Drop("a", 0, EJECT, t=20))
-    assert story.add(OutcomeRead("a", "delivered", eject=EJECT + 1, t=21)).broken() == {(1, "untrue")}
+    assert story.add(OutcomeRead("a", "delivered", eject=EJECT + 1, t=21)).broken() == {
+        (1, "untrue"),
+        (8, "misnamed"),
+    }
 
 
 def test_an_outside_client_may_cancel_and_redirect_unseen() -> None:
@@ -63,4 +66,4 @@ def test_a_redirect_that_was_given_up_counts_only_until_a_later_one_is_acknowled
 ) -> None:
     story = Story().picked_up().add(Redirect("a", EJECT + 1, t=2), Redirected("a", EJECT + 1, 0, t=3))
     story.add(Redirect("a", EJECT, t=later_s), Redirected("a", EJECT, 200, t=4))
-    assert ((1, "wrong eject") in story.add(Drop("a", 0, EJECT + 1, t=20)).broken()) == broken
+    assert ((8, "wrong chute") in story.add(Drop("a", 0, EJECT + 1, t=20)).broken()) == broken

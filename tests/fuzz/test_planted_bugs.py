@@ -165,7 +165,7 @@ def test_the_fuzzer_catches(plant):
     pytest.fail(f"not caught in {MOST_SEEDS} seeds")
 
 
-LATE_COPIES = {"picked up": 4, "wrong eject": 43, "unasked cancel": 8, "priority undone": 13}
+LATE_COPIES = {"picked up": 4, "wrong chute": 43, "unasked cancel": 8, "priority undone": 13}
 
 
 @pytest.mark.parametrize("clause", LATE_COPIES)

@@ -7,7 +7,15 @@ Each module of `promises` then looks for a counter-example, and `metrics` works 
 from skerry_testbed.checker.evidence.indexed_history import Evidence
 from skerry_testbed.checker.evidence.traffic import traffic_of
 from skerry_testbed.checker.findings import Finding, Judgement, Violation
-from skerry_testbed.checker.promises import agreement, lease, no_gridlock, one_pickup, open_refusal, saved
+from skerry_testbed.checker.promises import (
+    agreement,
+    lease,
+    no_gridlock,
+    one_pickup,
+    open_refusal,
+    right_chute,
+    saved,
+)
 from skerry_testbed.history import History
 
 __all__ = ["Evidence", "Finding", "Judgement", "Violation", "judge"]
@@ -25,5 +33,6 @@ def judge(run: History | Evidence) -> Judgement:
             lease.check(evidence),
             open_refusal.check(evidence),
             *([no_gridlock.check(evidence, traffic)] if traffic else []),
+            right_chute.check(evidence),
         ]
     )

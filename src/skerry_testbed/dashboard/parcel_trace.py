@@ -21,7 +21,8 @@ def steps(playback: Playback, parcel: Parcel, claims: Sequence[tuple[float, Node
 
 def _steps(playback: Playback, parcel: Parcel, claims: Sequence[tuple[float, NodeId]]) -> Iterator[Step]:
     if submit := parcel.submit:
-        yield Step(submit.t, f"submitted to {name_of(submit.induct)}, for {name_of(submit.eject)}")
+        ejects = " or ".join(map(name_of, submit.ejects))
+        yield Step(submit.t, f"submitted to {name_of(submit.induct)}, for {ejects}")
     if parcel.admit:
         yield Step(parcel.admit.t, f"saved, and on the belt of {name_of(parcel.admit.induct)}")
     if refuse := parcel.refuse:
@@ -56,7 +57,7 @@ def state_at(
     """As far as the history shows. In a live fleet the station's own answer is preferred."""
     now = ParcelState(parcel.task, State.WAITING if arrived_at(parcel) <= t else "not yet submitted")
     now.induct = None if parcel.induct is None else name_of(parcel.induct)
-    now.eject = name_of(parcel.submit.eject) if parcel.submit else None
+    now.eject = name_of(parcel.label or parcel.submit.eject) if parcel.submit else None
     if (robot := next((robot for at, robot in reversed(claims) if at <= t), NOBODY)) != NOBODY:
         now.state, now.robot = State.CLAIMED, name_of(robot)
     if parcel.refuse and parcel.refuse.t <= t and not parcel.admit:
@@ -67,7 +68,7 @@ def state_at(
         y, x = divmod(cell, len(playback.setup.rows[0]))
         now.last_seen = Place(x, y)
     if parcel.delivery and parcel.delivery.t <= t:
-        now.state = State.DELIVERED
+        now.state, now.eject = State.DELIVERED, parcel.delivery.place
     for read in parcel.outcomes:
         if read.t <= t:
             now.state, now.reason = read.state, read.reason

@@ -42,6 +42,7 @@ class Snapshot:
     groups: events.Groups
     down: dict[NodeId, str]
     charges: events.Charges | None
+    closed: frozenset[tuple[NodeId, str]]  # chutes, each with "full" or "drained"
 
 
 class Mark(Struct):
@@ -71,6 +72,7 @@ class Playback:
         self._groups = _NO_GROUPS
         self._charges: events.Charges | None = None
         self._down: dict[NodeId, str] = {}
+        self._closed: frozenset[tuple[NodeId, str]] = frozenset()
         self._flat: set[NodeId] = set()
         self._times: NDArray[np.float64] | None = None
         self._forgotten: Counter[str] = Counter()
@@ -91,6 +93,10 @@ class Playback:
                     self._charges = event
                 case events.Layout():
                     self.layout = event
+                case events.Chute():
+                    self._note_chute(event.eject, "full", event.full)
+                case events.Drain() if event.node >= Kind.EJECT:
+                    self._note_chute(event.node, "drained", event.on)
                 case events.Flat():
                     self._flat.add(event.node)
                 case events.Tow():
@@ -140,6 +146,8 @@ class Playback:
         down = {name_of(robot): "flat" for robot, charge in enumerate(charges) if charge == 0}
         down |= {name_of(node): kind for node, kind in sorted(snapshot.down.items())}
         stations_first = sorted(down.items(), key=lambda item: item[0].startswith("robot"))[:_ALERTS]
+        alerts = [Alert(name_of(eject), f"is {why}", False) for eject, why in sorted(snapshot.closed)]
+        alerts += [Alert(node, _DOWN_IN_WORDS[kind], kind != "pause") for node, kind in stations_first]
         cells = snapshot.cells.tolist()
         for node, kind in snapshot.down.items():
             if kind == "towed":
@@ -156,7 +164,7 @@ class Playback:
             induct_islands=islands[Kind.INDUCT :][: len(self.inducts)].tolist(),
             island_sizes=sizes,
             down=down,
-            alerts=[Alert(node, _DOWN_IN_WORDS[kind], kind != "pause") for node, kind in stations_first],
+            alerts=alerts,
             queues=queues,
             stations=[self._state_of(snapshot, Kind.INDUCT + n, queue) for n, queue in enumerate(queues)],
             longest_wait_s=float((t - came[waiting]).max(initial=0.0)),
@@ -166,6 +174,9 @@ class Playback:
             delivered=int((delivered <= t).sum()) + self._forgotten["delivered"],
             refused=int((refused <= t).sum()) + self._forgotten["refused"],
         )
+
+    def _note_chute(self, eject: NodeId, why: str, on: bool) -> None:
+        self._closed = self._closed | {(eject, why)} if on else self._closed - {(eject, why)}
 
     def _is_towed(self, node: NodeId) -> bool:
         return self._down.get(node) == "towed"
@@ -188,7 +199,9 @@ class Playback:
             cells, loaded = np.zeros(self.setup.robots, np.uint32), np.zeros(self.setup.robots, bool)
         robots, cells_now, loaded_now = positions.arrays()
         cells[robots], loaded[robots] = cells_now, loaded_now
-        self.snapshots.append(Snapshot(positions.t, cells, loaded, self._groups, self._down, self._charges))
+        self.snapshots.append(
+            Snapshot(positions.t, cells, loaded, self._groups, self._down, self._charges, self._closed)
+        )
 
     def _islands(self, snapshot: Snapshot) -> tuple[NDArray[np.intp], list[int]]:
         """Each node's group, by rank of size, and the groups' robots."""

@@ -24,7 +24,8 @@ from skerry_testbed.fuzz.random_scenario import Case
 from skerry_testbed.fuzz.side_requests import ask
 from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.http import deliver
-from skerry_testbed.world.load_client import Request, outcome_in
+from skerry_testbed.world.client_requests import Request
+from skerry_testbed.world.load_client import outcome_in
 
 _BUSY_S = 150.0  # after this, faults are mostly over, and it asks less often
 _SLOW_CLOCKS = 0.99  # a station measures its retention time by a clock of its own

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from skerry.induct import InductNode
 from skerry.model.requests import PAGE_MAX, Query
+from skerry.model.tasks import Redirect
 from skerry_testbed.fuzz.random_scenario import SHORT_RETENTION_S
 from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.timeline import ms_of
@@ -68,7 +69,7 @@ class BarcodeReuse:
     def _redirect(self, arrival: Arrival) -> None:
         simulation = self._simulation
         eject = self._rng.choice(simulation.fleet_setup.ejects)
-        simulation.client.redirect(arrival, eject, simulation.timeline.now)
+        simulation.client.redirect(arrival, Redirect((eject,)), simulation.timeline.now)
 
     def _submit(self, arrival: Arrival, wait_s: float) -> Arrival | None:
         simulation = self._simulation
@@ -76,6 +77,8 @@ class BarcodeReuse:
             return None
         self._used.add(arrival.task)
         eject = self._rng.choice(simulation.fleet_setup.ejects)
-        arrival = replace(arrival, at_s=simulation.timeline.now + wait_s, eject=eject)
+        arrival = replace(
+            arrival, at_s=simulation.timeline.now + wait_s, eject=eject, other_ejects=(), overflow=None
+        )
         simulation.client.add(arrival)
         return arrival

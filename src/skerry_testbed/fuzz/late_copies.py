@@ -13,15 +13,16 @@ from msgspec.structs import replace
 from skerry.induct import InductNode
 from skerry.model.node_names import NodeId
 from skerry.model.task_id import NEWEST
-from skerry.model.tasks import BARE, StatusCode, TaskResponse
+from skerry.model.tasks import BARE, Redirect, StatusCode, TaskResponse
 from skerry_testbed.fuzz.barcode_reuse import BarcodeReuse
 from skerry_testbed.fuzz.task_operator import TaskOperator
 from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.http import deliver
 from skerry_testbed.sim.node_process import Call
 from skerry_testbed.sim.timeline import ms_of
+from skerry_testbed.world.client_requests import Request
 from skerry_testbed.world.load import Arrival
-from skerry_testbed.world.load_client import ANSWER_S, Request
+from skerry_testbed.world.load_client import ANSWER_S
 
 _GIVEN_UP_MS = ms_of(ANSWER_S) + 1
 LATE_S = ((0, 0.5), (0.5, 5), (0.5, 5), (5, 30), (5, 30), (60, 240))  # after it was given up
@@ -79,7 +80,7 @@ class LateCopies:
     def _redirect(self, arrival: Arrival) -> None:
         simulation = self._simulation
         eject = self._rng.choice(simulation.fleet_setup.ejects)
-        simulation.client.redirect(arrival, eject, simulation.timeline.now)
+        simulation.client.redirect(arrival, Redirect((eject,)), simulation.timeline.now)
 
     def _prioritise(self, arrival: Arrival) -> None:
         """A request for priority 1 is held back, and one for priority 2 overtakes it."""

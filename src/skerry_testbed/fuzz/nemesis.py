@@ -24,7 +24,7 @@ from skerry_testbed.history import events
 from skerry_testbed.sim import Failpoints, Simulation
 from skerry_testbed.sim.failpoints import Port, PowerCut
 from skerry_testbed.sim.timeline import ms_of
-from skerry_testbed.world.load_client import Request
+from skerry_testbed.world.client_requests import Request
 from skerry_testbed.world.physical_events import FaultChange
 from skerry_testbed.world.scenario import DiskFate, FaultSpec
 

@@ -37,7 +37,7 @@ from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.node_process import NodeFailed
 from skerry_testbed.world.fleet_setup import FleetSetup
 
-_KEPT = (1, 2, 6)
+_KEPT = (1, 2, 6, 8)
 """The promises that are judged while a site is changed, unless the case is `judged_in_full`."""
 
 _LINGER_S = 5

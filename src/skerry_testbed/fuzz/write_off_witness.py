@@ -23,8 +23,8 @@ from skerry_testbed.fuzz.write_off_operator import WriteOffOperator
 from skerry_testbed.history import History, events
 from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.http import deliver
+from skerry_testbed.world.client_requests import Request
 from skerry_testbed.world.load import Arrival
-from skerry_testbed.world.load_client import Request
 
 _ASK_EVERY_MS = 200
 _FOLLOW_EVERY_MS = 2000

@@ -48,6 +48,8 @@ class Start(Event):
     turn_s: float = 0.0
     no_robot_s: float = 3600.0
     standstill_max_s: float = 1800.0
+    chute_full_s: float = 600.0
+    blocked_head_s: float = 15.0
     belt: str = "any"
     capabilities: dict[NodeId, tuple[str, ...]] = {}  # of the robots that have any
 
@@ -124,7 +126,14 @@ class Retired(Event):
 
 
 class Drain(Event):
-    """An operator takes a node out of service, or puts it back."""
+    """An operator takes a node out of service, or puts it back. For a chute: that is no longer pending."""
+
+    node: NodeId
+    on: bool
+
+
+class DrainAsked(Event):
+    """Recorded before the first request for a chute's drain, or for its end, is sent."""
 
     node: NodeId
     on: bool
@@ -192,12 +201,16 @@ class Redirect(Event):
 
     task: str
     eject: NodeId
+    others: tuple[NodeId, ...] = ()  # the rest of its new chutes, with the overflow last
+    requires: tuple[str, ...] | None = None  # None keeps them
 
 
 class Redirected(Event):
     task: str
     eject: NodeId
     status: int  # the answer; 0 if none came
+    others: tuple[NodeId, ...] = ()
+    requires: tuple[str, ...] | None = None
 
 
 class OutcomeRead(Event, tag="outcome"):
@@ -208,6 +221,7 @@ class OutcomeRead(Event, tag="outcome"):
     reason: str | None = None
     unseen_s: float | None = None  # since its own station was last known to have it open
     eject: NodeId | None = None
+    ejects: tuple[NodeId, ...] = ()  # all of its chutes; only for a task of a client that records nothing
 
     @property
     def words(self) -> str:

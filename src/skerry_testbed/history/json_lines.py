@@ -82,7 +82,7 @@ def shown(event: Event, t: float) -> dict[str, Any]:
     for key in _NODE_FIELDS:
         if fields.get(key) is not None:
             fields[key] = _name(fields[key])
-    for key in fields.keys() & {"nodes", "mirrors", "missed_by", "ejects"}:
+    for key in fields.keys() & {"nodes", "mirrors", "missed_by", "ejects", "others"}:
         fields[key] = [_name(node) for node in fields[key]]
     if isinstance(event, Start):
         fields["capabilities"] = {_name(robot): its for robot, its in event.capabilities.items()}

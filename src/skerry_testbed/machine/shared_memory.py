@@ -38,6 +38,7 @@ class SharedMemory:
         self.run_id = _array("Q", 1)
         self.serving = _array("?", 1)  # this machine has caught up, and its nodes run
         self.unplugged = _array("?", nodes)
+        self.chute_full = _array("?", nodes)
         self.jump_s = _array("d", nodes)
         self.audience = _array("Q", nodes)  # one bit for each other machine on which a radio hears this one
         self.links = SharedRecord()

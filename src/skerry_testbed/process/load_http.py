@@ -12,9 +12,10 @@ from skerry.api_schema import GoneTask, Task
 from skerry.model import tasks
 from skerry.model.errors import RunFailed
 from skerry.model.node_names import id_of, name_of
-from skerry.model.tasks import StatusCode, TaskRequest, TaskResponse, TaskStatus
+from skerry.model.tasks import Redirect, StatusCode, TaskRequest, TaskResponse, TaskStatus
 from skerry_testbed.machine.run_context import RunContext
-from skerry_testbed.world.load_client import ANSWER_S, LoadClient, Request
+from skerry_testbed.world.client_requests import Request
+from skerry_testbed.world.load_client import ANSWER_S, LoadClient
 
 _CONNECTIONS_A_STATION = 128
 _IDLE_S = 0.05
@@ -70,19 +71,32 @@ class HttpSender:
 
     def _http_request(self, request: Request) -> tuple[str, str, dict[str, object] | None]:
         arrival, induct = request.arrival, name_of(request.induct)
+        if request.verb == "drain":
+            return "PUT" if request.on else "DELETE", f"/v1/nodes/{name_of(request.eject)}/drain", None
         if arrival is None:
             return "POST", f"/v1/nodes/{induct}/retire?accept_loss={str(request.accept_loss).lower()}", None
         if request.verb == "submit":
-            start_unix = self._run_context.shared_memory.start_unix[0]
-            cutoff = datetime.fromtimestamp(start_unix + arrival.at_s + arrival.cutoff_s, UTC)
-            body = {"id": arrival.barcode, "eject": name_of(arrival.eject), "cutoff": cutoff.isoformat()}
-            return "POST", "/v1/tasks", {**body, "attempt": arrival.attempt}
+            asked = arrival.task_request(self._run_context.shared_memory.start_unix[0])
+            cutoff = datetime.fromtimestamp(asked.cutoff or 0.0, UTC).isoformat()
+            route = Redirect(asked.ejects, asked.overflow, asked.destination, asked.requires or None)
+            body = {"id": asked.barcode, "cutoff": cutoff, "attempt": asked.attempt, **_fields_of(route)}
+            return "POST", "/v1/tasks", body
         path, which = f"/v1/tasks/{quote(arrival.barcode, safe='')}", f"?attempt={arrival.attempt}"
         if request.verb == "cancel":
             return "POST", f"{path}/cancel{which}", None
-        if request.verb == "redirect":
-            return "POST", f"{path}/redirect{which}", {"eject": name_of(request.eject)}
+        if request.route:
+            return "POST", f"{path}/redirect{which}", _fields_of(request.route)
         return "GET", f"{path}{which}&induct={induct}", None
+
+
+def _fields_of(route: Redirect) -> dict[str, object]:
+    fields = {
+        "eject": list(map(name_of, route.ejects)) if route.ejects[1:] else name_of(route.ejects[0]),
+        "overflow": None if route.overflow is None else name_of(route.overflow),
+        "destination": route.destination or None,
+        "requires": route.requires,
+    }
+    return {key: value for key, value in fields.items() if value is not None}
 
 
 def _answer(request: Request, status: int, data: bytes) -> TaskResponse:

@@ -27,7 +27,7 @@ from skerry_testbed.process.emulated_drivers import ChassisNews, EmulatedDock, W
 from skerry_testbed.process.fork_server import Spawn
 from skerry_testbed.process.memory_sampler import sample_memory_regularly
 from skerry_testbed.process.old_or_empty_disk import RollbackDisk
-from skerry_testbed.world.emulated_hardware import EmulatedChassis, EmulatedConveyor
+from skerry_testbed.world.emulated_hardware import EmulatedChassis, EmulatedChute, EmulatedConveyor
 
 _UPTIME_S = 1000.0
 _BACKLOG = 1024
@@ -100,7 +100,10 @@ class _Incarnation:
         induct.run(server, radio=radio, conveyor=conveyor, belt_file=file, dock=dock, wire=wire)
 
     def as_eject(self) -> NoReturn:
-        gate = EmulatedConveyor(WorldClient(self._run_context, self._node, listens=False).ask)
+        full, node_index = self._run_context.shared_memory.chute_full, self._node_index
+        gate = EmulatedChute(
+            WorldClient(self._run_context, self._node, listens=False).ask, lambda: full[node_index]
+        )
         dock = EmulatedDock(self._world_client, alone=True)
         assembly = self._assemble(NodeRecorder(self._writer, self._node), SystemRandom())
         self._await_start()

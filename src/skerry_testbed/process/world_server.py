@@ -30,7 +30,7 @@ from skerry_testbed.process.fork_server import ChildStopped, Signal, Spawn
 from skerry_testbed.process.world_rpc_server import RpcServer
 from skerry_testbed.world.hardware import Hardware, Pursue
 from skerry_testbed.world.load import Load
-from skerry_testbed.world.physical_events import Admitted, Fact, FaultChange
+from skerry_testbed.world.physical_events import Admitted, ChuteChanged, Fact, FaultChange
 from skerry_testbed.world.radio_links import TICK_S, Links
 from skerry_testbed.world.scenario_site import note_of_signing
 from skerry_testbed.world.solid_physics import physics_of
@@ -181,6 +181,9 @@ class WorldServer:
     # What happens.
 
     def _decided(self, fact: Fact) -> None:
+        if isinstance(fact, ChuteChanged):
+            self._shared_memory.chute_full[self._run_context.fleet_setup.place[fact.eject]] = fact.full
+            self._rpc.tell(fact.eject, b"")  # an empty dock message, so that the station steps
         # A replay makes the physics decide again what the event log already holds.
         if not self._replaying:
             self._links.apply(fact)

@@ -10,7 +10,18 @@ from matplotlib.figure import Figure
 
 from skerry_testbed.report import plots
 from skerry_testbed.report.run_record import Record
-from skerry_testbed.report.tables import Row, Table, extent, number, percent, status, tables, title, warnings
+from skerry_testbed.report.tables import (
+    Row,
+    Table,
+    chutes,
+    extent,
+    number,
+    percent,
+    status,
+    tables,
+    title,
+    warnings,
+)
 
 
 def page(record: Record) -> str:
@@ -31,6 +42,8 @@ def page(record: Record) -> str:
         _promises(record),
         plot_html(plots.belt_wait_over_time(record)),
         *([plot_html(plots.batteries(record))] if record.batteries else []),
+        *([plot_html(plots.chutes(record))] if record.figures.chutes else []),
+        *([plot_html(plots.lost_time(record, delay))] if (delay := record.figures.traffic_delay) else []),
         grid_html(map(plot_html, halves)),
         grid_html(map(table_html, tables(record))),
         *_appendix(record),
@@ -105,6 +118,7 @@ def _appendix(record: Record) -> list[str]:
     counters: list[Row] = [(name, f"{count:,}") for name, count in record.counters.items()]
     scenario = escape(json.dumps(record.setup.scenario, indent=2, default=str))
     folded = {
+        "Every chute": record.figures.chutes and table_html(chutes(record)),
         "Faults": faults and table_html(Table("Fault", faults, ("from", "to", "nodes hit"))),
         "The nodes' counters": counters and table_html(Table("Counter", counters)),
         "The scenario": record.setup.scenario and f"<section><pre>{scenario}</pre></section>",

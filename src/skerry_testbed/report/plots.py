@@ -7,11 +7,13 @@ from collections.abc import Iterable, Mapping, Sequence
 import matplotlib
 import numpy as np
 from matplotlib.axes import Axes
+from matplotlib.colors import ListedColormap, LogNorm
 from matplotlib.figure import Figure
 from matplotlib.ticker import MaxNLocator, NullLocator
 
-from skerry.model.node_names import number_of
+from skerry.model.node_names import id_of, number_of
 from skerry_testbed.checker.metrics.run_statistics import Spread, by_station
+from skerry_testbed.checker.metrics.traffic_delay import TrafficDelay
 from skerry_testbed.report.run_record import Record
 
 BLUE, ORANGE, GREEN, PURPLE, GREY, RED = "#2563b8", "#dd8418", "#1d9470", "#8456c0", "#7a8494", "#cf2e3c"
@@ -133,6 +135,51 @@ def stations(record: Record) -> Figure:
     axes.set(title="Belt wait at each station", xlabel="induct station", ylabel="seconds")
     axes.xaxis.set_major_locator(MaxNLocator(integer=True))
     axes.legend(loc="lower right", bbox_to_anchor=(1, 1), ncols=3, borderaxespad=0, columnspacing=0.8)
+    return figure
+
+
+def chutes(record: Record) -> Figure:
+    numbers, uses = [number_of(id_of(name)) for name in record.figures.chutes], record.figures.chutes.values()
+    full_s, drained_s = [use.full_s for use in uses], [use.drained_s for use in uses]
+    rows = 2 if any(full_s) or any(drained_s) else 1
+    figure = Figure((_WIDE[0], 1.0 + 1.4 * rows), layout="constrained")
+    axes = figure.subplots(rows, sharex=True, squeeze=False)[:, 0]
+    axes[0].bar(numbers, [use.deliveries for use in uses], color=BLUE, alpha=0.7)
+    axes[0].set(title="Deliveries by chute", ylabel="parcels")
+    if rows == 2:
+        axes[1].bar(numbers, full_s, color=ORANGE, label="full")
+        axes[1].bar(numbers, drained_s, bottom=full_s, color=GREY, label="drained")
+        axes[1].set_ylabel("seconds")
+        axes[1].legend(loc="lower right", bbox_to_anchor=(1, 1), ncols=2, borderaxespad=0)
+    axes[-1].set_xlabel("eject station")
+    axes[-1].xaxis.set_major_locator(MaxNLocator(integer=True))
+    return figure
+
+
+def lost_time(record: Record, delay: TrafficDelay) -> Figure:
+    """The floor, with each cell coloured by how long robots stood on it in traffic."""
+    floor = record.setup.floor()
+    height = min(max(0.9 * _WIDE[0] * floor.height / floor.width, 2.0), _WIDE[0])
+    figure = Figure((_WIDE[0], height + 0.7), layout="constrained")
+    axes = figure.subplots()
+    lost_s = np.zeros(floor.free.shape)
+    lost_s.flat[list(delay.by_cell_s)] = list(delay.by_cell_s.values())
+    axes.imshow(floor.free, ListedColormap(["#c9ced6", "white"]), vmin=0, vmax=1, interpolation="none")
+    scale = LogNorm(1.0, max(lost_s.max(), 10.0))
+    image = axes.imshow(np.ma.masked_less(lost_s, 1.0), "YlOrRd", scale, interpolation="none")
+    figure.colorbar(image, label="seconds, of all robots", format="{x:g}", shrink=0.8, pad=0.01)
+    places = (
+        ("induct", floor.inducts, BLUE),
+        ("eject", floor.ejects, GREEN),
+        ("charger", floor.chargers, PURPLE),
+    )
+    for name, cells, colour in places:
+        if cells:
+            ys, xs = np.divmod(cells, floor.width)
+            axes.scatter(xs, ys, 22, "none", marker="s", edgecolors=colour, lw=0.7, label=name)
+    axes.set_title("Where time was lost in traffic")
+    axes.grid(visible=False)
+    axes.legend(loc="lower right", bbox_to_anchor=(1, 1), ncols=3, borderaxespad=0)
     return figure
 
 

@@ -72,7 +72,7 @@ class Record(Struct, frozen=True):
 
     def save(self, run: Path) -> None:
         (run / FILE).write_bytes(msgspec.msgpack.encode(self))
-        findings, figures = self.judgement.findings, self.figures
+        findings, figures, delay = self.judgement.findings, self.figures, self.figures.traffic_delay
         fields = msgspec.structs.asdict
         report = {
             "scenario": self.setup.name,
@@ -88,6 +88,8 @@ class Record(Struct, frozen=True):
             "longest_disagreement_s": figures.longest_disagreement_s,
             "merge_time_s": figures.merge_time_s,
             "merges": figures.merges,
+            "chutes": figures.chutes,
+            "lost_in_traffic": delay and {key: s for key, s in fields(delay).items() if key != "by_cell_s"},
             "promises": [{"status": finding.status, **fields(finding)} for finding in findings],
             "faults": self.faults,
             "counters": self.counters,

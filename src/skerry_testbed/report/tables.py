@@ -1,10 +1,11 @@
 """A record in words. The terminal and the page show the same tables."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 
 from skerry_testbed.checker.findings import Finding
+from skerry_testbed.checker.metrics.chute_use import ChuteUse
 from skerry_testbed.checker.metrics.resource_cost import LAG_BUDGET_MS
 from skerry_testbed.checker.metrics.run_statistics import Spread
 from skerry_testbed.checker.metrics.who_chose import Chooser
@@ -20,6 +21,7 @@ CHOOSERS = {
 }
 
 _EXAMPLES = 3
+_BUSIEST_CHUTES = 5
 _VERDICTS = {
     True: "No promise was broken.",
     False: "A PROMISE WAS BROKEN.",
@@ -85,7 +87,19 @@ def status(finding: Finding) -> str:
 
 
 def tables(record: Record) -> list[Table]:
-    makers = _times, _flow, _batteries, _auction, _who_chose, _merges, _contests, _cost, _kinds
+    makers = (
+        _times,
+        _flow,
+        _busiest_chutes,
+        _traffic,
+        _batteries,
+        _auction,
+        _who_chose,
+        _merges,
+        _contests,
+        _cost,
+        _kinds,
+    )
     return [table for make in makers if (table := make(record)).rows]
 
 
@@ -99,6 +113,7 @@ def _times(record: Record) -> Table:
     if service.worst_station:
         worst_p99 = number(service.worst_station_p99_s, "s")
         rows.append((f"  at the worst station, {service.worst_station}", "", worst_p99, "", ""))
+    rows += [row(f"  requirement: {needs}", of) for needs, of in service.belt_wait_by_requirement_s.items()]
     rows += [row("Dock bound", service.dock_bound_s), row("Allocation", service.allocation_s)]
     if 0 < service.allocation_by_radio_s.count < service.allocation_s.count:
         rows.append(row("  of those that a robot heard of", service.allocation_by_radio_s))
@@ -130,6 +145,40 @@ def _flow(record: Record) -> Table:
     if flow.overlaps is not None:
         rows.append(("Overlaps; long stands", f"{flow.overlaps:,}; {flow.long_stands:,}"))
     return Table("Parcels", rows)
+
+
+def chutes(record: Record, most: int | None = None) -> Table:
+    """All together, and then the busiest first."""
+
+    def row(name: str, uses: Collection[ChuteUse]) -> Row:
+        counts = (sum(one.deliveries for one in uses), sum(one.times_full for one in uses))
+        times_s = (sum(one.full_s for one in uses), sum(one.drained_s for one in uses))
+        return name, *(f"{count:,}" for count in counts), *(f"{time_s:,.0f} s" for time_s in times_s)
+
+    uses = record.figures.chutes
+    busiest = sorted(uses, key=lambda name: -uses[name].deliveries)[:most]
+    rows = [row(f"All {len(uses):,}", uses.values()), *(row(name, [uses[name]]) for name in busiest)]
+    return Table("Chutes", rows if uses else [], ("deliveries", "times full", "full", "drained"))
+
+
+def _busiest_chutes(record: Record) -> Table:
+    return chutes(record, _BUSIEST_CHUTES)
+
+
+def _traffic(record: Record) -> Table:
+    if (delay := record.figures.traffic_delay) is None:
+        return Table("Stood in traffic", [])
+    deliveries = sum(one.deliveries for one in record.figures.chutes.values())
+    places = {
+        "In induct stations' bays": delay.at_inducts_s,
+        "In chutes' bays": delay.at_ejects_s,
+        "On the way": delay.elsewhere_s,
+    }
+    rows: list[Row] = [
+        (place, f"{lost_s:,.0f} s", number(lost_s / deliveries if deliveries else None, "s"))
+        for place, lost_s in places.items()
+    ]
+    return Table("Stood in traffic", rows, ("all robots", "a delivery"))
 
 
 def _batteries(record: Record) -> Table:

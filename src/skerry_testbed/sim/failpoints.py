@@ -5,8 +5,8 @@ from typing import Literal
 
 from skerry.model.node_names import NodeId
 from skerry.model.tasks import TaskResponse
+from skerry_testbed.world.client_requests import Request
 from skerry_testbed.world.hardware import Sensors
-from skerry_testbed.world.load_client import Request
 from skerry_testbed.world.physical_events import FaultChange
 from skerry_testbed.world.scenario import OLD_DISK_S, DiskFate, FaultSpec
 

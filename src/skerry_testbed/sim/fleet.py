@@ -115,10 +115,10 @@ class SimFleet:
         )
         hardware, site = self.hardware, assembly.signed.site
         if kind_of(me) is Kind.EJECT:
-            return assembly.eject(dock, wire, hardware.conveyor(me, "chute"))
+            return assembly.eject(dock, wire, hardware.chute(me))
         if kind_of(me) is Kind.INDUCT:
             file = LabelledDisk(hardware.files[me], site, me, "belt")
-            return assembly.induct(self._radio(me), dock, wire, hardware.conveyor(me, "belt"), file)
+            return assembly.induct(self._radio(me), dock, wire, hardware.conveyor(me), file)
         chassis, file = hardware.chassis(me), LabelledDisk(hardware.files[me], site, me, "deck")
         robot, vehicle = assembly.robot(self._radio(me), dock, chassis, file)
         hardware.report_to(me, vehicle, chassis)

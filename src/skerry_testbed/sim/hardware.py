@@ -18,7 +18,7 @@ from skerry_testbed.sim.failpoints import Failpoints, Port
 from skerry_testbed.sim.node_process import Host
 from skerry_testbed.sim.timeline import Timeline
 from skerry_testbed.world import hardware as calls
-from skerry_testbed.world.emulated_hardware import EmulatedChassis, EmulatedConveyor
+from skerry_testbed.world.emulated_hardware import EmulatedChassis, EmulatedChute, EmulatedConveyor
 from skerry_testbed.world.hardware import Answer, Hardware, Pursue, Report, StationCall
 from skerry_testbed.world.physics import Physics
 from skerry_testbed.world.scenario import DiskFate
@@ -57,9 +57,14 @@ class SimHardware:
     def report_to(self, robot: NodeId, vehicle: ChassisVehicle, chassis: EmulatedChassis) -> None:
         self._vehicles[robot] = vehicle, chassis
 
-    def conveyor(self, station: NodeId, port: Port) -> EmulatedConveyor:
-        cable = self._cables[station] = _Cable()
-        return EmulatedConveyor(partial(self._ask, station, port, cable))
+    def conveyor(self, induct: NodeId) -> EmulatedConveyor:
+        cable = self._cables[induct] = _Cable()
+        return EmulatedConveyor(partial(self._ask, induct, "belt", cable))
+
+    def chute(self, eject: NodeId) -> EmulatedChute:
+        cable = self._cables[eject] = _Cable()
+        is_full = partial(self._physics.full_chutes.__contains__, eject)
+        return EmulatedChute(partial(self._ask, eject, "chute", cable), is_full)
 
     def report(self, now: float) -> None:
         for robot, report in self.world.reports(now):

@@ -5,12 +5,13 @@ from functools import partial
 
 from skerry.induct import InductNode
 from skerry.model.requests import Reply
-from skerry.model.tasks import StatusCode, TaskRequest, TaskResponse
+from skerry.model.tasks import StatusCode, TaskResponse
 from skerry_testbed.sim.failpoints import Failpoints
 from skerry_testbed.sim.node_process import Host
 from skerry_testbed.sim.timeline import Timeline, ms_of
 from skerry_testbed.world.active_faults import ActiveFaults
-from skerry_testbed.world.load_client import ANSWER_S, LoadClient, Request
+from skerry_testbed.world.client_requests import Request
+from skerry_testbed.world.load_client import ANSWER_S, LoadClient
 
 START_UNIX_S = 1_800_000_000.0
 """The true wall clock at the start of every simulation."""
@@ -61,15 +62,15 @@ class SimHttp:
 
 def deliver(request: Request, reply: Reply, station: InductNode, now: float) -> None:
     arrival, stamp = request.arrival, request.stamp
-    if arrival is None:
+    if request.verb == "drain":
+        station.requests.drain_chute(request.eject, request.on, now, reply, stamp)
+    elif arrival is None:
         station.requests.retire(request.induct, now, reply, request.accept_loss, stamp)
     elif request.verb == "submit":
-        cutoff = START_UNIX_S + arrival.at_s + arrival.cutoff_s
-        task_request = TaskRequest(arrival.barcode, arrival.eject, cutoff, attempt=arrival.attempt)
-        station.requests.submit(task_request, now, reply, stamp)
+        station.requests.submit(arrival.task_request(START_UNIX_S), now, reply, stamp)
     elif request.verb == "read":
         station.requests.read(request.induct, arrival.barcode, now, reply, arrival.attempt, stamp)
-    elif request.verb == "redirect":
-        station.requests.redirect(arrival.barcode, request.eject, now, reply, arrival.attempt, stamp)
+    elif request.route:
+        station.requests.redirect(arrival.barcode, request.route, now, reply, arrival.attempt, stamp)
     else:
         station.requests.cancel(arrival.barcode, now, reply, arrival.attempt, stamp)

@@ -20,7 +20,7 @@ from skerry_testbed.world.fault_schedule import FaultSchedule
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.load import Load
 from skerry_testbed.world.load_client import LoadClient, drained
-from skerry_testbed.world.physical_events import Fact, FaultChange
+from skerry_testbed.world.physical_events import ChuteChanged, Fact, FaultChange
 from skerry_testbed.world.radio_links import TICK_S, Links
 from skerry_testbed.world.scenario import FaultSpec, Scenario
 from skerry_testbed.world.solid_physics import physics_of
@@ -155,6 +155,8 @@ class Simulation:
     def _tell(self, fact: Fact) -> None:
         self._links.apply(fact)
         self._world_recorder.fact(fact)
+        if isinstance(fact, ChuteChanged):
+            self.timeline.after(1, self.hosts[fact.eject].step)
 
     def _tick(self) -> None:
         self._relink()

@@ -45,7 +45,7 @@ class EmulatedChassis:
 
 
 class EmulatedConveyor:
-    """An induct station's conveyor, or an eject station's gate."""
+    """An induct station's conveyor."""
 
     def __init__(self, ask: Callable[[StationCall], Answer]) -> None:
         self._ask = ask
@@ -73,3 +73,11 @@ class EmulatedConveyor:
 
     def divert(self, task: str) -> None:
         self._ask(hardware.DivertParcel(task))
+
+
+class EmulatedChute(EmulatedConveyor):
+    """An eject station's gate. Its sensor is read at every step, so that takes no call."""
+
+    def __init__(self, ask: Callable[[StationCall], Answer], is_full: Callable[[], bool]) -> None:
+        super().__init__(ask)
+        self.is_full = is_full

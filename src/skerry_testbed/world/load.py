@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, NodeId, name_of
 from skerry.model.task_id import TaskId, parse_task
+from skerry.model.tasks import TaskRequest
 from skerry_testbed.history.events import Submit
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.scenario import OVERSIZE, LoadSpec, Mix
@@ -51,6 +52,18 @@ class Arrival(Struct, frozen=True):
     def of(cls, task: str, at_s: float, induct: NodeId, eject: NodeId, cutoff_s: float = 0.0) -> Self:
         barcode, attempt, _, nonce = parse_task(task) or TaskId(task, 1, induct)
         return cls(at_s, barcode, induct, eject, cutoff_s, attempt, nonce)
+
+    def task_request(self, start_unix_s: float) -> TaskRequest:
+        return TaskRequest(
+            self.barcode,
+            self.eject,
+            start_unix_s + self.at_s + self.cutoff_s,
+            attempt=self.attempt,
+            ejects=self.ejects,
+            overflow=self.overflow,
+            destination=self.destination,
+            requires=self.requires,
+        )
 
     def submission(self) -> Submit:
         ejects = self.ejects if self.overflow is None else (*self.ejects, self.overflow)

@@ -17,15 +17,26 @@ import itertools
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Literal, Self
+from typing import Self
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from skerry.ledger.placement import Mirrors
-from skerry.model.node_names import NOBODY, NodeId
-from skerry.model.tasks import BARE, NO_STAMP, OUTCOMES, StatusCode, TaskRequest, TaskResponse, TaskStatus
+from skerry.model.node_names import NodeId
+from skerry.model.tasks import (
+    BARE,
+    NO_STAMP,
+    OUTCOMES,
+    Redirect,
+    StatusCode,
+    TaskRequest,
+    TaskResponse,
+    TaskStatus,
+)
 from skerry_testbed.history import Writer, events
+from skerry_testbed.world.chute_drains import ChuteDrains
+from skerry_testbed.world.client_requests import Request
 from skerry_testbed.world.fault_schedule import FaultSchedule
 from skerry_testbed.world.load import Arrival, Load
 from skerry_testbed.world.physical_events import FaultChange
@@ -56,25 +67,14 @@ class LoadClientConfig(Struct, frozen=True, kw_only=True):
         return replace(self, retention_s=retention_s, reread_every_s=reread_every_s)
 
 
-class Request(Struct, frozen=True):
-    verb: Literal["submit", "read", "cancel", "redirect", "retire"]
-    to: NodeId  # the station to ask
-    induct: NodeId  # the station whose task it is, or which is to be retired
-    arrival: Arrival | None = None  # None for "retire"
-    last: bool = False
-    eject: NodeId = NOBODY  # for "redirect"
-    stamp: str = NO_STAMP
-    stale_tries: int = 0
-    accept_loss: bool = False  # for "retire"
-
-
 @dataclass(slots=True)
 class _Task:
     open_s: float  # it had no outcome yet at this time
     saved: bool = False  # acknowledged, or seen in a ledger
     acked: bool = False
     answered: bool = False
-    told: tuple[str, str | None] | None = None  # the state and reason last recorded
+    outside: bool = False  # its client records nothing
+    told: tuple[str, str | None, NodeId | None] = "", None, None  # the state, reason and chute last recorded
     finished_s: float = math.inf
     mirror_said: TaskStatus | None = None  # what a mirror said in this reading, short of an outcome
 
@@ -99,6 +99,7 @@ class LoadClient:
         self._last_readings: int | None = None  # how many are still out
         self._serials = itertools.count()
         self._agenda: list[tuple[float, int, Request]] = []
+        self._drains = ChuteDrains(sorted(mirrors), self._plan, self._write)
         for arrival in load.arrivals:
             self._plan(arrival.at_s, Request("submit", arrival.induct, arrival.induct, arrival))
 
@@ -135,6 +136,8 @@ class LoadClient:
 
     def apply(self, change: FaultChange, *, presumed: bool = False) -> None:
         """A fault is `presumed` if it is only inferred from silence, which may be that of a cut."""
+        if change.kind == "drain":
+            self._drains.apply(change)
         if change.endless and change.kind in ("crash", "pause", "wire_cut"):
             for node in change.nodes:
                 if not change.on:
@@ -163,7 +166,7 @@ class LoadClient:
     def adopt(self, arrival: Arrival, now: float, *, acked: bool, saved: bool) -> None:
         """Follows a task that somebody else submitted."""
         self._arrivals.append(arrival)
-        self._tasks[arrival.task] = _Task(arrival.at_s, saved, acked)
+        self._tasks[arrival.task] = _Task(arrival.at_s, saved, acked, outside=bool(arrival.nonce))
         self._plan(now, Request("read", arrival.induct, arrival.induct, arrival))
 
     def cancel(self, arrival: Arrival, now: float) -> None:
@@ -172,11 +175,11 @@ class LoadClient:
             self._write(events.Cancel(arrival.task))
             self._plan(now, Request("cancel", arrival.induct, arrival.induct, arrival))
 
-    def redirect(self, arrival: Arrival, eject: NodeId, now: float) -> None:
-        """Asks once for a task that has been submitted to be sent to another eject station."""
+    def redirect(self, arrival: Arrival, route: Redirect, now: float) -> None:
+        """Asks once for a task that has been submitted to be sent to other chutes."""
         if arrival.task in self._tasks and self._last_readings is None:
-            self._write(events.Redirect(arrival.task, eject))
-            self._plan(now, Request("redirect", arrival.induct, arrival.induct, arrival, eject=eject))
+            self._write(events.Redirect(arrival.task, route.chutes[0], route.chutes[1:], route.requires))
+            self._plan(now, Request("redirect", arrival.induct, arrival.induct, arrival, route=route))
 
     def answered(self, arrival: Arrival) -> bool:
         """Whether it has stopped repeating a task's submission, so that the barcode may be used again."""
@@ -212,6 +215,9 @@ class LoadClient:
                 return
             answer = TaskResponse(StatusCode.UNAVAILABLE)
         request = replace(request, stale_tries=0)
+        if request.verb == "drain":
+            self._drains.on_answer(request, answer, now)
+            return
         if request.verb == "retire" and answer is not None and answer.code is StatusCode.OK:
             self._write(events.Retired(request.induct))
             if not request.accept_loss:
@@ -235,9 +241,9 @@ class LoadClient:
             self._submitted(request, request.arrival, answer, now, retry_after)
         elif request.verb == "read":
             self._read(request, request.arrival, answer, now)
-        elif request.verb == "redirect":
-            status = answer.code if answer else 0
-            self._write(events.Redirected(request.arrival.task, request.eject, int(status)))
+        elif route := request.route:
+            task, status = request.arrival.task, int(answer.code if answer else 0)
+            self._write(events.Redirected(task, route.chutes[0], status, route.chutes[1:], route.requires))
         elif answer and answer.code is StatusCode.OK and answer.status:
             self._learn(request.arrival.task, answer.status, now)
 
@@ -302,7 +308,7 @@ class LoadClient:
         if request.last and self._last_readings:
             self._last_readings -= 1
         elif self._retained(task, now):
-            final = task.finished_s <= now and task.told != ("undeliverable", "unconfirmed")
+            final = task.finished_s <= now and task.told[:2] != ("undeliverable", "unconfirmed")
             at_s = now + self._config.reread_every_s if final else self._next_reading_s(request.induct, now)
             self._plan(at_s, replace(request, to=request.induct))
 
@@ -322,15 +328,22 @@ class LoadClient:
         elif task.finished_s > now:
             self._unsettled.add(name)
         if last or task.finished_s <= now:
-            self._tell(name, status.state.value, status.reason, now, last, status.task_request.eject)
+            self._tell(name, status.state.value, status.reason, now, last, status.task_request)
 
     def _tell(
-        self, name: str, state: str, reason: str | None, now: float, last: bool, eject: NodeId | None = None
+        self,
+        name: str,
+        state: str,
+        reason: str | None,
+        now: float,
+        last: bool,
+        terms: TaskRequest | None = None,
     ) -> None:
-        task = self._tasks[name]
-        if last or task.told != (state, reason):
-            task.told = state, reason
-            self._write(events.OutcomeRead(name, state, reason, round(now - task.open_s, 3), eject))
+        task, eject = self._tasks[name], terms.eject if terms else None
+        if last or task.told != (state, reason, eject):
+            task.told = state, reason, eject
+            ejects = Redirect(terms.ejects, terms.overflow).chutes if terms and task.outside else ()
+            self._write(events.OutcomeRead(name, state, reason, round(now - task.open_s, 3), eject, ejects))
 
     def _retained(self, task: _Task, now: float) -> bool:
         # The client learns of an outcome later than the station does, hence the margin.

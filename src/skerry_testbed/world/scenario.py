@@ -214,6 +214,7 @@ class Scenario(_Table, frozen=True):
             swap_s=stations.swap_s,
             battery=battery,
             traffic=TrafficSettings(line=self.traffic.line) if self.traffic else UNSET,
+            belt="fifo" if stations.belt == "fifo" else UNSET,
         )
 
     def rng(self, purpose: str) -> Random:

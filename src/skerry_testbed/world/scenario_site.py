@@ -76,7 +76,8 @@ class ScenarioSite:
         address = address or f"{self._hosts.get(node, node)}:1"
         public_key = public_key_of(self.secret_of(node))
         if kind_of(node) is Kind.ROBOT:
-            return Member(dock=address, public_key=public_key)
+            capabilities = self._fleet_setup.capabilities.get(node, ())
+            return Member(dock=address, public_key=public_key, capabilities=capabilities)
         cell = self._fleet_setup.floor.cell_of(node)
         return Member(dock=address, wire=address, cell=cell, public_key=public_key)
 

@@ -97,6 +97,7 @@ class WorldRecorder(FactRecorder):
             turn_s=fleet.turn_s,
             no_robot_s=config.no_robot_s,
             standstill_max_s=config.standstill_max_s,
+            chute_full_s=config.chute_full_s,
             belt=scenario.stations.belt,
             capabilities=self._fleet_setup.capabilities,
         )

@@ -78,8 +78,8 @@ class Blockades:
         if routed and (bay := self._bay_at.get(routed[0])):
             return frozenset(bay.berths)
         for errand in self._errands.of(robot):
-            if errand.start <= t < errand.end and errand.station in self._bays:
-                return frozenset(self._bays[errand.station].berths)
+            if errand.start <= t < errand.end and (stations := self._bays.keys() & errand.stations):
+                return frozenset(berth for station in stations for berth in self._bays[station].berths)
         return frozenset(routed)
 
     def _is_shut_in(self, here: Cell, goals: frozenset[Cell], dead: list[Cell]) -> bool:

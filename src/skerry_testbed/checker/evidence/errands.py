@@ -6,7 +6,7 @@ word counts only against it: one that names itself a task's claimant has to fetc
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import cached_property
 from typing import NamedTuple
 
@@ -25,7 +25,7 @@ _THINKING_S = 10.0
 class Errand(NamedTuple):
     start: float
     end: float
-    station: NodeId | None  # None if the history doesn't show it
+    stations: Sequence[NodeId]  # any of these will do; none if the history doesn't show them
 
     @property
     def span(self) -> Span:
@@ -46,8 +46,7 @@ class Errands:
             if own and own[-1].end == math.inf:
                 own[-1] = own[-1]._replace(end=event.t)
             if isinstance(event, Handover):
-                eject = parcel.label or (parcel.submit.eject if parcel.submit else None)
-                own.append(Errand(event.t, math.inf, eject))
+                own.append(Errand(event.t, math.inf, parcel.destinations or [*filter(None, [parcel.label])]))
 
     def somewhere_to_go(self, robot: NodeId) -> list[Span]:
         routes = [(route.start, route.end) for route in self._floor_use.routes(robot)]
@@ -78,4 +77,4 @@ class Errands:
                 columns = track.claimant[own], track.t[own], np.minimum(track.untils()[own], gone)
                 for robot, start, end in zip(*(column.tolist() for column in columns), strict=True):
                     if start < end:
-                        yield robot, Errand(start, end, parcel.induct)
+                        yield robot, Errand(start, end, [parcel.induct] if parcel.induct else ())

@@ -7,6 +7,8 @@ from functools import cached_property
 from skerry.model.errors import BadInput
 from skerry.model.floor import Floor
 from skerry.model.node_names import NodeId, id_of, name_of
+from skerry_testbed.checker.evidence.belt_order import BeltOrder
+from skerry_testbed.checker.evidence.chutes import Chutes
 from skerry_testbed.checker.evidence.islands import Islands, NodeIndex
 from skerry_testbed.checker.evidence.outages import Outages
 from skerry_testbed.checker.evidence.parcels import Parcel, parcels_of
@@ -41,6 +43,7 @@ class Evidence:
         self.clock_error_s = history.clock_error_s + _ROUNDING_S
         self.parcels = parcels_of(history)
         self.outages = Outages(history)
+        self.chutes = Chutes(history, self.outages)
         self.freezes = list(_freezes(history))
         self.retired = {event.node: event for event in reversed(history.of(Retire))}
 
@@ -57,6 +60,16 @@ class Evidence:
     @cached_property
     def floor(self) -> Floor | None:
         return self.setup.floor() if self.setup and self.setup.rows else None
+
+    @cached_property
+    def belt_order(self) -> BeltOrder:
+        return BeltOrder(self.history, self.parcels)
+
+    def robots_for(self, parcel: Parcel) -> list[NodeId]:
+        """Those that meet its requirements."""
+        seen = self.node_indices.nodes[: self.node_indices.robots].tolist()
+        robots = range(self.setup.robots) if self.setup else seen
+        return [robot for robot in robots if parcel.is_met_by(self.start.capabilities.get(robot, ()))]
 
     @cached_property
     def replicas(self) -> dict[NodeId, list[tuple[float, list[tuple[NodeId, ...]]]]]:

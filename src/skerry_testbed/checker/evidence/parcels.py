@@ -1,10 +1,18 @@
 """Each task's story, as the client and the world saw it. No node's word is taken for any of it."""
 
+import math
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
+from itertools import chain
+from operator import attrgetter
+from typing import TypeVar
 
 from skerry.model.node_names import NodeId
 from skerry.model.tasks import OUTCOMES, StatusCode
 from skerry_testbed.history import History, events
+
+_Value = TypeVar("_Value")
+_Redirection = events.Redirect | events.Redirected
 
 
 @dataclass(slots=True)
@@ -32,33 +40,73 @@ class Parcel:
         return self.handovers[0] if self.handovers else None
 
     @property
+    def left_belt_at(self) -> float:
+        """When its lift began, or it was diverted."""
+        lifted = self.handovers[0].began if self.handovers else math.inf
+        return min(lifted, self.divert.t) if self.divert else lifted
+
+    @property
     def delivery(self) -> events.Drop | None:
-        """The drop at the eject station that the client asked for."""
-        for drop in self.drops:
-            if drop.at is not None and (not self.submit or drop.at in self.destinations):
-                return drop
-        return None
+        return next(filter(self.is_delivered_by, self.drops), None)
+
+    def is_delivered_by(self, drop: events.Drop) -> bool:
+        """An outside client's chutes are known only once its task's outcome has been read."""
+        is_unknown = not self.submit or (self.submit.outside and not self.outcomes)
+        return drop.at is not None and (is_unknown or drop.at in self.destinations)
 
     @property
     def destinations(self) -> list[NodeId]:
-        """Where it may go: the last place that was acknowledged, and any since with no clear answer."""
+        """Every chute that it may go down."""
         if not self.submit:
             return []
-        if self.submit.outside:  # only its label shows what its client has asked for since
-            return [self.label or self.submit.eject]
-        agreed, unclear = [self.submit.eject], []
+        if self.submit.outside:
+            told = (read.ejects for read in self.outcomes if read.ejects)
+            return list(next(told, (self.label or self.submit.eject,)))
+        return list(dict.fromkeys(chain(*self._lists)))
+
+    def lists_with(self, eject: NodeId) -> list[tuple[NodeId, ...]]:
+        """Each list of chutes that it may have had in the end, if it was then bound for this one."""
+        is_ours = self.submit and not self.submit.outside
+        lists = self._lists if is_ours else [tuple(self.destinations)]
+        return [ejects for ejects in lists if eject in ejects] or [(eject,)]
+
+    @property
+    def _lists(self) -> list[tuple[NodeId, ...]]:
+        submitted = self.submit.ejects if self.submit else ()
+        return self._possible(submitted, lambda redirect: (redirect.eject, *redirect.others))
+
+    @property
+    def requirements(self) -> list[tuple[str, ...]]:
+        """Each set that it may have had in the end."""
+        return self._possible(self.submit.requires if self.submit else (), attrgetter("requires"))
+
+    def is_met_by(self, capabilities: Collection[str]) -> bool:
+        return any(set(requires).issubset(capabilities) for requires in self.requirements)
+
+    @property
+    def unchanged_from(self) -> float:
+        """From when it certainly had its `destinations` and requirements. Never, if they are in doubt."""
+        if not self.submit or self._lists[1:] or self.requirements[1:]:
+            return math.inf
+        return self.redirects[-1].t if self.redirects else self.submit.t
+
+    def _possible(self, submitted: _Value, value_in: Callable[[_Redirection], _Value | None]) -> list[_Value]:
+        """The last value that was acknowledged, and any that was asked for since with no clear answer."""
+        agreed, unclear = [submitted], []
         overlapping = False  # the answers to requests that overlap may come in either order
         asking = 0
         for event in self.redirects:
+            if (value := value_in(event)) is None:
+                continue
             if isinstance(event, events.Redirect):
                 overlapping, asking = asking > 0, asking + 1
-                unclear.append(event.eject)
+                unclear.append(value)
                 continue
             asking -= 1
             if event.status not in (0, StatusCode.UNAVAILABLE):
-                unclear.remove(event.eject)
+                unclear.remove(value)
             if event.status == StatusCode.OK:
-                agreed = [*agreed, event.eject] if overlapping else [event.eject]
+                agreed = [*agreed, value] if overlapping else [value]
                 unclear = unclear if overlapping else []  # all were given up before this one was sent
         return agreed + unclear
 

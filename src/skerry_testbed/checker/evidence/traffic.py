@@ -74,13 +74,12 @@ class Traffic:
         return [LongStand(robot, start, end, trail.cell_at(start + STAND_S)) for start, end in stays]
 
     def _has_nowhere_to_unload(self, robot: NodeId) -> list[Span]:
-        """A carrier may choose to wait, with no route, while its eject station is out of action."""
-        outages = self._evidence.outages
+        """A carrier may wait, with no route, while each of its chutes is closed or out of action."""
+        chutes = self._evidence.chutes
         faults = [
             span
             for errand in self.errands.carrying[robot]
-            if errand.station is not None
-            for span in common([errand.span], outages.away(errand.station))
+            for span in common([errand.span], chutes.none_usable(errand.stations))
         ]
         return common(faults, self.errands.at_ease(robot)) if faults else []
 

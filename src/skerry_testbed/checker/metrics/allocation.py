@@ -34,6 +34,7 @@ class ParcelMetrics(Struct):
     kept: bool | None = None
     unheard: bool = False  # picked up without any robot's ever naming a claimant: there was no auction
     chosen_by: Chooser | None = None
+    requires: tuple[str, ...] = ()
 
 
 def parcel_metrics(evidence: Evidence) -> list[ParcelMetrics]:
@@ -66,6 +67,7 @@ def dock_bounds(
 
 def _metrics(evidence: Evidence, parcel: Parcel, submit: Submit, dock_bound_s: float) -> ParcelMetrics:
     metrics = ParcelMetrics(parcel.task, submit.induct, submit.t, math.inf, dock_bound_s, math.inf)
+    metrics.requires = submit.requires
     if parcel.refuse or not parcel.ack:
         return metrics
     handover, ack = parcel.handover, parcel.ack.t

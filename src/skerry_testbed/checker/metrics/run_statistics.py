@@ -18,9 +18,11 @@ from skerry_testbed.checker.evidence.indexed_history import Evidence
 from skerry_testbed.checker.evidence.parcels import Parcel
 from skerry_testbed.checker.evidence.traffic import traffic_of
 from skerry_testbed.checker.metrics.allocation import ParcelMetrics
+from skerry_testbed.checker.metrics.chute_use import ChuteUse, chute_use
 from skerry_testbed.checker.metrics.disagreement import longest_disagreement_s
 from skerry_testbed.checker.metrics.merges import Churn, Merge, churn, merges
 from skerry_testbed.checker.metrics.resource_cost import share
+from skerry_testbed.checker.metrics.traffic_delay import TrafficDelay, traffic_delay
 from skerry_testbed.checker.metrics.who_chose import Chooser, shares
 from skerry_testbed.history.events import Battery, Driven, Drop, Flat
 
@@ -83,6 +85,7 @@ class ServiceFigures(Struct, frozen=True):
     submission_to_delivery_s: Spread
     allocation_by_radio_s: Spread = Spread(0)  # without the parcels that went straight to a robot at the dock
     who_chose: dict[Chooser, float] = {}  # shares of the parcels that were picked up
+    belt_wait_by_requirement_s: dict[str, Spread] = {}  # if any parcel has one; the others are under "none"
 
     @classmethod
     def of(cls, parcel_metrics: Sequence[ParcelMetrics]) -> Self:
@@ -102,6 +105,7 @@ class ServiceFigures(Struct, frozen=True):
             submission_to_delivery_s=Spread.of(parcel.delivery_s for parcel in parcel_metrics),
             allocation_by_radio_s=Spread.of(p.allocation_s for p in in_large_groups if not p.unheard),
             who_chose=shares(parcel.chosen_by for parcel in parcel_metrics),
+            belt_wait_by_requirement_s=_by_requirement(parcel_metrics),
         )
 
 
@@ -135,6 +139,8 @@ class Figures(Struct, frozen=True):
     merge_time_s: float | None  # the longest
     batteries: BatteryFigures | None = None
     longest_disagreement_s: float | None = None
+    chutes: dict[str, ChuteUse] = {}
+    traffic_delay: TrafficDelay | None = None
 
 
 def measured(evidence: Evidence) -> tuple[float, float]:
@@ -150,7 +156,15 @@ def figures(evidence: Evidence, parcel_metrics: Sequence[ParcelMetrics]) -> Figu
     span = measured(evidence)
     batteries, disagreement_s = battery_figures(evidence, *span), longest_disagreement_s(evidence)
     return Figures(
-        service, _flow(evidence), churn(evidence, *span), ended, longest, batteries, disagreement_s
+        service,
+        _flow(evidence),
+        churn(evidence, *span),
+        ended,
+        longest,
+        batteries,
+        disagreement_s,
+        chute_use(evidence, *span),
+        traffic_delay(evidence, *span),
     )
 
 
@@ -159,6 +173,13 @@ def by_station(parcel_metrics: Iterable[ParcelMetrics]) -> dict[NodeId, Spread]:
     for parcel in parcel_metrics:
         waits[parcel.induct].append(parcel.belt_wait_s)
     return {induct: Spread.of(waits[induct]) for induct in sorted(waits)}
+
+
+def _by_requirement(parcel_metrics: Iterable[ParcelMetrics]) -> dict[str, Spread]:
+    waits: defaultdict[tuple[str, ...], list[float]] = defaultdict(list)
+    for parcel in parcel_metrics:
+        waits[parcel.requires].append(parcel.belt_wait_s)
+    return {" and ".join(needs) or "none": Spread.of(waits[needs]) for needs in sorted(waits) if any(waits)}
 
 
 def _flow(evidence: Evidence) -> Flow:

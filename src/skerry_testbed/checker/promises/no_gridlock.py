@@ -61,7 +61,7 @@ def _never_got_there(
     """It was bound for the station for as long as a carrier may take, and no fault was in its way."""
     bay, patience_s = traffic.layout.bays[induct], evidence.start.give_up_s
     bound = [route[:2] for route in traffic.floor_use.routes(robot) if route.goal in (*bay.berths, *bay.line)]
-    bound += [errand.span for errand in traffic.errands.of(robot) if errand.station == induct]
+    bound += [errand.span for errand in traffic.errands.of(robot) if induct in errand.stations]
     there = traffic.floor_use.trails[robot].stands_on(bay.berths)
     excused = [*gaps(bound), *there, *immobile(evidence, robot), *evidence.freezes]
     return any(

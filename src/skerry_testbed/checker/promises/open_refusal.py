@@ -74,6 +74,8 @@ def _check_refusal(
         outages = evidence.outages.during(submit.induct, submit.t, refuse.t)
         if all(outage.kind in ("drain", "failing_disk") for outage in outages):
             add("silent", f"{station} was running and on the wire, and never answered")
+    elif refuse.status == StatusCode.INVALID and submit.requires and not evidence.robots_for(parcel):
+        return
     elif refuse.status != StatusCode.UNAVAILABLE:
         add("other answer", f"{station} answered {refuse.status}, not 201, 429 or 503")
     else:

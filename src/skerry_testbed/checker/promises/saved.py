@@ -23,6 +23,7 @@ Only a scenario that sets the stations' retention to less makes it less."""
 
 UNCONFIRMED = "unconfirmed"
 NO_ROBOT = "no_robot"
+CHUTE_FULL = "chute_full"
 
 Breach = tuple[str, float, str]  # the clause, the time and the story
 
@@ -30,7 +31,6 @@ Breach = tuple[str, float, str]  # the clause, the time and the story
 def check(evidence: Evidence) -> Finding:
     finding = Finding(1, "Saved", {"saved tasks": 0, "outcomes read": 0})
     on_their_way = unfetchable = 0
-    fleet_is_flat = _fleet_is_flat(evidence)
     for parcel in evidence.parcels.values():
         if not parcel.submit:
             continue
@@ -40,7 +40,7 @@ def check(evidence: Evidence) -> Finding:
         finding.judged["outcomes read"] += len(outcomes)
         if parcel.ack and not outcomes and not evidence.drained:
             on_their_way += 1
-        elif parcel.ack and not outcomes and not parcel.handovers and fleet_is_flat:
+        elif parcel.ack and not outcomes and not parcel.handovers and _fleet_is_flat(evidence, parcel):
             unfetchable += 1
         elif parcel.ack:
             finding.judged["saved tasks"] += 1
@@ -53,18 +53,14 @@ def check(evidence: Evidence) -> Finding:
     return finding
 
 
-def _fleet_is_flat(evidence: Evidence) -> bool:
-    """Whether the run ended with robots flat, and all others down. A parcel on a belt can then only wait."""
-    robots, end = range(evidence.setup.robots if evidence.setup else 0), evidence.end
+def _fleet_is_flat(evidence: Evidence, parcel: Parcel) -> bool:
+    """Whether the run ended with some of its robots flat, and all others down. It can then only wait."""
+    robots, end = evidence.robots_for(parcel) if evidence.setup else (), evidence.end
     stops = [{outage.kind for outage in evidence.outages.during(robot, end, end)} for robot in robots]
     return any("flat" in kinds for kinds in stops) and all(kinds & {"flat", *STOPS} for kinds in stops)
 
 
 def _breaches(evidence: Evidence, parcel: Parcel, submit: Submit) -> Iterator[Breach]:
-    for drop in parcel.drops:
-        if drop.at is not None and drop.at not in parcel.destinations:
-            wanted = name_of(parcel.destinations[0])
-            yield "wrong eject", drop.t, f"dropped at {name_of(drop.at)}, not at {wanted}"
     known: OutcomeRead | None = None
     retained_s = min(RETAINED_S, evidence.start.retention_s)
     for read in parcel.reads:
@@ -108,7 +104,9 @@ def unjustified(
     if read.eject not in (None, *parcel.destinations) and not submit.outside:
         yield "untrue", f"for {name_of(read.eject or 0)}, which no client had asked for"
     # What excuses it is the state of the eject station that it was going to in the end.
-    submit = replace(submit, eject=(parcel.handover and parcel.label) or read.eject or submit.eject)
+    label = parcel.label if parcel.handover else None
+    named = read.eject if read.eject in parcel.destinations else None
+    submit = replace(submit, eject=named or label or read.eject or submit.eject)
     eject = name_of(submit.eject)
     if not read.reason:
         yield "no reason", "no reason is given"
@@ -119,7 +117,10 @@ def unjustified(
         return
     if read.reason == UNCONFIRMED and not causes.evidence_lost():
         yield UNCONFIRMED, f"{eject} was neither gone nor had lost its disk"
-    if read.reason == NO_ROBOT:
+    if read.reason == CHUTE_FULL:
+        if not causes.chutes_stayed_closed():
+            yield CHUTE_FULL, "it had a chute that was not full or drained, or not for long"
+    elif read.reason == NO_ROBOT:
         if parcel.handovers:
             yield "untrue", _whereabouts(parcel)
         elif not causes.unfetched():

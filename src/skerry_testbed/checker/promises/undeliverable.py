@@ -4,7 +4,10 @@ The history shows when an outcome was read, not when it was decided. The client 
 last told it that the task was open, so the decision lies between the two, and the excuse must hold there.
 How long a station has to wait is what the run's `Start` says that it was configured with.
 
-    on the belt      its eject station is gone, a station was retired, or no robot runs
+    on the belt      each of its chutes is gone or out of service, a station was retired, or no robot that
+                     could take it runs; or it has blocked the head of a first-in, first-out belt
+    chute_full       each of its chutes is out of service or gone, or it has blocked such a head,
+                     and one of them is full or drained
     no_robot         it has waited for `no_robot_s`, in which no robot fetched anything from its belt,
                      its ledger worked, no e-stop held the fleet, and no robot was seen to be free for it
     carried          something held it up for longer than its station had to wait, or than its battery lasted
@@ -34,12 +37,12 @@ from skerry_testbed.checker.intervals import Span, common, covered_s, gaps, unio
 from skerry_testbed.history.events import Agreed, Handover, OutcomeRead, Positions, Retire, Submit
 
 _READING_S = 10.0  # how long ago a client that doesn't say is taken to have last read a task
-_NOTICE_S = 5.0  # for a station to hear that another is back
+NOTICE_S = 5.0  # for a station to hear that another is back
 _MOMENT_S = 2.0  # for a step at a dock, and for a robot to speak to a station that has just started
 _BLINK_S = 1.0  # a station that is back for no longer may not have been heard
 _HOLD_S = 3.0  # for which a vehicle waits for the order to lift
 _LIFT_PATIENCE_S = 60.0  # a vehicle gives up a lift that has failed for so long, until it is restarted
-_UNDRAIN_S = 90.0  # a parked robot hears that it is wanted again only at its next turn in a berth
+UNDRAIN_S = 90.0  # a parked robot hears that it is wanted again only at its next turn in a berth
 _DRIFT = 0.001  # of a station's clock, which shows over an hour
 _RESERVE = 0.03  # of a battery: with more than this beyond the drive to a charger, a robot can wait
 
@@ -65,13 +68,51 @@ class UndeliverableCauses:
     def stranded(self) -> bool:
         """Nobody could fetch it, or it had nowhere to go."""
         by = min(self._by, self._parcel.divert.t) if self._parcel.divert else self._by
-        if self._lacks_a_station(by):
+        if self._submit.induct in self._retired(by) or self._has_no_chute(by):
             return True
-        node_indices = self._evidence.node_indices
-        robots = node_indices.nodes[: node_indices.robots].tolist()
+        robots = self._evidence.robots_for(self._parcel)
         return bool(robots) and all(
             any(outage.kind in (*STOPS, "drain", "flat") for outage in self._outages.during(robot, by, by))
             for robot in robots
+        )
+
+    def chutes_stayed_closed(self) -> bool:
+        by = min(self._by, self._parcel.divert.t) if self._parcel.divert else self._by
+        chutes = self._evidence.chutes
+        closed = [span for eject in self._parcel.destinations for span in chutes.possibly_closed(eject)]
+        return covered_s(closed, -math.inf, by) > 0 and self._has_no_chute(by)
+
+    def _has_no_chute(self, by: float) -> bool:
+        """On any list of chutes that it may have had, and that has the one which its outcome names."""
+        return any(
+            all(self._is_out_of_service(eject, by) for eject in ejects) or self._blocked_the_head(ejects, by)
+            for ejects in self._parcel.lists_with(self._submit.eject)
+        )
+
+    def _is_out_of_service(self, eject: NodeId, by: float) -> bool:
+        if eject in self._retired(by) or self._eject_gone(by, eject):
+            return True
+        evidence = self._evidence
+        needed_s = evidence.start.chute_full_s * (1 - _DRIFT) - _MOMENT_S - evidence.clock_error_s
+        # A station that is down when its chute is emptied can't know of that, should it fill again.
+        return any(
+            min(until, by) - closed >= needed_s and until >= min(self._since, by) - NOTICE_S
+            for since, until in union(evidence.chutes.unusable(eject, [self._submit.induct]), _BLINK_S)
+            for closed, _ in evidence.chutes.possibly_closed(eject)
+            if since <= closed
+        )
+
+    def _blocked_the_head(self, ejects: Sequence[NodeId], by: float) -> bool:
+        """It was the head of a first-in, first-out belt, and had had nowhere to go for `blocked_head_s`."""
+        evidence, induct = self._evidence, self._submit.induct
+        if evidence.start.belt != "fifo" or self.handover or evidence.belt_order.head_from(self._parcel) > by:
+            return False
+        unusable = (union(evidence.chutes.unusable(eject, [induct]), NOTICE_S) for eject in ejects)
+        believed = ([(since, until + NOTICE_S) for since, until in spans] for spans in unusable)
+        needed_s = evidence.start.blocked_head_s - _MOMENT_S - evidence.clock_error_s
+        return any(
+            until - since >= needed_s and until >= min(self._since, by)
+            for since, until in common([(self._submit.t, by)], *believed)
         )
 
     def unfetched(self) -> bool:
@@ -84,6 +125,7 @@ class UndeliverableCauses:
             if parcel.submit
             for handover in parcel.handovers
             if self._submit.t < handover.t < by
+            if self._parcel.is_met_by(evidence.start.capabilities.get(handover.robot, ()))
         ]
         since = max((handover.t for one, handover in pickups if one.induct == induct), default=self._submit.t)
         needed_s = evidence.start.no_robot_s * (1 - _DRIFT) - _MOMENT_S - evidence.clock_error_s
@@ -92,11 +134,11 @@ class UndeliverableCauses:
     def _waited_s(self, since: float, by: float) -> float:
         """The time in which its ledger could commit, less up to `standstill_max_s` of emergency stops."""
         stops = [outage.span for outage in self._outages.of(self._submit.induct) if outage.kind in STOPS]
-        splits = [(start + _NOTICE_S, end) for start, end in self._quorums.split_spans()]
+        splits = [(start + NOTICE_S, end) for start, end in self._quorums.split_spans()]
         working = gaps([*stops, *splits])
         # A stop holds up only a robot that can drive.
         gone = common(*(self._gone(robot) for robot in self._robots))
-        freezes = [(start + _NOTICE_S, end) for start, end in common(self._evidence.freezes, gaps(gone))]
+        freezes = [(start + NOTICE_S, end) for start, end in common(self._evidence.freezes, gaps(gone))]
         stopped_s = covered_s(common(working, freezes), since, by)
         return covered_s(working, since, by) - min(stopped_s, self._evidence.start.standstill_max_s)
 
@@ -118,8 +160,8 @@ class UndeliverableCauses:
         )
 
     @property
-    def _robots(self) -> range:
-        return range(self._evidence.setup.robots if self._evidence.setup else 0)
+    def _robots(self) -> list[NodeId]:
+        return self._evidence.robots_for(self._parcel) if self._evidence.setup else []
 
     def _gone(self, robot: NodeId) -> list[Span]:
         return [outage.span for outage in self._outages.of(robot) if outage.kind in (*STOPS, "flat")]
@@ -149,7 +191,7 @@ class UndeliverableCauses:
         return held_s >= needed_s or (self._battery_ran_low() and self._was_kept_waiting(start, delays))
 
     def evidence_lost(self) -> bool:
-        if self._eject_gone(self._by) or self._beyond_the_bound():
+        if self._eject_gone(self._by, self._submit.eject) or self._beyond_the_bound():
             return True
         if not (handover := self.handover):
             return False
@@ -224,7 +266,7 @@ class UndeliverableCauses:
         of the two, the drain must be what kept the robot away.
         """
         outages = self._outages.of(agreed.robot)
-        drains = [(one.start, one.end + _UNDRAIN_S) for one in outages if one.kind == "drain"]
+        drains = [(one.start, one.end + UNDRAIN_S) for one in outages if one.kind == "drain"]
         quiet_by = partial(self._quiet_by, agreed, agreed.t)
         return any(
             agreed.t + self._transfer_s < quiet_by(unable) < self._since <= quiet_by([*unable, *drains])
@@ -280,9 +322,9 @@ class UndeliverableCauses:
 
     def _lacks_a_station(self, by: float) -> bool:
         ends = {self._submit.induct, self._submit.eject}
-        return not ends.isdisjoint(self._retired(by)) or self._eject_gone(by)
+        return not ends.isdisjoint(self._retired(by)) or self._eject_gone(by, self._submit.eject)
 
-    def _eject_gone(self, by: float) -> bool:
+    def _eject_gone(self, by: float, eject: NodeId) -> bool:
         """Away for all of a working ledger's patience, when the outcome may have been decided."""
         induct = self._submit.induct
         # It is gone only for whoever decides: the induct station, or once that is retired, a mirror.
@@ -291,8 +333,8 @@ class UndeliverableCauses:
         working = gaps([] if inherited else self._quorums.split_spans())
         return any(
             covered_s(working, since, min(until, by)) >= self._patience_s
-            and until >= min(self._since, by) - _NOTICE_S
-            for since, until in union(self._outages.away(self._submit.eject, sequencers), _BLINK_S)
+            and until >= min(self._since, by) - NOTICE_S
+            for since, until in union(self._outages.away(eject, sequencers), _BLINK_S)
         )
 
     def _battery_ran_low(self) -> bool:
@@ -309,6 +351,7 @@ class UndeliverableCauses:
     def _was_kept_waiting(self, start: float, delays: list[Span]) -> bool:
         """A low battery is no reason to reject a parcel that nothing has held up."""
         waits = [*delays, *self._quorums.unable_to_clear(self._submit.eject)]
+        waits += self._evidence.chutes.possibly_closed(self._submit.eject)
         return covered_s(waits, start, self._parcel.drops[0].t) > 0
 
     def _travel(self, floor: Floor) -> TravelTimes:
