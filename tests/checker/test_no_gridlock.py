@@ -41,7 +41,7 @@ ROWS = [
     "....................",
     "@@@@@@@@@@@@@@@.@@@@",
     "....................",
-    "S...................",  # and so does the eject station's
+    "S..................S",  # and so does the eject station's
 ]
 WIDTH = len(ROWS[0])
 PARKING, CHARGER, DOOR, CHUTE, FAR = (19, 0), (9, 3), (15, 8), (0, 10), (19, 7)

@@ -11,6 +11,7 @@ from skerry.robot import RobotNode
 from skerry_testbed.baselines.central import STRATEGY as CENTRAL
 from skerry_testbed.fuzz import CampaignTotals, campaign, run_trial
 from skerry_testbed.fuzz.backup_operator import restores_backups
+from skerry_testbed.fuzz.chute_cases import CHUTE_SEEDS, draw_chute_case
 from skerry_testbed.fuzz.random_scenario import draw_case
 from skerry_testbed.fuzz.site_operator import changes_the_site
 from skerry_testbed.fuzz.trial import Failure, Trial
@@ -58,13 +59,13 @@ def test_a_small_fixed_sample_passes_and_every_promise_was_judged():
 
 @pytest.mark.full
 def test_a_larger_fixed_sample_passes_and_reaches_the_rare_paths():
-    tally = tally_of(range(200), jobs=4)
+    tally = tally_of([*range(200), *CHUTE_SEEDS[:10]], jobs=4)
     assert not [path for path in RARE_PATHS if not tally.reached[path]]
     assert all(tally.judged.values())
 
 
 def test_cases_cover_every_fault_and_small_sites():
-    cases = [draw_case(seed) for seed in range(100)]
+    cases = [*map(draw_case, range(100)), *map(draw_chute_case, CHUTE_SEEDS[:10])]
     assert {fault.kind for case in cases for fault in case.scenario.fault} == set(FaultKind.__args__)
     assert {len(case.floor.inducts) for case in cases} == {1, 2, 3, 4, 5, 6, 7}
 

@@ -10,6 +10,7 @@ from skerry.model.errors import BadInput
 from skerry.strategies import DEFAULT
 from skerry_testbed.baselines.central import any_strategy
 from skerry_testbed.fuzz import CampaignTotals, campaign, run_trial
+from skerry_testbed.fuzz.chute_cases import with_chutes
 from skerry_testbed.fuzz.harsh_cases import with_harsh_cases
 from skerry_testbed.fuzz.one_way_floors import on_one_way_floors
 from skerry_testbed.fuzz.transfer_nemesis import with_slow_transfers
@@ -59,6 +60,7 @@ def fuzz(
     Those from 300,000,000 on are harsher on the auction, and are run only if asked for.
     From 350,000,000 on, their plans also change the radio's key.
     Those from 400,000,000 on write off stations that still run behind a cut, and one is run for every eight.
+    Those from 500,000,000 on sort to chutes that fill, and change routes. One is run for every two.
     """
     chosen, tally = any_strategy(strategy), CampaignTotals()
     flag = " --fixed-site" * fixed_site + " --no-late-copies" * no_late_copies
@@ -67,6 +69,7 @@ def fuzz(
             raise BadInput(f"{'--out' if out else '--run-on'}: expected only with --seed")
         jobs = jobs or os.cpu_count() or 1
         chosen_seeds = with_harsh_cases(with_slow_transfers(range(first, first + seeds)))
+        chosen_seeds = with_chutes(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_write_offs(on_one_way_floors(chosen_seeds), range(first, first + seeds))
         for trial in campaign(chosen_seeds, strategy, jobs, not fixed_site, not no_late_copies):
             tally.add(trial)

@@ -4,6 +4,7 @@ It hears what the load's client gets, and adds reads, lists and repeats of its o
 follows each station's stream. If the load's client doesn't poll, the stream is all that either of them has.
 No answer may show a task in an earlier state, or with another final outcome, or leave out one that is still
 retained. Nor may it show one that its station has denied since its submission was given up.
+The `route_witness` judges the chutes in each.
 
 A 410 counts as showing its task. However late a request comes, a task that a client has had is neither denied
 nor saved again. Where stations prune, a second follower keeps falling behind: once it has caught up, it must
@@ -21,6 +22,7 @@ from skerry.model.requests import PAGE_MAX, OutcomeListing, Query, TaskListing
 from skerry.model.task_id import NEWEST, TaskId
 from skerry.model.tasks import OUTCOMES, WRITTEN_OFF, State, StatusCode, TaskResponse, TaskStatus
 from skerry_testbed.fuzz.random_scenario import Case
+from skerry_testbed.fuzz.route_witness import RouteWitness
 from skerry_testbed.fuzz.side_requests import ask
 from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.http import deliver
@@ -46,7 +48,8 @@ class _Told:
 
 class AnswerWitness:
     def __init__(self, simulation: Simulation, case: Case, counts: Counter[str]) -> None:
-        self.complaints: list[tuple[str, str]] = []
+        self._complaints: dict[str, str] = {}  # the first of each clause
+        self._routes = RouteWitness(simulation)
         self._simulation = simulation
         self._counts = counts
         self._polls = case.config.client.polls
@@ -65,11 +68,18 @@ class AnswerWitness:
         for induct in simulation.fleet_setup.inducts if case.prunes else ():
             simulation.timeline.after(1, partial(self._lag, induct, _BEFORE_ALL, set()))
 
+    @property
+    def complaints(self) -> list[tuple[str, str]]:
+        for clause, task, story in self._routes.complaints():
+            self._complaints.setdefault(clause, f"{clause}: {task.name}: {story}")
+        return list(self._complaints.items())
+
     def on_answer(self, request: Request, answer: TaskResponse | None, sent_s: float) -> None:
         if (arrival := request.arrival) is None:
             self._may_be_written_off |= request.accept_loss
             return
         task = TaskId(arrival.barcode, arrival.attempt, request.induct)
+        self._routes.on_answer(task, request, answer, sent_s)
         if request.verb == "submit":
             self._open_s.setdefault(task, sent_s)
         if answer is None:
@@ -239,6 +249,7 @@ class AnswerWitness:
                 self._complain("goes back", task, f"{answer} said {_words(status)}, but {before}")
             if status is None:
                 continue
+            self._routes.on_status(task, status, sent_s, answer)
             if task in self._denied:
                 self._complain("404 undone", task, f"{answer} said {_words(status)}, after a 404")
             if _stage(status) < _UNCONFIRMED:
@@ -253,14 +264,11 @@ class AnswerWitness:
             return True
         if _stage(before) == _FINAL:
             return _words(status) != _words(before)
-        is_rerouted = status.task_request.eject != before.task_request.eject
-        return _stage(status) < _stage(before) or (_stage(before) == _CARRIED and is_rerouted)
+        return _stage(status) < _stage(before)
 
     def _complain(self, clause: str, task: TaskId, story: str) -> None:
-        if all(clause != other for other, _ in self.complaints):
-            self.complaints.append(
-                (clause, f"{clause} at {self._simulation.timeline.now:.3f} s: {task.name}: {story}")
-            )
+        now = self._simulation.timeline.now
+        self._complaints.setdefault(clause, f"{clause} at {now:.3f} s: {task.name}: {story}")
 
 
 def _name_in(status: TaskStatus) -> TaskId:

@@ -11,6 +11,7 @@ from 280,000,000   with both
 from 300,000,000   promises 3, 4 and 5 are judged while the site is changed too. Some cases have a crowd,
                    or logical clocks that are far apart
 from 350,000,000   as those, and the operator's plans also change the radio's key
+from 500,000,000   parcels are sorted (see `chute_cases`), with any of the above up to 300,000,000
 """
 
 import dataclasses
@@ -19,6 +20,7 @@ from random import Random
 
 from msgspec.structs import replace
 
+from skerry_testbed.fuzz.chute_cases import CHUTE_SEEDS, draw_chute_case
 from skerry_testbed.fuzz.one_way_floors import FIRST_ONE_WAY_SEED
 from skerry_testbed.fuzz.random_scenario import SHORT_RETENTION_S, Case, draw_case, draw_floor
 from skerry_testbed.fuzz.solid_cases import SOLID_SEEDS, with_solid_robots
@@ -52,7 +54,10 @@ def with_harsh_cases(seeds: Sequence[int]) -> list[int]:
 
 
 def draw_any_case(seed: int) -> Case:
-    case, rng = draw_case(seed), Random(f"harshness/{seed}")
+    rng = Random(f"harshness/{seed}")
+    if seed in CHUTE_SEEDS:
+        return _for_the_chutes(draw_chute_case(seed), rng)
+    case = draw_case(seed)
     if seed in SOLID_SEEDS:
         return with_solid_robots(case, rng)
     if seed >= FIRST_AUCTION_SEED:
@@ -64,10 +69,24 @@ def draw_any_case(seed: int) -> Case:
     return dataclasses.replace(case, slow_transfers=seed >= FIRST_SEED)
 
 
-def _for_the_stations(case: Case, rng: Random) -> Case:
+def _cross_examined(case: Case, rng: Random) -> Case:
     client = replace(case.config.client, bare=rng.random() < 0.5, polls=rng.random() < 0.75)
     config, slow_transfers = replace(case.config, client=client), rng.random() < 0.3
-    case = dataclasses.replace(case, config=config, slow_transfers=slow_transfers, cross_examined=True)
+    return dataclasses.replace(case, config=config, slow_transfers=slow_transfers, cross_examined=True)
+
+
+def _for_the_chutes(case: Case, rng: Random) -> Case:
+    """Only a case that is not cross-examined can have its site changed."""
+    if rng.random() < 0.15:
+        return case
+    case = _cross_examined(case, rng)
+    for share, vary in ((0.15, _pruning), (0.1, with_solid_robots)):
+        case = vary(case, rng) if rng.random() < share else case
+    return case
+
+
+def _for_the_stations(case: Case, rng: Random) -> Case:
+    case = _cross_examined(case, rng)
     for share, worsen in ((0.15, _far_apart), (0.25, _never_healing)):
         if rng.random() < share:
             case = dataclasses.replace(worsen(case, rng), has_deadline=False)

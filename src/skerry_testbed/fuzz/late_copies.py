@@ -57,6 +57,10 @@ class LateCopies:
     def holds_back(self, request: Request) -> bool:
         """Only a task's first request of each kind, since more would be a fault that the history lacks."""
         arrival, verb, simulation = request.arrival, request.verb, self._simulation
+        if verb == "drain" and simulation.timeline.now <= simulation.fleet_setup.scenario.duration_s:
+            if is_held := self._rng.random() < self._share / 2:
+                self._hold(request.to, partial(deliver, request, partial(self._count, "a chute's drain")))
+            return is_held
         if arrival is None or verb == "read" or (arrival.task, verb) in self._drawn:
             return False
         self._drawn.add((arrival.task, verb))

@@ -69,6 +69,7 @@ class Nemesis(Failpoints):
         self.witness: AnswerWitness | WriteOffWitness | None = None
         self.drains: DrainOperator | None = None
         self.ages_s: Sequence[float] = ()
+        self.belt_delay_ms = 0
         self._rng = rng
         self._traps: dict[Port, list[_Trap]] = {}
         self._failing: dict[NodeId, float] = {}  # the share of commits that fail
@@ -84,7 +85,7 @@ class Nemesis(Failpoints):
         nodes = fleet_setup.of_kind
         for _ in range(rng.choice((0, 0, 1, 2, 4, 8))):
             kind, port = rng.choice(_TRAPS)
-            after(rng.randrange(duration_ms), partial(self._set_trap, nodes[kind], port))
+            after(rng.randrange(duration_ms), partial(self.set_trap, nodes[kind], port))
         for number in range(rng.choice((0, 0, 0, 1, 3))):
             node = rng.choice(nodes[rng.choice((Kind.ROBOT, Kind.INDUCT, Kind.INDUCT, Kind.EJECT))])
             after(rng.randrange(duration_ms), partial(self._fail_disk, -1 - number, node))
@@ -106,6 +107,9 @@ class Nemesis(Failpoints):
             1 + int(rng.random() * (15_000 if rng.random() < link.strays else link.jitter_ms))
             for _ in range(2 if rng.random() < link.repeats else 1)
         ]
+
+    def admit_delay_ms(self) -> int:
+        return self._rng.randrange(self.belt_delay_ms) if self.belt_delay_ms else 0
 
     def requests_held(self) -> int:
         return sum(sender.held for sender in (self.late_copies, self.drains) if sender)
@@ -144,7 +148,7 @@ class Nemesis(Failpoints):
             return _LinkFaults()
         return _LinkFaults(choice((0, 0.02, 0.2)), choice((0, 0.2)), choice((0, 5, 100)), choice((0, 0.03)))
 
-    def _set_trap(self, nodes: Container[NodeId], port: Port) -> None:
+    def set_trap(self, nodes: Container[NodeId], port: Port) -> None:
         self._traps.setdefault(port, []).append(_Trap(nodes, self._rng.randint(1, 6)))
 
     def _spring(self, node: NodeId, port: Port) -> None:
@@ -153,7 +157,7 @@ class Nemesis(Failpoints):
             return
         self.counts[f"power cut at a port: {kind_of(node).name.lower()} {port}"] += 1
         if rng.random() < 0.3:
-            self._set_trap((node,), rng.choice([port for kind, port in _TRAPS if kind is kind_of(node)]))
+            self.set_trap((node,), rng.choice([port for kind, port in _TRAPS if kind is kind_of(node)]))
         for_s = min(outage_s(rng), outage_s(rng))
         raise PowerCut(FaultSpec(kind="crash", for_s=for_s, disk=rng.choice(DISK_FATES)))
 
@@ -184,6 +188,8 @@ def plan_wire_split(simulation: Simulation, case: Case, counts: Counter[str]) ->
     for_s = rng.uniform(*rng.choice(((0.5, 5), (5, 40), (40, 120), (40, 120))))
 
     def split() -> None:
+        if simulation.wire_is_split:
+            return
         counts["fault: wire split"] += 1
         if simulation.physics.carriers():
             counts["fault: wire split, with parcels on their way"] += 1

@@ -22,6 +22,7 @@ SHORT_RETENTION_S = 30.0
 DISK_FATES: tuple[DiskFate, ...] = ("kept", "old", "empty")
 ABSENCES: tuple[FaultKind, ...] = ("crash", "pause", "wire_cut")
 
+_EJECTS = 1, 3
 _FAULTS: tuple[tuple[FaultKind, Target], ...] = (
     ("crash", "robot"),
     ("crash", "robot"),
@@ -67,15 +68,16 @@ class Case:
     judged_in_full: bool = False  # on every promise, even while the site is changed
     changes_radio_key: bool = False  # with half of the operator's plans
     ages_s: tuple[float, ...] = ()  # by which robots' clocks may be ahead when they start
+    sorts: bool = False  # it has a `Rerouter`, and parcels come onto a belt in another order than was asked
 
     @property
     def loses_a_station(self) -> bool:
         return self.retires_rashly or _ends_an_induct(self.scenario)
 
 
-def draw_case(seed: int) -> Case:
+def draw_case(seed: int, ejects: tuple[int, int] = _EJECTS) -> Case:
     rng = Random(f"case/{seed}")
-    floor = draw_floor(rng, (6, 32), (3, 12))
+    floor = draw_floor(rng, (6, 32), (3, 12), ejects)
     duration_s = rng.uniform(15, 40)
     robots = rng.choice((1, 2, 3, 3, 4, 4, 5, 6, 8, 12))
     slowest = rng.uniform(1.5, 3)
@@ -156,8 +158,10 @@ def _ends_an_induct(scenario: Scenario) -> bool:
     return any(f.for_s is None and f.kind in ABSENCES and f.target == "induct" for f in scenario.fault)
 
 
-def draw_floor(rng: Random, widths: tuple[int, int], heights: tuple[int, int]) -> Floor:
-    inducts, ejects = rng.choice((1, 2, 3, 3, 4, 5, 6, 7)), rng.randint(1, 3)
+def draw_floor(
+    rng: Random, widths: tuple[int, int], heights: tuple[int, int], eject_counts: tuple[int, int] = _EJECTS
+) -> Floor:
+    inducts, ejects = rng.choice((1, 2, 3, 3, 4, 5, 6, 7)), rng.randint(*eject_counts)
     width, height = rng.randint(*widths), rng.randint(*heights)
     while True:
         rows = [["."] * width for _ in range(height)]

@@ -74,7 +74,7 @@ class TransferNemesis(Nemesis):
         for _ in range(rng.choice((1, 2, 4, 8))):
             kind, port = rng.choice(_STEPS)
             at_ms = rng.randrange(ms_of(fleet_setup.scenario.duration_s))
-            simulation.timeline.after(at_ms, partial(self._set_trap, fleet_setup.of_kind[kind], port))
+            simulation.timeline.after(at_ms, partial(self.set_trap, fleet_setup.of_kind[kind], port))
 
     def touch(self, node: NodeId, port: Port) -> None:
         """A deck's file is also written as the vehicle drives, which is no step of a transfer."""

@@ -18,6 +18,7 @@ from skerry_testbed.checker import Evidence, Violation, judge
 from skerry_testbed.fuzz.answer_witness import AnswerWitness
 from skerry_testbed.fuzz.backup_operator import BackupOperator, restores_backups, with_time_to_rebuild
 from skerry_testbed.fuzz.barcode_reuse import BarcodeReuse
+from skerry_testbed.fuzz.chute_cases import CHUTE_SEEDS
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.drain_operator import DrainOperator
 from skerry_testbed.fuzz.full_ledgers import FullLedgers
@@ -27,6 +28,7 @@ from skerry_testbed.fuzz.nemesis import Nemesis, plan_wire_split
 from skerry_testbed.fuzz.plan_command_operator import CommandOperator, uses_commands
 from skerry_testbed.fuzz.plan_confirmer import PlanConfirmer
 from skerry_testbed.fuzz.random_scenario import Case
+from skerry_testbed.fuzz.rerouter import Rerouter
 from skerry_testbed.fuzz.site_operator import SiteOperator, changes_the_site
 from skerry_testbed.fuzz.task_operator import TaskOperator
 from skerry_testbed.fuzz.transfer_nemesis import TransferNemesis
@@ -84,7 +86,7 @@ def run_trial(
     With `run_on`, or in a case that has no deadline, tasks have `RUN_ON_S` to end, and nothing excuses one
     that doesn't. `harsh_cases` says what the seeds from 100,000,000 on add.
     """
-    if seed >= FIRST_WRITE_OFF_SEED:
+    if seed >= FIRST_WRITE_OFF_SEED and seed not in CHUTE_SEEDS:
         return _run_write_off(seed, strategy, out)
     started_s = time.process_time()
     case = draw_any_case(seed)
@@ -111,6 +113,9 @@ def run_trial(
     elif strategy is not CENTRAL:
         kind = BackupOperator if restoring else CommandOperator if uses_commands(case) else SiteOperator
         site_operator = kind(simulation, case, bound)
+    if case.sorts:
+        Rerouter(simulation, case, nemesis, may_split=not site_operator)
+        nemesis.belt_delay_ms = case.scenario.rng("belts").choice((0, 300, 3000))
 
     confirmer = PlanConfirmer(
         simulation, lambda: site_operator.plans[-1].version if site_operator else 1, nemesis.counts
@@ -223,9 +228,9 @@ def _through_changes(
 ) -> Iterator[Violation]:
     """The checker knows no plans, so it objects to every 422. That is the answer for an eject station that a
     plan lacks or has closed, provided that the parcel was then never picked up."""
-    bound_for = {submit.task: submit.eject for submit in history.of(events.Submit)}
+    bound_for = {submit.task: submit.ejects for submit in history.of(events.Submit)}
     invalid = {refuse.task for refuse in history.of(events.Refuse) if refuse.status == StatusCode.INVALID}
-    rightly = {task for task in invalid if operator.might_refuse(bound_for[task])}
+    rightly = {task for task in invalid if any(map(operator.might_refuse, bound_for[task]))}
     rightly -= {handover.task for handover in history.of(events.Handover)}
     return (found for found in violations if not (found.clause == "other answer" and found.task in rightly))
 

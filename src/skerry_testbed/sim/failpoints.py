@@ -63,6 +63,10 @@ class Failpoints:
         """For a signal of the interlock to or from this robot."""
         return self.delays_ms("dock")
 
+    def admit_delay_ms(self) -> int:
+        """How long a parcel takes to come onto a first-in, first-out belt. Others may pass it meanwhile."""
+        return 0
+
     def lift_fails(self, robot: NodeId) -> bool:
         return False
 

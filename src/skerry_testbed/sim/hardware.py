@@ -10,6 +10,7 @@ from functools import partial
 from typing import Any
 
 from skerry.model.node_names import Kind, NodeId, kind_of
+from skerry.model.ports import Label
 from skerry.transfer import ChassisVehicle
 from skerry.transfer.deck import read_deck
 from skerry.transfer.hardware import Lift
@@ -43,6 +44,7 @@ class SimHardware:
         self.world = Hardware(physics)
         self.world.sensors.update({node: failpoints.sensors(node) for node in setup.nodes})
         self.files = {node: MemoryDisk(node, timeline, failpoints, "file") for node in setup.radios}
+        self._coming: dict[str, Label] = {}  # parcels that have been admitted, and are not on their belts yet
         self._cables: dict[NodeId, _Cable] = {}
         self._vehicles: dict[NodeId, tuple[ChassisVehicle, EmulatedChassis]] = {}
 
@@ -95,9 +97,21 @@ class SimHardware:
         if isinstance(call, _SENSING):
             return self.world.serve(station, call, self._timeline.now)
         self._failpoints.touch(station, port)
-        answer = self.world.serve(station, call, self._timeline.now)
+        is_late = isinstance(call, calls.AdmitParcel) and self._comes_later(call.label)
+        answer = Answer() if is_late else self.world.serve(station, call, self._timeline.now)
         self._failpoints.touch(station, port)
         return answer
+
+    def _comes_later(self, label: Label) -> bool:
+        physics, timeline, task = self._physics, self._timeline, label.task
+        if task not in self._coming:
+            is_new = (label.induct, task) not in physics.parcels.labels
+            has_order = physics.fleet_setup.equipment.is_fifo and self.world.sensors[label.induct].scanner
+            if not (is_new and has_order and (delay_ms := self._failpoints.admit_delay_ms())):
+                return False
+            timeline.after(delay_ms, lambda: physics.admit(self._coming.pop(task), timeline.now))
+        self._coming[task] = label
+        return True
 
     def _pursue(self, robot: NodeId, cable: _Cable, call: Pursue) -> None:
         if cable.attached:

@@ -98,6 +98,7 @@ class WorldRecorder(FactRecorder):
             no_robot_s=config.no_robot_s,
             standstill_max_s=config.standstill_max_s,
             chute_full_s=config.chute_full_s,
+            blocked_head_s=config.blocked_head_s,
             belt=scenario.stations.belt,
             capabilities=self._fleet_setup.capabilities,
         )

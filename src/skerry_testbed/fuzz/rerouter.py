@@ -1,0 +1,107 @@
+"""Changes parcels' routes at the worst instants, and strikes at the nodes that have to agree on that.
+
+It watches where each carrier is driving. Around the instant of its arrival at a chute, or of the end of its
+lift there, a client redirects the parcel, or the chute fills or is drained. Often a fault follows within
+milliseconds: at the parcel's induct station, a mirror, the old chute, the new one or the carrier.
+Parcels are also redirected at random times, and so while they wait or are being loaded.
+"""
+
+from collections import Counter
+from functools import partial
+
+from msgspec.structs import replace
+
+from skerry.model.node_names import Kind, NodeId, kind_of
+from skerry.model.tasks import Redirect
+from skerry_testbed.fuzz.nemesis import Nemesis
+from skerry_testbed.fuzz.random_scenario import DISK_FATES, Case, outage_s
+from skerry_testbed.sim import Simulation
+from skerry_testbed.sim.timeline import ms_of
+from skerry_testbed.world.load import Arrival
+from skerry_testbed.world.scenario import OVERSIZE, FaultKind, FaultSpec
+
+_LOOK_MS = 250
+_AFTER_THE_LOAD_S = 20.0
+_CLOSINGS: tuple[FaultKind, ...] = ("full", "drain")
+
+
+class Rerouter:
+    def __init__(self, simulation: Simulation, case: Case, nemesis: Nemesis, *, may_split: bool) -> None:
+        self._simulation = simulation
+        self._nemesis = nemesis
+        self._counts: Counter[str] = nemesis.counts
+        self._may_split = may_split and not case.loses_a_station
+        self._rng = rng = case.scenario.rng("rerouter")
+        self._until_s = case.scenario.duration_s + _AFTER_THE_LOAD_S
+        self._share, self._struck_share = rng.choice((0.1, 0.3, 0.8)), rng.choice((0, 0.2, 0.6))
+        self._trips: set[tuple[str, NodeId]] = set()
+        for arrival in simulation.load.arrivals:
+            if rng.random() < self._share / 2:
+                delay_ms = ms_of(arrival.at_s) + rng.randint(1, rng.choice((200, 3000, 15_000)))
+                simulation.timeline.after(delay_ms, partial(self._change, arrival, None))
+        simulation.timeline.after(_LOOK_MS, self._look)
+
+    def _look(self) -> None:
+        simulation, rng = self._simulation, self._rng
+        physics, now, fleet_setup = simulation.physics, simulation.timeline.now, simulation.fleet_setup
+        if now < self._until_s:
+            simulation.timeline.after(_LOOK_MS, self._look)
+        for robot in physics.carriers():
+            state = physics.state(robot, now)
+            eject = fleet_setup.floor.station_at(state.cell if state.goal is None else state.goal)
+            if not (state.deck and eject and eject >= Kind.EJECT) or (state.deck.task, eject) in self._trips:
+                continue
+            self._trips.add((state.deck.task, eject))
+            arrival = replace(Arrival.of(state.deck.task, now, state.deck.induct, eject), nonce="")
+            to_go_s = state.to_go_s or state.to_go_m / state.speed_m_s
+            for _ in range(rng.choice((1, 1, 2)) if rng.random() < self._share else 0):
+                instant_s = to_go_s + rng.choice((0, 0, 0, fleet_setup.scenario.fleet.handling_s))
+                delay_ms = ms_of(instant_s) + round(rng.uniform(-1, 1) * rng.choice((8, 8, 100, 2000)))
+                simulation.timeline.after(max(delay_ms, 1), partial(self._change, arrival, robot))
+
+    def _change(self, arrival: Arrival, carrier: NodeId | None) -> None:
+        simulation, rng = self._simulation, self._rng
+        if simulation.timeline.now > self._until_s:
+            return
+        route = self._draw_route()
+        if carrier is None or rng.random() < 0.6:
+            self._counts[f"rerouted: a redirect{', aimed at a carrier' * (carrier is not None)}"] += 1
+            simulation.client.redirect(arrival, route, simulation.timeline.now)
+        else:
+            self._inject("rerouted", FaultSpec(kind=rng.choice(_CLOSINGS)), arrival.eject)
+        mirrors = simulation.fleet.mirrors[arrival.induct] or [arrival.induct]
+        parties = [*[arrival.induct, arrival.eject] * 2, rng.choice(mirrors), route.ejects[0]]
+        parties += [] if carrier is None else [carrier]
+        for _ in range(rng.choice((1, 1, 2)) if rng.random() < self._struck_share else 0):
+            delay_ms = rng.randint(1, rng.choice((4, 12, 12, 300)))
+            simulation.timeline.after(delay_ms, partial(self._strike, rng.choice(parties), arrival))
+
+    def _draw_route(self) -> Redirect:
+        rng, fleet_setup = self._rng, self._simulation.fleet_setup
+        *ejects, last = rng.sample(fleet_setup.ejects, min(rng.choice((2, 2, 3, 4)), len(fleet_setup.ejects)))
+        requires = rng.choice((None, None, None, (), (OVERSIZE,))) if fleet_setup.capabilities else None
+        return Redirect(tuple(ejects), last if rng.random() < 0.2 else None, requires=requires)
+
+    def _strike(self, node: NodeId, arrival: Arrival) -> None:
+        simulation, rng, kind = self._simulation, self._rng, kind_of(node)
+        how = rng.choice(("crash", "crash", "trap", "trap", "pause", "wire_cut", "split"))
+        if how == "trap" and kind is not Kind.ROBOT:
+            self._nemesis.set_trap((node,), "wire" if rng.random() < 0.5 else "disk")
+        elif how == "split" and self._may_split and not simulation.wire_is_split:
+            self._counts["change of route struck: wire split"] += 1
+            others = set(simulation.fleet_setup.stations) - {arrival.induct, arrival.eject}
+            side = [arrival.induct, *(station for station in sorted(others) if rng.random() < 0.5)]
+            simulation.split_wire(side, outage_s(rng))
+        elif how == "wire_cut" and kind is Kind.INDUCT:
+            self._inject("change of route struck", FaultSpec(kind="wire_cut"), node)
+        elif how == "pause":
+            self._inject("change of route struck", FaultSpec(kind="pause"), node)
+        else:
+            self._inject("change of route struck", FaultSpec(kind="crash", disk=rng.choice(DISK_FATES)), node)
+
+    def _inject(self, purpose: str, fault: FaultSpec, node: NodeId) -> None:
+        if self._simulation.physics.active_faults.running(node):
+            self._counts[f"{purpose}: {kind_of(node).name.lower()} {fault.kind}"] += 1
+            self._simulation.inject(
+                replace(fault, for_s=min(outage_s(self._rng), outage_s(self._rng))), [node]
+            )
