@@ -4,7 +4,7 @@ The server generates its OpenAPI document from these records, and `skerry.client
 always sends every field. The bodies of requests are in `runtime/api/request_bodies.py`.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Annotated, ClassVar, dataclass_transform
 
@@ -31,6 +31,8 @@ class _Record:
 
 
 _Listening = Annotated[float, _doc("Seconds since this station started. It knows nothing older.")]
+_Pending = Annotated[bool, _doc("The chute has yet to store its last drain, or the undoing of it.")]
+_Deliveries = Annotated[dict[str, int], _doc("Of this station's parcels, since it started.")]
 _Time = datetime | None
 
 
@@ -45,7 +47,7 @@ class Place:
 class Task(_Record):
     id: Annotated[str, _doc("The parcel's barcode.")]
     induct: str
-    eject: str
+    eject: Annotated[str, _doc("The chute that the parcel is bound for, or went down.")]
     cutoff: _Time = None
     priority: int = 0
     state: State
@@ -58,6 +60,10 @@ class Task(_Record):
     saved_at: Annotated[_Time, _doc("Null for a task that was recovered from the belt.")] = None
     picked_up_at: Annotated[_Time, _doc("Null also if a crash at that moment lost the time.")] = None
     ended_at: Annotated[_Time, _doc("When a station recorded the outcome.")] = None
+    ejects: Annotated[tuple[str, ...], _doc("Its chutes, any of which will do.")] = ()
+    overflow: Annotated[str | None, _doc("The chute for when none of those can take it.")] = None
+    destination: Annotated[str | None, _doc("A label for people and reports.")] = None
+    requires: Annotated[tuple[str, ...], _doc("The capabilities that its robot must have.")] = ()
 
     @property
     def ended(self) -> bool:
@@ -115,6 +121,7 @@ class Station(_Record):
     carried: Annotated[int | None, _doc("Likewise.")] = None
     overdue: Annotated[int, _doc("Also those of retired stations whose ledgers it has taken over.")] = 0
     unfetched: Annotated[int, _doc("Waiting parcels whose line has not moved for `give_up_s`.")] = 0
+    blocked: Annotated[int, _doc("Waiting parcels that none of their chutes can take now.")] = 0
     mirrors: Annotated[tuple[str, ...], _doc("The stations that answer for this one while it is down.")] = ()
     mirrors_in_step: int = 0
     ledgers: Annotated[tuple[Ledger, ...], _doc("All that this station holds, its own among them.")] = ()
@@ -148,6 +155,8 @@ class FloorPlan(_Record):
     strategy: str
     queue: Annotated[int, _doc("How many waiting parcels an induct station holds.")]
     version: Annotated[str, _doc("It changes whenever any of the rest does.")]
+    belt: Annotated[str, _doc("`fifo` if only a belt's head can be loaded, and otherwise `any`.")] = "any"
+    capabilities: Annotated[dict[str, list[str]], _doc("By robot.")] = field(default_factory=dict)
 
 
 class RobotSighting(_Record):
@@ -175,11 +184,29 @@ class EjectSighting(_Record):
     queue: Annotated[int | None, _doc("Robots that were waiting to unload.")]
 
 
+class Chute(_Record):
+    name: str
+    full: Annotated[bool, _doc("By its sensor or its button.")]
+    drained: Annotated[bool, _doc("As an operator has last set it.")]
+    pending: _Pending
+    blocked_s: Annotated[float | None, _doc("For how long it has been full or drained, if it has said.")]
+    out_of_service: Annotated[bool, _doc("That has lasted for `chute_full_s`.")]
+
+
 class EjectList(_Record):
     listening_s: _Listening
     silent_after_s: float
     ejects: list[EjectSighting]
+    chutes: Annotated[tuple[Chute, ...], _doc("All of the site's that are full, drained or pending.")] = ()
+    delivered_by_chute: _Deliveries = field(default_factory=dict)
+    delivered_by_destination: _Deliveries = field(default_factory=dict)
 
 
 class Done(_Record):
     detail: str
+
+
+class Drain(Done):
+    induct: Annotated[str, _doc("The station that says so.")]
+    drained: bool
+    pending: _Pending = False

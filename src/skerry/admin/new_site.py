@@ -8,7 +8,7 @@ that its node's own file names.
 import itertools
 import json
 import secrets
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -19,6 +19,7 @@ from skerry.admin.plan_draft import LETTERS, LINKS
 from skerry.admin.plan_review import ONLY_ONE_COPY, SINGLE_COPY
 from skerry.admin.site_folder import SiteFolder, write_file, write_toml
 from skerry.model.api_tokens import ApiToken, Role
+from skerry.model.capabilities import check_capability, with_bits
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.floor import map_text, read_floor
 from skerry.model.map_file import PLAIN, map_rows, read_map
@@ -39,8 +40,10 @@ def write_site(
     host: str,
     ports: Iterator[int],
     accepted: Collection[str] = (),
+    belt: str = "any",
+    capabilities: Sequence[tuple[str, range]] = (),
 ) -> list[str]:
-    """Returns the nodes' names. Each node's file is `NAME.toml`."""
+    """Returns the nodes' names. Each node's file is `NAME.toml`. A capability comes with its robots."""
     floor = read_floor(map_path, inducts=inducts, ejects=ejects)
     if not 0 < robots <= CAPACITY[Kind.ROBOT]:
         raise BadInput(f"--robots {robots}: expected 1 to {CAPACITY[Kind.ROBOT]}")
@@ -54,6 +57,12 @@ def write_site(
     free = np.flatnonzero(floor.reachable)
     positions |= {n: floor.xy(int(free[(2 * n + 1) * free.size // (2 * robots)])) for n in range(robots)}
     tables = {node: _node_table(node, at, host, ports) for node, at in positions.items()}
+    with_bits((), {check_capability(name) for name, _ in capabilities})
+    for name, able in capabilities:
+        if not able or able.stop > robots:
+            raise BadInput(f"--capability {name}: expected robots from 0 to {robots - 1}, the lower first")
+        for robot in able:
+            tables[robot]["capabilities"] = sorted({one for one, its in capabilities if robot in its})
     with as_bad_input(f"{out}: can't write the site", OSError):
         out.mkdir(parents=True, exist_ok=True)
 
@@ -70,6 +79,7 @@ def write_site(
         "floor": {"map": "floor.map", "cell_m": 1.0, "closed": []},
         "radio": {"channel": channel, "mtu": 1200, "kbit_s": 6000},
         "induct": {"queue": 16},
+        **({} if belt == "any" else {"equipment": {"belt": belt}}),
         "tokens": {"operator": to_builtins(ApiToken.of(token, Role.OPERATE))},
     }
     write_toml(folder.draft_file, head)

@@ -6,6 +6,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from skerry.model.api_tokens import ApiToken
+from skerry.model.capabilities import check_capability
 from skerry.model.errors import BadInput
 from skerry.model.floor import Floor, read_floor
 from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
@@ -77,7 +78,7 @@ def _member(kind: Kind, table: NodeTable, floor: Floor) -> Member:
             )
     status = MemberStatus.CLOSED if table.closed else MemberStatus.OPEN
     member = Member(dock=table.dock, wire=table.wire or "", http=table.http or "", cell=cell, status=status)
-    return replace(member, capabilities=tuple(sorted(set(table.capabilities or ()))))
+    return replace(member, capabilities=tuple(sorted(map(check_capability, set(table.capabilities or ())))))
 
 
 def _check_nothing_is_shared(nodes: dict[NodeId, Member]) -> None:

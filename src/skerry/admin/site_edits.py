@@ -18,6 +18,7 @@ from skerry.admin.new_site import draw_on_map
 from skerry.admin.plan_draft import LINKS, read_draft
 from skerry.admin.site_folder import SiteFolder, write_file, write_toml
 from skerry.model.api_tokens import ApiToken, Role
+from skerry.model.capabilities import check_capability
 from skerry.model.errors import BadInput
 from skerry.model.floor import Floor, map_text, read_floor
 from skerry.model.node_names import Kind, id_of, kind_of, name_of
@@ -43,6 +44,17 @@ def set_chute_closed(folder: SiteFolder, name: str, closed: bool) -> None:
         raise BadInput(f"{name}: expected an eject station. To take another node out of service, drain it")
     with editing(folder) as site:
         _table(folder, site, name)["closed"] = closed
+
+
+def set_capability(folder: SiteFolder, capability: str, robots: Iterable[str], on: bool) -> None:
+    check_capability(capability)
+    with editing(folder) as site:
+        for name in robots:
+            if kind_of(id_of(name)) is not Kind.ROBOT:
+                raise BadInput(f"{name}: expected a robot")
+            table = _table(folder, site, name)
+            others = set(table.get("capabilities", ())) - {capability}
+            table["capabilities"] = sorted(others | {capability} if on else others)
 
 
 def set_aisle_closed(folder: SiteFolder, aisle: Aisle, closed: bool) -> None:

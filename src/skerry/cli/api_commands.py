@@ -1,7 +1,7 @@
-"""`skerry submit`, `status`, `cancel`, `redirect`, `drain` and `retire`: the HTTP API from a terminal.
+"""`skerry submit`, `status`, `cancel` and the other commands that use the HTTP API from a terminal.
 
 Exit status: 0 done, 1 the station refused, 2 bad input, 3 unknown (no answer, or 5xx): repeat the command.
-`status` also exits with 1 if it lists a problem.
+`status` also exits with 1 if it lists a problem, and `drain` with 3 while a chute's drain is pending.
 The token is that of endpoints.json, unless SKERRY_TOKEN holds another.
 """
 
@@ -18,14 +18,20 @@ import click
 from msgspec import to_builtins
 
 from skerry.cli.site_status import hub_in_words, read_hub
-from skerry.client import Client, Found, Refused, Reply, Task, Unknown
+from skerry.cli.task_words import all_gone_in_words, tasks_in_words
+from skerry.client import Client, Found, Refused, Reply, SortPlan, Task, Unknown
+from skerry.client.api import Body
 from skerry.client.replies import NO_ANSWER
+from skerry.client.sort_plan import route_fields
 from skerry.client.transport import task_path
+from skerry.model.csv_file import names_in
 from skerry.model.node_names import name_of
 from skerry.model.task_id import NEWEST, parse_task
-from skerry.model.tasks import WRITTEN_OFF, State
+from skerry.model.tasks import State
 
 _BAD_INPUT = (401, 403, 413, 422)
+
+_FAULTS_LISTED = 20
 
 _whose = click.option("--induct", metavar="NAME", help="The task's station. Default: look for it.")
 _which = click.option("--attempt", default=0, show_default=False, help="Which use of the barcode.")
@@ -62,10 +68,36 @@ def _client_command(command: Callable[..., Reply]) -> click.Command:
         else:
             click.echo(f"skerry: {reply.status or 'unknown'}: {reply.body['detail']}", err=True)
         if reply.ok:
-            sys.exit(1 if reply.body.get("problems") else 0)
+            sys.exit(3 if reply.is_pending else 1 if reply.body.get("problems") else 0)
         sys.exit(3 if reply.unknown else 2 if reply.status in _BAD_INPUT else 1)
 
     return run
+
+
+def _route_options(command: Callable[..., Reply]) -> Callable[..., Reply]:
+    """Turns `eject` and these options into the command's `route`. Bad ones are refused before any request."""
+
+    @click.option("--overflow", metavar="NAME", help="The chute for when none of the others can take it.")
+    @click.option("--destination", metavar="TEXT", help="A label for people and reports.")
+    @click.option("--sort-plan", metavar="CSV", help="Take the destination's chutes from this file.")
+    @click.option("--requires", multiple=True, metavar="NAMES", help="What its robot needs; '' for nothing.")
+    @functools.wraps(command)
+    def with_route(
+        client: Client,
+        eject: tuple[str, ...],
+        overflow: str | None,
+        destination: str | None,
+        sort_plan: str | None,
+        requires: tuple[str, ...],
+        **arguments: object,
+    ) -> Reply:
+        required = names_in(*requires) if requires else None
+        plan = None if sort_plan is None else SortPlan(sort_plan)
+        route = functools.partial(route_fields, names_in(*eject), overflow, destination, required, plan)
+        route(())
+        return command(client, route=route, **arguments)
+
+    return with_route
 
 
 def _in_words(body: Any) -> str:
@@ -83,7 +115,7 @@ def _change(
     attempt: int,
     uid: str | None,
     action: str,
-    body: dict[str, str] | None = None,
+    body: Body = lambda _: None,
 ) -> Reply:
     named = parse_task(uid or "")
     found = find_tasks(client, barcode, induct, attempt or (named.attempt if named else NEWEST))
@@ -96,7 +128,7 @@ def _change(
             return Reply.problem(task.status, f"{task.detail}. {advice}")
         return task
     reply = client.transport.change(
-        task.induct, "POST", task_path(task.id, task.attempt, action, task.uid), body
+        task.induct, "POST", task_path(task.id, task.attempt, action, task.uid), body(task.requires)
     )
     if reply.unknown:  # by the time of a repeat, the barcode may have come again
         options = f"{_options_for(task)} --uid {shlex.quote(task.uid)}"
@@ -111,16 +143,17 @@ def _options_for(task: Task) -> str:
 @_client_command
 @click.argument("task")
 @click.option("--induct", required=True, metavar="NAME", help="The station on whose belt the parcel lies.")
-@click.option("--eject", required=True, metavar="NAME", help="Where it must go.")
+@click.option("--eject", multiple=True, metavar="NAMES", help="Where it must go. Any of up to eight will do.")
+@_route_options
 @click.option("--cutoff", metavar="TIME", help="The shipping cutoff, as RFC 3339.")
 @click.option("--priority", default=0, help="0 to 9; higher goes first.")
 @click.option(
     "--scanned-at", metavar="TIME", help="When the parcel came, as RFC 3339. It guards a late repeat."
 )
 @click.option("--attempt", default=1, help="Raise it each time that the barcode comes to this station anew.")
-def submit(client: Client, task: str, induct: str, attempt: int, **fields: object) -> Reply:
+def submit(client: Client, task: str, induct: str, attempt: int, route: Body, **fields: object) -> Reply:
     """Ask for a parcel to be carried. TASK is its barcode."""
-    return client.transport.submit(induct, task, attempt, fields)
+    return client.transport.submit(induct, task, attempt, {**(route(()) or {}), **fields})
 
 
 @_client_command
@@ -146,22 +179,34 @@ def cancel(client: Client, task: str, induct: str | None, attempt: int, uid: str
 
 @_client_command
 @click.argument("task")
-@click.argument("eject")
+@click.argument("eject", nargs=-1)
+@_route_options
 @_whose
 @_which
 @_only
 def redirect(
-    client: Client, task: str, eject: str, induct: str | None, attempt: int, uid: str | None
+    client: Client, task: str, route: Body, induct: str | None, attempt: int, uid: str | None
 ) -> Reply:
-    """Send a parcel that has not been picked up to another eject station."""
-    return _change(client, task, induct, attempt, uid, "/redirect", {"eject": eject})
+    """Send a parcel to other eject stations, or to another destination of a sort plan."""
+    return _change(client, task, induct, attempt, uid, "/redirect", route)
+
+
+@_client_command
+@click.argument("csv")
+def sort_plan(client: Client, csv: str) -> Reply:
+    """Check that the site can serve every destination of a sort plan."""
+    plan = SortPlan(csv)
+    if faults := list(plan.faults_on(client.floor())):
+        more = [f"and {len(faults) - _FAULTS_LISTED:,} more"] * (len(faults) > _FAULTS_LISTED)
+        return Reply.problem(422, "\n  ".join([f"{csv}:", *faults[:_FAULTS_LISTED], *more]))
+    return Reply(200, {"detail": f"{csv}: the site can serve all of its destinations ({len(plan):,})"})
 
 
 @_client_command
 @click.argument("node")
 @click.option("--undo", is_flag=True, help="Put it back in service.")
 def drain(client: Client, node: str, undo: bool) -> Reply:
-    """Take a robot or an induct station out of service. It finishes what it has."""
+    """Take a robot, an induct station or a chute out of service. It finishes what it has."""
     return client.ask_to_drain(node, not undo)
 
 
@@ -224,50 +269,11 @@ def the_one_meant(found: Found) -> Task | Reply:
     return candidates[0]
 
 
-def tasks_in_words(body: Any) -> str:
-    lines = [_task_in_words(task) for task in (body, *body.get("others", ()))]
-    lines += _all_gone_in_words(body.get("gone", ()))
-    lines += [f"{name}: no answer, so it may have one too" for name in body.get("unanswered", ())]
-    return "\n".join(lines)
-
-
-def _task_in_words(task: Any) -> str:
-    place = task["last_seen"]
-    seen = place and f"last seen at x={place['x']}, y={place['y']}"
-    details = [task["state"], task["reason"], task["robot"], task["overdue"] and "overdue", seen]
-    attempt = f", attempt {task['attempt']}" if task["attempt"] > 1 else ""
-    return f"{task['id']} ({task['induct']} to {task['eject']}{attempt}): {', '.join(filter(None, details))}"
-
-
-def _all_gone_in_words(gone: Any) -> list[str]:
-    """A sealed ledger that may have lost tasks answers 410 about every barcode that it has no trace of."""
-    unsure = [one for one in gone if one["reason"] == WRITTEN_OFF and not one["next_attempt"]]
-    lines = [_gone_in_words(one) for one in gone if one not in unsure]
-    if unsure:
-        names = ", ".join(one["induct"] for one in unsure)
-        lines.append(f"{names}: no trace of this barcode, but tasks may have been lost in a write-off")
-    return lines
-
-
-def _gone_in_words(gone: Any) -> str:
-    route = " to ".join(filter(None, (gone["induct"], gone["eject"])))
-    attempt = f", attempt {gone['attempt']}" if gone["attempt"] else ""
-    details = [
-        gone["state"],
-        gone["reason"],
-        "no longer kept" if gone["state"] else "its outcome is not known",
-    ]
-    advice = (
-        f". If it comes again, submit it with --attempt {again}" if (again := gone["next_attempt"]) else ""
-    )
-    return f"{gone['id']} ({route}{attempt}): {', '.join(filter(None, details))}{advice}"
-
-
 def _none(found: Found) -> Reply:
     if found.unanswered:
         detail = f"the tasks of {', '.join(found.unanswered)} can't be read. If it is elsewhere, use --induct"
         return Reply.problem(503, detail)
     if gone := to_builtins(found.gone):
-        problem = Reply.problem(410, "\n".join(_all_gone_in_words(gone)))
+        problem = Reply.problem(410, "\n".join(all_gone_in_words(gone)))
         return Reply(410, problem.body | gone[0] | {"gone": gone})
     return Reply.problem(404, "no such task")

@@ -3,6 +3,7 @@
 import errno
 import itertools
 import logging
+import re
 import signal
 import socket
 import sqlite3
@@ -126,6 +127,12 @@ def node(config: Path) -> None:
     _run({Kind.ROBOT: launch_robot, Kind.INDUCT: launch_induct, Kind.EJECT: launch_eject}[kind], config)
 
 
+def _capability(option: str) -> tuple[str, range]:
+    if not (given := re.fullmatch("(.*)=([0-9]{1,5})(?:-([0-9]{1,5}))?", option)):
+        raise BadInput(f"--capability {option}: expected a name and robots' numbers, such as oversize=0-4")
+    return given[1], range(int(given[2]), int(given[3] or given[2]) + 1)
+
+
 @click.command(context_settings={"show_default": True})
 @click.argument("map_path", metavar="MAP", type=click.Path(path_type=Path))
 @click.option("--out", required=True, type=click.Path(path_type=Path), help="A new or empty folder.")
@@ -137,6 +144,18 @@ def node(config: Path) -> None:
 @click.option(
     "--accept", multiple=True, type=click.Choice([SINGLE_COPY]), help="Make a site of one induct station."
 )
+@click.option(
+    "--belt",
+    default="any",
+    type=click.Choice(["any", "fifo"]),
+    help="fifo: only a belt's head can be loaded.",
+)
+@click.option(
+    "--capability",
+    multiple=True,
+    metavar="NAME=FIRST-LAST",
+    help="Give it to these robots, as in oversize=0-4. It may be repeated.",
+)
 def init(
     map_path: Path,
     out: Path,
@@ -146,9 +165,12 @@ def init(
     host: str,
     port: int,
     accept: tuple[str, ...],
+    belt: str,
+    capability: tuple[str, ...],
 ) -> None:
     """Write a site's config files and keys from a map."""
-    names = write_site(map_path, out, robots, inducts, ejects, host, itertools.count(port), accept)
+    ports, capabilities = itertools.count(port), list(map(_capability, capability))
+    names = write_site(map_path, out, robots, inducts, ejects, host, ports, accept, belt, capabilities)
     click.echo(f"Wrote {len(names)} nodes to {out}. Start each with its own command:")
     for kind, same in itertools.groupby(names, lambda name: name.partition("-")[0]):
         first, *others = same

@@ -9,7 +9,14 @@ import click
 
 from skerry.admin.new_site import add_node
 from skerry.admin.plan_draft import read_draft
-from skerry.admin.site_edits import Aisle, remove_node, set_aisle_closed, set_chute_closed, write_draft
+from skerry.admin.site_edits import (
+    Aisle,
+    remove_node,
+    set_aisle_closed,
+    set_capability,
+    set_chute_closed,
+    write_draft,
+)
 from skerry.admin.site_folder import SiteFolder
 from skerry.admin.wire_client import over_the_wire
 from skerry.cli.plan_change import REFUSED, SiteChange, change_options, site_option, yes_option
@@ -113,6 +120,18 @@ def close(eject: str | None, aisle: Aisle | None, folder: SiteFolder) -> None:
 def reopen(eject: str | None, aisle: Aisle | None, folder: SiteFolder) -> None:
     """Undo `close`."""
     _set_closed(folder, eject, aisle, closed=False)
+
+
+@plan.command()
+@click.argument("name")
+@click.argument("robots", nargs=-1, required=True)
+@click.option("--undo", is_flag=True, help="Take it away from them.")
+@site_option
+def capability(name: str, robots: tuple[str, ...], undo: bool, folder: SiteFolder) -> None:
+    """Give robots a capability, such as oversize, in site.toml."""
+    set_capability(folder, name, robots, not undo)
+    done = f"Took {name} from" if undo else f"Gave {name} to"
+    click.echo(f"{done} {', '.join(robots)}. Next: `skerry plan apply`")
 
 
 def _set_closed(folder: SiteFolder, eject: str | None, aisle: Aisle | None, *, closed: bool) -> None:

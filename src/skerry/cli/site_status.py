@@ -10,7 +10,7 @@ import msgspec
 from skerry.client import Client, HubStatus, Reply, Station
 from skerry.model.errors import BadInput
 
-_LISTED = 10  # problems of one kind
+_LISTED = 10  # problems of one kind, and chutes or destinations
 
 
 def read_hub(client: Client, induct: str | None) -> Reply:
@@ -46,17 +46,29 @@ def _lines(status: HubStatus) -> Iterator[str]:
         yield f"robots: {_counted(doing)}{mean}"
     if status.ejects:
         states = Counter(
-            "closed" if eject.closed else "silent" if eject.silent else "not heard yet"
-            if eject.age_s is None else "in service"
+            "closed" if eject.closed else "drained" if eject.drained else "silent" if eject.silent
+            else "full" if eject.full else "not heard yet" if eject.age_s is None else "in service"
             for eject in status.ejects
         )  # fmt: skip
         yield f"eject stations: {_counted(states)}"
+        yield from _chutes_in_words(status)
     yield "\nWhat is wrong:" if status.problems else "\nNothing is wrong."
     for kind, group in groupby(status.problems, lambda problem: problem.kind):
         problems = list(group)
         yield from (f"  {problem.node} {problem.text}" for problem in problems[:_LISTED])
         if len(problems) > _LISTED:
             yield f"  and {len(problems) - _LISTED} more of this kind ({kind}); --json lists them all"
+
+
+def _chutes_in_words(status: HubStatus) -> Iterator[str]:
+    for condition in sorted({eject.condition for eject in status.ejects} - {""}):
+        yield f"  {condition}: {', '.join(one.name for one in status.ejects if one.condition == condition)}"
+    by_chute = {eject.name: eject.delivered for eject in status.ejects}
+    for what, counts in (("chute", by_chute), ("destination", status.delivered_by_destination)):
+        if named := Counter({name: count for name, count in counts.items() if name and count}):
+            most = ", ".join(f"{name} ({count:,})" for name, count in named.most_common(_LISTED))
+            more = f", and {len(named) - _LISTED:,} more in --json" if len(named) > _LISTED else ""
+            yield f"deliveries by {what}: {most}{more}"
 
 
 def _station_in_words(station: Station, shared: str) -> str:

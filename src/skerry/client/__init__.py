@@ -2,7 +2,7 @@
 
 `transport` sends requests and repeats those whose result is unknown, as `replies` judges it. `api` has the
 typed calls, which return the records of `skerry.api_schema`. `outcome_stream` joins the stations' streams of
-outcomes into one.
+outcomes into one. `sort_plan` reads which chutes serve each destination.
 `status_poller` joins what the stations have heard of robots and eject stations, and
 `site_problems` says what is wrong in that picture.
 """
@@ -12,10 +12,12 @@ from skerry.client.api import Client, Found
 from skerry.client.outcome_stream import Outcome
 from skerry.client.replies import Full, Gap, Gone, Refused, Reply, Unknown
 from skerry.client.site_problems import Eject, Problem, Robot
+from skerry.client.sort_plan import Destination, SortPlan
 from skerry.client.status_poller import HubStatus
 
 __all__ = [
     "Client",
+    "Destination",
     "Eject",
     "FloorPlan",
     "Found",
@@ -30,6 +32,7 @@ __all__ = [
     "Refused",
     "Reply",
     "Robot",
+    "SortPlan",
     "Station",
     "Task",
     "Unknown",

@@ -4,7 +4,7 @@ A call returns its record, or raises `Refused` (the station said no; `Full` and 
 or `Unknown`.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from datetime import datetime
 from functools import partial
 from http import HTTPStatus
@@ -12,9 +12,10 @@ from pathlib import Path
 from typing import NamedTuple, Self
 from urllib.parse import urlencode
 
-from skerry.api_schema import FloorPlan, GoneTask, Task, TaskAndEarlier, TaskPage
+from skerry.api_schema import Drain, FloorPlan, GoneTask, Task, TaskAndEarlier, TaskPage
 from skerry.client.outcome_stream import Outcome, hub_outcomes
-from skerry.client.replies import Refused, Reply, Unknown
+from skerry.client.replies import NO_ANSWER, Refused, Reply, Unknown
+from skerry.client.sort_plan import Names, SortPlan, route_fields
 from skerry.client.status_poller import HubStatus, StatusPoller
 from skerry.client.transport import Transport, task_path
 from skerry.model.errors import BadInput
@@ -28,6 +29,9 @@ _Call = tuple[str | int, ...]  # a change's arguments, but for its attempt
 
 ANY_REMOVED = "any station that was removed"
 """Among those that are unanswered, if too few stations say which ledgers they hold."""
+
+Body = Callable[[Sequence[str]], Mapping[str, object] | None]
+"""Gives a change's body for a task that has these requirements."""
 
 Among = Sequence[str] | None
 """The only stations that are to be asked, for a caller who knows which are down."""
@@ -82,8 +86,12 @@ class Client:
         self,
         barcode: str,
         induct: str,
-        eject: str,
+        eject: Names = (),
         *,
+        overflow: str | None = None,
+        destination: str | None = None,
+        requires: Names | None = None,
+        sort_plan: SortPlan | None = None,
         cutoff: datetime | None = None,
         priority: int = 0,
         attempt: int = 1,
@@ -91,9 +99,11 @@ class Client:
     ) -> Task:
         """Saves a task. After `Unknown`, call it again with the same arguments.
 
+        Give either `eject`, which may be a list, or a `destination` and the `sort_plan` that has it.
         `Gone` says that this attempt was saved long ago, and has ended.
         """
-        fields, times = {"eject": eject, "priority": priority}, {"cutoff": cutoff, "scanned_at": scanned_at}
+        fields = route_fields(eject, overflow, destination, requires, sort_plan) | {"priority": priority}
+        times = {"cutoff": cutoff, "scanned_at": scanned_at}
         when = {name: time.astimezone().isoformat() for name, time in times.items() if time}
         return self.transport.submit(induct, barcode, attempt, fields | when).as_type(Task)
 
@@ -137,7 +147,10 @@ class Client:
         return found
 
     def tasks(self, induct: str, among: Among = None, **filters: str | bool) -> Iterator[Task]:
-        """One station's tasks. Filters are `state`, `open`, `eject`, `robot` and `overdue`."""
+        """One station's tasks.
+
+        Filters are `state`, `open`, `eject`, `ejects`, `destination`, `requires`, `robot` and `overdue`.
+        """
         after: str | None = ""
         while after is not None:
             query = urlencode({**filters, "limit": _PAGE, "after": after})
@@ -147,26 +160,50 @@ class Client:
 
     def cancel(self, barcode: str, induct: str, attempt: int = NEWEST) -> Task:
         """If it returns, no robot will ever get the parcel. `Refused` with 409: its loading has begun."""
-        return self._change(barcode, induct, attempt, "POST", "/cancel")
+        return self._change(barcode, induct, attempt, "POST", "/cancel", lambda _: None)
 
-    def redirect(self, barcode: str, induct: str, eject: str, attempt: int = NEWEST) -> Task:
-        """Sends a parcel that is still on the belt to another eject station."""
-        return self._change(barcode, induct, attempt, "POST", "/redirect", eject=eject)
+    def redirect(
+        self,
+        barcode: str,
+        induct: str,
+        eject: Names = (),
+        attempt: int = NEWEST,
+        *,
+        overflow: str | None = None,
+        destination: str | None = None,
+        requires: Names | None = None,
+        sort_plan: SortPlan | None = None,
+    ) -> Task:
+        """Replaces a task's chutes, overflow and destination. It keeps its requirements unless given some."""
+        route = partial(route_fields, eject, overflow, destination, requires, sort_plan)
+        return self._change(barcode, induct, attempt, "POST", "/redirect", route)
 
     def prioritise(self, barcode: str, induct: str, priority: int, attempt: int = NEWEST) -> Task:
-        return self._change(barcode, induct, attempt, "PATCH", "", priority=priority)
+        return self._change(barcode, induct, attempt, "PATCH", "", lambda _: {"priority": priority})
 
     def drain(self, node: str, on: bool = True) -> None:
-        """Takes a robot or an induct station out of service, or puts it back."""
-        self.ask_to_drain(node, on).as_type(object)
+        """Takes a robot, an induct station or a chute out of service, or puts it back.
+
+        It raises `Unknown` if a chute has not stored that in time. It is saved, and the chute will follow.
+        """
+        if (reply := self.ask_to_drain(node, on)).is_pending:
+            raise Unknown(reply.detail)
+        reply.as_type(object)
 
     def ask_to_drain(self, node: str, on: bool) -> Reply:
         """As `drain`, but it returns the stations' reply."""
-        kind = kind_of(id_of(node))
-        if kind is Kind.EJECT:
-            raise BadInput(f"{node}: expected a robot or an induct station")
-        stations = self.inducts if kind is Kind.ROBOT else [node]
-        return self.transport.insist_at_any(stations, "PUT" if on else "DELETE", f"/v1/nodes/{node}/drain")
+        stations = [node] if kind_of(id_of(node)) is Kind.INDUCT else self.inducts
+        path = f"/v1/nodes/{node}/drain"
+        saved = self.transport.insist_at_any(stations, "PUT" if on else "DELETE", path)
+        if not saved.is_pending:
+            return saved
+
+        def read() -> Reply:
+            reply = self.transport.ask(saved.body_as(Drain).induct, "GET", path)
+            is_stored = reply.ok and (drain := reply.body_as(Drain)).drained == on and not drain.pending
+            return reply if is_stored else Reply.problem(NO_ANSWER, saved.detail)
+
+        return stored if (stored := self.transport.patiently(read)).ok else saved
 
     def retire(self, induct: str, *, accept_loss: bool = False) -> None:
         """Gives the tasks of an induct station that will never return their outcomes. There is no undo.
@@ -209,15 +246,13 @@ class Client:
         """
         return hub_outcomes(self.transport, cursor, follow)
 
-    def _change(
-        self, barcode: str, induct: str, attempt: int, method: str, action: str, **body: str | int
-    ) -> Task:
+    def _change(self, barcode: str, induct: str, attempt: int, method: str, action: str, body: Body) -> Task:
         """A write names its attempt, or a repeat of it might find a newer one than its first try did.
 
         The task is read first even if its attempt is given, since only that tells a task that never was from
         one that an earlier try has changed and the station has since forgotten.
         """
-        call = (barcode, induct, action, *body.values())
+        call = (barcode, induct, action, repr(body(())))
         task = self._task_meant(call, barcode, induct, attempt)
         meant = attempt or task.attempt
         tried = self._writes_in_doubt.get((call, meant))
@@ -227,7 +262,7 @@ class Client:
                 f"{task.uid} is another task, and was left alone: change it with a new client"
             )
         path = task_path(barcode, meant, action, task.uid)
-        reply = self.transport.change(induct, method, path, body or None, was_tried=tried is not None)
+        reply = self.transport.change(induct, method, path, body(task.requires), was_tried=tried is not None)
         if not reply.unknown:
             self._writes_in_doubt.pop((call, meant), None)
             self._settle(call, meant)

@@ -73,7 +73,12 @@ class Reply(NamedTuple):
 
     @property
     def ok(self) -> bool:
-        return self.status in (HTTPStatus.OK, HTTPStatus.CREATED)
+        return self.status in (HTTPStatus.OK, HTTPStatus.CREATED) or self.is_pending
+
+    @property
+    def is_pending(self) -> bool:
+        """A chute's drain is saved, and that chute has yet to store it."""
+        return self.status == HTTPStatus.ACCEPTED and isinstance(self.body, dict) and "drained" in self.body
 
     @property
     def unknown(self) -> bool:

@@ -37,6 +37,19 @@ class Eject(Struct, frozen=True, kw_only=True):
     watched: bool  # False while none of the induct stations that it reports to answers
     age_s: float | None = None  # since it was last heard
     queue: int = 0  # robots that were waiting to unload
+    full: bool = False
+    drained: bool = False
+    pending: bool = False  # it has yet to store that drain, or the undoing of one
+    blocked_s: float | None = None  # for how long it has been full or drained
+    out_of_service: bool = False  # that has lasted so long that parcels with no other chute are given up
+    delivered: int = 0  # as counted by the induct stations, each since its start
+
+    @property
+    def condition(self) -> str:
+        """In words. Empty if it is neither full, drained nor pending."""
+        pending = "drain pending" if self.drained else "return to service pending"
+        words = ["full" * self.full, pending if self.pending else "drained" * self.drained]
+        return ", ".join(filter(None, words))
 
 
 class Trouble(StrEnum):
@@ -47,8 +60,12 @@ class Trouble(StrEnum):
     STATION_FULL = "station_full"
     PARCELS_UNFETCHED = "parcels_unfetched"
     EJECT_SILENT = "eject_silent"
+    CHUTE_OUT_OF_SERVICE = "chute_out_of_service"
     ROBOT_FLAT = "robot_flat"
     ROBOT_SILENT = "robot_silent"
+    CHUTE_FULL = "chute_full"
+    DRAIN_PENDING = "drain_pending"
+    PARCELS_BLOCKED = "parcels_blocked"
     PARCELS_OVERDUE = "parcels_overdue"
     ROBOT_ESTOPPED = "robot_estopped"
     ROBOT_LOW = "robot_low"
@@ -74,8 +91,9 @@ def problems_of(
     found += [Problem(Trouble.STATION_DOWN, name, unknown) for name in unasked]
     found += _of_retired_ledgers(stations)
     found += [problem for robot in robots if not robot.drained for problem in _of_robot(robot)]
-    silent = [eject for eject in ejects if eject.silent and not eject.closed]
+    silent = [eject for eject in ejects if eject.silent and not (eject.closed or eject.drained)]
     found += [Problem(Trouble.EJECT_SILENT, eject.name, _silence(eject.age_s)) for eject in silent]
+    found += [problem for eject in ejects for problem in _of_chute(eject)]
     if not any(problem.kind is Trouble.STATION_DOWN for problem in found):
         found += _of_unwatched(stations, ejects)
         found += _of_unheard(robots, ejects, {problem.node for problem in found})
@@ -102,11 +120,27 @@ def _of_station(station: Station) -> Iterator[Problem]:
     if station.is_full:
         yield Problem(Trouble.STATION_FULL, name, "is full, and turns parcels away")
     if station.unfetched:
-        parcels = "1 parcel" if station.unfetched == 1 else f"{station.unfetched} parcels"
-        yield Problem(Trouble.PARCELS_UNFETCHED, name, f"has {parcels} that no robot fetches")
+        yield Problem(Trouble.PARCELS_UNFETCHED, name, f"{_has_parcels(station.unfetched)} no robot fetches")
+    if station.blocked:
+        yield Problem(Trouble.PARCELS_BLOCKED, name, f"{_has_parcels(station.blocked)} no chute can take")
     if station.overdue:
         parcels = "1 overdue parcel" if station.overdue == 1 else f"{station.overdue} overdue parcels"
         yield Problem(Trouble.PARCELS_OVERDUE, name, f"has {parcels}")
+
+
+def _has_parcels(count: int) -> str:
+    return "has 1 parcel that" if count == 1 else f"has {count} parcels that"
+
+
+def _of_chute(eject: Eject) -> Iterator[Problem]:
+    if eject.pending:
+        what = "its drain, and may still unload" if eject.drained else "its return to service"
+        yield Problem(Trouble.DRAIN_PENDING, eject.name, f"has yet to store {what}")
+    if eject.full and not eject.drained:
+        kind, text = Trouble.CHUTE_FULL, f"has been full for {duration_in_words(eject.blocked_s or 0.0)}"
+        if eject.out_of_service:
+            kind, text = Trouble.CHUTE_OUT_OF_SERVICE, f"{text}, so parcels with no other chute are given up"
+        yield Problem(kind, eject.name, text)
 
 
 def _of_retired_ledgers(stations: Sequence[Station]) -> Iterator[Problem]:
@@ -136,7 +170,7 @@ def _of_unwatched(stations: Sequence[Station], ejects: Sequence[Eject]) -> Itera
 def _of_unheard(robots: Sequence[Robot], ejects: Sequence[Eject], listed: Container[str]) -> list[Problem]:
     """Stations that have just started can't tell a node that is about to report from one that is off."""
     unheard = [robot.name for robot in robots if robot.age_s is None and not robot.drained]
-    unheard += [eject.name for eject in ejects if eject.age_s is None and not eject.closed]
+    unheard += [eject.name for eject in ejects if eject.age_s is None and not (eject.closed or eject.drained)]
     text = "has not been heard yet; it may be off, or about to report"
     return [Problem(Trouble.NOT_HEARD_YET, name, text) for name in unheard if name not in listed]
 

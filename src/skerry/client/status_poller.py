@@ -6,6 +6,7 @@ a station that could have heard the node: a poller that is itself cut off flags 
 """
 
 import time
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 from math import inf
@@ -13,7 +14,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from skerry.api_schema import EjectList, FloorPlan, Place, RobotList, Station
+from skerry.api_schema import Chute, EjectList, FloorPlan, Place, RobotList, Station
 from skerry.client.replies import Refused, Unknown
 from skerry.client.site_problems import Eject, Problem, Robot, Trouble, problems_of
 from skerry.client.transport import Transport
@@ -39,6 +40,7 @@ class HubStatus(Struct, frozen=True):
     robots: list[Robot]
     ejects: list[Eject]
     problems: list[Problem]  # the worst first
+    delivered_by_destination: dict[str, int] = {}  # like `Eject.delivered`; "" stands for all the rest
 
 
 class _Answers(NamedTuple):
@@ -73,6 +75,9 @@ class StatusPoller:
         self._retired: set[str] = set()
         self._drained: set[str] = set()
         self._ejects: dict[str, _EjectWatch] = {}
+        self._chutes: dict[str, list[Chute]] = {}  # what each station says of a full or drained one
+        self._by_chute: Counter[str] = Counter()
+        self._by_destination: Counter[str] = Counter()
         self._robots_silent_after_s = SILENT_AFTER_S
         self._round_began = -inf
 
@@ -103,6 +108,7 @@ class StatusPoller:
         # A retired station is told of no drain or undoing, and may not even know that it is retired.
         if in_service := [heard[name] for name in heard.keys() - self._retired - said_retired]:
             self._drained = {robot for answer in in_service for robot in answer.robots.drained}
+            self._learn_chutes([answer.ejects for answer in in_service])
         for name, answer in heard.items():
             self.answered_at[name] = answer.robots_at
             self._learn_robots(answer)
@@ -130,7 +136,8 @@ class StatusPoller:
             robots = [self._robot(name, now, checked_at) for name in self.floor.robots]
             ejects = [self._eject(name, now, name in self.floor.closed) for name in self.floor.ejects]
             unasked = sorted(self.floor.inducts.keys() - self._stations.keys() - self._retired)
-        return HubStatus(stations, robots, ejects, problems_of(stations, robots, ejects, unasked))
+        problems = problems_of(stations, robots, ejects, unasked)
+        return HubStatus(stations, robots, ejects, problems, dict(sorted(self._by_destination.items())))
 
     def _ask(self, name: str) -> _Answers | Station:
         is_known = self.answered_at.get(name, -inf) > self._round_began - _RECENT_S / 4
@@ -180,6 +187,14 @@ class StatusPoller:
             if seen.age_s is not None and answer.ejects_at - seen.age_s > watch.heard_at:
                 watch.heard_at, watch.queue = answer.ejects_at - seen.age_s, seen.queue or 0
 
+    def _learn_chutes(self, lists: list[EjectList]) -> None:
+        self._chutes, self._by_chute, self._by_destination = {}, Counter(), Counter()
+        for one in lists:
+            self._by_chute.update(one.delivered_by_chute)
+            self._by_destination.update(one.delivered_by_destination)
+            for chute in one.chutes:
+                self._chutes.setdefault(chute.name, []).append(chute)
+
     def _robot(self, name: str, now: float, checked_at: float) -> Robot:
         sighting, drained = self._sightings.get(name), name in self._drained
         quiet_since = self._expected_since[name] if sighting is None else sighting.made_by
@@ -200,7 +215,7 @@ class StatusPoller:
 
     def _eject(self, name: str, now: float, closed: bool) -> Eject:
         watch = self._ejects.get(name, _EjectWatch())
-        was_heard = watch.heard_at > -inf
+        was_heard, told = watch.heard_at > -inf, self._chutes.get(name, [])
         return Eject(
             name=name,
             silent=watch.checked_at - (watch.heard_at if was_heard else watch.since) > SILENT_AFTER_S,
@@ -208,4 +223,10 @@ class StatusPoller:
             watched=watch.checked_at >= self._round_began,
             age_s=round(now - watch.heard_at, 1) if was_heard else None,
             queue=watch.queue,
+            full=any(chute.full for chute in told),
+            drained=any(chute.drained for chute in told),
+            pending=bool(told) and all(chute.pending for chute in told),
+            blocked_s=max((one.blocked_s for one in told if one.blocked_s is not None), default=None),
+            out_of_service=any(chute.out_of_service for chute in told),
+            delivered=self._by_chute[name],
         )

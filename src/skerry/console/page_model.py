@@ -51,6 +51,12 @@ class StationState(Struct, frozen=True):
     detail: str = ""
 
 
+class ChuteView(Struct, frozen=True):
+    state: str  # in a word or two
+    full: bool = False
+    drained: bool = False
+
+
 class Frame(Struct, frozen=True, kw_only=True):
     t: float
     first: float
@@ -73,6 +79,7 @@ class Frame(Struct, frozen=True, kw_only=True):
     island_sizes: list[int] = []  # in robots
     down: dict[str, str]  # by node: crash, pause, flat, towed, silent or down
     out_of_service: list[str] = []  # drained or closed
+    chutes: dict[str, ChuteView] = {}  # those that are full, drained, pending or closed
     eject_ages_s: list[int] = []
     alerts: list[Alert]
     news_age_s: float | None = None  # since any station of a site last answered
@@ -100,6 +107,10 @@ class ParcelState(Struct):
     attempt: int = 1
     cutoff_in_s: int | None = None  # negative once it has passed; None once the task has ended
     note: str = ""  # where this state was read, if not from the parcel's own station
+    ejects: tuple[str, ...] = ()
+    overflow: str | None = None
+    destination: str | None = None
+    requires: tuple[str, ...] = ()
 
 
 class Step(Struct, frozen=True):
@@ -117,6 +128,9 @@ class PageStatus(Struct, frozen=True, kw_only=True):
     silent: list[str]  # stations whose parcels may be missing from that
     promises: object = None  # a run's promises
     marks: list[object] = []  # a run's faults
+    # A site's deliveries in the last hour, the greatest count first.
+    by_chute: list[tuple[str, int]] = []
+    by_destination: list[tuple[str, int]] = []
 
 
 class PageSource(Protocol):

@@ -6,9 +6,9 @@ from math import inf
 
 import numpy as np
 
-from skerry.client import FloorPlan, HubStatus, Place, Station
+from skerry.client import Eject, FloorPlan, HubStatus, Place, Station
 from skerry.client.site_problems import Trouble
-from skerry.console.page_model import UNKNOWN, Alert, FloorView, Frame, StationState, Step
+from skerry.console.page_model import UNKNOWN, Alert, ChuteView, FloorView, Frame, StationState, Step
 from skerry.console.task_poller import TaskEntry
 from skerry.console.trends import trends
 from skerry.model.floor import Cell
@@ -20,6 +20,9 @@ TREND_S = 3600.0
 
 _ALERTS = 200
 _MILD = (
+    Trouble.CHUTE_FULL,
+    Trouble.DRAIN_PENDING,
+    Trouble.PARCELS_BLOCKED,
     Trouble.PARCELS_OVERDUE,
     Trouble.ROBOT_ESTOPPED,
     Trouble.ROBOT_LOW,
@@ -68,6 +71,7 @@ def frame_of(
         stations=[_state_of(station) for station in stations],
         down=_down(stations, status),
         out_of_service=_out_of_service(stations, status),
+        chutes={eject.name: _view_of(eject) for eject in ejects if eject.condition or eject.closed},
         eject_ages_s=[_whole(eject.age_s) for eject in ejects],
         alerts=[Alert(one.node, one.text, one.kind not in _MILD) for one in status.problems[:_ALERTS]],
         news_age_s=age_s,
@@ -82,7 +86,7 @@ def frame_of(
 def steps_of(entry: TaskEntry) -> Iterator[Step]:
     task, saved, picked_up, ended = entry
     if saved < inf:
-        yield Step(saved, f"saved at {task.induct}, for {task.eject}")
+        yield Step(saved, f"saved at {task.induct}, for {task.destination or task.eject}")
     if picked_up < inf:
         waited = f" after {picked_up - saved:.1f} s" if saved < inf else ""
         yield Step(picked_up, f"picked up by {task.robot}{waited}")
@@ -106,7 +110,12 @@ def _down(stations: Sequence[Station], status: HubStatus) -> dict[str, str]:
 
 def _out_of_service(stations: Sequence[Station], status: HubStatus) -> list[str]:
     drained = [node.name for nodes in (status.robots, stations) for node in nodes if node.drained]
-    return drained + [eject.name for eject in status.ejects if eject.closed]
+    return drained + [eject.name for eject in status.ejects if eject.closed or eject.drained]
+
+
+def _view_of(eject: Eject) -> ChuteView:
+    state = ", ".join(filter(None, ["closed" * eject.closed, eject.condition]))
+    return ChuteView(state, eject.full, eject.drained)
 
 
 def _times(entry: TaskEntry) -> tuple[float, float, float]:

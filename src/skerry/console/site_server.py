@@ -21,11 +21,13 @@ import msgspec
 from fastapi import Depends, FastAPI, HTTPException, Request, Response
 from msgspec import Meta, Struct
 
+from skerry.api_schema import Done
 from skerry.client import Client, Refused, Task, Unknown
 from skerry.client.transport import task_path
 from skerry.console.server import as_json, page_application
 from skerry.console.site_view import SiteView
 from skerry.http_server import note_token, problem, read_body
+from skerry.model.csv_file import names_in
 from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, id_of, kind_of
 from skerry.model.tasks import NO_STAMP, STAMP_HEADER, StatusCode
@@ -50,7 +52,7 @@ class _Cancel(_AboutATask, tag="cancel"):
 
 
 class _Redirect(_Cancel, tag="redirect"):
-    eject: str
+    eject: str  # one name or several
 
 
 def site_application(site: Path, ca_file: Path | None, token: str | None) -> FastAPI:
@@ -110,23 +112,20 @@ class _Visitors:
             fresh = {STAMP_HEADER: hub.transport.last_stamp(station)}
             return problem(int(StatusCode.STALE if stamp else StatusCode.NEEDS_STAMP), detail, fresh)
         if isinstance(command, _Drain):
-            reply.as_type(object)
-            return as_json({"detail": f"{command.node} is {'drained' if command.on else 'back in service'}."})
+            return as_json({"detail": f"{reply.as_type(Done).detail}."})
         task = reply.as_type(Task)
         self._view.tasks.add([task], task.induct)
         fate = f"is {task.state}" if task.ended else f"now goes to {task.eject}"
         return as_json({"detail": f"{task.id} {fate}."})
 
-    def _request_for(self, command: _Drain | _Cancel) -> tuple[str, str, str, dict[str, str] | None]:
+    def _request_for(self, command: _Drain | _Cancel) -> tuple[str, str, str, dict[str, object] | None]:
         """The station, and the method, path and body."""
         if isinstance(command, _Drain):
-            if (kind := kind_of(id_of(command.node))) is Kind.EJECT:
-                raise BadInput(f"{command.node}: expected a robot or an induct station")
-            station = self._view.fittest if kind is Kind.ROBOT else command.node
+            station = command.node if kind_of(id_of(command.node)) is Kind.INDUCT else self._view.fittest
             return station, "PUT" if command.on else "DELETE", f"/v1/nodes/{command.node}/drain", None
         path = partial(task_path, command.barcode, command.attempt, uid=command.uid)
         if isinstance(command, _Redirect):
-            return command.induct, "POST", path("/redirect"), {"eject": command.eject}
+            return command.induct, "POST", path("/redirect"), {"eject": names_in(command.eject)}
         return command.induct, "POST", path("/cancel"), None
 
     async def _may_look(self, token: str) -> bool:

@@ -12,6 +12,7 @@ import threading
 import time
 import zlib
 from bisect import bisect_right
+from collections import Counter
 from collections.abc import Callable
 from math import inf
 from operator import itemgetter
@@ -127,18 +128,27 @@ class SiteView:
             *heapq.nlargest(_LISTED, failed, key=lambda entry: entry.ended),
         ]
         silent = [induct for induct in self._client.inducts if self._unread_s(induct) > _STALE_S]
-        return PageStatus(troubles=[self._state_of(entry) for entry in troubles], silent=silent)
+        since = self._now() - TREND_S
+        delivered = [one.task for one in entries if one.task.state is State.DELIVERED and one.ended > since]
+        by_destination = Counter(task.destination for task in delivered if task.destination)
+        return PageStatus(
+            troubles=[self._state_of(entry) for entry in troubles],
+            silent=silent,
+            by_chute=Counter(task.eject for task in delivered).most_common(),
+            by_destination=by_destination.most_common(_LISTED),
+        )
 
     async def search(self, text: str, t: float, limit: int) -> list[ParcelState]:
-        """By a part of a barcode, or by a node's name. An exact barcode comes first, and then the newest."""
+        """By part of a barcode, a node or a destination. An exact barcode comes first, then the newest."""
         await self._look_up(text)
         wanted = text.lower()
 
         def is_named(task: Task) -> bool:
-            return text in (task.robot, task.induct, task.eject)
+            is_its_destination = task.destination is not None and task.destination.lower() == wanted
+            return text in (task.robot, task.induct, task.eject) or is_its_destination
 
         def rank(entry: TaskEntry) -> tuple[bool, bool, float]:
-            """Of a node's parcels, those that can still be redirected come first."""
+            """Of a node's parcels, those that are still on a belt come first."""
             on_belt = entry.task.state in (State.WAITING, State.CLAIMED)
             return entry.task.id == text, on_belt and is_named(entry.task), entry.saved
 
@@ -175,6 +185,10 @@ class SiteView:
             reason=task.reason,
             cutoff_in_s=None if cutoff_in_s == inf else round(cutoff_in_s),
             note=self._provenance(entry),
+            ejects=task.ejects,
+            overflow=task.overflow,
+            destination=task.destination,
+            requires=task.requires,
         )
 
     def _provenance(self, entry: TaskEntry) -> str:

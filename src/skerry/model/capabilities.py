@@ -5,10 +5,8 @@ and the check at the dock go by names. Only the radio uses *masks*, with a bit f
 bit for as long as any robot has it, so nodes on different versions of the plan read a mask alike.
 """
 
+import re
 from collections.abc import Collection, Iterable, Mapping, Sequence
-from typing import Annotated
-
-from msgspec import Meta
 
 from skerry.model.errors import BadInput
 from skerry.model.node_names import NodeId
@@ -16,10 +14,14 @@ from skerry.model.node_names import NodeId
 CAPABILITIES_MAX = 8
 """A site has at most so many at a time, so that a mask is one byte."""
 
-CAPABILITY_PATTERN = "[a-z][a-z0-9_-]{0,15}"
-CAPABILITY_FORM = "up to 16 small letters, digits, - and _, beginning with a letter"
+CAPABILITY_PATTERN = "[a-z][a-z0-9_-]{0,19}"
 
-Capability = Annotated[str, Meta(pattern=f"^{CAPABILITY_PATTERN}$(?!\\n)")]
+
+def check_capability(name: str) -> str:
+    if not re.fullmatch(CAPABILITY_PATTERN, name):
+        form = "up to 20 small letters, digits, - and _"
+        raise BadInput(f"{name[:80]!r}: expected a capability's name of {form}, such as oversize")
+    return name
 
 
 def covers(has: int, requires: int) -> bool:

@@ -24,6 +24,9 @@ class Query(Struct, frozen=True, kw_only=True):
     induct: NodeId | None = None  # whose tasks; by default the station's own
     state: State | None = None
     eject: NodeId | None = None
+    ejects: NodeId | None = None  # one of its chutes, or its overflow
+    destination: str | None = None
+    requires: str | None = None  # one of them
     robot: NodeId | None = None
     overdue: bool | None = None
     open: bool | None = None  # True: it has no outcome yet
@@ -32,9 +35,13 @@ class Query(Struct, frozen=True, kw_only=True):
 
     def matches(self, status: TaskStatus, carrier: NodeId) -> bool:
         """A parcel that is being lifted reads `waiting` with no robot, but it has its carrier already."""
+        request = status.task_request
         return (
             self.state in (None, status.state)
-            and self.eject in (None, status.task_request.eject)
+            and self.eject in (None, request.eject)
+            and self.ejects in (None, *request.ejects, request.overflow)
+            and self.destination in (None, request.destination)
+            and self.requires in (None, *request.requires)
             and self.robot in (None, status.robot, carrier)
             and self.overdue in (None, status.overdue)
             and self.open in (None, status.state not in OUTCOMES)
@@ -107,6 +114,7 @@ class Health(Struct, frozen=True, kw_only=True):
     carried: int | None
     overdue: int  # also those of retired stations whose ledgers it has taken over
     unfetched: int = 0  # of those waiting: no robot has come for them, or for any ahead, for `give_up_s`
+    blocked: int = 0  # of those waiting: none of their chutes can take them
     mirrors: tuple[NodeId, ...]
     mirrors_in_step: int
     ledgers: tuple[LedgerHealth, ...]  # all that this station holds

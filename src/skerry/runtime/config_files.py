@@ -14,7 +14,6 @@ from typing import Annotated, Any, Literal, TypeVar
 import msgspec
 from msgspec import Meta, Struct, field
 
-from skerry.model.capabilities import Capability
 from skerry.model.equipment import Equipment
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.text_file import read_toml
@@ -44,7 +43,7 @@ class NodeTable(_Table, frozen=True, kw_only=True):
     http: HostPort | None = None  # induct stations
     at: tuple[int, int] | None = None  # stations: x and y of its letter on the map
     closed: bool | None = None  # eject stations
-    capabilities: tuple[Capability, ...] | None = None  # robots
+    capabilities: tuple[str, ...] | None = None  # robots
     public_key: str | None = None
 
 
@@ -107,7 +106,7 @@ class Tls(_Table, frozen=True, kw_only=True):
     private_key: Path
 
 
-class EjectFile(_Table, frozen=True, kw_only=True):
+class NodeFile(_Table, frozen=True, kw_only=True):
     name: str
     site_id: str
     plan: Path  # the node runs on this or on its disk's, whichever is newer
@@ -116,7 +115,15 @@ class EjectFile(_Table, frozen=True, kw_only=True):
     log_level: Literal["debug", "info", "warning", "error"] = "info"
 
 
-class InductFile(EjectFile, frozen=True, kw_only=True):
+class EjectFile(NodeFile, frozen=True, kw_only=True):
+    full_file: Path | None = None  # see `drivers/chute_button.py`
+
+    @property
+    def button(self) -> Path:
+        return self.full_file or self.disk.with_name(f"{self.name}.full")
+
+
+class InductFile(NodeFile, frozen=True, kw_only=True):
     radio_interface: str  # this machine's own address on the mesh
     belt_memory: Path
     # TLS keeps API tokens from being overheard, which is not a gain that was measured. Under a flood it cost
@@ -125,7 +132,7 @@ class InductFile(EjectFile, frozen=True, kw_only=True):
     tls: Tls | None = None
 
 
-class RobotFile(EjectFile, frozen=True, kw_only=True):
+class RobotFile(NodeFile, frozen=True, kw_only=True):
     radio_interface: str
     deck_memory: Path
     vehicle: Bench | Vda5050

@@ -235,6 +235,11 @@ export class Floor {
       pen.strokeStyle = kind === "pause" ? QUEUE : this.outOfService.has(name) ? NO_ISLAND : BAD;
       pen.stroke(new Path2D(`M${x - arm} ${y - arm}l${2 * arm} ${2 * arm}m0 ${-2 * arm}l${-2 * arm} ${2 * arm}`));
     }
+    for (const [name, { full }] of Object.entries(this.frame.chutes)) {
+      const [[x, y], half] = [this.#find(name), Math.max(4, 1.4 * radius)];
+      pen.strokeStyle = full ? QUEUE : NO_ISLAND;
+      pen.strokeRect(x - half, y - half, 2 * half, 2 * half);
+    }
     pen.lineWidth = 1.5;
     for (const { last_seen: place, overdue, state } of this.troubles) {
       pen.strokeStyle = overdue ? QUEUE : BAD;

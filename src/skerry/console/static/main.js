@@ -114,6 +114,7 @@ async function nextStatus() {
   marks = status.marks;
   if (status.promises) showRuling(status.promises, t);
   parcels.showTroubles(status.troubles, status.silent);
+  nodes.showDeliveries(status.by_chute, status.by_destination);
   controls?.showMarks(marks, askedAt);
 }
 

@@ -1,8 +1,9 @@
 // The induct stations by name, the list of what is wrong, and the card of the node that was chosen.
 
-import { $, duration, element, list, operate } from "./page.js";
+import { $, count, duration, element, list, operate } from "./page.js";
 
 const NAMED_IN_FULL = 20; // with more induct stations, their buttons show only their numbers
+const CHUTES_LISTED = 200;
 const DOWN = { crash: "crashed", pause: "paused", flat: "flat battery", towed: "towed off the floor", silent: "not heard lately" };
 const ACTIVITIES = { handling: "loading or unloading", estopped: "under an emergency stop", flat: "", drained: "parked" };
 
@@ -24,8 +25,9 @@ export class Nodes {
     $("unchoose").addEventListener("click", () => this.choose(null));
     $("by-charge").addEventListener("change", () => (floor.colourByCharge = $("by-charge").checked));
     $("drain").addEventListener("click", () => {
-      const [node, on] = [floor.chosen, !this.frame.out_of_service.includes(floor.chosen)];
+      const [node, on] = [floor.chosen, !this.#isDrained(floor.chosen)];
       if (on && this.inducts.has(node) && !confirm(`Drain ${node}? It will take no new task.`)) return;
+      if (on && this.ejects.has(node) && !confirm(`Drain ${node}? Parcels with no other chute wait, and are given up in the end.`)) return;
       operate({ command: "drain", node, on });
     });
   }
@@ -56,6 +58,12 @@ export class Nodes {
       return element("li", {}, element("button", properties, ...spans));
     });
     $("alerts").querySelectorAll(".faint").forEach((span, number) => (span.textContent = frame.alerts[number].text));
+    const chutes = Object.entries(frame.chutes);
+    $("chutes-section").hidden = !chutes.length;
+    list($("chutes"), chutes, ([name, { state }]) => {
+      const spans = [element("span", {}, name), " ", element("span", { className: "faint" }, state)];
+      return element("li", {}, element("button", { onclick: () => this.choose(name) }, ...spans));
+    });
     this.#showCard();
   }
 
@@ -63,7 +71,7 @@ export class Nodes {
   facts(name) {
     const { frame } = this;
     if (!frame) return [];
-    const outOfService = frame.out_of_service.includes(name) && (this.ejects.has(name) ? "closed" : "drained");
+    const outOfService = this.ejects.has(name) ? frame.chutes[name]?.state : this.#isDrained(name) && "drained";
     const heard = (age) => age != null && (age < 0 ? "not heard yet" : `heard ${duration(age)} ago`);
     const place = (cell) => cell >= 0 && `at x=${cell % this.floor.columns}, y=${Math.floor(cell / this.floor.columns)}`;
     if (this.inducts.has(name)) {
@@ -74,7 +82,8 @@ export class Nodes {
     const trouble = [DOWN[frame.down[name]], outOfService].filter(Boolean);
     if (this.ejects.has(name)) {
       const age = frame.eject_ages_s[this.ejects.get(name)];
-      return [trouble.join(", "), heard(age), place(this.plan.ejects[name])].filter(Boolean);
+      const delivered = this.deliveries?.has(name) && `${count(this.deliveries.get(name))} delivered in the last hour`;
+      return [trouble.join(", "), delivered, heard(age), place(this.plan.ejects[name])].filter(Boolean);
     }
     const robot = this.robots.get(name);
     const [activity, charge, cell] = [frame.activities[robot], frame.charges[robot], frame.cells[robot]];
@@ -83,13 +92,29 @@ export class Nodes {
     return facts.filter(Boolean);
   }
 
+  showDeliveries(byChute, byDestination) {
+    this.deliveries = new Map(byChute);
+    const search = (text) => Object.assign($("search"), { value: text }).dispatchEvent(new Event("input"));
+    for (const [id, counts] of [["by-chute", byChute.slice(0, CHUTES_LISTED)], ["by-destination", byDestination]]) {
+      list($(id), counts.map(([name]) => name), (name) => {
+        const spans = [element("span", { title: name }, name), element("span", { className: "faint" })];
+        return element("li", {}, element("button", { onclick: () => search(name) }, ...spans));
+      });
+      $(id).querySelectorAll(".faint").forEach((span, number) => (span.textContent = count(counts[number][1])));
+    }
+  }
+
+  #isDrained(name) {
+    return this.ejects.has(name) ? !!this.frame.chutes[name]?.drained : this.frame.out_of_service.includes(name);
+  }
+
   #showCard() {
     const name = this.floor.chosen;
     $("node").hidden = !name;
     if (!name || !this.frame) return;
     $("node-name").textContent = name;
-    $("drain").hidden = this.plan.mode !== "site" || this.ejects.has(name);
-    $("drain").textContent = this.frame.out_of_service.includes(name) ? "Put back in service" : "Drain";
+    $("drain").hidden = this.plan.mode !== "site";
+    $("drain").textContent = this.#isDrained(name) ? "Put back in service" : "Drain";
     list($("node-facts"), this.facts(name), (fact) => element("li", {}, fact));
   }
 }

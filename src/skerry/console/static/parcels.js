@@ -53,10 +53,13 @@ export class Parcels {
     $("story-id").textContent = title(story.standing);
     $("state").textContent = overdue ? "overdue" : words(state) + (reason ? `: ${words(reason)}` : "");
     $("state").className = overdue ? "overdue" : state;
-    const route = [eject && `${induct} to ${eject}`, robot, cutoffIn != null && cutoff(cutoffIn)];
+    const { ejects, overflow, destination, requires } = story.standing;
+    const terms = [destination, ejects.length > 1 && `any of ${ejects.join(", ")}`, overflow && `overflow ${overflow}`, ...requires];
+    const route = [eject && `${induct} to ${eject}`, ...terms, robot, cutoffIn != null && cutoff(cutoffIn)];
     $("route").textContent = route.filter(Boolean).join(" · ");
     $("note").textContent = note;
-    $("parcel-commands").hidden = this.plan.mode !== "site" || !["waiting", "claimed"].includes(state);
+    $("parcel-commands").hidden = this.plan.mode !== "site" || !["waiting", "claimed", "picked_up"].includes(state);
+    $("cancel").hidden = state === "picked_up";
     const steps = story.steps.map((step) => ({ ...step, later: t != null && step.t > t }));
     list($("steps"), steps, (step) => {
       const time = element("time", { className: "faint" }, clock(step.t, 1));

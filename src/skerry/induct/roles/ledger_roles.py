@@ -119,6 +119,10 @@ class HeldLedger:
         return self._handover.unfetched if self._handover else 0
 
     @property
+    def blocked(self) -> int:
+        return self._handover.blocked if self._handover else 0
+
+    @property
     def refusals(self) -> Refusals | None:
         return self.role.refusals if isinstance(self.role, Primary) else None
 

@@ -139,6 +139,7 @@ class Readiness:
             carried=carried if knows_rows else None,
             overdue=sum(row.carrier_status.overdue for row in with_inherited),
             unfetched=own.unfetched,
+            blocked=own.blocked,
             mirrors=tuple(ledger.peers),
             mirrors_in_step=len(self._in_step(ledger)),
             ledgers=tuple(

@@ -68,6 +68,10 @@ class Backend:
             saved_at=_time(status.saved_at),
             picked_up_at=_time(status.picked_up_at),
             ended_at=_time(status.ended_at),
+            ejects=tuple(map(name_of, request.ejects)),
+            overflow=None if request.overflow is None else name_of(request.overflow),
+            destination=request.destination or None,
+            requires=request.requires,
         )
 
     def gone_task_of(self, gone: tasks.GoneTask, earlier: tuple[TaskStatus, ...]) -> GoneTask:

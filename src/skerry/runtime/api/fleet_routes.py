@@ -13,8 +13,9 @@ from typing import Annotated
 import msgspec
 from fastapi import APIRouter, Query
 
-from skerry.api_schema import EjectList, EjectSighting, FloorPlan, RobotList, RobotSighting
+from skerry.api_schema import Chute, EjectList, EjectSighting, FloorPlan, RobotList, RobotSighting
 from skerry.model.node_names import name_of
+from skerry.model.requests import ChuteStatus
 from skerry.model.telemetry import SILENT_AFTER_S
 from skerry.runtime.api.backend import Backend, GivenBackend
 
@@ -29,6 +30,7 @@ def _floor_plan(backend: Backend) -> FloorPlan:
 def _floor_under(backend: Backend, plan_digest: bytes) -> FloorPlan:
     """The digest is only the cache's key: a new plan changes the backend's floor in place."""
     floor = backend.context.floor
+    able = {robot: backend.context.capabilities.names_of(robot) for robot in sorted(backend.context.robots)}
     plan = FloorPlan(
         rows=floor.ground_rows(),
         cell_m=floor.cell_m,
@@ -40,6 +42,8 @@ def _floor_under(backend: Backend, plan_digest: bytes) -> FloorPlan:
         strategy=backend.strategy.name,
         queue=backend.config.queue,
         version="",
+        belt="fifo" if backend.context.equipment.is_fifo else "any",
+        capabilities={name_of(robot): sorted(names) for robot, names in able.items() if names},
     )
     return replace(plan, version=sha256(msgspec.json.encode(plan)).hexdigest()[:16])
 
@@ -84,7 +88,10 @@ async def list_robots(
 
 @router.get("/ejects")
 async def list_ejects(backend: GivenBackend) -> EjectList:
-    """The eject stations that report to this station. Each reports to up to four, in turn."""
+    """The eject stations that report to this station, all chutes that are full or drained, and deliveries.
+
+    Each eject station reports to up to four stations, in turn.
+    """
     now = backend.now()
     ejects = [
         EjectSighting(
@@ -95,4 +102,23 @@ async def list_ejects(backend: GivenBackend) -> EjectList:
         for eject, sighting in backend.station.telemetry.ejects.items()
     ]
     listening_s = round(backend.station.telemetry.listening_s(now), 2)
-    return EjectList(listening_s=listening_s, silent_after_s=SILENT_AFTER_S, ejects=ejects)
+    report = backend.station.chute_report(now)
+    return EjectList(
+        listening_s=listening_s,
+        silent_after_s=SILENT_AFTER_S,
+        ejects=ejects,
+        chutes=tuple(map(_chute, report.chutes)),
+        delivered_by_chute={name_of(one): count for one, count in sorted(report.delivered_by_chute.items())},
+        delivered_by_destination=dict(report.delivered_by_destination),
+    )
+
+
+def _chute(status: ChuteStatus) -> Chute:
+    return Chute(
+        name=name_of(status.eject),
+        full=status.full,
+        drained=status.drained,
+        pending=status.pending,
+        blocked_s=None if status.blocked_s is None else round(status.blocked_s, 1),
+        out_of_service=status.out_of_service,
+    )

@@ -30,6 +30,7 @@ _GAUGES = {
     "queue_limit": "Waiting parcels at which the station refuses.",
     "tasks_overdue": "Carried parcels whose robot has been silent for too long.",
     "tasks_unfetched": "Waiting parcels that no robot has come for, for too long.",
+    "tasks_blocked": "Waiting parcels that none of their chutes can take now.",
     "mirrors": "Stations that should hold a copy of this ledger.",
     "mirrors_in_step": "Stations that do.",
 }
@@ -82,6 +83,7 @@ class Metrics:
             "epoch": health.epoch,
             "tasks_overdue": health.overdue,
             "tasks_unfetched": health.unfetched,
+            "tasks_blocked": health.blocked,
             "mirrors": len(health.mirrors),
             "mirrors_in_step": health.mirrors_in_step,
         }

@@ -8,10 +8,10 @@ station reports, as in deploy/alerts.yml.
 from collections.abc import Iterator
 
 from prometheus_client import CollectorRegistry, Counter, Histogram, generate_latest
-from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
 from skerry.model.node_names import name_of
-from skerry.model.requests import PAGE_MAX, Query
+from skerry.model.requests import PAGE_MAX, ChuteReport, Query
 from skerry.model.tasks import OUTCOMES, State, TaskStatus
 from skerry.model.telemetry import SILENT_AFTER_S, Activity
 from skerry.runtime.api.backend import Backend
@@ -48,11 +48,12 @@ class OperationsMetrics:
                 self._count(outcome.status)
         return generate_latest(self._registry)
 
-    def collect(self) -> Iterator[GaugeMetricFamily]:
+    def collect(self) -> Iterator[Metric]:
         """Prometheus's client calls this for the gauges."""
         yield from self._open_tasks()
         yield from self._robots()
         yield from self._ejects()
+        yield from _of_chutes(self._backend.station.chute_report(self._backend.now()))
 
     def _count(self, task: TaskStatus) -> None:
         """A delivery whose time is unknown was after its pickup. It is on time only if it still would be."""
@@ -110,3 +111,26 @@ class OperationsMetrics:
                 silence_s = telemetry.listening_s(now) if sighting is None else now - sighting.heard_at
                 silence.add_metric([name_of(eject)], round(silence_s, 1))
         yield silence
+
+
+def _of_chutes(report: ChuteReport) -> Iterator[Metric]:
+    """A chute has the gauges only while it is full, drained or pending, since a site may have thousands."""
+    full = GaugeMetricFamily("skerry_chute_full", "1 if the chute says that it is full.", labels=["eject"])
+    drained = GaugeMetricFamily("skerry_chute_drained", "1 if an operator has drained it.", labels=["eject"])
+    blocked = GaugeMetricFamily(
+        "skerry_chute_blocked_seconds", "For how long it has been full or drained.", labels=["eject"]
+    )
+    for chute in report.chutes:
+        for family, reading in ((full, chute.full), (drained, chute.drained), (blocked, chute.blocked_s)):
+            family.add_metric([name_of(chute.eject)], round(reading or 0, 1))
+    by_chute = CounterMetricFamily("skerry_chute_deliveries", "This station's parcels.", labels=["eject"])
+    for eject, count in sorted(report.delivered_by_chute.items()):
+        by_chute.add_metric([name_of(eject)], count)
+    by_destination = CounterMetricFamily(
+        "skerry_destination_deliveries",
+        "This station's parcels. The label is empty for those with none, or beyond the first 1,024 names.",
+        labels=["destination"],
+    )
+    for destination, count in sorted(report.delivered_by_destination.items()):
+        by_destination.add_metric([destination], count)
+    yield from (full, drained, blocked, by_chute, by_destination)

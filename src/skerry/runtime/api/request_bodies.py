@@ -7,12 +7,21 @@ import re
 from typing import Annotated
 
 from fastapi import Header
-from pydantic import AfterValidator, AwareDatetime, BaseModel, BeforeValidator, ConfigDict, Field
+from pydantic import AfterValidator, AwareDatetime, BaseModel, BeforeValidator, ConfigDict, Field, TypeAdapter
 
+from skerry.model.capabilities import CAPABILITY_PATTERN
 from skerry.model.errors import BadInput
 from skerry.model.node_names import NodeId, id_of
 from skerry.model.task_id import ATTEMPT_MAX
-from skerry.model.tasks import POSITION_HEADER, STAMP_HEADER, TaskRequest
+from skerry.model.tasks import (
+    DESTINATION_BYTES,
+    EJECTS_MAX,
+    POSITION_HEADER,
+    REQUIRES_MAX,
+    STAMP_HEADER,
+    Redirect,
+    TaskRequest,
+)
 
 _NUMBER = "-(0|[1-9][0-9]{0,4})$"
 _RFC_3339 = re.compile(r"\d{4}-\d\d-\d\d[Tt ]\d\d:\d\d:\d\d(\.\d+)?([Zz]|[+-]\d\d:\d\d)", re.ASCII)
@@ -40,8 +49,13 @@ Priority = Annotated[int, Field(ge=0, le=9, strict=True, description="Higher goe
 EjectName = Annotated[str, Field(pattern="^eject" + _NUMBER, examples=["eject-0"]), AfterValidator(_named)]
 InductName = Annotated[str, Field(pattern="^induct" + _NUMBER, examples=["induct-0"]), AfterValidator(_named)]
 RobotName = Annotated[str, Field(pattern="^robot" + _NUMBER, examples=["robot-0"]), AfterValidator(_named)]
-DrainableName = Annotated[
-    str, Field(pattern="^(robot|induct)" + _NUMBER, examples=["robot-0"]), AfterValidator(_named)
+NodeName = Annotated[
+    str, Field(pattern="^(robot|induct|eject)" + _NUMBER, examples=["robot-0"]), AfterValidator(_named)
+]
+Capability = Annotated[str, Field(pattern=f"^{CAPABILITY_PATTERN}$")]
+Destination = Annotated[str, Field(max_length=DESTINATION_BYTES, examples=["LEEDS"])]
+_SeveralEjects = Annotated[
+    list[EjectName], Field(min_length=1, max_length=EJECTS_MAX, json_schema_extra={"uniqueItems": True})
 ]
 Position = Annotated[
     int | None,
@@ -66,11 +80,36 @@ def node_or_none(name: str | None) -> NodeId | None:
     return None if name is None else id_of(name)
 
 
-class NewTask(BaseModel):
+_ONE_EJECT: TypeAdapter[str] = TypeAdapter(EjectName)
+
+
+def _as_list(value: object) -> object:
+    """A union of the two forms would give two errors for one mistake."""
+    return value if isinstance(value, list) else [_ONE_EJECT.validate_python(value)]
+
+
+class NewRoute(BaseModel):
     model_config = ConfigDict(extra="forbid")
 
+    eject: Annotated[
+        _SeveralEjects, BeforeValidator(_as_list, json_schema_input_type=EjectName | _SeveralEjects)
+    ] = Field(description="A chute, or a list of chutes any of which will do.")
+    overflow: EjectName | None = Field(None, description="The chute for when none of those can take it.")
+    destination: Destination | None = Field(
+        None, description=f"A label for people and reports: up to {DESTINATION_BYTES} bytes of text."
+    )
+    requires: Annotated[list[Capability], Field(max_length=REQUIRES_MAX)] | None = Field(
+        None, description="The capabilities that its robot must have. A redirect without it keeps them."
+    )
+
+    def redirect(self) -> Redirect:
+        ejects = tuple(map(id_of, self.eject))
+        requires = None if self.requires is None else tuple(self.requires)
+        return Redirect(ejects, node_or_none(self.overflow), self.destination or "", requires)
+
+
+class NewTask(NewRoute):
     id: TaskId = Field(description="The parcel's barcode.")
-    eject: EjectName
     cutoff: Time | None = Field(None, description="The shipping cutoff. Parcels near theirs go first.")
     priority: Priority = 0
     attempt: Annotated[int, Field(ge=1, le=ATTEMPT_MAX, strict=True)] = Field(
@@ -84,16 +123,12 @@ class NewTask(BaseModel):
 
     def task_request(self) -> TaskRequest:
         cutoff = None if self.cutoff is None else self.cutoff.timestamp()
-        return TaskRequest(self.id, id_of(self.eject), cutoff, self.priority, self.attempt)
+        to = self.redirect()
+        route = to.ejects, to.overflow, to.destination, to.requires or ()
+        return TaskRequest(self.id, to.ejects[0], cutoff, self.priority, self.attempt, *route)
 
 
 class NewPriority(BaseModel):
     model_config = ConfigDict(extra="forbid")
 
     priority: Priority
-
-
-class NewRoute(BaseModel):
-    model_config = ConfigDict(extra="forbid")
-
-    eject: EjectName

@@ -8,18 +8,22 @@ from fastapi import APIRouter, Request, Response
 from fastapi.responses import PlainTextResponse
 from msgspec.structs import asdict
 
-from skerry.api_schema import Done, Ledger, Station
+from skerry.api_schema import Done, Drain, Ledger, Station
 from skerry.model.node_names import Kind, id_of, kind_of, name_of
 from skerry.model.tasks import BARE, StatusCode, TaskResponse
 from skerry.runtime.api.backend import Backend, GivenBackend
 from skerry.runtime.api.errors import documented, require
 from skerry.runtime.api.metrics import MEDIA_TYPE, Metrics
 from skerry.runtime.api.operations_metrics import OperationsMetrics
-from skerry.runtime.api.request_bodies import DrainableName, InductName, Stamp
+from skerry.runtime.api.request_bodies import EjectName, InductName, NodeName, Stamp
 
 router = APIRouter()
 probes = APIRouter()
 """These routes need no token, and so name no parcel."""
+
+_PENDING: dict[int | str, dict[str, Any]] = {
+    202: {"model": Drain, "description": "It is saved, and the chute has yet to store it."}
+}
 
 
 def _done(answer: TaskResponse, what: str) -> Done:
@@ -27,14 +31,26 @@ def _done(answer: TaskResponse, what: str) -> Done:
     return Done(detail=answer.detail or what)
 
 
-async def _set_drained(backend: Backend, name: str, on: bool, stamp: str) -> TaskResponse:
-    node = id_of(name)
-    if kind_of(node) is Kind.ROBOT:
-        return await backend.runner.ask(partial(backend.station.requests.drain_robot, node, on, stamp=stamp))
-    if node != backend.context.me:
-        detail = f"this is {name_of(backend.context.me)}: ask {name} itself"
-        return TaskResponse(StatusCode.INVALID, detail=detail)
-    return await backend.runner.ask(partial(backend.station.requests.drain, on, stamp=stamp))
+def _drain(backend: Backend, name: str, *, drained: bool, pending: bool) -> Drain:
+    detail = f"{name} is {'drained' if drained else 'back in service'}"
+    if pending:
+        what = "drain" if drained else "return to service"
+        detail = f"the {what} of {name} is saved, and pending until that station has stored it"
+    return Drain(detail=detail, induct=name_of(backend.context.me), drained=drained, pending=pending)
+
+
+async def _set_drained(backend: Backend, name: str, on: bool, stamp: str, response: Response) -> Drain:
+    node, requests = id_of(name), backend.station.requests
+    if kind_of(node) is Kind.INDUCT:
+        if node != backend.context.me:
+            require(StatusCode.INVALID, f"this is {name_of(backend.context.me)}: ask {name} itself")
+        answer = await backend.runner.ask(partial(requests.drain, on, stamp=stamp))
+    else:
+        drain = requests.drain_robot if kind_of(node) is Kind.ROBOT else requests.drain_chute
+        answer = await backend.runner.ask(partial(drain, node, on, stamp=stamp))
+    require(answer.code, answer.detail)
+    response.status_code = int(answer.code)
+    return _drain(backend, name, drained=on, pending=answer.code is StatusCode.PENDING)
 
 
 @router.get("/station")
@@ -74,16 +90,29 @@ async def confirm_plan(backend: GivenBackend, version: int) -> Done:
     return _done(answer, "the plan is confirmed")
 
 
-@router.put("/nodes/{name}/drain", responses=documented(412, 428))
-async def drain_node(backend: GivenBackend, name: DrainableName, stamp: Stamp = BARE) -> Done:
-    """Takes this station, or any robot, out of service. It finishes what it has and takes no more."""
-    return _done(await _set_drained(backend, name, True, stamp), f"{name} is drained")
+@router.put("/nodes/{name}/drain", responses=_PENDING | documented(412, 428))
+async def drain_node(backend: GivenBackend, name: NodeName, response: Response, stamp: Stamp = BARE) -> Drain:
+    """Takes this station, or any robot or chute, out of service. It finishes what it has, and no more."""
+    return await _set_drained(backend, name, True, stamp, response)
 
 
-@router.delete("/nodes/{name}/drain", responses=documented(412, 428))
-async def put_node_back(backend: GivenBackend, name: DrainableName, stamp: Stamp = BARE) -> Done:
-    """Puts a drained robot or station back in service."""
-    return _done(await _set_drained(backend, name, False, stamp), f"{name} is back in service")
+@router.delete("/nodes/{name}/drain", responses=_PENDING | documented(412, 428))
+async def put_node_back(
+    backend: GivenBackend, name: NodeName, response: Response, stamp: Stamp = BARE
+) -> Drain:
+    """Puts a drained robot, station or chute back in service."""
+    return await _set_drained(backend, name, False, stamp, response)
+
+
+@router.get("/nodes/{name}/drain")
+async def read_drain(backend: GivenBackend, name: EjectName) -> Drain:
+    """Whether a chute's drain is still pending. Ask the station that answered 202: another may lag."""
+    if not backend.context.floor.has(id_of(name)):
+        require(StatusCode.INVALID, f"the site's plan has no eject station {name}")
+    if (health := backend.health()).phase != "serving":
+        require(StatusCode.UNAVAILABLE, health.detail)
+    chute = backend.station.requests.chute(id_of(name), backend.now())
+    return _drain(backend, name, drained=chute.drained, pending=chute.pending)
 
 
 @router.post("/nodes/{name}/retire", responses=documented(409, 412, 428))

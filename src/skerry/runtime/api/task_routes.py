@@ -23,6 +23,8 @@ from skerry.runtime.api.backend import Backend, GivenBackend
 from skerry.runtime.api.errors import documented, require
 from skerry.runtime.api.middleware import MAY_WRITE
 from skerry.runtime.api.request_bodies import (
+    Capability,
+    Destination,
     EjectName,
     InductName,
     NewPriority,
@@ -91,7 +93,10 @@ async def list_tasks(
     backend: GivenBackend,
     induct: Whose = None,
     state: State | None = None,
-    eject: EjectName | None = None,
+    eject: Annotated[EjectName | None, Query(description="The chute it is bound for, or went down.")] = None,
+    ejects: Annotated[EjectName | None, Query(description="One of its chutes, or its overflow.")] = None,
+    destination: Destination | None = None,
+    requires: Annotated[Capability | None, Query(description="One of its requirements.")] = None,
     robot: RobotName | None = None,
     overdue: bool | None = None,
     open: Annotated[bool | None, Query(description="True: those that have no outcome yet.")] = None,
@@ -103,6 +108,9 @@ async def list_tasks(
         induct=node_or_none(induct),
         state=state,
         eject=node_or_none(eject),
+        ejects=node_or_none(ejects),
+        destination=destination,
+        requires=requires,
         robot=node_or_none(robot),
         overdue=overdue,
         open=open,
@@ -197,8 +205,8 @@ async def redirect_task(
     uid: Uid = None,
     stamp: Stamp = BARE,
 ) -> Task:
-    """Sends a parcel that is still on the belt to another eject station. 409: too late."""
+    """Replaces a task's chutes, overflow and destination, even while it is carried. 409: too late."""
     call = partial(
-        backend.station.requests.redirect, id, id_of(change.eject), attempt=attempt, stamp=stamp, uid=uid
+        backend.station.requests.redirect, id, change.redirect(), attempt=attempt, stamp=stamp, uid=uid
     )
     return _task_in(backend, await backend.runner.ask(call))

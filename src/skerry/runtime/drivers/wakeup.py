@@ -1,4 +1,4 @@
-"""Wakes a robot's event loop for a chassis that has to be asked."""
+"""Wakes a node's event loop for hardware that has to be asked."""
 
 import os
 import threading
@@ -12,7 +12,8 @@ TICK_S = 0.05
 class Wakeup:
     """A pipe that is readable on a steady tick, and whenever any thread rings it."""
 
-    def __init__(self) -> None:
+    def __init__(self, tick_s: float = TICK_S) -> None:
+        self._tick_s = tick_s
         self._read_end, self._write_end = os.pipe()
         os.set_blocking(self._read_end, False)
         os.set_blocking(self._write_end, False)
@@ -32,5 +33,5 @@ class Wakeup:
 
     def _tick(self) -> None:
         while True:
-            time.sleep(TICK_S)
+            time.sleep(self._tick_s)
             self.ring()

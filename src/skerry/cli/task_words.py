@@ -1,0 +1,58 @@
+"""How the commands put tasks into words. Each function takes the JSON form of its record."""
+
+from typing import Any
+
+from skerry.model.tasks import OUTCOMES, WRITTEN_OFF
+
+
+def tasks_in_words(body: Any) -> str:
+    lines = [_task_in_words(task) for task in (body, *body.get("others", ()))]
+    lines += all_gone_in_words(body.get("gone", ()))
+    lines += [f"{name}: no answer, so it may have one too" for name in body.get("unanswered", ())]
+    return "\n".join(lines)
+
+
+def _task_in_words(task: Any) -> str:
+    place = task["last_seen"]
+    seen = place and f"last seen at x={place['x']}, y={place['y']}"
+    details = [task["state"], task["reason"], task["robot"], task["overdue"] and "overdue", seen]
+    attempt = f", attempt {task['attempt']}" if task["attempt"] > 1 else ""
+    return f"{task['id']} ({_route_in_words(task)}{attempt}): {', '.join(filter(None, details))}"
+
+
+def _route_in_words(task: Any) -> str:
+    """Its other chutes are of no interest once it has ended."""
+    is_open, eject = task["state"] not in OUTCOMES, task["eject"]
+    others = [other for other in task.get("ejects", ()) if other != eject and is_open]
+    overflow, destination, requires = (task.get(field) for field in ("overflow", "destination", "requires"))
+    parts = [
+        f"{task['induct']} to {' or '.join([eject, *others])}",
+        overflow and (is_open or overflow == eject) and f"overflow {overflow}",
+        destination and f"for {destination}",
+        requires and f"requires {' and '.join(requires)}",
+    ]
+    return ", ".join(filter(None, parts))
+
+
+def all_gone_in_words(gone: Any) -> list[str]:
+    """A sealed ledger that may have lost tasks answers 410 about every barcode that it has no trace of."""
+    unsure = [one for one in gone if one["reason"] == WRITTEN_OFF and not one["next_attempt"]]
+    lines = [_gone_in_words(one) for one in gone if one not in unsure]
+    if unsure:
+        names = ", ".join(one["induct"] for one in unsure)
+        lines.append(f"{names}: no trace of this barcode, but tasks may have been lost in a write-off")
+    return lines
+
+
+def _gone_in_words(gone: Any) -> str:
+    route = " to ".join(filter(None, (gone["induct"], gone["eject"])))
+    attempt = f", attempt {gone['attempt']}" if gone["attempt"] else ""
+    details = [
+        gone["state"],
+        gone["reason"],
+        "no longer kept" if gone["state"] else "its outcome is not known",
+    ]
+    advice = (
+        f". If it comes again, submit it with --attempt {again}" if (again := gone["next_attempt"]) else ""
+    )
+    return f"{gone['id']} ({route}{attempt}): {', '.join(filter(None, details))}{advice}"

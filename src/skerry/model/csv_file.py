@@ -1,0 +1,45 @@
+"""Reads CSV as spreadsheets and people save it: with commas, semicolons or tabs, and with stray spaces."""
+
+import csv
+import io
+import re
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Literal, NamedTuple
+
+from skerry.model.errors import BadInput
+from skerry.model.text_file import read_text
+
+_DELIMITERS = ",;\t"
+
+
+class Table(NamedTuple):
+    rows: Iterator[list[str]]  # those that are not blank, the header first, with their cells stripped
+    delimiter: str
+
+
+@contextmanager
+def reading_csv(path: Path, most_mb: int, errors: Literal["strict", "replace"] = "strict") -> Iterator[Table]:
+    """A `csv.Error` or `BadInput` that is raised meanwhile is given the file's name and the current line."""
+    text = read_text(path, most_mb, errors)
+    if stated := re.match(r"sep=([,;\t|]) *(?=\n)", text):  # a first line that Excel reads
+        text, delimiter = text[stated.end() :], stated[1]
+    else:
+        delimiter = max(_DELIMITERS, key=text.lstrip().partition("\n")[0].count)
+    reader = csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=True, strict=True)
+    stripped = ([cell.strip() for cell in cells] for cells in reader)
+    try:
+        yield Table(filter(any, stripped), delimiter)
+    except (csv.Error, BadInput) as error:
+        raise BadInput(f"{path}:{max(reader.line_num, 1)}: {error}") from None
+
+
+def letters_of(heading: str) -> str:
+    """A column's name counts in any case, and with any spaces or punctuation, as in "Cut-off (s)"."""
+    return re.sub(r"[\W_]", "", heading.lower())
+
+
+def names_in(*texts: str) -> tuple[str, ...]:
+    """The names in cells or options, each once. Spaces, commas, semicolons or bars part them."""
+    return tuple(dict.fromkeys(re.findall(r"[^\s,;|]+", " ".join(texts).lower())))
