@@ -81,6 +81,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.eject }} is silent. Redirect its parcels, or they will be undeliverable."
+      - alert: ChuteFull
+        expr: max by (eject) (skerry_chute_full) > max by (eject) (skerry_chute_drained)
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.eject }} is full. Empty it, or parcels with no other chute will be undeliverable."
       - alert: BatteryLow
         expr: min by (robot) (skerry_robot_charge) < 0.05
         for: 1m

@@ -11,6 +11,7 @@ from playwright.sync_api import expect
 from skerry.client import Client
 from tests.console.browser import chromium_page
 from tests.runtime.bench import FOUR_INDUCTS, SKERRY, bench, eventually
+from tests.runtime.test_sorting_site import FOUR_CHUTES, ODD, Hub
 
 pytestmark = pytest.mark.full
 
@@ -86,3 +87,31 @@ def test_an_operator_sees_the_dead_follows_a_parcel_and_gives_commands(tmp_path)
         expect(page.locator("#state")).to_have_text("delivered")
         site.kill("console")
         expect(page.locator("#about")).to_contain_text("no answer from the console")
+
+
+def test_an_operator_drains_a_chute_sees_a_full_one_and_counts_deliveries(tmp_path):
+    with bench(tmp_path, inducts=2, ejects=4, robots=2, floor=FOUR_CHUTES) as site, chromium_page(90) as page:
+        hub = Hub(site)
+        site.start("robot-0", "robot-1")
+        site.spawn("console", [*SKERRY, "console", str(site.folder), "--port", "0"])
+        page.goto(eventually(lambda: re.search(r"Console: (\S+)", site.log("console")))[1])
+        page.on("dialog", lambda dialog: dialog.accept())
+        expect(page.locator("#news")).to_contain_text("2 of 2 induct stations answer")
+        page.fill("#token", site.token)
+        page.fill("#search", "eject-0")
+        page.click("#drain")
+        hub.run("full", "eject-1")
+        expect(page.locator("#chutes li")).to_have_text(["eject-0 drained", "eject-1 full"])
+        expect(page.locator("#alerts")).to_contain_text("eject-1 has been full")
+
+        hub.submit("odd", ODD)
+        hub.client.submit("stuck", "induct-0", "eject-1")
+        follow(page, "stuck")
+        page.fill("#to", "eject-0, eject-3")
+        page.click("#redirect")
+        expect(page.locator("#steps")).to_contain_text("delivered at eject-3")
+        expect(page.locator("#by-destination span")).to_have_text([ODD, "1"])
+        expect(page.locator("#by-chute li")).to_have_count(2)
+        page.screenshot(path="/tmp/belts/console.png")
+        page.get_by_role("button", name="Put back in service").click()
+        expect(page.locator("#chutes li")).to_have_text(["eject-1 full"])

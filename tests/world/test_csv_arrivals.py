@@ -85,3 +85,14 @@ def test_ignored_columns_are_named_if_one_of_them_may_be_the_cutoff(tmp_path, ca
 def test_a_bad_file_is_refused_with_the_place(tmp_path, text, message):
     with pytest.raises(BadInput, match=message):
         arrivals(tmp_path, text)
+
+
+def test_a_row_may_have_several_chutes_an_overflow_and_a_requirement(tmp_path):
+    (path := tmp_path / "day.csv").write_text(
+        "time,induct,eject,Overflow,requires\n"
+        "1,induct-0,eject-1 eject-0,,oversize\n2,induct-0,eject-1,eject-0,\n"
+    )
+    toml = f'duration_s = 100\nfleet.robots = 1\nfleet.oversize_share = 1.0\n[[replay]]\ncsv = "{path}"'
+    first, second = Load(fleet_setup_of(ROWS, toml)).arrivals
+    assert (list(map(name_of, first.ejects)), first.requires) == (["eject-1", "eject-0"], ("oversize",))
+    assert (first.overflow, name_of(second.overflow), second.requires) == (None, "eject-0", ())

@@ -22,8 +22,8 @@ class Table(NamedTuple):
 @contextmanager
 def reading_csv(path: Path, most_mb: int, errors: Literal["strict", "replace"] = "strict") -> Iterator[Table]:
     """A `csv.Error` or `BadInput` that is raised meanwhile is given the file's name and the current line."""
-    text = read_text(path, most_mb, errors)
-    if stated := re.match(r"sep=([,;\t|]) *(?=\n)", text):  # a first line that Excel reads
+    text = "\n".join(line.rstrip(" ") for line in read_text(path, most_mb, errors).split("\n"))
+    if stated := re.match(r"sep=([,;\t|])(?=\n)", text):  # a first line that Excel reads
         text, delimiter = text[stated.end() :], stated[1]
     else:
         delimiter = max(_DELIMITERS, key=text.lstrip().partition("\n")[0].count)

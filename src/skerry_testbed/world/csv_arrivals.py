@@ -1,7 +1,6 @@
 """Reads the arrivals that a scenario replays from CSV files. scenarios/FORMAT.md describes the columns."""
 
 import csv
-import io
 import logging
 import re
 from collections.abc import Mapping
@@ -10,21 +9,30 @@ from difflib import SequenceMatcher
 from pathlib import Path
 from typing import NamedTuple
 
+from skerry.model.csv_file import letters_of, names_in, reading_csv
 from skerry.model.errors import BadInput
 from skerry.model.floor import Floor
 from skerry.model.node_names import NodeId, name_of
-from skerry.model.text_file import read_text
-from skerry_testbed.world.scenario import MOST_TASKS, ReplaySpec
+from skerry.model.tasks import EJECTS_MAX
+from skerry_testbed.world.scenario import MOST_TASKS, OVERSIZE, ReplaySpec
 
 log = logging.getLogger(__name__)
 
 _REQUIRED = ("time", "induct", "eject")
 _CUTOFFS = ("cutoff", "cutoff_s")
-_DELIMITERS = ",;\t"
+_KNOWN = (*_REQUIRED, *_CUTOFFS, "overflow", "requires")
 _DECIMAL_COMMA = re.compile(r"\d+,\d+")
 _THOUSANDS = re.compile(r"[1-9]\d{0,2}[.,]\d{3}")
 _LATEST_S = 1e7
 _MOST_MB = 500
+
+
+class Sorting(NamedTuple):
+    """What a task has beyond its first chute."""
+
+    others: tuple[NodeId, ...] = ()
+    overflow: NodeId | None = None
+    is_oversize: bool = False
 
 
 class ReplayedArrival(NamedTuple):
@@ -32,6 +40,7 @@ class ReplayedArrival(NamedTuple):
     induct: NodeId
     eject: NodeId
     cutoff_s: float  # from the submission
+    sorting: Sorting
 
 
 class _Time(NamedTuple):
@@ -39,7 +48,7 @@ class _Time(NamedTuple):
     is_date: bool
 
 
-class _BadCell(Exception):
+class _BadCell(BadInput):
     def __init__(self, column: str, text: str, expected: str) -> None:
         super().__init__(f"{column}: {text!r}: expected {expected}")
 
@@ -51,10 +60,10 @@ def read_arrivals(spec: ReplaySpec, floor: Floor, duration_s: float) -> list[Rep
         raise BadInput(f"{spec.csv}: has no arrivals: expected at least one line below the header")
     origin_s = min(time.seconds for time, *_ in rows) if rows[0][0].is_date else 0.0
     arrivals = [
-        ReplayedArrival(spec.from_s + (time.seconds - origin_s), induct, eject, cutoff_s)
-        for time, induct, eject, cutoff_s in rows
+        ReplayedArrival(spec.from_s + (time.seconds - origin_s), induct, eject, cutoff_s, sorting)
+        for time, induct, eject, cutoff_s, sorting in rows
     ]
-    if (first_s := min(arrivals).at_s) > duration_s:
+    if (first_s := min(arrival.at_s for arrival in arrivals)) > duration_s:
         expected = f"one within duration_s ({duration_s:g})"
         raise BadInput(f"{spec.csv}: the first arrival is at {first_s:g} s: expected {expected}")
     played = [arrival for arrival in arrivals if arrival.at_s <= duration_s]
@@ -63,17 +72,13 @@ def read_arrivals(spec: ReplaySpec, floor: Floor, duration_s: float) -> list[Rep
     return played
 
 
-def _read_rows(spec: ReplaySpec, floor: Floor) -> list[tuple[_Time, NodeId, NodeId, float]]:
-    # Only columns that are ignored can hold more than ASCII.
-    text = read_text(Path(spec.csv), _MOST_MB, errors="replace")
+def _read_rows(spec: ReplaySpec, floor: Floor) -> list[tuple[_Time, NodeId, NodeId, float, Sorting]]:
     inducts, ejects = ({name_of(node): node for node in ids} for ids in (floor.induct_ids, floor.eject_ids))
-    delimiter = max(_DELIMITERS, key=text.lstrip().partition("\n")[0].count)
-    reader = csv.reader(io.StringIO(text), delimiter=delimiter, strict=True)
-    lines = (cells for cells in reader if any(map(str.strip, cells)))
-    rows: list[tuple[_Time, NodeId, NodeId, float]] = []
-    try:
+    rows: list[tuple[_Time, NodeId, NodeId, float, Sorting]] = []
+    # Only columns that are ignored can hold more than ASCII.
+    with reading_csv(Path(spec.csv), _MOST_MB, errors="replace") as (lines, delimiter):
         header = _header(next(lines, []))
-        if ignored := [] if set(_CUTOFFS) & set(header) else [c for c in header if c not in ("", *_REQUIRED)]:
+        if ignored := [] if set(_CUTOFFS) & set(header) else [c for c in header if c not in ("", *_KNOWN)]:
             message = "%s: no column is named 'cutoff', so each task gets %g s. Ignored: %s"
             log.warning(message, spec.csv, spec.cutoff_s, ", ".join(ignored))
         for cells in lines:
@@ -81,23 +86,21 @@ def _read_rows(spec: ReplaySpec, floor: Floor) -> list[tuple[_Time, NodeId, Node
                 raise csv.Error(f"has {len(cells)} columns: expected {len(header)}, as in the header")
             if len(rows) >= MOST_TASKS:
                 raise csv.Error(f"expected at most {MOST_TASKS:,} arrivals")
-            row = dict(zip(header, map(str.strip, cells), strict=True))
+            row = dict(zip(header, cells, strict=True))
             if delimiter != ",":
                 row |= {
                     column: _with_point(row, column, delimiter) for column in {"time", *_CUTOFFS} & row.keys()
                 }
             time = _time(row, "time", like=rows[0][0] if rows else None)
-            stations = _station(row, "induct", inducts), _station(row, "eject", ejects)
-            rows.append((time, *stations, _cutoff_s(row, time, spec.cutoff_s)))
-    except (csv.Error, _BadCell) as error:
-        raise BadInput(f"{spec.csv}:{max(reader.line_num, 1)}: {error}") from None
+            induct, (eject, sorting) = _station("induct", row["induct"], inducts), _chutes(row, ejects)
+            rows.append((time, induct, eject, _cutoff_s(row, time, spec.cutoff_s), sorting))
     return rows
 
 
 def _header(cells: list[str]) -> list[str]:
     """A name counts in any case, and with any spaces or punctuation, as in "Cut-off (s)"."""
-    known = {_letters(column): column for column in (*_REQUIRED, *_CUTOFFS)}
-    header = [known.get(_letters(cell), cell.strip()) for cell in cells]
+    known = {letters_of(column): column for column in _KNOWN}
+    header = [known.get(letters_of(cell), cell.strip()) for cell in cells]
     for column in _REQUIRED:
         if header.count(column) != 1:
             example = "time,induct,eject,cutoff"
@@ -112,12 +115,8 @@ def _header(cells: list[str]) -> list[str]:
     return header
 
 
-def _letters(name: str) -> str:
-    return re.sub(r"[\W_]", "", name.lower())
-
-
 def _resembles_cutoff(name: str) -> bool:
-    letters = _letters(name)
+    letters = letters_of(name)
     return "cutoff" in letters or SequenceMatcher(None, letters, "cutoff").ratio() > 0.8
 
 
@@ -149,11 +148,21 @@ def _time(row: Mapping[str, str], column: str, like: _Time | None) -> _Time:
     return time
 
 
-def _station(row: Mapping[str, str], column: str, stations: Mapping[str, NodeId]) -> NodeId:
-    if row[column] not in stations:
+def _chutes(row: Mapping[str, str], ejects: Mapping[str, NodeId]) -> tuple[NodeId, Sorting]:
+    first, *others = (_station("eject", name, ejects) for name in names_in(row["eject"]) or ("",))
+    if len(others) >= EJECTS_MAX:
+        raise _BadCell("eject", row["eject"], f"at most {EJECTS_MAX} stations")
+    overflow = _station("overflow", row["overflow"], ejects) if row.get("overflow") else None
+    if (requires := names_in(row.get("requires", ""))) not in ((), (OVERSIZE,)):
+        raise _BadCell("requires", row["requires"], f"{OVERSIZE!r} or nothing")
+    return first, Sorting(tuple(others), overflow, bool(requires))
+
+
+def _station(column: str, name: str, stations: Mapping[str, NodeId]) -> NodeId:
+    if name not in stations:
         names = list(stations)
-        raise _BadCell(column, row[column], f"one of the map's stations, {names[0]} to {names[-1]}")
-    return stations[row[column]]
+        raise _BadCell(column, name, f"one of the map's stations, {names[0]} to {names[-1]}")
+    return stations[name]
 
 
 def _cutoff_s(row: Mapping[str, str], time: _Time, default_s: float) -> float:

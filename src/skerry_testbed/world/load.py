@@ -19,11 +19,12 @@ from skerry.model.node_names import Kind, NodeId, name_of
 from skerry.model.task_id import TaskId, parse_task
 from skerry.model.tasks import TaskRequest
 from skerry_testbed.history.events import Submit
+from skerry_testbed.world.csv_arrivals import Sorting
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.scenario import OVERSIZE, LoadSpec, Mix
 
 Shares = NDArray[np.float64]
-_Drawn = tuple[float, NodeId, NodeId, float, bool]  # when, from, to, the cutoff, and whether it is oversize
+_Drawn = tuple[float, NodeId, NodeId, float, Sorting]  # when, from, to, the cutoff, and the rest
 
 
 class Arrival(Struct, frozen=True):
@@ -98,9 +99,10 @@ class Load:
         return [kind + int(number) for number in np.argsort(-totals, kind="stable")]
 
     def _arrival(self, barcode: str, drawn: _Drawn) -> Arrival:
-        at_s, induct, eject, cutoff_s, is_oversize = drawn
-        number, overflow = self._destination_of.get(eject), self._fleet_setup.overflow
-        ejects = (eject,) if number is None else self._fleet_setup.destinations[number]
+        at_s, induct, eject, cutoff_s, sorting = drawn
+        number = None if sorting.others else self._destination_of.get(eject)
+        overflow = sorting.overflow or self._fleet_setup.overflow
+        ejects = (eject, *sorting.others) if number is None else self._fleet_setup.destinations[number]
         return Arrival(
             at_s,
             barcode,
@@ -109,8 +111,8 @@ class Load:
             cutoff_s,
             other_ejects=ejects[1:],
             overflow=None if overflow in ejects else overflow,
-            destination=f"destination-{number}" if ejects[1:] else "",
-            requires=(OVERSIZE,) if is_oversize else (),
+            destination=f"destination-{number}" if ejects[1:] and number is not None else "",
+            requires=(OVERSIZE,) if sorting.is_oversize else (),
         )
 
     def _draw(self) -> Iterator[_Drawn]:
@@ -119,13 +121,15 @@ class Load:
             rng, at_s = scenario.rng(f"load/{number}"), load.from_s
             end_s, sizes = scenario.end_of(load), scenario.rng(f"sizes/load/{number}")
             while load.per_hour and (at_s := at_s + rng.expovariate(load.per_hour / 3600)) < end_s:
-                yield at_s, *self._task(load, _shuffle(load, at_s), rng), sizes.random() < load.oversize_share
+                sorting = Sorting(is_oversize=sizes.random() < load.oversize_share)
+                yield at_s, *self._task(load, _shuffle(load, at_s), rng), sorting
         for number, burst in enumerate(scenario.burst):
             rng, sizes = scenario.rng(f"burst/{number}"), scenario.rng(f"sizes/burst/{number}")
             for _ in range(burst.tasks if burst.at_s <= scenario.duration_s else 0):
-                yield burst.at_s, *self._task(burst, 0, rng), sizes.random() < burst.oversize_share
+                sorting = Sorting(is_oversize=sizes.random() < burst.oversize_share)
+                yield burst.at_s, *self._task(burst, 0, rng), sorting
         for replay in scenario.replay:
-            yield from ((*row, False) for row in self._fleet_setup.replayed[replay])
+            yield from self._fleet_setup.replayed[replay]
 
     def _task(self, mix: Mix, shuffle: int, rng: Random) -> tuple[NodeId, NodeId, float]:
         flow = self._flow(mix, shuffle)
