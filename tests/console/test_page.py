@@ -112,6 +112,5 @@ def test_an_operator_drains_a_chute_sees_a_full_one_and_counts_deliveries(tmp_pa
         expect(page.locator("#steps")).to_contain_text("delivered at eject-3")
         expect(page.locator("#by-destination span")).to_have_text([ODD, "1"])
         expect(page.locator("#by-chute li")).to_have_count(2)
-        page.screenshot(path="/tmp/belts/console.png")
         page.get_by_role("button", name="Put back in service").click()
         expect(page.locator("#chutes li")).to_have_text(["eject-1 full"])

@@ -66,7 +66,7 @@ def test_a_console_that_starts_while_a_station_is_down_finds_its_parcels(tmp_pat
         weak = {"Authorization": f"Bearer {reader}", "Host": "console.example"}
         assert console.get("floor", headers=weak).status_code == 200
         assert console.post("commands", json=cancel, headers=weak).status_code == 403
-        for bad in ({"command": "drain", "node": "eject-0", "on": True}, cancel | {"induct": "x"}, []):
+        for bad in ({"command": "drain", "node": "chute-0", "on": True}, cancel | {"induct": "x"}, []):
             assert console.post("commands", json=bad, headers=right).status_code == 422
         assert console.post("commands", content=bytes(2**20 + 1), headers=right).status_code == 413
         assert "default-src 'self'" in console.get("../").headers["Content-Security-Policy"]

@@ -111,8 +111,8 @@ def test_a_carried_parcel_is_redirected_away_from_a_dead_chute_whose_drain_is_pe
     assert site.insist_stamped("PUT", "/v1/nodes/eject-2/drain").status_code == 202
     hub.await_conditions("", "", "drain pending", "")
     hub.client.redirect("P1", HOME, destination="LEEDS", sort_plan=SortPlan(hub.wave))
-    assert hub.ended("P1").state == "delivered" and hub.ended("P1").eject in ("eject-0", "eject-1")
     site.start("eject-2")
+    assert hub.ended("P1").state == "delivered" and hub.ended("P1").eject in ("eject-0", "eject-1")
     eventually(lambda: not site.insist("GET", "/v1/nodes/eject-2/drain").json()["pending"])
 
 
@@ -130,9 +130,8 @@ def test_a_fifo_belt_keeps_its_order_and_diverts_a_head_that_has_nowhere_to_go(s
     assert {task.state for task in carried} == {"delivered"} and carried[0].robot == "robot-1"
     assert carried == sorted(carried, key=lambda task: task.picked_up_at)
     assert hub.ended("blocked").reason == "chute_full"
-    events = map(json.loads, site.log(HOME).splitlines())
-    diverted = [one["task"].partition("#")[0] for one in events if one["event"] == "parcel_diverted"]
-    assert diverted == ["cancelled", "blocked"]
+    events = [json.loads(line) for line in site.log(HOME).splitlines() if '"parcel_diverted"' in line]
+    assert [event["task"].partition("#")[0] for event in events] == ["cancelled", "blocked"]
 
 
 def test_bad_routes_are_refused_and_a_new_plan_makes_a_requirement_good(site):

@@ -5,13 +5,13 @@ A station has heard only some of the robots lately. The hub's figure for a robot
 station reports, as in deploy/alerts.yml.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from prometheus_client import CollectorRegistry, Counter, Histogram, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
-from skerry.model.node_names import name_of
-from skerry.model.requests import PAGE_MAX, ChuteReport, Query
+from skerry.model.node_names import NodeId, name_of
+from skerry.model.requests import PAGE_MAX, ChuteReport, ChuteStatus, Query
 from skerry.model.tasks import OUTCOMES, State, TaskStatus
 from skerry.model.telemetry import SILENT_AFTER_S, Activity
 from skerry.runtime.api.backend import Backend
@@ -53,7 +53,8 @@ class OperationsMetrics:
         yield from self._open_tasks()
         yield from self._robots()
         yield from self._ejects()
-        yield from _of_chutes(self._backend.station.chute_report(self._backend.now()))
+        station = self._backend.station
+        yield from _of_chutes(station.chute_report(self._backend.now()), station.telemetry.ejects)
 
     def _count(self, task: TaskStatus) -> None:
         """A delivery whose time is unknown was after its pickup. It is on time only if it still would be."""
@@ -113,14 +114,15 @@ class OperationsMetrics:
         yield silence
 
 
-def _of_chutes(report: ChuteReport) -> Iterator[Metric]:
-    """A chute has the gauges only while it is full, drained or pending, since a site may have thousands."""
+def _of_chutes(report: ChuteReport, reporting: Iterable[NodeId]) -> Iterator[Metric]:
+    """A site may have thousands of chutes, so a free one has gauges only where it is `reporting`."""
     full = GaugeMetricFamily("skerry_chute_full", "1 if the chute says that it is full.", labels=["eject"])
     drained = GaugeMetricFamily("skerry_chute_drained", "1 if an operator has drained it.", labels=["eject"])
     blocked = GaugeMetricFamily(
         "skerry_chute_blocked_seconds", "For how long it has been full or drained.", labels=["eject"]
     )
-    for chute in report.chutes:
+    chutes = {eject: ChuteStatus(eject=eject) for eject in reporting}
+    for chute in (chutes | {chute.eject: chute for chute in report.chutes}).values():
         for family, reading in ((full, chute.full), (drained, chute.drained), (blocked, chute.blocked_s)):
             family.add_metric([name_of(chute.eject)], round(reading or 0, 1))
     by_chute = CounterMetricFamily("skerry_chute_deliveries", "This station's parcels.", labels=["eject"])
