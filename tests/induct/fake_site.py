@@ -182,7 +182,9 @@ class FakeSite:
         self._origins[node] = rng.randrange(1000) - self.now
         if kind_of(node) is Kind.INDUCT:
             auctioneer = self.auctioneers[node] = FakeAuctioneer()
-            self.nodes[node] = InductNode(context, auctioneer, hardware, dock, wire, hardware, self.config)
+            self.nodes[node] = InductNode(
+                context, auctioneer, hardware, *self._gated(dock, wire, hardware), self.config
+            )
         elif kind_of(node) is Kind.EJECT:
             self.nodes[node] = EjectNode(
                 context, hardware, dock, wire, hardware, EjectConfig(hosts=self.config.hosts)
@@ -194,6 +196,10 @@ class FakeSite:
             )
             self.vehicles[node].report()
         self.call(node)
+
+    def _gated(self, dock: FakeLink, wire: FakeLink, disk: FakeHardware) -> tuple[Any, Any, Any]:
+        """An induct station's syncs take no time here, so nothing has to wait for them."""
+        return dock, wire, disk
 
     def as_the_next_lift_starts(self, act: Callable[[], object]) -> None:
         """By then its carrier is committed, and its pickup is not."""
@@ -245,7 +251,9 @@ class FakeSite:
         if station not in self.cut:
             self.call(
                 station,
-                lambda node, now: getattr(node.requests, verb)(*arguments, now, answers.append, **more),
+                lambda node, now: getattr(node.requests, verb)(
+                    *arguments, now, node.gated(answers.append), **more
+                ),
             )
         return answers
 

@@ -1,68 +1,39 @@
-"""Bug 536: a station whose disk is slow serves, but is long in getting back into its ledgers."""
+"""Bug 536: a station whose disk is slow served, but was long in getting back into its ledgers."""
 
 from collections import Counter
-from collections.abc import Callable
-from functools import partial
-from typing import Any
 
 import pytest
 
 from skerry.model.node_names import NodeId
 from skerry.model.tasks import StatusCode, TaskRequest
+from skerry.model.write_behind import GatedLink, WriteBehindDisk
 from tests.induct.fake_site import EJECT, HOME, FakeSite
-from tests.induct.fakes import Point
-from tests.known_issues import expect, known_issue
 
 SLOW = HOME + 5
-SYNCS_A_COMMIT = 2  # the database and its count file
+SYNCS_A_COMMIT = 2  # at most: the database and its count file
 
 
 class SlowDiskSite(FakeSite):
-    """Its last station does nothing else while it syncs, and what it sends after a commit leaves that late.
+    """Its stations write behind, as on a site. The commits of those that are `slow` take time."""
 
-    It takes turns as `AsyncStation` does: it takes in all that has come, and then steps once.
-    """
-
-    def __init__(self) -> None:
-        self.sync_s = self._synced_at = 0.0
+    def __init__(self, slow=(SLOW,)) -> None:
+        self.sync_s, self._slow = 0.0, slow
         self._barcodes = map(str, range(10**6))
-        self._waiting: list[Callable[[Any, float], object]] = []
-        self._is_in_turn = self._needs_turn = False
-        super().__init__(6, robots=0, fate=self._fate, queue=1000)
+        super().__init__(6, robots=0, queue=1000)
         self.run(2)
 
-    def _fate(self, point: Point) -> float:
-        if point.node != SLOW:
-            return 0.0
-        if point.what == "before disk":
-            self._synced_at = max(self._synced_at, self.now) + SYNCS_A_COMMIT * self.sync_s
-        return max(self._synced_at - self.now, 0.0)
+    def _gated(self, dock, wire, hardware):
+        station = wire.node
 
-    def call(self, node: NodeId, action: Callable[[Any, float], object] | None = None) -> None:
-        if node != SLOW:
-            super().call(node, action)
-            return
-        self._waiting += [action] if action else []
-        self._needs_turn = True
-        if not self._is_in_turn:
-            self._begin_turn()
+        def offload(wait_s, work, done):
+            def finish():
+                if station in self.nodes and self.nodes[station]._disk is disk:
+                    done(work())
 
-    def _begin_turn(self) -> None:
-        self._is_in_turn, self._needs_turn = self._needs_turn, False
-        if self._is_in_turn:
-            waiting, self._waiting = self._waiting, []
-            self._go_on(waiting)
+            self.at(self.now + wait_s + SYNCS_A_COMMIT * self.sync_s * (station in self._slow), finish)
 
-    def _go_on(self, actions: list[Callable[[Any, float], object]]) -> None:
-        while actions and self.now >= self._synced_at:
-            action = actions.pop(0)
-            if logic := self.nodes.get(SLOW):
-                action(logic, self.now + self._origins[SLOW])
-        if self.now < self._synced_at:
-            self.at(self._synced_at, partial(self._go_on, actions))
-        else:
-            super().call(SLOW)
-            self.at(max(self._synced_at, self.now), self._begin_turn)
+        disk = WriteBehindDisk(hardware, offload, hardware)
+        return GatedLink(dock, disk), GatedLink(wire, disk), disk
 
     def load(self, seconds: int) -> dict[NodeId, Counter[StatusCode]]:
         """Each station is given a task a second. Returns the answers that have come by the end."""
@@ -76,7 +47,6 @@ class SlowDiskSite(FakeSite):
         }
 
 
-@known_issue(536, "a station with a slow disk misses the rounds that would let it in")
 @pytest.mark.parametrize("restarted", [SLOW, HOME + 2], ids=["itself", "another"])
 def test_a_station_with_a_slow_disk_serves_again_soon_after_a_restart(restarted: NodeId) -> None:
     site = SlowDiskSite()
@@ -87,4 +57,4 @@ def test_a_station_with_a_slow_disk_serves_again_soon_after_a_restart(restarted:
     answers = site.load(10)
     slow = answers.pop(SLOW)
     assert all(codes.keys() == {StatusCode.SAVED} for codes in answers.values())
-    expect(slow.keys() == {StatusCode.SAVED}, slow)
+    assert slow.keys() == {StatusCode.SAVED}

@@ -1,4 +1,4 @@
-"""Bug 225. A node does nothing else while it syncs, so it must make few syncs, however far behind it is."""
+"""Bug 225. An induct station goes on while it syncs, and every node makes few syncs."""
 
 import asyncio
 import json
@@ -16,7 +16,6 @@ from skerry.runtime.drivers import sqlite_disk
 from skerry.transfer.deck import read_deck
 from tests.induct.fake_site import EJECT, FIRST, SECOND, FakeSite
 from tests.induct.fakes import HOME
-from tests.known_issues import expect, known_issue
 from tests.runtime.bench import bench, eventually
 from tests.runtime.test_event_loop import link
 from tests.runtime.test_vehicle_on_chassis import FLOOR, Rig
@@ -117,7 +116,6 @@ def test_a_station_whose_sync_does_not_return_answers_503(tmp_path):
 
 
 @pytest.mark.full
-@known_issue(225, "a node's logic does nothing else while it syncs")
 def test_and_its_view_of_the_claims_keeps_up(tmp_path):
     with bench(tmp_path, inducts=1) as site:
         with site.editing("induct-0") as node:
@@ -143,4 +141,4 @@ def test_and_its_view_of_the_claims_keeps_up(tmp_path):
         during_the_sync = claimant()
         stall.unlink()
         eventually(lambda: claimant() == NOBODY)
-        expect(during_the_sync == NOBODY, "it still names the dead robot")
+        assert during_the_sync == NOBODY, "it still names the dead robot"

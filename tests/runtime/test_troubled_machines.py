@@ -145,7 +145,7 @@ def test_sigterm_stops_a_station_whose_disk_is_full(tmp_path):
         station, room_for_its_log = site.running["induct-0"], len(site.log("induct-0")) + 8000
         resource.prlimit(station.pid, resource.RLIMIT_FSIZE, (room_for_its_log, room_for_its_log))
         site.start("robot-0")
-        eventually(lambda: "belt_not_written" in site.log("induct-0"))
+        eventually(lambda: "disk_not_written" in site.log("induct-0"))
         station.terminate()
         has_stopped = comes_true(lambda: station.poll() is not None, 10)
         site.kill("induct-0")

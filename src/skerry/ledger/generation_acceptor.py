@@ -11,6 +11,7 @@ from skerry.net.wire import replication as wired
 from skerry.net.wire.replication import NO_BALLOT, Ballot, Generation, ReplicaMessage
 
 _PATIENCE_S = (1.0, 1.0, 2.0, 4.0, 8.0)  # by the number of promises that have come to nothing
+_ROUND_TRIPS = 3  # the longest wait of a round, and the way of the next request
 LONGEST_PATIENCE_S = _PATIENCE_S[-1]
 
 
@@ -39,7 +40,8 @@ class Acceptor:
     def patience_s(self) -> float:
         """Either side gives a proposal up after hearing nothing of the other for this long. It grows while
         proposals fail, or slow disks or a starved machine would make every one of them fail."""
-        return _PATIENCE_S[min(self._fruitless, len(_PATIENCE_S) - 1)]
+        least_s = _PATIENCE_S[min(self._fruitless, len(_PATIENCE_S) - 1)]
+        return least_s + _ROUND_TRIPS * self._env.detector.round_trip_s
 
     def on_established(self) -> None:
         self._fruitless = 0

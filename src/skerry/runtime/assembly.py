@@ -14,6 +14,7 @@ own addresses, its radio's channel or its strategy raises `PlanChanged`, and the
 from collections.abc import Callable, Collection, Mapping, Sequence
 from copy import copy
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from random import Random
 
@@ -34,6 +35,7 @@ from skerry.model.ports import (
     afresh,
 )
 from skerry.model.strategy import Strategy
+from skerry.model.write_behind import GatedLink, Offload, WriteBehindDisk
 from skerry.robot import RobotConfig, RobotNode
 from skerry.robot.traffic import road_map_of
 from skerry.runtime.config_files import blaming, convert
@@ -160,14 +162,31 @@ class Assembly:
         return RobotNode(context, bidder, vehicle, dock, computer.disk, self.robot_config), vehicle
 
     def induct(
-        self, radio: Radio, dock: Link, wire: Link, conveyor: Conveyor, belt_file: LabelledDisk
-    ) -> InductNode:
+        self,
+        radio: Radio,
+        dock: Link,
+        wire: Link,
+        conveyor: Conveyor,
+        belt_file: LabelledDisk,
+        offload: Offload,
+    ) -> tuple[InductNode, WriteBehindDisk]:
+        """`offload` does its syncs. Radio frames don't wait for those, since nothing rests on a claim."""
         context, computer = self.context, self._computer
         self.exchange.use_radio(radio)
         self.exchange.use_acceptor(PlanAcceptor(context.me, computer.disk, wire, context.random))
-        belt = InterlockedBelt(context, conveyor, dock, belt_file, computer.defer_stop)
+        disk = WriteBehindDisk(computer.disk, offload, context.recorder)
+        file = WriteBehindDisk(belt_file, offload, context.recorder, after=disk)
+
+        def defer_stop(for_s: float) -> None:
+            if for_s:
+                computer.defer_stop(for_s)
+            else:
+                file.then(partial(computer.defer_stop, for_s))
+
+        belt = InterlockedBelt(context, conveyor, GatedLink(dock, file), file, defer_stop, disk.then)
         auctioneer = self.strategy.auctioneer(context, radio)
-        return InductNode(context, auctioneer, belt, dock, wire, computer.disk, self.induct_config)
+        links = GatedLink(dock, disk), GatedLink(wire, disk)
+        return InductNode(context, auctioneer, belt, *links, disk, self.induct_config), disk
 
     def eject(self, dock: Link, wire: Link, gate: Gate) -> EjectNode:
         context, computer = self.context, self._computer

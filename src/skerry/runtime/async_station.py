@@ -12,6 +12,7 @@ protocol survives like any crash, and clients see a lost connection: "unknown, r
 import asyncio
 import math
 from collections.abc import Callable, Sequence
+from functools import partial
 
 from skerry.induct import InductNode
 from skerry.model.requests import AnyAnswer, Reply
@@ -61,9 +62,25 @@ class AsyncStation:
             if not answer.done():
                 answer.set_result(given)
 
-        self._guarded(call, self.clock(), reply)
+        self._guarded(call, self.clock(), self.station.gated(reply))
         self._queue_step()
         return await answer
+
+    def offload(self, wait_s: float, work: Callable[[], str], done: Callable[[str], None]) -> None:
+        """An `Offload`, to a thread."""
+        loop = asyncio.get_running_loop()
+
+        def finish(result: asyncio.Future[str]) -> None:
+            done(result.result())
+
+        if wait_s:
+            loop.call_later(wait_s, self._guarded, self.offload, 0.0, work, done)
+        else:
+            loop.run_in_executor(None, work).add_done_callback(partial(self._guarded, finish))
+
+    def every(self, period_s: float, action: Callable[[], None]) -> None:
+        self._guarded(action)
+        self._loop.call_later(period_s, self.every, period_s, action)
 
     def _guarded(self, action: Callable[..., None], *arguments: object) -> None:
         if self.failure.done():

@@ -7,6 +7,7 @@ from typing import NoReturn
 from starlette.types import Scope
 
 from skerry.model.errors import RunFailed
+from skerry.model.write_behind import PROBE_S
 from skerry.runtime.api.app import build_app, warm_up
 from skerry.runtime.api.backend import Backend
 from skerry.runtime.api.metrics import Metrics
@@ -80,11 +81,13 @@ class InductProcess:
         server.attach(self.incarnation)
 
         async def main() -> None:
-            station = self._assembly.induct(radio, dock, wire, conveyor, belt_file)
+            offload = backend.runner.offload
+            station, disk = self._assembly.induct(radio, dock, wire, conveyor, belt_file, offload)
             station.requests.client_vouches = partial(client_vouches, wire_host)
             if plan_confirmed:
                 station.plan_confirmation.confirm()
             backend.runner.start(station, radio, [Feed(dock, station.on_dock), Feed(wire, station.on_wire)])
+            backend.runner.every(PROBE_S, disk.probe)
             await warm_up(self.app)
             try:
                 await asyncio.gather(backend.runner.failure, server.serve_until_cancelled())

@@ -1,6 +1,6 @@
 """An induct station's HTTP server, in a thread of its own that outlives the station's incarnations.
 
-A station's thread does nothing else while it syncs, and between two incarnations it has no event loop. So the
+A station's thread may be held up by a long step, and between two incarnations it has no event loop. So the
 listener and the connections belong to a second thread, which touches no state of the station. It hands each
 request to the station's event loop, where the middleware and the routes run as they would under any server.
 If no answer begins in time, or the incarnation ends first, this thread answers 503, which means "unknown".

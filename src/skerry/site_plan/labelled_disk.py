@@ -8,6 +8,7 @@ A disk of an earlier release is migrated as it opens, in the same commit as its 
 import re
 from collections.abc import Mapping
 from contextlib import suppress
+from threading import RLock
 
 from msgspec import DecodeError, Struct, msgpack
 
@@ -63,6 +64,7 @@ class LabelledDisk:
         this site that has been read already, which saves a second copy if the disk has the same."""
         self.site = site
         self._disk = disk
+        self._lock = RLock()  # an induct station keeps its plan from one thread, and commits from another
         self._unwritten: dict[str, bytes | None] = {}
         label, stored = _Label(FORMAT, site, node, holds, len(migration.STEPS), __version__), disk.load()
         found = _checked_label(stored.get(_LABEL_KEY, b""), label) if stored else None
@@ -98,16 +100,18 @@ class LabelledDisk:
         return {key: value for key, value in stored.items() if key not in own}
 
     def commit(self, changes: Mapping[str, bytes | None]) -> None:
-        self._disk.commit({**self._unwritten, **changes} if self._unwritten else changes)
-        self._unwritten = {}
+        with self._lock:
+            self._disk.commit({**self._unwritten, **changes} if self._unwritten else changes)
+            self._unwritten = {}
 
     def is_writable(self) -> bool:
-        return self._disk.is_writable()
+        with self._lock:
+            return self._disk.is_writable()
 
     def _write(self, key: str, value: bytes) -> None:
         """A failing disk stops no node from starting. The entry then goes with the next commit."""
-        self._unwritten[key] = value
-        with suppress(DiskError):
+        with self._lock, suppress(DiskError):
+            self._unwritten[key] = value
             self.commit({})
 
 

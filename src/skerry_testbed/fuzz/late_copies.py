@@ -100,7 +100,9 @@ class LateCopies:
                 if answer.code is StatusCode.OK:
                     self._hold(arrival.induct, late_copy)
 
-            station.requests.prioritise(arrival.barcode, 2, now, answered, arrival.attempt, stamp)
+            station.requests.prioritise(
+                arrival.barcode, 2, now, station.gated(answered), arrival.attempt, stamp
+            )
 
         def judge(answer: TaskResponse) -> None:
             self._count("priority", answer)

@@ -71,6 +71,7 @@ class Nemesis(Failpoints):
         self.ages_s: Sequence[float] = ()
         self.belt_delay_ms = 0
         self._rng = rng
+        self._longest_sync_ms = 0
         self._traps: dict[Port, list[_Trap]] = {}
         self._failing: dict[NodeId, float] = {}  # the share of commits that fail
         self._links = {"dock": self._link_faults(), "wire": self._link_faults()}
@@ -83,6 +84,8 @@ class Nemesis(Failpoints):
         rng, fleet_setup, after = self._rng, simulation.fleet_setup, simulation.timeline.after
         duration_ms = ms_of(fleet_setup.scenario.duration_s)
         nodes = fleet_setup.of_kind
+        self._syncs_rng = fleet_setup.scenario.rng("syncs")
+        self._longest_sync_ms = self._syncs_rng.choice((0, 0, 3, 20, 60))
         for _ in range(rng.choice((0, 0, 1, 2, 4, 8))):
             kind, port = rng.choice(_TRAPS)
             after(rng.randrange(duration_ms), partial(self.set_trap, nodes[kind], port))
@@ -133,6 +136,12 @@ class Nemesis(Failpoints):
             return "written"
         self.counts[f"failed commit: {kind_of(node).name.lower()}"] += 1
         return "failed" if self._rng.random() < 0.5 else "failed but written"
+
+    def sync_ms(self, node: NodeId) -> int:
+        return self._longest_sync_ms and self._syncs_rng.randint(1, self._longest_sync_ms)
+
+    def on_unsynced_loss(self, node: NodeId) -> None:
+        self.counts["power cut: unsynced commit lost"] += 1
 
     def old_disk_s(self) -> float:
         """Faults end within a minute, so a disk of a scenario's age would always be an empty one."""

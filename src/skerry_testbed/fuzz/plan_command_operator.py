@@ -204,7 +204,7 @@ class CommandOperator(SiteOperator):
 
         self._later(_RETIRE_REPEATS * REPEAT_S, record_if_unknown)
         host = simulation.hosts[self._own_rng.choice(near)]
-        host.call(lambda station, now: station.requests.retire(inducts[0], now, reply))
+        host.call(lambda station, now: station.requests.retire(inducts[0], now, station.gated(reply)))
         for _ in range(_RETIRE_REPEATS):
             yield ()
             if codes:

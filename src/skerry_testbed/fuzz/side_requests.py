@@ -34,4 +34,4 @@ def ask(
         timeline.after(1, end)
     else:
         timeline.after(ms_of(ANSWER_S), end)
-        simulation.hosts[induct].call(lambda station, now: request(station, now, reply))
+        simulation.hosts[induct].call(lambda station, now: request(station, now, station.gated(reply)))

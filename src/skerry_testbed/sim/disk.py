@@ -1,13 +1,39 @@
 """A disk in memory, which remembers enough of its past to come back old."""
 
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
 
 from skerry.model.node_names import NodeId
 from skerry.model.ports import DiskError
 from skerry_testbed.sim.failpoints import Failpoints, Port
-from skerry_testbed.sim.timeline import Timeline
+from skerry_testbed.sim.node_process import Host, Steps
+from skerry_testbed.sim.timeline import Timeline, ms_of
 from skerry_testbed.world.scenario import OLD_DISK_S, DiskFate
+
+
+@dataclass(slots=True)
+class SimSyncs:
+    """Stands in for the thread that does the commits of one incarnation of an induct station."""
+
+    node: NodeId
+    host: Host
+    timeline: Timeline
+    failpoints: Failpoints
+    station: Steps | None = None
+
+    def offload(self, wait_s: float, work: Callable[[], str], done: Callable[[str], None]) -> None:
+        def finish() -> None:
+            for host in (self.host, self.host.twin):
+                if host and self.station and host.node is self.station:
+                    host.call(lambda _station, _now: done(work()))
+                    return
+            self.failpoints.on_unsynced_loss(self.node)
+
+        if ms := ms_of(wait_s) + self.failpoints.sync_ms(self.node):
+            self.timeline.after(ms, finish)
+        else:
+            done(work())
 
 
 class MemoryDisk:

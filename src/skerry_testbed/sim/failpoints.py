@@ -52,6 +52,12 @@ class Failpoints:
     def commit(self, node: NodeId) -> Literal["written", "failed", "failed but written"]:
         return "written"
 
+    def sync_ms(self, node: NodeId) -> int:
+        """How long an induct station's next commit takes. A crash meanwhile loses it, and all behind it."""
+        return 0
+
+    def on_unsynced_loss(self, node: NodeId) -> None: ...
+
     def old_disk_s(self) -> float:
         """How far back a disk goes that comes back old now."""
         return OLD_DISK_S

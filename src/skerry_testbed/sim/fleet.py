@@ -14,7 +14,7 @@ from skerry_testbed.baselines.central import STRATEGY as CENTRAL
 from skerry_testbed.baselines.central import Dispatcher
 from skerry_testbed.history import Writer, events
 from skerry_testbed.sim.deployment import Deployment
-from skerry_testbed.sim.disk import MemoryDisk
+from skerry_testbed.sim.disk import MemoryDisk, SimSyncs
 from skerry_testbed.sim.failpoints import Failpoints
 from skerry_testbed.sim.hardware import SimHardware
 from skerry_testbed.sim.http import START_UNIX_S
@@ -118,7 +118,10 @@ class SimFleet:
             return assembly.eject(dock, wire, hardware.chute(me))
         if kind_of(me) is Kind.INDUCT:
             file = LabelledDisk(hardware.files[me], site, me, "belt")
-            return assembly.induct(self._radio(me), dock, wire, hardware.conveyor(me), file)
+            syncs = SimSyncs(me, self._network.hosts[me], self._timeline, self._failpoints)
+            conveyor = hardware.conveyor(me)
+            syncs.station, _ = assembly.induct(self._radio(me), dock, wire, conveyor, file, syncs.offload)
+            return syncs.station
         chassis, file = hardware.chassis(me), LabelledDisk(hardware.files[me], site, me, "deck")
         robot, vehicle = assembly.robot(self._radio(me), dock, chassis, file)
         hardware.report_to(me, vehicle, chassis)

@@ -61,7 +61,7 @@ class SimHttp:
 
 
 def deliver(request: Request, reply: Reply, station: InductNode, now: float) -> None:
-    arrival, stamp = request.arrival, request.stamp
+    arrival, stamp, reply = request.arrival, request.stamp, station.gated(reply)
     if request.verb == "drain":
         station.requests.drain_chute(request.eject, request.on, now, reply, stamp)
     elif arrival is None:

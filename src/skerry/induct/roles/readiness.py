@@ -13,9 +13,9 @@ from skerry.model.ledger_rows import Row, ServiceMode
 from skerry.model.node_names import NodeId, name_of
 from skerry.model.ports import Disk
 from skerry.model.requests import DRAINED, Health, LedgerHealth, Protection
+from skerry.model.write_behind import DISK_FAILING
 
 RETIRED = "this station has been retired; its mirrors answer for its tasks"
-DISK_FAILING = "the disk is full or failing"
 
 _MUST_GROW = "no task is saved until the ledger has moved to the stations that the plan gives it"
 _LOOKING = "looking for this station's ledger: waiting for"
@@ -81,7 +81,7 @@ class Readiness:
         ledger = held.ledger
         if self.retired:
             return RETIRED
-        if ledger.disk_failing:
+        if ledger.disk_failing or not self._disk.is_writable():
             return DISK_FAILING
         if ejects := self._ledgers.awaited_to_start:
             return (

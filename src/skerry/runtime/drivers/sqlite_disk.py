@@ -14,6 +14,8 @@ an older release has made, whose entries come with no number, so such a file tak
 
 A power cut can leave a count behind or torn. So the count file holds it twice, in two *slots*. Where a loss
 has to be noticed, one slot is synced before the other is written, and two bad slots are corruption too.
+That sync may *lag*, so that a commit takes only one. Damage then goes unnoticed only in the commits of the
+last moment before a power cut, and the file passes for an old one, which mirrors elsewhere make up for.
 """
 
 import glob
@@ -22,8 +24,9 @@ import os
 import sqlite3
 import time
 import zlib
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
+from itertools import chain
 from math import inf
 from pathlib import Path
 
@@ -49,6 +52,8 @@ _COMMITS_KEY = "disk/commits"
 _COUNT_BYTES = 8
 _SLOTS = (0, 4096)  # in blocks of their own, so that one torn write can't spoil both
 _PROBE_EVERY_S = 5.0
+_SHARE_FOR_COUNTS = 0.05  # of the disk's time
+_ENTRIES_A_STATEMENT = 32
 _SETUP = """
 PRAGMA locking_mode = EXCLUSIVE;
 PRAGMA journal_mode = WAL;
@@ -69,8 +74,10 @@ class _Corrupt(Exception):
 class SqliteDisk:
     """A node's `Disk`, in one SQLite file."""
 
-    def __init__(self, path: Path, *, syncs_count: bool = False) -> None:
-        self._path, self._syncs_count = path, syncs_count
+    def __init__(self, path: Path, *, syncs_count: bool = False, count_lags: bool = False) -> None:
+        """A count that lags is synced by `is_writable`."""
+        self._path, self._syncs_count, self._count_lags = path, syncs_count, count_lags
+        self._synced_count, self._sync_count_at = 0, -inf
         self._failing, self._tried_at = False, -inf
         self._is_counting = False
         self._slots = list(_SLOTS)  # the first may not have been synced
@@ -99,7 +106,7 @@ class SqliteDisk:
             self._begin_counting()
         self._write(changes)
         try:
-            self._write_count()
+            self._write_count(sync=self._syncs_count and not self._count_lags)
         except OSError as error:
             if self._syncs_count:
                 raise DiskError(str(error)) from error
@@ -111,7 +118,19 @@ class SqliteDisk:
         if time.monotonic() - self._tried_at >= _PROBE_EVERY_S:
             with suppress(DiskError):
                 self.commit({})
+                self._synced_count += 1  # the loss of this commit would be none
+        if self._count_lags and self._synced_count < self._commits and not self._failing:
+            self._catch_count_up()
         return not self._failing
+
+    def _catch_count_up(self) -> None:
+        if (began_at := time.monotonic()) < self._sync_count_at:
+            return
+        try:
+            self._write_count(sync=True)
+        except OSError:
+            self._failing = True
+        self._sync_count_at = began_at + (time.monotonic() - began_at) / _SHARE_FOR_COUNTS
 
     def close(self) -> None:
         self._db.close()
@@ -134,31 +153,44 @@ class SqliteDisk:
     def _write(self, changes: Mapping[str, bytes | None]) -> None:
         self._commits += 1
         db, count = self._db, self._commits.to_bytes(_COUNT_BYTES)
+        statements = list(_statements({**changes, _COMMITS_KEY: count}))
+        if len(statements) > 1:
+            statements = [("BEGIN IMMEDIATE", []), *statements, ("COMMIT", [])]
         try:
-            db.execute("BEGIN IMMEDIATE")
-            for key, value in (*changes.items(), (_COMMITS_KEY, count)):
-                if value is None:
-                    db.execute("DELETE FROM entries WHERE key = ?", (key,))
-                else:
-                    crc = zlib.crc32(key.encode() + value)
-                    db.execute("INSERT OR REPLACE INTO entries VALUES (?, ?, ?)", (key, value, crc))
-            db.execute("COMMIT")
+            for statement in statements:
+                db.execute(*statement)
         except sqlite3.Error as error:
             with suppress(sqlite3.Error):
                 db.rollback()
             raise DiskError(str(error)) from error
 
-    def _write_count(self) -> None:
-        """The slots take turns at being first, so that one sync a commit keeps one of them out of danger."""
+    def _write_count(self, *, sync: bool) -> None:
+        """The slots take turns at being first, so that each sync keeps one of them out of danger."""
         descriptor = os.open(_count_file(self._path), os.O_WRONLY | os.O_CREAT, 0o644)
         try:
             os.pwrite(descriptor, _slot(self._commits), self._slots[0])
-            if self._syncs_count:
+            if sync:
                 os.fsync(descriptor)
-            self._slots.reverse()
-            os.pwrite(descriptor, _slot(self._commits), self._slots[0])
+                self._synced_count = self._commits
+            if sync or not self._syncs_count:
+                self._slots.reverse()
+                os.pwrite(descriptor, _slot(self._commits), self._slots[0])
         finally:
             os.close(descriptor)
+
+
+def _statements(changes: Mapping[str, bytes | None]) -> Iterator[tuple[str, Sequence[object]]]:
+    """As few as can be, since a thread that writes has to wait for the interpreter after each."""
+    deleted = [key for key, value in changes.items() if value is None]
+    kept = [
+        (key, value, zlib.crc32(key.encode() + value)) for key, value in changes.items() if value is not None
+    ]
+    for at in range(0, len(deleted), _ENTRIES_A_STATEMENT):
+        keys = deleted[at : at + _ENTRIES_A_STATEMENT]
+        yield f"DELETE FROM entries WHERE key IN ({','.join('?' * len(keys))})", keys
+    for at in range(0, len(kept), _ENTRIES_A_STATEMENT):
+        rows = kept[at : at + _ENTRIES_A_STATEMENT]
+        yield f"REPLACE INTO entries VALUES {','.join(['(?,?,?)'] * len(rows))}", list(chain(*rows))
 
 
 def _open_or_replace(path: Path) -> sqlite3.Connection:
@@ -189,7 +221,7 @@ def _read_through(path: Path) -> None:
 
 
 def _open(path: Path) -> sqlite3.Connection:
-    db = sqlite3.connect(path, isolation_level=None, timeout=1.0)
+    db = sqlite3.connect(path, isolation_level=None, timeout=1.0, check_same_thread=False)
     try:
         db.executescript(_SETUP)
         verdict = _inspect(db)
