@@ -21,6 +21,7 @@ from skerry.ledger.state_transfer import Snapshot
 from skerry.model.node_names import NOBODY, Kind, kind_of
 from skerry.model.ports import Transfer
 from skerry.model.tasks import StatusCode, TaskResponse
+from skerry.model.write_behind import WriteBehindDisk
 from skerry.net.radio.logical_clock import FIRST_TIME_S
 from skerry.robot import RobotNode
 from skerry.transfer.station_end import StationEnd
@@ -42,6 +43,10 @@ def acknowledging_before_the_write_is_durable(patch):
         return answer or (TaskResponse(StatusCode.SAVED) if task in self._saving else None)
 
     patch.setattr(Intake, "submit", eager)
+
+
+def not_waiting_for_the_sync(patch):
+    patch.setattr(WriteBehindDisk, "_hold", lambda self, action, may_drop: action())
 
 
 def a_second_token_after_a_restart(patch):
@@ -133,6 +138,7 @@ def a_pickup_as_soon_as_the_loading_is_ordered(patch):
 
 BUGS = {  # the checker's clauses that give each away, and where to start looking
     acknowledging_before_the_write_is_durable: ({"lost"}, 17),
+    not_waiting_for_the_sync: ({"lost"}, 0),
     a_second_token_after_a_restart: ({"twice"}, 20),
     comparing_wall_clocks: ({"steady", "merged"}, 1),
     a_lease_that_never_ends: ({"stale"}, 28),

@@ -1,4 +1,4 @@
-"""Bug 475: one station whose link half worked stopped the ledgers of all the others. 535 is the rest."""
+"""Bugs 475 and 535: one station whose link half worked stopped the ledgers of all the others."""
 
 import math
 from collections import Counter
@@ -11,7 +11,6 @@ from skerry.model.node_names import NodeId
 from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, FakeSite
 from tests.induct.fakes import FakeLink, Point
-from tests.known_issues import expect, known_issue
 
 FAULTS = ("large datagrams", "delay", "loss", "cut one way", "cut from two")
 
@@ -142,10 +141,8 @@ def test_a_restart_stops_nobody_if_the_station_with_a_bad_link_is_polled_last(
     assert _saves_through_a_restart(monkeypatch, bad=HOME + 5).keys() == {StatusCode.SAVED}
 
 
-@known_issue(535, "the station with a bad link is asked to propose")
 def test_nor_if_it_is_polled_first(monkeypatch: pytest.MonkeyPatch) -> None:
-    codes = _saves_through_a_restart(monkeypatch, bad=HOME)
-    expect(codes.keys() == {StatusCode.SAVED}, codes)
+    assert _saves_through_a_restart(monkeypatch, bad=HOME).keys() == {StatusCode.SAVED}
 
 
 @pytest.mark.parametrize("fault", FAULTS)

@@ -72,7 +72,10 @@ class Acceptor:
 
     def promise(self, sender: NodeId, prepare: wired.Prepare) -> None:
         self._send(
-            sender, wired.Promise(self._owner, prepare.ballot, prepare.confirming, self._storage.status())
+            sender,
+            wired.Promise(
+                self._owner, prepare.ballot, prepare.confirming, self._storage.status(), prepare.sent_at
+            ),
         )
 
     def snapshot(self) -> Snapshot:
@@ -90,6 +93,11 @@ class Acceptor:
         """If this replica is to install that generation, the offer comes at once. Or else it was left out."""
         if self._holds(ballot) and not self._installing:
             self.busy_until = min(self.busy_until, now + _PATIENCE_S[0])
+
+    def on_refused(self, sender: NodeId, ballot: Ballot) -> None:
+        """A proposer that refuses its own ballot has given it up."""
+        if sender == self._proposer and self._holds(ballot):
+            self.finish()
 
     def on_install(self, sender: NodeId, generation: Generation, now: float) -> None:
         if self._holds(generation.ballot) and not self._installing:

@@ -13,7 +13,7 @@ from random import Random
 from typing import Literal
 
 from skerry.model.node_names import Kind, NodeId, kind_of
-from skerry.model.tasks import TaskResponse
+from skerry.model.tasks import StatusCode, TaskResponse
 from skerry_testbed.fuzz.answer_witness import AnswerWitness
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.drain_operator import DrainOperator
@@ -46,6 +46,7 @@ _TRAPS: tuple[tuple[Kind, Port], ...] = (
 )
 
 _SHARE_WITH_WIRE_SPLIT = 0.25
+_SHARE_WITH_BLACKOUT = 0.25
 
 
 @dataclass(slots=True)
@@ -71,7 +72,7 @@ class Nemesis(Failpoints):
         self.ages_s: Sequence[float] = ()
         self.belt_delay_ms = 0
         self._rng = rng
-        self._longest_sync_ms = 0
+        self._longest_sync_ms = self._saves_to_blackout = 0
         self._traps: dict[Port, list[_Trap]] = {}
         self._failing: dict[NodeId, float] = {}  # the share of commits that fail
         self._links = {"dock": self._link_faults(), "wire": self._link_faults()}
@@ -86,6 +87,8 @@ class Nemesis(Failpoints):
         nodes = fleet_setup.of_kind
         self._syncs_rng = fleet_setup.scenario.rng("syncs")
         self._longest_sync_ms = self._syncs_rng.choice((0, 0, 3, 20, 60))
+        if self._longest_sync_ms and self._syncs_rng.random() < _SHARE_WITH_BLACKOUT:
+            self._saves_to_blackout = self._syncs_rng.randint(1, 6)
         for _ in range(rng.choice((0, 0, 1, 2, 4, 8))):
             kind, port = rng.choice(_TRAPS)
             after(rng.randrange(duration_ms), partial(self.set_trap, nodes[kind], port))
@@ -120,6 +123,18 @@ class Nemesis(Failpoints):
     def on_answer(self, request: Request, answer: TaskResponse | None, sent_s: float) -> None:
         if self.witness:
             self.witness.on_answer(request, answer, sent_s)
+        if answer and answer.code is StatusCode.SAVED:
+            self._saves_to_blackout -= 1
+            if not self._saves_to_blackout:
+                self._simulation.timeline.after(1, self._black_out)
+
+    def _black_out(self) -> None:
+        """Every induct station loses what it has not synced, so no mirror hides a hasty acknowledgement."""
+        simulation, fleet_setup = self._simulation, self._simulation.fleet_setup
+        running = list(filter(simulation.physics.active_faults.running, fleet_setup.inducts))
+        if running and simulation.timeline.now <= fleet_setup.scenario.duration_s:
+            self.counts["power cut: every induct station, just after a save"] += 1
+            simulation.inject(FaultSpec(kind="crash", for_s=self._syncs_rng.uniform(0.1, 3)), running)
 
     def age_s(self, node: NodeId) -> float:
         """Not of a carrier, whose patience would seem to have run out."""

@@ -109,12 +109,14 @@ class Prepare(_About, frozen=True, tag=54):
     ballot: Ballot
     incarnation: int  # of the addressee: after a restart it must not take this for a new request
     confirming: bool
+    sent_at: float = 0.0  # on the proposer's clock
 
 
 class Promise(_About, frozen=True, tag=55):
     ballot: Ballot
     confirming: bool
     status: ReplicaStatus
+    asked_at: float = 0.0  # echoed
 
 
 class Install(_About, frozen=True, tag=56):
