@@ -138,7 +138,7 @@ def a_pickup_as_soon_as_the_loading_is_ordered(patch):
 
 BUGS = {  # the checker's clauses that give each away, and where to start looking
     acknowledging_before_the_write_is_durable: ({"lost"}, 17),
-    not_waiting_for_the_sync: ({"lost"}, 0),
+    not_waiting_for_the_sync: ({"lost", "unconfirmed"}, 37),  # a scanner finds the lost task's parcel
     a_second_token_after_a_restart: ({"twice"}, 20),
     comparing_wall_clocks: ({"steady", "merged"}, 1),
     a_lease_that_never_ends: ({"stale"}, 28),
