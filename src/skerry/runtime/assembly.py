@@ -52,6 +52,7 @@ from skerry.site_plan import (
 )
 from skerry.strategies import strategy_named
 from skerry.transfer import ChassisVehicle, InterlockedBelt, InterlockedChute
+from skerry.transfer.gated_conveyor import GatedConveyor
 from skerry.transfer.hardware import Chassis, Conveyor, Gate
 from skerry.transfer.interlock import DeferStop, never_defer
 
@@ -183,7 +184,7 @@ class Assembly:
             else:
                 file.then(partial(computer.defer_stop, for_s))
 
-        belt = InterlockedBelt(context, conveyor, GatedLink(dock, file), file, defer_stop, disk.then)
+        belt = InterlockedBelt(context, GatedConveyor(conveyor, disk), GatedLink(dock, file), file, defer_stop)
         auctioneer = self.strategy.auctioneer(context, radio)
         links = GatedLink(dock, disk), GatedLink(wire, disk)
         return InductNode(context, auctioneer, belt, *links, disk, self.induct_config), disk

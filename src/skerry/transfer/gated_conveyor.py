@@ -1,0 +1,58 @@
+"""A `Conveyor` that lets a parcel on or takes it off only once the station's disk has the reason for that.
+
+Until then its scans show the belt as it will be.
+"""
+
+from collections.abc import Sequence
+from functools import partial
+
+from skerry.model.node_names import NodeId
+from skerry.model.ports import Label
+from skerry.model.write_behind import WriteBehindDisk
+from skerry.transfer.hardware import Conveyor
+
+
+class GatedConveyor:
+    def __init__(self, conveyor: Conveyor, disk: WriteBehindDisk) -> None:
+        self._conveyor = conveyor
+        self._disk = disk
+        self._coming: dict[str, Label] = {}
+        self._going: set[str] = set()
+
+    def admit(self, label: Label) -> None:
+        is_new, self._coming[label.task] = label.task not in self._coming, label
+        if is_new:
+            self._disk.then(lambda: self._conveyor.admit(self._coming.pop(label.task)))
+
+    def divert(self, task: str) -> None:
+        if task not in self._going:
+            self._going.add(task)
+            self._disk.then(partial(self._take_off, task))
+
+    def _take_off(self, task: str) -> None:
+        self._going.remove(task)
+        self._conveyor.divert(task)
+
+    def scan(self) -> Sequence[Label] | None:
+        if (seen := self._conveyor.scan()) is None or not (self._coming or self._going):
+            return seen
+        labels = {label.task: label for label in seen} | self._coming
+        return [label for task, label in labels.items() if task not in self._going]
+
+    def scan_head(self) -> Sequence[Label] | None:
+        if (seen := self._conveyor.scan_head()) is None:
+            return None
+        head = seen or list(self._coming.values())[:1]
+        return [label for label in head if label.task not in self._going]
+
+    def is_clear(self) -> bool:
+        return self._conveyor.is_clear()
+
+    def open(self, task: str, robot: NodeId, token: str) -> None:
+        self._conveyor.open(task, robot, token)
+
+    def close(self, task: str) -> None:
+        self._conveyor.close(task)
+
+    def has_passed(self, task: str) -> bool | None:
+        return self._conveyor.has_passed(task)
