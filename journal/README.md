@@ -49,6 +49,8 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [122](122-a-change-during-a-lift.md) A change during a lift gets 409 at once.
 - [123](123-drains-and-halts.md) Drained and halted robots.
 - [151](151-what-can-still-be-untrue.md) What can still be untrue, and why.
+- [153](153-the-logic-never-waits-for-the-disk.md) The logic never waits for the disk.
+- [154](154-the-last-wrong-answers-of-write-offs.md) The last wrong answers of write-offs.
 
 **The floor**
 - [125](125-a-directed-floor.md) One-way aisles, and distances that name their direction.
