@@ -184,7 +184,9 @@ class Assembly:
             else:
                 file.then(partial(computer.defer_stop, for_s))
 
-        belt = InterlockedBelt(context, GatedConveyor(conveyor, disk), GatedLink(dock, file), file, defer_stop)
+        belt = InterlockedBelt(
+            context, GatedConveyor(conveyor, disk), GatedLink(dock, file), file, defer_stop
+        )
         auctioneer = self.strategy.auctioneer(context, radio)
         links = GatedLink(dock, disk), GatedLink(wire, disk)
         return InductNode(context, auctioneer, belt, *links, disk, self.induct_config), disk
