@@ -115,6 +115,7 @@ class Assembly:
 
     def __init__(self, me: NodeId, computer: Computer) -> None:
         self._computer = computer
+        self.disk = computer.disk
         self.on_plan: list[Callable[[], None]] = []
         """Called once a new plan is in force, for the drivers that derive something from it."""
         with blaming(computer.plan_path):

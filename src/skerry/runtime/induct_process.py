@@ -2,6 +2,7 @@
 
 import asyncio
 from functools import partial
+from threading import RLock
 from typing import NoReturn
 
 from starlette.types import Scope
@@ -79,6 +80,7 @@ class InductProcess:
         that is emulated."""
         backend = self._backend
         server.attach(self.incarnation)
+        self._assembly.disk.lock = RLock()
 
         async def main() -> None:
             offload = backend.runner.offload

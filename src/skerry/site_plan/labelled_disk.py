@@ -7,8 +7,7 @@ A disk of an earlier release is migrated as it opens, in the same commit as its 
 
 import re
 from collections.abc import Mapping
-from contextlib import suppress
-from threading import RLock
+from contextlib import AbstractContextManager, nullcontext, suppress
 
 from msgspec import DecodeError, Struct, msgpack
 
@@ -64,7 +63,8 @@ class LabelledDisk:
         this site that has been read already, which saves a second copy if the disk has the same."""
         self.site = site
         self._disk = disk
-        self._lock = RLock()  # an induct station keeps its plan from one thread, and commits from another
+        self.lock: AbstractContextManager[object] = nullcontext()
+        """A driver that commits from a second thread puts a re-entrant lock here."""
         self._unwritten: dict[str, bytes | None] = {}
         label, stored = _Label(FORMAT, site, node, holds, len(migration.STEPS), __version__), disk.load()
         found = _checked_label(stored.get(_LABEL_KEY, b""), label) if stored else None
@@ -100,17 +100,17 @@ class LabelledDisk:
         return {key: value for key, value in stored.items() if key not in own}
 
     def commit(self, changes: Mapping[str, bytes | None]) -> None:
-        with self._lock:
+        with self.lock:
             self._disk.commit({**self._unwritten, **changes} if self._unwritten else changes)
             self._unwritten = {}
 
     def is_writable(self) -> bool:
-        with self._lock:
+        with self.lock:
             return self._disk.is_writable()
 
     def _write(self, key: str, value: bytes) -> None:
         """A failing disk stops no node from starting. The entry then goes with the next commit."""
-        with self._lock, suppress(DiskError):
+        with self.lock, suppress(DiskError):
             self._unwritten[key] = value
             self.commit({})
 
