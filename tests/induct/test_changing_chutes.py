@@ -80,6 +80,17 @@ def test_a_chute_that_is_dead_or_cut_off_is_passed_over_if_it_has_no_permit(faul
     assert site.bound_for("next") == FAR
 
 
+@pytest.mark.parametrize(("full", "chute"), [((), FAR), ((FAR,), MIDDLE)])
+def test_the_overflow_does_not_take_a_parcel_merely_because_its_carrier_asks_the_way_there(full, chute):
+    site = ChuteSite()
+    site.sort("p", NEAR, FAR, overflow=MIDDLE)
+    site.run(5)
+    site.crash(NEAR)
+    site.fill(*full)
+    site.run(35)
+    assert site.went_down("p") == chute
+
+
 def test_a_chute_that_fills_while_it_has_a_permit_releases_it():
     site = ChuteSite()
     site.hold_with_a_permit("p", NEAR, FAR)

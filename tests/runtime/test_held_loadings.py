@@ -140,8 +140,8 @@ def test_an_answer_from_a_carriers_earlier_visit_orders_no_unloading(monkeypatch
 
     def arrive_again(node, now):
         visit = node._unloading.visits[0]
-        node._end_visit(0, now)
-        node._arrived(0, visit.label, visit.token, 0, now)
+        node._unloading.end_visit(0, now)
+        node._unloading._arrived(0, visit.label, visit.token, 0, now)
 
     def end_visit(site):
         site.dock_delay_s = 1.7  # for this answer, and then nothing more gets through for a while
@@ -266,7 +266,22 @@ CHANGES = pytest.mark.parametrize(
 )
 
 
-@CHANGES
+@pytest.mark.parametrize("vehicle", ["answers", "falls silent"])
+def test_a_redirect_during_a_lift_is_made_at_once(monkeypatch, vehicle):
+    site = Site(monkeypatch, robots=1)
+    site.once(HOME, "Begun", lambda site: vehicle == "answers" or site.silence(10))
+    site.submit("P")
+    site.run(10, until=lambda: site.when is None)
+    asked_at, answer = site.now, site.ask(HOME, "redirect", "P", EJECT + 1)
+    assert (answer.code, answer.status.picked_up_at) == (StatusCode.OK, None)
+    assert site.now < asked_at + 0.5
+    site.restart(HOME)
+    site.run(1)
+    assert site.ask(HOME, "redirect", "P", EJECT + 1).code is StatusCode.OK
+    assert (site.follow("P"), site.status("P").task_request.eject) == (["delivered"], EJECT + 1)
+
+
+@pytest.mark.parametrize(("request_", "arguments"), [("cancel", ()), ("prioritise", (5,))])
 @pytest.mark.parametrize("vehicle", ["answers", "falls silent"])
 def test_a_change_during_a_lift_is_refused_at_once(monkeypatch, request_, arguments, vehicle):
     """A lift takes longer than a request may, and after a 503 a client can't trust the 409 that follows."""

@@ -6,7 +6,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from skerry.eject import node as eject_node
+from skerry.eject import unloading
 from skerry.model.tasks import StatusCode, TaskRequest
 from skerry.runtime.drivers.vda5050 import unknown_lift
 from skerry.transfer.deck import Deck
@@ -138,7 +138,7 @@ def test_a_robot_that_fills_a_belt_with_doubts_blocks_it_only_until_it_is_revoke
 
 def test_a_robot_that_fills_a_chute_with_doubts_blocks_it_only_until_it_is_revoked(monkeypatch):
     """Bug 117. It denies each drop to the stand and then reports it, so no ledger asks about the doubts."""
-    monkeypatch.setattr(eject_node, "_DOUBTS_MAX", 2)
+    monkeypatch.setattr(unloading, "_DOUBTS_MAX", 2)
     site = Site(monkeypatch, late=[1])
     site.vehicles[0].denies = [EJECT]
     site.submit("P")

@@ -8,7 +8,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from skerry.model.floor import Floor, parse_floor, read_floor
-from skerry.model.node_names import id_of
+from skerry.model.node_names import Kind, id_of
 from skerry.model.ports import UNKNOWN_PARCEL, Docking, Label
 from skerry.runtime.config_files import Vda5050
 from skerry.runtime.drivers.vda5050 import Pilot
@@ -225,7 +225,7 @@ def test_one_that_is_found_empty_away_from_the_chute_has_not_dropped_its_parcel(
     }[how]
     carrier.hear(loads=[], **state, **ELSEWHERE)
     carrier.hear(loads=[], orderId=order_id, actionStates=[action(order_id, "FAILED")])
-    assert carrier.vehicle.end._account_for(Go(b"nonce", DROP_HOLD, None, "P")) is None
+    assert carrier.vehicle.end._account_for(Go(b"nonce", DROP_HOLD, None, "P"), Kind.EJECT) is None
     assert carrier.decks[-1] is None
 
 
@@ -240,7 +240,9 @@ def test_one_that_leaves_the_cell_in_the_course_of_its_drop_has_made_it():
     carrier, order_id = dropping()
     for status in ("RUNNING", "FINISHED"):
         carrier.hear(orderId=order_id, actionStates=[action(order_id, status)], loads=[], **ELSEWHERE)
-    assert carrier.vehicle.end._account_for(Go(b"nonce", DROP_HOLD, None, "P")) == Ended(b"nonce", True)
+    assert carrier.vehicle.end._account_for(Go(b"nonce", DROP_HOLD, None, "P"), Kind.EJECT) == Ended(
+        b"nonce", True
+    )
 
 
 @pytest.mark.parametrize(("lift", "loads"), [(PICK, []), (DROP, [{}])])
@@ -367,7 +369,7 @@ def test_so_is_one_whose_drop_keeps_failing_while_it_says_nothing_of_its_load(ro
         orders = carrier.hear(orderId=order_id, actionStates=[action(order_id, "FAILED")])
         order_id = orders[-1] if orders else order_id
     assert (orders, carrier.decks[-1], read_deck(carrier.memory).dropped) == ([], UNKNOWN_PARCEL, None)
-    assert carrier.vehicle.end._account_for(Go(b"nonce", DROP_HOLD, None, "P")) is None
+    assert carrier.vehicle.end._account_for(Go(b"nonce", DROP_HOLD, None, "P"), Kind.EJECT) is None
     carrier.vehicle.end.begin(Deck(None, replace(DROP, id="9", station="reject"), DROP.cell))
     assert (carrier.hear(orderId=order_id), carrier.decks[-1], carrier.vehicle.end.can_lift) == (
         [],
@@ -384,7 +386,7 @@ def test_such_a_drop_stays_in_doubt_though_the_parcel_had_left_when_the_robot_wa
         orders = carrier.hear(orderId=order_id, actionStates=[action(order_id, "FAILED")])
         order_id = orders[-1] if orders else order_id
     assert read_deck(carrier.memory).dropped is None
-    assert carrier.vehicle.end._account_for(Go(b"nonce", DROP_HOLD, None, "P")) is None
+    assert carrier.vehicle.end._account_for(Go(b"nonce", DROP_HOLD, None, "P"), Kind.EJECT) is None
 
 
 def test_one_that_gives_its_first_pick_up_is_empty():

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from skerry.induct.chutes.states import ChuteStates
 from skerry.induct.loading.handover import HandoverControl
-from skerry.induct.outcomes.directions import Director, is_welcome
+from skerry.induct.outcomes.directions import Director
 from skerry.induct.outcomes.permit_recall import PermitRecall
 from skerry.induct.pending_requests import PendingRequests, Steps
 from skerry.ledger.replica import Replica
@@ -77,7 +77,7 @@ class Delivery:
     def on_unload_request(self, eject: NodeId, incarnation: int, request: UnloadRequest, now: float) -> None:
         if request.label.eject == eject:
             known = self._ledger.rows.get(request.label.task)
-            probe = not (known and known.picked and is_welcome(known, request))
+            probe = not (known and known.picked and self._director.is_welcome(known, request))
             if request.asks_drain:
                 self._chutes.read_drain(eject, incarnation)
             steps = partial(self._permit, incarnation, request)
@@ -165,10 +165,10 @@ class Delivery:
             self._recorder.count("clearance_unknown_task" if row is None else "clearance_wrong_carrier")
             self._refuse(incarnation, request)
             return
-        if row.deliverable and not is_welcome(row, request):
+        if row.deliverable and not self._director.is_welcome(row, request):
             chute = yield from self._director.chute_for(request)
             row = self._ledger.rows[row.task]
-            if row.deliverable and not is_welcome(row, request):
+            if row.deliverable and not self._director.is_welcome(row, request):
                 yield from self._send_on(incarnation, request, row, chute)
                 return
         asked, committed = (incarnation, request.number), self._ledger.committed.get(row.task)
@@ -183,7 +183,9 @@ class Delivery:
         )
         if not committed.deliverable:
             self._refuse(incarnation, request, void=committed.end.kind is not OutcomeKind.DELIVERED)
-        elif is_welcome(committed, request):  # or else another chute or a redirect has come between
+        elif self._director.is_welcome(
+            committed, request
+        ):  # or else another chute or a redirect has come between
             if self._context.me != self._ledger.owner:
                 self._recorder.count("cleared_by_mirror")
             yield from self._grant(incarnation, request)
@@ -251,7 +253,7 @@ class Delivery:
         if (
             (row := self._ledger.rows.get(request.label.task))
             and row.deliverable
-            and is_welcome(row, request)
+            and self._director.is_welcome(row, request)
         ):
             self._recorder.count("cleared_beyond_the_lives_kept")
             self._pending.start(self._grant(incarnation, request), self._wire.now + _PATIENCE_S)

@@ -20,11 +20,6 @@ from skerry.net.wire.messages import UnloadRequest
 _CHANGES_MAX = 32  # each restarts the carrier's timer, so they have to end
 
 
-def is_welcome(row: Row, request: UnloadRequest) -> bool:
-    """Whether the chute that asks can take the parcel, and may."""
-    return request.label.eject not in request.avoid and row.may_unload_at(request.label.eject)
-
-
 class Director:
     def __init__(
         self, context: NodeContext, ledger: Replica, chutes: ChuteStates, recall: PermitRecall
@@ -33,6 +28,18 @@ class Director:
         self._ledger = ledger
         self._chutes = chutes
         self._recall = recall
+
+    def is_welcome(self, row: Row, request: UnloadRequest) -> bool:
+        """Whether the chute that asks can take the parcel, and may.
+
+        A carrier may have come to the overflow only to ask the way, or with an old label.
+        """
+        asker = request.label.eject
+        if asker in request.avoid or not row.may_unload_at(asker):
+            return False
+        if asker in row.ejects or asker == row.eject or row.holders:
+            return True
+        return asker == self._chutes.best_for(row, asker, request.avoid, keep=True)
 
     def chute_for(self, request: UnloadRequest) -> Generator[None, None, NodeId | None]:
         """It may be the one that asks, at which the carrier is then welcome or has to wait. None if the
@@ -52,7 +59,7 @@ class Director:
 
     def _choose(self, row: Row, request: UnloadRequest) -> NodeId | None:
         asker, holders = request.label.eject, row.holders
-        if is_welcome(row, request):
+        if self.is_welcome(row, request):
             return asker
         is_worn_out = row.heading.version >= _CHANGES_MAX
         if len(holders) > 1 and (is_worn_out or len(row.permits) >= INCARNATIONS_MAX):
