@@ -21,6 +21,7 @@ from skerry.ledger.storage import LedgerStorage, owners_in
 from skerry.ledger.witnesses import PlanWitnesses, is_covered, is_regrouped, one_may_be_silent
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Disk, NodeContext
+from skerry.net.roll_call import RollCall
 from skerry.net.wire.messages import Wire
 from skerry.net.wire.replication import (
     NO_BALLOT,
@@ -87,6 +88,7 @@ class LocalReplicas:
     def _begin_greeting(self) -> None:
         others = self.placement.ring_from(self._env.me)[1:]
         # Those that have not answered the greeting, the nearest in the ring first.
+        self._roll_call = RollCall(self._env.me, _GREETINGS_AT_ONCE)
         self._awaited = dict.fromkeys(node for node in others if node not in self._env.retired)
         self._greeted_back: set[NodeId] = set()
         self._founded: set[NodeId] = set()  # those that have answered, and have ledgers of their own
@@ -256,8 +258,7 @@ class LocalReplicas:
         if self.awaited_to_start:
             self._env.plan_witnesses.ask()
         many = len(self._awaited) > _GREETINGS_AT_ONCE
-        for station in list(self._awaited)[:_GREETINGS_AT_ONCE]:
-            self._awaited[station] = self._awaited.pop(station)
+        for station in self._roll_call.next_round(self._awaited):
             self._env.wire.send(station, Hello())
             self._env.detector.expect(station, now)
         self._greet_at = now + (_GREET_WHILE_WORKING_S if self.own.recovered and not many else _GREET_AGAIN_S)

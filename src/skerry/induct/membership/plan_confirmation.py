@@ -13,8 +13,9 @@ from collections.abc import Set
 from math import inf
 
 from skerry.induct.roles.readiness import in_words
-from skerry.model.node_names import NodeId
+from skerry.model.node_names import Kind, NodeId
 from skerry.model.ports import NodeContext
+from skerry.net.roll_call import RollCall
 from skerry.net.wire.messages import Ping, Wire
 from skerry.site_plan.plan_vote import majority, needed_to_catch_up
 
@@ -30,7 +31,7 @@ class PlanConfirmation:
         self._wire = wire
         self._retired = retired
         self._heard = {context.me}
-        self._pings = 0
+        self._roll_calls = [RollCall(context.me, _PINGS_AT_ONCE) for _ in (Kind.INDUCT, Kind.EJECT)]
         self._ask_at = -inf
         self._confirmed = False
 
@@ -63,10 +64,11 @@ class PlanConfirmation:
     def step(self, now: float) -> float:
         """Pings the stations that have not been heard, in turn, and says when it will again."""
         if now >= self._ask_at and not self.confirmed:
-            self._ask_at, unheard = now + _ASK_EVERY_S, self._unheard()
-            for _ in unheard[:_PINGS_AT_ONCE]:
-                self._pings += 1
-                self._wire.send(unheard[self._pings % len(unheard)], Ping())
+            self._ask_at = now + _ASK_EVERY_S
+            kinds = self._other_inducts(), self._context.floor.eject_ids
+            for roll_call, stations in zip(self._roll_calls, kinds, strict=True):
+                for station in roll_call.next_round(set(stations) - self._heard):
+                    self._wire.send(station, Ping())
         return inf if self._confirmed else self._ask_at
 
     def _other_inducts(self) -> list[NodeId]:

@@ -1,0 +1,27 @@
+"""Stations that are short of processors answer late. That must not make the others ask them ever more."""
+
+from skerry.auction import STRATEGY
+from skerry_testbed.history import MemoryWriter
+from skerry_testbed.sim import Failpoints, Simulation
+from tests.world.floors import fleet_setup_of
+
+
+class SlowWire(Failpoints):
+    def __init__(self, delay_ms):
+        self.delay_ms, self.messages = delay_ms, 0
+
+    def delays_ms(self, port):
+        self.messages += port == "wire"
+        return (self.delay_ms,)
+
+
+def messages_in_the_first_two_seconds(delay_ms):
+    fleet_setup = fleet_setup_of(["E." * 24, "." * 48, "." * 48, "S" * 48], "fleet.robots = 1")
+    simulation = Simulation(fleet_setup, STRATEGY, MemoryWriter, None, wire := SlowWire(delay_ms))
+    simulation.start()
+    simulation.run_until(2.0)
+    return wire.messages
+
+
+def test_a_site_that_starts_sends_at_most_twice_as_much_while_its_answers_are_late():
+    assert messages_in_the_first_two_seconds(600) <= 2 * messages_in_the_first_two_seconds(1)
