@@ -41,6 +41,7 @@ class PlanWaits:
         self._ejects_in_plan, self._confirmations = evidence.ejects_in_plan, evidence.plan_confirmations
         self._starts_on_new_disks = evidence.starts_on_new_disks
         self._recoveries = cache(self._find_recoveries)
+        self._first_new_s = cache(self._find_first_new_s)
         self.for_ejects = cache(self._find_plan_checks)
 
     def _find_plan_checks(self, station: NodeId) -> list[Span]:
@@ -67,8 +68,10 @@ class PlanWaits:
             return bool(ejects) and all(2 * len(group & useless) >= len(group) for group in groups if group)
 
         confirmations = self._confirmations.get(station, [])
-        absences = {eject: self._outages.away(eject, [station]) for eject in self._ejects if starts}
         changes = [*(t for t, _ in (*held, *self._signed_plans)), *confirmations, *self._granted_s.values()]
+        if not starts or not any(map(asked, (*starts, *changes))):
+            return []
+        absences = {eject: self._outages.away(eject, [station]) for eject in self._ejects}
 
         def end_of_wait(start: float) -> float:
             """The eject stations need not be there at the same time."""
@@ -133,16 +136,18 @@ class PlanWaits:
 
         That is this one unless it is `waiting`, or another that has not started since any was new.
         """
-        outages, stations = self._outages, {*self._stations, station}
-        first_s = min((t for one in self._ejects for t in self._new_at(one, stations)), default=math.inf)
+        outages, stations = self._outages, frozenset({*self._stations, station})
 
         def chance(node: NodeId, since: float) -> float:
-            starts = (start for start in self._restarts(node) if start > first_s)
+            starts = (start for start in self._restarts(node) if start > self._first_new_s(stations))
             waits = waiting if node == station else [(start, math.inf) for start in starts]
             away = [*outages.away(eject, [node]), *outages.away(node), *self._recoveries(node)]
             return first_gap([*away, *waits, *self._behind(node, eject)], since)
 
         return [(t, min(chance(node, t) for node in stations)) for t in self._new_at(eject, [station])]
+
+    def _find_first_new_s(self, stations: frozenset[NodeId]) -> float:
+        return min((t for eject in self._ejects for t in self._new_at(eject, stations)), default=math.inf)
 
     def _behind(self, station: NodeId, eject: NodeId) -> Iterator[Span]:
         """From when a plan was signed, with which the eject station then started, until the station took
