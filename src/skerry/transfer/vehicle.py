@@ -15,7 +15,7 @@ from math import inf
 from msgspec.structs import replace
 
 from skerry.model.floor import Cell
-from skerry.model.node_names import id_of
+from skerry.model.node_names import Kind, id_of, kind_of
 from skerry.model.ports import LIFT_PATIENCE_S, UNKNOWN_PARCEL, Disk, Link, NodeContext, Route, VehicleState
 from skerry.transfer import deck_checks
 from skerry.transfer.deck import DeckFile
@@ -175,7 +175,15 @@ class ChassisVehicle:
     def _distance_m(self, cell: Cell) -> float:
         if self._route and self._goal is not None:
             return (len(self._route) - 1) * self._floor.cell_m
-        return 0.0 if self._goal is None else self._floor.drive_m(origin=cell, goal=self._goal)
+        floor, goal = self._floor, self._goal
+        if goal is None or goal == cell:
+            return 0.0
+        # Nearly every trip has an induct station at one end, and a table spares it a search of the floor.
+        if (station := floor.station_at(goal)) is not None and kind_of(station) is Kind.INDUCT:
+            return floor.to_induct_m(cell, station)
+        if (station := floor.station_at(cell)) is not None and kind_of(station) is Kind.INDUCT:
+            return floor.from_induct_m(station, goal)
+        return floor.drive_m(origin=cell, goal=goal)
 
     def _pursue(self, now: float) -> Pose | None:
         """Gives the chassis its aim, and brings the deck into line with what has come of it."""

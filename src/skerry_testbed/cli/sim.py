@@ -19,6 +19,7 @@ from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.scenario import find_scenario, read_scenario
 
 _PROGRESS_EVERY_S = 30
+_OBJECTS_A_COLLECTION = 10_000_000
 
 
 @click.command()
@@ -36,12 +37,13 @@ def sim(scenario: Path, out: Path, seed: int | None, strategy: str, drain: float
 
     def show_progress(second: int) -> None:
         if second % _PROGRESS_EVERY_S == 0:
+            gc.collect()
             phase = f"of {spec.duration_s:g} s" if second <= spec.duration_s else "draining"
             took_s = time.monotonic() - started_s
             click.echo(f"{spec.name}: {second} s, {phase}; took {took_s:.0f} s", err=True)
 
-    # Nodes make millions of short-lived objects and hardly any cycles.
-    gc.set_threshold(100_000, 50, 100)
+    # Nodes make millions of objects and hardly any cycles, so it is enough to collect with each line shown.
+    gc.set_threshold(_OBJECTS_A_COLLECTION)
     with run_folder.locked(out):
         run_folder.clear(out)
         Simulation(fleet_setup, chosen, partial(FileWriter, out, "sim")).run(drain, show_progress)

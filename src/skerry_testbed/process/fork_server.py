@@ -11,6 +11,7 @@ import os
 import select
 import signal
 import socket
+import sys
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -24,6 +25,8 @@ from skerry_testbed.world.scenario import DiskFate
 
 _FLUSH_S = 0.01
 _PLUGGED_BYTES = 4 << 20
+_POOL_BYTES = 16 << 10
+_BLOCK_SIZES = range(32, 513, 16)
 
 
 class Spawn(Struct, tag=True):
@@ -63,6 +66,7 @@ class ForkServer:
         poll.register(self._world_server, select.POLLIN)
         _fill_free_list()
         _plug_holes()
+        self._plugs = _plug_pools()
         gc.freeze()
         with suppress(EOFError):
             while True:
@@ -122,3 +126,16 @@ def _plug_holes() -> None:
             if libc.sbrk(0) != top:
                 break
             libc.malloc(size)
+
+
+def _plug_pools() -> list[object]:
+    """Likewise in Python's heap, which keeps small objects in pools by size. Only once a size has no gaps
+    left does a whole pool's worth of new objects lie in a row."""
+    plugs: list[object] = []
+    for size in _BLOCK_SIZES:
+        in_a_row, length = 0, size - sys.getsizeof(b"")
+        while in_a_row < _POOL_BYTES // size - 4 and len(plugs) < _PLUGGED_BYTES // 8:
+            plug = bytes(length) if length > 1 else _POOL_BYTES + len(plugs)
+            in_a_row = in_a_row + 1 if plugs and id(plug) == id(plugs[-1]) + size else 0
+            plugs.append(plug)
+    return plugs

@@ -17,7 +17,7 @@ from functools import partial
 from skerry_testbed.machine.child_process import exit_reason, fork_helper
 from skerry_testbed.machine.run_context import RunContext, bind_tcp
 from skerry_testbed.process.fork_server import ForkServer
-from skerry_testbed.process.node_main import run_node
+from skerry_testbed.process.node_main import run_node, warm_up
 from skerry_testbed.world.load import Load
 
 _SHUTDOWN_S = 20.0
@@ -104,6 +104,7 @@ class Supervisor:
         def serve_forks() -> None:
             if inducts:
                 importlib.import_module("skerry.runtime.induct_process")
+            warm_up(run_context)
             ForkServer(run_context, theirs, partial(run_node, run_context)).serve()
 
         keep = [theirs.fileno(), *run_context.wire_fds.values()]

@@ -46,6 +46,13 @@ def sample_memory_regularly(node: NodeId, writer: Writer, disk: Path, turn: floa
     signal.setitimer(signal.ITIMER_REAL, 1 + turn * EVERY_S, EVERY_S)
 
 
+def learn_classes(kind: type = object) -> None:
+    """For a fork server. A node that did this itself would copy every page that holds a class or its code."""
+    for subclass in type.__subclasses__(kind):
+        _attributes(subclass)
+        learn_classes(subclass)
+
+
 def tables(objects: Iterable[Any]) -> dict[str, int]:
     """Entries by "module.Class.attribute", over all instances, with those of the containers inside."""
     sizes: dict[str, int] = {}

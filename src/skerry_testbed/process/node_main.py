@@ -4,9 +4,13 @@ A node opens its disk and sockets, says hello, and waits until the world server 
 fleet can be made ready first, and begin together at the run's second 0.
 """
 
+import os
 import socket
+from contextlib import closing
 from functools import cached_property, partial
+from pathlib import Path
 from random import Random, SystemRandom
+from tempfile import TemporaryDirectory
 from typing import NoReturn
 
 from skerry.model.node_names import Kind, kind_of, name_of
@@ -25,17 +29,26 @@ from skerry_testbed.machine.true_clock import DriftingClock
 from skerry_testbed.process import emulated_drivers as drivers
 from skerry_testbed.process.emulated_drivers import ChassisNews, EmulatedDock, WorldClient
 from skerry_testbed.process.fork_server import Spawn
-from skerry_testbed.process.memory_sampler import sample_memory_regularly
+from skerry_testbed.process.memory_sampler import learn_classes, sample_memory_regularly
 from skerry_testbed.process.old_or_empty_disk import RollbackDisk
 from skerry_testbed.world.emulated_hardware import EmulatedChassis, EmulatedChute, EmulatedConveyor
 
 _UPTIME_S = 1000.0
 _BACKLOG = 1024
+_ROBOTS_NICENESS = 5  # on a site a station has a computer of its own, so busy robots must not crowd it out
+
+
+def warm_up(run_context: RunContext) -> None:
+    """For a fork server: it does once what every node would otherwise do for itself, in pages of its own."""
+    with TemporaryDirectory(dir=run_context.folder) as folder, closing(SqliteDisk(Path(folder, "a"))) as disk:
+        disk.commit(disk.load())
+    learn_classes()
 
 
 def run_node(run_context: RunContext, spawn: Spawn) -> NoReturn:
     incarnation = _Incarnation(run_context, spawn)
     if kind_of(spawn.node) is Kind.ROBOT:
+        os.nice(_ROBOTS_NICENESS)
         incarnation.as_robot()
     if kind_of(spawn.node) is Kind.INDUCT:
         incarnation.as_induct()

@@ -15,4 +15,6 @@ cdef class Motion:
         since_s=double, done=double, behind=Py_ssize_t,
     )
     cpdef tuple positions(self, double now)
+    @cython.locals(at=Py_ssize_t)
+    cdef _note_phase(self, robot, now)
     cdef _phase(self, robot, now)

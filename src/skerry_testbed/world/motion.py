@@ -116,7 +116,7 @@ class Motion:
         self.ends_s[robot] = phases[-1].start_s
         self._last_cells[robot] = way[-1]
         self._starts_s[robot] = trip.t if trip.steps_s or not steps else math.inf
-        self._terms[_TERMS * robot + 4] = -math.inf
+        self._note_phase(robot, trip.t)
 
     def done(self, robot: NodeId, now: float) -> float:
         """How many steps along its way it is."""
