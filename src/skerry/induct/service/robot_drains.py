@@ -30,6 +30,7 @@ from skerry.ledger.quorum import LOST_DISKS_BORNE
 from skerry.model.ledger_rows import ServiceMode, ServiceState
 from skerry.model.node_names import NodeId
 from skerry.net.dock import REPEAT_S, Ready
+from skerry.net.roll_call import RollCall
 from skerry.net.wire.messages import ShareServiceState, Wire
 
 ASK_AGAIN_S = 0.2
@@ -127,7 +128,7 @@ class RobotDrains:
     def _share(self, robot: NodeId, needed: Callable[[int], int]) -> Iterator[None]:
         nonce = self._wire.incarnation ^ next(self._numbers)
         replies = self._replies[nonce] = {}
-        asked, ask_at = None, -inf
+        asked, ask_at, roll_call = None, -inf, RollCall(self._me, len(self.voters))
         try:
             while True:
                 state, voters = self._registry.about(robot), self.voters
@@ -137,8 +138,9 @@ class RobotDrains:
                 if len(voters) - len(lacking) >= needed(len(voters)):
                     return
                 if state != asked or self._wire.now >= ask_at:
+                    to_ask = lacking if state != asked else roll_call.next_round(lacking)
                     asked, ask_at = state, self._wire.now + ASK_AGAIN_S
-                    for voter in lacking:
+                    for voter in to_ask:
                         if voter != self._me:
                             self._wire.send(voter, ShareServiceState(False, nonce, state))
                 yield
