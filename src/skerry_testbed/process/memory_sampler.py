@@ -48,7 +48,8 @@ def sample_memory_regularly(node: NodeId, writer: Writer, disk: Path, turn: floa
 
 def learn_classes(kind: type = object) -> None:
     """For a fork server. A node that did this itself would copy every page that holds a class or its code."""
-    for subclass in type.__subclasses__(kind):
+    subclasses: list[type] = type.__subclasses__(kind)
+    for subclass in subclasses:
         _attributes(subclass)
         learn_classes(subclass)
 
