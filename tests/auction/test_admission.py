@@ -24,7 +24,7 @@ def test_a_station_lists_the_head_of_its_belt_and_little_more_than_the_robots_ha
     assert listed(rig) == FLOOD[: 2 * CONFIG.bundle + CONFIG.most_unclaimed]
 
 
-@pytest.mark.parametrize(("most_listed", "expected"), [(12, 12), (2, CONFIG.most_unclaimed)])
+@pytest.mark.parametrize(("most_listed", "expected"), [(12, 12), (2, 8)])
 def test_once_the_table_is_full_only_the_head_of_the_belt_is_listed(most_listed: int, expected: int) -> None:
     rig = hall(*range(10, 30), halted=False, most_listed=most_listed)
     rig.offer(*FLOOD[:20])
@@ -44,7 +44,6 @@ def test_a_trailer_at_one_door_is_allocated_within_a_second() -> None:
     """The station once took it for a flood, and listed one parcel every 0.8 s."""
     rig = hall(*range(10, 70), halted=False)
     for first in range(0, 48, 6):
-        rig.members[INDUCT].participant.expect(42 - first)
         rig.offer(*FLOOD[first : first + 6])
         rig.run(0.05)
     rig.run(0.2)

@@ -5,7 +5,7 @@ from itertools import pairwise
 
 import pytest
 
-from skerry.auction.bidding.config import BiddingConfig
+from skerry.model.strategy import TIE_S
 from tests.induct.fake_site import FIRST, HANDLING_S, HOME, SECOND, UNIX_S, FakeSite
 from tests.induct.fakes import PowerCut
 from tests.runtime.transfer_site import Site
@@ -103,7 +103,7 @@ def test_a_crash_in_the_act_of_handing_over_leads_to_no_second_handover() -> Non
 def offered(site: FakeSite) -> list[str]:
     """In the order in which they are to leave. No two may be tied."""
     ranks = site.auctioneers[HOME].ranks
-    assert all(later - sooner > BiddingConfig().tie_s for sooner, later in pairwise(sorted(ranks.values())))
+    assert all(later - sooner > TIE_S for sooner, later in pairwise(sorted(ranks.values())))
     return sorted(ranks, key=ranks.__getitem__)
 
 

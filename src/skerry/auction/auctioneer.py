@@ -1,9 +1,9 @@
 """An induct station's part in the auction: it lists its parcels, awards them at the dock, and relays.
 
-To *list* a parcel is to put it into one of the station's `slots` in the claim table, where robots can bid for
-it. To *award* it is to name the robot in a berth that will be loaded with it. The fleet is told of an award
-only if the parcel is still there a moment later. So a parcel that finds a robot ready is never listed, and
-any other pickup costs one flood, which says that its slot is empty.
+To *list* a parcel is to put it into one of the station's `slots` in the claim table, mostly tied to one of
+the `bids_ahead`. To *award* it is to name the robot in a berth that will be loaded with it. The fleet is told
+of an award only if the parcel is still there a moment later. So a parcel that finds a robot ready costs no
+record, and most others two: one names its claimant, and one says that its slot is empty.
 
 A new epoch removes the fleet's claims on the old one, and the views of a fleet that has long stood still must
 not change. So a station that recovers late, in an emergency stop, opens when a robot can drive again or a
@@ -14,12 +14,12 @@ vehicle's, and then another will come.
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from itertools import takewhile
 from math import inf
 
 from skerry.auction.bidding.admission import Admission
-from skerry.auction.bidding.bids_ahead import BidsAhead, has_stopped
+from skerry.auction.bidding.bids_ahead import BidsAhead
 from skerry.auction.bidding.damping import Damping
+from skerry.auction.bidding.pickup_order import Waiting, next_pickup
 from skerry.auction.config import AuctionConfig
 from skerry.auction.consensus.claim import LAST_COUNT, TENTHS, UNBEATABLE, Claim
 from skerry.auction.consensus.claim_table import JUMPED, ClaimTable
@@ -133,9 +133,6 @@ class DefaultAuctioneer:
         else:
             self._open_if_put_off(now)
 
-    def expect(self, saving: int) -> None:
-        """Parcels are listed as they are saved."""
-
     def require(self, task: str, requires: int) -> None:
         self._requires = {task: requires}
 
@@ -186,16 +183,14 @@ class DefaultAuctioneer:
         return self.award_among(dict.fromkeys(self._parcels, ready), now)
 
     def award_among(self, allowed: Mapping[str, Sequence[NodeId]], now: float) -> tuple[str, NodeId] | None:
-        allowed = {
-            task: ready
-            for task in self._in_order()
-            if (ready := [robot for robot in allowed.get(task, ()) if robot not in self._late])
-        }
-        if not allowed:
+        if all(robot in self._late for task in self._parcels for robot in allowed.get(task, ())):
             return None
         self._open_if_put_off(now)
         logical_now_s = self._gossip.clock.at(now)
-        task, robot = self._next_pickup(allowed, logical_now_s)
+        belt = [self._waiting(task, allowed.get(task, ())) for task in self._in_order()]
+        task, robot = next_pickup(
+            belt, self._context.capabilities, lambda robot: self._bids.has_stopped(robot, logical_now_s)
+        )
         moved = [] if self.claimant(task) == robot else self._bids.first_claim(robot)
         parcel = self._parcels[task]
         parcel.awarded, parcel.untold_until = robot, now + _UNTOLD_AWARD_S
@@ -362,44 +357,10 @@ class DefaultAuctioneer:
 
     # Awards
 
-    def _next_pickup(
-        self, allowed: Mapping[str, Sequence[NodeId]], logical_now_s: float
-    ) -> tuple[str, NodeId]:
-        """The first parcel in order goes, or one that is tied with it: to its claimant if that is here, else
-        to the robot here that has the least to lose. So a claimant that has stopped holds up nothing.
-
-        A robot that has come for a parcel with requirements takes one, since few others could.
-        """
-        for task in (task for task in allowed if self._parcels[task].requires):
-            for robot in allowed[task]:
-                if any(claim.requires for claim in self._bids.first_claim(robot)):
-                    return task, robot
-        tied = self._tied(list(allowed), logical_now_s)
-        for task in tied:
-            if (claimant := self.claimant(task)) is not None and claimant in allowed[task]:
-                return task, claimant
-        task = min(tied, key=lambda task: claim.bid_key if (claim := self._claim_on(task)) else 0)
-        claimants = [self.claimant(task) for task in self._in_order()]
-        return task, max(
-            allowed[task],
-            key=lambda robot: (
-                -self._context.capabilities.of(robot).bit_count(),
-                [*claimants, robot].index(robot),
-            ),
-        )
-
-    def _tied(self, tasks: list[str], logical_now_s: float) -> list[str]:
-        """The first of `tasks`, and those that may overtake it. None overtakes one whose claimant has
-        stopped, since that would be left to wait for the end of the lease."""
-        last_rank_s = self._parcels[tasks[0]].rank_s + self._bids.tie_s
-        tied = []
-        for task in takewhile(lambda task: self._parcels[task].rank_s <= last_rank_s, tasks):
-            tied.append(task)
-            robot = self.claimant(task)
-            intent = None if robot is None else self._adverts.intents.get(robot)
-            if intent and has_stopped(intent, logical_now_s):
-                break
-        return tied
+    def _waiting(self, task: str, allowed: Sequence[NodeId]) -> Waiting:
+        parcel, claim = self._parcels[task], self._claim_on(task)
+        bid_key, allowed = claim.bid_key if claim else 0, [one for one in allowed if one not in self._late]
+        return Waiting(task, parcel.rank_s, parcel.requires, self.claimant(task), bid_key, allowed)
 
     def _name_winner(self, listed: Claim, robot: NodeId, logical_now_s: float) -> None:
         """Enters the bid that a robot makes by standing at the dock, in a round that none can follow."""

@@ -8,7 +8,7 @@ of an offer and a scramble.
 
 The first parcel goes to whoever comes first, and the station knows better than any robot who that will be.
 So it keeps the claims of the robots that are about to arrive in their order of arrival. Parcels that came
-within `TIE_S` of each other may leave in any order, so there a robot that overtakes another changes no name.
+together may leave in any order (`pickup_order`), so there a robot that overtakes another changes no name.
 """
 
 from collections.abc import Sequence
@@ -54,7 +54,6 @@ class BidsAhead:
         publisher: Publisher,
         config: BiddingConfig,
     ) -> None:
-        self.tie_s = 0.0 if context.equipment.is_fifo else TIE_S
         self._context = context
         self._hold_down_s = max(config.hold_down_s, context.floor.across_m / _AGREEMENT_M_S)
         self._table = table
@@ -101,9 +100,11 @@ class BidsAhead:
                 continue
             if any(claim.requires for claim in self.first_claim(bid.robot)):
                 fitting = [claim for claim in fitting if claim.requires] or fitting
-            tied = [claim for claim in fitting if claim.rank <= fitting[0].rank + self.tie_s * TENTHS]
+            together = [c for c in fitting if c.rank <= fitting[0].rank + TIE_S * TENTHS]
+            if self._context.equipment.is_fifo:
+                together = fitting[:1]
             # Its own parcel, or else that of the claimant that is farthest off.
-            claim = min(tied, key=lambda c: (c.robot != bid.robot, c.robot in behind, c.bid_key))
+            claim = min(together, key=lambda c: (c.robot != bid.robot, c.robot in behind, c.bid_key))
             parcels.remove(claim)
             if claim.robot != bid.robot:
                 if self._is_held_down(claim, logical_now_s):
@@ -124,6 +125,10 @@ class BidsAhead:
             is_free = claim == self._table.parcel(claim.key) and not self._is_held_down(claim, logical_now_s)
             if is_free and claim.round < LAST_COUNT:
                 self.tie(claim, logical_now_s)
+
+    def has_stopped(self, robot: NodeId, logical_now_s: float) -> bool:
+        intent = self._adverts.intents.get(robot)
+        return intent is not None and (intent.halted or _is_late(intent, logical_now_s))
 
     def _parcels(self) -> list[Claim]:
         listing = self._table.listings.get(self._context.me)
@@ -154,10 +159,6 @@ class BidsAhead:
             at_dock = Trips(context, context.floor.cell_of(context.me), cost_s, intent.speed_m_s)
             cost_s = at_dock.after(parcel).cost_s(context.me)
         return Bid(bid_key_of(cost_s, logical_now_s, halted=halted), -remaining_s, intent.robot, expiry)
-
-
-def has_stopped(intent: RobotIntent, logical_now_s: float) -> bool:
-    return intent.halted or _is_late(intent, logical_now_s)
 
 
 def _is_late(intent: RobotIntent, logical_now_s: float) -> bool:

@@ -17,10 +17,10 @@ class BiddingConfig:
     backoff: float = 0.04
     """A bid waits for this many round trips of the radio for each second of its cost, so that the best bid is
     mostly heard before the others are made."""
-    most_unclaimed: int = 8
+    most_unclaimed: int = 32
     """A station lists no more parcels while this many of its own have no claimant."""
     most_listed: int = 450
-    """While a station knows of this many listed parcels, it lists only `most_unclaimed` of its own."""
+    """While a station knows of this many listed parcels, it lists only the head of its belt."""
     hold_down_s: float = 1.0
     """How long a new claim is left in peace, so that a group hears one name at a time."""
     churn_limit: float = 15.0

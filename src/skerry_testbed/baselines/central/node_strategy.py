@@ -139,9 +139,6 @@ class CentralAuctioneer(_NoDockSync):
         self._last_task_key = self._context.me << 47 | (epoch & 0x7FFF) << 32
         self._report_at = now
 
-    def expect(self, saving: int) -> None:
-        pass
-
     def require(self, task: str, requires: int) -> None:
         """The dispatcher knows nothing of requirements. Only `award_among` heeds them."""
 
