@@ -3,6 +3,7 @@
 import pytest
 
 from skerry.auction.bidding.config import BiddingConfig
+from skerry.model.floor import parse_floor
 from skerry.model.ports import LEASE_S
 from tests.auction.rig import INDUCT, OTHER_INDUCT, Rig
 from tests.auction.test_stories import hall
@@ -48,6 +49,21 @@ def test_a_trailer_at_one_door_is_allocated_within_a_second() -> None:
         rig.run(0.05)
     rig.run(0.2)
     assert len(rig.agreed()) == 48
+
+
+@pytest.mark.parametrize(("doors", "expected"), [(2, 2 * 30), (8, 8 * 16)])
+def test_trailers_at_two_doors_are_listed_at_once_but_a_flood_at_all_only_until_the_table_is_full(
+    doors: int, expected: int
+) -> None:
+    rig = Rig(floor=parse_floor("type octile\nheight 1\nwidth 9\nmap\nEEEEEEEES"), most_listed=100)
+    for door in range(8):
+        rig.station(INDUCT + door)
+    rig.run(2)
+    for door in range(doors):
+        rig.offer(*(f"{task}@{door}" for task in FLOOD[:30]), at=INDUCT + door)
+    for seconds in (0.1, 2):
+        rig.run(seconds)
+        assert len(rig.tasks) == expected
 
 
 @pytest.mark.parametrize("after_s", [0.0, 1.0, 2.0])

@@ -39,6 +39,7 @@ _UNLISTED = 1 << 56
 _LISTED_WAIT_MAX_S = 1800.0
 """No priority counts for more against another belt, which would give its parcels up after an hour."""
 _UNTOLD_AWARD_S = 0.05
+_TICK_S = 0.001
 _REORDER_EVERY_S = 0.2
 _LATE_DOCK_SYNC_S = 4.0
 _LAST_SECONDS = 5.0
@@ -104,7 +105,7 @@ class DefaultAuctioneer:
         """Makes everything that holds a logical time."""
         context = self._context
         self._table = ClaimTable(context.floor, context.recorder.view, context.me)
-        self._admission = Admission(self._me, self._table, self._config.bidding)
+        self._admission = Admission(context, self._table, self._config.bidding)
         self._damping = Damping(self._config.bidding, self._table.churn)
         self._adverts = Adverts(context.floor, context.random)
         self._gossip = Gossip(context, self._radio, self._config.gossip, self._table, self._adverts)
@@ -321,6 +322,8 @@ class DefaultAuctioneer:
                     self._bids.tie(listed, logical_now_s)
                 else:
                     self._name_winner(listed, parcel.awarded, logical_now_s)
+        if self._held_back and (listening_s := self._admission.listens_until_s - logical_now_s) > 0:
+            self._list_at = min(self._list_at, now + listening_s + _TICK_S)
 
     def _admits(self, requires: int, logical_now_s: float) -> bool:
         if self._calling or requires in self._held_back:

@@ -5,29 +5,45 @@ no more with the same requirements, unless it has a bid to tie them to. A flood 
 radio little more than the robots have room for in their bundles.
 
 When islands meet, every node has to learn all that the other side has listed. So once the table is large,
-a station lists only the head of its belt.
+a station lists only the head of its belt. But if every station gets dozens of parcels in one instant, none
+knows yet how large the table will be. So a station whose listing has just become *deep* listens for a moment.
+If the nearest stations' are deep too, it waits until it has heard from the whole site.
 
 None of this delays a pickup: a robot in a berth is awarded a parcel whether that is listed or not.
 
 The views of a fleet that stands still must come to rest, so there listing ends soon after the last arrival.
 """
 
+from math import inf
+
 from skerry.auction.bidding.config import BiddingConfig
 from skerry.auction.consensus.claim_table import ClaimTable
-from skerry.model.node_names import NOBODY, NodeId
+from skerry.auction.trip_times import nearest
+from skerry.model.node_names import NOBODY
+from skerry.model.ports import NodeContext
 
 _HALTED_LISTING_S = 6.0
 _HEAD = 8
 """The parcels that a station may list however large the table is."""
+_DEEP = 16
+_NEAR_STATIONS, _NEARLY_DEEP = 4, 11
+_NEAR_NEWS_S, _SITE_NEWS_S = 0.06, 1.0
+"""How long a flood's listings take to come from the nearest stations, and from all."""
 
 
 class Admission:
-    def __init__(self, induct: NodeId, table: ClaimTable, config: BiddingConfig) -> None:
-        self._induct = induct
+    def __init__(self, context: NodeContext, table: ClaimTable, config: BiddingConfig) -> None:
+        self._induct = context.me
+        self._context = context
         self._table = table
         self._config = config
         self._waiting = 0
         self._belt_changed_s = 0.0
+        self._deep_since_s = inf
+
+    @property
+    def listens_until_s(self) -> float:
+        return self._deep_since_s + _NEAR_NEWS_S
 
     def observe(self, waiting: int, logical_now_s: float) -> None:
         """Called at every step, with the number of parcels on the belt."""
@@ -36,8 +52,14 @@ class Admission:
 
     def allows(self, requires: int, logical_now_s: float, *, has_bid: bool = False) -> bool:
         """Whether the station may now list one more parcel with these requirements."""
-        if (listing := self._table.listings.get(self._induct)) is None:
+        listing = self._table.listings.get(self._induct)
+        self._deep_since_s = (
+            min(self._deep_since_s, logical_now_s) if listing and listing.count >= _DEEP else inf
+        )
+        if listing is None:
             return True
+        if self._may_be_flood(logical_now_s - self._deep_since_s):
+            return False
         alike = [claim for claim in listing.in_order() if claim.requires == requires]
         if len(alike) >= _HEAD and self._is_table_full():
             return False
@@ -45,6 +67,14 @@ class Admission:
         if logical_now_s > self._belt_changed_s + _HALTED_LISTING_S and all(claim.halted for claim in claims):
             return False
         return has_bid or sum(claim.robot == NOBODY for claim in alike) < self._config.most_unclaimed
+
+    def _may_be_flood(self, deep_for_s: float) -> bool:
+        floor = self._context.floor
+        if not 0 <= deep_for_s < _SITE_NEWS_S or len(floor.induct_ids) <= _NEAR_STATIONS:
+            return False
+        near = nearest(floor, floor.cell_of(self._induct), _NEAR_STATIONS + 1)[1:]
+        listed = sum(listing.count for listing in map(self._table.listings.get, near) if listing)
+        return deep_for_s < _NEAR_NEWS_S or listed >= _NEARLY_DEEP * len(near)
 
     def _is_table_full(self) -> bool:
         return sum(listing.count for listing in self._table.listings.values()) >= self._config.most_listed
