@@ -55,7 +55,7 @@ class AnswerWitness:
         self._polls = case.config.client.polls
         self._retained_s = _SLOW_CLOCKS * case.scenario.stations.retention_s
         self._rng = case.scenario.rng("witness")
-        self._every_ms = self._rng.choice((100, 300, 1000))
+        self._every_ms = 1000 if case.sorts else self._rng.choice((100, 300, 1000))
         self._told: defaultdict[TaskId, list[_Told]] = defaultdict(list)  # each step forward
         self._open_s: defaultdict[TaskId, float] = defaultdict(float)  # it had not ended before this
         self._denied: set[TaskId] = set()
@@ -93,9 +93,16 @@ class AnswerWitness:
     def _question(self) -> None:
         simulation, rng, now = self._simulation, self._rng, self._simulation.timeline.now
         simulation.timeline.after(self._every_ms if now < _BUSY_S else 10_000, self._question)
-        if not self._saved:
-            return
-        submission = rng.choice(self._saved)
+        if self._saved:
+            self._ask_about(rng.choice(self._saved))
+
+    def ask_about(self, task: str) -> None:
+        for submission in self._saved:
+            if submission.arrival and submission.arrival.task == task:
+                self._ask_about(submission)
+
+    def _ask_about(self, submission: Request) -> None:
+        simulation, rng, now = self._simulation, self._rng, self._simulation.timeline.now
         assert submission.arrival
         barcode, induct = submission.arrival.barcode, submission.induct
         task = TaskId(barcode, submission.arrival.attempt, induct)

@@ -10,12 +10,13 @@ from random import Random
 
 from msgspec.structs import replace
 
-from skerry_testbed.fuzz.random_scenario import DISK_FATES, Case, draw_case, outage_s
+from skerry_testbed.fuzz.random_scenario import DISK_FATES, SMALL_FLOOR, Case, draw_case, draw_floor, outage_s
 from skerry_testbed.world.scenario import ChutesSpec, FaultKind, FaultSpec, StationsSpec
 
 CHUTE_SEEDS = range(500_000_000, 600_000_000)
 
 _EJECTS = 2, 7
+_INDUCTS = 1, 1, 2, 2, 3, 3, 3, 3, 4, 5, 6  # most of a trial's time goes on them
 _FAULTS: tuple[FaultKind, ...] = ("full", "full", "drain", "drain", "crash")
 _NO_ROBOT_S = 400.0  # the few robots that can take an oversize parcel may all be lost
 
@@ -26,7 +27,11 @@ def with_chutes(seeds: Sequence[int], among: range) -> list[int]:
 
 
 def draw_chute_case(seed: int) -> Case:
-    case, rng = draw_case(seed, _EJECTS), Random(f"chutes/{seed}")
+    rng = Random(f"chutes/{seed}")
+    inducts = rng.choice(_INDUCTS)
+    while len((floor := draw_floor(rng, *SMALL_FLOOR, _EJECTS)).inducts) != inducts:
+        pass
+    case = draw_case(seed, floor)
     scenario, ejects = case.scenario, len(case.floor.ejects)
     chutes = ChutesSpec(
         per_destination=min(rng.choice((1, 2, 2, 3, 7)), ejects),
@@ -49,7 +54,8 @@ def draw_chute_case(seed: int) -> Case:
         burst=tuple(replace(burst, oversize_share=tasks_share) for burst in scenario.burst),
         fault=(*scenario.fault, *(_fault(rng, scenario.duration_s) for _ in range(rng.randint(0, 5)))),
     )
-    config = replace(case.config, induct={**case.config.induct, **settings})
+    client = replace(case.config.client, reread_every_s=20.0)
+    config = replace(case.config, induct={**case.config.induct, **settings}, client=client)
     return dataclasses.replace(case, scenario=scenario, config=config, sorts=True)
 
 

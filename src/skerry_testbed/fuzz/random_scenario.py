@@ -19,10 +19,10 @@ from skerry_testbed.world.load_client import LoadClientConfig
 from skerry_testbed.world.scenario import DiskFate, FaultKind, FaultSpec, Scenario, Target, When
 
 SHORT_RETENTION_S = 30.0
+SMALL_FLOOR = (6, 32), (3, 12)  # its widths and heights
 DISK_FATES: tuple[DiskFate, ...] = ("kept", "old", "empty")
 ABSENCES: tuple[FaultKind, ...] = ("crash", "pause", "wire_cut")
 
-_EJECTS = 1, 3
 _FAULTS: tuple[tuple[FaultKind, Target], ...] = (
     ("crash", "robot"),
     ("crash", "robot"),
@@ -75,9 +75,9 @@ class Case:
         return self.retires_rashly or _ends_an_induct(self.scenario)
 
 
-def draw_case(seed: int, ejects: tuple[int, int] = _EJECTS) -> Case:
+def draw_case(seed: int, floor: Floor | None = None) -> Case:
     rng = Random(f"case/{seed}")
-    floor = draw_floor(rng, (6, 32), (3, 12), ejects)
+    floor = floor or draw_floor(rng, *SMALL_FLOOR)
     duration_s = rng.uniform(15, 40)
     robots = rng.choice((1, 2, 3, 3, 4, 4, 5, 6, 8, 12))
     slowest = rng.uniform(1.5, 3)
@@ -159,7 +159,7 @@ def _ends_an_induct(scenario: Scenario) -> bool:
 
 
 def draw_floor(
-    rng: Random, widths: tuple[int, int], heights: tuple[int, int], eject_counts: tuple[int, int] = _EJECTS
+    rng: Random, widths: tuple[int, int], heights: tuple[int, int], eject_counts: tuple[int, int] = (1, 3)
 ) -> Floor:
     inducts, ejects = rng.choice((1, 2, 3, 3, 4, 5, 6, 7)), rng.randint(*eject_counts)
     width, height = rng.randint(*widths), rng.randint(*heights)

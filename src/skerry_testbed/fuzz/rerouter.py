@@ -4,6 +4,8 @@ It watches where each carrier is driving. Around the instant of its arrival at a
 lift there, a client redirects the parcel, or the chute fills or is drained. Often a fault follows within
 milliseconds: at the parcel's induct station, a mirror, the old chute, the new one or the carrier.
 Parcels are also redirected at random times, and so while they wait or are being loaded.
+
+Meanwhile the task is read at several stations, and so is whether a chute's drain is still pending.
 """
 
 from collections import Counter
@@ -11,10 +13,13 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from skerry.induct import InductNode
 from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.tasks import Redirect
+from skerry_testbed.fuzz.answer_witness import AnswerWitness
 from skerry_testbed.fuzz.nemesis import Nemesis
 from skerry_testbed.fuzz.random_scenario import DISK_FATES, Case, outage_s
+from skerry_testbed.history import events
 from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.timeline import ms_of
 from skerry_testbed.world.load import Arrival
@@ -46,6 +51,8 @@ class Rerouter:
         physics, now, fleet_setup = simulation.physics, simulation.timeline.now, simulation.fleet_setup
         if now < self._until_s:
             simulation.timeline.after(_LOOK_MS, self._look)
+        for eject in sorted(simulation.client.drains.first_pending):
+            simulation.hosts[rng.choice(fleet_setup.inducts)].call(partial(self._read_drain, eject))
         for robot in physics.carriers():
             state = physics.state(robot, now)
             eject = fleet_setup.floor.station_at(state.cell if state.goal is None else state.goal)
@@ -59,6 +66,12 @@ class Rerouter:
                 delay_ms = ms_of(instant_s) + round(rng.uniform(-1, 1) * rng.choice((8, 8, 100, 2000)))
                 simulation.timeline.after(max(delay_ms, 1), partial(self._change, arrival, robot))
 
+    def _read_drain(self, eject: NodeId, station: InductNode, now: float) -> None:
+        status = station.requests.chute(eject, now)
+        if status.drained and not status.pending and eject in self._simulation.client.drains.first_pending:
+            self._counts["a chute's drain was read as stored, before its answer"] += 1
+            self._simulation.writer.write(events.Drain(eject, True))
+
     def _change(self, arrival: Arrival, carrier: NodeId | None) -> None:
         simulation, rng = self._simulation, self._rng
         if simulation.timeline.now > self._until_s:
@@ -69,6 +82,9 @@ class Rerouter:
             simulation.client.redirect(arrival, route, simulation.timeline.now)
         else:
             self._inject("rerouted", FaultSpec(kind=rng.choice(_CLOSINGS)), arrival.eject)
+        if isinstance(witness := self._nemesis.witness, AnswerWitness):
+            for within_ms in (5, 10, 20, 300, 3000):
+                simulation.timeline.after(rng.randint(1, within_ms), partial(witness.ask_about, arrival.task))
         mirrors = simulation.fleet.mirrors[arrival.induct] or [arrival.induct]
         parties = [*[arrival.induct, arrival.eject] * 2, rng.choice(mirrors), route.ejects[0]]
         parties += [] if carrier is None else [carrier]

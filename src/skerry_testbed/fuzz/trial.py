@@ -106,6 +106,7 @@ def run_trial(
     nemesis.late_copies, nemesis.ages_s = late, case.ages_s
     if case.cross_examined:
         nemesis.witness = AnswerWitness(simulation, case, nemesis.counts)
+    if case.cross_examined and not (case.sorts and seed % 4):  # it makes a trial last minutes
         nemesis.drains = DrainOperator(simulation, case, nemesis.counts, late_copies)
     site_operator = None
     if not (restoring or (site_changes and changes_the_site(case))):

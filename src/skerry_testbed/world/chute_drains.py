@@ -29,6 +29,12 @@ class ChuteDrains:
         self._write = write
         self._faults: Counter[NodeId] = Counter()  # by chute: how many want it drained
         self._asking: set[NodeId] = set()
+        self._put_back: set[NodeId] = set()
+
+    @property
+    def first_pending(self) -> set[NodeId]:
+        """The chutes whose first drain is still being asked for. No station can know of an earlier one."""
+        return self._asking - self._put_back
 
     def apply(self, change: FaultChange) -> None:
         for eject in change.nodes:
@@ -55,5 +61,7 @@ class ChuteDrains:
     def _ask(self, eject: NodeId, to: NodeId, at_s: float) -> None:
         on = bool(self._faults[eject])
         self._asking.add(eject)
+        if not on:
+            self._put_back.add(eject)
         self._write(events.DrainAsked(eject, on))
         self._plan(at_s, Request("drain", to, to, eject=eject, on=on))

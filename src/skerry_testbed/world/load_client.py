@@ -99,7 +99,7 @@ class LoadClient:
         self._last_readings: int | None = None  # how many are still out
         self._serials = itertools.count()
         self._agenda: list[tuple[float, int, Request]] = []
-        self._drains = ChuteDrains(sorted(mirrors), self._plan, self._write)
+        self.drains = ChuteDrains(sorted(mirrors), self._plan, self._write)
         for arrival in load.arrivals:
             self._plan(arrival.at_s, Request("submit", arrival.induct, arrival.induct, arrival))
 
@@ -137,7 +137,7 @@ class LoadClient:
     def apply(self, change: FaultChange, *, presumed: bool = False) -> None:
         """A fault is `presumed` if it is only inferred from silence, which may be that of a cut."""
         if change.kind == "drain":
-            self._drains.apply(change)
+            self.drains.apply(change)
         if change.endless and change.kind in ("crash", "pause", "wire_cut"):
             for node in change.nodes:
                 if not change.on:
@@ -216,7 +216,7 @@ class LoadClient:
             answer = TaskResponse(StatusCode.UNAVAILABLE)
         request = replace(request, stale_tries=0)
         if request.verb == "drain":
-            self._drains.on_answer(request, answer, now)
+            self.drains.on_answer(request, answer, now)
             return
         if request.verb == "retire" and answer is not None and answer.code is StatusCode.OK:
             self._write(events.Retired(request.induct))

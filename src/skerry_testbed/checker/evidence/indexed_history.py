@@ -43,7 +43,8 @@ class Evidence:
         self.clock_error_s = history.clock_error_s + _ROUNDING_S
         self.parcels = parcels_of(history)
         self.outages = Outages(history)
-        self.chutes = Chutes(history, self.outages)
+        self.is_real = self.setup is not None and self.setup.driver != "sim"
+        self.chutes = Chutes(history, self.outages, has_outside_clients=self.is_real)
         self.freezes = list(_freezes(history))
         self.retired = {event.node: event for event in reversed(history.of(Retire))}
 

@@ -63,8 +63,7 @@ def _unloadings(evidence: Evidence, parcel: Parcel) -> Iterator[Breach]:
     """An unloading begins when its station orders it. The vehicle makes it even if a fault comes between."""
     orders = [(one.at, one.t) for one in parcel.agreed if one.at != parcel.induct]
     lifts = [(drop.at, t) for drop in parcel.drops if drop.at for t in _late_start(evidence, parcel, drop)]
-    is_real = evidence.setup is not None and evidence.setup.driver != "sim"
-    slack_s = evidence.clock_error_s + _STEP_S * is_real
+    slack_s = evidence.clock_error_s + _STEP_S * evidence.is_real
     for eject, t in (*orders, *lifts):
         for clause, spans in (("full", evidence.chutes.full), ("drained", evidence.chutes.drained)):
             for since, until in spans.get(eject, ()):
