@@ -103,7 +103,7 @@ class LoadShards:
             case FaultChange():
                 self.client.apply(entry)
             case events.Submit():
-                self._enter(Arrival.of(entry.task, entry.t, entry.induct, entry.eject, entry.cutoff_s or 0.0))
+                self._enter(Arrival.submitted_as(entry))
             case Admitted(label=label):
                 self._admitted(Arrival.of(label.task, entry.t, label.induct, label.eject))
             case events.Ack() | events.Refuse() | events.OutcomeRead() if entry.task in self._standings:

@@ -51,8 +51,8 @@ class Rerouter:
         physics, now, fleet_setup = simulation.physics, simulation.timeline.now, simulation.fleet_setup
         if now < self._until_s:
             simulation.timeline.after(_LOOK_MS, self._look)
-        for eject in sorted(simulation.client.drains.first_pending):
-            simulation.hosts[rng.choice(fleet_setup.inducts)].call(partial(self._read_drain, eject))
+        for drained in sorted(simulation.client.drains.first_pending):
+            simulation.hosts[rng.choice(fleet_setup.inducts)].call(partial(self._read_drain, drained))
         for robot in physics.carriers():
             state = physics.state(robot, now)
             eject = fleet_setup.floor.station_at(state.cell if state.goal is None else state.goal)

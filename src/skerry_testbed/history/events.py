@@ -174,6 +174,7 @@ class Submit(Event):
     outside: bool = False  # sent by a client that records nothing; `t` is when its parcel came onto the belt
     ejects: tuple[NodeId, ...] = ()  # all of its chutes, with the overflow last
     overflow: NodeId | None = None
+    destination: str = ""
     requires: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:

@@ -174,5 +174,6 @@ def _answer(request: Request, status: int, data: bytes) -> TaskResponse:
 
 
 def _status_of(task: Task) -> TaskStatus:
-    task_request = TaskRequest(task.id, id_of(task.eject))
+    ejects, overflow = tuple(map(id_of, task.ejects)), id_of(task.overflow) if task.overflow else None
+    task_request = TaskRequest(task.id, id_of(task.eject), ejects=ejects, overflow=overflow)
     return TaskStatus(task_request, id_of(task.induct), task.state, reason=task.reason)

@@ -23,6 +23,8 @@ from skerry_testbed.world.csv_arrivals import Sorting
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.scenario import OVERSIZE, LoadSpec, Mix
 
+_AS_SUBMITTED = ("overflow", "destination", "requires")
+
 Shares = NDArray[np.float64]
 _Drawn = tuple[float, NodeId, NodeId, float, Sorting]  # when, from, to, the cutoff, and the rest
 
@@ -69,7 +71,13 @@ class Arrival(Struct, frozen=True):
     def submission(self) -> Submit:
         ejects = self.ejects if self.overflow is None else (*self.ejects, self.overflow)
         submit = Submit(self.task, self.induct, self.eject, self.cutoff_s)
-        return replace(submit, ejects=ejects, overflow=self.overflow, requires=self.requires)
+        return replace(submit, ejects=ejects, **{key: getattr(self, key) for key in _AS_SUBMITTED})
+
+    @classmethod
+    def submitted_as(cls, submit: Submit) -> Self:
+        arrival = cls.of(submit.task, submit.t, submit.induct, submit.eject, submit.cutoff_s or 0.0)
+        others = tuple(eject for eject in submit.ejects[1:] if eject != submit.overflow)
+        return replace(arrival, other_ejects=others, **{key: getattr(submit, key) for key in _AS_SUBMITTED})
 
 
 class Load:
