@@ -4,15 +4,12 @@ from random import Random
 
 import pytest
 
-from skerry.auction.consensus.claim import bid_key_of
-from skerry.auction.consensus.leases import first_lease
 from skerry.auction.consensus.records import RecordStore
 from skerry.auction.gossip.anti_entropy import AntiEntropy
 from skerry.auction.gossip.config import GossipConfig
 from skerry.auction.gossip.naps import Naps
 from skerry.auction.gossip.neighbours import Neighbours
 from skerry.model.node_names import NOBODY
-from tests.auction.rig import INDUCT
 from tests.auction.test_radio_abuse import tape
 from tests.auction.test_stories import hall
 from tests.frames import decode, open_frame
@@ -97,23 +94,6 @@ def test_a_crowd_that_hears_few_senders_asks_within_a_quarter_of_a_slow_radio() 
     anti_entropy.compare(1, 1, 0, 100.0, to_me=False)
     asked = sum(anti_entropy.question(100, 100 + ms / 1000)[0] != NOBODY for ms in range(1000))
     assert 0 < 60 * asked * 100 < 1000 * 125 / 4
-
-
-def test_a_node_asks_nothing_of_a_neighbour_whose_key_it_lacks() -> None:
-    """Their tables differ by a bid. The robot would hold that back, so it is made for it."""
-    rig = hall(10)
-    rig.members[INDUCT].context.site_key = b"new key"
-    rig.offer("a")
-    rig.run(0.1)
-    robot = rig.members[0]
-    gossip, (claim,) = robot.participant._gossip, robot.participant._table.listings[INDUCT].in_order()
-    now_s = gossip.clock.at(robot.now)
-    gossip.publish(
-        claim.claimed(0, bid_key_of(5, now_s, halted=True), first_lease(now_s, halted=True)), now_s
-    )
-    opened = [opened for opened in map(open_frame, tape(rig, 2)) if opened and not opened.greeting]
-    assert rig.view(0) == {"a": 0}
-    assert opened and not any(decode(frame.payload).summary for frame in opened[2:])
 
 
 def questions(hellos: dict[int, bytes], seed: int) -> list[tuple[int, int]]:

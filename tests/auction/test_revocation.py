@@ -1,7 +1,5 @@
 """What a captured robot has forged by radio does no more harm once the robot is revoked."""
 
-from copy import copy
-
 import pytest
 
 from skerry.auction.consensus.claim import LAST_COUNT, TENTHS, UNBEATABLE, Claim
@@ -13,7 +11,6 @@ from tests.auction.rig import EJECT, INDUCT, OTHER_INDUCT, Rig
 from tests.auction.test_leases import jump
 from tests.auction.test_stories import hall
 from tests.frames import Said, encode
-from tests.known_issues import expect, known_issue
 
 HONEST, CAPTURED = 0, 1
 
@@ -23,6 +20,7 @@ def revoke(rig: Rig) -> None:
     del rig.members[CAPTURED]
     for member in rig.members.values():
         member.context.site_key, member.context.robots = b"new key", {HONEST}
+        member.context.site_key_revoked_in = 2
 
 
 def test_a_parcel_gets_a_claimant_again_after_a_forged_withdrawal() -> None:
@@ -117,6 +115,16 @@ def test_a_new_key_changes_no_honest_claim(halted: bool) -> None:
     assert claims and rig.agreed() == claims and rig.view_changes == changes
 
 
+@pytest.mark.parametrize("halted", [False, True])
+def test_honest_claims_are_back_within_a_second_of_a_revocation(halted: bool) -> None:
+    rig = hall(10, 190, halted=halted)
+    rig.offer("a")
+    rig.run(20)
+    revoke(rig)
+    rig.run(1)
+    assert rig.agreed() == {"a": HONEST}
+
+
 def test_a_robot_that_lacks_the_new_key_still_learns_of_the_others_claims() -> None:
     rig = hall(10, 190)
     for node in (INDUCT, 0):
@@ -196,22 +204,19 @@ def test_a_robot_that_gets_the_new_key_just_in_time_keeps_its_claim() -> None:
     assert rig.agreed() == {"a": 0} and rig.view_changes == changes
 
 
-def test_a_robot_that_lacks_the_new_key_makes_no_bid_though_it_hears_only_another_that_lacks_it() -> None:
+def test_a_robot_that_lacks_the_new_key_is_believed_though_it_hears_only_another_that_lacks_it() -> None:
     rig = hall(10, 150, 190)
     line = [INDUCT, 2, 1, 0]
     rig.hears = lambda sender, hearer: abs(line.index(sender) - line.index(hearer)) == 1
     rig.run(3)
     for node in (INDUCT, 2):
         rig.members[node].context.site_key = b"new key"
-        rig.members[node].context.plan_port = copy(rig.members[node].context.plan_port)
-        rig.members[node].context.plan_port.version += 1
     rig.run(0.5)
     rig.offer("a")
     rig.run(2.5)
-    assert rig.agreed() == {"a": 2}
+    assert rig.agreed() == {"a": 0}
 
 
-@known_issue(330, "nobody who has the new key believes a lease that is renewed under the old")
 def test_two_neighbours_that_lack_the_new_key_agree_with_the_others_about_their_claims() -> None:
     rig = hall(10, 190, 150)
     rig.offer("a")
@@ -219,7 +224,7 @@ def test_two_neighbours_that_lack_the_new_key_agree_with_the_others_about_their_
     assert rig.agreed() == {"a": 0}
     for node in (INDUCT, 1):
         rig.members[node].context.site_key = b"new key"
-    expect(longest_difference_s(rig, 0) <= 2, "it names itself, and the others name another")
+    assert longest_difference_s(rig, 0) <= 2, "it names itself, and the others name another"
 
 
 def test_parcels_of_stations_that_the_plan_lacks_are_relayed_draw_no_bid_and_end_with_the_key() -> None:
@@ -280,13 +285,8 @@ def test_a_forged_parcel_draws_no_robot_that_is_bound_for_its_station_or_halted(
     assert halted or rig.members[HONEST].participant.goal == OTHER_INDUCT, "it has gone to look"
 
 
-def test_a_robot_gives_up_its_claim_on_a_forged_parcel_though_the_forger_has_confirmed_it() -> None:
+def test_a_robot_gives_up_its_claim_on_a_forged_parcel() -> None:
     rig = hall(190, 50, halted=False)
-    captured = rig.members[CAPTURED]
-    gossip, table = captured.participant._gossip, captured.participant._table
-    now_s = gossip.clock.at(captured.now)
-    table.on_new_key(0, now_s)
-    gossip.merge(table.confirmations.confirmation(OTHER_INDUCT), now_s, relay=True)
     forge_a_parcel(rig)
     rig.run(1)
     assert rig.agreed() == {"made up": HONEST}
@@ -317,7 +317,6 @@ def test_a_station_that_was_down_when_the_key_changed_gets_bids_once_it_is_back(
     assert rig.view(HONEST) == rig.view(OTHER_INDUCT) == {"a": HONEST}
 
 
-@known_issue(460, "the station has confirmed its listing without having heard what was forged")
 def test_a_forged_parcel_draws_no_robot_if_its_station_went_down_after_the_revocation() -> None:
     rig = hall(190, 50, halted=False)
     rig.station(OTHER_INDUCT)
@@ -330,7 +329,7 @@ def test_a_forged_parcel_draws_no_robot_if_its_station_went_down_after_the_revoc
     rig.members[OTHER_INDUCT].running = False
     rig.split(())
     rig.run(20)
-    expect(rig.view(HONEST) == {}, "it has bid for the forged parcel")
+    assert rig.view(HONEST) == {}, "it has bid for the forged parcel"
 
 
 def test_forged_word_of_a_newer_key_silences_no_robot_for_long() -> None:
@@ -344,7 +343,6 @@ def test_forged_word_of_a_newer_key_silences_no_robot_for_long() -> None:
         frame = made_up.close(node, stamp, encode(Said(digest=1)))
         robot.inbox.append(made_up.with_former_tags(frame, [mac_for(b"key")]))
     rig.run(0.5)
-    assert not gossip.is_unheard()
     rig.offer("a")
     rig.run(1)
     assert [claim.robot for claim in robot.participant._bundle.claims()] == [HONEST]
@@ -377,7 +375,7 @@ def test_a_deaf_station_overrules_a_forged_epoch_without_parcels_once_a_robot_do
     gossip = rig.members[CAPTURED].participant._gossip
     gossip.publish(Claim(INDUCT, 0, 100, 0), gossip.clock.at(rig.members[CAPTURED].now))
     rig.run(1)
-    revoke(rig)
+    del rig.members[CAPTURED]  # a revocation would have the epoch forgotten
     rig.offer("a")
     station, robot = rig.members[INDUCT], rig.members[HONEST]
     for _ in range(15):

@@ -55,36 +55,45 @@ def test_a_frame_is_heard_once_even_out_of_order() -> None:
     assert b.counts["radio_replayed"] + b.counts["radio_stale"] == 6
 
 
-def test_a_new_key_counts_from_the_next_frame_and_needs_no_new_greeting() -> None:
+def test_a_revocation_counts_from_the_next_frame_and_needs_no_new_greeting() -> None:
     a, b = acquainted()
-    b.context.site_key = b"new"
+    b.context.site_key, b.context.site_key_revoked_in = b"new", 2
     assert b.hear([a.say(b"revoked", 1.0)], 1.0) == []
     a.context.site_key = b"new"
     assert b.hear([a.say(b"trusted", 1.0)], 1.0) == [(1, b"trusted")]
 
 
-def test_a_node_that_lacks_the_new_key_hears_one_that_has_it_for_a_while_but_is_not_heard() -> None:
+def test_a_revocation_ends_the_keys_that_were_still_in_use_too() -> None:
     a, b = acquainted()
     b.context.site_key = b"new"
-    frame = b.say(b"news", 1.0)
-    assert a.hear([frame, frame[:-8]], 1.0) == [(2, b"news")] and a.link.with_newer_key == {2}
+    assert b.hear([a.say(b"trusted", 1.0)], 1.0)
+    b.context.site_key, b.context.site_key_revoked_in = b"newer", 3
     assert b.hear([a.say(b"revoked", 1.0)], 1.0) == []
+    assert b.link.payload_bytes == a.link.payload_bytes
+
+
+def test_a_node_that_lacks_the_new_key_and_one_that_has_it_hear_each_other_for_a_while() -> None:
+    (a, b), late = acquainted(), 1.0 + FORMER_KEY_S
+    b.context.site_key = b"new"
+    frame = b.say(b"news", 1.0)
+    assert a.hear([frame, frame[:-8]], 1.0) == [(2, b"news")]
+    assert b.hear([a.say(b"answer", 1.0)], 1.0) == [(1, b"answer")]
     assert a.hear([b.say(bytes(b.link.payload_bytes), 2.0)], 2.0) and len(b.sent[-1]) == b.mtu
-    assert a.hear([b.say(b"late", 1.0 + FORMER_KEY_S)], 1.0 + FORMER_KEY_S) == []
+    assert b.hear([a.say(b"late", late)], late) == a.hear([b.say(b"late", late)], late) == []
     assert b.link.payload_bytes == a.link.payload_bytes
 
 
 @pytest.mark.parametrize("changes", [2, 8])
-def test_each_recent_key_hears_a_node_that_has_had_several_and_none_of_them_is_heard(changes: int) -> None:
+def test_so_do_a_node_that_has_had_several_keys_and_one_that_has_any_of_them(changes: int) -> None:
     keys = [b"site", *(b"key %d" % number for number in range(changes))]
     for behind in keys[:-1]:
         a, b = acquainted()
         a.context.site_key = behind
         for key in keys:
             b.context.site_key = key
-            b.link.follow_key(1.0)
+            b.hear([], 1.0)
         assert a.hear([b.say(bytes(b.link.payload_bytes), 2.0)], 2.0) and len(b.sent[-1]) == b.mtu
-        assert a.link.with_newer_key == {2} and b.hear([a.say(b"revoked", 2.0)], 2.0) == []
+        assert b.hear([a.say(b"answer", 2.0)], 2.0) == [(1, b"answer")]
 
 
 def test_no_changed_byte_of_a_frame_with_several_tags_passes_under_the_newest_key() -> None:
@@ -92,10 +101,11 @@ def test_no_changed_byte_of_a_frame_with_several_tags_passes_under_the_newest_ke
     for key in (b"new", b"newer"):
         a.context.site_key = b.context.site_key = key
         frame = a.say(b"news", 1.0)
+    b.context.site_key_revoked_in = 3  # so that it holds only the newest
     changed = [frame[:at] + bytes([frame[at] ^ 1]) + frame[at + 1 :] for at in range(len(frame))]
     as_former = frame[:-25] + frame[-8:] * 2 + frame[-9:-8] + bytes(8)
     assert b.hear([*changed, as_former, *(frame[:at] for at in range(len(frame)))], 1.0) == []
-    assert b.hear([frame], 1.0) == [(1, b"news")] and not b.link.with_newer_key
+    assert b.hear([frame], 1.0) == [(1, b"news")]
 
 
 def test_no_bytes_that_are_added_to_a_frame_pass_for_a_second_tag() -> None:

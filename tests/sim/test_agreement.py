@@ -11,7 +11,7 @@ from skerry_testbed.history import MemoryWriter, events
 from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.deployment import Machine
 from skerry_testbed.world.scenario import FaultSpec
-from tests.known_issues import expect, known_issue
+from tests.known_issues import expect
 from tests.runtime.bench import ROOT
 from tests.world.floors import fleet_setup_of
 
@@ -137,7 +137,6 @@ def test_a_large_fleet_agrees_on_parcels_that_are_listed_just_as_a_new_radio_key
 
 
 @pytest.mark.full
-@known_issue(420, "robots that join two parts of the fleet pass nothing on until they have the newest key")
 def test_a_large_fleet_agrees_while_two_new_radio_keys_spread():
     toml = 'seed = 1\nfleet.robots = 330\nradio.mac = "csma"\nburst = [{at_s = 3.05, tasks = 40}]'
     simulation = frozen_fleet(rows_of("hallbrook.map"), toml)

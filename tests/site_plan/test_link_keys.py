@@ -8,6 +8,7 @@ from skerry.model.errors import MustStop
 from skerry.model.node_names import NodeId, id_of
 from skerry.site_plan import Draft, NodeKeyring, SitePlan, describe, successor
 from skerry.site_plan.link_keys import public_key_of, with_radio_key
+from skerry.site_plan.succession import with_new_radio_key
 from tests.site_plan.sites import FIRST
 
 INDUCT, EJECT, ROBOT, OTHER = map(id_of, ("induct-0", "eject-0", "robot-0", "robot-1"))
@@ -68,3 +69,13 @@ def test_a_revoked_robot_can_unwrap_nobodys_copy_of_the_new_key() -> None:
 def test_a_node_whose_file_lacks_its_new_key_says_so() -> None:
     with pytest.raises(MustStop, match=r"Copy robot-0\.key"):
         NodeKeyring(ROBOT, [secret(ROBOT)], planned(planned(), rekeyed=ROBOT))
+
+
+def test_later_plans_still_tell_of_a_revocation_and_a_rotation_is_none() -> None:
+    """A robot that was away may skip the plan that made it."""
+    first = planned()
+    assert successor(with_new_radio_key(first, []), [first]).radio_revoked_in == 0
+    for draft in (with_new_radio_key(first, [OTHER]), with_new_radio_key(first, [], now=True)):
+        revoked = successor(draft, [first])
+        later = planned(first, revoked, without=OTHER, rotate=True)
+        assert revoked.radio_revoked_in == later.radio_revoked_in == revoked.version

@@ -209,7 +209,6 @@ class DefaultAuctioneer:
 
     def dock_sync(self, now: float) -> bytes:
         records = self._table.heartbeats.blocks_of(JUMPED)
-        records += self._table.confirmations.confirmation(self._me) if self._slots.records else []
         records += [held for record in self._slots.records if (held := self._table.store.held(record.key))]
         records = [record for record in records if record not in self._table.unproven]
         return write_dock_sync(self._me, records, self._adverts.own(self._me), self._gossip.clock.at(now))
@@ -235,7 +234,6 @@ class DefaultAuctioneer:
         self._started = min(self._started, now)
         if self._opened:
             self._check_epoch(changes, now)
-            self._confirm_listing(logical_now_s)
             self._hold_auction(now, logical_now_s)
         else:
             self._list_at = inf
@@ -267,12 +265,6 @@ class DefaultAuctioneer:
                 self._keep_awards()
         if slots.is_short_of_epochs:
             self._gossip.clock.catch_up(LAST_TIME_S - _LAST_SECONDS, now)
-
-    def _confirm_listing(self, logical_now_s: float) -> None:
-        """Not while it has no epoch, since it can overrule nothing then."""
-        confirmations = self._table.confirmations
-        if self._slots.records and confirmations.is_doubted(self._me):
-            self._gossip.merge(confirmations.confirmation(self._me), logical_now_s, relay=True)
 
     def _begin_epoch(self, now: float) -> None:
         if first := self._slots.begin_epoch(self._ledger_epoch, self._table.epochs.get(self._me, 0)):

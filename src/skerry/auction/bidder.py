@@ -111,7 +111,6 @@ class DefaultBidder(BidderSteps):
     def dock_sync(self, now: float) -> bytes:
         me = self._context.me
         records = self._table.heartbeats.blocks_of(me) + [claim.pack() for claim in self._bundle.claims()]
-        records += self._table.confirmations.doubts(len(self._context.floor.inducts))
         if epoch := self._table.epochs.get(self._docked_at):  # a deaf station may not know of it
             records.append(Claim(self._docked_at, 0, epoch, 0).pack())
         return write_dock_sync(me, records, self._adverts.own(me), self._gossip.clock.at(now))

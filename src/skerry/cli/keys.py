@@ -33,9 +33,12 @@ def revoke(change: SiteChange, robots: tuple[str, ...], yes: bool) -> None:
 
 @keys.command()
 @change_options
-def rotate(change: SiteChange) -> None:
+@click.option(
+    "--now", is_flag=True, help="The key was stolen: end it at once, and forget what was said under it."
+)
+def rotate(change: SiteChange, now: bool) -> None:
     """Change the radio's key. A robot that is away gets the new one when it comes back."""
-    _change_radio_key(change, [], None)
+    _change_radio_key(change, [], None, now=now)
 
 
 @keys.command()
@@ -70,13 +73,15 @@ def add(name: str, role: str, folder: SiteFolder) -> None:
     click.echo("It is shown only now, and works once you have run `skerry plan apply`.", err=True)
 
 
-def _change_radio_key(change: SiteChange, revoked: list[NodeId], question: str | None) -> None:
+def _change_radio_key(
+    change: SiteChange, revoked: list[NodeId], question: str | None, *, now: bool = False
+) -> None:
     """Builds on the stations' plan, so it works from an old copy of the folder too."""
     old, edited_from = change.running.plan, change.folder.edited_from()
     for robot in revoked:
         if robot not in old.nodes:
             raise BadInput(f"{name_of(robot)}: plan version {old.version} has no such robot")
-    signed = change.decide(with_new_radio_key(old, revoked), question)
+    signed = change.decide(with_new_radio_key(old, revoked, now=now), question)
     if revoked and not forget_robots(change.folder, map(name_of, revoked)):
         click.echo(f"{change.folder.draft_file} has a mistake. Mend it, and delete those robots' tables.")
     stale_from = "" if edited_from == old.draft_id else edited_from  # a stale draft stays stale

@@ -224,6 +224,7 @@ class Assembly:
         context.capabilities = self._unpacked.capabilities
         context.handling_s, context.equipment = settings.handling_s, settings.equipment
         context.keyring, context.site_key = keyring, keyring.radio_key()
+        context.site_key_revoked_in = self.signed.plan.radio_revoked_in
         if kind_of(context.me) is Kind.ROBOT:  # a station needs fewer of the floor's tables, or none
             context.travel.prepare()
             if context.equipment.is_solid:

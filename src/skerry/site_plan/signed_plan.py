@@ -140,6 +140,7 @@ class SitePlan(Struct, frozen=True, kw_only=True, dict=True):
     protocol_level: int = 1  # see `model/formats.py`
     grown_at: int = 0  # the last version by which the site, having run, grew from one or two computers
     capability_bits: tuple[str, ...] = ()  # the name of each bit of a mask (see `model/capabilities.py`)
+    radio_revoked_in: int = 0  # the last version that ended all earlier radio keys at once
 
     def identity(self) -> tuple[int, bytes]:
         """Its version, and a hash that tells it from any other plan of that version."""

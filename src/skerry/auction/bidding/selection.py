@@ -53,8 +53,6 @@ class Selection:
         self._halted_s = 0.0
         self._trading = False
         self._lost_s = 0.0
-        self._passed_over: set[NodeId] = set()
-        """Stations that might have had a bid, but for a doubt about their listings."""
         self._longest_backoff_s = _LONGEST_BACKOFF_S * (0.5 + context.random.random())
         self._context = context
         self._me = context.me
@@ -75,13 +73,6 @@ class Selection:
     def on_lost(self, logical_now_s: float) -> None:
         """An outbid robot backs off anew, or all losers would rush at the parcels that are left."""
         self._lost_s = logical_now_s
-
-    def take_confirmed(self) -> list[NodeId]:
-        """The stations that were passed over, and have confirmed their listings since."""
-        is_doubted = self._table.confirmations.is_doubted
-        confirmed = [induct for induct in self._passed_over if not is_doubted(induct)]
-        self._passed_over.difference_update(confirmed)
-        return confirmed
 
     def tradable_from_s(self, claim: Claim) -> float:
         return self._damping.tradable_from_s(self._table.named_s(claim), self._now_s, halted=self._halted)
@@ -162,9 +153,6 @@ class Selection:
     def _is_believed(self, induct: NodeId) -> bool:
         """Whether a station's listing is recent and genuine enough to bid on."""
         if induct != self._adverts.target_of(self._me) and not self._in_touch(induct):
-            return False
-        if self._table.confirmations.is_doubted(induct):
-            self._passed_over.add(induct)
             return False
         # A rank in the future is forged, and its station is not there to overrule it.
         return self._table.listings[induct].in_order()[-1].rank <= (self._now_s + _RANK_AHEAD_MAX_S) * TENTHS

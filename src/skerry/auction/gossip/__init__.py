@@ -13,12 +13,6 @@ class Publisher(Protocol):
     def round_trip_s(self) -> float:
         """About how long a neighbour takes to answer, as things stand."""
 
-    def is_unheard(self) -> bool:
-        """Whether every neighbour has a radio key that this node lacks."""
-
-    def would_be_believed(self, induct: NodeId, logical_now_s: float) -> bool:
-        """Not by a station that has a radio key which this node lacks."""
-
     def publish(self, claim: Claim, logical_now_s: float) -> None: ...
 
     def heartbeat(self, robot: NodeId, logical_now_s: float, *, halted: bool) -> None: ...

@@ -87,10 +87,6 @@ class Neighbours:
             for place in range(at + 1, end):
                 heard.ints[row + _BITMAP + _word_of(frame[place])] |= _bit_of(frame[place])
 
-    def known(self) -> list[NodeId]:
-        heard = self._heard
-        return [node for node in heard.keys() if heard.floats[heard.find(node) + _HELLO_AT] > _NEVER]  # noqa: SIM118
-
     def is_strong(self, neighbour: NodeId) -> bool:
         row = self._heard.find(neighbour)
         return row > 0 and self._heard.ints[row + _IS_STRONG] > 0

@@ -4,8 +4,8 @@ The head holds the sender, its logical time in milliseconds, a serial number wit
 bit that marks a greeting. No sender uses a head twice, so the head also identifies the frame.
 
 Just after a change of key a frame has *several tags*: one under each former key, then a byte that counts
-those, and then one under the newest key. A hearer checks only what its own key makes, so no node accepts
-more than one key. Each tag is made in its own way, so that nobody can add bytes to a frame or reorder them.
+those, and then one under the newest key. Each tag is made in its own way, so that nobody can add bytes to a
+frame or reorder them.
 """
 
 from collections.abc import Sequence
@@ -45,18 +45,18 @@ class FrameMac:
         body += b"".join(tags) + count
         return body + self._tag_as_new(body)
 
-    def check_several_tags(self, frame: bytes) -> tuple[int, bool] | None:
-        """Where an authentic frame's payload ends, and whether its sender has a newer key."""
+    def check_several_tags(self, frame: bytes) -> int:
+        """Where an authentic frame's payload ends, whichever of its keys this is; 0 for any other frame."""
         count = frame[-_TAG_BYTES - 1 : -_TAG_BYTES]
         keys = int.from_bytes(count)
         tags_at = len(frame) - _TAG_BYTES - former_tags_bytes(keys)
         if not 0 < keys <= MOST_FORMER_KEYS or tags_at < _HEAD_BYTES:
-            return None
+            return 0
         if compare_digest(self._tag_as_new(frame[:-_TAG_BYTES]), frame[-_TAG_BYTES:]):
-            return tags_at, False
+            return tags_at
         expected = self._tags_as_former(frame[:tags_at] + count)
         found = _split_tags(frame[tags_at : -_TAG_BYTES - 1])
-        return (tags_at, True) if any(map(compare_digest, expected, found)) else None
+        return tags_at if any(map(compare_digest, expected, found)) else 0
 
     def _tag_as_new(self, body: bytes) -> bytes:
         return blake2b(body, key=self._key, person=_AS_NEW, digest_size=_TAG_BYTES).digest()

@@ -13,17 +13,16 @@ cdef class Transceiver:
     cdef public FlatTable heard, _heads
     cdef public FrameMac _mac
     cdef public object _radio, _count, _context, _random, _is_authentic, _check_several_tags, _key, _nonce
-    cdef public long long payload_bytes, _me, _mtu, _stamp
+    cdef public long long payload_bytes, revoked_in, _me, _mtu, _stamp
     cdef public bint _greeted, _asking
     cdef public double _nonce_until, _greet_after, _greetings_paid_until
     cdef public dict _to_echo, _former_macs
     cdef public list stale_times_s
-    cdef public set with_newer_key
 
-    cpdef follow_key(self, double now)
+    cdef _follow_key(self, double now)
     cpdef send(self, bytes payload, double now)
     cpdef FlatTable sift(self, frames, double now)
-    @cython.locals(end=Py_ssize_t, has_newer_key=bint, asks=bint)
+    @cython.locals(end=Py_ssize_t, asks=bint)
     cdef bint _sift_one(self, Py_ssize_t place, bytes frame, double now)
     cdef _forget_heads(self, double logical_now_s)
     @cython.locals(now_ms=cython.longlong)

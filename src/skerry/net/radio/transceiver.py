@@ -12,10 +12,9 @@ its own is therefore spent on a greeting only while a token bucket allows. But t
 merge. So nonces also ride on the end of every frame that leaves within FRESH_S, which mends their loss too.
 Replays cost each hearer at most two more frames a second, and 265 more bytes in each frame.
 
-A new key comes in a plan, which takes seconds to cross a hall. From the moment that a node has it, it accepts
-no other, since the former may be stolen. But it also tags its frames under each key that it has given up in
-the last FORMER_KEY_S, so that the nodes which lack a plan still hear it. What those say meanwhile comes
-across with each of them that gets the plan.
+A new key comes in a plan, which takes seconds to cross a hall. So a node goes on using its former key beside
+the new one for FORMER_KEY_S, to hear the nodes that lack the plan and to be heard by them. A *revocation*
+can't wait for those: it ends every former key at once, and so parts the group until the plan has spread.
 """
 
 from collections.abc import Sequence
@@ -35,8 +34,8 @@ from skerry.net.radio.heard import COLUMNS, FRAME, PAYLOAD_AT, PAYLOAD_END, SEND
 from skerry.net.radio.logical_clock import LAST_TIME_S, LogicalClock
 
 FRESH_S = _FRESH_S = 1.0  # compiled, the private name is a C number
-FORMER_KEY_S = 30.0
-"""Longer than a plan takes to reach a neighbour, even by the slower way (see `site_plan.exchange`)."""
+FORMER_KEY_S = 60.0
+"""Longer than a plan takes to cross a site, or a robot to leave an aisle that the plan closes."""
 _GREETING_GAP_S = 0.02
 _GREETING_COST_S = 0.5
 _GREETINGS_IN_A_BURST = 16
@@ -56,8 +55,7 @@ class Transceiver:
         self.payload_bytes = radio.mtu - OVERHEAD_BYTES
         self.heard = FlatTable(COLUMNS)
         """The frames just received that are to be believed."""
-        self.with_newer_key: set[NodeId] = set()
-        """Those of the senders just received that can't hear this node, since it lacks their key."""
+        self.revoked_in = context.site_key_revoked_in
         self.stale_times_s: list[float] = []
         """The logical times of the authentic frames just received that were too far behind to be heard."""
         self._me = context.me
@@ -67,7 +65,7 @@ class Transceiver:
         self._context = context
         self._take_key()
         self._former_macs: dict[FrameMac, float] = {}
-        """Each with the time until which frames are tagged under it, the oldest first."""
+        """Each with the time until which it is used, the oldest first."""
         self._stamp = 0
         self._random = context.random
         self._greeted = False
@@ -85,11 +83,14 @@ class Transceiver:
         self._is_authentic = self._context.memo(mac.is_authentic)
         self._check_several_tags = self._context.memo(mac.check_several_tags)
 
-    def follow_key(self, now: float) -> None:
-        """A new plan may change the key at any step, and with it `payload_bytes`. `send` and `receive` call
-        this themselves. A payload that leaves no room for more tags goes without."""
+    def _follow_key(self, now: float) -> None:
+        """A new plan may change the key at any step, and with it `payload_bytes`. A payload that leaves no
+        room for more tags goes without."""
         if self._key != self._context.site_key:
             self._former_macs[self._mac] = now + FORMER_KEY_S
+            if self.revoked_in != self._context.site_key_revoked_in:
+                self.revoked_in = self._context.site_key_revoked_in
+                self._former_macs = dict.fromkeys(self._former_macs, now)
             self._take_key()
         if self._former_macs:
             recent = [(mac, until) for mac, until in self._former_macs.items() if now < until]
@@ -98,7 +99,7 @@ class Transceiver:
 
     def send(self, payload: bytes, now: float) -> None:
         """Until a neighbour has answered, a greeting goes out in the payload's place."""
-        self.follow_key(now)
+        self._follow_key(now)
         if self._greeted:
             nonces = (
                 self._nonces(self.payload_bytes - len(payload), now) if self._asking or self._to_echo else b""
@@ -119,11 +120,11 @@ class Transceiver:
     def sift(self, frames: Sequence[bytes], now: float) -> FlatTable:
         """Like `receive`, for a strategy that reads payloads where they lie."""
         self.heard.clear()
-        if self.stale_times_s or self.with_newer_key:
-            self.stale_times_s, self.with_newer_key = [], set()
+        if self.stale_times_s:
+            self.stale_times_s = []
+        self._follow_key(now)
         if not frames:
             return self.heard
-        self.follow_key(now)
         self._forget_heads(self.clock.at(now))
         greeted_by_some = False
         for place in range(len(frames)):
@@ -134,13 +135,13 @@ class Transceiver:
 
     def _sift_one(self, place: int, frame: bytes, now: float) -> bool:
         """Says whether the frame asks for an echo."""
-        end, has_newer_key, asks = len(frame) - OVERHEAD_BYTES + PAYLOAD_AT, False, False
+        end, asks = len(frame) - OVERHEAD_BYTES + PAYLOAD_AT, False
         if len(frame) > self._mtu or not self._is_authentic(frame):
-            if len(frame) > self._mtu or not (several := self._check_several_tags(frame)):
+            end = self._payload_end_by_any_key(frame) if len(frame) <= self._mtu else 0
+            if not end:
                 self._count("radio_oversized" if len(frame) > self._mtu else "radio_forged")
                 self._context.plan_port.on_unauthentic_frame(now)
                 return False
-            end, has_newer_key = several
         sender, stamp = number_at(frame, 0, 2), number_at(frame, 2, PAYLOAD_AT - 2) >> 1
         sent_s = (stamp >> SERIAL_BITS) / 1000
         if sender == self._me:
@@ -165,15 +166,21 @@ class Transceiver:
             self._count("radio_replayed")
         else:
             self._heads.add(stamp << 16 | sender)
-            if has_newer_key:
-                self.with_newer_key.add(sender)
-                self._context.plan_port.on_unauthentic_frame(now)
             heard = self.heard
             row = heard.add(place)
             heard.ints[row + SENDER], heard.ints[row + PAYLOAD_END] = sender, end
             heard.floats[row + SENT_S] = sent_s
             self.clock.catch_up(sent_s, now)
         return asks
+
+    def _payload_end_by_any_key(self, frame: bytes) -> int:
+        """0 unless the frame is authentic."""
+        end = self._check_several_tags(frame)
+        for mac in self._former_macs:
+            end = end or mac.check_several_tags(frame)
+            if not end and mac.is_authentic(frame):
+                end = len(frame) - OVERHEAD_BYTES + PAYLOAD_AT
+        return end
 
     def _forget_heads(self, logical_now_s: float) -> None:
         """Those of frames that would be stale by now."""
