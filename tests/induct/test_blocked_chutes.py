@@ -95,6 +95,43 @@ def test_a_station_that_was_cut_off_does_not_take_two_fillings_for_one():
     assert site.outcome("p") == "waiting"
 
 
+def test_a_full_chute_that_goes_unheard_is_not_taken_to_be_free():
+    site = ChuteSite()
+    site.fill(NEAR)
+    site.sort("p", NEAR)
+    site.cut.add(NEAR)
+    site.run(40)
+    assert site.outcome("p") == "waiting"
+    site.empty(NEAR)
+    site.run(2)
+    site.heal()
+    site.run(20)
+    assert site.went_down("p") == NEAR
+
+
+def test_no_parcel_is_given_up_on_news_that_is_older_than_its_task():
+    site = ChuteSite(chute_full_s=10)
+    site.fill(NEAR)
+    site.run(11)
+    site.cut.add(NEAR)
+    site.empty(NEAR)
+    site.run(1)
+    site.heal()
+    site.sort("p", NEAR)
+    site.run(25)
+    assert site.went_down("p") == NEAR
+
+
+def test_a_carrier_is_lost_as_soon_as_ever_if_only_one_of_its_chutes_is_full():
+    site = ChuteSite()
+    site.sort("p", NEAR, FAR)
+    site.run(5)
+    site.fill(NEAR)
+    site.crash(0)
+    site.run(300)
+    assert site.outcome("p") == "carrier_lost"
+
+
 def test_a_drain_is_pending_until_its_chute_has_stored_it():
     site = ChuteSite()
     site.hardware[NEAR].failing = "unwritten"

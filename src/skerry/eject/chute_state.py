@@ -1,8 +1,8 @@
 """Whether this station's chute is full or drained, which is to be *blocked*, and the news of that.
 
 Each change is sent to every induct station three times within a second. While the chute is blocked or busy,
-its state is repeated every few seconds, and those who stop hearing it take the chute to be free. So nothing
-is acknowledged, and a chute that is free and quiet sends nothing.
+its state is repeated every few seconds, and those who stop hearing it ask. So nothing is acknowledged,
+and a chute that is free and quiet sends nothing.
 
 A drain is saved by a quorum of the induct stations, and then stored here. This disk may come back old or
 empty, so each incarnation has the drain read from such a quorum before it unloads its first parcel.

@@ -1,9 +1,9 @@
 """What an induct station knows of each chute: whether it is full, drained, silent or busy.
 
 A chute that is full or drained is *blocked*. Its eject station tells every induct station of each change at
-once, and again every few seconds while it is blocked or busy (`eject/chute_state.py`). A chute of which
-nothing has been heard lately counts as free. Wrong knowledge here costs only time, since the chute itself
-refuses to unload while it is blocked.
+once, and again every few seconds while it is blocked or busy (`eject/chute_state.py`). A chute counts as
+blocked until it says otherwise, and is asked if its news is late. Wrong knowledge here costs only time, since
+the chute itself refuses to unload while it is blocked.
 """
 
 from collections.abc import Collection
@@ -22,7 +22,7 @@ from skerry.model.requests import ChuteStatus
 from skerry.net.backoff import Backoff
 from skerry.net.wire.messages import CHUTE_STATE_EVERY_S, ChuteDrain, ChuteState, Wire
 
-_BELIEVED_S = 3 * CHUTE_STATE_EVERY_S + 1.0
+_LATE_S = CHUTE_STATE_EVERY_S + 1.0
 _TELL_AGAIN_S = 0.25, 2.0  # at first and at most
 
 
@@ -46,7 +46,8 @@ class ChuteStates:
         self._registry = registry
         self._drains = drains
         self._config = config
-        self._heard: dict[NodeId, _Heard] = {}  # lately, the oldest first
+        self._heard: dict[NodeId, _Heard] = {}  # lately, or to be blocked
+        self._late_at: dict[NodeId, float] = {}  # of those whose news is not yet late, the soonest first
         self._stored: dict[NodeId, ServiceState] = {}  # what each chute has said that it follows
         self._drained: set[NodeId] = set()
         self._silent: set[NodeId] = set()
@@ -98,10 +99,11 @@ class ChuteStates:
     def is_blocked(self, chute: NodeId) -> bool:
         return chute in self._drained or (chute in self._heard and self._heard[chute].state.is_blocked)
 
-    def is_out_of_service(self, chute: NodeId) -> bool:
-        """Only by the chute's own word: it may have been emptied since it last spoke."""
-        heard = self._heard.get(chute)
-        return bool(heard and heard.state.is_blocked and heard.state.blocked_s >= self._config.chute_full_s)
+    def is_out_of_service(self, chute: NodeId, since: float = -inf) -> bool:
+        """Only by the chute's own word, said lately and after that time: it may have been emptied."""
+        if chute not in self._late_at or (heard := self._heard[chute]).at < since:
+            return False
+        return heard.state.is_blocked and heard.state.blocked_s >= self._config.chute_full_s
 
     def load_of(self, chute: NodeId) -> float:
         return self._heard[chute].state.load if chute in self._heard else 0.0
@@ -134,7 +136,8 @@ class ChuteStates:
         if last and last.incarnation == incarnation and last.state.number > state.number:
             return False
         before = self._standing(chute)
-        self._heard.pop(chute, None)
+        self._late_at.pop(chute, None)
+        self._late_at[chute] = now + _LATE_S
         self._heard[chute] = _Heard(state, incarnation, now)
         self._registry.learn(service)  # the stations that knew of it may have lost their disks
         if state.is_stored:
@@ -146,13 +149,15 @@ class ChuteStates:
         return is_news
 
     def step(self, now: float) -> float:
-        """Forgets old news, and tells chutes of their drains."""
+        """Tells chutes of their drains. That also asks them for their news."""
         registry = self._registry
-        for chute, heard in list(self._heard.items()) if self._lapses_at() <= now else ():
-            if now >= heard.at + _BELIEVED_S:
-                del self._heard[chute]
-                self.revision += heard.state.is_blocked
+        while self._next_late_at() <= now:
+            del self._late_at[chute := next(iter(self._late_at))]
+            if self.is_blocked(chute):
                 self._tell_at = now
+                self._backoff.reset()
+            if not self._heard[chute].state.is_blocked:
+                del self._heard[chute]
         if self._registry_revision != registry.revision:
             self._registry_revision, self._tell_at = registry.revision, now
             self._backoff.reset()
@@ -160,15 +165,15 @@ class ChuteStates:
             self.revision += drained != self._drained
             self._drained = drained
         if now >= self._tell_at:
-            unheard = self._drained - self._heard.keys()  # they may have lost their disks
-            owed = [one for one in sorted(registry.chutes) if one in unheard or self.is_pending(one)]
-            for chute in (owed := list(filter(self._context.floor.has, owed))):
+            unheard, pending = self.blocked() - self._late_at.keys(), filter(self.is_pending, registry.chutes)
+            owed = sorted(filter(self._context.floor.has, unheard.union(pending)))
+            for chute in owed:
                 self._wire.send(chute, ChuteDrain(registry.about(chute)))
             self._tell_at = now + self._backoff.count_try() if owed else inf
-        return min(self._tell_at, self._lapses_at())
+        return min(self._tell_at, self._next_late_at())
 
-    def _lapses_at(self) -> float:
-        return next(iter(self._heard.values())).at + _BELIEVED_S if self._heard else inf
+    def _next_late_at(self) -> float:
+        return next(iter(self._late_at.values()), inf)
 
     def _standing(self, chute: NodeId) -> tuple[object, ...]:
         drain = self._registry.about(chute), self.is_pending(chute)

@@ -25,7 +25,7 @@ Only then is the eject station asked. Its `Voided` speaks for its present incarn
 may have used its permit and lost the receipt, unless it recorded the permit as unused. The carrier may be in
 false hands, so its word that it kept or rejected the parcel does not make that task `carrier_lost`.
 
-A carrier's timer begins anew when it is sent to another chute, and stands still while its chute is blocked.
+A carrier's timer begins anew when it is sent to another chute, and stands still while it has to wait for one.
 
 Waiting counts against a parcel only while the ledger can commit. While a parcel is late or an eject station
 is silent, the sequencer tests that every second, and after a failed test all its waits begin anew. So that
@@ -97,7 +97,7 @@ class OverdueTracker:
             chutes.forget_silences()
         self._trips = TripAllowances(context, ledger, config)
         self._last_floor = context.floor
-        self._open: dict[str, None] = {}
+        self._open: dict[str, float] = {}  # each with when its row last changed
         self._timers: dict[str, CarrierTimer] = {}  # of carried parcels, and all of a retired station
         self._due = self._ticked_at = -inf
         self._tested_at = inf  # when the last test of the ledger began; infinite while none is needed
@@ -129,7 +129,7 @@ class OverdueTracker:
                 timer.void_from = max(timer.void_from, now + self._trips.away_s(row))
                 if self._context.floor.has(row.eject) and not self._trips.has_lost_its_carrier(row):
                     timer.void_from = max(timer.void_from, self._trips.detour_late_at(row, now))
-        self._open[task] = None
+        self._open[task] = now
         if self._is_void(task):
             self._send(row.eject, Void(self._label(row)))
 
@@ -161,7 +161,7 @@ class OverdueTracker:
                 self._recorder.event("overdue", task=row.task, robot=robot)
                 self._write_status(row, overdue=True, at_eject=row.carrier_status.at_eject)
         wanted = {row.eject for row in rows}
-        wanted |= {one for row in rows if self._has_nowhere_to_go(row) for one in row.chutes}
+        wanted |= {one for row in rows if self._is_closed(row.eject) for one in row.chutes}
         urgent = {row.eject for row in rows if self._is_late(row, now)}
         peers = self._ledger.peers
         unwitnessed_max_s = inf if peers else self._config.no_robot_s
@@ -261,23 +261,25 @@ class OverdueTracker:
         config = self._config
         for task, timer in self._timers.items():
             row = self._ledger.rows.get(task)
-            is_blocked = (
-                row is not None and row.picked and not row.void and self._chutes.is_blocked(row.eject)
-            )
-            if is_blocked and timer.blocked_s < config.chute_full_s + config.standstill_max_s:
+            waits = row is not None and row.picked and not row.void and self._waits_for_a_chute(row)
+            if waits and timer.blocked_s < config.chute_full_s + config.standstill_max_s:
                 timer.stand_still(tick_s)
             else:
                 timer.count(tick_s, now, config.standstill_max_s, halted=halted, commits=commits)
 
-    def _has_nowhere_to_go(self, row: Row) -> bool:
-        return self._chutes.is_blocked(row.eject) or self.eject_monitor.is_silent(row.eject)
+    def _is_closed(self, chute: NodeId) -> bool:
+        return self._chutes.is_blocked(chute) or self.eject_monitor.is_silent(chute)
+
+    def _waits_for_a_chute(self, row: Row) -> bool:
+        is_blocked = self._chutes.is_blocked(row.eject) and not self.eject_monitor.is_silent(row.eject)
+        return is_blocked and all(map(self._is_closed, row.holders or row.chutes))
 
     def _end_stranded(self) -> None:
         is_out = self._chutes.is_out_of_service
         for row in self.open_rows():
-            if not is_out(row.eject):
+            if not is_out(row.eject, since := self._open[row.task]):
                 continue
-            if not all(is_out(one) or self._is_gone(one) for one in row.holders or row.chutes):
+            if not all(is_out(one, since) or self._is_gone(one) for one in row.holders or row.chutes):
                 continue
             if self._handover and row.task in self._handover.parcels:
                 self._end(row, OutcomeKind.CHUTE_FULL, "chute_full")
