@@ -91,6 +91,16 @@ def test_the_overflow_does_not_take_a_parcel_merely_because_its_carrier_asks_the
     assert site.went_down("p") == chute
 
 
+def test_a_carrier_goes_back_to_a_chute_that_it_found_silent_sooner_than_wait_at_a_full_one():
+    site = ChuteSite()
+    site.sort("p", NEAR, FAR)
+    site.run(5)
+    site.fill(FAR)
+    site.crash(NEAR, for_s=40)
+    site.run(60)
+    assert (site.went_down("p"), site.counts["robot_asked_next_door"]) == (NEAR, 1)
+
+
 def test_a_chute_that_fills_while_it_has_a_permit_releases_it():
     site = ChuteSite()
     site.hold_with_a_permit("p", NEAR, FAR)

@@ -7,6 +7,7 @@ the chute itself refuses to unload while it is blocked.
 """
 
 from collections.abc import Collection
+from enum import IntEnum, auto
 from math import inf
 from typing import NamedTuple
 
@@ -24,6 +25,17 @@ from skerry.net.wire.messages import CHUTE_STATE_EVERY_S, ChuteDrain, ChuteState
 
 _LATE_S = CHUTE_STATE_EVERY_S + 1.0
 _TELL_AGAIN_S = 0.25, 2.0  # at first and at most
+
+
+class _Prospect(IntEnum):
+    """Of a chute's taking a parcel, the best first."""
+
+    FREE = auto()
+    FREE_OVERFLOW = auto()
+    SAID_TO_BE_SILENT = auto()  # by the carrier alone, so it may be back
+    BLOCKED = auto()
+    SILENT = auto()
+    NOT_IN_THE_PLAN = auto()
 
 
 class _Heard(NamedTuple):
@@ -63,19 +75,25 @@ class ChuteStates:
 
     def best_for(self, row: Row, origin: NodeId, avoid: Collection[NodeId] = (), *, keep: bool) -> NodeId:
         """The chute for a parcel that is at the station `origin`. If none can take it, it is one to wait
-        for. With `keep`, it stays bound for its present chute unless another is of a better kind."""
+        for. With `keep`, it stays bound for its present chute unless another has a better prospect."""
         if len(row.chutes) == 1:
             return row.eject
         floor, ejects = self._context.floor, row.ejects
 
-        def kind(chute: NodeId) -> tuple[bool, ...]:
-            is_silent = chute in self._silent or (chute in avoid and chute != origin)
-            is_blocked = chute in avoid or self.is_blocked(chute)
-            return not floor.has(chute), is_silent, is_blocked, not (is_blocked or chute in ejects)
+        def prospect(chute: NodeId) -> _Prospect:
+            if not floor.has(chute):
+                return _Prospect.NOT_IN_THE_PLAN
+            if chute in self._silent and chute != origin:
+                return _Prospect.SILENT
+            if chute in avoid if chute == origin else self.is_blocked(chute):
+                return _Prospect.BLOCKED
+            if chute in avoid:
+                return _Prospect.SAID_TO_BE_SILENT
+            return _Prospect.FREE if chute in ejects else _Prospect.FREE_OVERFLOW
 
-        best = min(map(kind, row.chutes))
-        candidates = [chute for chute in row.chutes if kind(chute) == best]
-        if any(best[:3]):
+        best = min(map(prospect, row.chutes))
+        candidates = [chute for chute in row.chutes if prospect(chute) is best]
+        if best >= _Prospect.BLOCKED:
             return next(chute for chute in (origin, row.eject, *candidates) if chute in candidates)
         if keep and row.eject in candidates:
             return row.eject
