@@ -6,9 +6,9 @@ from skerry.model.equipment import Equipment
 from skerry.model.node_names import NOBODY
 from skerry.model.ports import UNKNOWN_PARCEL, Label
 from skerry.model.task_id import barcode_of
-from skerry.model.tasks import StatusCode
+from skerry.model.tasks import StatusCode, TaskRequest
 from skerry.runtime.drivers.bare_stand import BareStand
-from tests.induct.fake_site import OTHER_EJECT
+from tests.induct.fake_site import EJECT, OTHER_EJECT, on_time
 from tests.induct.fakes import HOME, FakeAuctioneer
 from tests.runtime.transfer_site import MOMENTS, Site
 
@@ -39,16 +39,33 @@ class FifoConveyor(BareStand):
         self.diverted.append(self.line.pop(0))
 
 
+class BlindConveyor(FifoConveyor):
+    """It has no scanner, and lets each parcel on when it is admitted."""
+
+    def admit(self, label):
+        self.line += [] if barcode_of(label.task) in self.labels else [barcode_of(label.task)]
+        super().admit(label)
+
+    def scan_head(self):
+        super().scan_head()
+
+    def divert(self, task):
+        self.scan_head()
+        if barcode_of(task) in self.line:
+            assert self.line[0] == barcode_of(task), "only the head can be diverted"
+            self.diverted.append(self.line.pop(0))
+
+
 class FifoSite(Site):
     def __init__(self, monkeypatch, scanner=True, **more):
-        self.conveyor = FifoConveyor(self) if scanner else BareStand()
+        self.conveyor = FifoConveyor(self) if scanner else BlindConveyor(self)
         super().__init__(monkeypatch, equipment=Equipment(berths=2, belt="fifo"), late=ROBOTS, **more)
 
     def stand(self, station):
         return self.conveyor if station == HOME else BareStand()
 
     def put_on(self, parcels, submitted=None):
-        self.conveyor.line += parcels
+        self.conveyor.line += () if isinstance(self.conveyor, BlindConveyor) else parcels
         for parcel in parcels if submitted is None else submitted:
             assert self.submit(parcel) is StatusCode.SAVED
 
@@ -62,8 +79,11 @@ class FifoSite(Site):
 
 
 @pytest.fixture
-def site(monkeypatch):
-    return FifoSite(monkeypatch)
+def site(monkeypatch, request):
+    return FifoSite(monkeypatch, scanner=getattr(request, "param", "scanner") == "scanner")
+
+
+with_and_without_a_scanner = pytest.mark.parametrize("site", ["scanner", "blind"], indirect=True)
 
 
 @pytest.mark.parametrize("submitted", ["abcd", "dcba", "badc"])
@@ -103,6 +123,7 @@ def test_a_priority_overtakes_nothing_and_passes_to_the_parcels_ahead(site):
     assert len(site.auctioneers[HOME].offers) == offers
 
 
+@with_and_without_a_scanner
 @pytest.mark.parametrize("restarts", [False, True])
 def test_a_cancel_holds_at_once_and_the_parcel_is_diverted_when_it_reaches_the_head(site, restarts):
     site.put_on("abcd")
@@ -172,6 +193,7 @@ def test_only_the_head_is_diverted_for_a_silent_chute_and_each_parcel_waits_only
     assert site.read("b") == site.read("c") == "eject_down"
 
 
+@with_and_without_a_scanner
 @pytest.mark.parametrize("victim", ["station", "robot"])
 @pytest.mark.parametrize("for_s", [2, 100])
 @pytest.mark.parametrize("moment", MOMENTS)
@@ -183,6 +205,22 @@ def test_no_crash_in_a_loading_lets_a_parcel_pass_the_head_or_stops_the_belt(sit
     assert site.when is None
     assert first in ("delivered", "unconfirmed", "carrier_lost") and others == ["delivered"] * 2
     assert not site.conveyor.line
+
+
+def test_rows_that_commit_out_of_order_keep_theirs_through_the_loss_of_the_belts_file(monkeypatch):
+    site = FifoSite(monkeypatch, scanner=False)
+    site.fate = lambda point: 0.02 if point.what == "wire" else 0.0
+    site.send(HOME, "submit", TaskRequest("a", EJECT))
+    site.run(0.002)
+    site.fate = on_time
+    assert site.submit("b") is StatusCode.SAVED
+    assert "a" not in map(barcode_of, site.nodes[HOME]._own.ledger.committed)
+    site.run(1)
+    site.swap(HOME, site.belt_memory, back=0)
+    site.run(5)
+    site.start_robots()
+    assert site.follow(*"ab") == ["delivered"] * 2
+    assert site.conveyor.left == ["a", "b"]
 
 
 def test_without_a_scanner_parcels_leave_in_the_order_in_which_they_were_saved(monkeypatch):

@@ -101,7 +101,8 @@ def test_a_wave_is_sorted_past_a_full_chute_and_a_drained_one(site):
     eventually(lambda: not hub.client.status().problems)
 
 
-def test_a_carried_parcel_is_redirected_away_from_a_dead_chute_whose_drain_is_pending(site):
+@pytest.mark.parametrize("stays_dead", [False, pytest.param(True, marks=pytest.mark.full)])
+def test_a_carried_parcel_is_redirected_away_from_a_dead_chute_whose_drain_is_pending(site, stays_dead):
     hub = Hub(site)
     site.kill("eject-2")
     site.start("robot-0")
@@ -111,6 +112,8 @@ def test_a_carried_parcel_is_redirected_away_from_a_dead_chute_whose_drain_is_pe
     assert site.insist_stamped("PUT", "/v1/nodes/eject-2/drain").status_code == 202
     hub.await_conditions("", "", "drain pending", "")
     hub.client.redirect("P1", HOME, destination="LEEDS", sort_plan=SortPlan(hub.wave))
+    if stays_dead:
+        hub.ended("P1")
     site.start("eject-2")
     assert hub.ended("P1").state == "delivered" and hub.ended("P1").eject in ("eject-0", "eject-1")
     eventually(lambda: not site.insist("GET", "/v1/nodes/eject-2/drain").json()["pending"])

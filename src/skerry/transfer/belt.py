@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Disk, DiskError, Label, Link, NodeContext, Transfer
+from skerry.transfer.belt_order import BeltOrder
 from skerry.transfer.hardware import Conveyor
 from skerry.transfer.interlock import MARK, DeferStop, never_defer, unseal
 from skerry.transfer.roll_call import RollCaller
@@ -33,6 +34,7 @@ class _Entry(Struct, frozen=True, array_like=True):
     serial: int = 0  # of its row; an earlier release noted none
     is_past: bool = False  # only its vehicle has told of this loading, in a roll call or a `Held`
     is_diverted: bool = False
+    place: int = 0  # in the order in which parcels came onto the belt; an earlier release noted none
 
 
 class InterlockedBelt:
@@ -52,9 +54,11 @@ class InterlockedBelt:
         self._end = StationEnd(context, conveyor, dock, defer_stop)
         self._memory = memory
         entries = [msgpack.decode(value, type=_Entry) for value in memory.load().values()]
-        entries.sort(key=lambda entry: entry.handover)
+        entries.sort(key=lambda entry: (entry.handover, entry.serial))
         self._waiting = {entry.label.task: entry.label for entry in entries if not entry.handover}
         self._serials = {one.label.task: one.serial for one in entries if one.hold or not one.handover}
+        places = {one.label.task: one.place for one in entries if one.label.task in self._serials}
+        self._line = BeltOrder(context, conveyor, places, max((entry.place for entry in entries), default=0))
         self._gone = dict.fromkeys(one.label.task for one in entries if one.handover and not one.is_diverted)
         self._diverted = dict.fromkeys(one.label.task for one in entries if one.is_diverted)
         self._doubts = {entry.label.task: entry for entry in entries if entry.hold}
@@ -65,17 +69,26 @@ class InterlockedBelt:
         self._roll_call: RollCaller | None = None
         seen = conveyor.scan()
         self._has_scanner = seen is not None
-        for task in list(self._diverted)[-1:]:  # a crash may have come before the conveyor was told
-            self._take_off(task)
+        self._repeat_diversions(entries)
         for label in seen or ():  # an old file lacks some
             if not any(label.task in known for known in (self._gone, self._diverted, self._waiting)):
                 self._waiting[label.task], self._serials[label.task] = label, 0
+                self._line.admit(label.task)
         for task in self._waiting:  # a crash may have come between the conveyor's part and the file's
             conveyor.close(task)
         for task, entry in self._doubts.items():
             conveyor.open(task, entry.robot, "")
         if not self._has_scanner and (self._waiting or self._doubts):
             self._roll_call = RollCaller(self._end, sorted(context.robots))
+
+    def _repeat_diversions(self, entries: Sequence[_Entry]) -> None:
+        """A crash may have come before the conveyor was told, or before the parcel reached the head."""
+        diverted = [entry for entry in entries if entry.is_diverted]
+        loaded = [one.place for one in entries if one.handover and not (one.is_diverted or one.hold)]
+        last_loaded = max(loaded, default=0)
+        behind = [entry for entry in diverted if entry.place > last_loaded]
+        for entry in behind if self._context.equipment.is_fifo else diverted[-1:]:
+            self._line.take_off(entry.label.task, entry.place)
 
     def advance(self, now: float) -> None:
         self._end.now = now
@@ -114,7 +127,8 @@ class InterlockedBelt:
         serial = known or serial
         if (self._waiting.get(label.task), known) != (label, serial) and label.task not in self._gone:
             self._serials[label.task] = serial
-            self._write({label.task: msgpack.encode(_Entry(label, serial=serial))})
+            self._line.admit(label.task)
+            self._write({label.task: msgpack.encode(self._on_the_belt(label))})
             self._waiting[label.task] = label
         elif (entry := self._doubts.get(label.task)) and entry.label != label:
             self._doubts[label.task] = entry = replace(entry, label=label)
@@ -124,42 +138,27 @@ class InterlockedBelt:
         return None if self._has_scanner else self._serials.get(task)
 
     def divert(self, task: str) -> None:
+        place, is_fifo = self._line.places.get(task, 0), self._context.equipment.is_fifo
         if task in self._waiting:
             self._note_diversion(task)
-            self._take_off(task)
+            self._line.take_off(task, place)
             self._context.recorder.event("parcel_diverted", task=task, remedy="take it off the belt")
-        elif task in self._doubts:
+            return
+        if task in self._doubts:
             self._end.forget(task)
             self._end_doubt(task)
-        elif self._context.equipment.is_fifo and self._stands_at_head(task):  # it was never admitted
-            self._conveyor.divert(task)
-
-    def _take_off(self, task: str) -> None:
-        if not self._context.equipment.is_fifo or self._stands_at_head(task) is not False:
-            self._conveyor.divert(task)
-
-    def _stands_at_head(self, task: str) -> bool | None:
-        seen = self._conveyor.scan_head()
-        return None if seen is None else any(label.task == task for label in seen)
+        if is_fifo and task not in self._diverted:  # it may stand at the head, and stop all others
+            self._line.take_off(task, place)
 
     def head(self) -> Label | None:
-        """Without a scanner there, parcels are taken to stand in the order in which they were saved."""
-        taken_off: set[str] = set()
-        while seen := self._conveyor.scan_head():
-            if (task := seen[0].task) not in self._diverted or task in taken_off:
-                return seen[0]
-            self._conveyor.divert(task)
-            taken_off.add(task)
-        if seen is not None:
-            return None
         in_doubt = (entry.label for entry in self._doubts.values() if not entry.is_past)
-        first = min(self._waiting.values(), key=lambda label: self._serials[label.task], default=None)
-        return next(in_doubt, first)
+        return self._line.head((*in_doubt, *self._waiting.values()), self._diverted)
 
     def _note_diversion(self, task: str) -> None:
         forgotten = [next(iter(self._diverted))] if len(self._diverted) >= _REMEMBERED else []
         self._handovers += 1
-        entry = _Entry(self._waiting.pop(task), self._handovers, is_diverted=True)
+        place = self._line.places.pop(task)
+        entry = _Entry(self._waiting.pop(task), self._handovers, is_diverted=True, place=place)
         self._write({task: msgpack.encode(entry), **dict.fromkeys(forgotten)})
         self._diverted[task] = None
         del self._serials[task]
@@ -215,7 +214,7 @@ class InterlockedBelt:
         del self._gone[task]
         self._conveyor.close(task)
         self._end.forget(task)
-        self._write({task: msgpack.encode(_Entry(label, serial=self._serials[task]))})
+        self._write({task: msgpack.encode(self._on_the_belt(label))})
 
     def resume(self, task: str, robot: NodeId) -> bool:
         label, hold = self._waiting[task], self._end.loading_hold(task, robot)
@@ -229,10 +228,12 @@ class InterlockedBelt:
         task = label.task
         oldest = next((old for old in self._gone if old not in self._doubts), "")
         forgotten = [oldest] if len(self._gone) >= _REMEMBERED else []
-        entry = _Entry(label, self._handovers + 1, robot, hold, self._serials[task], is_past)
+        entry = replace(
+            self._on_the_belt(label), handover=self._handovers + 1, robot=robot, hold=hold, is_past=is_past
+        )
         if not self._write({task: msgpack.encode(entry), **dict.fromkeys(forgotten)}) and not is_past:
             # A failed commit may have been written.
-            self._unwritten[task] = msgpack.encode(_Entry(label, serial=entry.serial))
+            self._unwritten[task] = msgpack.encode(self._on_the_belt(label))
             return False
         self._handovers += 1
         self._gone[task], self._doubts[task] = None, entry
@@ -254,7 +255,11 @@ class InterlockedBelt:
         self._conveyor.close(task)
         entry = self._doubts.pop(task)
         del self._serials[task]
-        self._write({task: msgpack.encode(_Entry(entry.label, entry.handover))})
+        gone = _Entry(entry.label, entry.handover, place=self._line.places.pop(task))
+        self._write({task: msgpack.encode(gone)})
+
+    def _on_the_belt(self, label: Label) -> _Entry:
+        return _Entry(label, serial=self._serials[label.task], place=self._line.places[label.task])
 
     def _write(self, changes: Mapping[str, bytes | None]) -> bool:
         was_failing = bool(self._unwritten)

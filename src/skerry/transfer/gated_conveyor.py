@@ -40,10 +40,10 @@ class GatedConveyor:
         return [label for task, label in labels.items() if task not in self._going]
 
     def scan_head(self) -> Sequence[Label] | None:
+        """A parcel that is still to come is not shown, since another may reach the head first."""
         if (seen := self._conveyor.scan_head()) is None:
             return None
-        head = seen or list(self._coming.values())[:1]
-        return [label for label in head if label.task not in self._going]
+        return [label for label in seen if label.task not in self._going]
 
     def is_clear(self) -> bool:
         return self._conveyor.is_clear()

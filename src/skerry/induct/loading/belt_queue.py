@@ -57,6 +57,7 @@ class BeltQueue:
         self._ranking = Ranking(context, ledger, config)
         self._withholding = Withholding(chutes)
         self.withhold = self._withholding.ask
+        self._coming: set[str] = set()  # to a first-in, first-out belt
         self.parcels: dict[str, Parcel] = {}
         self.called_off: str | None = None
         """A task whose call-off is not yet committed. Meanwhile nothing is on offer."""
@@ -102,7 +103,26 @@ class BeltQueue:
         return [*labels, *in_doubt]
 
     def on_change(self, task: str, now: float, *, in_halt: bool = False) -> None:
-        """Brings the belt and the auctioneer into line with a task's row."""
+        """Brings the belt and the auctioneer into line with a task's row.
+
+        Rows can be committed in any order, but a first-in, first-out belt admits their parcels by serial. So
+        the ledger still has their order if the belt's file comes back old or empty.
+        """
+        if task in self._coming or (self._context.equipment.is_fifo and self._is_to_come(task)):
+            self._coming.add(task)
+        else:
+            self._follow_row(task, now, in_halt=in_halt)
+        for first in sorted(self._coming, key=lambda one: (self._serial(one), one)):
+            if self._is_to_come(first) and first not in self._ledger.committed:
+                break
+            self._coming.discard(first)
+            self._follow_row(first, now, in_halt=in_halt)
+
+    def _is_to_come(self, task: str) -> bool:
+        row, is_here = self._ledger.rows.get(task), task in self.parcels or task in self._loadings.in_doubt
+        return row is not None and row.open and not (row.picked or is_here)
+
+    def _follow_row(self, task: str, now: float, *, in_halt: bool = False) -> None:
         row, committed = self._ledger.rows.get(task), self._ledger.committed.get(task)
         if row is None:
             return
@@ -121,7 +141,7 @@ class BeltQueue:
 
     def review(self, now: float, *, in_halt: bool = False) -> None:
         for task in list(self.parcels):
-            self.on_change(task, now, in_halt=in_halt)
+            self._follow_row(task, now, in_halt=in_halt)
 
     def scan_again(self, now: float) -> None:
         """A person may have taken a parcel off the belt, or put it back."""
@@ -132,7 +152,7 @@ class BeltQueue:
             if (task in seen) == parcel.is_missing:
                 self._recorder.count("parcel_found" if task in seen else "parcel_missing")
                 parcel.missing_s = None if task in seen else 0.0
-                self.on_change(task, now)
+                self._follow_row(task, now)
 
     def withhold_if_due(self, now: float, *, halted: bool) -> None:
         withholding, berths = self._withholding, self._berths
@@ -280,4 +300,4 @@ class BeltQueue:
             if (row := self._ledger.rows.get(task)) and row.eject in changed:
                 is_withheld = row.eject in self._withholding.ejects
                 self._recorder.count("parcel_withheld" if is_withheld else "parcel_released")
-                self.on_change(task, now, in_halt=in_halt)
+                self._follow_row(task, now, in_halt=in_halt)
