@@ -216,7 +216,8 @@ def test_rows_that_commit_out_of_order_keep_theirs_through_the_loss_of_the_belts
     assert site.submit("b") is StatusCode.SAVED
     assert "a" not in map(barcode_of, site.nodes[HOME]._own.ledger.committed)
     site.run(1)
-    site.swap(HOME, site.belt_memory, back=0)
+    site.crash(HOME, "empty", for_s=1)
+    site.belt_memory.table = {}
     site.run(5)
     site.start_robots()
     assert site.follow(*"ab") == ["delivered"] * 2
