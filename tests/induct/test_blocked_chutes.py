@@ -132,6 +132,17 @@ def test_a_carrier_is_lost_as_soon_as_ever_if_only_one_of_its_chutes_is_full():
     assert site.outcome("p") == "carrier_lost"
 
 
+def test_a_permit_that_can_be_released_strands_no_parcel_that_has_another_chute():
+    site = ChuteSite(chute_full_s=10)
+    site.hold_with_a_permit("p", NEAR, FAR)
+    site.pause(0)
+    site.fill(NEAR)
+    site.run(40)
+    site.resume(0)
+    site.run(15)
+    assert site.went_down("p") == FAR
+
+
 def test_a_drain_is_pending_until_its_chute_has_stored_it():
     site = ChuteSite()
     site.hardware[NEAR].failing = "unwritten"

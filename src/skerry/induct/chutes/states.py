@@ -24,6 +24,7 @@ from skerry.net.backoff import Backoff
 from skerry.net.wire.messages import CHUTE_STATE_EVERY_S, ChuteDrain, ChuteState, Wire
 
 _LATE_S = CHUTE_STATE_EVERY_S + 1.0
+_JUST_NOW_S = 1.5
 _TELL_AGAIN_S = 0.25, 2.0  # at first and at most
 
 
@@ -122,6 +123,18 @@ class ChuteStates:
         if chute not in self._late_at or (heard := self._heard[chute]).at < since:
             return False
         return heard.state.is_blocked and heard.state.blocked_s >= self._config.chute_full_s
+
+    def confirm_blocked(self, row: Row) -> bool:
+        """Whether its chute has just said that it is blocked, as has each other that isn't silent. It asks
+        those that have not, so call it again within a second."""
+        floor, since = self._context.floor, self._wire.now - _JUST_NOW_S
+        chutes = [
+            one for one in row.chutes if floor.has(one) and (one == row.eject or one not in self._silent)
+        ]
+        unheard = [chute for chute in chutes if chute not in self._heard or self._heard[chute].at < since]
+        for chute in unheard:
+            self._wire.send(chute, ChuteDrain(self._registry.about(chute)))
+        return not unheard and all(map(self.is_blocked, chutes))
 
     def load_of(self, chute: NodeId) -> float:
         return self._heard[chute].state.load if chute in self._heard else 0.0

@@ -59,6 +59,7 @@ class HandoverControl:
         self._dock = dock
         self._ledger = ledger
         self._drains = drains
+        self._chutes = chutes
         self._config = config
         self._berths = berths = Berths(context)
         self._loadings = loadings = Loadings(context, belt, ledger, drains, berths, config)
@@ -197,6 +198,8 @@ class HandoverControl:
             # A diverted parcel had an outcome that this ledger lacks. Only `unconfirmed` contradicts none.
             return OutcomeKind.UNCONFIRMED if self._belt.has_diverted(task) else OutcomeKind.NO_ROBOT
         is_in_the_way = task == self._head.task and parcel.blocked_s >= self._config.blocked_head_s
+        if is_in_the_way and parcel.blocked_by is OutcomeKind.CHUTE_FULL:
+            is_in_the_way = self._chutes.confirm_blocked(self._ledger.rows[task])
         return parcel.blocked_by if is_in_the_way else None
 
     def _start_loading(self, now: float, *, halted: bool) -> float:

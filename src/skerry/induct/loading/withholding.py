@@ -36,9 +36,9 @@ class Withholding:
 
     def why(self, eject: NodeId) -> OutcomeKind | None:
         """What keeps a chute from taking parcels now, whether or not that has taken effect."""
-        if self._chutes.is_blocked(eject):
-            return OutcomeKind.CHUTE_FULL
-        return OutcomeKind.EJECT_DOWN if eject in self._silent else None
+        if eject in self._silent:
+            return OutcomeKind.EJECT_DOWN
+        return OutcomeKind.CHUTE_FULL if self._chutes.is_blocked(eject) else None
 
     def ask(self, eject: NodeId, on: bool) -> None:
         """For its silence."""

@@ -40,8 +40,10 @@ from skerry.induct.chutes.states import ChuteStates
 from skerry.induct.config import InductConfig
 from skerry.induct.loading.handover import HandoverControl
 from skerry.induct.outcomes.carrier_timer import ASK_AHEAD_S, CarrierTimer
+from skerry.induct.outcomes.dead_ends import DeadEnds
 from skerry.induct.outcomes.eject_monitor import EjectMonitor, EjectProber
 from skerry.induct.outcomes.inherited_waits import InheritedWaits
+from skerry.induct.outcomes.permit_recall import PermitRecall
 from skerry.induct.outcomes.trip_allowances import TripAllowances
 from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
@@ -64,8 +66,6 @@ from skerry.net.wire.messages import (
 _TICK_S = 1.0
 _STALL_S = 2.5  # a commit that takes longer is not merely held up by loss or by a change of generation
 _REVOKED_S = 15.0  # a robot that the plan lacks may be in a newer one, which takes this long to come
-_LOST_S = 8.0  # a silence may begin with questions that the wire lost while the eject station still ran
-_WATCHED_S = 24.0  # even a long-silent station is watched closely for this long before a task is ended
 _SUMMED_PATIENCES = 2  # after so many times `give_up_s` in all, a carrier's wait no longer begins anew
 _LONGEST_WAITS = 3  # a dead eject station, a line and a carrier's way back, each as long as it can be
 
@@ -83,6 +83,7 @@ class OverdueTracker:
         handover: HandoverControl | None,
         inherited: InheritedWaits,
         chutes: ChuteStates,
+        recall: PermitRecall,
     ) -> None:
         self._context = context
         self._recorder = context.recorder
@@ -102,6 +103,7 @@ class OverdueTracker:
         self._due = self._ticked_at = -inf
         self._tested_at = inf  # when the last test of the ledger began; infinite while none is needed
         self.eject_monitor = EjectMonitor(context, wire, self._ask)
+        self._dead_ends = DeadEnds(chutes, self.eject_monitor, recall, config)
         self._eject_prober = EjectProber(context, wire, self.eject_monitor) if handover else None
 
     @property
@@ -161,7 +163,7 @@ class OverdueTracker:
                 self._recorder.event("overdue", task=row.task, robot=robot)
                 self._write_status(row, overdue=True, at_eject=row.carrier_status.at_eject)
         wanted = {row.eject for row in rows}
-        wanted |= {one for row in rows if self._is_closed(row.eject) for one in row.chutes}
+        wanted |= {one for row in rows if self._dead_ends.is_closed(row.eject) for one in row.chutes}
         urgent = {row.eject for row in rows if self._is_late(row, now)}
         peers = self._ledger.peers
         unwitnessed_max_s = inf if peers else self._config.no_robot_s
@@ -261,38 +263,21 @@ class OverdueTracker:
         config = self._config
         for task, timer in self._timers.items():
             row = self._ledger.rows.get(task)
-            waits = row is not None and row.picked and not row.void and self._waits_for_a_chute(row)
+            waits = row is not None and row.picked and not row.void and self._dead_ends.has_to_wait(row)
             if waits and timer.blocked_s < config.chute_full_s + config.standstill_max_s:
                 timer.stand_still(tick_s)
             else:
                 timer.count(tick_s, now, config.standstill_max_s, halted=halted, commits=commits)
 
-    def _is_closed(self, chute: NodeId) -> bool:
-        return self._chutes.is_blocked(chute) or self.eject_monitor.is_silent(chute)
-
-    def _waits_for_a_chute(self, row: Row) -> bool:
-        is_blocked = self._chutes.is_blocked(row.eject) and not self.eject_monitor.is_silent(row.eject)
-        return is_blocked and all(map(self._is_closed, row.holders or row.chutes))
-
     def _end_stranded(self) -> None:
-        is_out = self._chutes.is_out_of_service
         for row in self.open_rows():
-            if not is_out(row.eject, since := self._open[row.task]):
-                continue
-            if not all(is_out(one, since) or self._is_gone(one) for one in row.holders or row.chutes):
+            if not self._dead_ends.is_stranded(row, self._open[row.task]):
                 continue
             if self._handover and row.task in self._handover.parcels:
                 self._end(row, OutcomeKind.CHUTE_FULL, "chute_full")
             elif row.picked and not row.void:
                 self._recorder.count("token_voided")
                 self._ledger.write(replace(row, void=True, is_stranded=True))
-
-    def _is_gone(self, eject: NodeId) -> bool:
-        monitor, config = self.eject_monitor, self._config
-        is_proven = monitor.proven_s(eject) >= config.give_up_s + _LOST_S or (
-            monitor.summed_s(eject) >= config.give_up_s + config.standstill_max_s
-        )
-        return is_proven and monitor.watched_s(eject) >= _WATCHED_S
 
     def _end_lasting_doubts(self) -> None:
         for task, doubt in self._handover.doubts.items() if self._handover else ():
@@ -355,12 +340,12 @@ class OverdueTracker:
             self._chutes.note_silence(eject, True)
         if self._handover and monitor.suspected_s(eject) >= config.withhold_s:
             self._handover.withhold(eject, True)
-        if self._is_gone(eject):
+        if self._dead_ends.is_gone(eject):
             for row in rows:
                 if row.eject != eject:
                     continue
                 if self._handover and row.task in self._handover.parcels:
-                    if all(map(self._is_gone, row.chutes)):
+                    if all(map(self._dead_ends.is_gone, row.chutes)):
                         self._end(row, OutcomeKind.EJECT_DOWN, "eject_down")
                 elif (timer := self._timers.get(row.task)) and (row.carrier_status.overdue or not row.picked):
                     may_go_on = len(row.chutes) > 1 and not row.holders and self._wire.now < timer.void_at

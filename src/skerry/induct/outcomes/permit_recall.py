@@ -11,12 +11,14 @@ from math import inf
 from msgspec.structs import replace
 
 from skerry.ledger.replica import Replica
+from skerry.model.ledger_rows import Row
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Label, Recorder
 from skerry.net.wire.messages import Recall, Released, Wire
 
 _SILENT_S = 1.0
 _ASK_S = 0.1
+_LATELY_S = 2.0
 
 
 class PermitRecall:
@@ -30,7 +32,7 @@ class PermitRecall:
 
     def on_released(self, released: Released, now: float) -> None:
         label = released.label
-        self._answered_at = {old: at for old, at in self._answered_at.items() if now < at + _SILENT_S}
+        self._answered_at = {old: at for old, at in self._answered_at.items() if now < at + _LATELY_S}
         if self._ledger.recovered and (row := self._ledger.rows.get(label.task)):
             self._answered_at[label] = now
             if (later := row.with_released(label.eject, released.unused)) != row:
@@ -51,6 +53,14 @@ class PermitRecall:
                 for label in silent:
                     wire.send(label.eject, Recall(label))
             yield
+
+    def is_refused(self, row: Row, chute: NodeId) -> bool:
+        """For a caller that asks about once a second: the chute is a holder, and has just said so again."""
+        if chute not in row.holders:
+            return False
+        label = Label(row.task, self._ledger.owner, chute)
+        self._wire.send(chute, Recall(label))
+        return self._wire.now < self._answered_at.get(label, -inf) + _LATELY_S
 
     def open_proposed_route(self, task: str) -> Generator[None, None, bool]:
         """Ends once no route is proposed, or a holder stands in its way. False if that one is silent."""

@@ -243,7 +243,15 @@ class HeldLedger:
             self._context.recorder.count("ledger_inherited")
         waits = InheritedWaits(self._stored_waits, ledger, handover)
         tracker = OverdueTracker(
-            self._context, self._wire, ledger, sequencer, self._config, handover, waits, self._chutes
+            self._context,
+            self._wire,
+            ledger,
+            sequencer,
+            self._config,
+            handover,
+            waits,
+            self._chutes,
+            self.delivery.recall,
         )
         return Primary(sequencer, tracker, intake, refusals)
 
