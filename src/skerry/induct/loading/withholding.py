@@ -62,9 +62,7 @@ class Withholding:
 
     def _wanted(self) -> set[NodeId]:
         if self._revision != self._chutes.revision:
-            self._revision, self._blocked, self._is_urgent = (
-                self._chutes.revision,
-                self._chutes.blocked(),
-                True,
-            )
+            self._revision, blocked = self._chutes.revision, self._chutes.blocked()
+            self._is_urgent |= blocked != self._blocked
+            self._blocked = blocked
         return self._silent | self._blocked
