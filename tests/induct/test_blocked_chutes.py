@@ -8,6 +8,7 @@ from skerry.model.tasks import StatusCode
 from skerry.robot.jobs import Purpose
 from tests.induct.chute_site import FAR, NEAR, ChuteSite
 from tests.induct.fake_site import FIRST, HOME
+from tests.induct.test_fifo_belt import FifoSite
 
 
 def test_every_station_knows_within_a_second_though_the_first_messages_are_lost():
@@ -190,3 +191,17 @@ def test_a_chute_on_an_old_disk_learns_that_its_drain_was_undone():
     site.sort("p", NEAR)
     site.run(20)
     assert site.went_down("p") == NEAR
+
+
+def test_the_head_of_a_belt_is_not_diverted_on_old_news(monkeypatch):
+    site = FifoSite(monkeypatch, give_up_s=270, withhold_s=60)
+    site.hardware[NEAR].full = True
+    site.call(NEAR)
+    site.put_on(["P"])
+    site.run(10)
+    site.cut.add(NEAR)
+    site.hardware[NEAR].full = False
+    site.run(20)
+    site.cut.clear()
+    site.start(0)
+    assert site.follow("P") == ["delivered"]

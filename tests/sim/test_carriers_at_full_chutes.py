@@ -1,0 +1,53 @@
+"""Carriers whose chute is full, on whole sites with bodies, berths and batteries."""
+
+import pytest
+
+from skerry.model.tasks import State
+from skerry.robot.jobs import Purpose
+from skerry_testbed.world.scenario import FaultSpec
+from tests.sim.sim_site import EJECT, HOME, SimSite
+from tests.sim.test_solid_robots import BODY, ROWS
+from tests.world.floors import fleet_setup_of
+
+FLOORS = {"ghosts": "", "a swap time": "[stations]\nswap_s = 1.4\n", "solid": "[traffic]\n"}
+PARCELS = "abc"
+
+
+def waiting(tables, full_s):
+    site = SimSite(fleet_setup_of(ROWS, f"fleet.robots = 5\n{BODY}{tables}"))
+    site.run(30)
+    site.crash(EJECT, for_s=35)  # so that all are loaded before it is known to be full
+    for barcode in PARCELS:
+        site.save(barcode)
+    assert site.run(34, lambda: len(site.physics.carriers()) == len(PARCELS))
+    site.simulation.inject(FaultSpec(kind="full", target="eject", for_s=full_s), [EJECT])
+    return site
+
+
+def states(site):
+    return {site.ask(HOME, "read", HOME, barcode).status.state for barcode in PARCELS}
+
+
+@pytest.mark.parametrize("floor", ["a swap time", "solid"])
+def test_they_leave_the_berth_free_and_are_unloaded_soon_after_it_is_emptied(floor):
+    site, used_s = waiting(FLOORS[floor], 340), 0
+    site.run(40)
+    robots = [site.simulation.hosts[robot].node for robot in site.physics.carriers()]
+    for _ in range(300):
+        site.run(1)
+        used_s += any(robot._state.docking.name == "IN_BERTH" for robot in robots)
+    assert used_s < 60 and states(site) == {State.PICKED_UP}
+    assert site.run(60, lambda: states(site) == {State.DELIVERED})
+
+
+@pytest.mark.parametrize("floor", FLOORS)
+def test_they_charge_with_their_parcels_aboard_if_the_wait_is_longer_than_a_battery_lasts(floor):
+    battery = "[battery]\nrun_s = 500\nidle_share = 1.0\ncharge_s = 40\nplug_s = 2\nstart = [0.7, 0.9]\n"
+    site, purposes = waiting(FLOORS[floor] + battery, 560), set()
+    robots = [site.simulation.hosts[robot].node for robot in site.physics.carriers()]
+    for _ in range(560):
+        site.run(1)
+        purposes |= {robot.job.purpose for robot in robots}
+        assert all(robot._state.charge > 0 for robot in robots)
+    assert Purpose.TOP_UP in purposes
+    assert site.run(120, lambda: states(site) == {State.DELIVERED})
