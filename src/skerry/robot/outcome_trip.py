@@ -13,13 +13,14 @@ so that a ledger that is back in touch does not take it for lost.
 from math import inf
 
 from skerry.model.node_names import NodeId
-from skerry.model.ports import Label, NodeContext, VehicleState
+from skerry.model.ports import Docking, Label, NodeContext, VehicleState
 from skerry.net.dock import REPEAT_S, AskOutcome, Dock, Outcome
 from skerry.robot import spare_charge
 
 _NOTICE_S = 3.0  # an eject station that can get a permit again has unloaded the robot by then
 _STAY_S = 20.0  # at the induct station
 _LINE_SHARE = 0.25  # of its patience: so long it stays where there may be a line for the berths
+_DOUBLINGS_MAX = 2  # of that stay, after trips on which it did not get to the head of the line
 _DRIVE_MARGIN = 1.5
 
 
@@ -35,7 +36,7 @@ class OutcomeTrip:
         """The notice that it gives the eject station, if it is about to leave."""
         self.station: NodeId | None = None
         """Where it is going, or is asking."""
-        self._trips = 0
+        self._trips = self._doublings = 0
         self._held_since = self._leave_at = self._turn_back_at = inf
         self._ask_at = -inf
 
@@ -50,6 +51,7 @@ class OutcomeTrip:
         drive_s = _DRIVE_MARGIN * travel.to_induct_s(state.cell, station, state.speed_m_s)
         round_trip_s = _DRIVE_MARGIN * travel.round_trip_s(state.cell, station, state.speed_m_s)
         stay_s = max(_STAY_S, _LINE_SHARE * patience_s if self._context.equipment.has_lines else 0.0)
+        stay_s *= 2**self._doublings
         if not spare_charge.affords_round_trip(self._context, state, round_trip_s, stay_s):
             self._end()
         elif not self.away_s:
@@ -67,6 +69,8 @@ class OutcomeTrip:
         if (station := self.station) is None:
             return inf
         if now >= self._turn_back_at or not self._context.floor.has(station):
+            if state.docking is Docking.WAITING_FOR_BERTH:
+                self._doublings = min(self._doublings + 1, _DOUBLINGS_MAX)
             self._end()
             return inf
         if now >= self._ask_at:
