@@ -14,7 +14,7 @@ FLOOR = parse_floor("type octile\nheight 1\nwidth 101\nmap\nE..C" + "." * 36 + "
 NEAR, FAR = FLOOR.chargers
 BATTERY = BatteryModel(run_s=1000, charge_s=100)
 """At 1 m/s the longest errand, to the eject station and back to FAR, takes 16.6%. The allowance is
-10%, and the margin 20%."""
+10%, and the margin 15%."""
 
 
 def hall() -> Rig:
@@ -81,14 +81,14 @@ def test_a_robot_that_had_to_stop_work_goes_back_only_with_a_good_margin() -> No
     rig = hall()
     low = robot(rig, 0, NEAR, 0.2, Docking.ON_CHARGER)
     rig.offer(*"abc")
-    for charge, charger in ((0.2, NEAR), (0.45, NEAR), (0.48, None)):
+    for charge, charger in ((0.2, NEAR), (0.40, NEAR), (0.43, None)):
         report(rig, 0, NEAR, charge, Docking.ON_CHARGER)
         rig.run(8)
         assert low.charger == charger
 
 
 LONG_LIVED = BatteryModel()
-"""The longest errand takes 3.1% of it, the allowance is 1.9%, and the margin 3.5%."""
+"""The longest errand takes 3.1% of it, the allowance is 1.9%, and the margin 2.6%."""
 
 
 def test_a_robot_with_a_few_percent_of_a_long_lived_battery_goes_on_working() -> None:
@@ -105,7 +105,7 @@ def test_a_robot_makes_way_for_the_next_in_the_queue_after_a_short_turn() -> Non
     first = robot(rig, 0, NEAR, 0.04, Docking.ON_CHARGER, LONG_LIVED)
     rig.run(2)
     second = robot(rig, 1, NEAR, 0.04, Docking.WAITING_FOR_CHARGER, LONG_LIVED)
-    for charge, stays in ((0.09, True), (0.095, False)):  # after 30 s of charging, and after 33 s
+    for charge, stays in ((0.08, True), (0.085, False)):  # after 24 s of charging, and after 27 s
         report(rig, 0, NEAR, charge, Docking.ON_CHARGER)
         rig.run(5)
         assert (first.charger == NEAR, second.charger) == (stays, NEAR)
@@ -123,6 +123,61 @@ def test_a_spare_robot_tops_up_until_its_station_needs_it() -> None:
     rig.offer(*"abcd")
     rig.run(3)
     assert (spare.goal, spare.charger) == (INDUCT, None)
+
+
+@pytest.mark.parametrize(("ahead", "recharges"), [(0, 0), (12, 1)])
+def test_a_robot_that_would_fall_below_the_guard_in_the_line_charges_first(
+    ahead: int, recharges: int
+) -> None:
+    rig = Rig(floor=FLOOR, charge_price=0.0)
+    rig.station()
+    for me in range(ahead):
+        robot(rig, 10 + me, 0, 1.0)
+    robot(rig, 0, 10, 0.29)
+    rig.run(10)
+    assert rig.counts["auction_recharging"] == recharges
+
+
+def test_a_robot_takes_the_near_charger_if_the_turn_on_it_will_be_over_when_it_comes() -> None:
+    rig = Rig(floor=parse_floor("type octile\nheight 1\nwidth 101\nmap\nE..C....C" + "." * 91 + "S"))
+    rig.station()
+    robot(rig, 0, 8, 0.3, Docking.ON_CHARGER)
+    rig.run(2)
+    far_off = robot(rig, 1, 60, 0.2)
+    rig.run(5)
+    assert far_off.charger == 8
+
+
+@pytest.mark.parametrize(("fleet_charge", "charger"), [(0.6, None), (0.4, NEAR)])
+def test_a_robot_gives_up_a_claim_to_top_up_once_the_fleet_has_run_down(
+    fleet_charge: float, charger: Cell
+) -> None:
+    rig = Rig(floor=FLOOR)
+    station = rig.station()
+    rig.members[INDUCT].context.equipment = Equipment(battery=BATTERY)
+    station.on_plan(rig.members[INDUCT].now)
+    rig.offer("a")
+    busy = robot(rig, 0, 12, 0.6)
+    rig.run(3)
+    others = range(10, 40)
+    for me in others:
+        robot(rig, me, 100, 0.6)
+    rig.run(10)
+    assert rig.agreed() == {"a": 0}
+    for me in others:
+        report(rig, me, 100, fleet_charge, available=False)
+    rig.run(20)
+    assert busy.charger == charger
+
+
+def test_a_robot_on_a_charger_does_not_move_to_the_next_one() -> None:
+    rig = Rig(floor=parse_floor("type octile\nheight 1\nwidth 101\nmap\nE..CC" + "." * 95 + "S"))
+    rig.station()
+    stock_the_dock(rig)
+    plugging_in = robot(rig, 0, 4, 0.35, Docking.ON_CHARGER)
+    for _ in range(8):
+        rig.run(1)
+        assert plugging_in.charger == 4
 
 
 def test_a_full_robot_leaves_its_charger() -> None:
@@ -210,7 +265,7 @@ def test_an_idle_robot_charges_for_a_far_dock_that_is_waiting_for_it(heard: bool
         rig.split([OTHER_INDUCT])
     rig.run(30 if heard else 330)
     assert rig.counts["auction_recharging"] == 1
-    for charge, charger in ((0.65, 3), (0.8, None)):
+    for charge, charger in ((0.6, 3), (0.8, None)):
         report(rig, 0, 3, charge, Docking.ON_CHARGER)
         rig.run(5)
         assert idle.charger == charger

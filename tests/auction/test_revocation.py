@@ -63,7 +63,7 @@ def test_nothing_that_was_forged_for_a_station_that_is_down_draws_a_robot_there(
     honest, captured = rig.members[HONEST].participant, rig.members[CAPTURED]
     gossip = captured.participant._gossip
     now_s = gossip.clock.at(captured.now)
-    gossip.advertise(StationDemand(OTHER_INDUCT, now_s, 1.0, -100, 255).pack(), now_s)
+    gossip.advertise(StationDemand(OTHER_INDUCT, now_s, 1.0, -100, 255, stock=-30).pack(), now_s)
     forged = Claim(OTHER_INDUCT, 0, 1, 1, eject=EJECT, rank=int(now_s + ahead_s) * TENTHS)
     rig.tasks[forged.task_key] = "made up"
     gossip.publish(forged, now_s)

@@ -6,6 +6,7 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
+from skerry.model.capabilities import Capabilities
 from skerry.model.equipment import BatteryModel, Equipment
 from skerry.model.errors import BadInput
 from skerry.model.floor import Floor, parse_floor
@@ -18,6 +19,8 @@ from tests.contexts import context_of
 
 FLOOR = parse_floor("type octile\nheight 1\nwidth 61\nmap\nE" + "." * 29 + "S" + "." * 29 + "E")
 WEST, EAST = Kind.INDUCT + 0, Kind.INDUCT + 1
+CAPABLE, OVERSIZE = 1, 1
+CAPABILITIES = Capabilities(["oversize"], {CAPABLE: ["oversize"]})
 
 
 class Corridor:
@@ -45,9 +48,11 @@ class Corridor:
         self.goals_after(120)  # until it has learnt that the hall is quiet, it expects many parcels
 
     def context(self, me: NodeId) -> NodeContext:
-        return context_of(
+        context = context_of(
             me, self.floor, 3.0, b"", Random(me), lambda: 0.0, self.recorder, equipment=self.equipment
         )
+        context.capabilities = CAPABILITIES
+        return context
 
     def send(self, to: NodeId, message: bytes) -> None:
         self.down.setdefault(to, []).append(message)
@@ -57,7 +62,11 @@ class Corridor:
             Availability(cell, 1.0, cell, free_in_s, False, True, self.charge), self.now
         )
 
-    def offer(self, task: str, induct: NodeId, waited_s: float = 0.0, fresh: bool = False) -> None:
+    def offer(
+        self, task: str, induct: NodeId, waited_s: float = 0.0, fresh: bool = False, requires: int = 0
+    ) -> None:
+        if requires:
+            self.auctioneers[induct].require(task, requires)
         self.auctioneers[induct].offer(task, Kind.EJECT, self.now - waited_s, self.now, fresh=fresh)
 
     def goals_after(self, seconds: float) -> list[NodeId | None]:
@@ -151,6 +160,47 @@ def test_an_auctioneer_names_the_robot_at_the_dock_for_its_most_urgent_parcel() 
     assert [call.args for call in hall.recorder.view.call_args_list] == [(task_key, 7), (task_key, NOBODY)]
 
 
+def test_only_a_capable_robot_is_sent_for_a_parcel_with_requirements() -> None:
+    hall = Corridor([5, 55])
+    hall.offer("big", WEST, requires=OVERSIZE)
+    hall.offer("small", EAST)
+    assert hall.goals_after(2) == [EAST, WEST]
+
+
+@pytest.mark.parametrize(("equipment", "goal"), [(Equipment(), WEST), (Equipment(belt="fifo"), EAST)])
+def test_a_parcel_that_holds_up_a_fifo_belt_gets_the_capable_robot_first(
+    equipment: Equipment, goal: NodeId
+) -> None:
+    hall = Corridor([60, 25, 60, 60, 60], equipment=equipment)
+    hall.offer("alone", WEST, waited_s=5, requires=OVERSIZE)
+    hall.offer("head", EAST, waited_s=5, requires=OVERSIZE)
+    for task in "abcd":
+        hall.offer(task, EAST)
+    assert hall.goals_after(2)[CAPABLE] == goal
+
+
+def test_a_capable_robot_stands_by_where_parcels_with_requirements_come() -> None:
+    hall = Corridor([0, 20, *[0, 60] * 10])
+    for number in range(10):
+        hall.offer(f"p{number}", WEST, fresh=True, requires=OVERSIZE * (number % 2))
+        hall.auctioneers[WEST].close(f"p{number}", hall.now)
+        hall.goals_after(10)
+    assert hall.goals_after(2)[CAPABLE] == WEST
+    hall.put(CAPABLE, 4)
+    assert hall.goals_after(2)[CAPABLE] is None
+    hall.offer("big", WEST, requires=OVERSIZE)
+    assert hall.goals_after(2)[CAPABLE] == WEST
+
+
+def test_a_capable_robot_in_a_berth_is_kept_for_the_parcel_that_needs_it() -> None:
+    hall = Corridor([0, 0])
+    hall.offer("small", WEST, waited_s=5)
+    hall.offer("big", WEST, requires=OVERSIZE)
+    allowed = {"small": [CAPABLE, 0], "big": [CAPABLE]}
+    awards = [hall.auctioneers[WEST].award_among(allowed, hall.now) for _ in range(2)]
+    assert awards == [("big", CAPABLE), ("small", 0)]
+
+
 WITH_CHARGERS = parse_floor("type octile\nheight 1\nwidth 61\nmap\nE.C" + "." * 27 + "S" + "." * 27 + "C.E")
 
 
@@ -163,10 +213,10 @@ def corridor_with_chargers(*charges: float) -> Corridor:
 
 
 def test_robots_that_are_too_low_get_no_parcel_and_queue_unless_driving_on_is_better() -> None:
-    hall = corridor_with_chargers(*[0.02] * 4)
+    hall = corridor_with_chargers(*[0.02] * 5)
     hall.offer("a", WEST, waited_s=100)
-    assert hall.goals_after(2) == [None] * 4
-    assert sorted(robot.charger or 0 for robot in hall.robots) == [2, 2, 2, 58]
+    assert hall.goals_after(2) == [None] * 5
+    assert sorted(robot.charger or 0 for robot in hall.robots) == [2, 2, 2, 2, 58]
 
 
 def test_a_low_robot_is_sent_only_to_a_dock_whose_errands_it_can_finish() -> None:
@@ -179,7 +229,7 @@ def test_a_low_robot_is_sent_only_to_a_dock_whose_errands_it_can_finish() -> Non
 def test_a_robot_that_was_too_low_makes_way_for_the_next_after_a_short_turn() -> None:
     hall = corridor_with_chargers(0.02, 0.02)
     first, second = hall.robots
-    for charge, stays in ((0.06, True), (0.07, False)):
+    for charge, stays in ((0.055, True), (0.06, False)):
         first.on_availability(Availability(2, 1.0, 2, 0.0, False, True, charge, Docking.ON_CHARGER), hall.now)
         second.on_availability(
             Availability(2, 1.0, 2, 0.0, False, True, 0.02, Docking.WAITING_FOR_CHARGER), hall.now

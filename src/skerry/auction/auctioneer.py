@@ -28,6 +28,7 @@ from skerry.auction.gossip.broadcast import Gossip
 from skerry.auction.gossip.dock_sync import read_dock_sync, write_dock_sync
 from skerry.auction.rebalancing.adverts import Adverts
 from skerry.auction.rebalancing.demand import DemandAdvertiser
+from skerry.auction.rebalancing.special_demand import OnBelt
 from skerry.auction.slots import Slots
 from skerry.auction.trip_times import basis_of_bids
 from skerry.model.node_names import NOBODY, NodeId
@@ -141,7 +142,7 @@ class DefaultAuctioneer:
         parcel = self._parcels.get(task)
         if fresh:
             self._open_if_put_off(now)
-            self._demand.on_arrival()
+            self._demand.on_arrival(self._requires.get(task, 0))
         if parcel is None:
             if self._slots.any_emptied and not fresh:
                 # An island may still have it in its old slot, and no view may hold a parcel twice.
@@ -337,8 +338,8 @@ class DefaultAuctioneer:
         return listed
 
     def _advertise(self, now: float, logical_now_s: float) -> None:
-        waited_s = now - min((parcel.rank_s for parcel in self._parcels.values()), default=now)
-        advertised = self._demand.update(len(self._parcels), waited_s, logical_now_s)
+        parcels = [OnBelt(now - parcel.rank_s, parcel.requires) for parcel in self._parcels.values()]
+        advertised = self._demand.update(parcels, logical_now_s)
         if advertised and not self._gossip.neighbours.count:
             # If it is deaf, it is heard, so nobody comes to look, but it can't hear what they lack.
             self._gossip.resend(listed.key for listed in self._slots.listed.values())

@@ -128,7 +128,7 @@ class DefaultBidder(BidderSteps):
             return
         self._bid_s = self._planner.review(self._availability, now - self._availability_at, logical_now_s)
         self._review_s = logical_now_s + _REVIEW_S * (0.5 + self._context.random.random())
-        self.goal, self.charger = self._planner.goal, self._planner.charger
+        self.goal, self.charger = self._planner.heading, self._planner.charger
         self._renew(now, logical_now_s)
 
     def _renew(self, now: float, logical_now_s: float) -> None:

@@ -6,6 +6,7 @@ bit for as long as any robot has it, so nodes on different versions of the plan 
 """
 
 import re
+from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from skerry.model.errors import BadInput
@@ -51,6 +52,7 @@ class Capabilities:
         self._bits = {name: 1 << bit for bit, name in enumerate(bits)}
         self._names = {robot: frozenset(names) for robot, names in by_robot.items() if names}
         self._masks = {robot: self.mask(names) for robot, names in self._names.items()}
+        self._counts = Counter(self._masks.values())
         self._kinds = set(self._names.values())
 
     def mask(self, names: Iterable[str]) -> int:
@@ -60,6 +62,10 @@ class Capabilities:
     def of(self, robot: NodeId) -> int:
         """A robot's mask."""
         return self._masks.get(robot, 0)
+
+    def count(self, requires: int) -> int:
+        """How many robots cover this mask."""
+        return sum(robots for mask, robots in self._counts.items() if covers(mask, requires))
 
     def names_of(self, robot: NodeId) -> frozenset[str]:
         return self._names.get(robot, frozenset())

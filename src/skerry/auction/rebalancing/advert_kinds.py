@@ -36,8 +36,8 @@ USUAL_RATE = 0.05
 """Parcels a second, for a station of which nothing is known."""
 
 HEAD = struct.Struct(">HI")  # the source, and the stamp in tenths of a second of logical time
-INTENT = struct.Struct(">HIHhBe")
-DEMAND = struct.Struct(">HIBbBbb")
+INTENT = struct.Struct(">HIHhBeB")
+DEMAND = struct.Struct(">HIBbBBbbBBBBBB")
 UNUSABLE = struct.Struct(">HI?")
 TENTHS = 10
 ETA_STEPS = 4
@@ -46,6 +46,8 @@ _MOST_BIDS = 31
 _LEAST_RATE = 0.001
 _RATE_STEP = 1.03
 _LOG_STEPS = 24
+_STOCK_STEPS = 4
+_SHARE_STEPS = 255
 
 
 class RobotIntent(NamedTuple):
@@ -58,26 +60,36 @@ class RobotIntent(NamedTuple):
     queueing: bool = False  # it has reached its charger, and found another robot on it
     bids: int = 0  # it bids ahead until it holds so many of this station's parcels
     speed_m_s: float = 1.0  # which prices all of those but the first
+    charge: float = 1.0  # once its deck is empty
 
     def pack(self) -> bytes:
         steps = max(-0x7FFF, min(0x7FFF, round((self.arrival_s - self.stamp_s) * ETA_STEPS)))
         flags = HALTED * self.halted | _RECHARGING * self.recharging | _QUEUEING * self.queueing
         flags |= BID * min(_MOST_BIDS, self.bids)
-        return INTENT.pack(
-            self.robot, round(self.stamp_s * TENTHS), self.target, steps, flags, self.speed_m_s
-        )
+        stamp, charge = round(self.stamp_s * TENTHS), _byte(self.charge * _SHARE_STEPS)
+        return INTENT.pack(self.robot, stamp, self.target, steps, flags, self.speed_m_s, charge)
 
     @staticmethod
     def unpack(packed: bytes) -> "RobotIntent":
-        robot, stamp, target, steps, flags, speed_m_s = INTENT.unpack(packed)
+        robot, stamp, target, steps, flags, speed_m_s, charge = INTENT.unpack(packed)
         stamp_s, bids = stamp / TENTHS, flags // BID if 0 < speed_m_s < math.inf else 0
         state = flags & HALTED > 0, flags & _RECHARGING > 0, flags & _QUEUEING > 0
         fields = robot, stamp_s, target, stamp_s + steps / ETA_STEPS, *state, bids, speed_m_s
-        return tuple.__new__(RobotIntent, fields)
+        return tuple.__new__(RobotIntent, (*fields, charge / _SHARE_STEPS))
 
     def remaining_s(self, logical_now_s: float) -> float:
         """Negative once the robot should be there."""
         return self.arrival_s - (self.stamp_s if self.halted else logical_now_s)
+
+
+class Special(NamedTuple):
+    """A station's parcels that have one set of requirements (`special_demand`)."""
+
+    requires: int = 0  # as a mask
+    share: float = 0.0  # of its arrivals
+    waiting: int = 0
+    waited_s: float = 0.0  # by the oldest
+    docked: int = 0  # robots that could take them
 
 
 class StationDemand(NamedTuple):
@@ -86,20 +98,49 @@ class StationDemand(NamedTuple):
     rate: float  # parcels a second
     surplus: int
     waited_s: float = 0.0  # by the oldest parcel
-    scarcity: float = 0.0  # a slow average of the logarithm of one more robot's value
-    log_weight: float = 0.0  # of its values: it follows from how that compares with other stations'
+    docked: int = 0  # robots in its berths or in line for them
+    stock: float = 0.0  # the surplus that it expects over the next minute or so
+    log_weight: float = 0.0  # of its values: it follows from the stocks of the stations round it
+    log_price: float = 0.0  # of charging (`charge_price`)
+    special: Special = Special()
 
     def pack(self) -> bytes:
-        rate = min(255, round(math.log(max(1.0, self.rate / _LEAST_RATE), _RATE_STEP)))
-        surplus, waited_s = max(-127, min(127, self.surplus)), max(0, min(255, round(self.waited_s)))
-        logs = (max(-127, min(127, round(log * _LOG_STEPS))) for log in (self.scarcity, self.log_weight))
-        return DEMAND.pack(self.induct, round(self.stamp_s * TENTHS), rate, surplus, waited_s, *logs)
+        special = self.special
+        return DEMAND.pack(
+            self.induct,
+            round(self.stamp_s * TENTHS),
+            _byte(math.log(max(1.0, self.rate / _LEAST_RATE), _RATE_STEP)),
+            _signed_byte(self.surplus),
+            _byte(self.waited_s),
+            _byte(self.docked),
+            _signed_byte(self.stock * _STOCK_STEPS),
+            _signed_byte(self.log_weight * _LOG_STEPS),
+            _byte(self.log_price * _LOG_STEPS),
+            special.requires,
+            int(
+                special.share * _SHARE_STEPS
+            ),  # rounded down, or stations would hold each other's up for ever
+            _byte(special.waiting),
+            _byte(special.waited_s),
+            _byte(special.docked),
+        )
 
     @staticmethod
     def unpack(packed: bytes) -> "StationDemand":
-        induct, stamp, rate, surplus, waited_s, scarcity, log_weight = DEMAND.unpack(packed)
-        logs = scarcity / _LOG_STEPS, log_weight / _LOG_STEPS
-        return StationDemand(induct, stamp / TENTHS, _LEAST_RATE * _RATE_STEP**rate, surplus, waited_s, *logs)
+        induct, stamp, rate, surplus, waited_s, docked, stock, weight, price, *special = DEMAND.unpack(packed)
+        requires, share, *counts = special
+        return StationDemand(
+            induct,
+            stamp / TENTHS,
+            _LEAST_RATE * _RATE_STEP**rate,
+            surplus,
+            waited_s,
+            docked,
+            stock / _STOCK_STEPS,
+            weight / _LOG_STEPS,
+            price / _LOG_STEPS,
+            Special(requires, share / _SHARE_STEPS, *counts),
+        )
 
 
 class Unusable(NamedTuple):
@@ -111,3 +152,11 @@ class Unusable(NamedTuple):
 
     def pack(self) -> bytes:
         return UNUSABLE.pack(self.target, round(self.stamp_s * TENTHS), self.withdrawn)
+
+
+def _byte(value: float) -> int:
+    return max(0, min(255, round(value)))
+
+
+def _signed_byte(value: float) -> int:
+    return max(-127, min(127, round(value)))

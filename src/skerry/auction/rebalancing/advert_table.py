@@ -61,9 +61,10 @@ class AdvertTable(AdvertStore):
         self._chargers = chargers = chargers_of(floor)
         self._stations = len(floor.inducts)
         targets = [*range(_FIRST_INDUCT, _FIRST_INDUCT + self._stations), *chargers.cells]
+        targets += chargers.standby.values()
         stations = [chargers.station_of.get(target, _FIRST_INDUCT - 1) for target in targets]
         self._numbers = array("h", [station - _FIRST_INDUCT for station in stations])
-        """For each dock and then each charger, its station's number."""
+        """For each dock, each charger and each place to stand by, its station's number."""
         self._demanded_s = array("d", [0.0]) * self._stations
         self._is_near = bytearray(self._stations)
         self._nearest: Sequence[NodeId] = ()

@@ -4,7 +4,7 @@ A bay loads one robot at a time, and holds only so many. A robot that finds it f
 rebalancing sends none that would. One for which no bay has room parks.
 """
 
-from skerry.auction.rebalancing.adverts import Adverts, StationDemand
+from skerry.auction.rebalancing.supply import Outlook
 from skerry.model.layout import layout_of
 from skerry.model.layout.capacity import bay_per_hour, usual_pace
 from skerry.model.node_names import NodeId
@@ -15,28 +15,23 @@ _STAYING_ROOM = 2
 
 
 class BayRoom:
-    def __init__(self, context: NodeContext, adverts: Adverts) -> None:
-        self._me = context.me
-        self._adverts = adverts
+    def __init__(self, context: NodeContext) -> None:
         self._layout = layout_of(context.floor, context.equipment)
         self._pace = usual_pace(context.equipment, context.floor.cell_m, context.handling_s)
         self._cycles_s: dict[NodeId, float] = {}
 
-    def served_in_s(
-        self, demand: StationDemand, arrival_s: float, logical_now_s: float, *, chosen: bool
-    ) -> float | None:
-        """The soonest that a robot which arrives in so long can have a berth. None if it finds no room."""
-        bay = self._layout.bays[demand.induct]
-        if (cycle_s := self._cycles_s.get(bay.station)) is None:
-            cycle_s = self._cycles_s[bay.station] = 3600 / bay_per_hour(self._layout, bay, self._pace)
-        line = self._adverts.line(bay.station, logical_now_s)
-        parcels = max(0, sum(to_go_s <= 0 for to_go_s, _ in line) - demand.surplus)
-        ahead, free_s = 0, 0.0
-        for to_go_s, robot in line:
-            if to_go_s > arrival_s or (robot == self._me and to_go_s <= 0):
+    def served_s(self, induct: NodeId, outlook: Outlook, arrival_s: float, *, chosen: bool) -> float | None:
+        """The soonest that a robot which arrives then can have a berth. None if it finds no room."""
+        if arrival_s <= outlook.lag_s:  # it has its place already
+            return arrival_s
+        bay = self._layout.bays[induct]
+        if (cycle_s := self._cycles_s.get(induct)) is None:
+            cycle_s = self._cycles_s[induct] = 3600 / bay_per_hour(self._layout, bay, self._pace)
+        ahead, free_s = 0, outlook.docked * cycle_s
+        for other_s in outlook.bound_s:
+            if other_s > arrival_s:
                 break
-            if robot != self._me:
-                ahead, free_s = ahead + 1, max(free_s, to_go_s) + cycle_s
-        without_a_parcel = ahead - parcels - demand.rate * arrival_s
+            ahead, free_s = ahead + 1, max(free_s, other_s) + cycle_s
+        without_a_parcel = outlook.supply.surplus + ahead - outlook.supply.rate * arrival_s
         still_there = max(without_a_parcel, (free_s - arrival_s) / cycle_s)
         return None if still_there >= len(bay.cells) + _STAYING_ROOM * chosen else max(arrival_s, free_s)

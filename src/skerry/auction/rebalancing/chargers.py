@@ -1,4 +1,7 @@
-"""Where a floor's chargers are: the id of each in adverts, and the induct station that it stands nearest."""
+"""Where a robot can wait besides a dock: on a charger, or *standing by* anywhere near a station.
+
+Each such place has an id in adverts, and belongs to the induct station that it is nearest.
+"""
 
 from functools import lru_cache
 
@@ -7,13 +10,19 @@ from skerry.model.node_names import CAPACITY, NOBODY, Kind, NodeId
 
 FIRST_CHARGER = Kind.EJECT + CAPACITY[Kind.EJECT]
 """Chargers are not nodes. They take the ids that no node has, in the order of the floor's list."""
+STANDBY_S = 5.0
+"""A robot that stands by stops this far from the dock."""
 
 
 class Chargers:
     def __init__(self, floor: Floor) -> None:
-        self.cells: dict[int, Cell] = dict(zip(range(FIRST_CHARGER, NOBODY), floor.chargers, strict=False))
-        self.station_of: dict[int, NodeId] = {induct: induct for induct in floor.induct_ids}
-        """For each charger its nearest station, and for each station itself."""
+        ids = range(FIRST_CHARGER, NOBODY - len(floor.induct_ids))
+        self.cells: dict[int, Cell] = dict(zip(ids, floor.chargers, strict=False))
+        places = dict(enumerate(floor.induct_ids, FIRST_CHARGER + len(self.cells)))
+        self.standby: dict[NodeId, int] = {induct: place for place, induct in places.items()}
+        """The id of standing by each station. These follow the chargers'."""
+        self.station_of: dict[int, NodeId] = {induct: induct for induct in floor.induct_ids} | places
+        """For each place its station, and for each station itself."""
         self.beside: dict[NodeId, list[int]] = {}
         for charger, cell in self.cells.items():
             induct = Kind.INDUCT + int(floor.to_inducts[cell].argmin())

@@ -12,11 +12,11 @@ class RebalancingConfig:
     """Without it, robots only fetch parcels that exist, and charge when they must."""
 
     # The value of a robot at a station.
-    horizon_s: float = 16.0
+    horizon_s: float = 19.0
     """A shortage this far ahead counts 1/e, since later decisions can still mend it."""
     discount_floor: float = 0.0003
     """What is left of a shortage's weight however far ahead. It moves robots between distant stations."""
-    rate_prior_shape: float = 6.0
+    rate_prior_shape: float = 2.0
     """A station's rate is trusted like an average over this many parcels."""
     tail_s: float = 4.0
     """Waiting counts double for a parcel that has already waited this long: the tail is what matters."""
@@ -28,16 +28,18 @@ class RebalancingConfig:
     """What a second of driving costs besides, to a station whose advert is not trusted."""
     steady_s: float = 400.0
     """How long a station's rate is expected to last."""
-    empty_travel_cost: float = 0.003
+    empty_travel_cost: float = 0.035
     """What a second of empty driving costs."""
 
     # A station's weight.
-    scarcity_gain: float = 1.5
-    """A station's values are weighted by its usual need over the other stations', to this power."""
-    scarcity_memory_s: float = 50.0
-    scarcity_ahead_s: float = 11.0
-    scarcity_floor: float = 0.5
-    """Its need is the value of a robot this far ahead, plus this."""
+    region_gain: float = 0.5
+    """It grows by e to this power for each robot by which the stations round it lack the usual stock."""
+    region_s: float = 30.0
+    """A station that is this far away counts 1/e in that."""
+    stock_ahead_s: float = 25.0
+    """The surplus this far ahead counts 1/e in a station's stock."""
+    special_weight: float = 5.0
+    """The waiting of a parcel with requirements counts so many times, if hardly any robot can end it."""
 
     # Choosing.
     commit_s: float = 120.0
@@ -47,12 +49,14 @@ class RebalancingConfig:
     """The mean times between looks at other stations."""
     choices: int = 4
     far_choices: int = 30
-    far_chance: float = 0.14
+    far_chance: float = 0.25
     """A robot weighs its nearest `choices` stations, and now and then `far_choices`."""
-    switch_hysteresis: float = 0.1
-    loaded_hysteresis: float = 0.3
+    switch_hysteresis: float = 0.13
+    loaded_hysteresis: float = 0.6
     """Another station must be worth this share more than the one in hand."""
-    inertia_share: float = 0.14
+    least_gain: float = 0.2
+    """And this much more besides."""
+    inertia_share: float = 0.25
     inertia: float = 0.11
     """In a crowd, a gain of this share of the value in hand, plus this, is taken at every other look."""
     out_of_touch_s: float = 5.0
@@ -61,13 +65,15 @@ class RebalancingConfig:
     """A node passes on adverts about this many of the nearest stations."""
 
     # Charging.
-    charge_price: float = 0.6
-    """What a second on a charger is worth at 60% charge."""
-    charge_urgency: float = 2.6
-    """The price grows by a factor of e to this power from a full battery to an empty one."""
-    dwell_s: float = 6.5
-    """A charger is weighed against the dock as a stay of this much longer, and others count on that."""
-    first_stay_s: float = 3.5
+    charge_price: float = 0.15
+    """What a second on a charger is worth with half a battery to spare, while the fleet has no deficit."""
+    charge_slack: float = 0.004
+    """The price grows by e as the fleet's mean charge falls by this."""
+    dwell_s: float = 12.0
+    """A charger is weighed against the dock as a stay of this much longer."""
+    recall_s: float = 7.0
+    """Others count on a robot of the reserve to set off for the dock in this time."""
+    first_stay_s: float = 2.5
     """A free charger is worth this much more, since a stay that has begun can be prolonged."""
-    charger_hysteresis_s: float = 1.0
+    charger_hysteresis_s: float = 0.6
     """A robot changes between a dock and a charger only for the price of this much charging."""

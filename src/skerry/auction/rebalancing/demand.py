@@ -5,19 +5,25 @@ rate has risen unnoticed. So the station keeps odds for a ladder of rates. This 
 hidden Markov model: arrivals are Poisson, and now and then the rate is drawn afresh from around that of the
 other stations. A steady rate is thus averaged over a long time, and a jump is still noticed within a few
 parcels.
+
+A station's *stock* is the surplus that it expects soon. Robots move only to near stations, and only for a
+margin, so a whole wall could stay a little short while another had robots to spare. So each station
+advertises a *weight* for its values, which is the higher the less stock there is in its part of the floor.
 """
 
 import math
+from collections.abc import Sequence
 from statistics import fmean
 
 import numpy as np
 
 from skerry.auction.gossip import Publisher
 from skerry.auction.rebalancing.adverts import RENEW_S, USUAL_RATE, Adverts, RobotIntent, StationDemand
+from skerry.auction.rebalancing.charge_price import ChargePrice
 from skerry.auction.rebalancing.config import RebalancingConfig
-from skerry.auction.rebalancing.marginal_value import table_for
+from skerry.auction.rebalancing.special_demand import OnBelt, SpecialDemand
 from skerry.auction.rebalancing.supply import SupplyView
-from skerry.auction.trip_times import nearest
+from skerry.auction.trip_times import Trips, nearest
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
 
@@ -31,9 +37,10 @@ _COUNT_EVERY_S = 0.5
 _WAITING_RENEW_S = 3.0
 """Robots bid for a station's older parcels only while they hear it, so with parcels it speaks more often."""
 _LONGEST_GAP_S = 60.0
-_MOST_LOG_WEIGHT = 3.0
+_MOST_LOG_WEIGHT = 0.7
+"""Or a deep belt, which no number of robots could shorten, would draw them all to its region."""
 _NOMINAL_SPEED_M_S = 1.5
-"""Only for the few seconds from a charger to the dock."""
+"""For the few seconds from a charger to the dock, and for how near other stations are."""
 
 
 class RateEstimator:
@@ -57,6 +64,7 @@ class DemandAdvertiser:
     def __init__(
         self, context: NodeContext, adverts: Adverts, publisher: Publisher, config: RebalancingConfig
     ) -> None:
+        self._context = context
         self._me = context.me
         self._adverts = adverts
         self._publisher = publisher
@@ -64,14 +72,18 @@ class DemandAdvertiser:
         self._estimator = RateEstimator(config.steady_s)
         self._config = config
         self._view = SupplyView(context, adverts, config)
-        self._table = table_for(config)
-        self._arrivals = 0
+        trips = Trips(context, context.floor.cell_of(context.me), 0.0, _NOMINAL_SPEED_M_S)
+        self._nearness = {other: math.exp(-trips.drive_s(other) / config.region_s) for other in self._near}
+        self._price = ChargePrice(adverts, config) if context.equipment.battery else None
+        self._special = SpecialDemand(config.steady_s)
+        self._arrivals = self._special_said = 0
         self._last: StationDemand | None = None
         self._count_s = 0.0
         self._served_s: dict[NodeId, float] = {}
         """The robots that were loaded lately, and when. Their intents may not say so yet."""
 
-    def on_arrival(self) -> None:
+    def on_arrival(self, requires: int) -> None:
+        self._special.on_arrival(requires)
         self._arrivals += 1
 
     def on_served(self, robot: NodeId, logical_now_s: float) -> None:
@@ -86,41 +98,58 @@ class DemandAdvertiser:
     def is_due(self, logical_now_s: float) -> bool:
         return logical_now_s >= self._count_s
 
-    def update(self, parcels: int, waited_s: float, logical_now_s: float) -> bool:
+    def update(self, parcels: Sequence[OnBelt], logical_now_s: float) -> bool:
         """Counts, and advertises if robots could not have foreseen the count. Says whether it did."""
         self._count_s = logical_now_s + _COUNT_EVERY_S
         adverts, last = self._adverts, self._last
-        surplus = sum(i.remaining_s(logical_now_s) <= 0 for i in self.inbound(logical_now_s)) - parcels
+        docked = [i.robot for i in self.inbound(logical_now_s) if i.remaining_s(logical_now_s) <= 0]
+        special = sum(parcel.requires > 0 for parcel in parcels)
         elapsed_s = min(_LONGEST_GAP_S, logical_now_s - last.stamp_s) if last else 0.0
         if (
             last
+            and special == self._special_said
             and elapsed_s < (_WAITING_RENEW_S if parcels else RENEW_S)
             and self._me not in adverts.unusable
             and adverts.own(self._me) is not None
         ):
             inbound = adverts.inbound(self._me).values()
-            if surplus == last.surplus + sum(last.stamp_s < i.arrival_s <= logical_now_s for i in inbound):
+            arrived = sum(last.stamp_s < i.arrival_s <= logical_now_s for i in inbound)
+            if len(docked) - len(parcels) == last.surplus + arrived:
                 return False
-        self._last = self._demand(surplus, waited_s, max(0.0, elapsed_s), logical_now_s)
-        self._arrivals = 0
+        self._last = self._demand(parcels, docked, max(0.0, elapsed_s), logical_now_s)
+        self._arrivals, self._special_said = 0, special
         adverts.move_near(self._near, logical_now_s)
         self._publisher.advertise(self._last.pack(), logical_now_s)
         return True
 
-    def _demand(self, surplus: int, waited_s: float, elapsed_s: float, logical_now_s: float) -> StationDemand:
-        adverts, config = self._adverts, self._config
-        others = [adverts.demands[induct] for induct in self._near[1:] if induct in adverts.demands]
-        rate = self._estimator.update(
-            self._arrivals, elapsed_s, fmean([USUAL_RATE, *(o.rate for o in others)])
-        )
+    def _demand(
+        self, parcels: Sequence[OnBelt], docked: list[NodeId], elapsed_s: float, logical_now_s: float
+    ) -> StationDemand:
+        demands = self._adverts.demands
+        others = [demands[induct] for induct in self._near[1:] if induct in demands]
+        usual_rate = fmean([USUAL_RATE, *(other.rate for other in others)])
+        capabilities = list(map(self._context.capabilities.of, docked))
         demand = StationDemand(
-            self._me, adverts.next_stamp_s(self._me, logical_now_s), rate, surplus, waited_s
+            self._me,
+            self._adverts.next_stamp_s(self._me, logical_now_s),
+            self._estimator.update(self._arrivals, elapsed_s, usual_rate),
+            surplus=len(docked) - len(parcels),
+            waited_s=max((parcel.waited_s for parcel in parcels), default=0.0),
+            docked=len(docked),
+            log_price=self._price.log_price(logical_now_s) if self._price else 0.0,
+            special=self._special.update(parcels, capabilities, others, elapsed_s),
         )
+        demand = demand._replace(stock=self._stock(demand, logical_now_s))
+        return demand._replace(log_weight=self._log_weight([demand, *others]))
 
-        supply, _ = self._view.supply(demand, _NOMINAL_SPEED_M_S, logical_now_s)
-        need = math.log(self._table.value(supply, config.scarcity_ahead_s) + config.scarcity_floor)
-        scarcity = self._last.scarcity if self._last else fmean([o.scarcity for o in others] or [0.0])
-        scarcity += (need - scarcity) * (1 - math.exp(-elapsed_s / config.scarcity_memory_s))
-        log_weight = config.scarcity_gain * (scarcity - fmean([scarcity, *(o.scarcity for o in others)]))
-        log_weight = max(-_MOST_LOG_WEIGHT, min(_MOST_LOG_WEIGHT, log_weight))
-        return demand._replace(scarcity=scarcity, log_weight=log_weight)
+    def _stock(self, demand: StationDemand, logical_now_s: float) -> float:
+        """The mean of the surplus to come, with a weight that fades."""
+        ahead_s = self._config.stock_ahead_s
+        supply = self._view.outlook(demand, _NOMINAL_SPEED_M_S, logical_now_s).supply
+        robots = sum(math.exp(-arrival_s / ahead_s) for arrival_s in supply.arrivals_s)
+        return supply.surplus + robots - supply.rate * ahead_s
+
+    def _log_weight(self, demands: Sequence[StationDemand]) -> float:
+        stocks = [demand.stock for demand in demands]
+        lack = fmean(stocks) - fmean(stocks, [self._nearness[demand.induct] for demand in demands])
+        return max(-_MOST_LOG_WEIGHT, min(_MOST_LOG_WEIGHT, self._config.region_gain * lack))

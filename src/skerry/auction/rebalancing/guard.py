@@ -21,10 +21,10 @@ _FULL_LINES_S = 60.0
 def margin(battery: BatteryModel) -> float:
     """How far above the guard a robot that had to stop work charges before it makes way for the next.
 
-    A second allowance keeps it from falling below the guard again while it waits for a parcel. It then stays
+    Half an allowance keeps it from falling below the guard again while it waits for a parcel. It then stays
     for as long as plugging in took, so that no charger spends most of its time on that.
     """
-    return battery.allowance + battery.plug_s / battery.charge_s
+    return battery.allowance / 2 + battery.plug_s / battery.charge_s
 
 
 def longest_errand_s(

@@ -21,9 +21,9 @@ import numpy as np
 
 from skerry.auction.rebalancing.config import RebalancingConfig
 
-_LEAST_RATE = 0.008
+_LEAST_RATE = 0.008 / 1.1**24
 _RATE_RUNG = 1.1
-_RUNGS = 44
+_RUNGS = 68
 _END_S = 300
 _MOST_SPARE = 32
 _MOST_ARRIVALS = 200

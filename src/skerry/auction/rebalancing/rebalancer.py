@@ -4,26 +4,26 @@ A dock is worth the waiting that the robot would save there, less the cost of th
 the same for its station, as if the robot came on after a short stay, plus the charge gained in that stay. So
 a robot stays on its charger for as long as its station is unlikely to be short in the next few seconds.
 
-The discount in a value favours stations that are near where robots become free, and left alone it would keep
-the others short for ever. So each station advertises its *scarcity*, a slow average of how much it has needed
-one more robot, and its values are weighted by that.
+A robot with capabilities is worth more besides for the special parcels. It can stand by for those near a
+station, where it is not loaded with the next ordinary one.
 
 News takes a second or two to spread, and in that time dozens of robots could answer one shortage. So a robot
 looks at only a few stations, needs a margin to change, and in a crowd takes a small gain only now and then.
 """
 
 import math
-from collections.abc import Callable
-from operator import attrgetter
+from bisect import bisect_right
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
-from skerry.auction.rebalancing.adverts import Adverts, Target
+from skerry.auction.rebalancing.advert_kinds import Special
+from skerry.auction.rebalancing.adverts import Adverts, StationDemand, Target
 from skerry.auction.rebalancing.bay_room import BayRoom
-from skerry.auction.rebalancing.chargers import chargers_of
+from skerry.auction.rebalancing.chargers import STANDBY_S, chargers_of
 from skerry.auction.rebalancing.charging import Charging
 from skerry.auction.rebalancing.config import RebalancingConfig
-from skerry.auction.rebalancing.marginal_value import table_for
-from skerry.auction.rebalancing.supply import SupplyView
+from skerry.auction.rebalancing.marginal_value import Supply, table_for
+from skerry.auction.rebalancing.supply import Outlook, SupplyView
 from skerry.auction.trip_times import Trips, nearest
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext
@@ -41,6 +41,23 @@ class _Option(NamedTuple):
     target: Target
 
 
+class _Look(NamedTuple):
+    target: Target  # the one in hand
+    trips: Trips
+    price: float  # of a second of charging
+    logical_now_s: float
+
+
+class _Place(NamedTuple):
+    """A dock, a charger, or standing by."""
+
+    target: Target
+    drive_s: float  # there, and on to the dock
+    ready_s: float  # when the robot could be loaded if it didn't stay, in the outlook's time
+    stay_s: float = 0.0
+    charged_s: float = 0.0  # discounted like a value
+
+
 class Rebalancer:
     def __init__(
         self, context: NodeContext, adverts: Adverts, charging: Charging, config: RebalancingConfig
@@ -51,7 +68,7 @@ class Rebalancer:
         self._table = table_for(config)
         self._chargers = chargers_of(context.floor)
         self._beside = self._chargers.beside if context.equipment.battery else {}
-        self._bays = BayRoom(context, adverts) if context.equipment.is_solid else None
+        self._bays = BayRoom(context) if context.equipment.is_solid else None
         self._view = SupplyView(context, adverts, config)
 
     def choose(
@@ -66,64 +83,97 @@ class Rebalancer:
         """Between looks, only a robot that is bound for a charger decides anew, about its own station."""
         config, random = self._config, self._context.random
         station = self._chargers.station_of.get(target)
-        options: list[_Option] = []
-        if station is not None and not is_barred(station):
-            if target == station and not looking:
-                return target
-            options, _ = self._options(station, target, trips, logical_now_s)
-            if not looking:
-                return max(options, default=_Option(0.0, NOBODY)).target
-        held = max(options, default=None)
-
-        count = config.far_choices if random.random() < config.far_chance else config.choices
-        inducts = nearest(self._context.floor, trips.cell, config.far_choices)
-        inducts = [induct for induct in inducts if not is_barred(induct)]
-        oldest = max(map(self._view.demand, inducts[count:]), key=attrgetter("waited_s"), default=None)
-        inducts = inducts[:count] + ([oldest.induct] if oldest and oldest.waited_s >= NEGLECTED_S else [])
-        others = [self._options(i, target, trips, logical_now_s) for i in inducts if i != station]
-        best = max((option for options, _ in others for option in options), default=None)
+        if station is not None and is_barred(station):
+            station = None
+        if target == station and not looking:
+            return target
+        look = _Look(target, trips, self._charging.price(), logical_now_s)
+        held = None if station is None else self._best_at(self._view.demand(station), look)[0]
+        if station is not None and not looking:
+            return held.target if held else NOBODY
+        others = [
+            self._best_at(one, look) for one in self._weighed(trips, is_barred) if one.induct != station
+        ]
+        best = max((option for option, _ in others if option), default=None)
         if best is None or held is None:
             return (best or held or _Option(0.0, NOBODY)).target
         near = others[: config.choices]
         crowd = sum(inbound for _, inbound in near) / len(near) / _CROWD
-        gain, inertia = best.net - held.net, crowd * (config.inertia_share * abs(held.net) + config.inertia)
+        gain = best.net - held.net - config.least_gain
+        inertia = crowd * (config.inertia_share * abs(held.net) + config.inertia)
         return best.target if gain > 0 and random.random() * (gain + inertia) < gain else held.target
 
-    def _options(
-        self, induct: NodeId, target: Target, trips: Trips, logical_now_s: float
-    ) -> tuple[list[_Option], int]:
-        """A station's dock and its free chargers; and how many other robots are bound for them."""
-        config, charging, value = self._config, self._charging, self._table.value
-        demand = self._view.demand(induct)
-        supply, lag_s = self._view.supply(demand, trips.speed_m_s, logical_now_s)
-        trust = math.exp(-max(0.0, lag_s - _FRESH_S) / config.trust_s)
+    def standing_s(self, induct: NodeId, trips: Trips, logical_now_s: float) -> float:
+        """For how long the robot can expect to stand at this dock before a parcel comes for it."""
+        outlook = self._view.outlook(self._view.demand(induct), trips.speed_m_s, logical_now_s)
+        arrival_s = outlook.lag_s + trips.cost_s(induct)
+        place = outlook.supply.surplus + bisect_right(outlook.bound_s, arrival_s) + 1
+        return max(0.0, place / outlook.supply.rate - arrival_s)
+
+    def _weighed(self, trips: Trips, is_barred: Callable[[NodeId], bool]) -> list[StationDemand]:
+        """The nearest stations. Of the farther ones, the most neglected, and those that wait for a robot with
+        this one's capabilities."""
+        config, context, view = self._config, self._context, self._view
+        count = config.far_choices if context.random.random() < config.far_chance else config.choices
+        weighed: list[StationDemand] = []
+        neglected, waited_s = [], NEGLECTED_S
+        for demand in map(view.demand, nearest(context.floor, trips.cell, config.far_choices)):
+            if len(weighed) < count or (demand.special.waiting and view.is_capable(context.me, demand)):
+                weighed += [] if is_barred(demand.induct) else [demand]
+            elif demand.waited_s >= waited_s and not is_barred(demand.induct):
+                neglected, waited_s = [demand], demand.waited_s + 1
+        return weighed + neglected
+
+    def _best_at(self, demand: StationDemand, look: _Look) -> tuple[_Option | None, int]:
+        """The best of a station's places, and how many other robots are bound for them."""
+        config, value, (target, trips, price, logical_now_s) = self._config, self._table.value, look
+        outlook = self._view.outlook(demand, trips.speed_m_s, logical_now_s)
+        trust = math.exp(-max(0.0, outlook.lag_s - _FRESH_S) / config.trust_s)
         # Time that has passed is not discounted in full, or a station out of reach would be neglected.
-        forgiven_s = min(config.forgiven_share * lag_s, _MOST_FORGIVEN_S)
+        forgiven_s = min(config.forgiven_share * outlook.lag_s, _MOST_FORGIVEN_S)
         scale = math.exp(forgiven_s / config.horizon_s + trust * demand.log_weight)
+        price *= math.exp(trust * demand.log_price)
         travel_cost = config.empty_travel_cost
-        if self._chargers.station_of.get(target) == induct:
+        if self._chargers.station_of.get(target) == demand.induct:
             scale *= 1 + (config.loaded_hysteresis if trips.free_in_s else config.switch_hysteresis)
         else:
             travel_cost += (1 - trust) * config.stale_travel_cost
+        best = None
+        for place in self._places(demand.induct, outlook, look):
+            saved = value(outlook.supply, place.ready_s + place.stay_s)
+            if outlook.special:
+                saved += self._special_value(demand.special, outlook.special, place)
+            charged_s = place.charged_s + config.charger_hysteresis_s * (place.target == target)
+            net = scale * saved + price * charged_s - travel_cost * place.drive_s
+            if best is None or net > best.net:
+                best = _Option(net, place.target)
+        return best, len(outlook.supply.arrivals_s)
 
-        ready_s: float | None = trips.cost_s(induct)
+    def _places(self, induct: NodeId, outlook: Outlook, look: _Look) -> Iterator[_Place]:
+        """Those at one station that the robot may have."""
+        config, charging, (target, trips, _, logical_now_s) = self._config, self._charging, look
+        free_s, drive_s = outlook.lag_s + trips.free_in_s, trips.drive_s(induct)
+        served_s: float | None = free_s + drive_s
         if self._bays:
-            ready_s = self._bays.served_in_s(
-                demand, trips.cost_s(induct), logical_now_s, chosen=target == induct
+            served_s = self._bays.served_s(induct, outlook, free_s + drive_s, chosen=target == induct)
+        if served_s is not None:
+            yield _Place(induct, drive_s, served_s)
+        if outlook.special and (charging.held is None or target != charging.held):
+            yield _Place(
+                self._chargers.standby[induct], drive_s, free_s + max(drive_s, STANDBY_S), config.dwell_s
             )
-        options = []
-        if ready_s is not None:
-            net = scale * value(supply, lag_s + ready_s) - travel_cost * trips.drive_s(induct)
-            options.append(_Option(net, induct))
         for charger in self._beside.get(induct, ()):
             if charging.may_top_up_at(charger, logical_now_s, chosen=charger == target):
-                drive_s, return_s = charging.drive_s(charger), self._view.return_s(charger, trips.speed_m_s)
-                start_s = trips.free_in_s + drive_s + charging.plug_s(charger, logical_now_s)
-                net = scale * value(supply, lag_s + start_s + config.dwell_s + return_s)
-                stay_s = config.dwell_s + (0.0 if charger == charging.held else config.first_stay_s)
-                net += charging.price() * stay_s * math.exp(-start_s / config.horizon_s)
-                options.append(_Option(net - travel_cost * (drive_s + return_s), charger))
-        if self._beside:
-            bonus = config.charger_hysteresis_s * charging.price()
-            options = [_Option(net + bonus * (option == target), option) for net, option in options]
-        return options, len(supply.arrivals_s)
+                there_s, plug_s = charging.drive_s(charger), charging.plug_s(charger, logical_now_s)
+                drive_s = there_s + self._view.return_s(charger, trips.speed_m_s)
+                charged_s = config.dwell_s + config.first_stay_s * (charger != charging.held or plug_s > 0)
+                charged_s *= math.exp(-(trips.free_in_s + there_s + plug_s) / config.horizon_s)
+                yield _Place(charger, drive_s, free_s + drive_s, plug_s + config.dwell_s, charged_s)
+
+    def _special_value(self, special: Special, supply: Supply, place: _Place) -> float:
+        weight, ready_s = self._config.special_weight * self._view.rarity(special.requires), place.ready_s
+        if place.stay_s:  # it would cut its stay short for a parcel that has yet to come
+            ready_s += place.stay_s * (supply.surplus < 0)
+        elif supply.surplus + bisect_right(supply.arrivals_s, ready_s) >= 0:
+            weight *= special.share  # it finds none waiting, and takes whatever comes
+        return weight * self._table.value(supply, ready_s)

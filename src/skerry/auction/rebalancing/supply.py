@@ -1,20 +1,37 @@
 """A station as one node sees it from the adverts: its surplus, and the robots that will add to it.
 
 A station is seen as of its last advert, however old: the robots that stood there then, those that were still
-to come, and the parcels that may have come since. A robot on one of its chargers counts as a few seconds
-away.
+to come, and the parcels that may have come since. Its *reserve* is the robots that top up on its chargers or
+stand by beside it. They count as a few seconds away.
+
+Special parcels are a second queue, which only capable robots serve. One that goes to the dock is soon loaded
+with some other parcel, so it counts only for a special parcel that is waiting. Those that have yet to come
+depend on the reserve.
 """
 
 import math
+from typing import NamedTuple
 
 from skerry.auction.rebalancing.adverts import USUAL_RATE, Adverts, StationDemand, Target
-from skerry.auction.rebalancing.chargers import chargers_of
+from skerry.auction.rebalancing.chargers import STANDBY_S, chargers_of
 from skerry.auction.rebalancing.config import RebalancingConfig
 from skerry.auction.rebalancing.marginal_value import Supply
+from skerry.model.capabilities import covers
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
 
 _OLDEST_S = 100.0
+_ROBOTS_AT_A_DOCK = 3
+
+
+class Outlook(NamedTuple):
+    """A station without the node that looks at it. Times run from `lag_s` ago, when its counts held."""
+
+    lag_s: float
+    supply: Supply
+    docked: int
+    bound_s: list[float]  # when each robot that is bound for the dock will be there, in order
+    special: Supply | None  # None unless it has special parcels that this node could take
 
 
 class SupplyView:
@@ -30,35 +47,71 @@ class SupplyView:
             induct, self._adverts.listening_since_s, USUAL_RATE, 0
         )
 
-    def supply(self, demand: StationDemand, speed_m_s: float, logical_now_s: float) -> tuple[Supply, float]:
-        """The station without this node, and how long ago its surplus is taken to have held."""
-        adverts, me, config = self._adverts, self._context.me, self._config
+    def is_capable(self, robot: NodeId, demand: StationDemand) -> bool:
+        """Whether the station has special parcels, now or at times, and this robot could take them."""
+        requires, share, waiting, *_ = demand.special
+        return bool(requires and (share or waiting)) and covers(
+            self._context.capabilities.of(robot), requires
+        )
+
+    def rarity(self, requires: int) -> float:
+        """The chance that none of the few robots at a dock happens to meet these requirements."""
+        context = self._context
+        return (1 - context.capabilities.count(requires) / len(context.robots)) ** _ROBOTS_AT_A_DOCK
+
+    def outlook(self, demand: StationDemand, speed_m_s: float, logical_now_s: float) -> Outlook:
+        me = self._context.me
         lag_s = min(_OLDEST_S, max(0.0, logical_now_s - demand.stamp_s))
-        surplus, counted_s, origin_s = demand.surplus, demand.stamp_s, logical_now_s - lag_s
-        arrivals_s = []
-        for other in adverts.inbound(demand.induct).values():
+        counted_s, origin_s, is_counted = demand.stamp_s, logical_now_s - lag_s, False
+        bound = []
+        for other in self._adverts.inbound(demand.induct).values():
             arrival_s = other.arrival_s
             if other.halted:
                 arrival_s += logical_now_s - other.stamp_s if arrival_s > other.stamp_s else -math.inf
             if other.robot == me:
-                surplus -= arrival_s <= counted_s
+                is_counted = arrival_s <= counted_s
             elif arrival_s > counted_s:
-                arrivals_s.append(arrival_s - origin_s)
-        for charger in self._chargers.beside.get(demand.induct, ()):
-            for other in adverts.inbound(charger).values():
-                if other.robot != me and not other.recharging:
-                    there_s = max(0.0, other.remaining_s(logical_now_s))
-                    arrivals_s.append(lag_s + there_s + config.dwell_s + self.return_s(charger, speed_m_s))
-        arrivals_s.sort()
-        return Supply(demand.rate, surplus, demand.waited_s, arrivals_s), lag_s
+                bound.append((arrival_s - origin_s, other.robot))
+        bound.sort()
+        reserve = self._reserve(demand, speed_m_s, lag_s, logical_now_s)
+        bound_s = [arrival_s for arrival_s, _ in bound]
+        arrivals_s = sorted(bound_s + [ready_s + self._config.recall_s for ready_s, _ in reserve])
+        surplus, special = demand.surplus - is_counted, None
+        _, share, waiting, waited_s, docked = demand.special
+        if self.is_capable(me, demand):
+            waiting = max(0, waiting - max(0, docked - is_counted))
+            fetching_s = [at_s for at_s, robot in bound if self.is_capable(robot, demand)][:waiting]
+            reserve_s = [at_s for at_s, robot in reserve if self.is_capable(robot, demand)]
+            special = Supply(demand.rate * share, -waiting, waited_s, sorted(fetching_s + reserve_s))
+        elif waiting:  # those that no capable robot is coming for are no work for this one
+            surplus += max(0, waiting - docked - sum(self.is_capable(robot, demand) for _, robot in bound))
+        supply = Supply(demand.rate, surplus, demand.waited_s, arrivals_s)
+        return Outlook(lag_s, supply, max(0, demand.docked - is_counted), bound_s, special)
 
-    def return_s(self, charger: Target, speed_m_s: float) -> float:
-        """The drive from a charger to its station."""
-        if (return_s := self._returns_s.get((charger, speed_m_s))) is None:
+    def return_s(self, place: Target, speed_m_s: float) -> float:
+        """The drive to its station from a charger, or from standing by."""
+        if (cell := self._chargers.cells.get(place)) is None:
+            return STANDBY_S
+        if (return_s := self._returns_s.get((place, speed_m_s))) is None:
             if len(self._returns_s) > len(self._chargers.cells):  # the speed has changed
                 self._returns_s.clear()
-            cell, induct = self._chargers.cells[charger], self._chargers.station_of[charger]
-            return_s = self._returns_s[charger, speed_m_s] = self._context.travel.to_induct_s(
-                cell, induct, speed_m_s
-            )
+            return_s = self._context.travel.to_induct_s(cell, self._chargers.station_of[place], speed_m_s)
+            self._returns_s[place, speed_m_s] = return_s
         return return_s
+
+    def _reserve(
+        self, demand: StationDemand, speed_m_s: float, lag_s: float, logical_now_s: float
+    ) -> list[tuple[float, NodeId]]:
+        """The soonest that each of its robots could be at the dock."""
+        places = self._chargers.beside.get(demand.induct, [])
+        if demand.special.requires:
+            places = [*places, self._chargers.standby[demand.induct]]
+        return [
+            (
+                lag_s + max(0.0, other.remaining_s(logical_now_s)) + self.return_s(place, speed_m_s),
+                other.robot,
+            )
+            for place in places
+            for other in self._adverts.inbound(place).values()
+            if other.robot != self._context.me and not other.recharging
+        ]

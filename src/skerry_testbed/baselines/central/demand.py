@@ -6,6 +6,8 @@ number. It is the forward pass of a hidden Markov model: arrivals are Poisson, a
 warning, a station's rate is drawn afresh from around the mean of all stations.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -20,6 +22,7 @@ SPREAD = 0.55
 _RUNGS = 32
 _LADDER_SPAN = 200
 _MEAN_MEMORY_S = 60.0
+_FORGOTTEN = 0.1  # of a parcel
 _BURST = 3  # more arrivals than this at once are a batch, which says little of the rate
 
 
@@ -52,3 +55,21 @@ class Demand:
         # Student's t, not a bell: on some floors one station has many times the mean.
         density = (1 + deviations**2 / 8) ** -4.5
         return np.asarray(density / density.sum())
+
+
+class SpecialShares:
+    """The share of the site's recent parcels that had each set of requirements."""
+
+    def __init__(self) -> None:
+        self._parcels = 0.0
+        self._special: dict[int, float] = {}
+
+    def observe(self, parcels: float, required: Sequence[int], elapsed_s: float) -> None:
+        kept = float(np.exp(-elapsed_s / STEADY_S))
+        self._parcels = self._parcels * kept + parcels
+        self._special = {mask: count * kept for mask, count in self._special.items() if count > _FORGOTTEN}
+        for mask in required:
+            self._special[mask] = self._special.get(mask, 0.0) + 1
+
+    def shares(self) -> dict[int, float]:
+        return {mask: count / self._parcels for mask, count in self._special.items()}

@@ -9,6 +9,7 @@ from math import inf
 import numpy as np
 
 from skerry.auction.rebalancing import guard
+from skerry.auction.rebalancing.chargers import STANDBY_S
 from skerry.model.equipment import Equipment
 from skerry.model.floor import Cell, Floor
 from skerry.model.node_names import Kind, NodeId, number_of
@@ -17,8 +18,16 @@ from skerry.model.strategy import Availability
 from skerry.model.travel_times import TravelTimes
 from skerry.site_plan.transfer import MARK
 from skerry_testbed.baselines.central.charging import FULL, ChargingPolicy
-from skerry_testbed.baselines.central.demand import Demand, Floats
-from skerry_testbed.baselines.central.matching import Charge, ChargerOptions, Matcher, Queue, Robots, Turn
+from skerry_testbed.baselines.central.demand import Demand, Floats, SpecialShares
+from skerry_testbed.baselines.central.matching import (
+    Charge,
+    ChargerOptions,
+    Matcher,
+    Queue,
+    Robots,
+    StandBy,
+    Turn,
+)
 from skerry_testbed.baselines.central.node_strategy import (
     BEAT_S,
     Assignment,
@@ -38,6 +47,9 @@ _TURNING_BACK_S = 2.0
 """A robot that is fetching a parcel has driven on since its report, and would have to come back. Without
 this allowance, one between two old parcels can be sent to and fro for ever."""
 
+_PARKED_WITHIN_S = 2.5 * STANDBY_S
+"""A solid robot that stands by may have to go this far from the dock to park."""
+
 _AT_CHARGER = (Docking.ON_CHARGER, Docking.WAITING_FOR_CHARGER)
 _TOP_RATE = 0.5  # parcels a second at one station: more than a dock can load
 
@@ -50,7 +62,10 @@ class Dispatcher:
         self._floor = floor
         self._line = line
         self._demand = Demand(len(floor.inducts), _TOP_RATE)
-        self._matcher = Matcher(self._demand.rates, berth_cycle_s(floor, equipment, handling_s))
+        self._special = SpecialShares()
+        self._required: list[int] = []
+        cycle_s = berth_cycle_s(floor, equipment, handling_s)
+        self._matcher = Matcher(self._demand.rates, cycle_s, is_fifo=equipment.is_fifo)
         self._travel = TravelTimes(floor, equipment)
         self._battery = battery = equipment.battery
         self._charging = ChargingPolicy(floor, equipment, handling_s) if battery else None
@@ -72,9 +87,12 @@ class Dispatcher:
             else:
                 self._stations[number_of(report.induct)] = report, now
                 self._arrivals[number_of(report.induct)] += report.arrivals
+                self._required += report.required
         if now >= self._planned_at + PLAN_S:
-            self._demand.observe(self._arrivals, min(now - self._planned_at, 10 * PLAN_S))
-            self._arrivals[:] = 0
+            elapsed_s = min(now - self._planned_at, 10 * PLAN_S)
+            self._demand.observe(self._arrivals, elapsed_s)
+            self._special.observe(float(self._arrivals.sum()), self._required, elapsed_s)
+            self._arrivals[:], self._required = 0, []
             self._planned_at = now
             self._plan(now)
         return self._planned_at + PLAN_S
@@ -95,6 +113,7 @@ class Dispatcher:
             free_in_s=np.array([availability.free_in_s for availability in availabilities.values()]),
             drive_s=self._travel.to_inducts_s(cells, speeds_m_s[:, None]),
             goals=np.array([-1 if goal is None else goal - Kind.INDUCT for goal in goals]),
+            capabilities=np.array([self._robots[robot][0].capabilities for robot in availabilities]),
         )
         fetching = np.array([self._assignments[robot].task_key is not None for robot in availabilities]) & (
             robots.free_in_s == 0
@@ -103,13 +122,13 @@ class Dispatcher:
         robots.drive_s[fetching[:, None] & elsewhere] += _TURNING_BACK_S
         queues = [self._queue(station, now) for station in range(len(self._floor.inducts))]
         charger_cells, chargers, queued = self._chargers(availabilities, robots, speeds_m_s)
-        plan = self._matcher.match(robots, queues, self._demand.beliefs(), chargers)
+        plan = self._matcher.match(robots, queues, self._demand.beliefs(), chargers, self._special.shares())
         plan = [queued.get(row, choice) for row, choice in enumerate(plan)]
-        for robot, choice in zip(availabilities, plan, strict=True):
+        for robot, choice, drives_s in zip(availabilities, plan, robots.drive_s, strict=True):
             assignment = (
                 Assignment(charger=charger_cells[choice.charger])
                 if isinstance(choice, Charge)
-                else self._assignment(choice)
+                else self._assignment(choice, drives_s, self._assignments[robot])
             )
             if assignment != self._assignments[robot]:
                 self._assignments[robot] = assignment
@@ -164,9 +183,12 @@ class Dispatcher:
         queued, due_s = self._charging.queue(low, robots.free_in_s, charges, enough, chargers)
         return cells, chargers._replace(due_s=due_s), queued
 
-    def _assignment(self, turn: Turn | None) -> Assignment:
+    def _assignment(self, turn: Turn | StandBy | None, drives_s: Floats, last: Assignment) -> Assignment:
         if turn is None:
             return Assignment()
+        if isinstance(turn, StandBy):
+            near_s = _PARKED_WITHIN_S if last == Assignment() else STANDBY_S
+            return Assignment(Kind.INDUCT + turn.station if drives_s[turn.station] > near_s else None)
         task_keys = self._stations[turn.station][0].task_keys
         return Assignment(
             Kind.INDUCT + turn.station, task_keys[turn.place] if turn.place < len(task_keys) else None
@@ -180,4 +202,4 @@ class Dispatcher:
         if since_s > STATION_SILENCE_S:
             return None
         busy_s = [max(0.0, busy_s - since_s) for busy_s in report.busy_s]
-        return Queue([waited_s + since_s for waited_s in report.waited_s], busy_s)
+        return Queue([waited_s + since_s for waited_s in report.waited_s], busy_s, report.requires)

@@ -11,9 +11,12 @@ are not free yet. For parcels to come, the expectation is over the arrivals and 
 
 A charger is one more column. It is worth the price of a second of charging (`charging`), under a like
 integral, from when the robot would be plugged in.
+
+Only a capable robot may have the turn of a parcel with requirements. For those that have yet to come, each
+station has one more column: a robot that *stands by* near it, and so is not loaded with an ordinary parcel.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -41,6 +44,9 @@ DRIVING = 0.02
 LOYALTY = 0.02
 """What a robot must gain to change its goal."""
 
+SPECIAL = 2.5
+"""The pain of a parcel with requirements counts so many times, as in the auction."""
+
 POOL_S = 90.0
 """Robots that will not be free for this long are left out."""
 
@@ -55,6 +61,7 @@ class Robots(NamedTuple):
     free_in_s: Floats
     drive_s: Floats  # robots x stations, from where each will be free
     goals: NDArray[np.int64]  # the number of the station that each is bound for, or -1
+    capabilities: NDArray[np.int64]
 
 
 class ChargerOptions(NamedTuple):
@@ -72,11 +79,16 @@ class ChargerOptions(NamedTuple):
 class Queue(NamedTuple):
     waited_s: Sequence[float]
     busy_s: Sequence[float]  # for each berth
+    requires: Sequence[int] = ()  # for each parcel
 
 
 class Turn(NamedTuple):
     station: int
     place: int  # 0 is the next to be loaded
+
+
+class StandBy(NamedTuple):
+    station: int
 
 
 class Charge(NamedTuple):
@@ -86,9 +98,11 @@ class Charge(NamedTuple):
 class Matcher:
     """Solves the assignment of robots to turns and chargers."""
 
-    def __init__(self, rates: Floats, cycle_s: float) -> None:
+    def __init__(self, rates: Floats, cycle_s: float, *, is_fifo: bool = False) -> None:
         """`cycle_s`: from the start of one loading in a berth to the start of the next."""
         self._cycle_s = cycle_s
+        self._is_fifo = is_fifo
+        self._rates = rates
         self._times_s = np.arange(_HORIZON_S) + 0.5
         weight = np.exp(-self._times_s / FORESIGHT_S)
         self._per_pain = _from_then_on(weight)
@@ -103,14 +117,22 @@ class Matcher:
         queues: Sequence[Queue | None],
         beliefs: Floats,
         chargers: ChargerOptions | None = None,
-    ) -> list[Turn | Charge | None]:
+        shares: Mapping[int, float] | None = None,
+    ) -> list[Turn | StandBy | Charge | None]:
         """Each robot's turn or charger, if it gets one. A station with no queue is out of service."""
-        plan: list[Turn | Charge | None] = [None] * len(robots.goals)
+        plan: list[Turn | StandBy | Charge | None] = [None] * len(robots.goals)
         pool = np.flatnonzero(robots.free_in_s < POOL_S)
         turns, worth = self._turns(queues, beliefs, len(pool))
         if not len(pool):
             return plan
-        stations = np.array([turn.station for turn in turns], np.intp)
+        columns: list[Turn | StandBy] = [*turns]
+        requires = [_requires(queues[station], place) for station, place in turns]
+        in_service = [station for station, queue in enumerate(queues) if queue is not None]
+        for mask, share in (shares or {}).items():
+            columns += map(StandBy, in_service)
+            requires += [mask] * len(in_service)
+            worth = np.vstack([worth, self._of_standing_by(beliefs[in_service] @ self._rates * share)])
+        stations = np.array([column.station for column in columns], np.intp)
         drive_s = robots.drive_s[pool]
         arrival_s = np.minimum(robots.free_in_s[pool, None] + drive_s, _HORIZON_S - 2)
         second = arrival_s.astype(np.intp)
@@ -118,7 +140,9 @@ class Matcher:
         places = second[:, stations] + _HORIZON_S * np.arange(len(stations))
         before, after = worth.take(places), worth.take(places + 1)
         cost = trouble[:, stations] - before - (after - before) * (arrival_s - second)[:, stations]
-        assignments: list[Turn | Charge] = [*turns]
+        if any(requires):
+            cost[np.array(requires) & ~robots.capabilities[pool, None] > 0] = _FORBIDDEN
+        assignments: list[Turn | StandBy | Charge] = [*columns]
         if chargers is not None:
             cost[~chargers.may_fetch[pool][:, stations]] = _FORBIDDEN
             cost = np.hstack([cost, _charging_cost(robots, chargers)[pool]])
@@ -127,6 +151,11 @@ class Matcher:
             if cost[row, column] < _FORBIDDEN:
                 plan[pool[row]] = assignments[column]
         return plan
+
+    def _of_standing_by(self, rates: Floats) -> Floats:
+        """The worth of being ready for the first parcel to come at each of these rates."""
+        rungs = np.searchsorted(self._rates, rates).clip(max=len(self._rates) - 1)
+        return np.asarray(SPECIAL * self._of_calls[rungs, 0] * (rates / self._rates[rungs])[:, None])
 
     def _turns(
         self, queues: Sequence[Queue | None], beliefs: Floats, robots: int
@@ -145,6 +174,8 @@ class Matcher:
                 continue
             waited_s = np.array(queue.waited_s).reshape(-1, 1)
             parcels = (1 + waited_s / DOUBLE_PAIN_S) * self._per_pain + self._of_ageing + SENIORITY * waited_s
+            for place in np.flatnonzero(queue.requires):  # on a fifo belt it holds up all that are behind it
+                parcels[place] = SPECIAL * parcels[place] + self._is_fifo * parcels[place + 1 :].sum(axis=0)
             worth = np.vstack([parcels, calls[station, calls[station, :, 0] >= least]])
             # It is no use to be there before the dock can have served the earlier turns.
             rounds, berths = np.divmod(np.arange(len(worth)), len(queue.busy_s))
@@ -153,6 +184,10 @@ class Matcher:
             rows.append(np.take_along_axis(worth, useful_from, axis=1))
             turns += [Turn(station, place) for place in range(len(worth))]
         return turns, np.vstack(rows)
+
+
+def _requires(queue: Queue | None, place: int) -> int:
+    return queue.requires[place] if queue and place < len(queue.requires) else 0
 
 
 def _charging_cost(robots: Robots, chargers: ChargerOptions) -> Floats:

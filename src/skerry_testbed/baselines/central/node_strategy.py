@@ -33,6 +33,7 @@ class CentralRobotReport(Struct, frozen=True, array_like=True, tag=0):
     robot: NodeId
     availability: Availability
     assignment: Assignment
+    capabilities: int = 0
 
 
 class CentralStationReport(Struct, frozen=True, array_like=True, tag=1):
@@ -41,6 +42,8 @@ class CentralStationReport(Struct, frozen=True, array_like=True, tag=1):
     task_keys: list[int]  # in the order in which they will go
     waited_s: list[float]  # for each task
     busy_s: list[float]  # until each berth is free, the soonest first
+    requires: list[int] = []  # for each task
+    required: list[int] = []  # by each of the arrivals that has requirements
 
 
 encode = msgpack.Encoder().encode
@@ -71,6 +74,7 @@ class _NoDockSync:
 class CentralBidder(_NoDockSync):
     def __init__(self, context: NodeContext, radio: Radio) -> None:
         self._assignment = Assignment()
+        self._context = context
         self._me = context.me
         self._recorder = context.recorder
         self._radio = radio
@@ -106,7 +110,9 @@ class CentralBidder(_NoDockSync):
         if frames:
             self._take(_decode_assignment(frames[-1]))
         if self._availability is not None and now >= self._report_at:
-            self._radio.send(encode(CentralRobotReport(self._me, self._availability, self._assignment)))
+            capabilities = self._context.capabilities.of(self._me)
+            report = CentralRobotReport(self._me, self._availability, self._assignment, capabilities)
+            self._radio.send(encode(report))
             self._report_at = now + BEAT_S
         return self._report_at
 
@@ -122,6 +128,7 @@ class CentralBidder(_NoDockSync):
 class _Parcel(Struct):
     task_key: int
     rank_s: float
+    requires: int
     awarded_to: NodeId | None = None
 
 
@@ -132,6 +139,8 @@ class CentralAuctioneer(_NoDockSync):
         self._parcels: dict[str, _Parcel] = {}
         self._last_task_key = 0
         self._arrivals = 0
+        self._required: list[int] = []
+        self._requires: dict[str, int] = {}  # for the next offer
         self._busy_until = [-inf] * context.equipment.berths
         self._report_at = inf
 
@@ -140,7 +149,7 @@ class CentralAuctioneer(_NoDockSync):
         self._report_at = now
 
     def require(self, task: str, requires: int) -> None:
-        """The dispatcher knows nothing of requirements. Only `award_among` heeds them."""
+        self._requires = {task: requires}
 
     def offer(self, task: str, eject: NodeId, rank_s: float, now: float, *, fresh: bool) -> None:
         if old := self._parcels.get(task):
@@ -149,7 +158,9 @@ class CentralAuctioneer(_NoDockSync):
         else:
             task_key = self._last_task_key = self._last_task_key + 1
             self._context.recorder.task_key(task_key, task)
-        self._parcels[task] = _Parcel(task_key, rank_s)
+        requires = self._requires.pop(task, 0)
+        self._parcels[task] = _Parcel(task_key, rank_s, requires)
+        self._required += [requires] if fresh and requires else []
         self._arrivals += fresh
         self._report_at = now
 
@@ -180,23 +191,26 @@ class CentralAuctioneer(_NoDockSync):
     def award_among(self, allowed: Mapping[str, Sequence[NodeId]], now: float) -> tuple[str, NodeId] | None:
         if not (waiting := [task for task in self._waiting() if allowed.get(task)]):
             return None
-        parcel, ready = self._parcels[waiting[0]], allowed[waiting[0]]
-        parcel.awarded_to = ready[0]
-        self._context.recorder.view(parcel.task_key, ready[0])
+        # Capabilities are scarce, so a robot takes a parcel that needs them if it can, and else is kept back.
+        task = next((task for task in waiting if self._parcels[task].requires), waiting[0])
+        robot = min(allowed[task], key=lambda robot: self._context.capabilities.of(robot).bit_count())
+        parcel = self._parcels[task]
+        parcel.awarded_to = robot
+        self._context.recorder.view(parcel.task_key, robot)
         context = self._context
         free_at = now + context.handling_s + _swap_s(context.floor, context.equipment, context.handling_s)
         self._busy_until = [*self._busy_until[1:], free_at]
-        return waiting[0], ready[0]
+        return task, robot
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         if now >= self._report_at:
             parcels = [self._parcels[task] for task in self._waiting()[:MOST_PARCELS]]
             task_keys, waited_s = [p.task_key for p in parcels], [max(0.0, now - p.rank_s) for p in parcels]
             busy_s = [max(0.0, until - now) for until in self._busy_until]
-            self._radio.send(
-                encode(CentralStationReport(self._context.me, self._arrivals, task_keys, waited_s, busy_s))
-            )
-            self._arrivals = 0
+            queue = task_keys, waited_s, busy_s, [parcel.requires for parcel in parcels]
+            report = CentralStationReport(self._context.me, self._arrivals, *queue, self._required)
+            self._radio.send(encode(report))
+            self._arrivals, self._required = 0, []
             self._report_at = now + BEAT_S
         return self._report_at
 
