@@ -4,6 +4,9 @@ Each change is sent to every induct station three times within a second. While t
 its state is repeated every few seconds, and those who stop hearing it ask. So nothing is acknowledged,
 and a chute that is free and quiet sends nothing.
 
+Its *load* is the rate of its parcels over what its berth can take. An induct station says when it chooses
+this chute among several, so the load rises a whole drive before the line would.
+
 A drain is saved by a quorum of the induct stations, and then stored here. This disk may come back old or
 empty, so each incarnation has the drain read from such a quorum before it unloads its first parcel.
 """
@@ -14,15 +17,29 @@ from math import exp, inf
 from msgspec import DecodeError, msgpack
 
 from skerry.eject.receipt_store import DRAIN_KEY
+from skerry.model.layout.capacity import chute_turn_s
 from skerry.model.ledger_rows import ServiceMode, ServiceState
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Chute, Disk, DiskError, NodeContext
-from skerry.net.wire.messages import CHUTE_STATE_EVERY_S, ChuteState, Wire
+from skerry.net.wire.messages import CHUTE_LOAD_MAX, CHUTE_STATE_EVERY_S, ChuteState, Wire
 
 _REPEATS_S = (0.25, 0.5)  # the gaps after a change
 _STORE_AGAIN_S = 0.25
-_LOAD_OVER_S = 30.0
+_LOAD_OVER_S = 45.0
 _BUSY = 0.5  # a line forms only above about this load
+
+
+class _Rate:
+    """Events a second, lately."""
+
+    def __init__(self) -> None:
+        self._rate, self._at = 0.0, -inf
+
+    def count(self, now: float) -> None:
+        self._rate, self._at = self.by(now) + 1 / _LOAD_OVER_S, now
+
+    def by(self, now: float) -> float:
+        return self._rate * exp(min(self._at - now, 0.0) / _LOAD_OVER_S)
 
 
 class ChuteCondition:
@@ -41,7 +58,7 @@ class ChuteCondition:
         self._blocked_since = self._tell_at = inf
         self._repeats_s: tuple[float, ...] = ()
         self._number = 0
-        self._load, self._load_at = 0.0, -inf
+        self._chosen, self._unloaded = _Rate(), _Rate()
         self.knows_drain = False
         """A quorum has been asked since this incarnation began."""
 
@@ -58,9 +75,14 @@ class ChuteCondition:
         if service.node == self._context.me and service.service <= ServiceMode.DRAINED:
             self._service = self._service.join(service)
 
+    def on_chosen(self, now: float) -> None:
+        self._chosen.count(now)
+        if self._load_by(now) >= _BUSY:
+            self._tell_at = min(self._tell_at, now + _REPEATS_S[0])
+
     def on_unloading(self, now: float) -> None:
-        self._load, self._load_at = self._load_by(now) + self._context.handling_s / _LOAD_OVER_S, now
-        if self._load >= _BUSY:
+        self._unloaded.count(now)
+        if self._load_by(now) >= _BUSY:
             self._tell_at = min(self._tell_at, now + CHUTE_STATE_EVERY_S)
 
     def step(self, now: float) -> float:
@@ -99,8 +121,10 @@ class ChuteCondition:
 
     def _state(self, now: float) -> ChuteState:
         self._number += 1
-        blocked_s, load = max(0.0, now - self._blocked_since), min(self._load_by(now), 1.0)
+        blocked_s, load = max(0.0, now - self._blocked_since), min(self._load_by(now), CHUTE_LOAD_MAX)
         return ChuteState(self._number, self._is_full, self._service, self._is_stored, blocked_s, load)
 
     def _load_by(self, now: float) -> float:
-        return self._load * exp(min(self._load_at - now, 0.0) / _LOAD_OVER_S)
+        context = self._context
+        turn_s = chute_turn_s(context.equipment, context.floor.cell_m, context.handling_s)
+        return turn_s * max(self._chosen.by(now), self._unloaded.by(now))

@@ -21,7 +21,7 @@ from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
 from skerry.model.requests import ChuteStatus
 from skerry.net.backoff import Backoff
-from skerry.net.wire.messages import CHUTE_STATE_EVERY_S, ChuteDrain, ChuteState, Wire
+from skerry.net.wire.messages import CHUTE_STATE_EVERY_S, ChuteChosen, ChuteDrain, ChuteState, Wire
 
 _LATE_S = CHUTE_STATE_EVERY_S + 1.0
 _JUST_NOW_S = 1.5
@@ -98,7 +98,9 @@ class ChuteStates:
             return next(chute for chute in (origin, row.eject, *candidates) if chute in candidates)
         if keep and row.eject in candidates:
             return row.eject
-        return choose_chute(self._context, origin, candidates, self.load_of)
+        chute = choose_chute(self._context, origin, candidates, self.load_of)
+        self._wire.send(chute, ChuteChosen())
+        return chute
 
     def note_silence(self, chute: NodeId, is_silent: bool) -> None:
         if is_silent != (chute in self._silent):

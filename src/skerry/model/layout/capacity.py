@@ -46,6 +46,13 @@ def usual_pace(equipment: Equipment, cell_m: float, handling_s: float) -> Pace:
     return Pace(equipment=equipment, speed_m_s=1.5, cell_m=cell_m, handling_s=handling_s, sense_s=0.2)
 
 
+def chute_turn_s(equipment: Equipment, cell_m: float, handling_s: float) -> float:
+    """From the start of one unloading at a chute to the start of the next, with solid robots or without."""
+    if equipment.is_solid:
+        return cycle_s(1, usual_pace(equipment, cell_m, handling_s))
+    return handling_s + equipment.swap_s
+
+
 def lane_per_hour(pace: Pace) -> float:
     """Once robots have had to queue in it."""
     return 3600 / (2 * pace.drive_s(1))
