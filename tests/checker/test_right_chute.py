@@ -221,6 +221,19 @@ def test_waiting_for_a_full_chute_is_no_lost_carrier():
     assert (story.clauses(), story.clauses(1)) == ({"given up"}, {"hasty"})
 
 
+def test_another_chutes_outage_holds_up_only_a_carrier_that_came_to_it():
+    story = carried(Down(B, "pause", t=10), Up(B, t=400)).given_up("carrier_lost", 700)
+    assert story.clauses(1) == {"hasty"}
+    assert not story.stands(B, 40, 350, loaded=True).clauses(1)
+
+
+def test_a_carrier_cannot_make_up_for_a_crash_in_the_act_at_a_chute_that_is_out_of_service():
+    story = carried(Down(A, "crash", t=40), Up(A, t=50)).given_up("unconfirmed", 660)
+    assert story.stands(A, 39, 42, loaded=True).clauses(1) == {"unconfirmed"}
+    assert not story.add(*full(A, 45)).clauses(1)
+    assert story.without(Positions).clauses(1) == {"unconfirmed"}
+
+
 def test_figures_go_by_chute_and_by_requirement():
     story = carried(*full(A, 10, 40), Drain(C, True, t=900)).unloaded(B)
     evidence = Evidence(story.on_belt("big", 1, requires=OVERSIZE).loaded("big", 10, robot=2).history())

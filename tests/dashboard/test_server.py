@@ -14,7 +14,9 @@ from skerry_testbed.history import FileWriter, read_history
 from skerry_testbed.history.events import (
     Ack,
     BayCells,
+    Chute,
     Down,
+    Drain,
     End,
     Flat,
     Groups,
@@ -26,7 +28,7 @@ from skerry_testbed.history.events import (
     Tow,
     Up,
 )
-from tests.checker.story import INDUCT, Story
+from tests.checker.story import EJECT, INDUCT, Story
 
 
 def story() -> Story:
@@ -67,6 +69,13 @@ def test_a_towed_robot_is_off_the_floor_until_it_recovers(tmp_path: Path) -> Non
     assert (back["cells"], back["down"]) == ([0, 6, -1], {"robot-2": "towed"})
     layout = RunView(run).layout()
     assert (layout.solid, layout.berths, layout.lines) == (True, [0], [1, 2])
+
+
+def test_full_and_drained_chutes_are_shown_while_they_are_so(tmp_path: Path) -> None:
+    run = story().add(Chute(EJECT, True, t=20), Drain(EJECT, True, t=25), Chute(EJECT, False, t=40))
+    frames = ask(run.save(tmp_path), *(f"GET /api/frame?t={t}" for t in (10, 30, 50)))
+    states = [{name: view["state"] for name, view in one["frame"]["chutes"].items()} for one in frames]
+    assert states == [{}, {"eject-0": "full and drained"}, {"eject-0": "drained"}]
 
 
 def test_a_parcel_in_trouble_is_listed_with_its_last_place(tmp_path: Path) -> None:

@@ -14,7 +14,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from skerry.console.page_model import UNKNOWN, Alert, Frame, StationState
+from skerry.console.page_model import UNKNOWN, Alert, ChuteView, Frame, StationState
 from skerry.console.trends import trends
 from skerry.model.floor import Cell
 from skerry.model.node_names import NOBODY, Kind, NodeId, name_of
@@ -146,7 +146,8 @@ class Playback:
         down = {name_of(robot): "flat" for robot, charge in enumerate(charges) if charge == 0}
         down |= {name_of(node): kind for node, kind in sorted(snapshot.down.items())}
         stations_first = sorted(down.items(), key=lambda item: item[0].startswith("robot"))[:_ALERTS]
-        alerts = [Alert(name_of(eject), f"is {why}", False) for eject, why in sorted(snapshot.closed)]
+        chutes = {name_of(eject): _chute_view(snapshot, eject) for eject, _ in sorted(snapshot.closed)}
+        alerts = [Alert(eject, f"is {view.state}", False) for eject, view in chutes.items()]
         alerts += [Alert(node, _DOWN_IN_WORDS[kind], kind != "pause") for node, kind in stations_first]
         cells = snapshot.cells.tolist()
         for node, kind in snapshot.down.items():
@@ -165,6 +166,7 @@ class Playback:
             island_sizes=sizes,
             down=down,
             alerts=alerts,
+            chutes=chutes,
             queues=queues,
             stations=[self._state_of(snapshot, Kind.INDUCT + n, queue) for n, queue in enumerate(queues)],
             longest_wait_s=float((t - came[waiting]).max(initial=0.0)),
@@ -229,6 +231,11 @@ class Playback:
             ]
             self._times = np.array(rows, np.float64).reshape(-1, 6).T
         return self._times
+
+
+def _chute_view(snapshot: Snapshot, eject: NodeId) -> ChuteView:
+    states = [state for state in ("full", "drained") if (eject, state) in snapshot.closed]
+    return ChuteView(" and ".join(states), "full" in states, "drained" in states)
 
 
 def _batteries(snapshot: Snapshot) -> tuple[list[int], list[bool]]:

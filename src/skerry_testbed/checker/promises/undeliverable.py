@@ -26,7 +26,7 @@ from functools import partial
 
 from skerry.model.equipment import Equipment
 from skerry.model.floor import Floor
-from skerry.model.node_names import NodeId
+from skerry.model.node_names import Kind, NodeId
 from skerry.model.travel_times import TravelTimes
 from skerry_testbed.checker.evidence.indexed_history import Evidence
 from skerry_testbed.checker.evidence.outages import STOPS, Outage
@@ -176,6 +176,7 @@ class UndeliverableCauses:
         delays = [*self._evidence.freezes, *away(handover.robot, [eject]), *away(eject)]
         delays += [*self._without_its_station(handover.robot), *self._without_its_label(handover)]
         delays += self._berth_blocked()
+        delays += (span for other, visit in self._visits(handover) for span in common(away(other), [visit]))
         if traffic := traffic_of(self._evidence):
             delays += traffic.held_up_by_faults(handover.robot, start, by)
         if not any(drop.t <= by for drop in self._parcel.drops):
@@ -296,6 +297,19 @@ class UndeliverableCauses:
         quiet = gaps([*faults, *hindrances, *self._evidence.freezes], start, math.inf)
         return next((since + needs_s for since, until in quiet if until - since >= needs_s), math.inf)
 
+    def _visits(self, handover: Handover) -> Iterator[tuple[NodeId, Span]]:
+        """Each chute that its carrier came to, from the pickup until it was last there with the parcel."""
+        evidence, floor = self._evidence, self._evidence.floor
+        end = min([self._by, *(drop.t for drop in self._parcel.drops)])
+        last_s: dict[NodeId | None, float] = {}
+        for seen in evidence.history.of(Positions):
+            if floor and handover.t <= seen.t <= end:
+                robots, cells, _ = seen.arrays()
+                last_s |= dict.fromkeys(
+                    map(floor.station_at, cells[robots == handover.robot].tolist()), seen.t
+                )
+        return ((eject, (handover.t, t)) for eject, t in last_s.items() if eject and eject >= Kind.EJECT)
+
     def _berth_blocked(self) -> Iterator[Span]:
         """While a drop keeps failing in the eject station's berth, the queue behind it can't be heard."""
         evidence = self._evidence
@@ -406,6 +420,8 @@ class UndeliverableCauses:
                     heard_by += until - max(since, crash.end)
         elif any(drop.t <= self._by for drop in self._parcel.drops):
             return True
+        elif not self._parcel.delivery and self._is_out_of_service(self._submit.eject, self._by):
+            return True  # it can't make the drop, and is bound for the reject lane
         else:
             heard_by = self._by
         stops = self._outages.during(carrier, crash.start - _MOMENT_S, min(heard_by, self._by))
