@@ -61,7 +61,7 @@ def test_trailers_at_two_doors_are_listed_at_once_but_a_flood_at_all_only_until_
     rig.run(2)
     for door in range(doors):
         rig.offer(*(f"{task}@{door}" for task in FLOOD[:30]), at=INDUCT + door)
-    for seconds in (0.1, 2):
+    for seconds in (0.12, 2):
         rig.run(seconds)
         assert len(rig.tasks) == expected
 

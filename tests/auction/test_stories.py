@@ -430,6 +430,22 @@ def test_a_station_lists_nothing_while_a_large_fleet_starts_but_soon_after_its_o
     assert rig.agreed() == {"b": 0}
 
 
+def test_a_wide_site_gives_its_clocks_longer_to_meet_and_a_restarted_station_waits_no_turn() -> None:
+    rig = Rig(floor=parse_floor("type octile\nheight 1\nwidth 959\nmap\n" + "E" * 320 + "." * 638 + "S"))
+    rig.robots.update(range(3600))
+    rig.robot(0, 330)
+    rig.station()
+    rig.offer("a")
+    rig.run(12)
+    assert not rig.tasks
+    rig.run(7)
+    assert rig.agreed() == {"a": 0}
+    rig.station(epoch=2)
+    rig.offer("b")
+    rig.run(0.6)
+    assert "b" in rig.tasks.values()
+
+
 def test_a_loaded_robot_that_runs_flat_in_a_halt_changes_no_view() -> None:
     """Found by the fuzzer: the vehicle lost its route, and the longer estimate passed for a pickup."""
     rig = hall(10)

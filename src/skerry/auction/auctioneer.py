@@ -41,6 +41,7 @@ _LISTED_WAIT_MAX_S = 1800.0
 """No priority counts for more against another belt, which would give its parcels up after an hour."""
 _UNTOLD_AWARD_S = 0.05
 _TICK_S = 0.001
+_READMIT_EVERY_S = 0.05
 _REORDER_EVERY_S = 0.2
 _LATE_DOCK_SYNC_S = 4.0
 _LAST_SECONDS = 5.0
@@ -50,13 +51,8 @@ _JUST_STARTED_S = 5.0
 """The station's return is itself news for this long, so it may open even if the fleet stands still."""
 _LISTEN_S = 0.4
 """After a start nothing is listed for this long, in case the fleet still holds records of the same epoch."""
+_ROBOTS_MEETING_A_SECOND, _HALL_MEETING_S, _CLOCKS_M_S = 100.0, 6.0, 80.0
 _OPENINGS_A_SECOND = 80.0
-"""When a whole site starts, every robot has news and every station has parcels waiting. So stations take
-turns to begin listing, at this rate, after leaving half as long again to the robots."""
-_ROBOTS_MEETING_A_SECOND = 100.0
-_LONGEST_MEETING_S = 6.0
-"""When a whole fleet starts, its clocks have yet to meet, and until then no listing could reach everyone.
-So nothing is listed in the first seconds of logical time. A station that restarts alone is past those."""
 _GOLDEN_RATIO = (5**0.5 - 1) / 2
 
 
@@ -71,6 +67,19 @@ class _Parcel:
     reranked: bool = False  # since it was listed
 
 
+def _first_listing_s(context: NodeContext) -> float:
+    """The logical time from which a station lists parcels. One that restarts alone is long past it.
+
+    When a whole fleet starts, no listing can reach everyone until the clocks have met. That takes longer the
+    more robots start, and the latest time crosses the floor far more slowly than news does. By then every
+    station has parcels waiting, so they take turns to begin.
+    """
+    crossing_s = max(_HALL_MEETING_S, context.floor.across_m / _CLOCKS_M_S)
+    meeting_s = min(crossing_s, len(context.robots) / _ROBOTS_MEETING_A_SECOND)
+    turn = (0.5 + context.me * _GOLDEN_RATIO % 1) * len(context.floor.induct_ids)
+    return FIRST_TIME_S + meeting_s + turn / _OPENINGS_A_SECOND
+
+
 class DefaultAuctioneer:
     def __init__(self, context: NodeContext, radio: Radio, config: AuctionConfig) -> None:
         self._context = context
@@ -83,8 +92,7 @@ class DefaultAuctioneer:
         self._requires: dict[str, int] = {}
         """Of the parcel that is about to be offered."""
         self._started = inf
-        turn = (0.5 + context.me * _GOLDEN_RATIO % 1) * len(context.floor.induct_ids)
-        self._listen_s = max(_LISTEN_S, turn / _OPENINGS_A_SECOND)
+        self._first_listing_s = _first_listing_s(context)
         self._ledger_epoch = 0
         self._opened = False
         self._opening = False
@@ -96,7 +104,7 @@ class DefaultAuctioneer:
         self._list_at = inf
         self._held_back: set[int] = set()
         """The requirements of the parcels that wait to be admitted to the auction."""
-        self._reorder_at = -inf
+        self._readmit_at = self._reorder_at = -inf
         self._late: set[NodeId] = set()
         """Robots whose last word was long on its way: they may have crashed a lease ago."""
         self._awards = context.random.getrandbits(32)
@@ -277,11 +285,10 @@ class DefaultAuctioneer:
 
     def _hold_auction(self, now: float, logical_now_s: float) -> None:
         self._admission.observe(len(self._parcels), logical_now_s)
-        self._list_at = max(self._list_at, self._started + self._listen_s)
-        meeting_s = min(_LONGEST_MEETING_S, len(self._context.robots) / _ROBOTS_MEETING_A_SECOND)
-        if meeting_s > _LISTEN_S and logical_now_s < FIRST_TIME_S + meeting_s:
+        self._list_at = max(self._list_at, self._started + _LISTEN_S)
+        if FIRST_TIME_S + _LISTEN_S < self._first_listing_s > logical_now_s:
             self._list_at = max(self._list_at, now + _LISTEN_S / 4)  # the clock may jump at any time
-        if now >= self._list_at or any(self._admission.allows(one, logical_now_s) for one in self._held_back):
+        if now >= self._list_at or self._has_room_again(now, logical_now_s):
             self._list(now, logical_now_s)
         if self._demand.is_due(logical_now_s):
             self._advertise(now, logical_now_s)
@@ -289,6 +296,14 @@ class DefaultAuctioneer:
         if self._parcels and now >= self._reorder_at and not self._damping.is_storm(logical_now_s):
             self._reorder_at = now + _REORDER_EVERY_S
             self._bids.reorder(self._demand.inbound(logical_now_s), logical_now_s)
+
+    def _has_room_again(self, now: float, logical_now_s: float) -> bool:
+        if not self._held_back or now < self._readmit_at:
+            return False
+        self._readmit_at = now + _READMIT_EVERY_S
+        return not self._calling and any(
+            self._admission.allows(one, logical_now_s) for one in self._held_back
+        )
 
     def _list(self, now: float, logical_now_s: float) -> None:
         if self._slots.is_short_of_versions:

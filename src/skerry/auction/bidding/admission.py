@@ -27,7 +27,7 @@ _HEAD = 8
 """The parcels that a station may list however large the table is."""
 _DEEP = 16
 _NEAR_STATIONS, _NEARLY_DEEP = 4, 11
-_NEAR_NEWS_S, _SITE_NEWS_S = 0.06, 1.0
+_NEAR_NEWS_S, _SITE_NEWS_S = 0.08, 1.0
 """How long a flood's listings take to come from the nearest stations, and from all."""
 
 

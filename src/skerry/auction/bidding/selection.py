@@ -109,8 +109,9 @@ class Selection:
         for induct in sorted(scores, key=scores.__getitem__):
             if scores[induct] >= limit:
                 break
-            cost_s, listing = cost_of(induct), listings[induct]
-            if self._now_s + cost_s + least_margin_s >= listing.weakest_s() or is_barred(induct):
+            cost_s, weakest_s = cost_of(induct), listings[induct].weakest_s()
+            can_outbid = self._trading and self._now_s + cost_s + least_margin_s < weakest_s
+            if not (can_outbid or weakest_s == inf) or is_barred(induct):
                 continue
             if not self._is_believed(induct) or not (parcels := self.fitting(induct)):
                 continue
