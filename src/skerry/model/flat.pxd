@@ -28,6 +28,12 @@ cdef class FlatTable:
     @cython.locals(slots=Py_ssize_t)
     cdef _allocate(self, Py_ssize_t rows)
 
+@cython.final
+cdef class Dice:
+    cdef long long _state
+
+    cpdef double roll(self)
+
 @cython.locals(number=cython.longlong)
 cpdef long long number_at(bytes data, Py_ssize_t at, Py_ssize_t size) except -1
 cpdef long long bits_in(long long word) except -1

@@ -6,6 +6,7 @@ that it then touches costs a cache miss or two, compiled or not. A dictionary lo
 one in a `FlatTable` touches two cells and makes no object. Every index is checked in both builds.
 """
 
+from random import Random
 from typing import TypeVar
 
 _Number = TypeVar("_Number", int, float)
@@ -151,6 +152,18 @@ class FlatTable:
         for _ in range(self.count):
             self.ints[self._slot_of(self.ints[self._end])] = self._end
             self._end += self._columns
+
+
+class Dice:
+    """Chance for timing, where nothing is secret. The node's own generator may ask the kernel each time."""
+
+    def __init__(self, random: Random) -> None:
+        self._state = 1 + random.getrandbits(30)
+
+    def roll(self) -> float:
+        """Between 0 and 1. This is Park and Miller's minimal standard generator."""
+        self._state = self._state * 48271 % 0x7FFFFFFF
+        return self._state / 0x7FFFFFFF
 
 
 def filled(size: int, value: _Number) -> list[_Number]:

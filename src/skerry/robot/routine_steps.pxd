@@ -1,7 +1,7 @@
 cimport cython
 
 cdef class RoutineSteps:
-    cdef public object _bidder, _vehicle, _plan_port, _wishes
+    cdef public object _bidder, _step_bidder, _vehicle, _plan_port, _wishes
     cdef public double _due, _report_at
 
 @cython.locals(frame=bytes, has_any=bint)

@@ -14,6 +14,7 @@ from skerry.robot.jobs import Wishes
 class RoutineSteps:
     def __init__(self, bidder: Bidder, vehicle: Vehicle, plan_port: PlanPort) -> None:
         self._bidder, self._vehicle, self._plan_port = bidder, vehicle, plan_port
+        self._step_bidder = bidder.step
         self._due = inf
         self._report_at = -inf
         self._wishes = Wishes(None, None)  # the bidder's, when last looked at
@@ -22,7 +23,7 @@ class RoutineSteps:
         due = min(self._due, self._report_at, float(self._vehicle.due_at))
         if float(now) >= min(due, float(self._plan_port.idle_until)) or _has_plan_frame(frames):
             return self._step_in_full(now, frames)
-        wake = self._bidder.step(now, frames)
+        wake = self._step_bidder(now, frames)
         if (self._bidder.goal, self._bidder.charger) != self._wishes:
             return self._step_in_full(now, ())
         return wake if float(wake) < due else due

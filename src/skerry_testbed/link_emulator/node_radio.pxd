@@ -1,9 +1,11 @@
 cimport cython
 
+cdef object _pack_sent, _decode
+
 cpdef int socket_number(int place, bint waking)
 
 cdef class _Receiver:
-    cdef public object sock
+    cdef public object sock, _receive
     cdef unsigned long long[::1] _latest
     cdef unsigned long long _serial
 
@@ -11,7 +13,7 @@ cdef class _Receiver:
     cdef bint has_unread(self)
 
 cdef class EmulatedRadio:
-    cdef public object mtu, kbit_s, _clock, _out
+    cdef public object mtu, kbit_s, _clock, _out, _send
     cdef public _Receiver _waking, _quiet
     cdef long long[::1] _digests
     cdef double[::1] _naps_until_s, _next_steps_s

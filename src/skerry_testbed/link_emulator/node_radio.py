@@ -12,6 +12,7 @@ no exception on learning that a socket is empty.
 
 import socket
 import struct
+from functools import partial
 
 import msgspec
 
@@ -27,6 +28,7 @@ DATAGRAM_BYTES = 65_000
 Datagram = tuple[int, bytes]
 """A port on loopback, and what is to be sent there."""
 
+_pack_sent = SENT.pack
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(tuple[int, list[bytes]]).decode
 
@@ -41,6 +43,7 @@ class _Receiver:
         self.sock = bind_udp(LOOPBACK)
         self.sock.setblocking(False)
         self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+        self._receive = partial(self.sock.recv, DATAGRAM_BYTES)
         self._latest = run_context.shared_memory.radio_serial[number : number + 1]
         self._serial: int = self._latest[0]
         run_context.shared_memory.radio_port[number] = self.sock.getsockname()[1]
@@ -48,10 +51,10 @@ class _Receiver:
     def drain(self) -> list[bytes]:
         frames: list[bytes] = []
         try:
-            self._serial, frames = _decode(self.sock.recv(DATAGRAM_BYTES))
+            self._serial, frames = _decode(self._receive())
             left = DRAIN_LIMIT
             while self._serial != self._latest[0] and (left := left - 1):
-                self._serial, more = _decode(self.sock.recv(DATAGRAM_BYTES))
+                self._serial, more = _decode(self._receive())
                 frames += more
         except (OSError, msgspec.DecodeError):
             pass
@@ -76,12 +79,13 @@ class EmulatedRadio:
         self._out = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self._out.setblocking(False)
         self._out.connect(run_context.emulator_address)
+        self._send = self._out.send
 
     def send(self, frame: bytes) -> None:
         if len(frame) > self.mtu:
             raise ValueError(f"a frame of {len(frame)} bytes, on a radio whose MTU is {self.mtu}")
         try:
-            self._out.send(SENT.pack(self._place, len(frame), self._clock()) + frame)
+            self._send(_pack_sent(self._place, len(frame), self._clock()) + frame)
         except OSError:
             return  # a loss like any other
 

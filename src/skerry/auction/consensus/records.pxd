@@ -1,24 +1,26 @@
 cimport cython
 
 cdef int _BUCKETS
-cdef unsigned long long _LOW_32_BITS, _SCRAMBLE_HIGH, _SCRAMBLE_LOW
+cdef unsigned long long _FNV_BASIS, _FNV_PRIME, _LOW_32_BITS, _SCRAMBLE_HIGH, _SCRAMBLE_LOW
 
 cdef class RecordStore:
     cdef public unsigned int digest
-    cdef public dict _by_owner
+    cdef public list _by_owner
     cdef public set _used_buckets
     cdef unsigned int[::1] _hashes
     cdef double[::1] _changed_s
 
-    cpdef list slots_of(self, owner)
+    @cython.locals(place=int)
+    cpdef list slots_of(self, int owner)
     cpdef bytes held(self, bytes key)
-    @cython.locals(slots=list, slot=Py_ssize_t)
+    @cython.locals(slots=list, place=int, slot=Py_ssize_t)
     cpdef bytes held_under(self, long long key)
     @cython.locals(owner=int, slot=int, bucket=int, change=cython.uint)
     cpdef put(self, bytes key, bytes record, double logical_now_s)
-    @cython.locals(mine=bytes, theirs=bytes, slots=list, record=bytes, owner=int, first=int, width=int, bucket=int)
+    @cython.locals(mine=bytes, theirs=bytes, slots=list, record=bytes, width=int, bucket=int)
     cpdef list differing(self, bytes summary, double settled_s)
 
 cdef int _bucket_of(int owner, int slot)
-@cython.locals(crc=cython.ulonglong)
+@cython.locals(mixed=cython.ulonglong, byte=cython.uchar)
 cdef unsigned int _hash(bytes record)
+cdef int _place_of(int owner)

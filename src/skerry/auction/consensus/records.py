@@ -7,7 +7,6 @@ there are about as many as are in use. A salt picks which byte is used, so that 
 """
 
 from array import array
-from zlib import crc32
 
 RECORD_BYTES = 26
 KEY_BYTES = 3
@@ -19,7 +18,8 @@ _BYTE_ORDER = array("I", [0x03020100]).tobytes()[0]
 """Where this processor keeps the lowest byte of a hash."""
 _LOW_32_BITS = 0xFFFFFFFF
 _SCRAMBLE_HIGH, _SCRAMBLE_LOW = 0x9E3779B9, 0x7F4A7C15
-"""A CRC is linear under XOR, so that like changes to two records would cancel out. A product is not."""
+"""Multiplying by this spreads a change in a record's last byte over the whole hash."""
+_FNV_BASIS, _FNV_PRIME = 0x811C9DC5, 0x01000193
 
 
 class RecordStore:
@@ -28,20 +28,23 @@ class RecordStore:
 
     def __init__(self) -> None:
         self.digest = 0
-        self._by_owner: dict[int, list[bytes]] = {}
-        """Each list goes by slot, and has empty bytes where there is no record."""
+        self._by_owner: list[list[bytes] | None] = []
+        """By `_place_of`. Each list goes by slot, and has empty bytes where there is no record."""
         self._hashes = array("I", bytes(_BUCKETS * SALTS))
         self._changed_s = array("d", [0.0]) * _BUCKETS
         self._used_buckets: set[int] = set()
 
     def slots_of(self, owner: int) -> list[bytes]:
         """The store's own list, which it keeps up to date."""
-        if (slots := self._by_owner.get(owner)) is None:
-            slots = self._by_owner[owner] = []
+        place = _place_of(owner)
+        while len(self._by_owner) <= place:
+            self._by_owner.append(None)
+        if (slots := self._by_owner[place]) is None:
+            slots = self._by_owner[place] = []
         return slots
 
     def records(self) -> list[bytes]:
-        return [record for owner in sorted(self._by_owner) for record in self._by_owner[owner] if record]
+        return sorted([record for slots in self._by_owner for record in slots or () if record])
 
     def held(self, key: bytes) -> bytes:
         """Empty if there is none."""
@@ -49,7 +52,8 @@ class RecordStore:
 
     def held_under(self, key: int) -> bytes:
         """The same, for a key that is given as a number."""
-        slots, slot = self._by_owner.get(key >> 8), key & 0xFF
+        place, slot = _place_of(key >> 8), key & 0xFF
+        slots = self._by_owner[place] if place < len(self._by_owner) else None
         return slots[slot] if slots is not None and slot < len(slots) else b""
 
     def put(self, key: bytes, record: bytes, logical_now_s: float) -> None:
@@ -73,7 +77,7 @@ class RecordStore:
         return bytes([salt]) + self._folded(salt, width)
 
     def differing(self, summary: bytes, settled_s: float) -> list[bytes]:
-        """This store's keys, in order, in the buckets in which another store's summary differs.
+        """This store's keys in the buckets in which another store's summary differs.
 
         A bucket that has changed since `settled_s` is left out, because that change would explain it.
         """
@@ -82,12 +86,13 @@ class RecordStore:
             return []
         mine = self._folded(summary[0] % SALTS, width)
         keys = []
-        for owner in sorted(self._by_owner):
-            slots = self._by_owner[owner]
-            for first in range(0, len(slots), 4):
-                bucket = _bucket_of(owner, first)
+        for slots in self._by_owner:
+            for record in slots or ():
+                if not record:
+                    continue
+                bucket = _bucket_of(record[0] << 8 | record[1], record[2])
                 if mine[bucket % width] != theirs[bucket % width] and self._changed_s[bucket] <= settled_s:
-                    keys += [record[:KEY_BYTES] for record in slots[first : first + 4] if record]
+                    keys.append(record[:KEY_BYTES])
         return keys
 
     def _folded(self, salt: int, width: int) -> bytes:
@@ -112,6 +117,13 @@ def _bucket_of(owner: int, slot: int) -> int:
 
 
 def _hash(record: bytes) -> int:
-    """The second 32 bits of a product, worked out within 64 bits. It is 0 for empty bytes."""
-    crc = crc32(record)
-    return (crc * _SCRAMBLE_HIGH + (crc * _SCRAMBLE_LOW >> 32)) & _LOW_32_BITS
+    """FNV-1a, and then the second 32 bits of a product, worked out within 64. It is 0 for empty bytes."""
+    mixed = _FNV_BASIS if record else 0
+    for byte in record:
+        mixed = (mixed ^ byte) * _FNV_PRIME & _LOW_32_BITS
+    return (mixed * _SCRAMBLE_HIGH + (mixed * _SCRAMBLE_LOW >> 32)) & _LOW_32_BITS
+
+
+def _place_of(owner: int) -> int:
+    """Stations and blocks of heartbeats take turns, since both are numbered from 0."""
+    return (owner & 0x7FFF) << 1 | owner >> 15

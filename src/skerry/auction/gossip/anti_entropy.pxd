@@ -3,7 +3,7 @@ cimport cython
 from skerry.auction.consensus.records cimport RecordStore
 from skerry.auction.gossip.naps cimport Naps
 from skerry.auction.gossip.neighbours cimport Neighbours
-from skerry.model.flat cimport FlatTable
+from skerry.model.flat cimport Dice, FlatTable
 
 cdef double inf, _LATELY_S, _JAMMED_AFTER_S, _AT_ONCE_S, _AGAIN_S, _HASTY_SHARE, _FORGOTTEN_AFTER_S
 cdef long long BUSY, REPLY, FEW, NOBODY, _DIGESTS_REMEMBERED, _FEW_SENDERS, _QUESTION_OVERHEAD_BYTES
@@ -11,12 +11,12 @@ cdef Py_ssize_t _TRIES_IN_A_ROW, _DIGEST, _SENT_S, _ASK_S, _TRIES
 
 @cython.final
 cdef class AntiEntropy:
+    cdef Dice _dice
     cdef readonly FlatTable differences
     cdef readonly double ask_s, _rested_s, _patience, _summary_share
     cdef RecordStore _store
     cdef Neighbours _neighbours
     cdef Naps _naps
-    cdef object _chance
     cdef Py_ssize_t _latest
     cdef long long[4] _senders
     cdef double[4] _heard_s

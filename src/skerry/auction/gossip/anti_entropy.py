@@ -22,7 +22,7 @@ from skerry.auction.gossip.config import GossipConfig
 from skerry.auction.gossip.message_format import BUSY, REPLY
 from skerry.auction.gossip.naps import Naps
 from skerry.auction.gossip.neighbours import FEW, Neighbours
-from skerry.model.flat import FlatTable, filled
+from skerry.model.flat import Dice, FlatTable, filled
 from skerry.model.node_names import NOBODY, NodeId
 
 _DIGESTS_REMEMBERED = 128
@@ -52,7 +52,7 @@ class AntiEntropy:
         self._neighbours = neighbours
         self._naps = naps
         self._patience, self._summary_share = config.strong_link_patience, config.summary_share
-        self._chance = random.random
+        self._dice = Dice(random)
         self._senders, self._heard_s = filled(_FEW_SENDERS + 1, NOBODY), filled(_FEW_SENDERS + 1, -inf)
         """The last few senders, the latest first. There is one more than counts as few."""
         self._digests, self._held_until_s = filled(_DIGESTS_REMEMBERED, 0), filled(_DIGESTS_REMEMBERED, 0.0)
@@ -76,7 +76,7 @@ class AntiEntropy:
         elif not row or flags & BUSY or (to_me and flags & REPLY):
             # Over a strong link, what is missing is very likely still to come by another way.
             patience = self._patience if self._neighbours.is_strong(sender) else 1.0
-            ask_s = sent_s + self._naps.round_trip_s * patience * (1 + float(self._chance()) / 2)
+            ask_s = sent_s + self._naps.round_trip_s * patience * (1 + self._dice.roll() / 2)
         else:
             return
         row = differences.add(sender)
@@ -103,7 +103,7 @@ class AntiEntropy:
         return peer, summary
 
     def summary(self, room_bytes: int) -> bytes:
-        return self._store.summary(int(self._chance() * SALTS), room_bytes)
+        return self._store.summary(int(self._dice.roll() * SALTS), room_bytes)
 
     def _choose(self, logical_now_s: float) -> int:
         """Forgets the differences that are gone or hopeless, and returns the row of one that is due."""
@@ -117,7 +117,7 @@ class AntiEntropy:
                 differences.remove(row)
             elif is_due:
                 doubt = float(tries + _TRIES_IN_A_ROW * neighbours.is_deaf(node) + neighbours.is_quiet(node))
-                doubt += float(self._chance())
+                doubt += self._dice.roll()
                 if doubt < least_doubt:
                     chosen, least_doubt = row, doubt
         return chosen
@@ -178,5 +178,5 @@ class AntiEntropy:
             turns_s = self._neighbours.turns_s(summary_bytes + _QUESTION_OVERHEAD_BYTES)
             again_s = max(_AGAIN_S, turns_s / _HASTY_SHARE)
             # At a fixed interval, two nodes that ask the same neighbour would collide every time.
-            self._rested_s = logical_now_s + again_s * (0.75 + float(self._chance()) / 2)
+            self._rested_s = logical_now_s + again_s * (0.75 + self._dice.roll() / 2)
             differences.floats[row + _ASK_S] = self._rested_s

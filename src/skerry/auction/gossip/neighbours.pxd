@@ -1,6 +1,6 @@
 cimport cython
 
-from skerry.model.flat cimport FlatTable, bits_in
+from skerry.model.flat cimport Dice, FlatTable, bits_in
 
 cdef double _REMEMBERED_S, _RESIGNING_CHANCE, _NEVER
 cdef Py_ssize_t _UNREACHABLE_HOPS, _FEW, _HIDDEN, _WORDS
@@ -8,12 +8,12 @@ cdef Py_ssize_t _HELLO_AT, _RELAYED_AT, _HOPS, _IS_QUIET, _IS_STRONG, _RELAYS, _
 
 @cython.final
 cdef class Neighbours:
+    cdef Dice _dice
     cdef readonly long long count, hops
     cdef long long _shared_relays, _spare_relays, _least_relays
     cdef readonly bint quiet, _is_station
     cdef readonly FlatTable weak, _heard
     cdef readonly double _airtime_share, _airtime_bytes_s, bytes_s
-    cdef object _chance
     cdef long long[5] _relays, _reached
     cdef unsigned char[257] _hello
 

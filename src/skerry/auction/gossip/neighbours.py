@@ -20,7 +20,7 @@ counts the *strangers*: relays from which it has heard frames, but no hello.
 from random import Random
 
 from skerry.auction.gossip.config import GossipConfig
-from skerry.model.flat import FlatTable, bits_in, filled
+from skerry.model.flat import Dice, FlatTable, bits_in, filled
 from skerry.model.node_names import Kind, NodeId
 
 UNREACHABLE_HOPS = _UNREACHABLE_HOPS = 24  # compiled, the private names are C integers
@@ -54,7 +54,7 @@ class Neighbours:
         self._is_station = me >= Kind.INDUCT
         self._shared_relays = config.shared_relays
         self._spare_relays, self._least_relays = config.spare_relays, config.least_relays
-        self._chance = random.random
+        self._dice = Dice(random)
         self._heard = FlatTable(_BITMAP + _WORDS)
         self._relays = filled(_WORDS, 0)
         self._reached = filled(_WORDS, 0)
@@ -123,7 +123,7 @@ class Neighbours:
             needless = least_shared >= self._least_relays
         else:
             needless = least_shared >= self._spare_relays and not self._is_station
-            needless = needless and self._chance() < _RESIGNING_CHANCE
+            needless = needless and self._dice.roll() < _RESIGNING_CHANCE
         self.quiet = needless and self._are_relays_connected()
         self._hello[0] = self.hops = 0 if self._is_station else hops
         self.bytes_s = self._airtime_bytes_s / max(crowd, tags + _HIDDEN * strangers)

@@ -2,7 +2,7 @@ cimport cython
 
 from skerry.auction.gossip.advert_store cimport AdvertStore
 from skerry.auction.rebalancing.bid_leases cimport BidLeases
-from skerry.model.flat cimport FlatTable, number_at
+from skerry.model.flat cimport Dice, FlatTable, number_at
 
 cdef double _INTENT_LASTS_S, _CHARGER_INTENT_LASTS_S, _SILENT_DOCK_LASTS_S, _TAKEN_CHARGER_LASTS_S
 cdef double RENEWED_WITHIN_S, SLIP_S, TENTHS, ETA_STEPS, UNHEARD_PERIODS
@@ -11,11 +11,12 @@ cdef Py_ssize_t _STAMP_AT, _TARGET_AT, _STEPS_AT, _FLAGS_AT, _WITHDRAWN_AT
 cdef Py_ssize_t _TARGET, _STAMP_S, _ARRIVAL_S, _FLAGS, _NEXT, _CHAINS
 
 cdef class AdvertTable(AdvertStore):
+    cdef Dice _dice
     cdef readonly BidLeases leases
     cdef readonly dict unusable
     cdef readonly double site_wide_s, _first_heard_s, _carrying
     cdef readonly FlatTable _new_demands
-    cdef object _inducts, _chance, _chargers, _nearest
+    cdef object _inducts, _chargers, _nearest
     cdef Py_ssize_t _stations
     cdef bint _are_chains_whole
     cdef bytearray _is_near

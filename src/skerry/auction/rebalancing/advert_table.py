@@ -25,7 +25,7 @@ from skerry.auction.rebalancing.advert_kinds import (
 )
 from skerry.auction.rebalancing.bid_leases import BidLeases
 from skerry.auction.rebalancing.chargers import FIRST_CHARGER, chargers_of
-from skerry.model.flat import FlatTable, cells_for, filled, number_at
+from skerry.model.flat import Dice, FlatTable, cells_for, filled, number_at
 from skerry.model.floor import Floor
 from skerry.model.node_names import NOBODY, Kind, NodeId
 
@@ -57,7 +57,7 @@ class AdvertTable(AdvertStore):
         """One of a station's adverts in each period of this length goes to the whole site."""
         self.leases = BidLeases()
         self._inducts = floor.induct_ids
-        self._chance = random.random
+        self._dice = Dice(random)
         self._chargers = chargers = chargers_of(floor)
         self._stations = len(floor.inducts)
         targets = [*range(_FIRST_INDUCT, _FIRST_INDUCT + self._stations), *chargers.cells]
@@ -133,9 +133,9 @@ class AdvertTable(AdvertStore):
 
     def refresher(self, logical_now_s: float) -> list[bytes]:
         """All that is known of one station, most often a near one, if stations are out of radio reach."""
-        if float(self._chance()) >= self._carrying:
+        if self._dice.roll() >= self._carrying:
             return []
-        induct = self._nearest[int(len(self._nearest) * self._chance() ** 2)]
+        induct = self._nearest[int(len(self._nearest) * self._dice.roll() ** 2)]
         adverts = [self.own(induct), *self.bound_for(induct, self.heard_s(induct))]
         for charger in self._chargers.beside.get(induct, ()):
             adverts += [self.own(charger), *self.bound_for(charger)]

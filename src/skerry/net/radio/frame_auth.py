@@ -25,19 +25,20 @@ MOST_FORMER_KEYS = 8
 """One hash has enough bytes for a tag in each of this many places."""
 _AS_FORMER, _AS_NEW = b"former key", b"new key"
 _STAMP_MASK = (1 << 47) - 1
+_update, _digest = blake2b.update, blake2b.digest
 
 
 class FrameMac:
     def __init__(self, site_key: bytes) -> None:
         self._key = blake2b(site_key, person=_FORMAT).digest()
-        self._keyed = blake2b(key=self._key, digest_size=_TAG_BYTES)
+        self._begin_tag = blake2b(key=self._key, digest_size=_TAG_BYTES).copy
 
     def close(self, sender: NodeId, stamp: int, payload: bytes, *, greeting: bool = False) -> bytes:
         """`stamp` is the logical time in milliseconds, shifted left by SERIAL_BITS, plus a serial number."""
         body = (sender << 48 | (stamp & _STAMP_MASK) << 1 | greeting).to_bytes(_HEAD_BYTES) + payload
-        tag = self._keyed.copy()
-        tag.update(body)
-        return body + tag.digest()
+        tag = self._begin_tag()
+        _update(tag, body)
+        return body + _digest(tag)
 
     def with_former_tags(self, frame: bytes, formers: Sequence["FrameMac"]) -> bytes:
         body, count = frame[:-_TAG_BYTES], bytes([len(formers)])
@@ -70,9 +71,9 @@ class FrameMac:
         if len(frame) < _HEAD_BYTES + _TAG_BYTES:
             return False
         data = frame  # compiled, this is a pointer, which is cheap to slice
-        tag_at, tag = len(frame) - _TAG_BYTES, self._keyed.copy()
-        tag.update(data[:tag_at])
-        return compare_digest(tag.digest(), data[tag_at : tag_at + _TAG_BYTES])
+        tag_at, tag = len(frame) - _TAG_BYTES, self._begin_tag()
+        _update(tag, data[:tag_at])
+        return compare_digest(_digest(tag), data[tag_at : tag_at + _TAG_BYTES])
 
 
 def _split_tags(tags: bytes) -> list[bytes]:

@@ -59,7 +59,7 @@ class Transceiver:
         self.stale_times_s: list[float] = []
         """The logical times of the authentic frames just received that were too far behind to be heard."""
         self._me = context.me
-        self._radio = radio
+        self._broadcast = radio.send
         self._mtu = radio.mtu
         self._count = context.recorder.count
         self._context = context
@@ -240,4 +240,4 @@ class Transceiver:
         frame = self._mac.close(self._me, self._stamp, payload, greeting=greeting)
         if self._former_macs and len(payload) <= self.payload_bytes:
             frame = self._mac.with_former_tags(frame, list(self._former_macs))
-        self._radio.send(frame)
+        self._broadcast(frame)
