@@ -16,7 +16,7 @@ class GossipConfig:
     relays again if it shares fewer than the second with any."""
     repeats: int = 4
     """How many times a record is repeated while the far end of a weak link has not shown that it has it."""
-    rides: int = 1
+    rides: int = 2
     """Any other record goes out this many more times, in frames that are leaving anyway, unless the node
     is overloaded."""
     rush_records: float = 8.0

@@ -14,6 +14,7 @@ cdef class SendQueue:
     cdef long long _repeats
 
     cpdef add(self, keys)
+    cdef ride(self, list keys, long long times)
     cdef confirm(self, long long neighbour)
     cdef list peek(self, Py_ssize_t most)
     cdef on_sent(self, list records, FlatTable weak, double repeat_s, long long rides)

@@ -37,6 +37,13 @@ class SendQueue:
         for key in keys:
             self.unsent.add(number_at(key, 0, KEY_BYTES))
 
+    def ride(self, keys: list[bytes], times: int) -> None:
+        """These go only in frames that are leaving anyway."""
+        for key in keys:
+            if self.repeating.count < _MOST_REPEATED:
+                row = self.repeating.add(number_at(key, 0, KEY_BYTES))
+                self.repeating.ints[row + _TIMES] = max(1, times)
+
     def confirm(self, neighbour: NodeId) -> None:
         """That neighbour has all that this node has."""
         row = self._shown.add(neighbour)
