@@ -87,6 +87,18 @@ def test_two_robots_change_parcels_with_no_withdrawal_if_the_second_comes_first(
     assert rig.agreed() == {"b": 0}
 
 
+def test_a_robot_that_hears_of_its_new_parcel_before_it_hears_of_losing_the_old_corrects_no_bid() -> None:
+    rig = hall(20, 60, halted=False, far_choices=1, choices=1)
+    station = rig.members[INDUCT]
+    for task in "ab":
+        rig.offer(task)
+        rig.run(1.2)
+    station.participant.award([1], station.now)
+    station.wake, passed_on = 0.0, records(rig)[1]
+    rig.run(0.5)
+    assert (passed_on.robot, records(rig)[1]) == (0, passed_on)
+
+
 def hear(leases: BidLeases, block: bytes, now_s: float = NOW_S) -> None:
     leases.hear(b"..." + block + b"\xff", 3, 3 + len(block), now_s)
 
