@@ -19,8 +19,8 @@ Views = Sequence[tuple[float, NodeId]]
 
 class Chooser(StrEnum):
     IN_BERTH = "in_berth"  # the carrier stood in a berth, and the station named no other robot
-    STANDING_BID = "standing_bid"  # the station entered the carrier's claim
-    OWN_BID = "own_bid"  # the carrier bid for the parcel from its bundle
+    STANDING_BID = "standing_bid"  # the station tied the parcel to the carrier's bid ahead
+    OWN_BID = "own_bid"  # the carrier itself entered its bid for this parcel
     OTHER = "other"  # the station named another robot, but the carrier reached a berth first
 
 
