@@ -34,6 +34,26 @@ def test_a_station_is_weighted_up_while_its_neighbour_is_short_and_down_for_a_fa
     assert sign * StationDemand.unpack(publisher.advertise.call_args.args[0]).log_weight > 0.3
 
 
+@pytest.mark.parametrize("cell", [0, 12])
+def test_nobody_counts_on_a_robot_within_five_seconds_of_its_crash_near_the_dock(cell):
+    rig = Rig()
+    rig.station()
+    rig.robot(0, cell, halted=False)
+    other = rig.robot(1, 60, halted=False)
+
+    def supply():
+        view = SupplyView(rig.members[1].context, other._adverts, CONFIG)
+        return view.outlook(view.demand(INDUCT), 1.0, other._gossip.clock.at(rig.members[1].now)).supply
+
+    rig.run(3)
+    for _ in range(20):
+        rig.run(0.5)
+        assert supply().surplus + len(supply().arrivals_s) == 1
+    rig.members[0].running = False
+    rig.run(5)
+    assert (supply().surplus, supply().arrivals_s) == (0, [])
+
+
 def log_price_after(*counts):
     """Each count gives the charges that robots state, by robot."""
     adverts = Adverts(CORRIDOR, Random(1))

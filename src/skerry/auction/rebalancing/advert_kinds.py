@@ -19,7 +19,7 @@ import math
 import struct
 from typing import NamedTuple
 
-from skerry.model.node_names import NodeId
+from skerry.model.node_names import NOBODY, NodeId
 
 Target = int
 """An induct station's id, a charger's id, or NOBODY."""
@@ -37,7 +37,7 @@ USUAL_RATE = 0.05
 
 HEAD = struct.Struct(">HI")  # the source, and the stamp in tenths of a second of logical time
 INTENT = struct.Struct(">HIHhBeB")
-DEMAND = struct.Struct(">HIBbBBbbBBBBBB")
+DEMAND = struct.Struct(">HIBbBBbbBHBBBBB")
 UNUSABLE = struct.Struct(">HI?")
 TENTHS = 10
 ETA_STEPS = 4
@@ -103,6 +103,7 @@ class StationDemand(NamedTuple):
     log_weight: float = 0.0  # of its values: it follows from the stocks of the stations round it
     log_price: float = 0.0  # of charging (`charge_price`)
     special: Special = Special()
+    stopped: NodeId = NOBODY  # a robot that was about to arrive, and has fallen silent
 
     def pack(self) -> bytes:
         special = self.special
@@ -116,6 +117,7 @@ class StationDemand(NamedTuple):
             _signed_byte(self.stock * _STOCK_STEPS),
             _signed_byte(self.log_weight * _LOG_STEPS),
             _byte(self.log_price * _LOG_STEPS),
+            self.stopped,
             special.requires,
             int(
                 special.share * _SHARE_STEPS
@@ -127,8 +129,8 @@ class StationDemand(NamedTuple):
 
     @staticmethod
     def unpack(packed: bytes) -> "StationDemand":
-        induct, stamp, rate, surplus, waited_s, docked, stock, weight, price, *special = DEMAND.unpack(packed)
-        requires, share, *counts = special
+        induct, stamp, rate, surplus, waited_s, docked, stock, weight, price, *rest = DEMAND.unpack(packed)
+        stopped, requires, share, *counts = rest
         return StationDemand(
             induct,
             stamp / TENTHS,
@@ -140,6 +142,7 @@ class StationDemand(NamedTuple):
             weight / _LOG_STEPS,
             price / _LOG_STEPS,
             Special(requires, share / _SHARE_STEPS, *counts),
+            stopped,
         )
 
 

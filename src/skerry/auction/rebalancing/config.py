@@ -34,8 +34,10 @@ class RebalancingConfig:
     # A station's weight.
     region_gain: float = 0.5
     """It grows by e to this power for each robot by which the stations round it lack the usual stock."""
+    region_worth: float = 0.8
+    """The weight's logarithm is also added to a value, times this, since driving costs the same anywhere."""
     region_s: float = 30.0
-    """A station that is this far away counts 1/e in that."""
+    """A station that is this far away counts 1/e in the stock round another."""
     stock_ahead_s: float = 25.0
     """The surplus this far ahead counts 1/e in a station's stock."""
     special_weight: float = 5.0
@@ -52,11 +54,11 @@ class RebalancingConfig:
     far_chance: float = 0.25
     """A robot weighs its nearest `choices` stations, and now and then `far_choices`."""
     switch_hysteresis: float = 0.13
-    loaded_hysteresis: float = 0.6
+    loaded_hysteresis: float = 0.45
     """Another station must be worth this share more than the one in hand."""
-    least_gain: float = 0.2
+    least_gain: float = 0.1
     """And this much more besides."""
-    inertia_share: float = 0.25
+    inertia_share: float = 0.2
     inertia: float = 0.11
     """In a crowd, a gain of this share of the value in hand, plus this, is taken at every other look."""
     out_of_touch_s: float = 5.0
@@ -65,11 +67,11 @@ class RebalancingConfig:
     """A node passes on adverts about this many of the nearest stations."""
 
     # Charging.
-    charge_price: float = 0.15
+    charge_price: float = 0.2
     """What a second on a charger is worth with half a battery to spare, while the fleet has no deficit."""
     charge_slack: float = 0.004
     """The price grows by e as the fleet's mean charge falls by this."""
-    dwell_s: float = 12.0
+    dwell_s: float = 8.0
     """A charger is weighed against the dock as a stay of this much longer."""
     recall_s: float = 7.0
     """Others count on a robot of the reserve to set off for the dock in this time."""

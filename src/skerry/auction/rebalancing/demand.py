@@ -17,6 +17,7 @@ from statistics import fmean
 
 import numpy as np
 
+from skerry.auction.consensus.leases import INTERVAL_S, interval_at
 from skerry.auction.gossip import Publisher
 from skerry.auction.rebalancing.adverts import RENEW_S, USUAL_RATE, Adverts, RobotIntent, StationDemand
 from skerry.auction.rebalancing.charge_price import ChargePrice
@@ -24,7 +25,7 @@ from skerry.auction.rebalancing.config import RebalancingConfig
 from skerry.auction.rebalancing.special_demand import OnBelt, SpecialDemand
 from skerry.auction.rebalancing.supply import SupplyView
 from skerry.auction.trip_times import Trips, nearest
-from skerry.model.node_names import NodeId
+from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext
 
 _RATES = np.geomspace(0.0025, 0.5, 24)
@@ -36,6 +37,9 @@ _BATCH = 3
 _COUNT_EVERY_S = 0.5
 _WAITING_RENEW_S = 3.0
 """Robots bid for a station's older parcels only while they hear it, so with parcels it speaks more often."""
+_RENEWAL_TAKES_S = 1.2
+_IN_EARSHOT_S = 20.0
+"""The renewal of a robot that is within the second of the dock gets here within the first."""
 _LONGEST_GAP_S = 60.0
 _MOST_LOG_WEIGHT = 0.7
 """Or a deep belt, which no number of robots could shorten, would draw them all to its region."""
@@ -102,12 +106,12 @@ class DemandAdvertiser:
         """Counts, and advertises if robots could not have foreseen the count. Says whether it did."""
         self._count_s = logical_now_s + _COUNT_EVERY_S
         adverts, last = self._adverts, self._last
-        docked = [i.robot for i in self.inbound(logical_now_s) if i.remaining_s(logical_now_s) <= 0]
+        docked, stopped = self._roll_call(logical_now_s)
         special = sum(parcel.requires > 0 for parcel in parcels)
         elapsed_s = min(_LONGEST_GAP_S, logical_now_s - last.stamp_s) if last else 0.0
         if (
             last
-            and special == self._special_said
+            and (special, stopped) == (self._special_said, last.stopped)
             and elapsed_s < (_WAITING_RENEW_S if parcels else RENEW_S)
             and self._me not in adverts.unusable
             and adverts.own(self._me) is not None
@@ -116,11 +120,28 @@ class DemandAdvertiser:
             arrived = sum(last.stamp_s < i.arrival_s <= logical_now_s for i in inbound)
             if len(docked) - len(parcels) == last.surplus + arrived:
                 return False
-        self._last = self._demand(parcels, docked, max(0.0, elapsed_s), logical_now_s)
+        demand = self._demand(parcels, docked, max(0.0, elapsed_s), logical_now_s)
+        self._last = demand._replace(stopped=stopped)
         self._arrivals, self._special_said = 0, special
         adverts.move_near(self._near, logical_now_s)
         self._publisher.advertise(self._last.pack(), logical_now_s)
         return True
+
+    def _roll_call(self, logical_now_s: float) -> tuple[list[NodeId], NodeId]:
+        """The robots at the dock that still renew their bids, and the first on its way that has ceased to.
+
+        That one's intent would stand until it was due, and meanwhile nobody would come in its place.
+        """
+        due_s = interval_at(logical_now_s - _RENEWAL_TAKES_S) * INTERVAL_S
+        docked, stopped = [], []
+        for intent in self.inbound(logical_now_s):
+            heard_s = max(intent.stamp_s, self._adverts.leases.renewed_s(intent.robot))
+            is_silent = intent.bids > 0 and not intent.halted and heard_s < due_s
+            if (remaining_s := intent.remaining_s(logical_now_s)) <= 0:
+                docked += [] if is_silent else [intent.robot]
+            elif is_silent and remaining_s < _IN_EARSHOT_S and heard_s >= due_s - 3 * INTERVAL_S:
+                stopped.append(intent.robot)
+        return docked, next(iter(stopped), NOBODY)
 
     def _demand(
         self, parcels: Sequence[OnBelt], docked: list[NodeId], elapsed_s: float, logical_now_s: float

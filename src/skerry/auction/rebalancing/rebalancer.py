@@ -145,6 +145,7 @@ class Rebalancer:
                 saved += self._special_value(demand.special, outlook.special, place)
             charged_s = place.charged_s + config.charger_hysteresis_s * (place.target == target)
             net = scale * saved + price * charged_s - travel_cost * place.drive_s
+            net += config.region_worth * trust * demand.log_weight
             if best is None or net > best.net:
                 best = _Option(net, place.target)
         return best, len(outlook.supply.arrivals_s)

@@ -70,7 +70,7 @@ class SupplyView:
                 arrival_s += logical_now_s - other.stamp_s if arrival_s > other.stamp_s else -math.inf
             if other.robot == me:
                 is_counted = arrival_s <= counted_s
-            elif arrival_s > counted_s:
+            elif arrival_s > counted_s and other.robot != demand.stopped:
                 bound.append((arrival_s - origin_s, other.robot))
         bound.sort()
         reserve = self._reserve(demand, speed_m_s, lag_s, logical_now_s)
