@@ -14,6 +14,7 @@ from skerry.auction.rebalancing.demand import RateEstimator
 from skerry.auction.rebalancing.marginal_value import Supply, table_for
 from skerry.auction.rebalancing.rebalancer import Rebalancer
 from skerry.auction.trip_times import Trips
+from skerry.model.equipment import Equipment, TrafficSettings
 from skerry.model.floor import parse_floor
 from skerry.model.node_names import NOBODY, NodeId
 from tests.auction.rig import CORRIDOR, INDUCT, OTHER_INDUCT, Member, Rig
@@ -186,3 +187,24 @@ def test_a_far_station_is_weighed_at_every_look_once_its_parcel_is_neglected(
     rebalancer = Rebalancer(context, adverts, Charging(context, adverts, None, config), config)
     target = rebalancer.choose(NOBODY, Trips(context, 0, 0.0, 2.0), lambda _: False, NOW_S, looking=True)
     assert (target == far) == goes
+
+
+def test_a_robot_to_which_the_other_station_always_seems_nearer_soon_keeps_to_one() -> None:
+    adverts, context = near_both(), Member(Rig(), 0).context
+    for induct in (INDUCT, OTHER_INDUCT):
+        count(adverts, induct, surplus=-1, age_s=0)
+    rebalancer = Rebalancer(context, adverts, Charging(context, adverts, None, CONFIG), CONFIG)
+    targets = [INDUCT]
+    for _ in range(20):
+        trips = Trips(context, MIDDLE, 0.0, 10.0)
+        trips.correct(targets[-1], 25.0)
+        targets.append(rebalancer.choose(targets[-1], trips, lambda _: False, NOW_S, looking=True))
+    assert targets[1] == OTHER_INDUCT and len(set(targets[4:])) == 1
+
+
+def test_what_lanes_add_to_a_solid_robots_drive_is_added_to_its_other_drives() -> None:
+    context = Member(Rig(), 0).context
+    context.equipment = Equipment(traffic=TrafficSettings())
+    trips = Trips(context, MIDDLE, 0.0, 10.0)
+    trips.correct(INDUCT, 25.0)
+    assert trips.drive_s(OTHER_INDUCT) == pytest.approx(25.0)

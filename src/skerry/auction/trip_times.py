@@ -27,9 +27,12 @@ class Trips:
         return self.free_in_s + self.drive_s(induct)
 
     def correct(self, induct: NodeId, drive_s: float) -> None:
-        """Replaces the estimate of one drive, which is for a start from rest, by a better one."""
-        self.drive_s(induct)
-        self._drives_s = self._drives_s.copy()
+        """Replaces the estimate of one drive, which is for a start from rest, by a better one.
+
+        What lanes and lines add to a solid robot's drive, they would probably add to any other.
+        """
+        excess_s = max(0.0, drive_s - self.drive_s(induct)) * self._context.equipment.is_solid
+        self._drives_s = [other_s + excess_s for other_s in self._drives_s]
         self._drives_s[induct - _FIRST_INDUCT] = drive_s
 
     def delayed(self, free_in_s: float) -> "Trips":

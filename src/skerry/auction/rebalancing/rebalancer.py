@@ -70,6 +70,8 @@ class Rebalancer:
         self._beside = self._chargers.beside if context.equipment.battery else {}
         self._bays = BayRoom(context) if context.equipment.is_solid else None
         self._view = SupplyView(context, adverts, config)
+        self._turns = 0
+        """How often the robot has turned to another station on this drive."""
 
     def choose(
         self,
@@ -85,6 +87,8 @@ class Rebalancer:
         station = self._chargers.station_of.get(target)
         if station is not None and is_barred(station):
             station = None
+        if station is None or trips.free_in_s or not trips.drive_s(station):
+            self._turns = 0
         if target == station and not looking:
             return target
         look = _Look(target, trips, self._charging.price(), logical_now_s)
@@ -101,7 +105,10 @@ class Rebalancer:
         crowd = sum(inbound for _, inbound in near) / len(near) / _CROWD
         gain = best.net - held.net - config.least_gain
         inertia = crowd * (config.inertia_share * abs(held.net) + config.inertia)
-        return best.target if gain > 0 and random.random() * (gain + inertia) < gain else held.target
+        if gain <= 0 or random.random() * (gain + inertia) >= gain:
+            return held.target
+        self._turns += 1
+        return best.target
 
     def standing_s(self, induct: NodeId, trips: Trips, logical_now_s: float) -> float:
         """For how long the robot can expect to stand at this dock before a parcel comes for it."""
@@ -135,7 +142,9 @@ class Rebalancer:
         price *= math.exp(trust * demand.log_price)
         travel_cost = config.empty_travel_cost
         if self._chargers.station_of.get(target) == demand.induct:
-            scale *= 1 + (config.loaded_hysteresis if trips.free_in_s else config.switch_hysteresis)
+            # The margin grows with each turn, so that no error in the drives can keep a robot from arriving.
+            margin = config.switch_hysteresis * max(1, self._turns) ** 2
+            scale *= 1 + (config.loaded_hysteresis if trips.free_in_s else margin)
         else:
             travel_cost += (1 - trust) * config.stale_travel_cost
         best = None
