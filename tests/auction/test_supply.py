@@ -31,7 +31,7 @@ def test_a_station_is_weighted_up_while_its_neighbour_is_short_and_down_for_a_fa
         )
         adverts.merge(demand.pack(), NOW_S)
     DemandAdvertiser(Member(Rig(floor=floor), INDUCT).context, adverts, publisher, CONFIG).update([], NOW_S)
-    assert sign * StationDemand.unpack(publisher.advertise.call_args.args[0]).log_weight > 0.3
+    assert sign * StationDemand.unpack(publisher.advertise.call_args.args[0]).log_weight > 0.15
 
 
 @pytest.mark.parametrize("cell", [0, 12])

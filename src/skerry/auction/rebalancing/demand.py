@@ -41,6 +41,8 @@ _RENEWAL_TAKES_S = 1.2
 _IN_EARSHOT_S = 20.0
 """The renewal of a robot that is within the second of the dock gets here within the first."""
 _LONGEST_GAP_S = 60.0
+_LEAST_REGION = 4.0
+"""In stations. A lone station's own shortage is in its values already, and must not count twice."""
 _MOST_LOG_WEIGHT = 0.7
 """Or a deep belt, which no number of robots could shorten, would draw them all to its region."""
 _NOMINAL_SPEED_M_S = 1.5
@@ -171,6 +173,7 @@ class DemandAdvertiser:
         return supply.surplus + robots - supply.rate * ahead_s
 
     def _log_weight(self, demands: Sequence[StationDemand]) -> float:
-        stocks = [demand.stock for demand in demands]
-        lack = fmean(stocks) - fmean(stocks, [self._nearness[demand.induct] for demand in demands])
+        usual = fmean(demand.stock for demand in demands)
+        lack = sum(self._nearness[demand.induct] * (usual - demand.stock) for demand in demands)
+        lack /= max(_LEAST_REGION, sum(self._nearness.values()))
         return max(-_MOST_LOG_WEIGHT, min(_MOST_LOG_WEIGHT, self._config.region_gain * lack))
