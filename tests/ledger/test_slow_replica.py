@@ -58,3 +58,9 @@ def test_a_station_with_a_slow_disk_serves_again_soon_after_a_restart(restarted:
     slow = answers.pop(SLOW)
     assert all(codes.keys() == {StatusCode.SAVED} for codes in answers.values())
     assert slow.keys() == {StatusCode.SAVED}
+
+
+def test_a_ledger_is_founded_though_its_fetch_takes_a_second() -> None:
+    site = FakeSite(3, robots=0, fate=lambda point: 0.4 * (point.what == "wire"))
+    site.run(60)
+    assert site.submit("p") is StatusCode.SAVED
