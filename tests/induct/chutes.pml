@@ -29,7 +29,8 @@
 #define WENT_DOWN(c) (512 << (c))
 #define DELIVERED 1536
 
-#define held(r) ((r) & PERMITS & ~((r) >> 3))
+#define unreleased(r) ((r) & PERMITS & ~((r) >> 3))
+#define held(r) (unreleased(r) & ((r) & REDIRECTED -> asked_by[1] : PERMITS))
 #define is_closed(r) (((r) & PROPOSED) && !((r) & REDIRECTED))
 #define deliverable(r) (!((r) & (VOID | DELIVERED)))
 
@@ -104,9 +105,9 @@ end:
 }
 
 #ifdef VOID_AT_ONE_CHUTE
-#define is_accounted_for(c) (!(held(row[0]) & asked_by[c] & ~voided[c]))
+#define is_accounted_for(c) (!(unreleased(row[0]) & asked_by[c] & ~voided[c]))
 #else
-#define is_accounted_for(c) (!(held(row[0]) & ~voided[c]))
+#define is_accounted_for(c) (!(unreleased(row[0]) & ~voided[c]))
 #endif
 
 proctype sequencer() {

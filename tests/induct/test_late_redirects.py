@@ -66,6 +66,27 @@ def test_a_permit_that_cannot_be_taken_back_leaves_the_route_as_it_was():
     assert site.went_down("p") == NEAR
 
 
+def test_a_request_of_the_old_chute_that_is_listed_too_late_does_not_hold_the_parcel():
+    site = on_its_way(NEAR)
+    listed_by_a_mirror = site.row(FIRST).with_permit(NEAR, 1, 1)
+    site.crash(NEAR)
+    assert site.ask(HOME, "redirect", "p", FAR).code is StatusCode.OK
+    site.call(FIRST, lambda node, now: node._held[HOME].ledger.write(listed_by_a_mirror))
+    site.run(100)
+    assert site.went_down("p") == FAR
+
+
+def test_a_redirect_that_got_no_answer_takes_effect_as_soon_as_it_can_be_committed():
+    """Or else the task could end for its old chute, and then be shown with the new list."""
+    site = on_its_way(NEAR)
+    site.crash(0)
+    site.cut.add(FIRST)
+    assert site.ask(HOME, "redirect", "p", FAR).code is StatusCode.UNAVAILABLE
+    site.heal()
+    site.run(5)
+    assert site.status("p").task_request.ejects == (FAR,)
+
+
 def test_a_redirect_that_races_a_mirror_s_permit_is_answered_truly():
     def unheard_at_home():
         site = on_its_way(NEAR, inducts=6)

@@ -41,6 +41,9 @@ class BeltRouting:
                     self._ledger.write(row.bound_for(chute))
                 self._reviewed.add(task)
 
+    def on_plan(self) -> None:
+        self._reviewed.clear()
+
     def on_change(self, task: str) -> None:
         self._reviewed.discard(task)
         row = self._ledger.committed.get(task)

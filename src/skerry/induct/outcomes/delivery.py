@@ -202,7 +202,7 @@ class Delivery:
             self._refuse(incarnation, request)
             return
         sent = self._as_carried(row, request.robot)
-        if row.open and (chute != row.eject or chute not in request.avoid):
+        if chute != row.eject or chute not in request.avoid:
             sent = sent.bound_for(chute, asker)
         if sent != row:
             self._recorder.count("chute_changed_on_the_way", chute != row.eject)

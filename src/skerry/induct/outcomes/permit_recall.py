@@ -62,16 +62,25 @@ class PermitRecall:
         self._wire.send(chute, Recall(label))
         return self._wire.now < self._answered_at.get(label, -inf) + _LATELY_S
 
+    def open_if_free(self, task: str) -> None:
+        row, committed = self._ledger.rows.get(task), self._ledger.committed.get(task)
+        if (
+            row
+            and row.proposed
+            and committed
+            and committed.proposed == row.proposed
+            and committed.is_free_to_change
+        ):
+            self._recorder.count("parcel_redirected_on_its_way")
+            self._ledger.write(replace(row.on_the_road(), route=replace(row.proposed, requires=row.requires)))
+
     def open_proposed_route(self, task: str) -> Generator[None, None, bool]:
         """Ends once no route is proposed, or a holder stands in its way. False if that one is silent."""
         ledger = self._ledger
         ledger.hasten(task)
-        while (row := ledger.rows[task]).proposed:
-            committed = ledger.committed.get(task)
-            if committed and committed.proposed == row.proposed and committed.is_free_to_change:
-                self._recorder.count("parcel_redirected_on_its_way")
-                ledger.write(replace(row.on_the_road(), route=replace(row.proposed, requires=row.requires)))
-            elif row.holders:
+        while ledger.rows[task].proposed:
+            self.open_if_free(task)
+            if ledger.rows[task].holders:
                 has_answered = yield from self.recall(task)
                 if ledger.rows[task].holders:
                     return has_answered

@@ -160,6 +160,7 @@ class HeldLedger:
         return tuple(NumberedOutcome(row.end.cursor, self.status(row.task)) for row in rows)
 
     def on_plan(self) -> None:
+        self.routing.on_plan()
         if isinstance(self.role, Primary | TakingOver):
             sequencer = self.role.sequencer
             sequencer.retention_s, sequencer.rows_max = self._config.retention_s, self._config.rows_max
@@ -264,6 +265,7 @@ class HeldLedger:
         if not isinstance(primary := self.role, Primary):
             return
         primary.sequencer.on_change(task)
+        self.delivery.recall.open_if_free(task)
         if self._handover:
             self._handover.on_change(task, now)
             self.routing.on_change(task)
