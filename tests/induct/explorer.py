@@ -220,6 +220,20 @@ def redirect_race(run: Run) -> None:
     assert run.shown_eject == label.eject, "the outcome names another chute than the label"
 
 
+def recalled_permit(run: Run) -> None:
+    """The parcel is redirected while its chute has a permit, and the chute's gate comes free just then."""
+    site, gate = run.site, run.site.hardware[EJECT]
+    gate.busy_until = math.inf
+    run.save()
+    run.watch(lambda: site.counts["chute_refused"])
+    answer = site.ask(HOME, "redirect", TASK, OTHER_EJECT)
+    gate.busy_until = 0.0
+    run.finish()
+    chutes = [chute for chute in (EJECT, OTHER_EJECT) if site.hardware[chute].taken]
+    promised = {StatusCode.OK: OTHER_EJECT, StatusCode.CONFLICT: EJECT}.get(answer.code, run.shown_eject)
+    assert chutes == [promised] == [run.shown_eject], f"after a {answer.code} it went down {chutes}"
+
+
 def retirement(run: Run) -> None:
     """The station is cut off and retired. It hands the parcel out all the same."""
     site = run.site
@@ -301,6 +315,7 @@ STORIES: tuple[Story, ...] = (
     photo_finish,
     cancel_race,
     redirect_race,
+    recalled_permit,
     retirement,
     refusal,
 )

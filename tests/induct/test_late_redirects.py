@@ -87,6 +87,17 @@ def test_a_redirect_that_got_no_answer_takes_effect_as_soon_as_it_can_be_committ
     assert site.status("p").task_request.ejects == (FAR,)
 
 
+def test_a_carrier_is_let_go_if_a_crashed_chute_s_permit_keeps_both_routes_closed():
+    site = on_its_way(NEAR)
+    listed_by_a_mirror = site.row(FIRST).with_permit(NEAR, 1, 1)
+    site.call(FIRST, lambda node, now: node._held[HOME].ledger.write(listed_by_a_mirror))
+    assert site.ask(HOME, "redirect", "p", FAR).code is StatusCode.UNAVAILABLE
+    site.run(20)
+    assert site.rejected == ["p"]
+    site.run(300)
+    assert site.outcome("p") == "unconfirmed"
+
+
 def test_a_redirect_that_races_a_mirror_s_permit_is_answered_truly():
     def unheard_at_home():
         site = on_its_way(NEAR, inducts=6)

@@ -29,6 +29,7 @@ from skerry.net.wire import messages as wired
 
 _QUEUE_MAX = 4096
 _DOUBTS_MAX = 256
+_RECALLS_KEPT = 16
 _ASK_AHEAD_S = 0.05  # the unload permit is here when the dock comes free
 _TURN_S = 0.3  # a robot that can't be served holds up those behind it for this long
 _CHUTE_RETRY_S = 0.02
@@ -89,8 +90,13 @@ class Unloading:
 
     def on_answer(self, answer: wired.UnloadPermit | wired.SendOn, now: float) -> None:
         """To a request of this incarnation."""
-        robot = next((robot for robot, visit in self.visits.items() if visit.number == answer.number), None)
-        if robot is None:
+        is_refusal = isinstance(answer, wired.UnloadPermit) and not answer.granted
+        robots = (
+            robot
+            for robot, visit in self.visits.items()
+            if answer.number == visit.number or (is_refusal and answer.number in visit.recalled)
+        )
+        if (robot := next(robots, None)) is None:
             return
         visit = self.visits[robot]
         if isinstance(answer, wired.SendOn):
@@ -103,7 +109,8 @@ class Unloading:
     def give_up_permits(self, label: Label, now: float) -> None:
         """Those that it has asked for so far, but for one that an unloading is using."""
         for visit in sorted(self.visits.values(), key=lambda visit: visit.number):
-            if visit.label == label and not visit.is_blocked:
+            if visit.label == label and visit.backoff.tries and not visit.is_blocked:
+                visit.recalled = (*visit.recalled, visit.number)[-_RECALLS_KEPT:]
                 self._ask_anew(visit, now)
                 visit.ask_at = now + _TURN_S  # whoever has recalled the permit has to be first
 

@@ -32,6 +32,7 @@ class Visit:
     echoed: bool = False  # the robot has answered since the visit began
     permitted: bool = False
     withdrawn: bool = False  # the request is repeated only to learn when the ledger can commit
+    recalled: tuple[int, ...] = ()  # its latest requests that were; a refusal of one still stands
     battery_low: bool = False
     away_s: float = 0.0  # the robot counts as waiting for so long after it has left
 
