@@ -7,13 +7,16 @@ way out which avoids the line, and that robots can still pass each other whereve
 
 from collections import deque
 from collections.abc import Collection, Iterator
+from functools import cache
 from itertools import combinations, pairwise, product
 from typing import NamedTuple
 
 from skerry.model.grid import ARROWS
+from skerry.model.layout.passages import Way
 from skerry.model.layout.road import Road, Spot
 
-_BERTH_SCORE, _LINE_SCORE, _WALL_SCORE, _ARROW_SCORE, _BEND_SCORE = 1000, 10, 10, 30, -3
+_MOST_BERTHS = 4  # round the head of a line
+_LINE_SCORE, _WALL_SCORE, _ARROW_SCORE, _BEND_SCORE = 10, 10, 30, -3
 _STRAIGHT_IN_SCORE = 2  # for a berth that is entered without a turn
 _OWN_ROOM = 2  # so near to a station, no other's bay takes cells, whichever of them chooses first
 _WAY_ROUND = 4  # traffic has to get past a bay within so many cells of it
@@ -66,35 +69,49 @@ class _Surveyor:
         road = self._road
         if not road.is_wide(station):
             return None
-        for shape in sorted(dict.fromkeys(self._shapes(station)), key=self._score, reverse=True):
-            if siding := self._try(shape):
-                self._kept.update(siding.doorsteps)
-                return siding
+        for berths in range(min(self._berths, _MOST_BERTHS), 0, -1):
+            scores = dict(self._shapes(station, berths))
+            for shape in sorted(scores, key=scores.__getitem__, reverse=True):
+                if siding := self._try(_Shape(*shape)):
+                    self._kept.update(siding.doorsteps)
+                    return siding
         return None
 
-    def _shapes(self, station: Spot) -> Iterator[_Shape]:
+    def _shapes(self, station: Spot, count: int) -> Iterator[tuple[tuple[Way, Way], int]]:
+        """The berths and the line of each that has so many berths, and its score."""
         road = self._road
 
-        def is_vacant(spot: Spot) -> bool:
-            return spot not in self._kept and self._may_use(station, spot)
+        @cache
+        def ways_into(goal: Spot) -> dict[Spot, int]:
+            """The vacant spots from which a robot can drive onto this one, and the worth of each."""
+            spots = (spot for spot in road.around(goal) if self._is_vacant(station, spot))
+            return {spot: self._worth(spot, goal) for spot in spots if road.may_move(spot, goal)}
 
-        for head in road.around(station):
-            if not (is_vacant(head) and road.may_move(head, station)):
-                continue
-            sides = [spot for spot in road.around(head) if is_vacant(spot)]
-            more = [spot for spot in sides if road.may_move(head, spot)]
-            for extra in (some for count in range(self._berths) for some in combinations(more, count)):
+        for head, worth in ways_into(station).items():
+            more = [s for s in road.around(head) if self._is_vacant(station, s) and road.may_move(head, s)]
+            for extra in combinations(more, count - 1):
                 berths = (station, *extra)
-                yield _Shape(berths, (head,))
-                for second in sides:
-                    line, options = [head], [second]
-                    while len(line) < self._line:
-                        options = [s for s in options if s not in (*berths, *line) and is_vacant(s)]
-                        if not (options := [s for s in options if road.may_move(s, line[-1])]):
+                yield (berths, (head,)), worth
+                for second in (spot for spot in ways_into(head) if spot not in berths):
+                    line: Way = (head, second)
+                    score = (
+                        worth + ways_into(head)[second] + _STRAIGHT_IN_SCORE * (2 * head - second in berths)
+                    )
+                    while len(line) <= self._line:
+                        yield (berths, line), score
+                        worths, straight = ways_into(line[-1]), 2 * line[-1] - line[-2]
+                        options = [
+                            s
+                            for s in (straight, *worths)
+                            if s in worths and s not in line and s not in berths
+                        ]
+                        if not options:
                             break
-                        line.append(max(options, key=lambda spot: self._worth(spot, line[-1])))
-                        yield _Shape(berths, tuple(line))
-                        options = [2 * line[-1] - line[-2], *road.around(line[-1])]  # straight on wins a tie
+                        line += (max(options, key=worths.__getitem__),)  # straight on wins a tie
+                        score += worths[line[-1]] + _BEND_SCORE * (line[-1] != straight)
+
+    def _is_vacant(self, station: Spot, spot: Spot) -> bool:
+        return spot not in self._kept and self._may_use(station, spot)
 
     def _worth(self, spot: Spot, towards: Spot) -> int:
         """Of a spot of the line. An arrow that points along the line says that it was meant to be there."""
@@ -104,13 +121,6 @@ class _Surveyor:
             arrow = ARROWS[road.move(spot, towards)].encode()
             score += _ARROW_SCORE * (road.floor.marks.item(road.cell(spot)) == arrow)
         return score
-
-    def _score(self, shape: _Shape) -> int:
-        way = (shape.berths[0], *shape.line)
-        steps = [ahead - spot for ahead, spot in pairwise(shape.line)]
-        score = _BERTH_SCORE * len(shape.berths) + sum(self._worth(s, ahead) for ahead, s in pairwise(way))
-        score += _BEND_SCORE * sum(one != other for one, other in pairwise(steps))
-        return score + _STRAIGHT_IN_SCORE * (bool(steps) and shape.line[0] + steps[0] in shape.berths)
 
     def _try(self, shape: _Shape) -> Siding | None:
         """Leaves the road as it was, unless the shape is taken."""
