@@ -157,6 +157,9 @@ class FloorPlan(_Record):
     version: Annotated[str, _doc("It changes whenever any of the rest does.")]
     belt: Annotated[str, _doc("`fifo` if only a belt's head can be loaded, and otherwise `any`.")] = "any"
     capabilities: Annotated[dict[str, list[str]], _doc("By robot.")] = field(default_factory=dict)
+    layout: Annotated[list[str], _doc("As `skerry layout` prints it. Empty unless robots are solid.")] = (
+        field(default_factory=list)
+    )
 
 
 class RobotSighting(_Record):
@@ -168,6 +171,7 @@ class RobotSighting(_Record):
     charge: Annotated[float | None, _doc("From 0 to 1. Null without a battery.")]
     stamp: Annotated[int, _doc("The robot's clock in tenths of a second, modulo 65,536.")]
     incarnation: Annotated[int, _doc("Two stamps can be compared only if this is the same.")]
+    held_up: Annotated[bool, _doc("Another robot has just stood in its way for seconds.")] = False
 
 
 class RobotList(_Record):

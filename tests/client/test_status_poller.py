@@ -122,6 +122,15 @@ def test_an_eject_station_is_not_blamed_while_its_collectors_are_down():
     assert not hub.poller.status().ejects[0].watched
 
 
+def test_a_dead_robot_is_named_with_those_that_it_holds_up_even_if_it_is_drained():
+    hub = Hub(robots=[f"robot-{number}" for number in range(4)])
+    hub.details = {"robot-1": {"held_up": True}, "robot-2": {"held_up": True, "place": {"x": 40, "y": 0}}}
+    hub.drained, others = ["robot-0"], [*hub.robots[1:], "eject-0"]
+    assert hub.at(100, ["robot-0", *others]) == []
+    assert hub.at(156, others) == [("robot_blocking", "robot-0")]
+    assert hub.poller.status().problems[0].text == "seems to block robot-1, near x=1, y=0"
+
+
 def test_batteries_and_drained_robots():
     hub = Hub(robots=[f"robot-{number}" for number in range(4)])
     hub.details = {

@@ -62,13 +62,13 @@ def test_a_frame_shows_its_own_time(tmp_path: Path) -> None:
 
 
 def test_a_towed_robot_is_off_the_floor_until_it_recovers(tmp_path: Path) -> None:
-    told = story().add(Layout({INDUCT: BayCells([0], [1, 2])}, [], t=0), Tow(1, t=20), Up(1, t=40))
+    told = story().add(Layout({INDUCT: BayCells([0], [1, 2])}, [], ["E==<"], t=0), Tow(1, t=20), Up(1, t=40))
     run = told.add(Flat(2, t=5), Tow(2, t=25), Down(2, "crash", t=26), Up(2, t=35)).save(tmp_path)
     towed, back = (answer["frame"] for answer in ask(run, "GET /api/frame?t=30", "GET /api/frame?t=50"))
     assert (towed["cells"], towed["down"]) == ([0, -1, -1], {"robot-1": "towed", "robot-2": "towed"})
     assert (back["cells"], back["down"]) == ([0, 6, -1], {"robot-2": "towed"})
     layout = RunView(run).layout()
-    assert (layout.solid, layout.berths, layout.lines) == (True, [0], [1, 2])
+    assert (layout.solid, layout.berths, layout.lines, layout.layout) == (True, [0], [1, 2], ["E==<"])
 
 
 def test_full_and_drained_chutes_are_shown_while_they_are_so(tmp_path: Path) -> None:

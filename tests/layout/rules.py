@@ -69,7 +69,7 @@ def check_bays(floor, layout, lanes, berths, line):
     for station, bay in layout.bays.items():
         is_induct = station in floor.induct_ids
         assert bay.berths[0] == floor.cell_of(station) and len(bay.berths) <= (berths if is_induct else 1)
-        assert len(bay.line) <= (line if is_induct else 3) and (bay.line or len(bay.berths) == 1)
+        assert len(bay.line) <= (line if is_induct else 7) and (bay.line or len(bay.berths) == 1)
         for berth, way_out in zip(bay.berths, bay.exits, strict=True):
             assert set(pairwise((*reversed(bay.line), berth, *way_out))) <= lanes
             assert not set(way_out) & set(bay.cells)

@@ -28,8 +28,9 @@ def as_grid(floor, costs):
 def test_the_sweeps_find_what_dijkstras_algorithm_finds():
     floor, rng = read_floor(SCENARIOS / "small-chargers.map"), Random(1)
     costs = derive_guidance(floor, derive_layout(floor, 2, 8)).costs
+    turn_costs = TURN_COST + np.random.default_rng(1).integers(30, size=floor.free.shape, dtype=np.int32)
     goals = rng.sample(floor.inducts, 2)
-    by_move, _ = costs_to_go(as_grid(floor, costs), goals)
+    by_move, _ = costs_to_go(as_grid(floor, costs), turn_costs, goals)
     for start in rng.sample(floor.ejects, 8):
         frontier, seen = [(0, start, move) for move in range(4)], set()
         while (state := heapq.heappop(frontier))[1] not in goals:
@@ -37,12 +38,12 @@ def test_the_sweeps_find_what_dijkstras_algorithm_finds():
             if (cell, heading) not in seen:
                 seen.add((cell, heading))
                 for move in (move for move in range(4) if costs[move, cell] != BARRED):
-                    cost = int(costs[move, cell]) + TURN_COST * (move != heading)
+                    cost = int(costs[move, cell]) + turn_costs.item(cell) * (move != heading)
                     heapq.heappush(frontier, (total + cost, cell + floor.strides[move], move))
         assert by_move.reshape(4, -1)[:, start].min() == state[0]
-        cells, moves_in, moves_out = cheapest_ways(as_grid(floor, costs), [start], goals)
-        turns = int((moves_in != moves_out).sum())
-        assert costs[moves_in[0], start] + costs[moves_out, cells].sum() + TURN_COST * turns == state[0]
+        cells, moves_in, moves_out = cheapest_ways(as_grid(floor, costs), turn_costs, [start], goals)
+        for_turns = turn_costs.flat[cells[moves_in != moves_out]].sum()
+        assert costs[moves_in[0], start] + costs[moves_out, cells].sum() + for_turns == state[0]
 
 
 def test_tolls_bar_nothing_and_cost_less_than_driving_against_a_lane(shed):
@@ -58,8 +59,9 @@ def test_robots_that_pay_the_tolls_crowd_far_less(shed):
     def meetings(costs):
         """In proportion to how often two robots want the same cell."""
         passes = np.zeros(floor.free.size, int)
+        turns = np.full(floor.free.shape, TURN_COST, np.int32)
         for induct in floor.inducts:
-            np.add.at(passes, cheapest_ways(as_grid(floor, costs), floor.ejects, [induct]).cells, 1)
+            np.add.at(passes, cheapest_ways(as_grid(floor, costs), turns, floor.ejects, [induct]).cells, 1)
         return (passes**2).sum()
 
     assert meetings(guidance.costs) < 0.6 * meetings(layout.costs)

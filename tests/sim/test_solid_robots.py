@@ -76,6 +76,16 @@ def test_a_second_berth_loads_a_robot():
     assert site.run(40, lambda: site.has_ended("P1"))
 
 
+def test_a_carrier_whose_chute_a_dead_robot_blocks_reports_that_it_is_held_up():
+    site = SimSite(fleet_setup_of(ROWS, "[traffic]", [(5, 9), (12, 5)]))
+    site.crash(0)
+    site.run(20)
+    sightings = site.simulation.hosts[HOME].node.telemetry.robots
+    assert not sightings[1].report.held_up
+    site.save("P1")
+    assert site.run(60, lambda: sightings[1].report.held_up)
+
+
 def test_a_drained_robot_parks_and_comes_back_to_a_berth_now_and_then_to_ask():
     fleet_setup = fleet_setup_of(ROWS, "[traffic]", [(12, 5)])
     site, roles, seen = SimSite(fleet_setup), fleet_setup.layout.roles, []

@@ -5,7 +5,6 @@ import pytest
 from skerry.auction import STRATEGY
 from skerry_testbed.fuzz.solid_cases import SOLID_SEEDS
 from skerry_testbed.fuzz.trial import run_trial
-from tests.known_issues import expect, known_issue
 
 
 def test_slow_vehicles_at_a_bay_with_three_berths_keep_every_promise():
@@ -13,7 +12,5 @@ def test_slow_vehicles_at_a_bay_with_three_berths_keep_every_promise():
 
 
 @pytest.mark.full
-@known_issue(701, "robots fill a small ring of arrows, which depends on when they come", strict=False)
 def test_a_station_whose_way_out_crosses_its_way_in_does_not_jam():
-    failures = run_trial(SOLID_SEEDS[230], STRATEGY).failures
-    expect(not failures, failures[:1])
+    assert run_trial(SOLID_SEEDS[230], STRATEGY).failures == []

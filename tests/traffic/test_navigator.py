@@ -37,6 +37,7 @@ DEAD_END = [
     *["..............@@@@@@"] * 4,
 ]
 CROWD = [(x, y) for y in (4, 6) for x in (2, 4, 6, 8)]
+AT_THE_DOOR = [(x, y) for x in (2, 4, 6, 18, 20, 22) for y in (3, 5)]
 JOINING = Role.ROAD, Role.LINE
 SEEDS = pytest.mark.parametrize("seed", range(5))
 
@@ -46,21 +47,25 @@ def bay_of(fleet, cell):
 
 
 def keeps_to_the_lanes(fleet, robot):
-    """A line may be joined at its side."""
+    """A bay may be entered at its side, and a berth entered and left in a straight line of three cells."""
     layout, strides = fleet.layout, fleet.floor.strides
     return all(
-        layout.lanes[strides.index(after - cell), cell] or (layout.roles[[cell, after]] == JOINING).all()
+        layout.lanes[strides.index(after - cell), cell]
+        or (layout.roles[[cell, after]] == JOINING).all()
+        or any(cell + steps * (after - cell) in layout.station_at for steps in range(-3, 4))
         for cell, after in pairwise(robot.cells)
     )
 
 
-def test_a_robot_alone_keeps_to_the_lanes_and_drives_down_the_line():
+@pytest.mark.parametrize("awaited", [False, True])
+def test_a_robot_alone_keeps_to_the_lanes_and_drives_down_the_line_unless_a_parcel_waits(awaited):
     fleet = Fleet(HALL, [(20, 8)], TWO_BERTHS)
     (robot,), belt = fleet.robots, fleet.floor.inducts[0]
+    robot.turns = robot.turns._replace(awaited=awaited)
     for target in (belt, *fleet.floor.ejects):
         robot.go(target)
         assert fleet.run(60, lambda: robot.is_there) and robot.stays
-    assert keeps_to_the_lanes(fleet, robot) and bay_of(fleet, belt).line[0] in robot.cells
+    assert keeps_to_the_lanes(fleet, robot) and (bay_of(fleet, belt).line[0] in robot.cells) != awaited
 
 
 @SEEDS
@@ -103,8 +108,12 @@ def test_an_awaited_robot_passes_a_dead_one_in_the_line(seed):
     fleet = Fleet(HALL, [fleet.floor.xy(line[seed % 3]), (20, 8)], TWO_BERTHS, seed)
     dead, robot = fleet.robots
     dead.is_dead = True
+    robot.turns = robot.turns._replace(awaited=False)
     robot.go(fleet.floor.inducts[0])
-    assert fleet.run(70, lambda: robot.is_there)
+    assert fleet.run(40, lambda: robot.state.docking is Docking.WAITING_FOR_BERTH)
+    robot.turns = robot.turns._replace(awaited=True)
+    robot.go(fleet.floor.inducts[0])
+    assert fleet.run(30, lambda: robot.is_there)
     assert fleet.counted == ["robot_passed_in_line"]
 
 
@@ -127,6 +136,18 @@ def test_a_robot_that_takes_a_plan_with_a_closed_aisle_on_its_way_drives_round_t
     ]
     robot.adopt(parse_floor(map_text(rows)))
     assert fleet.run(40, lambda: robot.is_there) and closed.isdisjoint(map(fleet.floor.xy, robot.cells))
+
+
+@SEEDS
+def test_robots_keep_moving_while_only_half_have_a_plan_with_a_closed_aisle_and_another_belt(seed):
+    fleet = Fleet(HALL, CROWD, TWO_BERTHS, seed)
+    rows = [row[:11] + "@" + row[12:] if y > 5 else row for y, row in enumerate(HALL)]
+    rows[1] = "...........E....E......."
+    floor = parse_floor(map_text(rows))
+    for robot in fleet.robots[::2]:
+        robot.adopt(floor)
+    stops = [fleet.floor.inducts[0], fleet.floor.ejects[0], fleet.floor.inducts[0], fleet.floor.ejects[1]]
+    assert max(fleet.shuttle(400, stops)) < 90
 
 
 @SEEDS
@@ -180,11 +201,41 @@ def test_robots_from_both_sides_all_get_through_the_only_door(seed):
     assert "robot_backed_out" in fleet.counted
 
 
-@known_issue(700, "a crowd at a passage that is used both ways is not served in turn")
+@SEEDS
+@pytest.mark.parametrize(
+    ("rows", "starts"), [(DOOR, AT_THE_DOOR), (DEAD_END, CROWD[:6])], ids=["door", "end"]
+)
+def test_no_robot_of_a_crowd_at_a_passage_is_held_until_its_parcel_would_be_given_up(rows, starts, seed):
+    fleet = Fleet(rows, starts, "[traffic]\nline = 3", seed)
+    assert max(fleet.shuttle(900, [*fleet.floor.inducts, *fleet.floor.ejects])) < 285
+
+
+@known_issue(700, "a crowd at a passage that is used both ways is served only roughly in turn", strict=False)
 def test_no_robot_of_a_crowd_waits_for_minutes_at_the_only_door():
-    fleet = Fleet(DOOR, [(x, y) for x in (2, 4, 6, 18, 20, 22) for y in (3, 5)], "[traffic]\nline = 3")
+    fleet = Fleet(DOOR, AT_THE_DOOR, "[traffic]\nline = 3")
     longest_s = max(fleet.shuttle(900, [*fleet.floor.inducts, *fleet.floor.ejects]))
     expect(longest_s < 180, longest_s)
+
+
+@pytest.mark.parametrize(("starts", "first"), [([(13, 4), (14, 4)], 0), ([(10, 4), (11, 4)], 1)])
+def test_of_two_that_meet_in_a_door_the_one_that_is_less_far_in_backs_out(starts, first):
+    fleet = Fleet(DOOR, starts, "[traffic]\nline = 3")
+    for robot, target in zip(fleet.robots, (*fleet.floor.ejects, *fleet.floor.inducts), strict=True):
+        robot.go(target)
+    assert fleet.run(60, lambda: all(robot.is_there for robot in fleet.robots))
+    cells = fleet.robots[first].cells
+    assert fleet.counted == ["robot_backed_out"] and len(set(cells)) == len(cells)
+
+
+def test_an_idle_robot_leaves_a_berth_in_a_door_for_one_that_has_to_get_through():
+    rows = [row.replace("E", ".") for row in DOOR]
+    rows[4] = "............E............"
+    fleet = Fleet(rows, [(12, 4), (2, 4)], "[traffic]\nline = 3")
+    idle, carrier = fleet.robots
+    idle.turns = idle.turns._replace(awaited=False)
+    idle.go(fleet.floor.inducts[0])
+    carrier.go(fleet.floor.ejects[0])
+    assert fleet.run(60, lambda: carrier.is_there)
 
 
 @SEEDS

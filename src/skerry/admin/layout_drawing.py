@@ -4,61 +4,34 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 import numpy as np
-from numpy.typing import NDArray
 
 from skerry.model.floor import Cell, Floor
-from skerry.model.grid import ARROWS, EAST, MOVES, NORTH, SOUTH, STEPS, WEST, ahead, opposite
+from skerry.model.grid import opposite
 from skerry.model.layout import Role, Rule, TrafficLayout
-from skerry.model.map_file import EJECT, INDUCT, rows_of
+from skerry.model.layout.text import LETTERS
 from skerry.model.node_names import number_of
 
-_LOOKS = {  # a letter, a colour and what it stands for
-    Role.SHELVING: ("@", "#4a5468", "shelving"),
-    Role.ROAD: (".", "#f7f8fa", "road"),
-    Role.UNUSED: ("_", "#d5d9e0", "unused"),
-    Role.BERTH: ("B", "#f08a24", "berth"),
-    Role.LINE: ("=", "#ffdf94", "line"),
-    Role.EXIT: ("x", "#fbc9a5", "exit"),
-    Role.CHARGER: ("C", "#9ad04a", "charger"),
-    Role.PARKING: ("P", "#cfe3fa", "parking"),
-    Role.BLOCK: ("#", "#f2707f", "two-way block"),
-    Role.WAITING: ("w", "#e3b8f0", "waiting for a block"),
+_LOOKS = {  # a colour and what it stands for
+    Role.SHELVING: ("#4a5468", "shelving"),
+    Role.ROAD: ("#f7f8fa", "road"),
+    Role.UNUSED: ("#d5d9e0", "unused"),
+    Role.BERTH: ("#f08a24", "berth"),
+    Role.LINE: ("#ffdf94", "line"),
+    Role.EXIT: ("#fbc9a5", "exit"),
+    Role.CHARGER: ("#9ad04a", "charger"),
+    Role.PARKING: ("#cfe3fa", "parking"),
+    Role.BLOCK: ("#f2707f", "two-way block"),
+    Role.WAITING: ("#e3b8f0", "waiting for a block"),
 }
 _CHUTE_COLOUR, _LANE_COLOUR, _PATH_COLOUR = "#2f9e82", "#a3adbf", "#22304a"
-_OPEN_FLOOR = 5  # text shows no lane where the road is this wide both ways
 _PX = 12
 _LEGEND_CELLS = 76
 
 LEGEND = (
     "E induct, S eject, "
-    + ", ".join(f"{letter} {name}" for role, (letter, _, name) in _LOOKS.items() if role is not Role.ROAD)
+    + ", ".join(f"{LETTERS[role]} {name}" for role, (_, name) in _LOOKS.items() if role is not Role.ROAD)
     + ".\n< > ^ v the lane along an aisle. On open floor (.), rows and columns alternate in direction."
 )
-
-
-def as_text(floor: Floor, layout: TrafficLayout) -> list[str]:
-    shape = floor.free.shape
-    roles, lanes = layout.roles.reshape(shape), layout.lanes.reshape(len(MOVES), *shape)
-    letters = np.array([_LOOKS[role][0] for role in Role], "S1")[roles]
-    across, down = (
-        _breadth(np.asarray(lanes.any(axis=0)), moves) for moves in ((WEST, EAST), (NORTH, SOUTH))
-    )
-    for move in MOVES:
-        is_along = down < across if STEPS[move][0] else across < down
-        letters[(roles == Role.ROAD) & is_along & lanes[move] & ~lanes[opposite(move)]] = ARROWS[move]
-    for letter, stations in ((INDUCT, floor.induct_ids), (EJECT, floor.eject_ids)):
-        letters.flat[list(map(floor.cell_of, stations))] = letter
-    return rows_of(letters)
-
-
-def _breadth(cells: NDArray[np.bool_], moves: tuple[int, int]) -> NDArray[np.int_]:
-    breadth = np.ones(cells.shape, int)
-    for move in moves:
-        run = cells
-        for _ in range(_OPEN_FLOOR):
-            run = cells & ahead(run, move)
-            breadth += run
-    return np.minimum(breadth, _OPEN_FLOOR)
 
 
 def as_svg(floor: Floor, layout: TrafficLayout) -> str:
@@ -78,12 +51,12 @@ def as_svg(floor: Floor, layout: TrafficLayout) -> str:
 
 
 def _cells(floor: Floor, layout: TrafficLayout) -> Iterator[str]:
-    yield f'<rect width="{floor.width}" height="{floor.height}" fill="{_LOOKS[Role.ROAD][1]}"/>'
+    yield f'<rect width="{floor.width}" height="{floor.height}" fill="{_LOOKS[Role.ROAD][0]}"/>'
     for role in (role for role in Role if role is not Role.ROAD):
         edges = np.diff(layout.roles.reshape(floor.free.shape) == role, axis=1, prepend=False, append=False)
         runs = np.argwhere(edges).reshape(-1, 4).tolist()
         path = "".join(f"M{x} {y}H{end}v1H{x}z" for y, x, _, end in runs)
-        yield f'<path d="{path}" fill="{_LOOKS[role][1]}" shape-rendering="crispEdges"/>'
+        yield f'<path d="{path}" fill="{_LOOKS[role][0]}" shape-rendering="crispEdges"/>'
 
 
 def _lanes(floor: Floor, layout: TrafficLayout) -> Iterator[str]:
@@ -124,7 +97,7 @@ def _stations(floor: Floor) -> Iterator[str]:
 
 def _legend(y: int) -> Iterator[str]:
     x, border = 0.0, 'stroke="#ccc" stroke-width="0.05"'
-    keys = [(_PATH_COLOUR, "induct"), (_CHUTE_COLOUR, "eject"), *(look[1:] for look in _LOOKS.values())]
+    keys = [(_PATH_COLOUR, "induct"), (_CHUTE_COLOUR, "eject"), *_LOOKS.values()]
     for colour, name in keys:
         yield f'<rect x="{x:g}" y="{y}" width="1" height="1" fill="{colour}" {border}/>'
         yield f'<text x="{x + 1.3:g}" y="{y + 0.85}" font-size="0.9">{name}</text>'

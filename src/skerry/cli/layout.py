@@ -4,13 +4,14 @@ from pathlib import Path
 
 import click
 
-from skerry.admin.layout_drawing import LEGEND, as_svg, as_text
+from skerry.admin.layout_drawing import LEGEND, as_svg
 from skerry.admin.layout_review import review
 from skerry.model.equipment import Equipment
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.floor import read_floor
 from skerry.model.layout import derive_layout
 from skerry.model.layout.capacity import Pace
+from skerry.model.layout.text import as_text
 
 _POSITIVE = click.FloatRange(0, 1000, min_open=True)
 _AT_LEAST_0 = click.FloatRange(0, 1000)

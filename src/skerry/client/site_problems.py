@@ -5,12 +5,17 @@ A `Robot` or an `Eject` is put together from what all the induct stations have h
 
 from collections.abc import Container, Iterator, Sequence
 from enum import StrEnum
+from math import hypot
 
 from msgspec import Struct
 
 from skerry.api_schema import Place, Station
 from skerry.model.requests import DRAINED
 from skerry.model.telemetry import LOW_CHARGE, Activity
+
+_BLOCKING_CELLS = 15
+"""A robot may have driven on since its last report, and those that it holds up back off and try again."""
+_NAMED = 3
 
 
 class Robot(Struct, frozen=True, kw_only=True):
@@ -24,6 +29,7 @@ class Robot(Struct, frozen=True, kw_only=True):
     activity: Activity | None = None
     loaded: bool = False
     charge: float | None = None  # from 0 to 1; None without a battery
+    held_up: bool = False  # another robot had just stood in its way for seconds
 
     @property
     def low(self) -> bool:
@@ -61,6 +67,7 @@ class Trouble(StrEnum):
     PARCELS_UNFETCHED = "parcels_unfetched"
     EJECT_SILENT = "eject_silent"
     CHUTE_OUT_OF_SERVICE = "chute_out_of_service"
+    ROBOT_BLOCKING = "robot_blocking"
     ROBOT_FLAT = "robot_flat"
     ROBOT_SILENT = "robot_silent"
     CHUTE_FULL = "chute_full"
@@ -91,6 +98,7 @@ def problems_of(
     found += [Problem(Trouble.STATION_DOWN, name, unknown) for name in unasked]
     found += _of_retired_ledgers(stations)
     found += [problem for robot in robots if not robot.drained for problem in _of_robot(robot)]
+    found += _of_blockers(robots)
     silent = [eject for eject in ejects if eject.silent and not (eject.closed or eject.drained)]
     found += [Problem(Trouble.EJECT_SILENT, eject.name, _silence(eject.age_s)) for eject in silent]
     found += [problem for eject in ejects for problem in _of_chute(eject)]
@@ -191,6 +199,28 @@ def _of_robot(robot: Robot) -> Iterator[Problem]:
         yield Problem(Trouble.ROBOT_ESTOPPED, robot.name, f"is under an emergency stop, {where}")
     elif robot.low:
         yield Problem(Trouble.ROBOT_LOW, robot.name, f"is down to {robot.charge:.0%} charge, {where}")
+
+
+def _of_blockers(robots: Sequence[Robot]) -> Iterator[Problem]:
+    """No robot can see who is in its way. So each that is held up counts against the nearest that can't move.
+
+    A drained robot is no exception, since it still takes room.
+    """
+    stopped = {
+        robot: robot.place
+        for robot in robots
+        if robot.place and (robot.silent or robot.activity in (Activity.FLAT, Activity.ESTOPPED))
+    }
+    held_up: dict[Robot, list[str]] = {}
+    for robot in robots:
+        if stopped and robot.held_up and (at := robot.place) and robot not in stopped:
+            apart = {other: hypot(place.x - at.x, place.y - at.y) for other, place in stopped.items()}
+            if apart[nearest := min(apart, key=apart.__getitem__)] <= _BLOCKING_CELLS:
+                held_up.setdefault(nearest, []).append(robot.name)
+    for robot, names in held_up.items():
+        whom = ", ".join(names[:_NAMED]) + f" and {len(names) - _NAMED} more" * (len(names) > _NAMED)
+        where = f"{'near' if robot.silent else 'at'} x={stopped[robot].x}, y={stopped[robot].y}"
+        yield Problem(Trouble.ROBOT_BLOCKING, robot.name, f"seems to block {whom}, {where}")
 
 
 def _silence(age_s: float | None) -> str:

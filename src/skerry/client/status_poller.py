@@ -173,9 +173,8 @@ class StatusPoller:
         self._robots_silent_after_s = answer.robots.silent_after_s
         for seen in answer.robots.robots:
             cell = seen.place.y * _WIDEST + seen.place.x
-            report = RobotReport(
-                id_of(seen.name), seen.stamp, seen.incarnation, seen.charge, cell, seen.loaded, seen.activity
-            )
+            state = seen.charge, cell, seen.loaded, seen.activity, seen.held_up
+            report = RobotReport(id_of(seen.name), seen.stamp, seen.incarnation, *state)
             sighting, known = Sighting(report, answer.robots_at - seen.age_s), self._sightings.get(seen.name)
             self._sightings[seen.name] = sighting if known is None else latest(known, sighting)
 
@@ -211,6 +210,7 @@ class StatusPoller:
             activity=report.activity,
             loaded=report.loaded,
             charge=report.charge,
+            held_up=report.held_up,
         )
 
     def _eject(self, name: str, now: float, closed: bool) -> Eject:

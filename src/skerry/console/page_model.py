@@ -35,6 +35,7 @@ class FloorView(Struct, frozen=True, kw_only=True):
     solid: bool = False  # no two robots are ever on one cell
     berths: list[Cell] = []  # those of solid robots, as are
     lines: list[Cell] = []  # the cells on which they wait for a berth
+    layout: list[str] = []  # their lanes and parking, as `skerry layout` prints them
     window_s: float  # each point of a trend covers this much ...
     trend_s: float  # ... and the points go back this far
 

@@ -32,6 +32,7 @@ _MILD = (
 
 
 def layout_of(name: str, floor: FloorPlan) -> FloorView:
+    letters = list(enumerate("".join(floor.layout)))
     return FloorView(
         mode="site",
         name=name,
@@ -43,6 +44,10 @@ def layout_of(name: str, floor: FloorPlan) -> FloorView:
         inducts={induct: _cell(place, floor) for induct, place in floor.inducts.items()},
         ejects={eject: _cell(place, floor) for eject, place in floor.ejects.items()},
         chargers=[_cell(place, floor) for place in floor.chargers],
+        solid=bool(floor.layout),
+        berths=[cell for cell, letter in letters if letter in "BE"],
+        lines=[cell for cell, letter in letters if letter == "="],
+        layout=floor.layout,
         window_s=WINDOW_S,
         trend_s=TREND_S,
     )

@@ -37,7 +37,8 @@ TICK_S = 0.1
 TICKS = 1 << 16
 """A robot's clock counts ticks, and wraps after this many."""
 
-_LAYOUT = struct.Struct(">HHBBI")  # robot, stamp, incarnation, charge, and then cell, loaded and activity
+_LAYOUT = struct.Struct(">HHBBI")  # robot, stamp, incarnation, charge; held up, cell, loaded and activity
+_CELL_BITS = 27
 _FULL_CHARGE = 200
 _NO_BATTERY = 255
 _LONGEST_DELAY_S = 600.0
@@ -67,10 +68,12 @@ class RobotReport(NamedTuple):
     cell: Cell
     loaded: bool
     activity: Activity
+    held_up: bool = False  # another robot has just stood in its way for seconds
 
     def pack(self) -> bytes:
         charge = _NO_BATTERY if self.charge is None else round(_FULL_CHARGE * min(max(self.charge, 0), 1))
-        state = self.cell << 4 | self.loaded << 3 | _ACTIVITIES.index(self.activity)
+        place = self.held_up << _CELL_BITS | self.cell
+        state = place << 4 | self.loaded << 3 | _ACTIVITIES.index(self.activity)
         return _LAYOUT.pack(self.robot, self.stamp, self.incarnation, charge, state)
 
 
@@ -82,7 +85,9 @@ def unpack_report(packed: bytes) -> RobotReport | None:
     if robot >= Kind.INDUCT:
         return None
     charge = level / _FULL_CHARGE if level <= _FULL_CHARGE else None
-    return RobotReport(robot, stamp, incarnation, charge, state >> 4, bool(state & 8), _ACTIVITIES[state & 7])
+    held_up, cell = divmod(state >> 4, 1 << _CELL_BITS)
+    loaded, activity = bool(state & 8), _ACTIVITIES[state & 7]
+    return RobotReport(robot, stamp, incarnation, charge, cell, loaded, activity, bool(held_up))
 
 
 class Sighting(NamedTuple):
@@ -121,7 +126,7 @@ class Reporter:
         # The incarnation is random. Starting the clock from it keeps two incarnations' stamps far apart.
         self._first_tick, self._incarnation = divmod(incarnation, 256)
 
-    def packed(self, state: VehicleState, drained: bool, now: float) -> bytes:
+    def packed(self, state: VehicleState, drained: bool, now: float, held_up: bool = False) -> bytes:
         return RobotReport(
             robot=self._context.me,
             stamp=(self._first_tick + int(now / TICK_S)) % TICKS,
@@ -130,6 +135,7 @@ class Reporter:
             cell=state.cell,
             loaded=state.deck is not None,
             activity=_activity(state, drained),
+            held_up=held_up,
         ).pack()
 
 

@@ -23,6 +23,8 @@ class Navigator(Protocol):
     """From an aisle that is closed in a plan which the robot has yet to adopt."""
     due: float
     """When `steer` is to be called again, if no vehicle report comes first."""
+    held_up_until: float
+    """Until then, the robot's reports say that another has stood in its way."""
 
     def on_plan(self) -> None: ...
 
@@ -55,7 +57,7 @@ class DirectNavigator:
         self._yielding = BerthYielding(floor)
         self._order: _Order | None = None  # the last one
         self.way_out: Cell | None = None
-        self.due = inf
+        self.due, self.held_up_until = inf, -inf
 
     def on_plan(self) -> None:
         if self._floor is not self._context.floor:

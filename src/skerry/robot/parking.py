@@ -17,12 +17,19 @@ class Parking:
     def __init__(self) -> None:
         self._given_up: set[NodeId] = set()
         self._unanswered_since = inf
+        self._chosen: NodeId | None = None
 
     def station(self, floor: Floor, cell: Cell) -> NodeId:
+        """It keeps to its choice on the way, since lanes may lead it nearer to another station first."""
         if self._given_up.issuperset(floor.induct_ids):
             self._given_up.clear()
-        left = (induct for induct in floor.induct_ids if induct not in self._given_up)
-        return min(left, key=lambda induct: floor.to_induct_m(cell, induct))
+        left = [induct for induct in floor.induct_ids if induct not in self._given_up]
+        if self._chosen is None or self._chosen not in left:
+            self._chosen = min(left, key=lambda induct: floor.to_induct_m(cell, induct))
+        return self._chosen
+
+    def choose_anew(self) -> None:
+        self._chosen = None
 
     def on_asked(self, induct: NodeId, now: float) -> None:
         self._unanswered_since = min(self._unanswered_since, now)

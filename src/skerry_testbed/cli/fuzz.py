@@ -13,6 +13,7 @@ from skerry_testbed.fuzz import CampaignTotals, campaign, run_trial
 from skerry_testbed.fuzz.chute_cases import with_chutes
 from skerry_testbed.fuzz.harsh_cases import with_harsh_cases
 from skerry_testbed.fuzz.one_way_floors import on_one_way_floors
+from skerry_testbed.fuzz.solid_cases import with_solid_cases
 from skerry_testbed.fuzz.transfer_nemesis import with_slow_transfers
 from skerry_testbed.fuzz.write_off_operator import with_write_offs
 from skerry_testbed.history.integrity import seal
@@ -54,6 +55,7 @@ def fuzz(
 ) -> None:
     """Run random small floors, loads and faults on virtual time, and judge each against the promises.
 
+    Seeds from 30,000,000 to 30,999,999 have solid robots on random floors, and one is run for every two.
     Seeds from 100,000,000 on aim their faults at transfers, on hardware that has sensors or not.
     For each odd seed below that, the seed 100,000,000 higher is run as well.
     Those from 200,000,000 on have harsher clients, floors and faults, and one is run for every four.
@@ -71,6 +73,7 @@ def fuzz(
         chosen_seeds = with_harsh_cases(with_slow_transfers(range(first, first + seeds)))
         chosen_seeds = with_chutes(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_write_offs(on_one_way_floors(chosen_seeds), range(first, first + seeds))
+        chosen_seeds = with_solid_cases(chosen_seeds, range(first, first + seeds))
         for trial in campaign(chosen_seeds, strategy, jobs, not fixed_site, not no_late_copies):
             tally.add(trial)
             if failures := trial.later_failures or trial.failures:

@@ -80,6 +80,7 @@ class RunView:
             solid=playback.layout is not None,
             berths=[cell for bay in bays for cell in bay.berths],
             lines=[cell for bay in bays for cell in bay.line],
+            layout=list(playback.layout.rows if playback.layout else ()),
             window_s=WINDOW_S,
             trend_s=TREND_S,
         )

@@ -5,6 +5,7 @@ that the layout accepts, and at most one robot for each `_CELLS_A_ROBOT` cells o
 """
 
 import dataclasses
+from collections.abc import Sequence
 from random import Random
 
 import numpy as np
@@ -21,6 +22,12 @@ from skerry_testbed.world.scenario import TrafficSpec
 SOLID_SEEDS = range(30_000_000, 31_000_000)
 _CELLS_A_ROBOT = 12
 _LEAST_RUN_S = 1200.0  # a battery of a minute or two is used up by one queue
+
+
+def with_solid_cases(seeds: Sequence[int], plain: range) -> list[int]:
+    """These seeds, and a solid one for every second plain one."""
+    numbers = (seed // 2 for seed in plain if seed % 2 and 0 <= seed // 2 < len(SOLID_SEEDS))
+    return [*seeds, *(SOLID_SEEDS[number] for number in numbers)]
 
 
 def with_solid_robots(case: Case, rng: Random) -> Case:

@@ -350,6 +350,7 @@ class Layout(Event):
 
     bays: dict[NodeId, BayCells]
     parking: Sequence[Cell]
+    rows: Sequence[str] = ()  # as `skerry layout` prints them
 
 
 class Holds(Event):

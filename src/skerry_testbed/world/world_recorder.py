@@ -12,6 +12,7 @@ import skerry
 import skerry_testbed
 from skerry.induct import InductConfig
 from skerry.ledger.placement import planned_mirrors
+from skerry.model.layout.text import as_text
 from skerry.model.node_names import Kind, kind_of
 from skerry.model.ports import LEASE_S, Docking
 from skerry_testbed.history import Writer, events
@@ -120,7 +121,7 @@ class WorldRecorder(FactRecorder):
         )
         if layout := self._fleet_setup.layout:
             bays = {station: events.BayCells(bay.berths, bay.line) for station, bay in layout.bays.items()}
-            self._write(events.Layout(bays, layout.parking))
+            self._write(events.Layout(bays, layout.parking, as_text(self._fleet_setup.floor, layout)))
 
     def groups(self, mesh: Mesh, t: float = math.nan) -> None:
         """Records them if they have changed."""

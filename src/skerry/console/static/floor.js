@@ -143,7 +143,7 @@ export class Floor {
     }
     pen.strokeStyle = "#41537a";
     pen.lineWidth = 0.1;
-    this.rows.forEach((row, y) => {
+    (this.plan.layout.length ? this.plan.layout : this.rows).forEach((row, y) => {
       for (const mark of row.matchAll(/[<>^vP]/g)) pen.stroke(new Path2D(`M${mark.index + 0.5} ${y + 0.5}${MARKS[mark[0]]}`));
     });
     pen.fillStyle = "#2f7a68";

@@ -58,7 +58,7 @@ __all__ = [
     "layout_of",
 ]
 
-_CHUTE_LINE = 3
+_CHUTE_LINE, _LONGEST_CHUTE_LINE = 3, 7
 
 
 @lru_cache(maxsize=4)
@@ -109,8 +109,9 @@ def _bays(road: Road, sidings: dict[Spot, Siding], queues: Queues, induct_line: 
             exits = tuple(map(road.cells, siding.exits))
             bays[node] = Bay(node, road.cells(siding.berths), road.cells(siding.line), exits, True)
         else:
-            length = induct_line if kind_of(node) is Kind.INDUCT else _CHUTE_LINE
-            line, way_out = queues.at_station(spots[node], length)
+            is_induct = kind_of(node) is Kind.INDUCT
+            lengths = (induct_line, induct_line) if is_induct else (_CHUTE_LINE, _LONGEST_CHUTE_LINE)
+            line, way_out = queues.at_station(spots[node], *lengths)
             bays[node] = Bay(node, (floor.cell_of(node),), road.cells(line), (road.cells(way_out),))
     return {node: bays[node] for node in spots}
 

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from skerry.model.floor import Cell
 from skerry.model.grid import EAST, MOVES, NORTH, SOUTH, STEPS, WEST, Move, opposite
-from skerry.model.layout.records import BARRED, TURN_COST
+from skerry.model.layout.records import BARRED
 
 Numbers = NDArray[np.int32]
 
@@ -34,9 +34,11 @@ class Visits(NamedTuple):
         return Visits(self.cells, opposites[self.moves_out], opposites[self.moves_in])
 
 
-def cheapest_ways(costs: Numbers, starts: Sequence[Cell], goals: Sequence[Cell]) -> Visits:
-    """`costs` is by move, row and column."""
-    by_move, after_a_turn = costs_to_go(costs, goals)
+def cheapest_ways(
+    costs: Numbers, turn_costs: Numbers, starts: Sequence[Cell], goals: Sequence[Cell]
+) -> Visits:
+    """`costs` is by move, row and column, and `turn_costs` by row and column."""
+    by_move, after_a_turn = costs_to_go(costs, turn_costs, goals)
     by_move, after_a_turn = by_move.reshape(len(STEPS), -1), after_a_turn.ravel()
     strides = np.array([dx + dy * costs.shape[2] for dx, dy in STEPS])
     cells = np.array([cell for cell in starts if 0 < after_a_turn[cell] < BARRED], np.intp)
@@ -52,7 +54,7 @@ def cheapest_ways(costs: Numbers, starts: Sequence[Cell], goals: Sequence[Cell])
     return Visits(*np.concatenate(steps, axis=1))
 
 
-def costs_to_go(costs: Numbers, goals: Sequence[Cell]) -> tuple[Numbers, Numbers]:
+def costs_to_go(costs: Numbers, turn_costs: Numbers, goals: Sequence[Cell]) -> tuple[Numbers, Numbers]:
     """To the nearest goal from each cell: by the first move, and after a turn to whichever move is best."""
     by_move, after_a_turn = np.full_like(costs, _FAR), np.full_like(costs[0], _FAR)
     after_a_turn.flat[list(goals)] = 0
@@ -65,7 +67,7 @@ def costs_to_go(costs: Numbers, goals: Sequence[Cell]) -> tuple[Numbers, Numbers
         for move, so_far in sums.items():
             best, leg = _upwards(after_a_turn, move), _upwards(by_move[move], move)
             leg[1:] = np.minimum.accumulate(best - so_far, axis=0)[:-1] + so_far[1:]
-            np.minimum(best, leg + TURN_COST, out=best)
+            np.minimum(best, leg + _upwards(turn_costs, move), out=best)
         if np.array_equal(before, after_a_turn):
             break
     return by_move, after_a_turn

@@ -1,21 +1,24 @@
 """What a route pays for each move.
 
-Driving against a lane is dear but allowed, so that a robot can back out of a blocked aisle. Smaller tolls
+Driving against a lane is dear but allowed, so that a robot can back out of a blocked aisle. It is cheap
+only for the few cells straight into a berth and out of it, where it saves a loop. Smaller tolls
 keep through traffic away from the cells on which robots stop, queue or set off.
 """
 
 import numpy as np
 from numpy.typing import NDArray
 
-from skerry.model.grid import MOVES
+from skerry.model.grid import MOVES, STEPS, Move, opposite
 from skerry.model.layout.records import BARRED, STEP_COST, Role
 from skerry.model.layout.road import Mask, Road, mask
 
 _AGAINST_A_LANE = 15 * STEP_COST
+_AGAINST_A_LANE_AT_A_BERTH = 2 * STEP_COST
+_STRAIGHT_TO_A_BERTH = 3  # cells
 _TOLLS = {
     Role.PARKING: STEP_COST // 2,
     Role.BLOCK: 2 * STEP_COST,
-    Role.BERTH: 3 * STEP_COST,
+    Role.BERTH: STEP_COST,
 }
 _OFF_THE_ROAD = 9 * STEP_COST
 _BESIDE_A_BERTH = STEP_COST
@@ -27,13 +30,29 @@ def price_moves(road: Road, lanes: Mask, roles: NDArray[np.uint8]) -> NDArray[np
     berths_off_the_road = (roles == Role.BERTH) & ~on_road
     for move in MOVES:
         tolls += _BESIDE_A_BERTH * road.ahead(berths_off_the_road, move)
+    in_bays = np.isin(roles, (Role.LINE, Role.BERTH))
     costs = np.empty(lanes.shape, np.uint16)
     for move in MOVES:
         onto_road = road.ahead(on_road, move)
-        # A robot may join a line at its side, and get back onto the road from anywhere.
-        joins = on_road & ~onto_road & road.ahead(roles == Role.LINE, move)
+        # A robot may enter a bay at its side, but not by an exit, and get back onto the road from anywhere.
+        joins = on_road & ~onto_road & road.ahead(in_bays & ~lanes[opposite(move)], move)
         is_right = lanes[move] | joins | (~on_road & onto_road)
-        cost = STEP_COST + road.ahead(tolls, move) + _AGAINST_A_LANE * ~is_right
+        against = np.where(_serves_a_berth(road, roles, move), _AGAINST_A_LANE_AT_A_BERTH, _AGAINST_A_LANE)
+        cost = STEP_COST + road.ahead(tolls, move) + against * ~is_right
         cost += _OFF_THE_ROAD * (on_road & ~onto_road)
         costs[move] = np.where(mask(road.allowed[move]), cost, BARRED)
     return costs
+
+
+def _serves_a_berth(road: Road, roles: NDArray[np.uint8], move: Move) -> Mask:
+    """The spots from which this move leads straight to a berth nearby, or straight away from one, and has
+    road on both sides. Two robots that meet there can pass."""
+    is_open = mask(road.has).copy()
+    for side in (side for side in MOVES if abs(STEPS[side][0]) != abs(STEPS[move][0])):
+        is_open &= road.ahead(mask(road.has), side)
+    into = away = serves = roles == Role.BERTH
+    serves = serves & is_open
+    for _ in range(_STRAIGHT_TO_A_BERTH):
+        into, away = road.ahead(into & is_open, move), road.ahead(away, opposite(move)) & is_open
+        serves = serves | (into & is_open) | away
+    return np.asarray(serves & road.ahead(is_open, move))

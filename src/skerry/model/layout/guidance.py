@@ -20,7 +20,7 @@ from numpy.typing import NDArray
 from skerry.model.floor import Floor
 from skerry.model.grid import MOVES, ahead, opposite
 from skerry.model.layout.cheapest_ways import Numbers, cheapest_ways
-from skerry.model.layout.records import BARRED, STEP_COST, Bay, TrafficLayout
+from skerry.model.layout.records import BARRED, STEP_COST, TURN_COST, Bay, TrafficLayout
 
 _Item = TypeVar("_Item")
 
@@ -28,15 +28,17 @@ _ROUNDS = 80
 _TRIPS = 48  # in each round, for each district
 _DISTRICT = 48  # induct stations at most. On a floor with more, a parcel comes from a nearby district.
 _RETURN_CHOICES = 6  # an empty robot drives to the nearest of so many induct stations
-_TOLL = 10
-"""For a cell through which as many robots drive straight on as one induct station loads."""
-_IN_THE_WAY = 4  # so many times as much for robots that turn there, or come the other way
+_ALONG, _ACROSS, _AGAINST, _TURNING = 10, 15, 100, 22
+"""The toll for a cell that as many robots pass as one induct station loads, by what they do there. A turn
+among them holds them up as much as theirs would hold up this robot, so it costs the same."""
 _MOST_TOLL = 10 * STEP_COST  # less than it costs to drive against a lane
 
 
 class Guidance(Struct, frozen=True, eq=False):
     costs: NDArray[np.uint16]
     """The layout's, with the tolls added."""
+    turn_tolls: NDArray[np.uint16]
+    """For turning on each cell."""
     passes: Numbers
     """For each cell, how often the made-up load drove through it."""
     parcels: int
@@ -55,21 +57,27 @@ def guidance_rounds(floor: Floor, layout: TrafficLayout) -> Iterator[Guidance]:
     turned = np.zeros_like(base[0])
     districts = list(_districts(floor, [layout.bays[induct] for induct in floor.induct_ids]))
     all_chutes, count, costs = sorted(map(floor.cell_of, floor.eject_ids)), _TRIPS * len(districts), base
+    turn_tolls = np.zeros_like(turned)
     for turn in range(_ROUNDS):
         chutes = _some(all_chutes, turn, count)
         belts = [bay.berths[turn % len(bay.berths)] for bays in districts for bay in _some(bays, turn, 1)]
         tails = [bay.cells[-1] for bays in districts for bay in _some(bays, turn, _RETURN_CHOICES)]
         # One search finds the ways from many starts to a few goals, so the loaded drives are found backwards.
-        loaded = cheapest_ways(_backwards(costs), chutes, belts).reversed()
-        for cells, moves_in, moves_out in (loaded, cheapest_ways(costs, chutes, tails)):
+        loaded = cheapest_ways(_backwards(costs), TURN_COST + turn_tolls, chutes, belts).reversed()
+        for cells, moves_in, moves_out in (
+            loaded,
+            cheapest_ways(costs, TURN_COST + turn_tolls, chutes, tails),
+        ):
             np.add.at(entered.reshape(len(MOVES), -1), (moves_in, cells), 1)
             np.add.at(turned.reshape(-1), cells[moves_in != moves_out], 1)
         # The first rounds count as part of a larger sample, so that they don't drive the next ones far off.
         parcels = count * max(turn + 1, _ROUNDS // 3)
-        tolls = _traffic_met(entered, turned) * (_TOLL * len(floor.induct_ids)) // parcels
+        passes, belt_count = entered.sum(axis=0, dtype=np.int32), len(floor.induct_ids)
+        tolls = _traffic_met(entered, turned) * belt_count // parcels
         costs = np.minimum(base + np.minimum(tolls, _MOST_TOLL), BARRED)
-        passes = entered.sum(axis=0, dtype=np.int32).ravel()
-        yield Guidance(costs.reshape(len(MOVES), -1).astype(np.uint16), passes, count * (turn + 1))
+        turn_tolls = np.minimum(_TURNING * passes * belt_count // parcels, _MOST_TOLL)
+        by_cell = costs.reshape(len(MOVES), -1).astype(np.uint16), turn_tolls.ravel().astype(np.uint16)
+        yield Guidance(*by_cell, passes.ravel(), count * (turn + 1))
 
 
 def _backwards(costs: Numbers) -> Numbers:
@@ -79,8 +87,10 @@ def _backwards(costs: Numbers) -> Numbers:
 
 def _traffic_met(entered: Numbers, turned: Numbers) -> Numbers:
     """By move and cell, in the cell to which the move leads."""
-    met = entered.sum(axis=0, dtype=np.int32) + _IN_THE_WAY * turned
-    return np.stack([ahead(met + (_IN_THE_WAY - 1) * entered[opposite(move)], move) for move in MOVES])
+    against = entered[::-1]
+    across = entered.sum(axis=0, dtype=np.int32) - entered - against
+    met = _ALONG * entered + _ACROSS * across + _AGAINST * against + _TURNING * turned
+    return np.stack([ahead(met[move], move) for move in MOVES])
 
 
 def _districts(floor: Floor, bays: list[Bay]) -> Iterator[list[Bay]]:

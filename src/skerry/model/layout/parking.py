@@ -15,6 +15,12 @@ def find_parking(road: Road, busy: Mask) -> list[Spot]:
     floor = road.floor
     if floor.parking:
         return [spot for spot in map(road.spot, floor.parking) if spot in road.stands]
+    spots = spots_in(by_a_wide_aisle(road) & ~road.grown(busy))
+    return [spot for spot in spots if floor.marks.item(road.cell(spot)) == PLAIN]
+
+
+def by_a_wide_aisle(road: Road) -> Mask:
+    """The spots along a straight wall or shelf on which a robot leaves a lane in each direction."""
     has, shelving = mask(road.has), ~mask(road.free)
     suits = np.zeros_like(has)
     for outwards in MOVES:
@@ -22,5 +28,4 @@ def find_parking(road: Road, busy: Mask) -> list[Spot]:
         at_wall = deep & road.ahead(shelving, opposite(outwards))
         along = SOUTH if STEPS[outwards][0] else EAST
         suits |= at_wall & road.ahead(at_wall, along) & road.ahead(at_wall, opposite(along))
-    spots = spots_in(suits & ~road.grown(busy))
-    return [spot for spot in spots if floor.marks.item(road.cell(spot)) == PLAIN]
+    return suits

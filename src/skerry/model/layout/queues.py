@@ -6,6 +6,7 @@ Such a queue runs up a lane from where it leads, along a wall if it can, and no 
 from collections.abc import Iterable
 
 from skerry.model.layout.lanes import Lanes
+from skerry.model.layout.parking import by_a_wide_aisle
 from skerry.model.layout.passages import Way
 from skerry.model.layout.road import Road, Spot
 
@@ -17,18 +18,26 @@ class Queues:
         self._road = road
         self._lanes = lanes
         ends = (end for way in lanes.one_way_passages for end in (way[0], way[-1]))
+        self._aside = by_a_wide_aisle(road)
         self._crossings = set(ends)
         self._two_way = {spot for way in lanes.two_way_passages for spot in way}
         self._taken = {*road.stations, *self._two_way, *kept_clear}
 
-    def at_station(self, station: Spot, length: int) -> tuple[Way, Way]:
-        """Its line and its exit."""
+    def at_station(self, station: Spot, length: int, longest: int) -> tuple[Way, Way]:
+        """Its line and its exit. The line goes on to the `longest` where that is in nobody's way."""
         if station in self._two_way:
             return (), ()
         exits = self._lanes.after(station)
         heads = [spot for spot in self._lanes.before(station) if exits != [spot] and self._is_vacant(spot)]
         lines = [self._line(head, station, length, exits) for head in heads if length]
         line = max(lines, key=lambda one: sum(1 + self._road.is_by_a_wall(spot) for spot in one), default=())
+        while 1 < len(line) < longest:
+            spot = 2 * line[-1] - line[-2]
+            if not (self._aside[spot] and self._is_vacant(spot) and self._lanes.leads(spot, line[-1])):
+                break
+            if not self._road.stations.isdisjoint((2 * spot - line[-1], 3 * spot - 2 * line[-1])):
+                break  # that one's robots leave this way
+            line += (spot,)
         self._taken.update(line)
         onward = 2 * station - line[0] if line else None
         exits = [spot for spot in exits if spot not in line]
@@ -44,7 +53,10 @@ class Queues:
                 heads[mouth] = step
                 self._taken.add(step[0])
         for mouth, (head, ahead) in heads.items():
-            room[mouth] = self._line(head, ahead, length, []), exits[mouth]
+            places = self._line(head, ahead, length, [])
+            while len(places) > 1 and not self._leads_away(exits[mouth], {mouth, *places}):
+                places = places[:-1]
+            room[mouth] = places, exits[mouth]
             self._taken.update(room[mouth][0])
         return room
 
@@ -54,6 +66,14 @@ class Queues:
             self._lanes.after(mouth),
             key=lambda spot: (self._lanes.leads(spot, mouth), spot in self._two_way, spot in self._taken),
         )
+
+    def _leads_away(self, start: Spot, full: set[Spot]) -> bool:
+        reached = [start]
+        for spot in reached:
+            reached += [one for one in self._lanes.after(spot) if one not in full and one not in reached]
+            if len(reached) > _FARTHEST_WAIT:
+                return True
+        return False
 
     def _first_place(self, mouth: Spot) -> tuple[Spot, Spot] | None:
         """The nearest vacant spot up the lanes, and the one to which it leads on."""

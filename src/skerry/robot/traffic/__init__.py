@@ -1,11 +1,16 @@
 """How a solid robot shares the floor, by the layout and by sight alone. docs/traffic.md has the rules.
 
 navigator    keeps a stack of manoeuvres, and tells the robot where it is
-manoeuvres   what they have in common; driving off, and resting
-queues       lines, berths, chargers, and the places to wait before a block
-blocks       who backs out of a passage that is one cell wide
+manoeuvres   what they have in common; driving off, leaving a jam, and resting
+errands      what a job asks for: a charger, or any place in a block
+visit        lines and berths
+gate         the queue before a passage that is one cell wide
+blocks       who backs out of such a passage
+jams         when a robot gives up its place in a crowd
 driver       follows one route, notices when it is blocked, and finds a way round
+trail        since when a robot has got nowhere
 road_map     what all robots of a process derive from one floor
+tolls        what keeps routes off parking cells, and in single file before a passage
 router       the search for the cheapest route
 """
 

@@ -1,74 +1,51 @@
 """Who backs out when two robots meet in a two-way block, where neither can pass.
 
-A robot can't see whom it has met, so each only waits, and the one with less patience backs out:
+Each cell of a block has a *depth*: its steps to the nearest mouth. The robot on the lesser depth backs out,
+and the cells' numbers settle a tie. Both know that without a word. One that backs out is deeper than any
+that it meets on its way, so a whole row gives way in turn, in a door, a dead end or a maze alike.
 
-    it is going in, to a place in the block     hardly any
-    it is driving through, south or east        hardly any
-    it is driving through, north or west        enough for a whole row of robots to back out before it
-    it is coming out, or is backing out         longer than any of those
-
-A robot that has backed out of a door several times outwaits the other direction once it is half way through,
-so that neither waits for ever. One that has no way out behind it stays, so whoever comes out of a dead end
-has the right of way.
+So whoever comes out has the right of way. A stream of robots keeps a door until it has a gap, since the
+first from the other side meets it before half way.
 """
-
-from typing import NamedTuple
 
 from skerry.model.floor import Cell
 from skerry.model.layout import Block, Mouth
 from skerry.robot.traffic.driver import Driver
 
-_YIELDING_S = 0.7
-_INSISTING_S = 12.0
-_OUTWAITING_S = 20.0
-_COMING_OUT_S = 30.0
-_MOST_RETREATS = 3
-
-
-class Retreat(NamedTuple):
-    mouth: Mouth
-    is_inside: bool  # or else it has only to wait before the mouth
+_YIELDING_S = 0.2
+_COMING_OUT = 5  # it waits for so many robots to turn round and drive off, and then takes the first for dead
 
 
 def block_ahead(driver: Driver) -> Block | None:
     """The block in which it is blocked, or at whose mouth it is kept from going in."""
-    road_map, blocker = driver.road_map, driver.blocker
-    if blocker is None:
+    block_at, blocker = driver.road_map.block_at, driver.blocker
+    if blocker is None or (block := block_at.get(blocker)) is None:
         return None
-    if block := road_map.inside.get(driver.here) or road_map.inside.get(blocker):
-        return block
-    beyond = driver.ahead(2)
-    return road_map.inside.get(beyond) if blocker in road_map.mouths and beyond is not None else None
+    other = driver.here if block_at.get(driver.here) is block else driver.ahead(2)
+    return block if other is not None and driver.road_map.is_two_way(blocker, other) else None
 
 
-def patience_s(driver: Driver, block: Block, retreats: int) -> float:
-    inside = driver.road_map.inside
-    if inside.get(driver.route[-1]) is block:
-        return _YIELDING_S
-    if inside.get(driver.route[0]) is block:
-        return _COMING_OUT_S
-    mouths = [cell for cell in driver.route if any(cell == mouth.cell for mouth in block.mouths)]
-    if mouths and mouths[-1] < mouths[0]:
-        return _INSISTING_S
-    apart_m = driver.road_map.apart_m
-    is_half_way = bool(mouths) and apart_m(driver.here, mouths[-1]) < apart_m(driver.here, mouths[0])
-    return _OUTWAITING_S if is_half_way and retreats >= _MOST_RETREATS else _YIELDING_S
+def patience_s(driver: Driver, *, is_backing_out: bool) -> float:
+    road_map, here, blocker = driver.road_map, driver.here, driver.blocker
+    assert blocker is not None
+    if is_backing_out or (road_map.depths.get(here, -1), here) > (road_map.depths[blocker], blocker):
+        return _COMING_OUT * (2 * road_map.equipment.turn_s + road_map.pace.drive_s(1))
+    return _YIELDING_S + road_map.equipment.turn_s  # the robot ahead may have stopped only to turn
 
 
-def retreat(driver: Driver, block: Block) -> Retreat | None:
-    """By the nearest mouth that it can reach without passing the robot in its way."""
+def way_back(driver: Driver, block: Block) -> Mouth | None:
+    """The nearest mouth that it can reach without passing the robot in its way."""
     road_map = driver.road_map
-    mouths = {mouth.cell: mouth for mouth in block.mouths}
-    if driver.here not in mouths and road_map.inside.get(driver.here) is not block:
-        assert driver.blocker is not None
-        return Retreat(mouths[driver.blocker], False) if driver.blocker in mouths else None
+    assert driver.blocker is not None
+    if road_map.block_at.get(driver.here) is not block:
+        return road_map.mouths.get(driver.blocker)
     reached: list[Cell] = [driver.here]
     known = {driver.here, driver.blocker}
     for cell in reached:
-        if cell in mouths:
-            return Retreat(mouths[cell], True)
+        if cell in road_map.mouths:
+            return road_map.mouths[cell]
         for onward in road_map.floor.ways_out(cell):
-            if onward not in known and (onward in mouths or road_map.inside.get(onward) is block):
+            if onward not in known and road_map.block_at.get(onward) is block:
                 known.add(onward)
                 reached.append(onward)
     return None

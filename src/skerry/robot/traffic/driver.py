@@ -2,11 +2,13 @@
 
 A robot sees only that a cell beside it is taken. It can't tell one that is about to drive on from one that is
 dead, except by waiting. So a cell on which it has seen a robot stand for t seconds costs a route 1 + 3t
-seconds, and it plans again and again while it is blocked. It first waits, then changes lanes, and in the end
-backs out against a lane. Random waits and steps aside keep two robots from mirroring each other for ever.
+seconds, and more if it has itself got nowhere for long. It plans again and again while it is blocked. So it
+first waits, then changes lanes, and in the end backs out against a lane.
+Random waits and steps aside keep two robots from mirroring each other for ever.
 """
 
-from collections.abc import Mapping, Sequence
+from bisect import bisect_right
+from collections.abc import Callable, Mapping, Sequence
 from math import inf
 from random import Random
 
@@ -15,39 +17,56 @@ from skerry.model.layout import BARRED, STEP_COST
 from skerry.model.ports import Route, Vehicle, VehicleState
 from skerry.robot.traffic.road_map import RoadMap
 from skerry.robot.traffic.router import ANY_HEADING
+from skerry.robot.traffic.trail import Trail
 
-_PATIENCE_S = 0.6
-_UNSEEN_S = 2.5  # a vehicle that has turned and can't start for so long is blocked, even if it sees nothing
+_PATIENCE = 0.37  # of the time that it takes to move up by one cell
+_UNSEEN_S = 1.0  # a vehicle that has turned and can't start for so long is blocked, even if it sees nothing
 _REMEMBERED_S = 30.0
+_WRONG_WAY_S = 30.0  # the cost of a robot that it has met while driving against a lane
 _DEAREST_S = 120.0
 _STEP_ASIDE_AFTER_S = 8.0
 _STEP_ASIDE_CHANCE = 0.3
 _LEAD = 2  # cells that a vehicle may have taken since its last report
+_OPEN_COST = 4 * STEP_COST
 _MOST_HELD = 4
 _SALTS = 1 << 16
 
 
+def corners_of(route: Sequence[Cell]) -> list[int]:
+    """The places in it at which it turns."""
+    return [at for at in range(1, len(route) - 1) if 2 * route[at] != route[at - 1] + route[at + 1]]
+
+
 class Driver:
-    def __init__(self, road_map: RoadMap, vehicle: Vehicle, random: Random, state: VehicleState) -> None:
+    def __init__(
+        self, road_map: RoadMap, vehicle: Vehicle, random: Random, state: VehicleState, now: float
+    ) -> None:
         self.road_map = road_map
         self.random = random
         self.state = state
-        self.now = 0.0
+        self.now = now
         self.here: Cell = state.cell
         """The last cell that the vehicle holds."""
         self.route: Route = ()
         self.blocker: Cell | None = None
         """The next cell of the route, while the vehicle stands and another has that cell."""
         self.moved_at = self.blocked_at = -inf
+        self.saw_life_at = -inf
+        """When a robot last came or left beside it as it stood."""
+        self.trail = Trail(road_map.floor, state.cell, now)
         self.due = inf
         self._vehicle = vehicle
         self._at = 0  # the place of `here` in the route
+        self._corners: list[int] = []
         self._heading = ANY_HEADING
         self._goal: Cell | None = None
         self._line: Sequence[Cell] = ()
         self._barred: Cell | None = None
         self._set_off_at = -inf  # when it last moved, or was given another cell to move to
-        self._unseen_s = _UNSEEN_S + 2 * road_map.equipment.turn_s
+        self._unseen_s = _UNSEEN_S + road_map.pace.drive_s(1) + 2 * road_map.equipment.turn_s
+        self._patience_s = _PATIENCE * road_map.pace.drive_s(1)
+        self._shunned: dict[Cell, tuple[float, float]] = {}  # at a cost of so many seconds, and until when
+        self._hurries_from: Cell | None = None
         self._salt = 0
         self._plan_at = inf
         self._seen: dict[Cell, tuple[float, float]] = {}  # when a robot was first and last seen there
@@ -65,17 +84,26 @@ class Driver:
         state = self.state
         return not (state.handling or state.held or (state.halted and not state.stalled))
 
+    @property
+    def has_a_neighbour(self) -> bool:
+        return any(cell - self.here in self.road_map.floor.strides for cell in self.state.sight)
+
     def ahead(self, steps: int) -> Cell | None:
         return self.route[self._at + steps] if self._at + steps < len(self.route) else None
 
     def to_go_s(self, state: VehicleState) -> float | None:
         """To the end of the route if nobody is in the way, by a report that it has yet to observe."""
-        if state.cell not in (cells := self.route[max(0, self._at - _MOST_HELD) :]):
+        route = self.route
+        try:
+            at = route.index(state.cell, max(0, self._at - _MOST_HELD))
+        except ValueError:
             return None
-        cells, equipment = cells[cells.index(state.cell) :], self.road_map.equipment
-        turns = sum(2 * cells[at] != cells[at - 1] + cells[at + 1] for at in range(1, len(cells) - 1))
-        drive_s = (len(cells) - 1) * self.road_map.floor.cell_m / state.speed_m_s
-        return drive_s + (turns + 0.5) * equipment.leg_overhead_s(state.speed_m_s)
+        turns = len(self._corners) - bisect_right(self._corners, at)
+        drive_s = (len(route) - 1 - at) * self.road_map.floor.cell_m / state.speed_m_s
+        return drive_s + (turns + 0.5) * self.road_map.equipment.leg_overhead_s(state.speed_m_s)
+
+    def will_pass(self, cell: Cell) -> bool:
+        return cell in self.route[self._at :]
 
     def has_seen(self, cell: Cell) -> bool:
         return cell in self._seen
@@ -87,10 +115,15 @@ class Driver:
         return self.now >= at
 
     def observe(self, state: VehicleState, now: float) -> None:
+        if state.cell == self.state.cell == self.here and state.sight != self.state.sight:
+            self.saw_life_at = now
         before, self.state, self.now, self.due = self.here, state, now, inf
         self.here = state.cell if state.stop_cell is None else state.stop_cell
         if self.here != before or not (self.stands and self.can_drive) or self.moved_at == -inf:
             self.moved_at = self._set_off_at = now
+        if self.here != before:
+            self._hurries_from = None
+        self.trail.extend(state.cell, now)
         self._keep_to_the_route()
         blocker = self.ahead(1) if self.stands and self.can_drive else None
         if blocker is not None and blocker not in state.sight:
@@ -98,7 +131,7 @@ class Driver:
             blocker = blocker if sees and self.is_past(self._set_off_at + self._unseen_s) else None
         if blocker != self.blocker:
             self.blocker, self.blocked_at = blocker, now
-            self._plan_at = now + _PATIENCE_S * self.random.uniform(0.5, 1.5)
+            self._plan_at = now + self._patience_s * self.random.uniform(0.5, 1.5)
         self._remember(state.sight if blocker is None else (*state.sight, blocker))
 
     def head_for(self, goal: Cell, line: Sequence[Cell] = (), barred: Cell | None = None) -> None:
@@ -112,11 +145,24 @@ class Driver:
         self._goal, self._line, self._barred = cells[-1], cells, None
         self._follow(tuple(cells))
 
-    def get_round(self) -> None:
+    def hurry_off(self) -> None:
+        """A route from here begins with two cells straight on, if it can. That frees this cell soonest."""
+        self._hurries_from = self.here
+
+    def shun(self, cell: Cell, cost_s: float) -> None:
+        """For a while, routes avoid this cell if that costs them less than so much."""
+        self._shunned = {one: shunned for one, shunned in self._shunned.items() if self.now < shunned[1]}
+        self._shunned[cell] = cost_s, self.now + _REMEMBERED_S
+
+    def get_round(self, choose_goal: Callable[[], Cell] | None = None) -> None:
         """Plans again, if it has been blocked for long enough."""
         if self.blocker is None or not self.is_past(self._plan_at):
             return
-        self._plan_at = self.now + _PATIENCE_S * self.random.uniform(0.7, 1.7)
+        if not self.road_map.layout.lanes[self._heading, self.here]:  # whoever keeps to the lane goes first
+            self.shun(self.blocker, _WRONG_WAY_S)
+        if choose_goal:
+            self._goal = choose_goal()
+        self._plan_at = self.now + self._patience_s * self.random.uniform(0.7, 1.7)
         self.is_past(self._plan_at)
         is_stuck = self.now >= self.moved_at + _STEP_ASIDE_AFTER_S
         if is_stuck and self.random.random() < _STEP_ASIDE_CHANCE and (aside := self._aside()) is not None:
@@ -161,13 +207,24 @@ class Driver:
 
     def _tolls(self) -> dict[Cell, int]:
         per_s = STEP_COST * self.state.speed_m_s / self.road_map.floor.cell_m
+        costs_s = {cell: cost_s for cell, (cost_s, until) in self._shunned.items() if self.now < until}
+        stuck_s = max(0.0, self.now - self.trail.since - _STEP_ASIDE_AFTER_S)
+        for cell, (first_at, last_at) in self._seen.items():
+            costs_s[cell] = costs_s.get(cell, 0.0) + 1 + 3 * (last_at - first_at) + stuck_s
         return {
-            cell: min(BARRED - 1, int(per_s * min(_DEAREST_S, 1 + 3 * (last_at - first_at))))
-            for cell, (first_at, last_at) in self._seen.items()
+            cell: min(BARRED - 1, int(per_s * min(_DEAREST_S, cost_s))) for cell, cost_s in costs_s.items()
         }
 
     def _committed(self) -> list[Cell]:
         """The cells with which a new route has to begin."""
+        if self.stands and self.here == self._hurries_from and self._heading != ANY_HEADING:
+            road_map, heading = self.road_map, self._heading
+            cells = [self.here + step * road_map.floor.strides[heading] for step in range(3)]
+            if (
+                all(road_map.layout.costs[heading, cell] <= _OPEN_COST for cell in cells[:2])
+                and cells[1] not in self._seen
+            ):
+                return cells
         if self.stands or self.ahead(0) != self.here:
             return [self.here]
         return list(self.route[self._at : self._at + 1 + _LEAD])
@@ -194,6 +251,7 @@ class Driver:
             if route[1:2] != (self.ahead(1),):
                 self.blocker, self._set_off_at = None, self.now
             self.route, self._at = route, 0
+            self._corners = corners_of(route)
             self._vehicle.follow(route)
 
     def _aside(self) -> Cell | None:

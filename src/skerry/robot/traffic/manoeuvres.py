@@ -1,5 +1,5 @@
 """A *manoeuvre* is one thing that a robot does in traffic. It can put another before itself, and starts anew
-when that one is over. Here are the two that have no line: driving off, and resting out of the way.
+when that one is over. Here are those that have no line: driving off, leaving a jam, and resting.
 """
 
 from math import inf
@@ -8,9 +8,10 @@ from typing import Final
 from skerry.model.floor import Cell
 from skerry.model.layout import Role
 from skerry.robot.traffic.driver import Driver
+from skerry.robot.traffic.trail import ACROSS_M
 
-_CLEAR_M = 7.0
-"""A robot that has driven so far has left a jam."""
+LEAST_STAY_S = 5.5
+"""A robot that has settled for less than this has only passed through."""
 
 _NEARBY = 400  # cells
 _FAR_SEARCHES = (_NEARBY, 4_000, 40_000)
@@ -29,6 +30,16 @@ class Manoeuvre:
 
     def __init__(self, driver: Driver) -> None:
         self._driver = driver
+
+    @property
+    def is_at_its_queue(self) -> bool:
+        """It stands in the queue for which it has come, or just behind that."""
+        return False
+
+    @property
+    def has_a_turn(self) -> bool:
+        """It is about to be let into a block, which will end its stand."""
+        return False
 
     def start(self) -> "Manoeuvre | None":
         """Gives the driver a route, or names a manoeuvre that has to come first."""
@@ -68,66 +79,104 @@ class DriveOff(Manoeuvre):
         return None
 
 
+class LeaveJam(Manoeuvre):
+    """Gets well away from where it is, in whichever direction is open."""
+
+    makes_room = True
+
+    def __init__(self, driver: Driver, *, is_queueing: bool = False) -> None:
+        super().__init__(driver)
+        self.is_queueing = is_queueing
+        self._jam = driver.state.cell
+
+    def start(self) -> Manoeuvre | None:
+        self._driver.head_for(self._way_out())
+        return None
+
+    def step(self) -> Manoeuvre | None:
+        driver = self._driver
+        if driver.has_arrived or driver.road_map.apart_m(driver.here, self._jam) > ACROSS_M:
+            return OVER
+        driver.get_round(self._way_out)
+        return None
+
+    def _way_out(self) -> Cell:
+        return _clear_of(self._driver, self._jam)[0]
+
+
 class Rest(Manoeuvre):
     """Parks for a while, or for good. It finds a free parking cell by driving to one and looking.
 
-    Where there is none, a short rest is only a drive round. A robot with nothing to do then stands on the
-    road, and moves on whenever another stops beside it.
+    Where there is none it stands on the road, and moves on whenever another stops beside it. A short rest is
+    then only a drive round. A robot that will soon be wanted here again looks only nearby.
     """
 
     def __init__(self, driver: Driver, for_s: float = inf, *, is_queueing: bool = False) -> None:
         super().__init__(driver)
         self.is_queueing = is_queueing
-        self.makes_room = not for_s
-        self._for_s = for_s
+        self._until = driver.now + for_s
         self._cell = driver.here
         self._tried: set[Cell] = set()
-        self._until = self._move_on_at = inf
+        self._arrived_at = self._move_on_at = inf
 
     @property
     def _is_parking(self) -> bool:
         return self._driver.road_map.roles[self._cell] == Role.PARKING
 
+    @property
+    def _has_an_errand(self) -> bool:
+        return self._until < inf or self._driver.state.deck is not None
+
     def start(self) -> Manoeuvre | None:
-        self.is_settled, self._until, self._move_on_at = False, inf, inf
+        if self._driver.now >= self._until:
+            return OVER
+        self.is_settled, self._arrived_at, self._move_on_at = False, inf, inf
         cell = self._parking_cell()
         self._cell = self._road_cell() if cell is None else cell
         self._driver.head_for(self._cell)
         return None
 
     def step(self) -> Manoeuvre | None:
-        driver, is_short = self._driver, self._for_s < inf
-        if is_short and not self._is_parking and self._cell in (driver.here, driver.blocker):
+        driver, is_parking = self._driver, self._is_parking
+        if driver.now >= self._until and not is_parking and self._cell in (driver.here, driver.blocker):
             return OVER
         if driver.has_arrived:
-            self.is_settled, self._until = True, min(self._until, driver.now + self._for_s)
-            is_in_the_way = bool(driver.state.sight) and not self._is_parking
+            self.is_settled = is_parking or not self._has_an_errand
+            self._arrived_at = min(self._arrived_at, driver.now)
+            is_in_the_way = driver.has_a_neighbour and not is_parking
             self._move_on_at = min(self._move_on_at, driver.now + _IN_THE_WAY_S) if is_in_the_way else inf
-            if driver.is_past(self._until):
+            if driver.is_past(max(self._until, self._arrived_at + LEAST_STAY_S * is_parking)):
                 return OVER
             return self.start() if driver.is_past(self._move_on_at) else None
         if driver.has_seen(self._cell):
             if len(self._tried) < _MOST_TRIES:
                 self._tried.add(self._cell)
-            return OVER if is_short and len(self._tried) > 1 else self.start()
+            return self.start()
         driver.get_round()
         return None
 
     def _parking_cell(self) -> Cell | None:
         driver, road_map = self._driver, self._driver.road_map
-        if not (self._for_s and road_map.layout.parking) or len(self._tried) >= _MOST_TRIES:
+        if not road_map.layout.parking or len(self._tried) >= _MOST_TRIES:
             return None
         if road_map.roles[driver.here] == Role.PARKING and driver.stands:
             return driver.here
-        for count in _FAR_SEARCHES if self._for_s == inf else (_NEARBY,):
+        for count in (_NEARBY,) if self._has_an_errand else _FAR_SEARCHES:
             cells = [cell for cell in driver.nearest(count) if road_map.roles[cell] == Role.PARKING]
             if cells := [cell for cell in cells if not (cell in self._tried or driver.has_seen(cell))]:
                 return driver.random.choice(cells[: _CHOICES * (1 + len(self._tried)) ** 2])
         return None
 
     def _road_cell(self) -> Cell:
-        driver, road_map = self._driver, self._driver.road_map
-        cells = [cell for cell in driver.nearest(_NEARBY) if road_map.roles[cell] == Role.ROAD]
-        cells = [cell for cell in cells if cell != driver.here and not driver.has_seen(cell)]
-        clear = [cell for cell in cells if road_map.apart_m(cell, driver.here) >= _CLEAR_M]
-        return driver.random.choice(clear[: _NEARBY // 10] or cells or [driver.here])
+        driver = self._driver
+        cells = _clear_of(driver, driver.here)
+        wide = [cell for cell in cells if cell not in driver.road_map.narrow]
+        return driver.random.choice((wide or cells)[: _NEARBY // 10])
+
+
+def _clear_of(driver: Driver, spot: Cell) -> list[Cell]:
+    """Cells of the road that are well away from this one, the cheapest to reach first."""
+    road_map = driver.road_map
+    cells = [cell for cell in driver.nearest(_NEARBY) if road_map.roles[cell] == Role.ROAD]
+    cells = [cell for cell in cells if cell != driver.here and not driver.has_seen(cell)]
+    return [cell for cell in cells if road_map.apart_m(cell, spot) > ACROSS_M] or cells[::-1] or [driver.here]

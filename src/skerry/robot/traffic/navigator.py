@@ -1,8 +1,7 @@
 """The navigator of a solid robot. It keeps a stack of manoeuvres, with the one for the job at the bottom.
 
 Two rules come before any manoeuvre. A robot that is blocked in a two-way block backs out or stays, as
-`blocks` says. And one that has got nowhere for half a minute drives off in any direction that is open, which
-thins out a jam from its edge.
+`blocks` says. And one that gets nowhere drives off, as `jams` says.
 
 To the rest of the robot, a station is one cell. So `locate` says that a robot is on that cell while it stands
 in any berth, and that it waits there while it is in the line, or rests because the line is full.
@@ -13,31 +12,33 @@ from math import inf
 from msgspec.structs import replace
 
 from skerry.model.floor import Cell
-from skerry.model.layout import Role
 from skerry.model.ports import Docking, NodeContext, Vehicle, VehicleState
+from skerry.model.telemetry import REPORT_EVERY_S
 from skerry.robot.berth_yielding import Turns
-from skerry.robot.traffic import blocks
+from skerry.robot.traffic import blocks, jams
 from skerry.robot.traffic.driver import Driver
-from skerry.robot.traffic.manoeuvres import OVER, DriveOff, Manoeuvre, Rest
-from skerry.robot.traffic.queues import Charge, Errand, Gate, Visit
+from skerry.robot.traffic.errands import Charge, Errand
+from skerry.robot.traffic.gate import Gate
+from skerry.robot.traffic.manoeuvres import LEAST_STAY_S, OVER, DriveOff, LeaveJam, Manoeuvre, Rest
 from skerry.robot.traffic.road_map import road_map_of
+from skerry.robot.traffic.visit import Visit
 
-_JAM_ACROSS_M = 6.0
-_JAMMED_S = 30.0
-_JAMMED_AT_A_BLOCK_S = 48.0
+_RETREAT_COST_S = 10.0  # of the cell that it has given up, for each time on this trip
+_IDLE_AWAY_S = (7.0, 22.0)  # from a jam, if no parcel waits for it
 _JITTER = (0.9, 1.2)
-_HELD_UP = 1.05  # by stops for others
+_HELD_UP_AFTER_S = 5.0
+_SLOWED = 1.05  # by stops for others
 _LINGER_S = 3.0  # a robot that has just restarted is soon told where it is wanted
 _GUIDANCE_GAP_S = (0.5, 1.5)
 _LOOK_AGAIN_S = 2.0
-_MOST_MANOEUVRES = 4
+_MOST_MANOEUVRES = 5
 _MOST_CHANGES = 6  # of the stack, in one call
 
 
 class TrafficNavigator:
     def __init__(self, context: NodeContext, vehicle: Vehicle) -> None:
         self.way_out: Cell | None = None
-        self.due = inf
+        self.due, self.held_up_until = inf, -inf
         self._context = context
         self._vehicle = vehicle
         self._road_map = road_map_of(context.floor, context.equipment)
@@ -45,11 +46,10 @@ class TrafficNavigator:
         self._state: VehicleState | None = None  # as the vehicle reported it
         self._target: Cell | None = None
         self._stack: list[Manoeuvre] = []
-        self._retreats = 0
+        self._retreats = self._jams = 0  # on the way to this target
         self._jitter = context.random.uniform(*_JITTER)
-        self._trail: dict[
-            Cell, float
-        ] = {}  # its last cells, as far as all are near each other, and since when
+        self._settled_at = inf
+        self._expects_a_line = False  # at a belt where a parcel waits, since it found one at the last
         self._idle_at = inf
         self._guide_at = -inf
 
@@ -74,30 +74,45 @@ class TrafficNavigator:
         to_go_s = self._driver.to_go_s(state) if self._driver and len(self._stack) == 1 else None
         if to_go_s is None:  # it has something else to do first
             return replace(state, goal=target, to_go_s=None)
-        return replace(state, goal=target, to_go_s=to_go_s * _HELD_UP)
+        return replace(state, goal=target, to_go_s=to_go_s * _SLOWED)
 
     def steer(self, state: VehicleState, target: Cell | None, turns: Turns, now: float) -> bool:
         self.due = inf
         if self._state is None or state.charge <= 0:
             return False
         driver = self._driver = self._driver or Driver(
-            self._road_map, self._vehicle, self._context.random, self._state
+            self._road_map, self._vehicle, self._context.random, self._state, now
         )
         driver.observe(self._state, now)
         self._work_on_guidance(driver)
         target = target if self.way_out is None else self.way_out
         if not self._lingers(driver, target):
             if target != self._target or not self._stack:
-                self._begin(driver, target)
+                self._begin(driver, target, turns)
             if isinstance(errand := self._stack[0], Errand):
                 errand.turns = turns
+            if now >= self._settled_at + LEAST_STAY_S or not driver.can_drive:
+                driver.trail.since = now
+            still_said_until = min(self.held_up_until, now + 2 * REPORT_EVERY_S)
+            self.held_up_until = inf if self._is_held_up(driver, turns) else still_said_until
             if driver.can_drive:
-                self._change(self._out_of_a_block(driver) or self._out_of_a_jam(driver))
+                self._change(
+                    self._out_of_a_jam(driver) or self._out_of_a_block(driver) or self._into_a_queue(driver)
+                )
             if driver.can_drive and not blocks.block_ahead(driver):
                 self._change(self._stack[-1].step())
+            self._settled_at = min(self._settled_at, now) if self._stack[-1].is_settled else inf
         is_blocked = driver.blocker is not None and not self._stack[-1].is_settled
         self.due = min(driver.due, now + _LOOK_AGAIN_S if is_blocked else inf)
         return len(self._stack) == 1 and isinstance(visit := self._stack[0], Visit) and visit.is_in_berth
+
+    def _is_held_up(self, driver: Driver, turns: Turns) -> bool:
+        """Not in a line that stands only because no parcel comes."""
+        if driver.blocker is None or (self._stack[-1].is_settled and not turns.awaited):
+            return False
+        return self._retreats > 1 or driver.is_past(
+            min(driver.moved_at, driver.trail.since) + _HELD_UP_AFTER_S
+        )
 
     def _work_on_guidance(self, driver: Driver) -> None:
         if not self._road_map.is_complete and driver.is_past(self._guide_at):
@@ -112,16 +127,23 @@ class TrafficNavigator:
         self._idle_at = min(self._idle_at, driver.now + _LINGER_S)
         return not driver.is_past(self._idle_at)
 
-    def _begin(self, driver: Driver, target: Cell | None) -> None:
-        unfinished = [manoeuvre for manoeuvre in self._stack[-1:] if manoeuvre.makes_room]
-        self._target, self._stack, self._retreats = target, [], 0
+    def _begin(self, driver: Driver, target: Cell | None, turns: Turns) -> None:
+        if self._stack and isinstance(visit := self._stack[0], Visit) and visit.is_in_berth:
+            if visit.met_a_backlog:
+                driver.hurry_off()
+            if driver.state.deck:
+                self._expects_a_line = visit.met_a_backlog
+        unfinished = [manoeuvre for manoeuvre in self._stack if manoeuvre.makes_room]
+        self._target, self._stack, self._retreats, self._jams = target, [], 0, 0
         first: Manoeuvre
         if target is None:
             first = Rest(driver)
         elif bay := self._road_map.bay_at.get(target):
-            first = Visit(driver, self._context, bay)
+            first = Visit(driver, self._context, bay, may_cut_in=not self._expects_a_line)
         else:
             first = Charge(driver, self._context, target)
+        if isinstance(first, Errand):
+            first.turns = turns
         if unfinished:
             self._stack, unfinished[0].is_queueing = [first, *unfinished], False
         else:
@@ -143,51 +165,39 @@ class TrafficNavigator:
     def _out_of_a_block(self, driver: Driver) -> Manoeuvre | None:
         if (block := blocks.block_ahead(driver)) is None:
             return None
-        patience_s = self._jitter * blocks.patience_s(driver, block, self._retreats)
-        if not driver.is_past(driver.blocked_at + patience_s) or not (way := blocks.retreat(driver, block)):
+        patience_s = blocks.patience_s(driver, is_backing_out=isinstance(self._stack[-1], DriveOff))
+        if not driver.is_past(driver.blocked_at + self._jitter * patience_s):
             return None
+        if (mouth := blocks.way_back(driver, block)) is None:
+            return None
+        assert driver.blocker is not None
         self._context.recorder.count("robot_backed_out")
         self._retreats, self._jitter = self._retreats + 1, driver.random.uniform(*_JITTER)
-        errand, stay_s = self._stack[0], 0.0
-        if isinstance(errand, Errand) and self._target in self._road_map.inside:
-            errand.is_at_the_gate = self._road_map.inside[self._target] is block
-            stay_s = errand.stay_s if errand.is_at_the_gate else 0.0
-        plan: list[Manoeuvre] = [
-            Gate(driver, way.mouth, behind_s=stay_s, wait_s=driver.random.uniform(0, _LINGER_S))
-        ]
-        if isinstance(errand, Errand) and driver.blocker == self._target and self._retreats > 1:
-            plan.append(errand.try_later())  # a robot may wait in that berth for a parcel
-        if way.is_inside:
-            plan.append(DriveOff(driver, way.mouth.exit, barred=driver.blocker))
-        self._stack[1:] = plan[:-1]
-        return plan[-1]
+        driver.shun(driver.blocker, self._retreats * _RETREAT_COST_S)
+        errand, *plan = [one for one in self._stack if not isinstance(one, Gate | DriveOff)]
+        if isinstance(errand, Errand) and not plan:
+            plan = errand.after_backing_out(block, mouth, self._retreats)
+        self._stack[1:] = plan
+        if self._road_map.block_at.get(driver.here) is block:
+            return DriveOff(driver, mouth.exit, barred=driver.blocker)
+        return self._stack.pop()  # which starts it anew
+
+    def _into_a_queue(self, driver: Driver) -> Manoeuvre | None:
+        """It doesn't drive round those that wait for a block through which it wants to go too."""
+        mouth = None if driver.blocker is None else self._road_map.gate_at.get(driver.blocker)
+        if mouth and len(self._stack) == 1 and driver.will_pass(mouth.cell):
+            return Gate(driver, mouth)
+        return None
 
     def _out_of_a_jam(self, driver: Driver) -> Manoeuvre | None:
-        """One that has a turn in a block to lose holds out for longer."""
-        top, roles = self._stack[-1], self._road_map.roles
-        if top.is_settled:
-            self._trail.clear()
+        if not driver.is_past(driver.trail.since + self._jitter * jams.patience_s(driver, self._stack[-1])):
             return None
-        since = self._near_here_since(driver)
-        if not driver.is_past(since + _JAMMED_S * self._jitter):
+        if any(isinstance(one, LeaveJam) for one in self._stack):
             return None
-        has_a_turn = any(roles[cell] in (Role.WAITING, Role.BLOCK) for cell in self._trail)
-        if has_a_turn and not driver.is_past(since + _JAMMED_AT_A_BLOCK_S):
-            return None
-        if isinstance(top, Gate) and driver.has_arrived:
-            return OVER
-        if has_a_turn and isinstance(top, Errand) and driver.blocker is None:
-            return None  # it is driving in
         self._context.recorder.count("robot_left_a_jam")
-        self._trail.clear()
-        return Rest(driver, 0.0)
-
-    def _near_here_since(self, driver: Driver) -> float:
-        trail, here = self._trail, driver.here
-        if here not in trail:
-            far = [cell for cell in trail if self._road_map.apart_m(cell, here) > _JAM_ACROSS_M]
-            left_at = max((trail[cell] for cell in far), default=None)
-            if left_at is not None:
-                self._trail = trail = {cell: at for cell, at in trail.items() if at > left_at}
-            trail[here] = driver.now
-        return next(iter(trail.values()))
+        if driver.blocker is not None:
+            self._jams += 1
+            driver.shun(driver.blocker, self._jams * _RETREAT_COST_S)
+        if isinstance(errand := self._stack[0], Visit) and not errand.turns.awaited:
+            self._stack[1:] = [Rest(driver, driver.random.uniform(*_IDLE_AWAY_S))]
+        return LeaveJam(driver)

@@ -13,13 +13,17 @@ from numpy.typing import NDArray
 
 from skerry.model.equipment import Equipment
 from skerry.model.floor import Cell, Floor
-from skerry.model.grid import MOVES, ahead
-from skerry.model.layout import BARRED, STEP_COST, TURN_COST, Block, Role, Rule, layout_of
+from skerry.model.grid import MOVES, ahead, opposite
+from skerry.model.layout import STEP_COST, Role, Rule, layout_of
+from skerry.model.layout.capacity import usual_pace
 from skerry.model.layout.guidance import Guidance, guidance_rounds
 from skerry.robot.traffic.router import Router
+from skerry.robot.traffic.tolls import with_tolls
 
-_TOLLS = {Role.PARKING: 2 * STEP_COST, Role.WAITING: STEP_COST}
-"""For cells on which others may stand for long, which a robot sees only when it has had to stop."""
+_BOTTLENECK_SHARE = 0.12
+"""A cell is a bottleneck if robots pass it so often for each parcel, for then they have few other ways."""
+_NEAR_CELLS = 5
+_LEAST_TURN_STEPS, _MOST_TURN_STEPS = 0.25, 5
 
 
 class RoadMap:
@@ -31,17 +35,26 @@ class RoadMap:
         self.bay_at = {floor.cell_of(station): bay for station, bay in layout.bays.items()}
         """By its station's cell."""
         two_way = [block for block in layout.blocks if block.rule is not Rule.ONE_WAY]
-        self.mouths = {mouth.cell: (block, mouth) for block in two_way for mouth in block.mouths}
-        self.inside: dict[Cell, Block] = {
-            cell: block for block in two_way for cell in block.cells if cell not in self.mouths
-        }
-        """The cells of two-way blocks without their mouths, and the niches that open only into those."""
-        for cell in (*layout.chargers, *layout.parking):
+        self.mouths = {mouth.cell: mouth for block in two_way for mouth in block.mouths}
+        self.block_at = {cell: block for block in two_way for cell in block.cells}
+        """The cells of two-way blocks, and the niches that open only into those."""
+        for cell in (*layout.chargers, *floor.parking):
             ways = floor.ways_out(cell)
-            if ways and all(way in self.inside for way in ways):
-                self.inside[cell] = self.inside[ways[0]]
-        turn_cost = TURN_COST if equipment.has_body else STEP_COST // 4
-        self.router = Router(self._with_tolls(layout.costs), floor.width, turn_cost)
+            if ways and all(way in self.block_at and way not in self.mouths for way in ways):
+                self.block_at[cell] = self.block_at[ways[0]]
+        self.inside = {cell: block for cell, block in self.block_at.items() if cell not in self.mouths}
+        self.depths = self._find_depths()
+        self.narrow = {cell for block in layout.blocks for cell in block.cells}
+        """Where a robot that stands can't be passed, or those behind it can't back out."""
+        if floor.bars is not None:
+            self.narrow.update(np.flatnonzero(floor.bars.any(axis=0)).tolist())
+        self.gate_at = {cell: mouth for mouth in self.mouths.values() for cell in mouth.waiting}
+        self.pace = usual_pace(equipment, floor.cell_m, 0.0)
+        speed_m_s = self.pace.speed_m_s
+        turn_steps = equipment.leg_overhead_s(speed_m_s) * speed_m_s / floor.cell_m
+        turn_cost = round(STEP_COST * min(max(turn_steps, _LEAST_TURN_STEPS), _MOST_TURN_STEPS))
+        self.router = Router(with_tolls(floor, layout, layout.costs), floor.width, turn_cost)
+        self.is_near_a_bottleneck = self._near(layout.roles == Role.BLOCK)
         self._rounds: Iterator[Guidance] | None = guidance_rounds(floor, layout)
         self._guidance: Guidance | None = None
 
@@ -55,8 +68,11 @@ class RoadMap:
             return
         if (guidance := next(self._rounds, None)) is not None:
             self._guidance = guidance
-        elif self._guidance is not None:
-            self.router.set_costs(self._with_tolls(self._guidance.costs))
+        elif (last := self._guidance) is not None:
+            floor, layout = self.floor, self.layout
+            self.router.set_costs(with_tolls(floor, layout, last.costs), last.turn_tolls)
+            is_busy = last.passes >= _BOTTLENECK_SHARE * last.parcels
+            self.is_near_a_bottleneck = self._near(is_busy | (layout.roles == Role.BLOCK))
             self._rounds = self._guidance = None
 
     def complete(self) -> None:
@@ -69,12 +85,29 @@ class RoadMap:
         (x, y), (other_x, other_y) = self.floor.xy(one), self.floor.xy(other)
         return hypot(x - other_x, y - other_y) * self.floor.cell_m
 
-    def _with_tolls(self, costs: NDArray[np.uint16]) -> NDArray[np.uint16]:
-        by_role = np.array([_TOLLS.get(role, 0) for role in Role], np.int32)
-        tolls = by_role[self.layout.roles].reshape(self.floor.free.shape)
-        by_move = np.stack([ahead(tolls, move).ravel() for move in MOVES])
-        with_tolls: NDArray[np.uint16] = np.minimum(costs + by_move, BARRED).astype(np.uint16)
-        return with_tolls
+    def is_two_way(self, one: Cell, other: Cell) -> bool:
+        """Whether the step between these cells is part of a two-way block."""
+        if one not in self.block_at or other not in self.block_at:
+            return False
+        if one in self.inside or other in self.inside:
+            return True
+        move, lanes = self.floor.strides.index(other - one), self.layout.lanes
+        return bool(lanes[move, one] and lanes[opposite(move), other])
+
+    def _find_depths(self) -> dict[Cell, int]:
+        depths, reached = dict.fromkeys(self.mouths, 0), list(self.mouths)
+        for cell in reached:
+            for onward in self.floor.ways_out(cell):
+                if onward not in depths and onward in self.block_at:
+                    depths[onward] = depths[cell] + 1
+                    reached.append(onward)
+        return depths
+
+    def _near(self, cells: NDArray[np.bool_]) -> bytes:
+        near = cells.reshape(self.floor.free.shape)
+        for move in _NEAR_CELLS * [*MOVES]:
+            near = near | ahead(near, move)
+        return near.tobytes()
 
 
 @lru_cache(maxsize=4)

@@ -1,17 +1,22 @@
 cimport cython
 
 cdef class Router:
-    cdef int _width, _turn_cost, _barred, _step_cost, _stamp
+    cdef int _width, _turn_cost, _barred, _step_cost, _stamp, _heaped
+    cdef long long[::1] _heap
     cdef int[::1] _strides, _tolls, _stamps, _paid
     cdef signed char[::1] _came_by
-    cdef unsigned short[::1] _costs
+    cdef unsigned short[::1] _costs, _turn_tolls
 
     @cython.locals(state=int)
     cpdef list route(self, int origin, int heading, int goal, tolls, int salt=*)
     @cython.locals(cell=int)
     cdef int _search_with(self, tolls, int origin, int heading, int goal, int salt, dict reached, int most) except -2
     @cython.locals(
-        stamp=int, width=int, heap=list, move=int, state=int, key="long long", cell=int, cost=int,
+        stamp=int, width=int, goal_x=int, goal_y=int, move=int, state=int, key="long long", cell=int, cost=int,
         onward=int, after=int, x=int, y=int,
     )
     cdef int _search(self, int origin, int heading, int goal, int salt, dict reached, int most) except -2
+    @cython.locals(at=int)
+    cdef void _push(self, long long key)
+    @cython.locals(at=int, least="long long", key="long long")
+    cdef long long _pop(self) except -1

@@ -1,3 +1,4 @@
+# cython: cdivision=True, initializedcheck=False
 """The cheapest route over the layout's costs, by A*. A *state* is a cell and a heading, since turns cost too.
 
 It keeps no table for any goal. One for each station would take hundreds of megabytes in every robot, and a
@@ -8,7 +9,6 @@ robots would take the same one of several ways that cost nearly the same (journa
 """
 
 from collections.abc import Mapping
-from heapq import heappop, heappush
 
 import numpy as np
 from numpy.typing import NDArray
@@ -35,10 +35,13 @@ class Router:
         self._paid = np.zeros(4 * cells, np.intc).data
         self._came_by = np.zeros(4 * cells, np.int8).data
         self._stamp = 0
-        self.set_costs(costs)
+        self._heap = np.zeros(16 * cells + 1, np.longlong).data  # each state is reached by four moves at most
+        self._heaped = 0
+        self.set_costs(costs, np.zeros(cells, np.uint16))
 
-    def set_costs(self, costs: NDArray[np.uint16]) -> None:
+    def set_costs(self, costs: NDArray[np.uint16], turn_tolls: NDArray[np.uint16]) -> None:
         self._costs = costs.T.flatten().data
+        self._turn_tolls = turn_tolls.flatten().data
 
     def route(
         self, origin: Cell, heading: Move, goal: Cell, tolls: Mapping[Cell, int], salt: int = 0
@@ -81,15 +84,15 @@ class Router:
     ) -> int:
         """The state in which it reaches the goal, or -1. With no goal it fills `reached`, up to `most`."""
         self._stamp += 2  # one more marks a state that is settled
-        stamp, width, heap = self._stamp, self._width, []
+        stamp, width, self._heaped = self._stamp, self._width, 0
+        goal_x, goal_y = max(goal, 0) % width, max(goal, 0) // width
         for move in range(4):
             if heading < 0 or heading == move:
                 state = 4 * origin + move
                 self._stamps[state], self._paid[state], self._came_by[state] = stamp, 0, -1
-                heap.append(state)
-        while heap:
-            key = heappop(heap)
-            state = key & 0x3FFFFFFF
+                self._push(state)
+        while self._heaped:
+            state = self._pop() & 0x3FFFFFFF
             if self._stamps[state] != stamp:
                 continue
             self._stamps[state] = stamp + 1
@@ -111,19 +114,43 @@ class Router:
                 cost += self._paid[state] + self._tolls[onward]
                 if move != heading:
                     cost += self._turn_cost + (self._turn_cost // 2 if move + heading == 3 else 0)
+                    cost += self._turn_tolls[cell]
                 x, y = onward % width, onward // width
                 if salt:
                     key = 2 * y if 0 < move < 3 else 2 * x + 1
-                    cost += ((key + salt) * (key + 7919) * 40503 >> 7) % 7
+                    cost += ((key + salt) * (key + 7919) * 40503 >> 7) & 7
                 if self._stamps[after] != stamp or cost < self._paid[after]:
                     self._stamps[after], self._paid[after], self._came_by[after] = stamp, cost, heading
                     if goal >= 0:
-                        x, y = x - goal % width, y - goal // width
+                        x, y = x - goal_x, y - goal_y
                         if (x if move == 0 or move == 3 else y) or (x + y) * self._strides[move] > 0:
                             cost += self._turn_cost  # the goal is not straight ahead
                         x, y = max(x, -x), max(y, -y)
                         # Counting the mean toll makes a route a little dearer at times, and the search short.
                         cost += (x + y) * (self._step_cost + (3 if salt else 0))
                     key = cost
-                    heappush(heap, key << 30 | after)
+                    self._push(key << 30 | after)
         return -1
+
+    # `heapq` would make a Python object of each entry, which takes most of a compiled search's time.
+
+    def _push(self, key: int) -> None:
+        self._heaped += 1
+        at = self._heaped
+        while at > 1 and self._heap[at >> 1] > key:
+            self._heap[at] = self._heap[at >> 1]
+            at >>= 1
+        self._heap[at] = key
+
+    def _pop(self) -> int:
+        least, key = self._heap[1], self._heap[self._heaped]
+        self._heaped -= 1
+        at = 2
+        while at <= self._heaped:
+            at += self._heap[at + 1] < self._heap[at]
+            if self._heap[at] >= key:
+                break
+            self._heap[at >> 1] = self._heap[at]
+            at += at
+        self._heap[at >> 1] = key
+        return least

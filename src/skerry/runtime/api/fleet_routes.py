@@ -14,6 +14,8 @@ import msgspec
 from fastapi import APIRouter, Query
 
 from skerry.api_schema import Chute, EjectList, EjectSighting, FloorPlan, RobotList, RobotSighting
+from skerry.model.layout import layout_of
+from skerry.model.layout.text import as_text
 from skerry.model.node_names import name_of
 from skerry.model.requests import ChuteStatus
 from skerry.model.telemetry import SILENT_AFTER_S
@@ -29,7 +31,7 @@ def _floor_plan(backend: Backend) -> FloorPlan:
 @lru_cache(maxsize=1)
 def _floor_under(backend: Backend, plan_digest: bytes) -> FloorPlan:
     """The digest is only the cache's key: a new plan changes the backend's floor in place."""
-    floor = backend.context.floor
+    floor, equipment = backend.context.floor, backend.context.equipment
     able = {robot: backend.context.capabilities.names_of(robot) for robot in sorted(backend.context.robots)}
     plan = FloorPlan(
         rows=floor.ground_rows(),
@@ -42,8 +44,9 @@ def _floor_under(backend: Backend, plan_digest: bytes) -> FloorPlan:
         strategy=backend.strategy.name,
         queue=backend.config.queue,
         version="",
-        belt="fifo" if backend.context.equipment.is_fifo else "any",
+        belt="fifo" if equipment.is_fifo else "any",
         capabilities={name_of(robot): sorted(names) for robot, names in able.items() if names},
+        layout=as_text(floor, layout_of(floor, equipment)) if equipment.is_solid else [],
     )
     return replace(plan, version=sha256(msgspec.json.encode(plan)).hexdigest()[:16])
 
@@ -72,6 +75,7 @@ async def list_robots(
             charge=report.charge,
             stamp=report.stamp,
             incarnation=report.incarnation,
+            held_up=report.held_up,
         )
         for _, (report, made_by) in sorted(backend.station.telemetry.robots.items())
         if made_by >= since

@@ -1,0 +1,123 @@
+"""The queue before a two-way block, on the places that leave the block's exit free.
+
+Nobody can see into a block. But a robot that has queued behind another knows when that one went in. If their
+goal lies in the block, it waits for as long as the other needs to come out. Otherwise it follows at once.
+
+A robot takes a place only if its turn will come before it has stood for a minute. If not, it rests and tries
+again. The more often it has tried, the sooner it is back, so robots get in roughly in the order in which they
+came.
+"""
+
+from collections.abc import Sequence
+from math import inf
+
+from msgspec.structs import replace
+
+from skerry.model.floor import Cell
+from skerry.model.layout import Mouth
+from skerry.robot.traffic.driver import Driver, corners_of
+from skerry.robot.traffic.manoeuvres import OVER, Manoeuvre, Rest
+
+_SHOW_S = 1.5  # on the first place, so that the next robot sees it there
+_LONGEST_STAND_S = 50.0
+_STREAM_S = 20.0
+_SLACK_S = 0.5
+_OVERSTAY_S = 8.0  # by which a robot that keeps its place is taken for dead
+_AT_THE_SIDE_S = 0.5
+_AT_THE_TAIL_S = 2.0
+_NEWCOMERS_PLACES = 2
+_TURNS_AWAY = (3.0, 1.5, 0.7)  # after the first times that it has got no place
+_LEAST_AWAY_S = 6.0
+_MOST_REFUSALS = 12
+
+
+def stay_s(driver: Driver, way_in: Sequence[Cell]) -> float:
+    """From leaving the first place until the mouth is free again, without the time at the goal."""
+    pace, equipment = (
+        replace(driver.road_map.pace, speed_m_s=driver.state.speed_m_s),
+        driver.road_map.equipment,
+    )
+    drive_s = pace.drive_s(len(way_in) - 1) + len(corners_of(way_in)) * equipment.leg_overhead_s(
+        pace.speed_m_s
+    )
+    return pace.drive_s(1) + 3 * equipment.turn_s + 2 * drive_s + _SLACK_S
+
+
+class Gate(Manoeuvre):
+    def __init__(
+        self, driver: Driver, mouth: Mouth, *, behind_s: float = 0.0, wait_s: float = 0.0, refusals: int = 0
+    ) -> None:
+        """It goes in `behind_s` after the robot ahead, and not before it has been first for `wait_s`."""
+        super().__init__(driver)
+        self.mouth = mouth
+        self.is_open = False
+        self._way = mouth.waiting[::-1]
+        self._behind_s = behind_s
+        self._wait_s = max(wait_s, _SHOW_S * bool(behind_s))
+        self._refusals = refusals
+        self._first_at, self._ahead_at = inf, -inf  # since when it is first, and when it last saw one ahead
+
+    @property
+    def has_a_turn(self) -> bool:
+        return bool(self._behind_s) and self._driver.here in self._way
+
+    @property
+    def is_at_its_queue(self) -> bool:
+        return self._driver.here in self._way or self._driver.blocker in self._way
+
+    def start(self) -> Manoeuvre | None:
+        self._first_at, self._ahead_at, self.is_queueing = inf, -inf, False
+        self._driver.head_for(self._way[-1], self._way)
+        return None
+
+    def step(self) -> Manoeuvre | None:
+        driver, way = self._driver, self._way
+        self.is_queueing = self.has_a_turn
+        if way[-1] in driver.state.sight:
+            self._ahead_at = inf
+        elif self._ahead_at == inf:
+            self._ahead_at = driver.now
+        if driver.here == way[-1]:
+            return self._at_the_head()
+        if driver.blocker not in way:
+            driver.get_round()
+        elif driver.here in way or driver.blocker == way[0]:
+            return self._behind(self.mouth.waiting.index(driver.blocker) + 1)
+        elif driver.is_past(driver.blocked_at + _AT_THE_SIDE_S):
+            driver.head_for(way[0], way, barred=driver.blocker)
+        return None
+
+    def _at_the_head(self) -> Manoeuvre | None:
+        driver = self._driver
+        if driver.stands or not self._wait_s:
+            self._first_at = min(self._first_at, driver.now)
+        if self._wait_s and not self._behind_s and self.mouth.cell in driver.state.sight:
+            self._first_at = inf  # it waits for a gap in those that come out
+            return None
+        turn_at = min(self._ahead_at + self._behind_s, driver.trail.since + _LONGEST_STAND_S)
+        return self._open() if driver.is_past(max(turn_at, self._first_at + self._wait_s)) else None
+
+    def _behind(self, robots: int) -> Manoeuvre | None:
+        driver = self._driver
+        if driver.is_past(driver.moved_at + (self._behind_s or _STREAM_S) + _OVERSTAY_S + robots):
+            return self._open()
+        leave_at = driver.trail.since + _LONGEST_STAND_S - robots * min(self._behind_s, _LONGEST_STAND_S / 2)
+        if self._behind_s and robots >= _NEWCOMERS_PLACES and not self._refusals:
+            leave_at = min(leave_at, driver.blocked_at + _AT_THE_TAIL_S)
+        return (
+            self._try_later() if driver.is_past(max(leave_at, driver.blocked_at + _AT_THE_SIDE_S)) else None
+        )
+
+    def _try_later(self) -> Manoeuvre:
+        turns = _TURNS_AWAY[self._refusals] if self._refusals < len(_TURNS_AWAY) else 0
+        self._refusals += 1
+        if self._refusals > _MOST_REFUSALS:  # the one on the last place may be dead
+            return self._open()
+        away_s = max(turns * self._behind_s, _LEAST_AWAY_S) * self._driver.random.uniform(0.8, 1.2)
+        return Rest(self._driver, away_s, is_queueing=bool(self._behind_s))
+
+    def _open(self) -> Manoeuvre:
+        self.is_open = True
+        if (blocker := self._driver.blocker) is not None:
+            self._driver.shun(blocker, _LONGEST_STAND_S)
+        return OVER

@@ -1,0 +1,181 @@
+"""How a robot gets into a berth of a station, and when it gives that up.
+
+A robot can't see a line until it stands beside it. So it tries one place, and if that is taken, the tail. If
+the tail stays taken too, the line is full, and it rests nearby and tries again.
+
+In a line it moves up, and drives round nobody. But if it is awaited, and the line has not moved for longer
+than a berth's turn takes, the robot ahead may be dead, and it tries to pass. Those further back wait
+longer, so the first to try is the one just behind the dead robot.
+"""
+
+from math import inf
+
+from skerry.model.floor import Cell
+from skerry.model.layout import Bay
+from skerry.model.layout.capacity import cycle_s, usual_pace
+from skerry.model.ports import NodeContext
+from skerry.robot.berth_yielding import DRAINED_AWAY_S, turn_s
+from skerry.robot.traffic.driver import Driver
+from skerry.robot.traffic.errands import Errand
+from skerry.robot.traffic.manoeuvres import DriveOff, LeaveJam, Manoeuvre, Rest
+
+_FIRST_TRY = 3  # the place in the line. Nearer the head it is often taken, and further back is a longer way
+_CUT_IN_CELLS = 30  # before the bay
+_AT_THE_SIDE_S = 0.5
+_AT_THE_TAIL_S = 2.0
+_HELD_IN_A_LANE_S = 3.0  # by through traffic, before a robot can leave its berth
+_FURTHER_BACK_S = 1.0
+_UNAWAITED_S = 120.0  # an empty robot stands in a line for as long as no parcel comes
+_IDLE_TURN_S = (25.0, 35.0)
+_IDLE_IN_A_LANE_S = (8.0, 12.0)
+_LAP_AFTER_S = 20.0  # of giving way and coming straight back, which gets it nowhere
+_TRIES_PER_PASS = 3
+
+
+class Visit(Errand):
+    """To any berth of a station."""
+
+    def __init__(self, driver: Driver, context: NodeContext, bay: Bay, *, may_cut_in: bool) -> None:
+        """One that `may_cut_in` drives straight into a belt's berth, if a parcel waits for it there."""
+        super().__init__(driver, context, bay.berths[0])
+        self._bay = bay
+        straight_on = 2 * bay.line[0] - bay.line[1] if len(bay.line) > 1 else None
+        self._berths = sorted(bay.berths, key=lambda berth: berth != straight_on)
+        self._way = (*reversed(bay.line), self._berths[0])  # in the order of driving
+        self._entry = bay.line[:_FIRST_TRY][-1] if bay.is_off_the_road and bay.line else self._way[-1]
+        self._idle_turn_s = _idle_turn_s(driver, bay)
+        self._passes_from: Cell | None = None
+        self._awaited_at = self._in_berth_at = inf
+        self.met_a_backlog = False
+        """It was awaited, and still had to queue behind a robot that had no berth."""
+        self._may_cut_in = bay.is_off_the_road and may_cut_in
+
+    @property
+    def is_at_its_queue(self) -> bool:
+        return self._driver.blocker in self._bay.cells
+
+    @property
+    def is_in_berth(self) -> bool:
+        return self._driver.here in self._berths and self._driver.stands
+
+    def start(self) -> Manoeuvre | None:
+        driver = self._driver
+        self.is_settled = self.is_queueing = False
+        self._passes_from, self._in_berth_at = None, inf
+        if self.is_in_berth:
+            driver.move_up([driver.here])
+        elif gate := self._wait_outside():
+            return gate
+        elif driver.stands and driver.here in self._bay.line:
+            driver.move_up(self._way[self._way.index(driver.here) :])
+        elif self._may_cut_in and self.turns.awaited:
+            self._cut_in()
+        else:
+            driver.head_for(self._entry, self._way)
+        return None
+
+    def step(self) -> Manoeuvre | None:
+        driver = self._driver
+        self._awaited_at = min(self._awaited_at, driver.now) if self.turns.awaited else inf
+        if driver.here != self._passes_from:
+            self._passes_from = None
+        onward = driver.ahead(1)
+        is_in_line = driver.here in self._bay.line and (onward in self._way or onward in self._berths)
+        self.is_queueing = is_in_line and self._passes_from is None
+        self.is_settled = self.is_queueing or self.is_in_berth
+        if self.is_in_berth:
+            return self._take_turns()
+        if self.is_queueing:
+            self._wait_in_line()
+            return None
+        if driver.blocker in self._bay.cells and self._passes_from is None:
+            return self._refused()
+        if self._may_cut_in and self.turns.awaited and driver.ahead(_CUT_IN_CELLS) is None:
+            self._cut_in()
+        driver.get_round()
+        return None
+
+    def _cut_in(self) -> None:
+        self._may_cut_in, berth = False, self._bay.berths[0]
+        self._driver.head_for(berth, (*self._way[:-1], berth))
+
+    def _refused(self) -> Manoeuvre | None:
+        """The place at which it meant to join is taken."""
+        driver, tail = self._driver, self._way[0]
+        self._may_cut_in = False
+        if driver.blocker != tail:
+            for cell in driver.road_map.floor.ways_out(driver.here):
+                if cell in self._bay.line and not driver.has_seen(cell) and driver.here not in self._way:
+                    driver.move_up((driver.here, *self._way[self._way.index(cell) :]))
+                    return None
+            if driver.is_past(driver.blocked_at + _AT_THE_SIDE_S):
+                self._entry = tail
+                driver.head_for(tail, self._way, barred=driver.blocker)
+            return None
+        if not driver.is_past(driver.blocked_at + _AT_THE_TAIL_S):
+            return None
+        # A dead robot may stand in a full line, with nobody ahead of it.
+        tries_the_head = self.turns.awaited and self._refusals % _TRIES_PER_PASS == _TRIES_PER_PASS - 1
+        self._entry = self._way[max(0, len(self._way) - 2) if tries_the_head else 0]
+        return self.try_later()
+
+    def _wait_in_line(self) -> None:
+        driver = self._driver
+        if (blocker := driver.blocker) is None:
+            return
+        self.met_a_backlog |= self.turns.awaited and blocker not in self._berths
+        if blocker in self._berths:
+            if free := [berth for berth in self._berths if not driver.has_seen(berth)]:
+                driver.move_up([driver.here, free[0]])
+            return
+        place = self._bay.line.index(driver.here)
+        context = self._context
+        pace = usual_pace(context.equipment, context.floor.cell_m, context.handling_s)
+        still_at = driver.moved_at + cycle_s(1, pace) + pace.drive_s(1)
+        still_at += 0.0 if self._bay.is_off_the_road else _HELD_IN_A_LANE_S
+        wanted_at = min(self._awaited_at + pace.handling_s + pace.drive_s(1), driver.moved_at + _UNAWAITED_S)
+        if driver.is_past(max(still_at, wanted_at) + place * _FURTHER_BACK_S):
+            self._context.recorder.count("robot_passed_in_line")
+            self._passes_from, self._awaited_at = driver.here, inf
+            beyond = self._way[self._way.index(blocker) + 1 :]
+            driver.head_for(beyond[0], beyond, barred=blocker)
+
+    def _take_turns(self) -> Manoeuvre | None:
+        """It leaves by the exit and joins the line again, if it can't be served and another waits.
+
+        So does one for which no parcel comes, since the robot behind it may be boxed in and want to leave.
+        """
+        driver, state, turns = self._driver, self._driver.state, self.turns
+        if driver.route[-1:] != (driver.here,):
+            driver.move_up([driver.here])
+        is_due = bool(state.deck or turns.parking or turns.asked)
+        is_idle = not turns.awaited and self._idle_turn_s < inf
+        if not (is_due or is_idle) or turns.stands or not driver.can_drive:
+            self._in_berth_at = inf
+            return None
+        self._in_berth_at = min(self._in_berth_at, driver.now)
+        if not driver.is_past(self._in_berth_at + (turn_s(turns) if is_due else self._idle_turn_s)):
+            return None
+        if turns.parking:
+            return Rest(driver, DRAINED_AWAY_S)
+        self._entry = self._way[0]
+        bay = self._bay
+        minds_only_the_line = bay.is_off_the_road or (is_due and bay.line)
+        if not (
+            turns.asked or (bay.line[0] in state.sight if minds_only_the_line else driver.has_a_neighbour)
+        ):
+            return None
+        way_out = bay.exits[bay.berths.index(driver.here)]
+        if way_out and bay.line and driver.now < driver.trail.since + _LAP_AFTER_S:
+            return DriveOff(driver, way_out[-1])
+        return LeaveJam(driver, is_queueing=True)
+
+
+def _idle_turn_s(driver: Driver, bay: Bay) -> float:
+    """For how long a robot for which no parcel comes keeps its berth from another."""
+    road_map, berth = driver.road_map, bay.berths[0]
+    if bay.is_off_the_road:
+        return driver.random.uniform(*_IDLE_TURN_S)
+    if berth in road_map.inside and len(road_map.floor.ways_out(berth)) == 1:
+        return inf  # at the end of a dead end it is in nobody's way
+    return driver.random.uniform(*_IDLE_IN_A_LANE_S) if road_map.narrow.isdisjoint(bay.cells) else 0.0
