@@ -55,6 +55,8 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [151](151-what-can-still-be-untrue.md) What can still be untrue, and why.
 - [153](153-the-logic-never-waits-for-the-disk.md) The logic never waits for the disk.
 - [154](154-the-last-wrong-answers-of-write-offs.md) The last wrong answers of write-offs.
+- [184](184-one-chute-holds-permits.md) Changing chutes and late redirects: one chute holds permits at a time.
+- [185](185-news-of-full-chutes.md) News of full chutes: pushed to stations, and not sent to robots.
 
 **The floor**
 - [125](125-a-directed-floor.md) One-way aisles, and distances that name their direction.
