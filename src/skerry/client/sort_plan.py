@@ -18,7 +18,7 @@ from skerry.model.csv_file import letters_of, names_in, reading_csv
 from skerry.model.errors import BadInput
 from skerry.model.tasks import DESTINATION_BYTES, EJECTS_MAX, REQUIRES_MAX
 
-_MOST_MB = 20
+_MOST_MB = 5
 _SUGGESTS_AMONG = 5000  # a search for a like name among more would delay the refusal
 _EJECT = re.compile("eject-(0|[1-9][0-9]{0,4})")
 _HEADINGS = {
