@@ -76,7 +76,7 @@ groups:
         annotations:
           summary: "Some robot has not been heard since the stations started. `skerry status` names it."
       - alert: EjectSilent
-        expr: min by (eject) (skerry_eject_silence_seconds) > 50
+        expr: min by (eject) (skerry_eject_silence_seconds) > 50 unless max by (eject) (skerry_chute_drained) == 1
         for: 30s
         labels: {severity: page}
         annotations:

@@ -168,6 +168,26 @@ def test_each_head_that_cannot_be_read_has_its_own_wait_and_its_task_ends(site):
     assert site.follow(*"abc", for_s=100) == ["no_robot", "no_robot", "delivered"]
 
 
+def test_an_emergency_stop_of_some_vehicle_keeps_no_stray_at_the_head(site):
+    site.put_on("a", submitted="")
+    for _ in range(20):
+        site.call(HOME, lambda node, now: setattr(node.telemetry, "stop_reported_at", now))
+        site.run(1)
+    assert site.nodes[HOME]._handover.hears_of_a_stop and site.conveyor.diverted == ["a"]
+
+
+@with_and_without_a_scanner
+def test_a_head_whose_chute_is_drained_goes_to_its_overflow_or_is_diverted(site):
+    assert site.ask(HOME, "drain_chute", EJECT, True).code is StatusCode.OK
+    site.put_on("ab", submitted="a")
+    assert site.submit("b", overflow=OTHER_EJECT) is StatusCode.SAVED
+    site.start_robots()
+    site.run(14)
+    assert (site.in_the_auction(), site.conveyor.line) == ("b", ["a", "b"])
+    assert site.follow(*"ab", for_s=30) == ["chute_full", "delivered"]
+    assert (site.conveyor.diverted, site.places["b"]) == (["a"], "eject-1")
+
+
 def test_a_parcel_that_never_reaches_the_head_draws_no_robot_until_it_does(site):
     site.put_on("", submitted="a")
     site.run(35)

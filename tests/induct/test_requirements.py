@@ -85,3 +85,14 @@ def test_a_parcel_whose_last_capable_robot_leaves_the_plan_draws_none_until_anot
     replan(site, {PLAIN: OVERSIZE})
     site.run(5)
     assert carriers(site) == {"p": PLAIN}
+
+
+def test_a_parcel_whose_only_row_was_lost_goes_to_a_robot_that_can_take_anything():
+    site = FakeSite(1, robots=2, late=[BIG], capabilities=Capabilities(BITS, {BIG: OVERSIZE}))
+    site.submit("p", requires=OVERSIZE)
+    site.restart(HOME, "empty")
+    site.run(30)
+    assert site.counts["parcel_adopted"] and not carriers(site)
+    site.start(BIG)
+    site.run(5)
+    assert carriers(site) == {"p": BIG}

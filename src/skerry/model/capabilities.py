@@ -55,6 +55,10 @@ class Capabilities:
         self._counts = Counter(self._masks.values())
         self._kinds = set(self._names.values())
 
+    @property
+    def in_use(self) -> tuple[str, ...]:
+        return tuple(sorted(frozenset().union(*self._kinds)))
+
     def mask(self, names: Iterable[str]) -> int:
         """It leaves out a name that has no bit, which no robot has either (see `is_met`)."""
         return sum(self._bits.get(name, 0) for name in set(names))

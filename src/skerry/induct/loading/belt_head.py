@@ -59,17 +59,17 @@ class BeltHead:
         every_s = TRANSFER_POLL_S if is_awaited and not can_leave else _SCAN_EVERY_S
         if now >= self._scanned_at + every_s:
             gap_s, self._scanned_at = min(now - self._scanned_at, _LONGEST_GAP_S), now
-            self._scan(0.0 if is_stopped else gap_s, now)
+            self._scan(gap_s, now, is_stopped=is_stopped)
         return self._scanned_at + every_s
 
-    def _scan(self, gap_s: float, now: float) -> None:
+    def _scan(self, gap_s: float, now: float, *, is_stopped: bool) -> None:
         label = self._belt.head()
         before, self.task = self.task, None if label is None else label.task
         if self.task is None or not self._is_stray(self.task) or self.task != before:
             self._stray_s = 0.0
         else:
             self._count_stray(self.task, gap_s)
-        self._note_absences(gap_s, now)
+        self._note_absences(0.0 if is_stopped else gap_s, now)  # the conveyor may stand still too
         self._queue.keep_in_line(self.task, now)
 
     def _is_stray(self, task: str) -> bool:

@@ -268,16 +268,18 @@ class BeltQueue:
         task, parcel = row.task, self.parcels[row.task]
         # A parcel that is being redirected can't be loaded until its label can say what the ledger says.
         routed = committed is not None and row.open and committed.route == row.route
-        if routed and (parcel.route, parcel.requires) != (row.route.version, row.requires):
+        # The lost row of an adopted parcel may have required anything.
+        requires = self._context.capabilities.in_use if row.adopted else row.requires
+        if routed and (parcel.route, parcel.requires) != (row.route.version, requires):
             self._hold_back(task, now)
-            parcel.route, parcel.requires = row.route.version, row.requires
+            parcel.route, parcel.requires = row.route.version, requires
         if routed and parcel.eject != row.eject:
             self._belt.admit(Label(task, self._context.me, row.eject))
             parcel.eject = row.eject
         in_transition = row.end.kind in GIVEN_UP_ON_THE_BELT or self._is_redirecting(row)
         can_go = not (parcel.is_missing or parcel.has_waited_in_vain(self._config) or self.is_paused)
         has_chute = row.eject not in self._withholding.ejects and self._context.floor.has(row.eject)
-        if routed and can_go and has_chute and self._context.capabilities.is_met(row.requires):
+        if routed and can_go and has_chute and self._context.capabilities.is_met(requires):
             if parcel.offer is None or parcel.offer.level != row.level:
                 self.offer(task, now, in_halt=in_halt)
         elif not (committed and committed.open and in_transition):
