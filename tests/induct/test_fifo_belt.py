@@ -227,6 +227,15 @@ def test_no_crash_in_a_loading_lets_a_parcel_pass_the_head_or_stops_the_belt(sit
     assert not site.conveyor.line
 
 
+def test_other_robots_make_way_for_one_whose_loading_of_the_head_was_interrupted(site):
+    site.put_on("ab")
+    site.once(HOME, "before Go", lambda site: site.kill(site.robot, for_s=20))
+    site.start_robots()
+    site.run(10)
+    makes_way = site.nodes[HOME]._handover.needs_another_robot
+    assert makes_way(1 - site.robot) and not makes_way(site.robot)
+
+
 def test_rows_that_commit_out_of_order_keep_theirs_through_the_loss_of_the_belts_file(monkeypatch):
     site = FifoSite(monkeypatch, scanner=False)
     site.fate = lambda point: 0.02 if point.what == "wire" else 0.0

@@ -238,6 +238,7 @@ def restart_as_the_cut_heals(site: FakeSite, disk: DiskFate = "kept") -> None:
 def test_a_station_that_returns_hands_over_no_parcel_that_it_has_cancelled() -> None:
     """Bug 500."""
     site = FakeSite(6, robots=0)
+    site.hardware[LEFT].forgets_diversions = True
     site.run(1)
     for number in range(100):
         save(site, LEFT, f"history-{number}")

@@ -110,6 +110,7 @@ def a_minority_does_not_load_what_the_majority_gives_up():
 def half_do_not_either():
     """The owner loses its disk, and makes up a quorum with the three."""
     story = with_tasks(6, 3, owner_is_far=False)
+    story.site.hardware[HOME].forgets_diversions = True
     story.cut()
     story.write_off()
     story.cancel("open")

@@ -750,15 +750,19 @@ def test_a_station_on_a_new_disk_loads_no_robot_whose_drain_its_mirrors_have_mis
     assert (site.follow("P", "Q"), site.vehicles[0].lifted) == (["delivered"] * 2, set())
 
 
-@known_issue(611, "a later parcel overtakes one whose loading a slow dock link holds up")
-def test_a_slow_dock_link_keeps_the_order_of_parcels(monkeypatch):
+def order_of_pickups(monkeypatch, delay_s):
     site = Site(monkeypatch, berths=2, robots=1, late=[0])
-    site.dock_delay_s = 0.9
+    site.dock_delay_s = delay_s
     for task in "PQR":
         site.submit(task)
         site.run(2.5)
     site.start(0)
     site.run(200)
     assert [site.read(task) for task in "PQR"] == ["delivered"] * 3
-    order = sorted("PQR", key=lambda task: site.status(task).picked_up_at)
-    expect(order == list("PQR"), order)
+    return sorted("PQR", key=lambda task: site.status(task).picked_up_at)
+
+
+@known_issue(611, "a later parcel overtakes one whose loading a slow dock link holds up")
+def test_a_slow_dock_link_keeps_the_order_of_parcels(monkeypatch):
+    orders = ["".join(order_of_pickups(monkeypatch, delay_s)) for delay_s in (0.8, 0.85, 0.9)]
+    expect(set(orders) == {"PQR"}, orders)

@@ -52,7 +52,10 @@ class Conveyor(Gate, Protocol):
         `UNKNOWN_PARCEL` if that one's label can't be read. The next is shown once this one has left."""
 
     def close(self, task: str) -> None:
-        """Undoes `open`: the parcel has left, or is no longer waited for."""
+        """Undoes `open`: the parcel has left, or is no longer waited for.
+
+        Its vehicle may still lift, much later. A first-in, first-out belt must then give it no other parcel.
+        """
 
     def divert(self, task: str) -> None:
         """Takes a parcel off for a person to deal with. A first-in, first-out belt is told so only for the

@@ -4,11 +4,12 @@ A robot must have all that the parcel's task requires, and on a first-in, first-
 the head. A strategy that names any other pair is overruled, and is asked again a moment later.
 """
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from math import inf
 
 from skerry.induct.loading.belt_head import BeltHead
 from skerry.induct.loading.belt_queue import BeltQueue
+from skerry.induct.loading.loading import Loading
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
 from skerry.model.strategy import Auctioneer
@@ -18,12 +19,18 @@ _AFTER_OVERRULING_S = 0.5  # each award, and each end of one, is news for the wh
 
 class Pairing:
     def __init__(
-        self, context: NodeContext, auctioneer: Auctioneer, queue: BeltQueue, head: BeltHead
+        self,
+        context: NodeContext,
+        auctioneer: Auctioneer,
+        queue: BeltQueue,
+        head: BeltHead,
+        in_doubt: Mapping[str, Loading],
     ) -> None:
         self._context = context
         self._auctioneer = auctioneer
         self._queue = queue
         self._head = head
+        self._in_doubt = in_doubt
         self.rests_until = -inf
         """The auctioneer has been overruled, and is not asked again before this."""
 
@@ -36,7 +43,12 @@ class Pairing:
         return any(self.allows(task, robot) for task in self._queue.parcels)
 
     def needs_another_robot(self, robot: NodeId) -> bool:
-        """A parcel could leave, but this robot can take none, so one that can may be waiting behind it."""
+        """A parcel could leave, but this robot can take none, so one that can may be waiting behind it.
+
+        A head whose loading is in doubt can leave only with the robot of that loading.
+        """
+        if loading := self._in_doubt.get(self._head.task or ""):
+            return loading.robot != robot and loading.waited_s + loading.put_off_s > self._context.handling_s
         return any(map(self._can_leave, self._queue.parcels)) and not self.has_a_parcel_for(robot)
 
     def choose(self, robots: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
