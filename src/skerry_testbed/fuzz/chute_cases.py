@@ -2,6 +2,7 @@
 
 A case has up to seven chutes. Its tasks may have several of them, an overflow and requirements. Chutes fill
 and are drained, from a moment to for good, and some belts are first-in, first-out.
+The load goes on for a minute after the scenario's faults, so that the `rerouter` has carriers to aim at.
 """
 
 import dataclasses
@@ -18,6 +19,7 @@ CHUTE_SEEDS = range(500_000_000, 600_000_000)
 _EJECTS = 2, 7
 _INDUCTS = 1, 1, 2, 2, 3, 3, 3, 3, 4, 5, 6  # most of a trial's time goes on them
 _FAULTS: tuple[FaultKind, ...] = ("full", "full", "drain", "drain", "crash")
+_LONGER_S = 60.0
 _NO_ROBOT_S = 400.0  # the few robots that can take an oversize parcel may all be lost
 
 
@@ -45,14 +47,19 @@ def draw_chute_case(seed: int) -> Case:
         robots_share, tasks_share = rng.choice((0, 0.2, 0.5, 0.5)), rng.choice((0.1, 0.5))
         settings["no_robot_s"] = _NO_ROBOT_S
     stations = replace(scenario.stations, retention_s=StationsSpec().retention_s)
+    faults = (*scenario.fault, *(_fault(rng, scenario.duration_s) for _ in range(rng.randint(0, 5))))
     scenario = replace(
         scenario,
+        duration_s=scenario.duration_s + _LONGER_S,
         chutes=chutes,
         fleet=replace(scenario.fleet, oversize_share=robots_share),
         stations=replace(stations, belt="fifo") if rng.random() < 0.4 else stations,
-        load=tuple(replace(load, oversize_share=tasks_share) for load in scenario.load),
+        load=tuple(
+            replace(load, oversize_share=tasks_share, per_hour=load.per_hour * 2 / 3)
+            for load in scenario.load
+        ),
         burst=tuple(replace(burst, oversize_share=tasks_share) for burst in scenario.burst),
-        fault=(*scenario.fault, *(_fault(rng, scenario.duration_s) for _ in range(rng.randint(0, 5)))),
+        fault=tuple(replace(fault, until_s=scenario.duration_s) for fault in faults),
     )
     client = replace(case.config.client, reread_every_s=20.0)
     config = replace(case.config, induct={**case.config.induct, **settings}, client=client)
@@ -66,7 +73,7 @@ def _fault(rng: Random, duration_s: float) -> FaultSpec:
         at_s=rng.uniform(0, duration_s),
         kind=kind,
         target="eject",
-        count=rng.choice((1, 1, 2, 7)),
+        count=1 if endless else rng.choice((1, 1, 2, 7)),
         when="busiest" if rng.random() < 0.5 else "any",
         for_s=None if endless else outage_s(rng),
         disk=rng.choice(DISK_FATES) if kind == "crash" else "kept",

@@ -26,7 +26,8 @@ from skerry_testbed.world.load import Arrival
 from skerry_testbed.world.scenario import OVERSIZE, FaultKind, FaultSpec
 
 _LOOK_MS = 250
-_AFTER_THE_LOAD_S = 20.0
+_AFTER_THE_LOAD_S = 40.0
+_AROUND_MS = (-2, 8), (-2, 8), (-50, 300), (-2000, 2000)  # on sound links, a permit takes a few
 _CLOSINGS: tuple[FaultKind, ...] = ("full", "drain")
 
 
@@ -38,10 +39,10 @@ class Rerouter:
         self._may_split = may_split and not case.loses_a_station
         self._rng = rng = case.scenario.rng("rerouter")
         self._until_s = case.scenario.duration_s + _AFTER_THE_LOAD_S
-        self._share, self._struck_share = rng.choice((0.1, 0.3, 0.8)), rng.choice((0, 0.2, 0.6))
+        self._share, self._struck_share = rng.choice((0.2, 0.7, 0.7)), rng.choice((0, 0.15, 0.4))
         self._trips: set[tuple[str, NodeId]] = set()
         for arrival in simulation.load.arrivals:
-            if rng.random() < self._share / 2:
+            if rng.random() < self._share / 4:
                 delay_ms = ms_of(arrival.at_s) + rng.randint(1, rng.choice((200, 3000, 15_000)))
                 simulation.timeline.after(delay_ms, partial(self._change, arrival, None))
         simulation.timeline.after(_LOOK_MS, self._look)
@@ -63,7 +64,9 @@ class Rerouter:
             to_go_s = state.to_go_s or state.to_go_m / state.speed_m_s
             for _ in range(rng.choice((1, 1, 2)) if rng.random() < self._share else 0):
                 instant_s = to_go_s + rng.choice((0, 0, 0, fleet_setup.scenario.fleet.handling_s))
-                delay_ms = ms_of(instant_s) + round(rng.uniform(-1, 1) * rng.choice((8, 8, 100, 2000)))
+                delay_ms = (
+                    ms_of(instant_s) + self._nemesis.report_lag_ms + rng.randint(*rng.choice(_AROUND_MS))
+                )
                 simulation.timeline.after(max(delay_ms, 1), partial(self._change, arrival, robot))
 
     def _read_drain(self, eject: NodeId, station: InductNode, now: float) -> None:
