@@ -46,6 +46,7 @@ _TRAPS: tuple[tuple[Kind, Port], ...] = (
 )
 
 _SHARE_WITH_WIRE_SPLIT = 0.25
+_SHAKEN_MS = 600
 _SHARE_WITH_BLACKOUT = 0.25
 
 
@@ -71,6 +72,7 @@ class Nemesis(Failpoints):
         self.drains: DrainOperator | None = None
         self.ages_s: Sequence[float] = ()
         self.belt_delay_ms = 0
+        self._shaken_until_ms = 0
         self._rng = rng
         self._longest_sync_ms = self._saves_to_blackout = 0
         self._traps: dict[Port, list[_Trap]] = {}
@@ -109,10 +111,17 @@ class Nemesis(Failpoints):
         link, rng = self._links[port], self._rng
         if rng.random() < link.loss:
             return ()
+        if port == "wire" and self._shaken_until_ms and self._simulation.timeline.ms < self._shaken_until_ms:
+            return [1 + rng.choice((0, rng.randrange(_SHAKEN_MS)))]
         return [
             1 + int(rng.random() * (15_000 if rng.random() < link.strays else link.jitter_ms))
             for _ in range(2 if rng.random() < link.repeats else 1)
         ]
+
+    def shake_wire(self) -> None:
+        """For a moment, half of the messages are so late that an eject station asks the mirrors too."""
+        self.counts["fault: shaken wire"] += 1
+        self._shaken_until_ms = self._simulation.timeline.ms + _SHAKEN_MS
 
     def admit_delay_ms(self) -> int:
         return self._rng.randrange(self.belt_delay_ms) if self.belt_delay_ms else 0

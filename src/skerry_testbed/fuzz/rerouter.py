@@ -3,6 +3,7 @@
 It watches where each carrier is driving. Around the instant of its arrival at a chute, or of the end of its
 lift there, a client redirects the parcel, or the chute fills or is drained. Often a fault follows within
 milliseconds: at the parcel's induct station, a mirror, the old chute, the new one or the carrier.
+Or the wire's messages overtake each other just then, so that a mirror's permit races the redirect.
 Parcels are also redirected at random times, and so while they wait or are being loaded.
 
 Meanwhile the task is read at several stations, and so is whether a chute's drain is still pending.
@@ -62,6 +63,12 @@ class Rerouter:
             self._trips.add((state.deck.task, eject))
             arrival = replace(Arrival.of(state.deck.task, now, state.deck.induct, eject), nonce="")
             to_go_s = state.to_go_s or state.to_go_m / state.speed_m_s
+            if rng.random() < self._share / 2:
+                arrival_ms = ms_of(to_go_s) + self._nemesis.report_lag_ms
+                simulation.timeline.after(max(arrival_ms - 5, 1), self._nemesis.shake_wire)
+                change = partial(self._change, arrival, robot)
+                simulation.timeline.after(arrival_ms + rng.randint(1, 200), change)
+                continue
             for _ in range(rng.choice((1, 1, 2)) if rng.random() < self._share else 0):
                 instant_s = to_go_s + rng.choice((0, 0, 0, fleet_setup.scenario.fleet.handling_s))
                 delay_ms = (
@@ -92,7 +99,7 @@ class Rerouter:
         parties = [*[arrival.induct, arrival.eject] * 2, rng.choice(mirrors), route.ejects[0]]
         parties += [] if carrier is None else [carrier]
         for _ in range(rng.choice((1, 1, 2)) if rng.random() < self._struck_share else 0):
-            delay_ms = rng.randint(1, rng.choice((4, 12, 12, 300)))
+            delay_ms = rng.randint(1, rng.choice((4, 12, 12, 300, 3000)))
             simulation.timeline.after(delay_ms, partial(self._strike, rng.choice(parties), arrival))
 
     def _draw_route(self) -> Redirect:
