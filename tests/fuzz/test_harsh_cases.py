@@ -171,13 +171,13 @@ def test_a_changed_site_with_clocks_far_apart_is_judged_on_every_promise():
     seed = small_seed(FIRST_AUCTION_SEED, lambda case: case.ages_s and changes_the_site(case))
     trial = run_trial(seed, STRATEGY, site_changes=True)
     assert not trial.failures and trial.reached["logical clock: far ahead"]
-    assert {what[0] for what in trial.judged} == set("123456")
+    assert {what[0] for what in trial.judged} == set("1234568")
 
 
 def test_a_site_whose_radio_key_changes_is_judged_on_every_promise():
     trial = run_trial(FIRST_NEW_KEY_SEED + 84, STRATEGY, site_changes=True)
     assert not trial.failures and trial.reached["site operator: change the radio's key"]
-    assert trial.reached["radio_forged"] and {what[0] for what in trial.judged} == set("123456")
+    assert trial.reached["radio_forged"] and {what[0] for what in trial.judged} == set("1234568")
 
 
 def test_a_seed_that_is_run_on_fails_if_a_task_never_ends(monkeypatch):
