@@ -19,6 +19,8 @@ from skerry_testbed.checker.evidence.chances import (
 from skerry_testbed.checker.evidence.indexed_history import Evidence
 from skerry_testbed.checker.intervals import Span, union
 
+_VOUCHING_S = 1.0
+
 WithoutQuorum = Callable[[Callable[[NodeId], list[Span]]], list[Span]]
 """Given when each replica was away, when too few were left to recover a ledger."""
 
@@ -67,7 +69,7 @@ class PlanWaits:
             groups = [set(ejects), *({eject for eject in ejects if eject <= last} for last in lasts)]
             return bool(ejects) and all(2 * len(group & useless) >= len(group) for group in groups if group)
 
-        confirmations = self._confirmations.get(station, [])
+        confirmations = [t for t in self._confirmations.get(station, []) if self._has_lasted(station, t)]
         changes = [*(t for t, _ in (*held, *self._signed_plans)), *confirmations, *self._granted_s.values()]
         if not starts or not any(map(asked, (*starts, *changes))):
             return []
@@ -89,6 +91,10 @@ class PlanWaits:
             if (end := end_of_wait(start)) > start:
                 waits.append((start, end))
         return waits
+
+    def _has_lasted(self, station: NodeId, t: float) -> bool:
+        """A confirmation outlasts a crash only once the station has vouched for its eject stations."""
+        return all(outage.kind != "crash" for outage in self._outages.during(station, t, t + _VOUCHING_S))
 
     def _find_recoveries(self, station: NodeId) -> list[Span]:
         """From each restart until it could have its ledger back, if it did not wait for any eject station."""

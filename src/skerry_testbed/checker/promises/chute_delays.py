@@ -71,7 +71,7 @@ class ChuteDelays:
             return
         for closed in ejects:
             for since, until in _lasting(common([(start, end)], self._chutes.closed(closed)), _KEPT_S):
-                stays = _lasting(self._near(robot, closed, floor, since, until), _KEPT_S)
+                stays = _lasting(self._near(robot, closed, floor, (since, until), ejects), _KEPT_S)
                 for stay in stays:
                     for t, other in self._needless(submit, robot, ejects, floor, stay):
                         story = (
@@ -92,7 +92,7 @@ class ChuteDelays:
             for since, until in _lasting(gaps([*faults, *self._chutes.unusable(other)], *stay), _KEPT_S):
                 at_work = {drop.at for drop in evidence.history.of(Drop) if since + NOTICE_S < drop.t < until}
                 waited = since + _KEPT_S / 2, since + _KEPT_S
-                if not any(self._near(robot, one, floor, *waited) for one in ejects if one in at_work):
+                if not any(self._near(robot, one, floor, waited) for one in ejects if one in at_work):
                     yield since, other
 
     def _passed_over(self, parcel: Parcel, submit: Submit, since: float) -> Iterator[Breach]:
@@ -150,11 +150,16 @@ class ChuteDelays:
             if set(later.requires) <= set(submit.requires)  # scarce robots may go to those that need them
         ]
 
-    def _near(self, robot: NodeId, eject: NodeId, floor: Floor, start: float, end: float) -> list[Span]:
+    def _near(
+        self, robot: NodeId, eject: NodeId, floor: Floor, within: Span, others: Sequence[NodeId] = ()
+    ) -> list[Span]:
+        """When it was near that chute, and no nearer to any of the others."""
         times, cells, _ = self._positions
-        rows, (x, y) = slice(*times.searchsorted((start, end))), floor.xy(floor.cell_of(eject))
+        rows = slice(*times.searchsorted(within))
         ys, xs = np.divmod(cells[rows, robot], floor.width)
-        return _runs(times[rows], floor.cell_m * np.hypot(xs - x, ys - y) <= _NEAR_M)
+        places = (floor.xy(floor.cell_of(one)) for one in (eject, *others))
+        away_m = floor.cell_m * np.array([np.hypot(xs - x, ys - y) for x, y in places])
+        return _runs(times[rows], away_m[0] <= away_m.min(axis=0, initial=_NEAR_M))
 
     def _faults(self, induct: NodeId, ejects: Sequence[NodeId]) -> list[Span]:
         """When the induct station may not have known of these chutes, or could not act on it."""
