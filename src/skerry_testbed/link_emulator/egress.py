@@ -18,7 +18,7 @@ from skerry_testbed.link_emulator.traffic_stats import LOST_MS, LagHistogram, Tr
 from skerry_testbed.machine.child_process import Orphaned, await_data
 from skerry_testbed.machine.run_context import RunContext
 
-_OWN_DATAGRAMS = 16  # a batch of more goes to a sender
+_OWN_DATAGRAMS = 48  # these take half a tick, and a batch of more goes to a sender
 _LENGTH = struct.Struct("<I")
 
 
