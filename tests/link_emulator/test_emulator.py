@@ -137,7 +137,7 @@ def test_a_frame_above_the_mtu_is_the_senders_error(tmp_path: Path, monkeypatch:
 def hear(bench: Bench, sends: dict[int, bytes]) -> list[tuple[int, bool, list[int]]]:
     """Sends each digest at its millisecond. Says when frames came, whether they woke, and when they left."""
     heard = []
-    for ms in range(400):
+    for ms in range(800):
         if frames := bench.advance(ms / 1000):
             heard.append((ms, bench.woken, [int(frame[:DIGEST_AT]) for frame in frames]))
         if ms in sends:
@@ -146,13 +146,13 @@ def hear(bench: Bench, sends: dict[int, bytes]) -> list[tuple[int, bool, list[in
     return heard
 
 
-def test_frames_with_the_hearers_digest_wake_nobody_and_come_within_100_ms_or_with_one_that_does(
+def test_frames_with_the_hearers_digest_wake_nobody_and_come_within_300_ms_or_with_one_that_does(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     bench = Bench(tmp_path, monkeypatch, "jitter_ms = 0")
     bench.radios[1].sleep_through(b"same")
-    heard = hear(bench, {0: b"same", 30: b"same", 200: b"same", 210: b"news", 212: b"same", 350: b"sam"})
-    assert heard == [(102, False, [0, 30]), (212, True, [200, 210]), (314, False, [212]), (352, True, [350])]
+    heard = hear(bench, {0: b"same", 30: b"same", 400: b"same", 410: b"news", 412: b"same", 750: b"sam"})
+    assert heard == [(302, False, [0, 30]), (412, True, [400, 410]), (714, False, [412]), (752, True, [750])]
 
 
 def test_frames_that_wake_nobody_are_there_for_a_timed_step(

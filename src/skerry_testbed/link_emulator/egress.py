@@ -18,7 +18,7 @@ from skerry_testbed.link_emulator.traffic_stats import LOST_MS, LagHistogram, Tr
 from skerry_testbed.machine.child_process import Orphaned, await_data
 from skerry_testbed.machine.run_context import RunContext
 
-_OWN_DATAGRAMS = 48  # these take half a tick, and a batch of more goes to a sender
+_OWN_DATAGRAMS = 48  # these take half a tick. A shard that has several senders is busier, and sends fewer
 _LENGTH = struct.Struct("<I")
 
 
@@ -40,10 +40,11 @@ class RadioEgress:
         self._run_context = run_context
         self._sock = sock
         self._now = run_context.shared_memory.true_clock()
+        self._most_own = _OWN_DATAGRAMS // max(len(senders) - 1, 1)
         self._senders = cycle(senders) if senders else None
 
     def send(self, batch: Batch) -> None:
-        if self._senders and len(batch.datagrams) > _OWN_DATAGRAMS:
+        if self._senders and len(batch.datagrams) > self._most_own:
             body, sender = _encode(batch), next(self._senders)
             sender.sendall(_LENGTH.pack(len(body)) + body)
         elif batch.due:

@@ -51,7 +51,7 @@ from skerry_testbed.world.frame_digest import digest_in
 from skerry_testbed.world.radio_model import Hearers, RadioModel
 
 TICK_S = 0.001
-QUIET_HOLD_S = 0.100
+QUIET_HOLD_S = 0.300
 GC_THRESHOLD = 200_000  # the wheel is full of short-lived lists, and there are no cycles to find
 
 _SLOTS_A_SECOND = 1 / TICK_S
