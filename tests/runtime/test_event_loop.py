@@ -171,3 +171,19 @@ def test_no_frame_is_newer_than_the_time_of_its_step(run):
     with pytest.raises(Enough):
         run(Node(), SlowToRead(near), [])
     assert min(ages_s) >= 0
+
+
+def test_a_station_whose_alarms_keep_ringing_late_leaves_gaps_between_its_polls():
+    stepped_at = []
+
+    class Poller:
+        def step(self, now, frames):
+            stepped_at.append(now)
+            if len(stepped_at) == 5:
+                raise Enough
+            asyncio.get_running_loop().call_soon(time.sleep, 0.04)  # as if another process had the processor
+            return now
+
+    with pytest.raises(Enough):
+        on_asyncio(Poller(), link()[0], [])
+    assert stepped_at[4] - stepped_at[3] >= 0.14

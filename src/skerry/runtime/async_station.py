@@ -5,12 +5,17 @@ callbacks into something that a request can await. All that arrives in one turn 
 by one step, so twenty requests at once can share a write to the disk. A request takes several turns to be
 accepted, read and answered. So after a slow step the server has the loop to itself for that many.
 
+A station whose alarms keep ringing late is short of processor time. Its polls, retries and radio would use
+all that it gets, and every message and request would wait behind them. So it then leaves some *slack*: a gap
+between the steps that only an alarm or a frame causes.
+
 If the logic raises, its state can no longer be trusted. This module then ends the process, which the
 protocol survives like any crash, and clients see a lost connection: "unknown, repeat the request".
 """
 
 import asyncio
 import math
+from collections import deque
 from collections.abc import Callable, Sequence
 from functools import partial
 
@@ -22,6 +27,10 @@ from skerry.runtime.event_loop import LONGEST_WAIT_S, Feed, by_descriptor
 
 _SLOW_STEP_S = 0.25
 _SERVER_TURNS = 32
+_LATE_S = 0.004
+_LATE_ALARMS = 3  # in a row
+_SLACK = 4  # times their lateness
+_LONGEST_SLACK_S = 0.25
 
 
 class AsyncStation:
@@ -36,6 +45,8 @@ class AsyncStation:
         self._alarm: asyncio.TimerHandle | None = None
         self._alarm_at = math.inf
         self._rest: asyncio.TimerHandle | None = None
+        self._late_s = deque([0.0], maxlen=_LATE_ALARMS)
+        self._slack_s = 0.0
 
     def start(self, station: InductNode, radio: RadioInbox, feeds: Sequence[Feed]) -> None:
         self._loop = asyncio.get_running_loop()
@@ -114,7 +125,7 @@ class AsyncStation:
         wake = self.station.step(now, frames)
         if self.clock() - now >= _SLOW_STEP_S:
             self._make_way(_SERVER_TURNS)
-        if rest_s := self._radio.rest_s(woken, wake - now):
+        if rest_s := max(self._radio.rest_s(woken, wake - now), self._slack_s if woken else 0.0):
             if self._rest:
                 self._rest.cancel()
             self._loop.remove_reader(self._radio.fileno())
@@ -124,7 +135,7 @@ class AsyncStation:
             if self._alarm:
                 self._alarm.cancel()
             self._alarm_at = wake
-            wait_s = max(0.0, min(wake - self.clock(), LONGEST_WAIT_S))
+            wait_s = max(self._slack_s, min(wake - self.clock(), LONGEST_WAIT_S))
             self._alarm = self._loop.call_later(wait_s, self._guarded, self._ring)
 
     def _make_way(self, turns: int) -> None:
@@ -135,5 +146,8 @@ class AsyncStation:
             self._guarded(self._step)
 
     def _ring(self) -> None:
+        assert self._alarm
+        self._late_s.append(self._loop.time() - self._alarm.when())
+        self._slack_s = min(_SLACK * max(min(self._late_s) - _LATE_S, 0.0), _LONGEST_SLACK_S)
         self._alarm, self._alarm_at = None, math.inf
         self._step()

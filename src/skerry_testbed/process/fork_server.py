@@ -18,15 +18,28 @@ from functools import partial
 
 from msgspec import Struct
 
-from skerry.model.node_names import NodeId, name_of
+from skerry.model.node_names import Kind, NodeId, kind_of, name_of, number_of
 from skerry_testbed.machine.child_process import IpcStream, fork
 from skerry_testbed.machine.run_context import RunContext
 from skerry_testbed.world.scenario import DiskFate
 
 _FLUSH_S = 0.01
+_INDUCTS_SESSIONS = 3
+_INDUCTS_IN_A_ROW = 10  # so that a small site needs only one fork server for them
 _PLUGGED_BYTES = 4 << 20
 _POOL_BYTES = 16 << 10
 _BLOCK_SIZES = range(32, 513, 16)
+
+
+def fork_server_of(node: NodeId) -> str:
+    """Its name. Each has a session of its own, and Linux gives each session an equal claim on the processors.
+
+    On a site, a station has a computer to itself. So busy robots must not make it late, which the other
+    stations would take for a fault.
+    """
+    if kind_of(node) is Kind.INDUCT:
+        return f"inducts-{number_of(node) // _INDUCTS_IN_A_ROW % _INDUCTS_SESSIONS}"
+    return "robots" if kind_of(node) is Kind.ROBOT else "ejects"
 
 
 class Spawn(Struct, tag=True):

@@ -1,8 +1,7 @@
 """Starts and ends the processes of one machine, other than the nodes.
 
-The order of the imports matters, which is why some are not at the top: the fork server of robots and eject
-stations is forked before SciPy or any web framework has been loaded, and the induct stations' loads only its
-own.
+The order of the imports matters, which is why some are not at the top: the fork servers are forked before
+SciPy or any web framework has been loaded, and those of induct stations load only their own.
 """
 
 import importlib
@@ -16,7 +15,7 @@ from functools import partial
 
 from skerry_testbed.machine.child_process import exit_reason, fork_helper
 from skerry_testbed.machine.run_context import RunContext, bind_tcp
-from skerry_testbed.process.fork_server import ForkServer
+from skerry_testbed.process.fork_server import ForkServer, fork_server_of
 from skerry_testbed.process.node_main import run_node, warm_up
 from skerry_testbed.world.load import Load
 
@@ -38,7 +37,9 @@ class Supervisor:
 
     def start(self, load: Load) -> None:
         run_context = self._run_context
-        fork_servers = {inducts: self._start_fork_server(inducts) for inducts in (False, True)}
+        fork_servers = {
+            name: self._start_fork_server(name) for name in sorted(set(map(fork_server_of, run_context.mine)))
+        }
         if run_context.central:
             from skerry_testbed.link_emulator.central_link import dispatch
 
@@ -97,18 +98,18 @@ class Supervisor:
         pid = fork_helper(name, self._run_context.logs, body, keep)
         self._names[pid], self.kinds[pid] = name, kind
 
-    def _start_fork_server(self, inducts: bool) -> socket.socket:
+    def _start_fork_server(self, name: str) -> socket.socket:
         run_context = self._run_context
         ours, theirs = socket.socketpair()
 
         def serve_forks() -> None:
-            if inducts:
+            if name.startswith("inducts"):
                 importlib.import_module("skerry.runtime.induct_process")
             warm_up(run_context)
             ForkServer(run_context, theirs, partial(run_node, run_context)).serve()
 
         keep = [theirs.fileno(), *run_context.wire_fds.values()]
-        self._start("inducts" if inducts else "nodes", "harness", serve_forks, keep)
+        self._start(name, "harness", serve_forks, keep)
         theirs.close()
         return ours
 

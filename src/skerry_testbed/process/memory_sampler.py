@@ -23,6 +23,7 @@ from skerry_testbed.history import Writer, events
 from skerry_testbed.process.resource_usage import memory_of
 
 EVERY_S = 60.0
+_SAMPLES_A_SECOND = 25  # on a machine, at most: each takes about 10 ms
 
 _OURS = ("skerry.", "skerry_testbed.")
 _CONTAINERS = frozenset(
@@ -31,8 +32,9 @@ _CONTAINERS = frozenset(
 _GROWING = _CONTAINERS - {tuple, frozenset}
 
 
-def sample_memory_regularly(node: NodeId, writer: Writer, disk: Path, turn: float) -> None:
-    """On a timer's signal, so that no node's loop knows of it, and at its own `turn`, from 0 to 1."""
+def sample_memory_regularly(node: NodeId, writer: Writer, disk: Path, place: int, nodes: int) -> None:
+    """On a timer's signal, so that no node's loop knows of it. The machine's nodes take turns."""
+    every_s = max(EVERY_S, nodes / _SAMPLES_A_SECOND)
     inherited = sys.getallocatedblocks()
 
     def sample_memory(*_: object) -> None:
@@ -43,7 +45,7 @@ def sample_memory_regularly(node: NodeId, writer: Writer, disk: Path, turn: floa
 
     signal.signal(signal.SIGALRM, sample_memory)
     signal.siginterrupt(signal.SIGALRM, False)
-    signal.setitimer(signal.ITIMER_REAL, 1 + turn * EVERY_S, EVERY_S)
+    signal.setitimer(signal.ITIMER_REAL, 1 + place / nodes * every_s, every_s)
 
 
 def learn_classes(kind: type = object) -> None:

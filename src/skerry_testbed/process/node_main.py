@@ -6,6 +6,7 @@ fleet can be made ready first, and begin together at the run's second 0.
 
 import os
 import socket
+from bisect import bisect_left
 from contextlib import closing
 from functools import cached_property, partial
 from pathlib import Path
@@ -35,7 +36,7 @@ from skerry_testbed.world.emulated_hardware import EmulatedChassis, EmulatedChut
 
 _UPTIME_S = 1000.0
 _BACKLOG = 1024
-_ROBOTS_NICENESS = 5  # on a site a station has a computer of its own, so busy robots must not crowd it out
+_ROBOTS_NICENESS = 5  # for kernels that don't share the processors out by session; see `fork_server_of`
 
 
 def warm_up(run_context: RunContext) -> None:
@@ -131,8 +132,10 @@ class _Incarnation:
         self._world_client.say_hello()
         self._world_client.wait()
         self._writer.write(events.Incarnation(self._node))
-        turn = self._node_index / len(self._run_context.fleet_setup.nodes)
-        sample_memory_regularly(self._node, self._writer, self._disk.home, turn)
+        mine = self._run_context.mine
+        sample_memory_regularly(
+            self._node, self._writer, self._disk.home, bisect_left(mine, self._node), len(mine)
+        )
         # A station's socket outlives a crash, to keep its port. What came while it was down is dropped.
         while self._node in self._run_context.wire_fds and self._wire.drain():
             pass

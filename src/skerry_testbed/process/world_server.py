@@ -26,7 +26,7 @@ from skerry_testbed.machine.child_process import IpcStream, await_data, exit_rea
 from skerry_testbed.machine.run_context import RunContext
 from skerry_testbed.process import world_rpc
 from skerry_testbed.process.fault_injector import FaultInjector
-from skerry_testbed.process.fork_server import ChildStopped, Signal, Spawn
+from skerry_testbed.process.fork_server import ChildStopped, Signal, Spawn, fork_server_of
 from skerry_testbed.process.world_rpc_server import RpcServer
 from skerry_testbed.world.hardware import Hardware, Pursue
 from skerry_testbed.world.load import Load
@@ -53,9 +53,9 @@ class WorldServer:
         run_context: RunContext,
         load: Load,
         coordinator: socket.socket,
-        fork_servers: dict[bool, socket.socket],
+        fork_servers: dict[str, socket.socket],
     ) -> None:
-        """`fork_servers[True]` leads to the induct stations' fork server, and `[False]` to the others'."""
+        """`fork_servers` go by the names that `fork_server_of` gives."""
         machines = run_context.machines
         self._run_context = run_context
         self._shared_memory = run_context.shared_memory
@@ -63,7 +63,7 @@ class WorldServer:
         self._now = run_context.shared_memory.true_clock()
         self._coordinator = IpcStream[world_rpc.ToWorldServer](coordinator, world_rpc.ToWorldServer)
         self._fork_servers = {
-            inducts: IpcStream[ChildStopped](sock, ChildStopped) for inducts, sock in fork_servers.items()
+            name: IpcStream[ChildStopped](sock, ChildStopped) for name, sock in fork_servers.items()
         }
         self._physics = physics_of(run_context.fleet_setup, self._decided, self._mine)
         self._hardware = Hardware(self._physics)
@@ -314,7 +314,7 @@ class WorldServer:
         return bool(self._shared_memory.claiming[robot])
 
     def _to_fork_server(self, order: Spawn | Signal) -> None:
-        self._fork_servers[kind_of(order.node) is Kind.INDUCT].send(order)
+        self._fork_servers[fork_server_of(order.node)].send(order)
 
     def _on_stopped(self, stopped: ChildStopped) -> None:
         self._rpc.serve_remaining(stopped.node)
