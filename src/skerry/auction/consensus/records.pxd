@@ -1,13 +1,14 @@
 cimport cython
 
-cdef int _BUCKETS
+cdef int _BUCKETS, _RECORD_BYTES
 cdef unsigned long long _FNV_BASIS, _FNV_PRIME, _LOW_32_BITS, _SCRAMBLE_HIGH, _SCRAMBLE_LOW
 
+@cython.final
 cdef class RecordStore:
     cdef public unsigned int digest
     cdef public list _by_owner
     cdef public set _used_buckets
-    cdef unsigned int[::1] _hashes
+    cdef unsigned int[::1] _hashes, _record_hashes
     cdef double[::1] _changed_s
 
     @cython.locals(place=int)
@@ -15,12 +16,15 @@ cdef class RecordStore:
     cpdef bytes held(self, bytes key)
     @cython.locals(slots=list, place=int, slot=Py_ssize_t)
     cpdef bytes held_under(self, long long key)
-    @cython.locals(owner=int, slot=int, bucket=int, change=cython.uint)
+    @cython.locals(owner=int, column=Py_ssize_t)
+    cdef bint holds(self, const unsigned char *record)
+    @cython.locals(owner=int, slot=int, bucket=int, change=cython.uint, held=bytes)
     cpdef put(self, bytes key, bytes record, double logical_now_s)
     @cython.locals(mine=bytes, theirs=bytes, slots=list, record=bytes, width=int, bucket=int)
     cpdef list differing(self, bytes summary, double settled_s)
 
 cdef int _bucket_of(int owner, int slot)
-@cython.locals(mixed=cython.ulonglong, byte=cython.uchar)
-cdef unsigned int _hash(bytes record)
+@cython.locals(mixed=cython.ulonglong, column=int)
+cdef unsigned int _hash(const unsigned char *record)
 cdef int _place_of(int owner)
+cdef int _place_in_buckets(int owner, int slot)

@@ -7,11 +7,13 @@ there are about as many as are in use. A salt picks which byte is used, so that 
 """
 
 from array import array
+from collections.abc import Sequence
 
 RECORD_BYTES = 26
 KEY_BYTES = 3
 SALTS = 4
 
+_RECORD_BYTES = RECORD_BYTES  # compiled, this one is a C integer
 _BUCKETS = 512
 _FEWEST_BUCKETS = 16
 _BYTE_ORDER = array("I", [0x03020100]).tobytes()[0]
@@ -31,6 +33,8 @@ class RecordStore:
         self._by_owner: list[list[bytes] | None] = []
         """By `_place_of`. Each list goes by slot, and has empty bytes where there is no record."""
         self._hashes = array("I", bytes(_BUCKETS * SALTS))
+        self._record_hashes = array("I", bytes(_BUCKETS * 4 * 4))
+        """By `_place_in_buckets`, of the record that was last put there."""
         self._changed_s = array("d", [0.0]) * _BUCKETS
         self._used_buckets: set[int] = set()
 
@@ -56,6 +60,16 @@ class RecordStore:
         slots = self._by_owner[place] if place < len(self._by_owner) else None
         return slots[slot] if slots is not None and slot < len(slots) else b""
 
+    def holds(self, record: Sequence[int]) -> bool:
+        """Nearly every record that is heard is a copy, and its hash tells that without a look at the store."""
+        owner = record[0] << 8 | record[1]
+        if self._record_hashes[_place_in_buckets(owner, record[2])] == _hash(record):
+            return True
+        held, column = self.held_under(owner << 8 | record[2]), 0
+        while column < len(held) and held[column] == record[column]:
+            column += 1
+        return column == _RECORD_BYTES
+
     def put(self, key: bytes, record: bytes, logical_now_s: float) -> None:
         """An empty record removes the one that is held."""
         owner, slot = key[0] << 8 | key[1], key[2]
@@ -64,7 +78,10 @@ class RecordStore:
             slots.append(b"")
         if not slots[slot]:
             self._used_buckets.add(bucket)
-        change = _hash(record) ^ _hash(slots[slot])
+        assert len(record) in (0, _RECORD_BYTES)
+        held, change = slots[slot], _hash(record) if record else 0
+        self._record_hashes[_place_in_buckets(owner, slot)] = change
+        change ^= _hash(held) if held else 0
         slots[slot] = record
         self.digest ^= change
         self._hashes[bucket] ^= change
@@ -116,11 +133,15 @@ def _bucket_of(owner: int, slot: int) -> int:
     return (owner + 41 * (slot >> 2)) % _BUCKETS
 
 
-def _hash(record: bytes) -> int:
-    """FNV-1a, and then the second 32 bits of a product, worked out within 64. It is 0 for empty bytes."""
-    mixed = _FNV_BASIS if record else 0
-    for byte in record:
-        mixed = (mixed ^ byte) * _FNV_PRIME & _LOW_32_BITS
+def _place_in_buckets(owner: int, slot: int) -> int:
+    return 4 * _bucket_of(owner, slot) + (slot & 3)
+
+
+def _hash(record: Sequence[int]) -> int:
+    """FNV-1a, and then the second 32 bits of a product, worked out within 64."""
+    mixed = _FNV_BASIS
+    for column in range(_RECORD_BYTES):
+        mixed = (mixed ^ record[column]) * _FNV_PRIME & _LOW_32_BITS
     return (mixed * _SCRAMBLE_HIGH + (mixed * _SCRAMBLE_LOW >> 32)) & _LOW_32_BITS
 
 

@@ -11,11 +11,13 @@ they mean, and so which are held and passed on, is for a subclass to say.
 
 from skerry.auction.gossip.codec import Draft
 from skerry.auction.gossip.message_format import ADVERTS, ITEM_FRAMING_BYTES, LEAST_ITEM_BYTES
-from skerry.model.flat import FlatTable, cells_for, number_at
+from skerry.model.flat import FlatTable, cells_for, filled, number_at
 from skerry.model.node_names import NodeId
 
 _MOST_WAITING = 512
-_COPIES, _SINCE_S = 1, 2  # the columns of `_waiting`
+_RECENT, _HEAD_BYTES = 127, 7
+"""No two adverts begin with the same seven bytes."""
+_COPIES = 1  # a column of `_waiting`
 
 
 class AdvertStore:
@@ -23,7 +25,9 @@ class AdvertStore:
         """The subclass has the first `columns` of each row, of which the key is the source."""
         self.held = FlatTable(columns + cells_for(most_bytes))
         self._string_column = columns
-        self._waiting = FlatTable(_SINCE_S + 1)
+        self._waiting = FlatTable(_COPIES + 1)
+        self._recent = filled(_RECENT, -1)
+        """The heads of some adverts whose copies are of no more use. Most that are heard stop at this."""
 
     def own(self, source: NodeId) -> bytes | None:
         row = self.held.find(source)
@@ -42,12 +46,12 @@ class AdvertStore:
             start = at + ITEM_FRAMING_BYTES
             at = start + frame[at]
             if self._merge(frame, start, at, logical_now_s) and relays:
-                self._queue(number_at(frame, start, 2), logical_now_s)
+                self._queue(number_at(frame, start, 2))
 
-    def pass_on(self, packed: bytes, logical_now_s: float) -> None:
+    def pass_on(self, packed: bytes) -> None:
         """Unless it has been superseded."""
         if self.own(source := number_at(packed, 0, 2)) == packed:
-            self._queue(source, logical_now_s)
+            self._queue(source)
 
     def fill(self, draft: Draft, room_bytes: int, enough_copies: float) -> None:
         """Adds as many as fit, of those that wait and have not been heard often enough."""
@@ -60,6 +64,11 @@ class AdvertStore:
                 draft.add_held_item(ADVERTS, self.held, row + self._string_column)
             waiting.remove(first)
 
+    def forget(self, logical_now_s: float) -> None:
+        """Stops believing all that has been heard so far."""
+        self.held.clear()
+        self._recent = filled(_RECENT, -1)
+
     def hold(self, data: bytes, at: int, end: int) -> int:
         """Puts an advert in the place of its source's last, and returns the row."""
         source = number_at(data, at, 2)
@@ -69,22 +78,25 @@ class AdvertStore:
         return row
 
     def _merge(self, data: bytes, at: int, end: int, logical_now_s: float) -> bool:
-        source = number_at(data, at, 2)
+        source, head = number_at(data, at, 2), number_at(data, at, min(_HEAD_BYTES, end - at))
+        if self._recent[source % _RECENT] == head:
+            return False
         row = self.held.find(source)
         order = self.held.compare_string(row + self._string_column, data, at, end) if row else 1
         if order > 0:
             return self.weigh(data, at, end, row, logical_now_s)
-        waiting = self._waiting
-        if order == 0 and (row := waiting.find(source)) and waiting.floats[row + _SINCE_S] < logical_now_s:
-            waiting.ints[row + _COPIES] += 1
+        if order == 0 and (row := self._waiting.find(source)):
+            self._waiting.ints[row + _COPIES] += 1
+        elif order == 0:
+            self._recent[source % _RECENT] = head
         return False
 
-    def _queue(self, source: NodeId, logical_now_s: float) -> None:
+    def _queue(self, source: NodeId) -> None:
         waiting = self._waiting
         if waiting.count >= _MOST_WAITING:
             waiting.remove(waiting.after(0))
         row = waiting.add(source)
-        waiting.ints[row + _COPIES], waiting.floats[row + _SINCE_S] = 0, logical_now_s
+        waiting.ints[row + _COPIES], self._recent[source % _RECENT] = 0, -1
 
     # What a subclass provides
 
@@ -106,8 +118,4 @@ class AdvertStore:
 
     def on_jump(self, jump_s: float, logical_now_s: float) -> None:
         """The logical clock has jumped, though no time has passed."""
-        raise NotImplementedError
-
-    def forget(self, logical_now_s: float) -> None:
-        """Stops believing all that has been heard so far."""
         raise NotImplementedError

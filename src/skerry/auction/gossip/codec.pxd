@@ -3,7 +3,7 @@ cimport cython
 from skerry.auction.consensus.records cimport RecordStore
 from skerry.model.flat cimport FlatTable, bits_in, number_at
 
-cdef int KEY_BYTES, RECORD_BYTES, NOBODY, _DIGEST_BYTES, _MASK_BYTES, _SLOT_COLUMN, _ROBOT_COLUMN
+cdef int RECORD_BYTES, NOBODY, _DIGEST_BYTES, _MASK_BYTES, _SLOT_COLUMN, _ROBOT_COLUMN
 cdef int QUESTION, HELLO, RECORDS, REPORTS, ADVERTS, ITEM_FRAMING_BYTES, LEAST_ITEM_BYTES, MOST_RECORD_BYTES
 
 @cython.final
@@ -20,8 +20,6 @@ cdef class Message:
     cpdef bytes summary(self)
     @cython.locals(at=Py_ssize_t, mask=cython.longlong, is_masked=bint)
     cpdef list records(self, RecordStore but_those_in)
-    @cython.locals(column=Py_ssize_t)
-    cdef bint _is_held_in(self, RecordStore store)
     cdef Py_ssize_t _pass(self, int part) except -1
 
 cdef bint _are_items(bytes frame, Py_ssize_t at, Py_ssize_t end)

@@ -6,7 +6,7 @@ says where the parts lie, and the hearer compares them in place. Nothing is take
 it is well formed.
 """
 
-from skerry.auction.consensus.records import KEY_BYTES, RECORD_BYTES, RecordStore
+from skerry.auction.consensus.records import RECORD_BYTES, RecordStore
 from skerry.auction.gossip.message_format import (
     ADVERTS,
     HELLO,
@@ -84,16 +84,9 @@ class Message:
                     at += 1
                 if is_masked:
                     mask >>= 1
-            if but_those_in is None or not self._is_held_in(but_those_in):
+            if but_those_in is None or not but_those_in.holds(self._record):
                 records.append(bytes(self._record[:RECORD_BYTES]))
         return records
-
-    def _is_held_in(self, store: RecordStore) -> bool:
-        held = store.held_under(self._record[0] << 16 | self._record[1] << 8 | self._record[2])
-        column = KEY_BYTES
-        while column < len(held) and held[column] == self._record[column]:
-            column += 1
-        return column == RECORD_BYTES
 
     def _pass(self, part: int) -> int:
         """Moves on to the end of a part, and returns its start. Both may lie beyond the message."""

@@ -158,7 +158,7 @@ class AdvertTable(AdvertStore):
                 held.discard(target)
 
     def forget(self, logical_now_s: float) -> None:
-        self.held.clear()
+        super().forget(logical_now_s)
         self.unusable.clear()
         self.leases = BidLeases()
         self._are_chains_whole = False
