@@ -9,6 +9,7 @@ from math import inf
 from skerry.model.ports import PlanPort, Vehicle
 from skerry.model.strategy import Bidder
 from skerry.robot.jobs import Wishes
+from skerry.site_plan.same_stamps import without_same_stamps
 
 
 class RoutineSteps:
@@ -21,20 +22,14 @@ class RoutineSteps:
 
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         due = min(self._due, self._report_at, float(self._vehicle.due_at))
-        if float(now) >= min(due, float(self._plan_port.idle_until)) or _has_plan_frame(frames):
+        if float(now) >= min(due, float(self._plan_port.idle_until)):
             return self._step_in_full(now, frames)
-        wake = self._step_bidder(now, frames)
+        if (others := without_same_stamps(frames, self._plan_port.binding)) is None:
+            return self._step_in_full(now, frames)
+        wake = self._step_bidder(now, others)
         if (self._bidder.goal, self._bidder.charger) != self._wishes:
             return self._step_in_full(now, ())
         return wake if float(wake) < due else due
 
     def _step_in_full(self, now: float, frames: Sequence[bytes]) -> float:
         raise NotImplementedError
-
-
-def _has_plan_frame(frames: Sequence[bytes]) -> bool:
-    """Those have NOBODY where the sender would be."""
-    has_any = False
-    for frame in frames:
-        has_any |= len(frame) > 1 and frame[0] == frame[1] == 0xFF
-    return has_any

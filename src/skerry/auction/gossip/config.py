@@ -6,8 +6,6 @@ from dataclasses import dataclass
 @dataclass(frozen=True, slots=True)
 class GossipConfig:
     beacon_s: float = 0.25
-    few_neighbours: int = 2
-    """A node with no more neighbours than this sends beacons twice as often."""
     shared_relays: int = 2
     """A link is weak unless its ends have this many relays in common."""
     spare_relays: int = 3

@@ -1,10 +1,16 @@
+cimport cython
+
+from skerry.model.flat cimport Dice
+
 cdef double RADIO_GAP_S, _NEWS_HALF_LIFE_S, _DELAY_GAIN, _CALM_DELAY_GAIN, _LONGEST_NAP_S
-cdef double _FAST_RADIO_S, _SLOW_RADIO_S, _TOLERANCE_S
+cdef double _NAP_RECORDS, _FAST_RADIO_S, _SLOW_RADIO_S, _TOLERANCE_S
 cdef double _LEAST_ROUND_TRIP_S, _MOST_ROUND_TRIP_S
 
+@cython.final
 cdef class Naps:
     cdef public double round_trip_s, until_s, _longest_s, _delay_s, _calm_delay_s, _lateness_s, _news_s, _recent_news
-    cdef public object _config, _random
+    cdef double _nap_s, _rush_records, _quiet_naps, _late_naps
+    cdef Dice _dice
 
     cpdef on_news(self, int records, double sent_s, double logical_now_s)
     cpdef bint in_rush(self, double logical_now_s)

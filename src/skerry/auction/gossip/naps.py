@@ -1,19 +1,21 @@
+# cython: infer_types=True, cpow=True
 """How long a node *naps*: it lets frames gather instead of waking for each.
 
-A step costs far more than a record does. So a lone change is passed on at once, but in a *rush*, when many
-records are arriving, a node naps after each step that brought news. The naps grow if frames are late, since
-that means that processors or the air are short, and more steps would only slow the flood down. A node beside
-a weak link otherwise takes none, because a whole part of the fleet may be waiting for it. A station's
-naps never grow: its frames are late while it saves tasks, which no nap would help.
+A step costs far more than a record does. So a node passes news on at once, but if other news came with it or
+just before, it then naps. The naps grow if frames are late, since that means that processors or the air
+are short, and more steps would only slow the flood down. A node beside a weak link otherwise hardly naps,
+because a whole part of the fleet may be waiting for it. A station's naps never grow: its frames are late
+while it saves tasks, which no nap would help.
 """
 
-from math import exp2
 from random import Random
 
 from skerry.auction.gossip.config import GossipConfig
+from skerry.model.flat import Dice
 from skerry.model.ports import RADIO_GAP_S
 
 _NEWS_HALF_LIFE_S = 0.1
+_NAP_RECORDS = 1.5
 _DELAY_GAIN = 0.1
 _CALM_DELAY_GAIN = 0.02
 _FAST_RADIO_S = 0.004
@@ -32,8 +34,9 @@ class Naps:
         self.until_s = 0.0
         """The end of the latest nap."""
         self._longest_s = config.nap_s if is_station else _LONGEST_NAP_S
-        self._config = config
-        self._random = random
+        self._nap_s, self._rush_records = config.nap_s, config.rush_records
+        self._quiet_naps, self._late_naps = config.quiet_naps, config.late_naps
+        self._dice = Dice(random)
         self._delay_s = self._lateness_s = 0.0
         self._calm_delay_s = _FAST_RADIO_S
         self._news_s = 0.0
@@ -53,7 +56,8 @@ class Naps:
         self.round_trip_s = min(_MOST_ROUND_TRIP_S, max(_LEAST_ROUND_TRIP_S, round_trip_s))
 
     def in_rush(self, logical_now_s: float) -> bool:
-        return self._recent_news_at(logical_now_s) >= self._config.rush_records
+        least = self._rush_records
+        return self._recent_news >= least and self._recent_news_at(logical_now_s) >= least
 
     def is_overloaded(self, logical_now_s: float) -> bool:
         """Whether it is a rush in which frames are late."""
@@ -61,14 +65,13 @@ class Naps:
 
     def take(self, logical_now_s: float, *, quiet: bool, weak: bool) -> float:
         """How long to nap after this step; 0 for not at all."""
-        if self._news_s != logical_now_s or not self.in_rush(logical_now_s):
+        if self._news_s != logical_now_s or self._recent_news < _NAP_RECORDS:
             return 0.0
-        config = self._config
-        nap_s = max(RADIO_GAP_S if weak else config.nap_s, config.late_naps * self._lateness_s)
-        nap_s = min(self._longest_s, nap_s * config.quiet_naps if quiet else nap_s)
-        nap_s *= 0.5 + self._random.random()
+        nap_s = max(RADIO_GAP_S if weak else self._nap_s, self._late_naps * self._lateness_s)
+        nap_s = min(self._longest_s, nap_s * self._quiet_naps if quiet else nap_s)
+        nap_s *= 0.5 + self._dice.roll()
         self.until_s = logical_now_s + nap_s + 0.001  # a driver may round a nap up to a whole millisecond
         return nap_s
 
     def _recent_news_at(self, logical_now_s: float) -> float:
-        return self._recent_news * exp2(min(0.0, self._news_s - logical_now_s) / _NEWS_HALF_LIFE_S)
+        return self._recent_news * float(0.5 ** (max(0.0, logical_now_s - self._news_s) / _NEWS_HALF_LIFE_S))

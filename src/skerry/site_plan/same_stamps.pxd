@@ -1,0 +1,6 @@
+cimport cython
+
+cdef bytes MARK, MARK_BEFORE_DIGEST
+
+@cython.locals(frame=bytes)
+cpdef list without_same_stamps(frames, bytes plan_digest)
