@@ -18,9 +18,18 @@ from pathlib import Path
 from skerry.compiled import FOLDER, HotModule, hot_modules
 
 # Types come from the `.pxd` files alone. An integer that outgrows its C type raises, and never wraps round.
-_CYTHON_OPTIONS = ("-3", "-X", "annotation_typing=False,overflowcheck=True,auto_pickle=False")
+_DIRECTIVES = "annotation_typing=False,overflowcheck=True,auto_pickle=False,binding=False"
+_CYTHON_OPTIONS = ("-3", "-X", _DIRECTIVES)
+_FOR_SPEED = ("-O2", "-fno-plt", "-DNDEBUG")  # the last drops the C asserts of Python's headers, not ours
 # Fused multiply-adds would round differently from Python.
-_C_OPTIONS = ("-O2", "-ffp-contract=off", "-fwrapv", "-fPIC", "-shared", "-Werror=incompatible-pointer-types")
+_C_OPTIONS = (
+    *_FOR_SPEED,
+    "-ffp-contract=off",
+    "-fwrapv",
+    "-fPIC",
+    "-shared",
+    "-Werror=incompatible-pointer-types",
+)
 
 
 def compile_packages(packages: list[Path]) -> None:

@@ -61,7 +61,7 @@ class RecordStore:
         return slots[slot] if slots is not None and slot < len(slots) else b""
 
     def holds(self, record: Sequence[int]) -> bool:
-        """Nearly every record that is heard is a copy, and its hash tells that without a look at the store."""
+        """Nearly every record that is heard is a copy, and its hash tells that with one cache miss."""
         owner = record[0] << 8 | record[1]
         if self._record_hashes[_place_in_buckets(owner, record[2])] == _hash(record):
             return True
