@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from skerry.induct import InductNode
 from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.tasks import Redirect
+from skerry_testbed.checker.evidence.quorums import TO_COMMIT
 from skerry_testbed.fuzz.answer_witness import AnswerWitness
 from skerry_testbed.fuzz.nemesis import Nemesis
 from skerry_testbed.fuzz.random_scenario import DISK_FATES, Case, outage_s
@@ -89,6 +90,8 @@ class Rerouter:
         route = self._draw_route()
         if carrier is None or rng.random() < 0.6:
             self._counts[f"rerouted: a redirect{', aimed at a carrier' * (carrier is not None)}"] += 1
+            if carrier is not None and self._can_be_outvoted(arrival.induct) and rng.random() < 0.3:
+                self._split([arrival.induct], rng.uniform(1, 6))
             simulation.client.redirect(arrival, route, simulation.timeline.now)
         else:
             self._inject("rerouted", FaultSpec(kind=rng.choice(_CLOSINGS)), arrival.eject)
@@ -113,17 +116,26 @@ class Rerouter:
         how = rng.choice(("crash", "crash", "trap", "trap", "pause", "wire_cut", "split"))
         if how == "trap" and kind is not Kind.ROBOT:
             self._nemesis.set_trap((node,), "wire" if rng.random() < 0.5 else "disk")
-        elif how == "split" and self._may_split and not simulation.wire_is_split:
-            self._counts["change of route struck: wire split"] += 1
+        elif how == "split" and self._may_split:
             others = set(simulation.fleet_setup.stations) - {arrival.induct, arrival.eject}
             side = [arrival.induct, *(station for station in sorted(others) if rng.random() < 0.5)]
-            simulation.split_wire(side, outage_s(rng))
+            self._split(side, outage_s(rng))
         elif how == "wire_cut" and kind is Kind.INDUCT:
             self._inject("change of route struck", FaultSpec(kind="wire_cut"), node)
         elif how == "pause":
             self._inject("change of route struck", FaultSpec(kind="pause"), node)
         else:
             self._inject("change of route struck", FaultSpec(kind="crash", disk=rng.choice(DISK_FATES)), node)
+
+    def _can_be_outvoted(self, induct: NodeId) -> bool:
+        """Its mirrors can commit a permit without it, while it takes a redirect."""
+        mirrors = len(self._simulation.fleet.mirrors[induct])
+        return TO_COMMIT[mirrors + 1] <= mirrors
+
+    def _split(self, side: list[NodeId], for_s: float) -> None:
+        if self._may_split and not self._simulation.wire_is_split:
+            self._counts["change of route struck: wire split"] += 1
+            self._simulation.split_wire(side, for_s)
 
     def _inject(self, purpose: str, fault: FaultSpec, node: NodeId) -> None:
         if self._simulation.physics.active_faults.running(node):
