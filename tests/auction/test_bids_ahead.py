@@ -1,12 +1,20 @@
 """Robots bid ahead for a station's next parcels, and the station lists those with their claimants."""
 
+from types import SimpleNamespace
+
 import pytest
 
+from skerry.auction.bidding.config import BiddingConfig
+from skerry.auction.bidding.damping import Damping
+from skerry.auction.consensus.churn import Churn
 from skerry.auction.consensus.leases import INTERVAL_S
 from skerry.auction.rebalancing.bid_leases import BidLeases
+from skerry.model.layout import layout_of
 from skerry.model.ports import LEASE_S
 from tests.auction.rig import INDUCT, OTHER_INDUCT, Rig
 from tests.auction.test_stories import hall
+from tests.traffic.test_navigator import HALL, TWO_BERTHS
+from tests.world.floors import fleet_setup_of
 
 NOW_S = 3000 * INTERVAL_S
 
@@ -97,6 +105,33 @@ def test_a_robot_that_hears_of_its_new_parcel_before_it_hears_of_losing_the_old_
     station.wake, passed_on = 0.0, records(rig)[1]
     rig.run(0.5)
     assert (passed_on.robot, records(rig)[1]) == (0, passed_on)
+
+
+def test_solid_robots_that_stand_in_a_line_are_named_in_its_order() -> None:
+    """Each used to say that it was a few seconds away, and so kept seeming late."""
+    setup = fleet_setup_of(HALL, f"fleet = {{ robots = 1 }}\n{TWO_BERTHS}")
+    rig = Rig(floor=setup.floor, choices=1, far_choices=1)
+    rig.station()
+    for robot, cell in zip(
+        (2, 0, 1), layout_of(setup.floor, setup.equipment).bays[INDUCT].line, strict=False
+    ):
+        rig.robot(robot, cell, halted=False)
+        rig.members[robot].context.equipment = setup.equipment
+        rig.run(2.2)
+    for task in "abc":
+        rig.offer(task)
+        rig.run(1.2)
+    for _ in range(40):
+        rig.run(0.5)
+        assert rig.view(INDUCT) == {"a": 2, "b": 0, "c": 1}
+
+
+@pytest.mark.parametrize(("round_trip_s", "held_s"), [(0.04, 1.0), (0.12, 2.4)])
+def test_a_new_claim_is_left_alone_for_longer_while_frames_are_late(
+    round_trip_s: float, held_s: float
+) -> None:
+    damping = Damping(BiddingConfig(), Churn(), SimpleNamespace(round_trip_s=round_trip_s))
+    assert damping.tradable_from_s(NOW_S, NOW_S, halted=False) == NOW_S + held_s
 
 
 def hear(leases: BidLeases, block: bytes, now_s: float = NOW_S) -> None:

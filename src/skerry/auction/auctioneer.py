@@ -18,7 +18,6 @@ from math import inf
 
 from skerry.auction.bidding.admission import Admission
 from skerry.auction.bidding.bids_ahead import BidsAhead
-from skerry.auction.bidding.damping import Damping
 from skerry.auction.bidding.pickup_order import Waiting, next_pickup
 from skerry.auction.config import AuctionConfig
 from skerry.auction.consensus.claim import LAST_COUNT, TENTHS, UNBEATABLE, Claim
@@ -115,7 +114,6 @@ class DefaultAuctioneer:
         context = self._context
         self._table = ClaimTable(context.floor, context.recorder.view, context.me)
         self._admission = Admission(context, self._table, self._config.bidding)
-        self._damping = Damping(self._config.bidding, self._table.churn)
         self._adverts = Adverts(context.floor, context.random)
         self._gossip = Gossip(context, self._radio, self._config.gossip, self._table, self._adverts)
         self._take_plan()
@@ -292,8 +290,7 @@ class DefaultAuctioneer:
             self._list(now, logical_now_s)
         if self._demand.is_due(logical_now_s):
             self._advertise(now, logical_now_s)
-        # In a storm the first names may not have reached everyone yet.
-        if self._parcels and now >= self._reorder_at and not self._damping.is_storm(logical_now_s):
+        if self._parcels and now >= self._reorder_at and self._bids.may_reorder(logical_now_s):
             self._reorder_at = now + _REORDER_EVERY_S
             self._bids.reorder(self._demand.inbound(logical_now_s), logical_now_s)
 

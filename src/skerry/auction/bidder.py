@@ -95,9 +95,17 @@ class DefaultBidder(BidderSteps):
             return  # it can fetch nothing anyway, and only a pickup may change the claims of a halted fleet
         else:
             is_loaded = availability.free_in_s > before.free_in_s + self._context.handling_s
-            if is_loaded or (availability.available, availability.docking) != (
-                before.available,
-                before.docking,
+            has_arrived = self._planner.is_in_bay(availability.cell) and not self._planner.is_in_bay(
+                before.cell
+            )
+            if (
+                is_loaded
+                or has_arrived
+                or (availability.available, availability.docking)
+                != (
+                    before.available,
+                    before.docking,
+                )
             ):
                 self._review_s = 0.0
         self._availability, self._availability_at = availability, now

@@ -15,6 +15,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from skerry.auction.bidding.config import BiddingConfig
+from skerry.auction.bidding.damping import Damping
 from skerry.auction.consensus.claim import LAST_COUNT, TENTHS, Claim, bid_key_of
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.consensus.leases import INTERVAL_S, first_lease
@@ -55,7 +56,8 @@ class BidsAhead:
         config: BiddingConfig,
     ) -> None:
         self._context = context
-        self._hold_down_s = max(config.hold_down_s, context.floor.across_m / _AGREEMENT_M_S)
+        self._crossing_s = context.floor.across_m / _AGREEMENT_M_S
+        self._damping = Damping(config, table.churn, publisher)
         self._table = table
         self._adverts = adverts
         self._publisher = publisher
@@ -82,6 +84,10 @@ class BidsAhead:
         del self._open[bid.robot]
         if following := self._next_bid(self._adverts.intents[bid.robot], held, logical_now_s):
             self._open[bid.robot] = following
+
+    def may_reorder(self, logical_now_s: float) -> bool:
+        """In a storm the first names may not have reached everyone yet."""
+        return not self._damping.is_storm(logical_now_s)
 
     def reorder(self, inbound: Sequence[RobotIntent], logical_now_s: float) -> None:
         """Gives each robot that is about to arrive the parcel that it will be loaded with."""
@@ -138,7 +144,7 @@ class BidsAhead:
         return not requires or covers(self._context.capabilities.of(robot), requires)
 
     def _is_held_down(self, claim: Claim, logical_now_s: float) -> bool:
-        return logical_now_s < self._table.named_s(claim) + self._hold_down_s
+        return logical_now_s < self._table.named_s(claim) + max(self._crossing_s, self._damping.hold_down_s)
 
     def _enter(self, parcel: Claim, bid: Bid, logical_now_s: float) -> None:
         self._publisher.publish(parcel.claimed(bid.robot, bid.bid_key, bid.expiry), logical_now_s)

@@ -8,7 +8,6 @@ class BiddingConfig:
     bundle: int = 2
     outbid_margin_s: float = 24.0
     halted_margin_s: float = 6.0
-    special_margin_s: float = 6.0
     margin_share: float = 0.1
     """A claim is outbid only by the margin, or by this share of its cost if that is more. The margin is wide,
     or robots would leave their own stations bare to save a neighbour's parcel a few seconds."""

@@ -12,14 +12,22 @@ import math
 
 from skerry.auction.bidding.config import BiddingConfig
 from skerry.auction.consensus.churn import Churn
+from skerry.auction.gossip import Publisher
 
 _HALTED_TRADING_S = 3.5
+_USUAL_ROUND_TRIP_S = 0.05
 
 
 class Damping:
-    def __init__(self, config: BiddingConfig, churn: Churn) -> None:
+    def __init__(self, config: BiddingConfig, churn: Churn, publisher: Publisher) -> None:
         self._config = config
         self._churn = churn
+        self._publisher = publisher
+
+    @property
+    def hold_down_s(self) -> float:
+        """It grows while frames are late, since a name then takes longer to reach everyone."""
+        return self._config.hold_down_s * max(1.0, self._publisher.round_trip_s / _USUAL_ROUND_TRIP_S)
 
     def is_storm(self, logical_now_s: float) -> bool:
         return self._churn.at(logical_now_s) > self._config.churn_limit
@@ -30,4 +38,4 @@ class Damping:
             halted and logical_now_s >= self._churn.calm_ended_s + _HALTED_TRADING_S
         ):
             return math.inf
-        return named_s + self._config.hold_down_s
+        return named_s + self.hold_down_s

@@ -4,8 +4,7 @@ Robots take turns, or hundreds would bid for one parcel. All know which robots a
 so the k-th of them bids at once for the k-th unclaimed parcel. Everyone else waits, the dearer the longer,
 and mostly hears a better bid first. A claim is outbid only by a margin, and only when `damping` allows.
 
-A *special* parcel is one with requirements. Few robots can take it, and rebalancing brings none of them
-sooner. So those put it before any ordinary parcel, and outbid each other by a narrower margin.
+A *special* parcel is one with requirements. Few robots can take it, so those put it before any ordinary one.
 
 While the robot is halted, no cost or preference depends on the time, so that a still fleet comes to rest.
 """
@@ -133,7 +132,7 @@ class Selection:
             theirs_s = inf if claim.halted else claim.remaining_s(self._now_s)
             open_s = self._table.named_s(claim) if claim.robot == NOBODY else self.tradable_from_s(claim)
             score = cost_s + self._config.aging * claim.rank / TENTHS
-            if cost_s + self._config.special_margin_s >= theirs_s or open_s == inf or score >= best_score:
+            if cost_s + self.margin_s(cost_s) >= theirs_s or open_s == inf or score >= best_score:
                 continue
             if not is_barred(induct) and self._is_believed(induct):
                 best, best_score = Choice(claim, max(open_s, self._lost_s) + self.backoff_s(cost_s)), score

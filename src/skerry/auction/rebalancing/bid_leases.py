@@ -28,8 +28,8 @@ class BidLeases:
         self.bidder: NodeId = NOBODY
         """This node, while it bids ahead."""
         self._interval = 0
-        self._bitmaps = [bytearray(_BITMAP_BYTES) for _ in range(INTERVALS_KEPT)]
-        """This interval's, and then the earlier ones."""
+        self._bitmaps = [bytearray() for _ in range(INTERVALS_KEPT)]
+        """This interval's, and then the earlier ones. Each ends with its last bit."""
         self._grown = bytearray(_BLOCKS)
         """Whether each block has got a bit since it was last sent."""
         self._next_block = 0
@@ -37,7 +37,8 @@ class BidLeases:
     def renewed_s(self, robot: NodeId) -> float:
         """The start of the last interval in which the robot set its bit; 0 if that is over a lease ago."""
         for age in range(INTERVALS_KEPT):
-            if self._bitmaps[age][robot >> 3] >> (robot & 7) & 1:
+            bitmap = self._bitmaps[age]
+            if robot >> 3 < len(bitmap) and bitmap[robot >> 3] >> (robot & 7) & 1:
                 return (self._interval - age) * INTERVAL_S
         return 0.0
 
@@ -71,7 +72,9 @@ class BidLeases:
     def _add(self, place: int, bits: int) -> bool:
         """Says whether any of the bits was new."""
         bitmap = self._bitmaps[0]
-        if not bits & ~bitmap[place]:
+        if bits and place >= len(bitmap):
+            bitmap.extend(bytes(place + 1 - len(bitmap)))
+        if not bits or not bits & ~bitmap[place]:
             return False
         bitmap[place] |= bits
         self._grown[place // _BLOCK_BYTES] = 1
@@ -81,5 +84,5 @@ class BidLeases:
         interval = interval_at(logical_now_s)
         if interval > self._interval:
             for _ in range(min(interval - self._interval, INTERVALS_KEPT)):
-                self._bitmaps = [bytearray(_BITMAP_BYTES), *self._bitmaps[:-1]]
+                self._bitmaps = [bytearray(), *self._bitmaps[:-1]]
             self._interval, self._grown = interval, bytearray(_BLOCKS)
