@@ -4,12 +4,14 @@ Such a queue runs up a lane from where it leads, along a wall if it can, and no 
 """
 
 from collections.abc import Iterable
+from itertools import takewhile
 
 from skerry.model.layout.lanes import Lanes
 from skerry.model.layout.parking import by_a_wide_aisle
 from skerry.model.layout.passages import Way
 from skerry.model.layout.road import Road, Spot
 
+_IN_THE_OPEN = 3  # places of a line. More would be a wall across the lanes
 _FARTHEST_WAIT = 12  # steps from a block's mouth
 
 
@@ -31,6 +33,7 @@ class Queues:
         heads = [spot for spot in self._lanes.before(station) if exits != [spot] and self._is_vacant(spot)]
         lines = [self._line(head, station, length, exits) for head in heads if length]
         line = max(lines, key=lambda one: sum(1 + self._road.is_by_a_wall(spot) for spot in one), default=())
+        line = (*line[:_IN_THE_OPEN], *takewhile(self._road.is_by_a_wall, line[_IN_THE_OPEN:]))
         while 1 < len(line) < longest:
             spot = 2 * line[-1] - line[-2]
             if not (self._aside[spot] and self._is_vacant(spot) and self._lanes.leads(spot, line[-1])):

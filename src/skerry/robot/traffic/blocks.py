@@ -8,6 +8,8 @@ So whoever comes out has the right of way. A stream of robots keeps a door until
 first from the other side meets it before half way.
 """
 
+from math import inf
+
 from skerry.model.floor import Cell
 from skerry.model.layout import Block, Mouth
 from skerry.robot.traffic.driver import Driver
@@ -25,10 +27,15 @@ def block_ahead(driver: Driver) -> Block | None:
     return block if other is not None and driver.road_map.is_two_way(blocker, other) else None
 
 
-def patience_s(driver: Driver, *, is_backing_out: bool) -> float:
-    road_map, here, blocker = driver.road_map, driver.here, driver.blocker
+def is_coming_out(driver: Driver) -> bool:
+    depths, here, blocker = driver.road_map.depths, driver.here, driver.blocker
     assert blocker is not None
-    if is_backing_out or (road_map.depths.get(here, -1), here) > (road_map.depths[blocker], blocker):
+    return (depths.get(here, -1), here) > (depths.get(blocker, inf), blocker)
+
+
+def patience_s(driver: Driver, *, is_backing_out: bool) -> float:
+    road_map = driver.road_map
+    if is_backing_out or is_coming_out(driver):
         return _COMING_OUT * (2 * road_map.equipment.turn_s + road_map.pace.drive_s(1))
     return _YIELDING_S + road_map.equipment.turn_s  # the robot ahead may have stopped only to turn
 

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from skerry.model.floor import Cell
 from skerry.model.layout import Mouth
 from skerry.robot.traffic.driver import Driver, corners_of
-from skerry.robot.traffic.manoeuvres import OVER, Manoeuvre, Rest
+from skerry.robot.traffic.manoeuvres import OVER, LeaveJam, Manoeuvre, Rest
 
 _SHOW_S = 1.5  # on the first place, so that the next robot sees it there
 _LONGEST_STAND_S = 50.0
@@ -67,7 +67,7 @@ class Gate(Manoeuvre):
 
     def start(self) -> Manoeuvre | None:
         self._first_at, self._ahead_at, self.is_queueing = inf, -inf, False
-        self._driver.head_for(self._way[-1], self._way)
+        self._driver.head_for(self._way[-1], self._way, barred=self.mouth.cell)
         return None
 
     def step(self) -> Manoeuvre | None:
@@ -81,6 +81,8 @@ class Gate(Manoeuvre):
             return self._at_the_head()
         if driver.blocker not in way:
             driver.get_round()
+        elif driver.here in driver.road_map.block_at:  # nobody may wait there
+            return LeaveJam(driver)
         elif driver.here in way or driver.blocker == way[0]:
             return self._behind(self.mouth.waiting.index(driver.blocker) + 1)
         elif driver.is_past(driver.blocked_at + _AT_THE_SIDE_S):

@@ -6,7 +6,7 @@ there are many ways that would only make more traffic, so it holds out for longe
 
 from math import inf
 
-from skerry.robot.traffic.blocks import block_ahead
+from skerry.robot.traffic.blocks import block_ahead, is_coming_out
 from skerry.robot.traffic.driver import Driver
 from skerry.robot.traffic.gate import Gate
 from skerry.robot.traffic.manoeuvres import DriveOff, Manoeuvre, Rest
@@ -21,7 +21,9 @@ def patience_s(driver: Driver, manoeuvre: Manoeuvre) -> float:
     waits = driver.has_arrived and isinstance(manoeuvre, Gate | Rest)
     if manoeuvre.is_settled or manoeuvre.has_a_turn or not (driver.blocker is not None or waits):
         return inf
-    if isinstance(manoeuvre, DriveOff) or block_ahead(driver):
+    if block_ahead(driver):
+        return inf if is_coming_out(driver) else _AT_A_BLOCK_S
+    if isinstance(manoeuvre, DriveOff):
         return _AT_A_BLOCK_S
     if manoeuvre.is_at_its_queue:
         return _AT_A_BLOCK_S if isinstance(manoeuvre, Gate) else _ELSEWHERE_S

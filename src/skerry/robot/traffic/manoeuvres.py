@@ -87,7 +87,7 @@ class LeaveJam(Manoeuvre):
     def __init__(self, driver: Driver, *, is_queueing: bool = False) -> None:
         super().__init__(driver)
         self.is_queueing = is_queueing
-        self._jam = driver.state.cell
+        self._jam = {driver.state.cell}  # and the cells on which it has tried to get out since
 
     def start(self) -> Manoeuvre | None:
         self._driver.head_for(self._way_out())
@@ -95,8 +95,9 @@ class LeaveJam(Manoeuvre):
 
     def step(self) -> Manoeuvre | None:
         driver = self._driver
-        if driver.has_arrived or driver.road_map.apart_m(driver.here, self._jam) > ACROSS_M:
+        if driver.has_arrived or _is_clear(driver, driver.here, self._jam):
             return OVER
+        self._jam.add(driver.state.cell)
         driver.get_round(self._way_out)
         return None
 
@@ -169,14 +170,17 @@ class Rest(Manoeuvre):
 
     def _road_cell(self) -> Cell:
         driver = self._driver
-        cells = _clear_of(driver, driver.here)
+        cells = _clear_of(driver, {driver.here})
         wide = [cell for cell in cells if cell not in driver.road_map.narrow]
         return driver.random.choice((wide or cells)[: _NEARBY // 10])
 
 
-def _clear_of(driver: Driver, spot: Cell) -> list[Cell]:
-    """Cells of the road that are well away from this one, the cheapest to reach first."""
-    road_map = driver.road_map
-    cells = [cell for cell in driver.nearest(_NEARBY) if road_map.roles[cell] == Role.ROAD]
+def _is_clear(driver: Driver, cell: Cell, spots: set[Cell]) -> bool:
+    return any(driver.road_map.apart_m(cell, spot) > ACROSS_M for spot in spots)
+
+
+def _clear_of(driver: Driver, spots: set[Cell]) -> list[Cell]:
+    """Cells of the road that are well away from one of these, the cheapest to reach first."""
+    cells = [cell for cell in driver.nearest(_NEARBY) if driver.road_map.roles[cell] == Role.ROAD]
     cells = [cell for cell in cells if cell != driver.here and not driver.has_seen(cell)]
-    return [cell for cell in cells if road_map.apart_m(cell, spot) > ACROSS_M] or cells[::-1] or [driver.here]
+    return [cell for cell in cells if _is_clear(driver, cell, spots)] or cells[::-1] or [driver.here]
