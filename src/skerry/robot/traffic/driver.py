@@ -105,6 +105,9 @@ class Driver:
     def will_pass(self, cell: Cell) -> bool:
         return cell in self.route[self._at :]
 
+    def first_saw(self, cell: Cell) -> float:
+        return self._seen[cell][0]
+
     def has_seen(self, cell: Cell) -> bool:
         return cell in self._seen
 

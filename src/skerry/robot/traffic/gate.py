@@ -19,14 +19,14 @@ from skerry.robot.traffic.driver import Driver, corners_of
 from skerry.robot.traffic.manoeuvres import OVER, LeaveJam, Manoeuvre, Rest
 
 _SHOW_S = 1.5  # on the first place, so that the next robot sees it there
-_LONGEST_STAND_S = 50.0
+_LONGEST_STAND_S = 53.0
 _STREAM_S = 20.0
 _SLACK_S = 0.5
 _OVERSTAY_S = 8.0  # by which a robot that keeps its place is taken for dead
 _AT_THE_SIDE_S = 0.5
 _AT_THE_TAIL_S = 2.0
 _NEWCOMERS_PLACES = 2
-_TURNS_AWAY = (3.0, 1.5, 0.7)  # after the first times that it has got no place
+_TURNS_AWAY = (2.0, 0.7)  # after the first times that it has got no place
 _LEAST_AWAY_S = 6.0
 _MOST_REFUSALS = 12
 
@@ -95,7 +95,8 @@ class Gate(Manoeuvre):
             self._first_at = min(self._first_at, driver.now)
         if self._wait_s and not self._behind_s and self.mouth.cell in driver.state.sight:
             self._first_at = inf  # it waits for a gap in those that come out
-            return None
+            is_shut_in = driver.is_past(driver.first_saw(self.mouth.cell) + _OVERSTAY_S)
+            return LeaveJam(driver) if is_shut_in else None
         turn_at = min(self._ahead_at + self._behind_s, driver.trail.since + _LONGEST_STAND_S)
         return self._open() if driver.is_past(max(turn_at, self._first_at + self._wait_s)) else None
 
@@ -103,6 +104,8 @@ class Gate(Manoeuvre):
         driver = self._driver
         if driver.is_past(driver.moved_at + (self._behind_s or _STREAM_S) + _OVERSTAY_S + robots):
             return self._open()
+        if driver.here not in self._way and driver.is_past(driver.moved_at + _OVERSTAY_S):
+            return self._try_later()  # it may stand in the way out
         leave_at = driver.trail.since + _LONGEST_STAND_S - robots * min(self._behind_s, _LONGEST_STAND_S / 2)
         if self._behind_s and robots >= _NEWCOMERS_PLACES and not self._refusals:
             leave_at = min(leave_at, driver.blocked_at + _AT_THE_TAIL_S)

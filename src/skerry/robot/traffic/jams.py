@@ -30,3 +30,8 @@ def patience_s(driver: Driver, manoeuvre: Manoeuvre) -> float:
     is_in_a_crowd = not waits and driver.saw_life_at >= driver.trail.since  # and not among dead robots
     is_near = driver.road_map.is_near_a_bottleneck[driver.here]
     return _AT_A_BOTTLENECK_S if is_in_a_crowd and is_near else _ELSEWHERE_S
+
+
+def dithers(driver: Driver, manoeuvre: Manoeuvre) -> bool:
+    """Asked when its job changes. If that happens again and again, it gets nowhere with nobody in its way."""
+    return not manoeuvre.is_settled and driver.now >= driver.trail.since + _ELSEWHERE_S

@@ -134,6 +134,9 @@ class TrafficNavigator:
             if driver.state.deck:
                 self._expects_a_line = visit.met_a_backlog
         unfinished = [manoeuvre for manoeuvre in self._stack if manoeuvre.makes_room]
+        if self._stack and not unfinished and jams.dithers(driver, self._stack[-1]):
+            unfinished = [LeaveJam(driver)]
+            unfinished[0].start()
         self._target, self._stack, self._retreats, self._jams = target, [], 0, 0
         first: Manoeuvre
         if target is None:
