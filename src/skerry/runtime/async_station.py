@@ -43,7 +43,7 @@ class AsyncStation:
         self._step_queued = False
         self._server_turns = 0  # still to come before the next step
         self._alarm: asyncio.TimerHandle | None = None
-        self._alarm_at = math.inf
+        self._alarm_at = self._wake_at = math.inf
         self._rest: asyncio.TimerHandle | None = None
         self._late_s = deque([0.0], maxlen=_LATE_ALARMS)
         self._slack_s = 0.0
@@ -130,13 +130,17 @@ class AsyncStation:
                 self._rest.cancel()
             self._loop.remove_reader(self._radio.fileno())
             self._rest = self._loop.call_later(rest_s, self._listen)
-        # An alarm that rings early costs one idle step, which is cheaper than moving it at every step.
+        # An alarm that rings early is set again, which is cheaper than moving it at every step.
+        self._wake_at = wake
         if wake < self._alarm_at:
-            if self._alarm:
-                self._alarm.cancel()
-            self._alarm_at = wake
-            wait_s = max(self._slack_s, min(wake - self.clock(), LONGEST_WAIT_S))
-            self._alarm = self._loop.call_later(wait_s, self._guarded, self._ring)
+            self._set_alarm()
+
+    def _set_alarm(self) -> None:
+        if self._alarm:
+            self._alarm.cancel()
+        self._alarm_at = self._wake_at
+        wait_s = max(self._slack_s, min(self._wake_at - self.clock(), LONGEST_WAIT_S))
+        self._alarm = self._loop.call_later(wait_s, self._guarded, self._ring)
 
     def _make_way(self, turns: int) -> None:
         self._server_turns = turns
@@ -150,4 +154,7 @@ class AsyncStation:
         self._late_s.append(self._loop.time() - self._alarm.when())
         self._slack_s = min(_SLACK * max(min(self._late_s) - _LATE_S, 0.0), _LONGEST_SLACK_S)
         self._alarm, self._alarm_at = None, math.inf
-        self._step()
+        if self.clock() < self._wake_at:
+            self._set_alarm()
+        else:
+            self._step()

@@ -84,8 +84,8 @@ class _Incarnation:
         chassis = EmulatedChassis(self._run_context.fleet_setup.speeds_m_s[self._node], world.tell)
         dock, news = EmulatedDock(world, alone=False), ChassisNews(world, chassis)
         file = self._transfer_file("deck")
-        self._await_start()
         robot, vehicle = assembly.robot(radio, dock, chassis, file)
+        self._await_start()
         run_robot(robot, vehicle, radio=radio, dock=dock, news=news, clock=self._clock)
 
     def as_induct(self) -> NoReturn:

@@ -42,7 +42,7 @@ class RollbackDisk:
             self._disk, self._table = SqliteDisk(path), {}
 
     def load(self) -> Mapping[str, bytes]:
-        return self._disk.load()
+        return dict(self._table)  # as read from the file at the start, which spares a copy of the plan
 
     def commit(self, changes: Mapping[str, bytes | None]) -> None:
         self._log({key: self._table.get(key) for key in changes})
