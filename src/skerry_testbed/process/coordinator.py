@@ -22,6 +22,7 @@ import aiohttp
 from skerry.http_server import HttpServer
 from skerry.model.errors import RunFailed
 from skerry.model.node_names import name_of
+from skerry.model.tasks import STAMP_HEADER
 from skerry_testbed.cluster.event_log import Entry, ShutdownStep, Synced, pack, unpack
 from skerry_testbed.cluster.history_upload import HistoryUpload
 from skerry_testbed.cluster.load_sharding import LoadShards
@@ -316,6 +317,7 @@ class Coordinator:
                     with suppress(aiohttp.ClientError, TimeoutError):
                         async with session.get(f"{run_context.url(induct)}/readyz") as response:
                             if response.ok:
+                                self._load_shards.client.note_stamp(induct, response.headers[STAMP_HEADER])
                                 break
                     await asyncio.sleep(_TURN_S)
         host = run_context.machines.addresses[self._machine_index][0]

@@ -198,6 +198,10 @@ class LoadClient:
             self._plan(now + number / _LAST_READINGS_S, request)
         self._last_readings = len(arrivals)
 
+    def note_stamp(self, induct: NodeId, stamp: str) -> None:
+        """From a station that was asked whether it is ready. With none, a whole burst would get 412."""
+        self._stamps.setdefault(induct, stamp)
+
     def on_answer(
         self,
         request: Request,
