@@ -1,6 +1,6 @@
-"""Promises 3 and 4 for hundreds of robots as real processes that share a few cores.
+"""The promises for hundreds of robots as real processes that share a few cores.
 
-Whether a run breaks them depends on the machine, so these marks are not strict, and a pass proves nothing.
+Whether a run breaks 3 or 4 depends on the machine, so those marks are not strict.
 """
 
 import os
@@ -42,6 +42,10 @@ clocks = {skew_s = 300.0, drift_ppm = 500}
 load = [{per_hour = 6000, from_s = 8}]
 burst = [{at_s = 8, tasks = 600}, {at_s = 33.5, tasks = 100}]
 fault = [{at_s = 15, kind = "split", count = 100, for_s = 18}]
+"""
+OVERLOAD = """
+duration_s = 35
+load = [{per_hour = 12000, induct_zipf = 0.4, eject_zipf = 0.5}]
 """
 MERGE_AT_S = 15 + 18
 
@@ -91,3 +95,8 @@ def test_a_fleet_that_starts_agrees_within_five_seconds(violations_in):
 def test_a_moving_fleet_agrees_within_five_seconds_of_a_merge_with_deep_belts(violations_in):
     violations = violations_in(MOVING_STORM, "hallbrook-chargers.map", seed=9301, cores=2)
     expect_kept(4, violations, from_s=MERGE_AT_S + MERGED_S)
+
+
+def test_a_hall_with_half_the_processors_that_it_needs_refuses_no_task(violations_in):
+    violations = violations_in(OVERLOAD, "hallbrook.map", seed=9305, cores=2)
+    assert not [str(found) for found in violations if found.promise == 6]
