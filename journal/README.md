@@ -57,6 +57,9 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [154](154-the-last-wrong-answers-of-write-offs.md) The last wrong answers of write-offs.
 - [184](184-one-chute-holds-permits.md) Changing chutes and late redirects: one chute holds permits at a time.
 - [185](185-news-of-full-chutes.md) News of full chutes: pushed to stations, and not sent to robots.
+- [192](192-first-in-first-out-belts.md) First-in, first-out belts, and a belt that remembers its diversions.
+- [193](193-requirements-at-the-dock.md) Requirements at the dock.
+- [194](194-sort-plans-and-the-chutes-button.md) Sort plans, and a chute's button.
 
 **The floor**
 - [125](125-a-directed-floor.md) One-way aisles, and distances that name their direction.
