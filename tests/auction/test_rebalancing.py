@@ -83,17 +83,18 @@ def test_robots_add_to_a_count_only_if_they_came_after_it(arrived_s_ago: float, 
     assert choice(adverts) == chosen
 
 
-@pytest.mark.parametrize(("age_s", "carried"), [(1, set()), (12, {INDUCT, 2})])
-def test_only_in_a_partition_is_a_count_carried_with_those_still_to_come(
-    age_s: float, carried: set[NodeId]
+@pytest.mark.parametrize(("age_s", "share"), [(1, pytest.approx(0.6, abs=0.1)), (12, 1)])
+def test_a_count_is_carried_with_those_still_to_come_and_in_a_partition_always(
+    age_s: float, share: float
 ) -> None:
     adverts = near_both()
     count(adverts, INDUCT, surplus=1, age_s=age_s)
     send(adverts, 1, INDUCT, NOW_S - 14)
     send(adverts, 2, INDUCT, NOW_S + 20)
     adverts.move_near([INDUCT], NOW_S)
-    said = {packed for _ in range(20) for packed in adverts.refresher(NOW_S)}
-    assert said == {adverts.own(node) for node in carried}
+    said = [set(refresher) for _ in range(200) if (refresher := adverts.refresher(NOW_S))]
+    assert len(said) / 200 == share
+    assert all(one == {adverts.own(INDUCT), adverts.own(2)} for one in said)
 
 
 @pytest.mark.parametrize(("carrying", "chosen"), [(True, OTHER_INDUCT), (False, INDUCT)])

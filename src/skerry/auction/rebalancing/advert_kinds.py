@@ -6,8 +6,8 @@ A node holds the newest from each source. There are three kinds:
     RobotIntent         the dock or charger that a robot is bound for, and when it will be there
     Unusable            a robot found a station silent, or a charger held by a robot that says nothing
 
-Adverts are soft state. No promise covers them, they go only as far as they matter, and a lost one is not
-repaired. An intent stays true while its robot drives, so it is sent when it changes and stands until the
+Adverts are soft state. No promise covers them, they go only as far as they matter, and nobody asks for a lost
+one. An intent stays true while its robot drives, so it is sent when it changes and stands until the
 robot is due. From then on the station's surplus speaks for the robot, which renews its intent for the station
 alone.
 

@@ -36,6 +36,8 @@ _TAKEN_CHARGER_LASTS_S = 600.0
 _SITE_WIDE_S = 20.0
 _SITE_WIDE_ADVERTS_A_SECOND = 2.0
 _PARTITION_STATIONS = 12
+_LEAST_CARRYING = 0.6
+"""The chance of a refresher where all stations are heard. There they mend what a flood has missed."""
 _FIRST_INDUCT = int(Kind.INDUCT)
 
 _INTENT_BYTES, _DEMAND_BYTES, _UNUSABLE_BYTES = INTENT.size, DEMAND.size, UNUSABLE.size
@@ -129,10 +131,10 @@ class AdvertTable(AdvertStore):
             self._is_near[induct - _FIRST_INDUCT] = True
         for induct in (nearest := inducts[:_PARTITION_STATIONS]):
             unheard += self.heard_s(induct) < logical_now_s - RENEWED_WITHIN_S
-        self._carrying = 2 * unheard / max(1, len(nearest))
+        self._carrying = max(_LEAST_CARRYING, 2 * unheard / max(1, len(nearest)))
 
     def refresher(self, logical_now_s: float) -> list[bytes]:
-        """All that is known of one station, most often a near one, if stations are out of radio reach."""
+        """All that is known of one station, most often a near one, or at times nothing."""
         if self._dice.roll() >= self._carrying:
             return []
         induct = self._nearest[int(len(self._nearest) * self._dice.roll() ** 2)]

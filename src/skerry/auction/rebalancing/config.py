@@ -30,6 +30,8 @@ class RebalancingConfig:
     """How long a station's rate is expected to last."""
     empty_travel_cost: float = 0.035
     """What a second of empty driving costs."""
+    joining_s: float = 5.0
+    """A solid robot is counted on only this long after it is due, since it has yet to join the line."""
 
     # A station's weight.
     region_gain: float = 0.5

@@ -34,6 +34,8 @@ _CROWD = 10.0
 """So many robots bound for each of the nearest stations make a crowd."""
 _MOST_FORGIVEN_S = 10.0
 _FRESH_S = 4.0
+_IN_LINE_S = 7.0
+"""A bay keeps its pace only if each robot is in its line this long before its turn."""
 
 
 class _Option(NamedTuple):
@@ -163,11 +165,14 @@ class Rebalancer:
         """Those at one station that the robot may have."""
         config, charging, (target, trips, _, logical_now_s) = self._config, self._charging, look
         free_s, drive_s = outlook.lag_s + trips.free_in_s, trips.drive_s(induct)
+        joining_s = self._view.joining_s
         served_s: float | None = free_s + drive_s
         if self._bays:
             served_s = self._bays.served_s(induct, outlook, free_s + drive_s, chosen=target == induct)
         if served_s is not None:
-            yield _Place(induct, drive_s, served_s)
+            yield _Place(
+                induct, drive_s, max(served_s - _IN_LINE_S, free_s + drive_s + joining_s * (drive_s > 0))
+            )
         if outlook.special and (charging.held is None or target != charging.held):
             yield _Place(
                 self._chargers.standby[induct], drive_s, free_s + max(drive_s, STANDBY_S), config.dwell_s
@@ -178,7 +183,9 @@ class Rebalancer:
                 drive_s = there_s + self._view.return_s(charger, trips.speed_m_s)
                 charged_s = config.dwell_s + config.first_stay_s * (charger != charging.held or plug_s > 0)
                 charged_s *= math.exp(-(trips.free_in_s + there_s + plug_s) / config.horizon_s)
-                yield _Place(charger, drive_s, free_s + drive_s, plug_s + config.dwell_s, charged_s)
+                yield _Place(
+                    charger, drive_s, free_s + drive_s + joining_s, plug_s + config.dwell_s, charged_s
+                )
 
     def _special_value(self, special: Special, supply: Supply, place: _Place) -> float:
         weight, ready_s = self._config.special_weight * self._view.rarity(special.requires), place.ready_s

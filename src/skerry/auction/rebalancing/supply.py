@@ -36,6 +36,7 @@ class Outlook(NamedTuple):
 
 class SupplyView:
     def __init__(self, context: NodeContext, adverts: Adverts, config: RebalancingConfig) -> None:
+        self.joining_s = config.joining_s * context.equipment.is_solid
         self._context = context
         self._adverts = adverts
         self._config = config
@@ -75,7 +76,8 @@ class SupplyView:
         bound.sort()
         reserve = self._reserve(demand, speed_m_s, lag_s, logical_now_s)
         bound_s = [arrival_s for arrival_s, _ in bound]
-        arrivals_s = sorted(bound_s + [ready_s + self._config.recall_s for ready_s, _ in reserve])
+        recalled_s = [ready_s + self._config.recall_s for ready_s, _ in reserve]
+        arrivals_s = [at_s + self.joining_s for at_s in sorted(bound_s + recalled_s)]
         surplus, special = demand.surplus - is_counted, None
         _, share, waiting, waited_s, docked = demand.special
         if self.is_capable(me, demand):
