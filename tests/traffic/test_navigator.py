@@ -84,6 +84,25 @@ def test_robots_fill_both_berths_and_the_line_and_the_rest_wait_elsewhere(seed):
     assert {(state.cell, state.docking) for state in in_line} == {(belt, Docking.WAITING_FOR_BERTH)}
 
 
+def test_a_spare_robot_that_found_a_full_line_rests_on_for_another_belt_until_a_parcel_waits():
+    rows = [HALL[0], "....E..........E........", *HALL[2:]]
+    bay = bay_of(fleet := Fleet(rows, [(0, 5)], TWO_BERTHS), fleet.floor.inducts[0])
+    fleet = Fleet(rows, [(8, 6), *map(fleet.floor.xy, bay.cells)], TWO_BERTHS)
+    robot, (full, free) = fleet.robots[0], fleet.floor.inducts
+    for other in fleet.robots[1:]:
+        other.is_dead = True
+    robot.turns = robot.turns._replace(awaited=False)
+    robot.go(full)
+    fleet.run(60)
+    assert fleet.run(90, lambda: robot.cells[-1] not in fleet.layout.parking)
+    assert fleet.run(60, lambda: robot.cells[-1] in fleet.layout.parking and robot.state.goal is None)
+    robot.go(free)
+    assert not fleet.run(28, lambda: robot.is_there)
+    robot.turns = robot.turns._replace(awaited=True)
+    robot.go(free)
+    assert fleet.run(25, lambda: robot.is_there)
+
+
 def test_idle_robots_in_the_berths_do_not_box_in_the_head_of_the_line_for_a_minute():
     bay = bay_of(fleet := Fleet(HALL, [(0, 5)], TWO_BERTHS), fleet.floor.inducts[0])
     fleet = Fleet(HALL, list(map(fleet.floor.xy, bay.cells[:4])), TWO_BERTHS)

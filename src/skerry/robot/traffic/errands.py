@@ -13,7 +13,7 @@ from skerry.robot.traffic.manoeuvres import Manoeuvre, Rest
 _GOING_IN_S = 4.0
 _GAP_S = (1.5, 2.0)  # for which nobody may come out of a door, before one that has backed out tries it again
 _RETRY_S = (5.5, 9.0)
-_AWAITED_RETRY_FACTOR, _MOST_RETRY_FACTOR = 2, 4
+_AWAITED_RETRY_FACTOR, _MOST_RETRY_FACTOR = 2, 8
 _AT_A_CHARGER_S = (6.0, 12.0)
 
 
@@ -28,7 +28,7 @@ class Errand(Manoeuvre):
         self._let_in_at = -inf
         self._context = context
         self._goal = goal
-        self._refusals = 0
+        self.refusals = 0
 
     @property
     def has_a_turn(self) -> bool:
@@ -59,10 +59,11 @@ class Errand(Manoeuvre):
         # A robot may wait in that berth for a parcel.
         return [self._gate, self.try_later()] if driver.blocker == self._goal and times > 1 else [self._gate]
 
-    def try_later(self) -> Manoeuvre:
-        self._refusals += 1
-        factor = min(self._refusals, _AWAITED_RETRY_FACTOR if self.turns.awaited else _MOST_RETRY_FACTOR)
-        return Rest(self._driver, factor * self._driver.random.uniform(*_RETRY_S), is_queueing=True)
+    def try_later(self, *, is_queueing: bool = True) -> Manoeuvre:
+        self.refusals += 1
+        most = _AWAITED_RETRY_FACTOR if self.turns.awaited else _MOST_RETRY_FACTOR
+        factor = min(self.refusals**2, most)
+        return Rest(self._driver, factor * self._driver.random.uniform(*_RETRY_S), is_queueing=is_queueing)
 
 
 class Charge(Errand):

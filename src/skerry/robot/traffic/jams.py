@@ -29,7 +29,7 @@ def patience_s(driver: Driver, manoeuvre: Manoeuvre) -> float:
         return _AT_A_BLOCK_S if isinstance(manoeuvre, Gate) else _ELSEWHERE_S
     is_in_a_crowd = not waits and driver.saw_life_at >= driver.trail.since  # and not among dead robots
     is_near = driver.road_map.is_near_a_bottleneck[driver.here]
-    return _AT_A_BOTTLENECK_S if is_in_a_crowd and is_near else _ELSEWHERE_S
+    return _AT_A_BOTTLENECK_S if is_in_a_crowd and (is_near or isinstance(manoeuvre, Rest)) else _ELSEWHERE_S
 
 
 def dithers(driver: Driver, manoeuvre: Manoeuvre) -> bool:

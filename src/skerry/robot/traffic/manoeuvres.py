@@ -15,6 +15,7 @@ LEAST_STAY_S = 5.5
 
 _NEARBY = 400  # cells
 _FAR_SEARCHES = (_NEARBY, 4_000, 40_000)
+_LONG_REST_S = 15.0
 _CHOICES = 4  # of the nearest parking cells, and so many more for each that it has found taken
 _MOST_TRIES = 8
 _IN_THE_WAY_S = 0.5
@@ -128,6 +129,9 @@ class Rest(Manoeuvre):
     def _has_an_errand(self) -> bool:
         return self._until < inf or self._driver.state.deck is not None
 
+    def cut_short(self) -> None:
+        self._until = -inf
+
     def start(self) -> Manoeuvre | None:
         if self._driver.now >= self._until:
             return OVER
@@ -139,7 +143,8 @@ class Rest(Manoeuvre):
 
     def step(self) -> Manoeuvre | None:
         driver, is_parking = self._driver, self._is_parking
-        if driver.now >= self._until and not is_parking and self._cell in (driver.here, driver.blocker):
+        has_driven_round = not is_parking and self._cell in (driver.here, driver.blocker)
+        if self._until == -inf or (driver.now >= self._until and has_driven_round):
             return OVER
         if driver.has_arrived:
             self.is_settled = is_parking or not self._has_an_errand
@@ -162,7 +167,8 @@ class Rest(Manoeuvre):
             return None
         if road_map.roles[driver.here] == Role.PARKING and driver.stands:
             return driver.here
-        for count in (_NEARBY,) if self._has_an_errand else _FAR_SEARCHES:
+        is_long = driver.state.deck is None and self._until > driver.now + _LONG_REST_S
+        for count in _FAR_SEARCHES[: 1 + is_long + (not self._has_an_errand)]:
             cells = [cell for cell in driver.nearest(count) if road_map.roles[cell] == Role.PARKING]
             if cells := [cell for cell in cells if not (cell in self._tried or driver.has_seen(cell))]:
                 return driver.random.choice(cells[: _CHOICES * (1 + len(self._tried)) ** 2])

@@ -24,7 +24,6 @@ from skerry.robot.traffic.road_map import road_map_of
 from skerry.robot.traffic.visit import Visit
 
 _RETREAT_COST_S = 10.0  # of the cell that it has given up, for each time on this trip
-_IDLE_AWAY_S = (7.0, 22.0)  # from a jam, if no parcel waits for it
 _JITTER = (0.9, 1.2)
 _HELD_UP_AFTER_S = 5.0
 _SLOWED = 1.05  # by stops for others
@@ -50,6 +49,7 @@ class TrafficNavigator:
         self._jitter = context.random.uniform(*_JITTER)
         self._settled_at = inf
         self._expects_a_line = False  # at a belt where a parcel waits, since it found one at the last
+        self._was_awaited = False
         self._idle_at = inf
         self._guide_at = -inf
 
@@ -91,6 +91,7 @@ class TrafficNavigator:
                 self._begin(driver, target, turns)
             if isinstance(errand := self._stack[0], Errand):
                 errand.turns = turns
+            self._end_a_rest_if_wanted(turns)
             if now >= self._settled_at + LEAST_STAY_S or not driver.can_drive:
                 driver.trail.since = now
             still_said_until = min(self.held_up_until, now + 2 * REPORT_EVERY_S)
@@ -105,6 +106,12 @@ class TrafficNavigator:
         is_blocked = driver.blocker is not None and not self._stack[-1].is_settled
         self.due = min(driver.due, now + _LOOK_AGAIN_S if is_blocked else inf)
         return len(self._stack) == 1 and isinstance(visit := self._stack[0], Visit) and visit.is_in_berth
+
+    def _end_a_rest_if_wanted(self, turns: Turns) -> None:
+        is_news, self._was_awaited = turns.awaited and not self._was_awaited, turns.awaited
+        for manoeuvre in self._stack[1:] if is_news else ():
+            if isinstance(manoeuvre, Rest):
+                manoeuvre.cut_short()
 
     def _is_held_up(self, driver: Driver, turns: Turns) -> bool:
         """Not in a line that stands only because no parcel comes."""
@@ -128,29 +135,43 @@ class TrafficNavigator:
         return not driver.is_past(self._idle_at)
 
     def _begin(self, driver: Driver, target: Cell | None, turns: Turns) -> None:
-        if self._stack and isinstance(visit := self._stack[0], Visit) and visit.is_in_berth:
-            if visit.met_a_backlog:
+        before = self._stack[0] if self._stack else None
+        if isinstance(before, Visit) and before.is_in_berth:
+            if before.met_a_backlog:
                 driver.hurry_off()
             if driver.state.deck:
-                self._expects_a_line = visit.met_a_backlog
+                self._expects_a_line = before.met_a_backlog
+        first = self._first_manoeuvre(driver, target, turns)
         unfinished = [manoeuvre for manoeuvre in self._stack if manoeuvre.makes_room]
-        if self._stack and not unfinished and jams.dithers(driver, self._stack[-1]):
+        if (
+            isinstance(before, Visit)
+            and isinstance(first, Visit)
+            and not (turns.awaited or before.turns.awaited)
+        ):
+            # Spare robots that went from one full line straight to the next would never thin out.
+            first.refusals = before.refusals
+            unfinished = [one for one in self._stack if one.makes_room or isinstance(one, Rest)]
+        if before and not unfinished and jams.dithers(driver, self._stack[-1]):
             unfinished = [LeaveJam(driver)]
             unfinished[0].start()
         self._target, self._stack, self._retreats, self._jams = target, [], 0, 0
-        first: Manoeuvre
-        if target is None:
-            first = Rest(driver)
-        elif bay := self._road_map.bay_at.get(target):
-            first = Visit(driver, self._context, bay, may_cut_in=not self._expects_a_line)
-        else:
-            first = Charge(driver, self._context, target)
-        if isinstance(first, Errand):
-            first.turns = turns
+        for manoeuvre in unfinished:
+            manoeuvre.is_queueing = False
         if unfinished:
-            self._stack, unfinished[0].is_queueing = [first, *unfinished], False
+            self._stack = [first, *unfinished]
         else:
             self._change(first)
+
+    def _first_manoeuvre(self, driver: Driver, target: Cell | None, turns: Turns) -> Manoeuvre:
+        if target is None:
+            return Rest(driver)
+        errand: Errand
+        if bay := self._road_map.bay_at.get(target):
+            errand = Visit(driver, self._context, bay, may_cut_in=not self._expects_a_line)
+        else:
+            errand = Charge(driver, self._context, target)
+        errand.turns = turns
+        return errand
 
     def _change(self, manoeuvre: Manoeuvre | None) -> None:
         """Puts a manoeuvre on the stack, or takes off one that is `OVER`. Then it starts the one on top."""
@@ -202,5 +223,5 @@ class TrafficNavigator:
             self._jams += 1
             driver.shun(driver.blocker, self._jams * _RETREAT_COST_S)
         if isinstance(errand := self._stack[0], Visit) and not errand.turns.awaited:
-            self._stack[1:] = [Rest(driver, driver.random.uniform(*_IDLE_AWAY_S))]
+            self._stack[1:] = [errand.try_later(is_queueing=False)]
         return LeaveJam(driver)

@@ -115,7 +115,7 @@ class Visit(Errand):
         if not driver.is_past(driver.blocked_at + _AT_THE_TAIL_S):
             return None
         # A dead robot may stand in a full line, with nobody ahead of it.
-        tries_the_head = self.turns.awaited and self._refusals % _TRIES_PER_PASS == _TRIES_PER_PASS - 1
+        tries_the_head = self.turns.awaited and self.refusals % _TRIES_PER_PASS == _TRIES_PER_PASS - 1
         self._entry = self._way[max(0, len(self._way) - 2) if tries_the_head else 0]
         return self.try_later()
 
@@ -165,6 +165,8 @@ class Visit(Errand):
             turns.asked or (bay.line[0] in state.sight if minds_only_the_line else driver.has_a_neighbour)
         ):
             return None
+        if not (is_due or bay.is_off_the_road):
+            return self.try_later()
         way_out = bay.exits[bay.berths.index(driver.here)]
         if way_out and bay.line and driver.now < driver.trail.since + _LAP_AFTER_S:
             return DriveOff(driver, way_out[-1])
