@@ -80,6 +80,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [27](27-shared-air.md) Shared air: one model for both drivers, checked against ns-3.
 - [28](28-a-cheaper-emulator.md) A cheaper link emulator, and what a wake-up costs.
 - [29](29-background-frames.md) Frames that wake nobody, and the gap between wake-ups.
+- [176](176-a-cheaper-simulator.md) A cheaper simulator, and why it is not ten times cheaper.
 
 **The checker**
 - [30](30-history.md) Recording a run.
@@ -112,6 +113,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [55](55-a-machines-share.md) A world server whose work grows with its machine's share.
 - [56](56-sixteen-halls.md) Sixteen halls on 32 machines, six halls, and machines that fail.
 - [57](57-idle-costs.md) What a run costs besides the radio.
+- [177](177-overload.md) Overload costs time: why stations stopped saving, and runs had no report.
 
 **The yardsticks**
 - [60](60-fair-baseline.md) What the textbook algorithm needed to be a fair baseline.
