@@ -51,8 +51,8 @@ def test_a_trailer_at_one_door_is_allocated_within_a_second() -> None:
     assert len(rig.agreed()) == 48
 
 
-@pytest.mark.parametrize(("doors", "expected"), [(2, 2 * 30), (8, 8 * 16)])
-def test_trailers_at_two_doors_are_listed_at_once_but_a_flood_at_all_only_until_the_table_is_full(
+@pytest.mark.parametrize(("doors", "expected"), [(3, 3 * 30), (8, 8 * 16)])
+def test_trailers_at_three_doors_are_listed_at_once_but_a_flood_at_all_only_until_the_table_is_full(
     doors: int, expected: int
 ) -> None:
     rig = Rig(floor=parse_floor("type octile\nheight 1\nwidth 9\nmap\nEEEEEEEES"), most_listed=100)
@@ -64,6 +64,18 @@ def test_trailers_at_two_doors_are_listed_at_once_but_a_flood_at_all_only_until_
     for seconds in (0.12, 2):
         rig.run(seconds)
         assert len(rig.tasks) == expected
+
+
+def test_a_trailer_is_not_held_back_because_its_neighbours_got_a_good_share_of_a_burst() -> None:
+    rig = Rig(floor=parse_floor("type octile\nheight 1\nwidth 9\nmap\nEEEEEEEES"))
+    for door in range(8):
+        rig.station(INDUCT + door)
+    rig.run(2)
+    shares = [30, 20, 15, 8, 8, 4, 4, 4]
+    for door, share in enumerate(shares):
+        rig.offer(*(f"{task}@{door}" for task in FLOOD[:share]), at=INDUCT + door)
+    rig.run(0.12)
+    assert len(rig.tasks) == sum(shares)
 
 
 @pytest.mark.parametrize("after_s", [0.0, 1.0, 2.0])

@@ -11,6 +11,7 @@ from skerry.auction.consensus.leases import INTERVAL_S
 from skerry.auction.rebalancing.bid_leases import BidLeases
 from skerry.model.layout import layout_of
 from skerry.model.ports import LEASE_S
+from skerry.model.strategy import Availability
 from tests.auction.rig import INDUCT, OTHER_INDUCT, Rig
 from tests.auction.test_stories import hall
 from tests.traffic.test_navigator import HALL, TWO_BERTHS
@@ -108,15 +109,16 @@ def test_a_robot_that_hears_of_its_new_parcel_before_it_hears_of_losing_the_old_
 
 
 def test_solid_robots_that_stand_in_a_line_are_named_in_its_order() -> None:
-    """Each used to say that it was a few seconds away, and so kept seeming late."""
+    """Whenever they joined it, and however long it stands."""
     setup = fleet_setup_of(HALL, f"fleet = {{ robots = 1 }}\n{TWO_BERTHS}")
-    rig = Rig(floor=setup.floor, choices=1, far_choices=1)
+    rig, dock = Rig(floor=setup.floor, choices=1, far_choices=1), setup.floor.cell_of(INDUCT)
+    line = layout_of(setup.floor, setup.equipment).bays[INDUCT].line
     rig.station()
-    for robot, cell in zip(
-        (2, 0, 1), layout_of(setup.floor, setup.equipment).bays[INDUCT].line, strict=False
-    ):
-        rig.robot(robot, cell, halted=False)
-        rig.members[robot].context.equipment = setup.equipment
+    for robot, cell in enumerate([line[1], line[2], line[0]]):
+        bidder = rig.robot(robot, dock, halted=False)
+        member = rig.members[robot]
+        member.context.equipment = setup.equipment
+        bidder.on_availability(Availability(dock, 1.0, dock, 0.0, False, True, exact_cell=cell), member.now)
         rig.run(2.2)
     for task in "abc":
         rig.offer(task)

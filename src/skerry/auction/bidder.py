@@ -95,18 +95,9 @@ class DefaultBidder(BidderSteps):
             return  # it can fetch nothing anyway, and only a pickup may change the claims of a halted fleet
         else:
             is_loaded = availability.free_in_s > before.free_in_s + self._context.handling_s
-            has_arrived = self._planner.is_in_bay(availability.cell) and not self._planner.is_in_bay(
-                before.cell
-            )
-            if (
-                is_loaded
-                or has_arrived
-                or (availability.available, availability.docking)
-                != (
-                    before.available,
-                    before.docking,
-                )
-            ):
+            has_moved_up = self._planner.place(availability) != self._planner.place(before)
+            is_changed = availability.available != before.available or availability.docking != before.docking
+            if is_loaded or has_moved_up or is_changed:
                 self._review_s = 0.0
         self._availability, self._availability_at = availability, now
 

@@ -38,6 +38,7 @@ class Availability(Struct, frozen=True):
     docking: Docking = Docking.NONE
     drive: tuple[Cell, float] | None = None  # the vehicle's goal and its own time to there, if it can tell
     stalled: bool = False  # halted, and not by the fleet's stop, so nobody should count on it
+    exact_cell: Cell | None = None  # for a solid robot in a berth or a line, `cell` is the station's
 
 
 class Participant(Protocol):

@@ -7,7 +7,7 @@ radio little more than the robots have room for in their bundles.
 When islands meet, every node has to learn all that the other side has listed. So once the table is large,
 a station lists only the head of its belt. But if every station gets dozens of parcels in one instant, none
 knows yet how large the table will be. So a station whose listing has just become *deep* listens for a moment.
-If the nearest stations' are deep too, it waits until it has heard from the whole site.
+While most of the busy stations that it hears are deep too, it waits for word from the whole site.
 
 None of this delays a pickup: a robot in a berth is awarded a parcel whether that is listed or not.
 
@@ -18,15 +18,13 @@ from math import inf
 
 from skerry.auction.bidding.config import BiddingConfig
 from skerry.auction.consensus.claim_table import ClaimTable
-from skerry.auction.trip_times import nearest
 from skerry.model.node_names import NOBODY
 from skerry.model.ports import NodeContext
 
 _HALTED_LISTING_S = 6.0
 _HEAD = 8
 """The parcels that a station may list however large the table is."""
-_DEEP = 16
-_NEAR_STATIONS, _NEARLY_DEEP = 4, 11
+_DEEP, _FEW = 16, 3
 _NEAR_NEWS_S, _SITE_NEWS_S = 0.08, 1.0
 """How long a flood's listings take to come from the nearest stations, and from all."""
 
@@ -69,12 +67,11 @@ class Admission:
         return has_bid or sum(claim.robot == NOBODY for claim in alike) < self._config.most_unclaimed
 
     def _may_be_flood(self, deep_for_s: float) -> bool:
-        floor = self._context.floor
-        if not 0 <= deep_for_s < _SITE_NEWS_S or len(floor.induct_ids) <= _NEAR_STATIONS:
+        if not 0 <= deep_for_s < _SITE_NEWS_S or len(self._context.floor.induct_ids) <= _FEW:
             return False
-        near = nearest(floor, floor.cell_of(self._induct), _NEAR_STATIONS + 1)[1:]
-        listed = sum(listing.count for listing in map(self._table.listings.get, near) if listing)
-        return deep_for_s < _NEAR_NEWS_S or listed >= _NEARLY_DEEP * len(near)
+        others = [listing.count for induct, listing in self._table.listings.items() if induct != self._induct]
+        deep, busy = sum(count >= _DEEP for count in others), sum(count >= _FEW for count in others)
+        return deep_for_s < _NEAR_NEWS_S or deep >= max(_FEW, busy / 2)
 
     def _is_table_full(self) -> bool:
         return sum(listing.count for listing in self._table.listings.values()) >= self._config.most_listed

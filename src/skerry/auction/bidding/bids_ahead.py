@@ -33,13 +33,15 @@ _AGREEMENT_M_S = 400.0
 """A name must have crossed the site before the next sets out. News goes about twice this fast."""
 _LATE_S = 1.5
 """A robot says when it has arrived. One that is this late in saying so has probably stopped."""
+_IN_THE_BAY = 1e6
+"""A robot that has a place comes before any that only says how long it has waited."""
 
 
 class Bid(NamedTuple):
     """A robot's next bid. The greater is the better."""
 
     bid_key: int
-    waited_s: float
+    precedence: float  # among those that have arrived
     robot: NodeId
     expiry: int
 
@@ -90,7 +92,8 @@ class BidsAhead:
         return not self._damping.is_storm(logical_now_s)
 
     def reorder(self, inbound: Sequence[RobotIntent], logical_now_s: float) -> None:
-        """Gives each robot that is about to arrive the parcel that it will be loaded with."""
+        """Gives the next few robots the parcels that they will be loaded with. The order of those behind them
+        would change again."""
         arriving = [
             bid
             for intent in inbound
@@ -100,7 +103,7 @@ class BidsAhead:
         ]
         parcels = [claim for claim in self._parcels() if claim.round < LAST_COUNT]  # those not awarded
         behind, moved = {bid.robot for bid in arriving}, []
-        for bid in arriving:
+        for bid in sorted(arriving, reverse=True)[: self._context.equipment.berths + 1]:
             behind.remove(bid.robot)
             if not (fitting := [claim for claim in parcels if self._fits(bid.robot, claim.requires)]):
                 continue
@@ -164,7 +167,8 @@ class BidsAhead:
         for parcel in earlier:
             at_dock = Trips(context, context.floor.cell_of(context.me), cost_s, intent.speed_m_s)
             cost_s = at_dock.after(parcel).cost_s(context.me)
-        return Bid(bid_key_of(cost_s, logical_now_s, halted=halted), -remaining_s, intent.robot, expiry)
+        precedence = _IN_THE_BAY - intent.place if intent.place else -remaining_s
+        return Bid(bid_key_of(cost_s, logical_now_s, halted=halted), precedence, intent.robot, expiry)
 
 
 def _is_late(intent: RobotIntent, logical_now_s: float) -> bool:

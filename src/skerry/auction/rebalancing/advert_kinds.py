@@ -36,7 +36,7 @@ USUAL_RATE = 0.05
 """Parcels a second, for a station of which nothing is known."""
 
 HEAD = struct.Struct(">HI")  # the source, and the stamp in tenths of a second of logical time
-INTENT = struct.Struct(">HIHhBeB")
+INTENT = struct.Struct(">HIHhBeBB")
 DEMAND = struct.Struct(">HIBbBBbbBHBBBBB")
 UNUSABLE = struct.Struct(">HI?")
 TENTHS = 10
@@ -61,21 +61,24 @@ class RobotIntent(NamedTuple):
     bids: int = 0  # it bids ahead until it holds so many of this station's parcels
     speed_m_s: float = 1.0  # which prices all of those but the first
     charge: float = 1.0  # once its deck is empty
+    place: int = 0  # of a solid robot: 1 in a berth, 2 at the head of the line, and so on
 
     def pack(self) -> bytes:
         steps = max(-0x7FFF, min(0x7FFF, round((self.arrival_s - self.stamp_s) * ETA_STEPS)))
         flags = HALTED * self.halted | _RECHARGING * self.recharging | _QUEUEING * self.queueing
         flags |= BID * min(_MOST_BIDS, self.bids)
         stamp, charge = round(self.stamp_s * TENTHS), _byte(self.charge * _SHARE_STEPS)
-        return INTENT.pack(self.robot, stamp, self.target, steps, flags, self.speed_m_s, charge)
+        return INTENT.pack(
+            self.robot, stamp, self.target, steps, flags, self.speed_m_s, charge, _byte(self.place)
+        )
 
     @staticmethod
     def unpack(packed: bytes) -> "RobotIntent":
-        robot, stamp, target, steps, flags, speed_m_s, charge = INTENT.unpack(packed)
+        robot, stamp, target, steps, flags, speed_m_s, charge, place = INTENT.unpack(packed)
         stamp_s, bids = stamp / TENTHS, flags // BID if 0 < speed_m_s < math.inf else 0
         state = flags & HALTED > 0, flags & _RECHARGING > 0, flags & _QUEUEING > 0
         fields = robot, stamp_s, target, stamp_s + steps / ETA_STEPS, *state, bids, speed_m_s
-        return tuple.__new__(RobotIntent, (*fields, charge / _SHARE_STEPS))
+        return tuple.__new__(RobotIntent, (*fields, charge / _SHARE_STEPS, place))
 
     def remaining_s(self, logical_now_s: float) -> float:
         """Negative once the robot should be there."""
