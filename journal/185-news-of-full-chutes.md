@@ -19,8 +19,9 @@ The chute counts `chute_full_s` itself. A station that was cut off could take tw
 ## Drains
 
 A drained chute may restart on an empty disk, and ask for a permit of a replica that never heard of the drain. Sending each replica's own knowledge with the permit is therefore not enough.
-The first permit of each incarnation waits for a read quorum of all induct stations. Reading at the chute's start would cost 23,000 messages in the first second at Hallbrook, so it is done on demand.
-The price: a chute that has unloaded nothing since its start waits while too few induct stations can be reached for that read, even if the parcel's own ledger can commit.
+The first permit of each incarnation waits for a read quorum of all induct stations. Reading at the chutes' start would cost 23,000 messages in one second at Hallbrook, so at first it was done only on demand.
+That was wrong: an existing test killed most stations, and a chute that had run all along then unloaded nothing for a ledger that could still commit. Now chutes also ask after their start, 20 a second in all.
+The price that remains: a chute that restarts waits while too few induct stations can be reached.
 
 ## Robots
 

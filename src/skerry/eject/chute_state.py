@@ -9,6 +9,7 @@ this chute among several, so the load rises a whole drive before the line would.
 
 A drain is saved by a quorum of the induct stations, and then stored here. This disk may come back old or
 empty, so each incarnation has the drain read from such a quorum before it unloads its first parcel.
+It asks soon after its start, since that quorum may be gone by the time that a parcel comes.
 """
 
 from contextlib import suppress
@@ -19,12 +20,14 @@ from msgspec import DecodeError, msgpack
 from skerry.eject.receipt_store import DRAIN_KEY
 from skerry.model.layout.capacity import chute_turn_s
 from skerry.model.ledger_rows import ServiceMode, ServiceState
-from skerry.model.node_names import NodeId
+from skerry.model.node_names import NodeId, number_of
 from skerry.model.ports import Chute, Disk, DiskError, NodeContext
-from skerry.net.wire.messages import CHUTE_LOAD_MAX, CHUTE_STATE_EVERY_S, ChuteState, Wire
+from skerry.net.wire.messages import CHUTE_LOAD_MAX, CHUTE_STATE_EVERY_S, AskDrain, ChuteState, Wire
 
 _REPEATS_S = (0.25, 0.5)  # the gaps after a change
 _STORE_AGAIN_S = 0.25
+_ASK_GAP_S = 0.05  # from one chute to the next, since each read is a message to every induct station
+_ASK_AGAIN_S = 2.0
 _LOAD_OVER_S = 45.0
 _BUSY = 0.5  # a line forms only above about this load
 
@@ -57,7 +60,8 @@ class ChuteCondition:
         self._told = False, ServiceState(context.me), True
         self._blocked_since = self._tell_at = inf
         self._repeats_s: tuple[float, ...] = ()
-        self._number = 0
+        self._number = self._asked = 0
+        self._ask_at: float | None = None
         self._chosen, self._unloaded = _Rate(), _Rate()
         self.knows_drain = False
         """A quorum has been asked since this incarnation began."""
@@ -98,7 +102,19 @@ class ChuteCondition:
             self._context.recorder.event("chute_state", full=self._is_full, drained=drained)
         if now >= self._tell_at:
             self._tell_all(now)
-        return self._tell_at if self._is_stored else min(self._tell_at, now + _STORE_AGAIN_S)
+        return min(self._tell_at, inf if self._is_stored else now + _STORE_AGAIN_S, self._ask_drain(now))
+
+    def _ask_drain(self, now: float) -> float:
+        if self.knows_drain:
+            return inf
+        floor, number = self._context.floor, number_of(self._context.me)
+        if self._ask_at is None:
+            self._ask_at = now + _ASK_GAP_S * (number + 1)
+        if now >= self._ask_at:
+            self._wire.send(floor.induct_ids[(number + self._asked) % len(floor.induct_ids)], AskDrain())
+            self._asked += 1
+            self._ask_at = now + max(_ASK_AGAIN_S, _ASK_GAP_S * len(floor.eject_ids))
+        return self._ask_at
 
     def _store(self) -> bool:
         try:

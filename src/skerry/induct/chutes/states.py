@@ -117,6 +117,11 @@ class ChuteStates:
             self._reads[chute] = incarnation, self._drains.read(chute)
         return None if next(self._reads[chute][1], "read") is None else self._registry.about(chute)
 
+    def tell_drain(self, chute: NodeId, incarnation: int) -> Steps:
+        while (service := self.read_drain(chute, incarnation)) is None:
+            yield
+        self._wire.send(chute, ChuteDrain(service, incarnation))
+
     def is_blocked(self, chute: NodeId) -> bool:
         return chute in self._drained or (chute in self._heard and self._heard[chute].state.is_blocked)
 
