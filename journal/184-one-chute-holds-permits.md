@@ -40,6 +40,7 @@ The model leaves out sizes, timers and directions, and that is where the faults 
 - A carrier that asked the way at its overflow was unloaded there. Found on a real site.
 - A recall gives the visit a new number, so the refusal that followed it was ignored, and the carrier stayed for over 800 s. Found by the fuzzer.
 - A full chute's withdrawn request stranded a parcel whose overflow was free. It is now recalled first. Found by the fuzzer.
+- The fuzzer also found a parcel stranded for its old chute while a redirect was being committed, which read `chute_full` for a free chute; a holder that was not asked before `unconfirmed`; and a carrier that waited for ever with an ended task.
 
 ## What is given up
 

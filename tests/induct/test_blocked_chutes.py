@@ -144,6 +144,28 @@ def test_a_permit_that_can_be_released_strands_no_parcel_that_has_another_chute(
     assert site.went_down("p") == FAR
 
 
+def test_a_carrier_whose_task_has_ended_does_not_wait_for_a_chute_that_is_out_of_service():
+    site = ChuteSite(chute_full_s=60)
+    site.sort("p", NEAR)
+    site.cut.add(NEAR)
+    site.run(320)
+    assert site.outcome("p") == "unconfirmed"
+    site.fill(NEAR)
+    site.heal()
+    site.run(50)
+    assert not site.rejected
+    site.run(30)
+    assert (site.rejected, site.row().void) == (["p"], True)
+
+
+def test_two_incarnations_of_a_chute_do_not_restart_each_other_s_read_of_its_drain():
+    site = ChuteSite()
+    chutes, sent = site.nodes[HOME]._chutes, site.counts["sent on the wire"]
+    for incarnation in (1, 2) * 20:
+        assert chutes.read_drain(NEAR, incarnation) is None
+    assert site.counts["sent on the wire"] - sent == 2 * (len(site.inducts) - 1)
+
+
 def test_a_drain_is_pending_until_its_chute_has_stored_it():
     site = ChuteSite()
     site.hardware[NEAR].failing = "unwritten"

@@ -183,6 +183,15 @@ def test_a_carrier_that_dies_after_a_released_permit_is_lost_for_certain():
     assert (site.outcome("p"), site.status("p").last_seen) == ("carrier_lost", site.floor.cell_of(NEAR))
 
 
+def test_a_holder_that_is_not_the_heading_is_asked_too_before_the_outcome():
+    site = ChuteSite()
+    site.hold_with_a_permit("p", NEAR, FAR)
+    site.crash(0)
+    site.call(FIRST, lambda node, now: node._held[HOME].ledger.write(site.row().bound_for(FAR, NEAR)))
+    site.run(400)
+    assert site.outcome("p") == "carrier_lost"
+
+
 def test_a_parcel_ends_eject_down_only_once_all_its_chutes_are_gone():
     site = ChuteSite(late=[0, NEAR])
     site.sort("p", NEAR, FAR)

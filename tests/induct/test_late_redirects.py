@@ -98,6 +98,17 @@ def test_a_carrier_is_let_go_if_a_crashed_chute_s_permit_keeps_both_routes_close
     assert site.outcome("p") == "unconfirmed"
 
 
+def test_a_parcel_is_not_given_up_for_its_old_chute_while_a_redirect_is_being_committed():
+    site = on_its_way(NEAR, chute_full_s=5)
+    site.fill(NEAR)
+    site.run(5.5)
+    site.fate = lambda point: 1.3 if point.node == FIRST and point.to else 0.0
+    site.ask(HOME, "redirect", "p", FAR)
+    site.heal()
+    site.run(30)
+    assert site.went_down("p") == FAR
+
+
 def test_a_redirect_that_races_a_mirror_s_permit_is_answered_truly():
     def unheard_at_home():
         site = on_its_way(NEAR, inducts=6)

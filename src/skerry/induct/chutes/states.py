@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from skerry.induct.chutes.choice import choose_chute
 from skerry.induct.config import InductConfig
-from skerry.induct.pending_requests import Steps
+from skerry.induct.pending_requests import PENDING_MAX, Steps
 from skerry.induct.service.robot_drains import RobotDrains
 from skerry.induct.service.service_registry import ServiceRegistry
 from skerry.model.ledger_rows import Row, ServiceMode, ServiceState
@@ -64,7 +64,7 @@ class ChuteStates:
         self._stored: dict[NodeId, ServiceState] = {}  # what each chute has said that it follows
         self._drained: set[NodeId] = set()
         self._silent: set[NodeId] = set()
-        self._reads: dict[NodeId, tuple[int, Steps]] = {}  # of each chute's drain, for one incarnation
+        self._reads: dict[tuple[NodeId, int], Steps] = {}  # of drains, by chute and incarnation
         self._backoff = Backoff(*_TELL_AGAIN_S)
         self._registry_revision = -1
         self._tell_at = -inf
@@ -113,9 +113,13 @@ class ChuteStates:
 
     def read_drain(self, chute: NodeId, incarnation: int) -> ServiceState | None:
         """Call it until it gives the chute's state, as read from a quorum since that incarnation began."""
-        if self._reads.get(chute, (0,))[0] != incarnation:
-            self._reads[chute] = incarnation, self._drains.read(chute)
-        return None if next(self._reads[chute][1], "read") is None else self._registry.about(chute)
+        reads = self._reads
+        if (key := (chute, incarnation)) not in reads:
+            if len(reads) >= len(self._context.floor.eject_ids) + PENDING_MAX:  # none that is awaited
+                del reads[next(iter(reads))]
+            reads[key] = self._drains.read(chute)
+        reads[key] = read = reads.pop(key)
+        return None if next(read, "read") is None else self._registry.about(chute)
 
     def tell_drain(self, chute: NodeId, incarnation: int) -> Steps:
         while (service := self.read_drain(chute, incarnation)) is None:

@@ -32,6 +32,7 @@ class CarrierTimer:
     unseen_s: float = 0.0  # for how long, since it could be voided, the line may have hidden the carrier
     stuck_s: float = 0.0  # the part of that in which a lift was late
     way: tuple[int, Heading] = (0, Heading())  # the route and heading that it is for
+    recalled_at: float = inf  # when chutes other than its own were first asked for their permits
     blocked_s: float = 0.0  # for how long it has stood still, since its chute was full or drained
 
     def stand_still(self, tick_s: float) -> None:

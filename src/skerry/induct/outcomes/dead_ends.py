@@ -33,7 +33,7 @@ class DeadEnds:
     def has_to_wait(self, row: Row) -> bool:
         """Its chute is full or drained, and no other can take it."""
         is_blocked = self._chutes.is_blocked(row.eject) and not self._monitor.is_silent(row.eject)
-        return is_blocked and all(map(self.is_closed, row.holders or row.chutes))
+        return is_blocked and not row.proposed and all(map(self.is_closed, row.holders or row.chutes))
 
     def is_stranded(self, row: Row, changed_at: float) -> bool:
         """Every chute that it could go down is gone, or has said since then that it is out of service."""
@@ -41,6 +41,6 @@ class DeadEnds:
         def is_out(chute: NodeId) -> bool:
             return self._chutes.is_out_of_service(chute, changed_at) or self.is_gone(chute)
 
-        if not self._chutes.is_out_of_service(row.eject, changed_at):
+        if row.proposed or not self._chutes.is_out_of_service(row.eject, changed_at):
             return False
         return all(map(is_out, row.chutes)) or self._recall.is_refused(row, row.eject)

@@ -197,8 +197,10 @@ class Delivery:
     def _send_on(self, incarnation: int, request: UnloadRequest, row: Row, chute: NodeId | None) -> Steps:
         """The new heading is committed first, since the carrier's timer goes by it."""
         asker = request.label.eject
-        if chute is None:
+        if chute is None:  # a vehicle may forget a reject, so there must be no permit after it
             self._recorder.count("clearance_for_no_chute")
+            self._ledger.write(replace(self._as_carried(row, request.robot), void=True))
+            yield from self._until_committed(row, lambda later: later.void)
             self._refuse(incarnation, request)
             return
         sent = self._as_carried(row, request.robot)

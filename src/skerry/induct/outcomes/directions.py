@@ -54,8 +54,10 @@ class Director:
             fits = asker in rows[task].chutes and asker not in request.avoid
             yield from self._recall.recall(task, asker) if fits else self._recall.recall(task)
         chute = self._choose(rows[task], request)
-        floor = self._context.floor
-        return None if chute is not None and floor.knows(chute) and not floor.has(chute) else chute
+        if chute is None or chute in self._context.floor.removed:
+            return None
+        # The sequencer ends an open task for that. It no longer watches one that has ended `unconfirmed`.
+        return None if not rows[task].open and self._chutes.is_out_of_service(chute) else chute
 
     def _choose(self, row: Row, request: UnloadRequest) -> NodeId | None:
         asker, holders = request.label.eject, row.holders

@@ -55,6 +55,7 @@ from skerry.model.ports import Label, NodeContext
 from skerry.net.wire.messages import (
     TASKS_A_MESSAGE,
     Inquiry,
+    Recall,
     RelayQuestion,
     Report,
     Suspect,
@@ -64,6 +65,7 @@ from skerry.net.wire.messages import (
 )
 
 _TICK_S = 1.0
+_RECALL_S = 15.0  # for a void parcel's other chutes to release their permits
 _STALL_S = 2.5  # a commit that takes longer is not merely held up by loss or by a change of generation
 _REVOKED_S = 15.0  # a robot that the plan lacks may be in a newer one, which takes this long to come
 _SUMMED_PATIENCES = 2  # after so many times `give_up_s` in all, a carrier's wait no longer begins anew
@@ -234,6 +236,13 @@ class OverdueTracker:
         row = self._ledger.rows.get(voided.label.task)
         if not (row and row.open and row.eject == eject and self._is_void(row.task)):
             return
+        others = {chute for chute, _, _ in row.permit_owners.unreleased(row.permits, eject)} - {eject}
+        if others and (timer := self._timers.get(row.task)):
+            for chute in sorted(others):
+                self._wire.send(chute, Recall(Label(row.task, self._ledger.owner, chute)))
+            timer.recalled_at = min(timer.recalled_at, now)
+            if now < timer.recalled_at + _RECALL_S:
+                return
         remembered = (one for one in row.permits if one[0] == incarnation and one[1] > voided.forgotten)
         unused = (*voided.unused, *remembered)
         if voided.in_doubt:

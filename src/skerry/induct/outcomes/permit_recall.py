@@ -75,10 +75,10 @@ class PermitRecall:
             self._ledger.write(replace(row.on_the_road(), route=replace(row.proposed, requires=row.requires)))
 
     def open_proposed_route(self, task: str) -> Generator[None, None, bool]:
-        """Ends once no route is proposed, or a holder stands in its way. False if that one is silent."""
+        """Ends once the route is open, or can't be opened. False if a silent holder is the reason."""
         ledger = self._ledger
         ledger.hasten(task)
-        while ledger.rows[task].proposed:
+        while (row := ledger.rows[task]).proposed and row.open and not row.void:
             self.open_if_free(task)
             if ledger.rows[task].holders:
                 has_answered = yield from self.recall(task)

@@ -36,7 +36,7 @@ class LateRedirect:
         while rows[task].open and not rows[task].void:
             if rows[task].proposed:  # an earlier request must not take effect after this one
                 has_answered = yield from self._recall.open_proposed_route(task)
-                if rows[task].proposed:
+                if rows[task].proposed and rows[task].holders:
                     yield from self._held(task, has_answered)
                 continue
             route = rows[task].route
