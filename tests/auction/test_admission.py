@@ -45,6 +45,7 @@ def test_a_trailer_at_one_door_is_allocated_within_a_second() -> None:
     """The station once took it for a flood, and listed one parcel every 0.8 s."""
     rig = hall(*range(10, 70), halted=False)
     for first in range(0, 48, 6):
+        rig.members[INDUCT].participant.expect(42 - first)
         rig.offer(*FLOOD[first : first + 6])
         rig.run(0.05)
     rig.run(0.2)
@@ -76,6 +77,48 @@ def test_a_trailer_is_not_held_back_because_its_neighbours_got_a_good_share_of_a
         rig.offer(*(f"{task}@{door}" for task in FLOOD[:share]), at=INDUCT + door)
     rig.run(0.12)
     assert len(rig.tasks) == sum(shares)
+
+
+def test_nothing_is_listed_while_a_flood_is_being_saved_and_it_is_paced_afterwards() -> None:
+    rig = hall(*range(10, 70), halted=False)
+    station = rig.members[INDUCT].participant
+    station.expect(40)
+    rig.offer(*FLOOD[:6])
+    rig.run(0.4)
+    rig.offer(*FLOOD[6:46])
+    rig.run(1.0)
+    assert not rig.tasks
+    station.expect(0)
+    rig.run(1.2)
+    assert 3 <= len(listed(rig)) <= 5
+
+
+def test_a_task_that_is_being_saved_holds_nothing_back() -> None:
+    rig = hall(*range(10, 40), halted=False)
+    rig.members[INDUCT].participant.expect(1)
+    rig.offer(FLOOD[0])
+    rig.run(0.02)
+    assert listed(rig) == FLOOD[:1]
+
+
+@pytest.mark.parametrize("is_saved", [True, False])
+@pytest.mark.parametrize("parcels", [6, 40, 100])
+def test_a_still_fleet_comes_to_rest_in_time_though_listings_were_held_back(
+    parcels: int, is_saved: bool
+) -> None:
+    """The hold lasts as long as it can, and the last parcel arrives at its start."""
+    rig = hall(*range(10, 40))
+    rig.run(1)
+    station = rig.members[INDUCT].participant
+    station.expect(40)
+    rig.offer(*FLOOD[:parcels])
+    rig.run(4)
+    assert not rig.tasks, "nothing was held back"
+    station.expect(0 if is_saved else 40)
+    rig.run(LEASE_S + 2 - 4)
+    changes, claims = rig.view_changes, rig.agreed()
+    rig.run(10)
+    assert claims and (rig.agreed(), rig.view_changes) == (claims, changes)
 
 
 @pytest.mark.parametrize("after_s", [0.0, 1.0, 2.0])

@@ -90,6 +90,7 @@ class DefaultAuctioneer:
         self._parcels: dict[str, _Parcel] = {}
         self._requires: dict[str, int] = {}
         """Of the parcel that is about to be offered."""
+        self._saving = 0
         self._started = inf
         self._first_listing_s = _first_listing_s(context)
         self._ledger_epoch = 0
@@ -140,6 +141,9 @@ class DefaultAuctioneer:
             self._deferring = True
         else:
             self._open_if_put_off(now)
+
+    def expect(self, saving: int) -> None:
+        self._saving = saving
 
     def require(self, task: str, requires: int) -> None:
         self._requires = {task: requires}
@@ -282,7 +286,7 @@ class DefaultAuctioneer:
     # Listing
 
     def _hold_auction(self, now: float, logical_now_s: float) -> None:
-        self._admission.observe(len(self._parcels), logical_now_s)
+        self._admission.observe(len(self._parcels), self._saving, logical_now_s)
         self._list_at = max(self._list_at, self._started + _LISTEN_S)
         if FIRST_TIME_S + _LISTEN_S < self._first_listing_s > logical_now_s:
             self._list_at = max(self._list_at, now + _LISTEN_S / 4)  # the clock may jump at any time
@@ -323,12 +327,13 @@ class DefaultAuctioneer:
                 self._held_back.add(parcel.requires)
             elif (slot := next(free, None)) is not None:
                 listed = self._put_up(task, slot, now)
+                self._admission.on_listed(logical_now_s)
                 if parcel.awarded is None:
                     self._bids.tie(listed, logical_now_s)
                 else:
                     self._name_winner(listed, parcel.awarded, logical_now_s)
-        if self._held_back and (listening_s := self._admission.listens_until_s - logical_now_s) > 0:
-            self._list_at = min(self._list_at, now + listening_s + _TICK_S)
+        if self._held_back and (wait_s := self._admission.waits_until_s(logical_now_s) - logical_now_s) > 0:
+            self._list_at = min(self._list_at, now + wait_s + _TICK_S)
 
     def _admits(self, requires: int, logical_now_s: float) -> bool:
         if self._calling or requires in self._held_back:

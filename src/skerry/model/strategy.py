@@ -89,6 +89,9 @@ class Auctioneer(Participant, Protocol):
     def open(self, epoch: int, now: float) -> None:
         """The ledger has caught up, in a new highest epoch. Until then an auctioneer only relays."""
 
+    def expect(self, saving: int) -> None:
+        """This many new tasks are being saved, and will soon be offered. A strategy may ignore that."""
+
     def require(self, task: str, requires: int) -> None:
         """The parcel that is offered next needs a robot with these capabilities (`context.capabilities`).
         The station calls this just before each offer of such a parcel, and for no other."""

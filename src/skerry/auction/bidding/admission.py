@@ -8,6 +8,7 @@ When islands meet, every node has to learn all that the other side has listed. S
 a station lists only the head of its belt. But if every station gets dozens of parcels in one instant, none
 knows yet how large the table will be. So a station whose listing has just become *deep* listens for a moment.
 While most of the busy stations that it hears are deep too, it waits for word from the whole site.
+`arrival_runs` deals with a flood in which that word would come too late.
 
 None of this delays a pickup: a robot in a berth is awarded a parcel whether that is listed or not.
 
@@ -16,6 +17,7 @@ The views of a fleet that stands still must come to rest, so there listing ends 
 
 from math import inf
 
+from skerry.auction.bidding.arrival_runs import ArrivalRuns
 from skerry.auction.bidding.config import BiddingConfig
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.model.node_names import NOBODY
@@ -35,18 +37,24 @@ class Admission:
         self._context = context
         self._table = table
         self._config = config
+        self._runs = ArrivalRuns()
+        self.on_listed = self._runs.on_listed
         self._waiting = 0
+        self._is_saving = False
         self._belt_changed_s = 0.0
         self._deep_since_s = inf
 
-    @property
-    def listens_until_s(self) -> float:
-        return self._deep_since_s + _NEAR_NEWS_S
-
-    def observe(self, waiting: int, logical_now_s: float) -> None:
-        """Called at every step, with the number of parcels on the belt."""
+    def observe(self, waiting: int, saving: int, logical_now_s: float) -> None:
+        """Called at every step, with the numbers of parcels that are on the belt and that are being saved."""
+        self._runs.observe(max(0, waiting - self._waiting), saving, logical_now_s)
+        self._is_saving = saving > 0
         if waiting != self._waiting:
             self._waiting, self._belt_changed_s = waiting, logical_now_s
+
+    def waits_until_s(self, logical_now_s: float) -> float:
+        """Nothing is listed before this, whatever the station hears."""
+        held_until_s = self._runs.held_until_s(logical_now_s, is_saving=self._is_saving)
+        return max(held_until_s, self._deep_since_s + _NEAR_NEWS_S if self._deep_since_s < inf else -inf)
 
     def allows(self, requires: int, logical_now_s: float, *, has_bid: bool = False) -> bool:
         """Whether the station may now list one more parcel with these requirements."""
@@ -54,6 +62,8 @@ class Admission:
         self._deep_since_s = (
             min(self._deep_since_s, logical_now_s) if listing and listing.count >= _DEEP else inf
         )
+        if logical_now_s < self._runs.held_until_s(logical_now_s, is_saving=self._is_saving):
+            return False
         if listing is None:
             return True
         if self._may_be_flood(logical_now_s - self._deep_since_s):

@@ -61,6 +61,11 @@ class Intake:
     def size(self) -> int:
         return len(self._saving) + len(self._untold)
 
+    @property
+    def uncommitted(self) -> int:
+        """How many new tasks are being saved."""
+        return sum(task not in self._ledger.committed for task in self._untold)
+
     def submit(
         self, task_request: TaskRequest, now: float, obstacle: str | None, admit: Admit
     ) -> TaskResponse | None:

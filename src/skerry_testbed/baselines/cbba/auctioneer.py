@@ -51,6 +51,9 @@ class CbbaAuctioneer:
         self._beliefs.relist(epoch, 1, (), now)
         self._relist_at = now
 
+    def expect(self, saving: int) -> None:
+        pass
+
     def require(self, task: str, requires: int) -> None:
         """Textbook bids know nothing of requirements. Only `award_among` heeds them."""
 

@@ -148,6 +148,9 @@ class CentralAuctioneer(_NoDockSync):
         self._last_task_key = self._context.me << 47 | (epoch & 0x7FFF) << 32
         self._report_at = now
 
+    def expect(self, saving: int) -> None:
+        pass
+
     def require(self, task: str, requires: int) -> None:
         self._requires = {task: requires}
 
