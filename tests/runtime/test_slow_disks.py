@@ -4,6 +4,7 @@ import asyncio
 import json
 import sys
 import time
+from functools import partial
 from unittest.mock import Mock
 
 import httpx
@@ -16,6 +17,7 @@ from skerry.runtime.drivers import sqlite_disk
 from skerry.transfer.deck import read_deck
 from tests.induct.fake_site import EJECT, FIRST, SECOND, FakeSite
 from tests.induct.fakes import HOME
+from tests.known_issues import expect, known_issue
 from tests.runtime.bench import bench, eventually
 from tests.runtime.test_event_loop import link
 from tests.runtime.test_vehicle_on_chassis import FLOOR, Rig
@@ -27,10 +29,10 @@ from skerry.cli import main
 
 stall, sync = sys.argv.pop(1), os.fsync
 
-def slow_sync(descriptor):
+def slow_sync(*arguments):
     while os.path.exists(stall):
         time.sleep(0.01)
-    sync(descriptor)
+    return sync(*arguments)
 
 os.fsync = slow_sync
 main()
@@ -115,6 +117,11 @@ def test_a_station_whose_sync_does_not_return_answers_503(tmp_path):
         assert status, "no answer came in 15 times `answer_s`"
 
 
+def last_claimant(site):
+    views = [line for line in site.log("induct-0").split("\n")[:-1] if '"ev": "view"' in line]
+    return json.loads(views[-1])["claimant"] if views else NOBODY
+
+
 @pytest.mark.full
 def test_and_its_view_of_the_claims_keeps_up(tmp_path):
     with bench(tmp_path, inducts=1) as site:
@@ -128,10 +135,7 @@ def test_and_its_view_of_the_claims_keeps_up(tmp_path):
         )
         site.start("eject-0", "robot-0")
 
-        def claimant():
-            views = [line for line in site.log("induct-0").split("\n")[:-1] if '"ev": "view"' in line]
-            return json.loads(views[-1])["claimant"] if views else NOBODY
-
+        claimant = partial(last_claimant, site)
         eventually(lambda: site.submit("a").is_success)
         eventually(lambda: claimant() == id_of("robot-0"))
         stall.touch()
@@ -142,3 +146,22 @@ def test_and_its_view_of_the_claims_keeps_up(tmp_path):
         stall.unlink()
         eventually(lambda: claimant() == NOBODY)
         assert during_the_sync == NOBODY, "it still names the dead robot"
+
+
+@pytest.mark.full
+@known_issue(225, "a robot's logic does nothing else while it syncs")
+def test_a_robot_renews_its_claim_while_its_sync_does_not_return(tmp_path):
+    with bench(tmp_path, inducts=1) as site:
+        with site.editing("induct-0") as node:
+            node["log_level"] = "debug"
+        with site.editing("robot-0") as robot:
+            robot["vehicle"] |= {"start": [4, 1], "speed_m_s": 0.5}
+        stall, config = tmp_path / "stall", site.folder / "robot-0.toml"
+        program = WITH_A_DISK_THAT_STALLS.replace("os.fsync", "os.pwrite")  # SQLite makes its only sync
+        site.spawn("robot-0", [sys.executable, "-c", program, str(stall), "node", str(config)])
+        site.start("induct-0", "eject-0")
+        eventually(lambda: site.submit("a").is_success)
+        eventually(lambda: last_claimant(site) == id_of("robot-0"))
+        stall.touch()
+        time.sleep(25)  # it reaches the dock, writes its cell, and a lease goes by
+        expect(last_claimant(site) == id_of("robot-0"), "its claim has lapsed")
