@@ -33,6 +33,7 @@ The machine was busy, so these are processor seconds, and they include the cheap
 | --- | --- | --- |
 | 13 fuzz trials, of which the tick of the links | 39.7 s; 27% | 24.6 s; 6% |
 | a simulated second of season, seconds 13 to 27 | 9 to 11 s | 3 to 6 s |
+| real-peak cut to 100 s, three seeds, side by side with 2a90ffed | 155, 162, 130 s | 96, 99, 95 s |
 
 The parts above were not timed one by one, but for their shares in the profile. In season, all of them together are worth about a tenth. What is left there is the number of frames:
 its robots sent 21,000 a second and heard 260,000, since each has over forty neighbours.
