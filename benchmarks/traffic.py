@@ -1,4 +1,4 @@
-"""Where solid robots lose time against ghosts, at a fiftieth of a simulation's cost.
+"""Where solid robots lose time against ghosts, at a small part of a simulation's cost.
 
     python benchmarks/traffic.py sorter season --seeds 1-2 --with "" robot.traffic.driver._PATIENCE_S=1
 

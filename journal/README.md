@@ -29,6 +29,9 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [66](66-charging.md) Chargers as the fleet's reserve.
 - [67](67-claims-kept.md) Who is named for a parcel, two seconds before it leaves.
 - [68](68-low-batteries.md) A fleet that keeps working on low batteries.
+- [204](204-right-of-way-by-depth.md) Right of way by depth, and turns at a dead end.
+- [205](205-thinning-out-crowds.md) Crowds at bottlenecks have to thin out early.
+- [206](206-where-a-trip-loses-time.md) Where a solid robot's trip loses time.
 - [212](212-where-the-long-waits-come-from.md) Where the long waits at peak come from.
 - [213](213-holding-the-fleets-charge.md) Holding the fleet's charge, and a guard that counts the line.
 - [214](214-standing-by.md) Capable robots stand by.
