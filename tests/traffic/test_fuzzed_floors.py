@@ -5,6 +5,7 @@ import pytest
 from skerry.auction import STRATEGY
 from skerry_testbed.fuzz.solid_cases import SOLID_SEEDS
 from skerry_testbed.fuzz.trial import run_trial
+from tests.known_issues import expect, known_issue
 
 
 def test_slow_vehicles_at_a_bay_with_three_berths_keep_every_promise():
@@ -14,3 +15,14 @@ def test_slow_vehicles_at_a_bay_with_three_berths_keep_every_promise():
 @pytest.mark.full
 def test_a_station_whose_way_out_crosses_its_way_in_does_not_jam():
     assert run_trial(SOLID_SEEDS[230], STRATEGY).failures == []
+
+
+def test_slow_vehicles_on_winding_ways_do_not_take_themselves_for_blocked():
+    assert run_trial(SOLID_SEEDS[193], STRATEGY).failures == []
+
+
+@pytest.mark.full
+@known_issue(702, "a crowd fills the only place to pass, which depends on when robots come", strict=False)
+def test_a_crowd_in_a_maze_of_two_way_passages_does_not_jam():
+    failures = run_trial(SOLID_SEEDS[2127], STRATEGY).failures
+    expect(not failures, failures[:1])

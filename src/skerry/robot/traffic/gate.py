@@ -20,7 +20,8 @@ from skerry.robot.traffic.manoeuvres import OVER, LeaveJam, Manoeuvre, Rest
 
 _SHOW_S = 1.5  # on the first place, so that the next robot sees it there
 _LONGEST_STAND_S = 53.0
-_STREAM_S = 20.0
+_STALE_S = 22.0  # if it has got nowhere for so long, it drives off before it queues
+_STREAM_S = 20.0  # for which robots may keep coming out of a door
 _SLACK_S = 0.5
 _OVERSTAY_S = 8.0  # by which a robot that keeps its place is taken for dead
 _AT_THE_SIDE_S = 0.5
@@ -55,6 +56,7 @@ class Gate(Manoeuvre):
         self._behind_s = behind_s
         self._wait_s = max(wait_s, _SHOW_S * bool(behind_s))
         self._refusals = refusals
+        self._has_been_away = False
         self._first_at, self._ahead_at = inf, -inf  # since when it is first, and when it last saw one ahead
 
     @property
@@ -67,6 +69,13 @@ class Gate(Manoeuvre):
 
     def start(self) -> Manoeuvre | None:
         self._first_at, self._ahead_at, self.is_queueing = inf, -inf, False
+        if (
+            self._behind_s
+            and not self._has_been_away
+            and self._driver.now > self._driver.trail.since + _STALE_S
+        ):
+            self._has_been_away = True  # a short dead end and its queue may all lie near one spot
+            return LeaveJam(self._driver)
         self._driver.head_for(self._way[-1], self._way, barred=self.mouth.cell)
         return None
 
