@@ -22,6 +22,9 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [09b](09b-bursts.md) Bursts: 300 parcels at one instant.
 - [09c](09c-allocation-within-a-second.md) Allocation within a second, on a moving fleet and shared air.
 - [09d](09d-a-flood.md) A flood on a machine that is short of processors, and how to tell it from a burst.
+- [160](160-bids-ahead.md) Bids ahead, and a lease that rides on hellos.
+- [161](161-which-waits-pay.md) Which waits pay, and a flood again.
+- [162](162-places-in-a-line.md) Naming solid robots by their places in the line.
 
 **Rebalancing and charging**
 - [64](64-intents.md) Intents that stand until they are due.

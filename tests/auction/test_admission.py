@@ -56,7 +56,11 @@ def test_a_trailer_at_one_door_is_allocated_within_a_second() -> None:
 def test_trailers_at_three_doors_are_listed_at_once_but_a_flood_at_all_only_until_the_table_is_full(
     doors: int, expected: int
 ) -> None:
-    rig = Rig(floor=parse_floor("type octile\nheight 1\nwidth 9\nmap\nEEEEEEEES"), most_listed=100)
+    rig = Rig(
+        floor=parse_floor("type octile\nheight 1\nwidth 9\nmap\nEEEEEEEES"),
+        most_listed=100,
+        most_unclaimed=999,
+    )
     for door in range(8):
         rig.station(INDUCT + door)
     rig.run(2)
@@ -68,7 +72,7 @@ def test_trailers_at_three_doors_are_listed_at_once_but_a_flood_at_all_only_unti
 
 
 def test_a_trailer_is_not_held_back_because_its_neighbours_got_a_good_share_of_a_burst() -> None:
-    rig = Rig(floor=parse_floor("type octile\nheight 1\nwidth 9\nmap\nEEEEEEEES"))
+    rig = Rig(floor=parse_floor("type octile\nheight 1\nwidth 9\nmap\nEEEEEEEES"), most_unclaimed=999)
     for door in range(8):
         rig.station(INDUCT + door)
     rig.run(2)
@@ -91,6 +95,16 @@ def test_nothing_is_listed_while_a_flood_is_being_saved_and_it_is_paced_afterwar
     station.expect(0)
     rig.run(1.2)
     assert 3 <= len(listed(rig)) <= 5
+
+
+def test_a_station_adds_few_unclaimed_parcels_to_many_of_anothers() -> None:
+    rig = hall()
+    rig.station(OTHER_INDUCT)
+    rig.offer(*FLOOD[50:], at=OTHER_INDUCT)
+    rig.run(1)
+    rig.offer(*FLOOD[:50])
+    rig.run(2)
+    assert (listed(rig), len(rig.tasks)) == (FLOOD[:2], CONFIG.most_unclaimed + 2)
 
 
 def test_a_task_that_is_being_saved_holds_nothing_back() -> None:

@@ -1,8 +1,8 @@
 """Admission control: a station lists only as many parcels as the fleet can bid for and agree on.
 
-Every node of a group has to hear every listing. So while many of its parcels are unclaimed, a station lists
-no more with the same requirements, unless it has a bid to tie them to. A flood of parcels then costs the
-radio little more than the robots have room for in their bundles.
+Every node of a group has to hear every listing, and every robot weighs a parcel that is unclaimed. So while
+many on the site are, a station lists hardly any more, unless it has a bid to tie them to. A flood of parcels
+then costs the fleet little more than the robots have room for in their bundles.
 
 When islands meet, every node has to learn all that the other side has listed. So once the table is large,
 a station lists only the head of its belt. But if every station gets dozens of parcels in one instant, none
@@ -26,6 +26,8 @@ from skerry.model.ports import NodeContext
 _HALTED_LISTING_S = 6.0
 _HEAD = 8
 """The parcels that a station may list however large the table is."""
+_OWN_UNCLAIMED = 2
+"""The unclaimed parcels that it may have however many the other stations have."""
 _DEEP, _FEW = 16, 3
 _NEAR_NEWS_S, _SITE_NEWS_S = 0.08, 1.0
 """How long a flood's listings take to come from the nearest stations, and from all."""
@@ -74,7 +76,10 @@ class Admission:
         claims = (claim for claim in listing.in_order() if claim.robot != NOBODY)
         if logical_now_s > self._belt_changed_s + _HALTED_LISTING_S and all(claim.halted for claim in claims):
             return False
-        return has_bid or sum(claim.robot == NOBODY for claim in alike) < self._config.most_unclaimed
+        most_unclaimed = self._config.most_unclaimed
+        if has_bid or sum(claim.robot == NOBODY for claim in alike) < min(_OWN_UNCLAIMED, most_unclaimed):
+            return True
+        return sum(listing.count_unclaimed() for listing in self._table.listings.values()) < most_unclaimed
 
     def _may_be_flood(self, deep_for_s: float) -> bool:
         if not 0 <= deep_for_s < _SITE_NEWS_S or len(self._context.floor.induct_ids) <= _FEW:

@@ -8,7 +8,7 @@ was *slow*, the station lists a few parcels a second, until it has had time to h
 
 from math import inf
 
-_LONG_RUN = 24
+_LONG_RUN = 12
 _RUN_GAP_S = 0.5
 _PAUSE_SHARE = 0.15
 """Tasks are saved in batches, so listing waits for a pause of this share of the run's length so far."""

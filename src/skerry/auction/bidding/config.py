@@ -17,7 +17,7 @@ class BiddingConfig:
     """A bid waits for this many round trips of the radio for each second of its cost, so that the best bid is
     mostly heard before the others are made."""
     most_unclaimed: int = 32
-    """A station lists no more parcels while this many of its own have no claimant."""
+    """While a station knows of this many unclaimed parcels, it lists few that it can't tie to a bid."""
     most_listed: int = 450
     """While a station knows of this many listed parcels, it lists only the head of its belt."""
     hold_down_s: float = 1.0

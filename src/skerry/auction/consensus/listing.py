@@ -62,6 +62,9 @@ class Listing:
     def has_unclaimed(self) -> bool:
         return NOBODY in [robot_of(record) for record in self.records if has_parcel(record)]
 
+    def count_unclaimed(self) -> int:
+        return [robot_of(record) for record in self.records if has_parcel(record)].count(NOBODY)
+
     def oldest_rank(self) -> int:
         if self._oldest_rank < 0:
             self._oldest_rank = min([rank_of(record) for record in self.records if has_parcel(record)])
