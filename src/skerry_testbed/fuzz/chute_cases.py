@@ -20,6 +20,7 @@ _EJECTS = 2, 7
 _INDUCTS = 1, 1, 2, 2, 3, 3, 3, 3, 4, 5, 6  # most of a trial's time goes on them
 _FAULTS: tuple[FaultKind, ...] = ("full", "full", "drain", "drain", "crash")
 _LONGER_S = 60.0
+_LOAD_SHARE = 2 / 3
 _NO_ROBOT_S = 400.0  # the few robots that can take an oversize parcel may all be lost
 
 
@@ -51,11 +52,12 @@ def draw_chute_case(seed: int) -> Case:
     scenario = replace(
         scenario,
         duration_s=scenario.duration_s + _LONGER_S,
+        drain_s=scenario.drain_s * _LOAD_SHARE * (1 + _LONGER_S / scenario.duration_s),  # as much a parcel
         chutes=chutes,
         fleet=replace(scenario.fleet, oversize_share=robots_share),
         stations=replace(stations, belt="fifo") if rng.random() < 0.4 else stations,
         load=tuple(
-            replace(load, oversize_share=tasks_share, per_hour=load.per_hour * 2 / 3)
+            replace(load, oversize_share=tasks_share, per_hour=load.per_hour * _LOAD_SHARE)
             for load in scenario.load
         ),
         burst=tuple(replace(burst, oversize_share=tasks_share) for burst in scenario.burst),
