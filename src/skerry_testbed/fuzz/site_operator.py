@@ -81,9 +81,11 @@ class SiteOperator:
         if second % _REPEAT_PUSH_S == 0:
             self._push(self.plans[-1], [self._rng.choice(self._stations())])
 
-    def might_refuse(self, eject: NodeId) -> bool:
-        """Whether any plan lacked this eject station, or had it closed."""
-        members = (signed.plan.nodes.get(eject) for signed in self.plans)
+    def might_refuse(self, submit: events.Submit) -> bool:
+        """Whether any plan lacked a robot for this task or one of its chutes, or had one of those closed."""
+        if any(signed.plan.capabilities().fault_in(submit.requires) for signed in self.plans):
+            return True
+        members = (signed.plan.nodes.get(eject) for signed in self.plans for eject in submit.ejects)
         return any(member is None or member.status is not MemberStatus.OPEN for member in members)
 
     def _choose_latecomers(self) -> list[NodeId]:

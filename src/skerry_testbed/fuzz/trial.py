@@ -227,11 +227,11 @@ def _why_open(simulation: Simulation) -> str:
 def _through_changes(
     violations: list[Violation], history: History, operator: SiteOperator
 ) -> Iterator[Violation]:
-    """The checker knows no plans, so it objects to every 422. That is the answer for an eject station that a
-    plan lacks or has closed, provided that the parcel was then never picked up."""
-    bound_for = {submit.task: submit.ejects for submit in history.of(events.Submit)}
+    """The checker knows no plans, so it objects to every 422. That is the answer for a task that some plan
+    can't serve, provided that the parcel was then never picked up."""
+    submits = {submit.task: submit for submit in history.of(events.Submit)}
     invalid = {refuse.task for refuse in history.of(events.Refuse) if refuse.status == StatusCode.INVALID}
-    rightly = {task for task in invalid if any(map(operator.might_refuse, bound_for[task]))}
+    rightly = {task for task in invalid if operator.might_refuse(submits[task])}
     rightly -= {handover.task for handover in history.of(events.Handover)}
     return (found for found in violations if not (found.clause == "other answer" and found.task in rightly))
 

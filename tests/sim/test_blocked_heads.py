@@ -1,0 +1,46 @@
+"""When the head of a first-in, first-out belt is given up, and what becomes of the parcels behind it."""
+
+from skerry.auction import STRATEGY
+from skerry.model.node_names import Kind
+from skerry_testbed.history import MemoryWriter, events
+from skerry_testbed.sim import ConfigOverrides, Simulation
+from skerry_testbed.world.load import Arrival
+from skerry_testbed.world.scenario import FaultSpec
+from tests.known_issues import expect, known_issue
+from tests.world.floors import fleet_setup_of
+
+INDUCT, EJECT = Kind.INDUCT + 0, Kind.EJECT + 0
+
+
+def site(rows, toml, **settings):
+    fleet_setup = fleet_setup_of(rows, f'duration_s = 40\nstations.belt = "fifo"\n{toml}')
+    return Simulation(fleet_setup, STRATEGY, MemoryWriter, ConfigOverrides(induct=settings))
+
+
+@known_issue(760, "a parcel's wait for a robot counts while a head that needs another robot is in its way")
+def test_an_ordinary_parcel_behind_an_oversize_one_that_no_robot_fetches_is_delivered():
+    fleet = "fleet = {robots = 2, oversize_share = 0.5}"
+    simulation = site(["E....S", "......"], fleet, no_robot_s=60.0, standstill_max_s=30.0)
+    capable = list(simulation.fleet_setup.capabilities)
+    simulation.timeline.after(500, lambda: simulation.inject(FaultSpec(kind="crash"), capable))
+    simulation.client.add(Arrival(3.0, "big", INDUCT, EJECT, 1800.0, requires=("oversize",)))
+    simulation.client.add(Arrival(3.1, "small", INDUCT, EJECT, 1800.0))
+    simulation.run()
+    outcomes = {read.task: read.words for read in simulation.writer.history().of(events.OutcomeRead)}
+    assert outcomes["big"] == "undeliverable (no_robot)"
+    expect(outcomes["small"] == "delivered", outcomes)
+
+
+@known_issue(761, "a head's wait begins anew only if its ledger works while its chute has room")
+def test_a_heads_wait_begins_anew_when_its_chute_has_had_room():
+    faults = """fault = [
+        {at_s = 0, kind = "pause", for_s = 100},
+        {at_s = 1, kind = "full", for_s = 17},
+        {at_s = 11, kind = "pause", nodes = ["induct-1", "induct-2"], for_s = 22},
+        {at_s = 32, kind = "full"},
+    ]"""
+    simulation = site(["E.E.E....S", ".........."], f"fleet.robots = 1\n{faults}", blocked_head_s=20.0)
+    simulation.client.add(Arrival(3.0, "head", INDUCT, EJECT, 1800.0))
+    simulation.run()
+    (divert,) = simulation.writer.history().of(events.Divert)
+    expect(divert.t >= 32 + 20 - 2, divert)
