@@ -20,4 +20,7 @@ So the aim is bought: about 17 robots stand by, and at peak the others' p99 rise
 We did not let a station keep its last capable robot back in a berth, since that would close half of a busy dock. Standing by is a place with an id like a charger's, so it needed no new advert.
 Central got the same choice, as one more column for each station.
 
+**Solid robots needed one more rule.** In the simulator, a capable robot took up to 40 s for its last 5 m. The idle ones made way for it by going round, joined the line again, and so kept it full.
+They now stand by while a parcel waits that they can't take. On a small copy of sort-peak (125 robots, seed 12500, 51 oversize parcels), that took the oversize p99 from 48 to 32 s. The others' stayed at 21 s, and their mean rose from 3.3 to 4.7 s.
+
 **A mistake.** At first a robot that stood by was valued as if it set off at once, also for a parcel that was waiting. Staying was then always as good as going, and the p99 was 60 s.

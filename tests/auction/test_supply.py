@@ -13,11 +13,13 @@ from skerry.auction.rebalancing.demand import DemandAdvertiser
 from skerry.auction.rebalancing.special_demand import OnBelt, SpecialDemand
 from skerry.auction.rebalancing.supply import SupplyView
 from skerry.model.capabilities import Capabilities
+from skerry.model.equipment import Equipment
 from skerry.model.floor import parse_floor
 from tests.auction.rig import CORRIDOR, INDUCT, Member, Rig
 
 CONFIG = RebalancingConfig()
 NOW_S = 100.0
+SLACK = 0.004
 OVERSIZE, CHILLED = 1, 2
 
 
@@ -57,7 +59,7 @@ def test_nobody_counts_on_a_robot_within_five_seconds_of_its_crash_near_the_dock
 def log_price_after(*counts):
     """Each count gives the charges that robots state, by robot."""
     adverts = Adverts(CORRIDOR, Random(1))
-    price = ChargePrice(adverts, CONFIG)
+    price = ChargePrice(adverts, SLACK)
     for number, charges in enumerate(counts):
         now_s = NOW_S + 6 * number
         for robot, charge in charges.items():
@@ -71,7 +73,7 @@ def fleet(steps, robots=range(200)):
 
 
 def test_the_price_of_charging_follows_the_fall_from_the_highest_mean_charge():
-    two_steps = pytest.approx(2 / 255 / CONFIG.charge_slack, rel=0.02)
+    two_steps = pytest.approx(2 / 255 / SLACK, rel=0.02)
     assert log_price_after(fleet(150), fleet(148)) == two_steps
     assert log_price_after(fleet(140), fleet(150), fleet(148)) == two_steps
     assert log_price_after(fleet(150), fleet(148), fleet(150)) == 0
@@ -154,3 +156,19 @@ def test_no_robot_stands_by_where_all_are_capable():
     rig.place(0, 4, halted=False)
     rig.run(3)
     assert capable.goal == INDUCT
+
+
+def test_an_idle_robot_keeps_out_of_the_line_while_only_a_parcel_that_it_cannot_take_waits():
+    rig = Rig(floor=parse_floor("type octile\nheight 1\nwidth 41\nmap\nE" + "." * 39 + "S"))
+    station, idle = rig.station(), rig.robot(0, 2, halted=False)
+    rig.members[0].context.equipment = Equipment(swap_s=1.4)
+    station.require("big", OVERSIZE)
+    rig.offer("big")
+    rig.run(8)
+    assert idle.goal is None
+    rig.offer("small")
+    rig.run(3)
+    assert idle.goal == INDUCT
+    station.close("small", rig.members[INDUCT].now)
+    rig.run(90)  # no capable robot has come, so it is of no use to wait for one
+    assert idle.goal == INDUCT

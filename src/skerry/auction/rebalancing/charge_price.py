@@ -13,7 +13,6 @@ import math
 from statistics import fmean
 
 from skerry.auction.rebalancing.adverts import Adverts
-from skerry.auction.rebalancing.config import RebalancingConfig
 from skerry.model.node_names import NodeId
 
 _DEFENDED = 0.75
@@ -27,9 +26,10 @@ _LEAST_SLACK = 0.6
 
 
 class ChargePrice:
-    def __init__(self, adverts: Adverts, config: RebalancingConfig) -> None:
+    def __init__(self, adverts: Adverts, slack: float) -> None:
+        """The price grows by e for a deficit of `slack`."""
         self._adverts = adverts
-        self._config = config
+        self._slack = slack
         self._heard: dict[NodeId, tuple[float, float]] = {}
         """Each robot's last known charge, and when it said that."""
         self._deficit = 0.0
@@ -52,7 +52,7 @@ class ChargePrice:
         kept = math.exp((self._counted_s - logical_now_s) / _FORGIVEN_IN_S)
         self._heard, self._counted_s = heard, logical_now_s
         if heard:
-            steepness = 1 / max(self._config.charge_slack, _LEAST_SLACK / len(heard))
+            steepness = 1 / max(self._slack, _LEAST_SLACK / len(heard))
             most = min(_DEFENDED - fmean(charge for charge, _ in heard.values()), _MOST_LOG_PRICE / steepness)
             self._deficit = max(0.0, min(most, self._deficit * kept + used / len(heard)))
             self._log_price = self._deficit * steepness

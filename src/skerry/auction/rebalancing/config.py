@@ -71,8 +71,8 @@ class RebalancingConfig:
     # Charging.
     charge_price: float = 0.2
     """What a second on a charger is worth with half a battery to spare, while the fleet has no deficit."""
-    charge_slack: float = 0.004
-    """The price grows by e as the fleet's mean charge falls by this."""
+    charge_slack_s: float = 22.0
+    """The price grows by e as the fleet's mean charge falls by what this much work takes."""
     dwell_s: float = 8.0
     """A charger is weighed against the dock as a stay of this much longer."""
     recall_s: float = 7.0

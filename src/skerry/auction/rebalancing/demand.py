@@ -80,7 +80,8 @@ class DemandAdvertiser:
         self._view = SupplyView(context, adverts, config)
         trips = Trips(context, context.floor.cell_of(context.me), 0.0, _NOMINAL_SPEED_M_S)
         self._nearness = {other: math.exp(-trips.drive_s(other) / config.region_s) for other in self._near}
-        self._price = ChargePrice(adverts, config) if context.equipment.battery else None
+        battery = context.equipment.battery
+        self._price = ChargePrice(adverts, battery.used(config.charge_slack_s)) if battery else None
         self._special = SpecialDemand(config.steady_s)
         self._arrivals = self._special_said = 0
         self._last: StationDemand | None = None

@@ -34,6 +34,10 @@ _CROWD = 10.0
 """So many robots bound for each of the nearest stations make a crowd."""
 _MOST_FORGIVEN_S = 10.0
 _FRESH_S = 4.0
+_CLEAR_FOR_S = 15.0
+"""A robot that is farther from a dock than this is in nobody's way yet."""
+_CLEAR_AT_MOST_S = 90.0
+"""No line is kept clear for a parcel that has waited this long, since no capable robot may be working."""
 _IN_LINE_S = 7.0
 """A bay keeps its pace only if each robot is in its line this long before its turn."""
 
@@ -150,7 +154,7 @@ class Rebalancer:
         else:
             travel_cost += (1 - trust) * config.stale_travel_cost
         best = None
-        for place in self._places(demand.induct, outlook, look):
+        for place in self._places(demand, outlook, look):
             saved = value(outlook.supply, place.ready_s + place.stay_s)
             if outlook.special:
                 saved += self._special_value(demand.special, outlook.special, place)
@@ -161,19 +165,21 @@ class Rebalancer:
                 best = _Option(net, place.target)
         return best, len(outlook.supply.arrivals_s)
 
-    def _places(self, induct: NodeId, outlook: Outlook, look: _Look) -> Iterator[_Place]:
+    def _places(self, demand: StationDemand, outlook: Outlook, look: _Look) -> Iterator[_Place]:
         """Those at one station that the robot may have."""
         config, charging, (target, trips, _, logical_now_s) = self._config, self._charging, look
+        induct = demand.induct
         free_s, drive_s = outlook.lag_s + trips.free_in_s, trips.drive_s(induct)
         joining_s = self._view.joining_s
         served_s: float | None = free_s + drive_s
         if self._bays:
             served_s = self._bays.served_s(induct, outlook, free_s + drive_s, chosen=target == induct)
-        if served_s is not None:
+        is_in_the_way = self._is_in_the_way(demand, outlook, free_s + drive_s)
+        if served_s is not None and not is_in_the_way:
             yield _Place(
                 induct, drive_s, max(served_s - _IN_LINE_S, free_s + drive_s + joining_s * (drive_s > 0))
             )
-        if outlook.special and (charging.held is None or target != charging.held):
+        if (outlook.special or is_in_the_way) and (charging.held is None or target != charging.held):
             yield _Place(
                 self._chargers.standby[induct], drive_s, free_s + max(drive_s, STANDBY_S), config.dwell_s
             )
@@ -186,6 +192,14 @@ class Rebalancer:
                 yield _Place(
                     charger, drive_s, free_s + drive_s + joining_s, plug_s + config.dwell_s, charged_s
                 )
+
+    def _is_in_the_way(self, demand: StationDemand, outlook: Outlook, arrival_s: float) -> bool:
+        """Whether it would stand idle in the line, before the robot that comes for a special parcel."""
+        if not demand.special.waiting or outlook.special or not self._context.equipment.has_lines:
+            return False
+        ordinary = demand.docked - demand.surplus - demand.special.waiting
+        ahead = outlook.docked + bisect_right(outlook.bound_s, arrival_s)
+        return ahead >= ordinary and arrival_s < _CLEAR_FOR_S and demand.special.waited_s < _CLEAR_AT_MOST_S
 
     def _special_value(self, special: Special, supply: Supply, place: _Place) -> float:
         weight, ready_s = self._config.special_weight * self._view.rarity(special.requires), place.ready_s
