@@ -1,6 +1,6 @@
 # 330. A bid under the old key is not believed
 
-Narrowed, and still open. It is what the fix of [bug 62](62-a-new-radio-key-splits-the-views.md) leaves.
+Fixed, by the rules in [journal 170](../170-spreading-a-radio-key.md). The rest of this entry is from before that. It is what the fix of [bug 62](62-a-new-radio-key-splits-the-views.md) leaves.
 
 ## How it showed
 It was found by reasoning, and shown in a story: the robot that is nearest to a parcel lacks the new radio key, bids, and names itself, while the others name another. That lasts until it gets the plan.

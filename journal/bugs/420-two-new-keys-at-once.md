@@ -1,6 +1,6 @@
 # 420. Two new radio keys at once split the views
 
-Open, though one of its two causes is fixed. It is another remainder of [bug 62](62-a-new-radio-key-splits-the-views.md).
+Fixed, by the rules in [journal 170](../170-spreading-a-radio-key.md). The rest of this entry is from before that. It is another remainder of [bug 62](62-a-new-radio-key-splits-the-views.md).
 
 ## How it showed
 A tester found it in the simulator, with 330 parked robots at Hallbrook and 40 parcels that were listed as the first key set out.

@@ -1,6 +1,6 @@
 # 460. A station confirms a listing that it has not heard
 
-Open. It is what the fix of [bug 436](436-forged-parcels-wake-later.md) leaves.
+Fixed, by the rules in [journal 170](../170-spreading-a-radio-key.md). The rest of this entry is from before that. It is what the fix of [bug 436](436-forged-parcels-wake-later.md) leaves.
 
 ## How it showed
 It was found by reasoning, and shown in a story. A captured robot forges a parcel in one island. The key changes, and the parcel's station, in another island, confirms its listing. It then goes down, and the islands meet. Robots bid for the forged parcel.
