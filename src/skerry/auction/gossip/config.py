@@ -25,7 +25,7 @@ class GossipConfig:
     """A quiet node naps this many times as long."""
     late_naps: float = 4.0
     """When processors or the air are short, a nap is this many times as long as frames are late."""
-    strong_link_patience: float = 3.0
+    strong_link_patience: float = 1.5
     """How many round trips a difference over a strong link is left to mend itself."""
     airtime_share: float = 0.75
     summary_share: float = 0.2
