@@ -162,3 +162,21 @@ def test_a_bit_that_comes_after_its_interval_renews_nothing() -> None:
     leases = BidLeases()
     hear(leases, block_of(3), NOW_S + INTERVAL_S)
     assert leases.renewed_s(3) == 0
+
+
+def test_a_halted_fleet_stays_at_rest_though_a_station_has_missed_that_an_inbound_robot_stopped() -> None:
+    rig = Rig()
+    rig.station()
+    rig.robot(0, 5)
+    rig.robot(1, 40, halted=False)
+    rig.run(2)
+    rig.split([INDUCT])
+    rig.place(1, 38)
+    rig.run(1.5)
+    rig.hears = lambda sender, hearer: 0 in (sender, hearer)
+    rig.offer("a")
+    rig.run(LEASE_S + 2)
+    assert not rig.members[INDUCT].participant._adverts.intents[1].halted
+    changes = rig.view_changes
+    rig.run(30)
+    assert (rig.agreed(), rig.view_changes) == ({"a": 0}, changes)

@@ -23,7 +23,7 @@ from skerry.auction.gossip import Publisher
 from skerry.auction.rebalancing.adverts import Adverts, RobotIntent
 from skerry.auction.trip_times import Trips
 from skerry.model.capabilities import covers
-from skerry.model.node_names import NodeId
+from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext
 from skerry.model.strategy import TIE_S
 
@@ -88,8 +88,10 @@ class BidsAhead:
             self._open[bid.robot] = following
 
     def may_reorder(self, logical_now_s: float) -> bool:
-        """In a storm the first names may not have reached everyone yet."""
-        return not self._damping.is_storm(logical_now_s)
+        """In a storm the first names may not have reached everyone yet. And if every claimant is halted, an
+        intent that says otherwise is likely out of date. A robot that can drive outbids them by itself."""
+        halted = [claim.halted for claim in self._parcels() if claim.robot != NOBODY]
+        return not (self._damping.is_storm(logical_now_s) or (halted and all(halted)))
 
     def reorder(self, inbound: Sequence[RobotIntent], logical_now_s: float) -> None:
         """Gives the next few robots the parcels that they will be loaded with. The order of those behind them
