@@ -34,7 +34,7 @@ In season.toml, with 18 new claimants a second, it cost 5 steps a second and gai
 | rides | Burst: 0.54 s. Peak: settling p50 0.33 s. | kept; there are now two, for the two early beacons |
 | repeats beside weak links | Burst and storm: no worse, and 10 to 13% fewer bytes. Harsh: settling p97 0.33 s against 0.25. poor-radio.toml: allocation p99 0.82 s against 0.71. | kept, for poor links |
 | quiet nodes | Burst: 0.50 s, and 56% more bytes. | kept |
-| patience over strong links | Burst: 11% more bytes. Storm: 8% more. | kept |
+| patience over strong links | Burst: 11% more bytes. Storm: 8% more. | halved, see below |
 | asking at once when few senders are heard | Burst: 0.47 s. Storm: a merge of 2.1 s. Harsh: the longest disagreement is 1.0 s against 0.76. | kept |
 | holding adverts back in a rush | Burst: no change. Storm: 10% more bytes, and a merge of 2.1 s. | kept |
 | naps that grow with lateness, and no rides then | No change, since frames are seldom late on virtual time. | kept for real overload, and not measured there |
@@ -44,3 +44,16 @@ In season.toml, with 18 new claimants a second, it cost 5 steps a second and gai
 
 **Naps now begin sooner.** They began at 8 records in a seventh of a second, which season.toml, at 27 a second, seldom reached. Beginning at 1.5 took its steps from 43 a second to 33, with an allocation p99 of 0.19 s against 0.24.
 Naps twice as long gave 29 steps and 0.27 s. A nap after every change saved no step at peak.
+
+## The end of a burst
+Once a burst is listed with its claimants, it crosses the floor as one wave, and no later traffic mends a loss. These are allocation p99 in seconds, for four seeds.
+
+| variant | p99 | more bytes |
+| --- | --- | --- |
+| as it was | 0.68, 0.43, 0.45, 0.42 | |
+| hurry however many claims there are | 0.57, 0.43, 0.43, 0.51 | 21% |
+| one beacon 60 ms after the last news | 0.55, 0.40, 0.45, 0.47 | 0% |
+| two, with the news in quiet nodes' as well | 0.59, 0.40, 0.41, 0.47 | 11% |
+| **half the patience over strong links** | 0.56, 0.39, 0.42, 0.45 | 5% |
+
+Only the worst seed clearly gained. The last variant was chosen because it adds no rule.

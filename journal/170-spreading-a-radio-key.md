@@ -16,7 +16,7 @@ That clean break made a simpler cure for forgeries sound: **a node forgets every
 All five rules are gone.
 
 ## What it costs
-- While a revocation spreads, the two sides are islands, and their views may differ for more than 2 s. The old rules mostly prevented that.
+- While a revocation spreads, the two sides are islands, and their views differ. With 330 robots that lasted 2.6, 2.8 and 3.7 s, which the checker counts against promise 3, though not 4. The old rules mostly prevented that.
 - Each node learns the listings anew, as after a merge. In a story of three nodes the claims are back within a second.
 - Removing a node by `plan apply` is no longer a revocation, or each routine removal would cost the above. So a captured station now takes `keys rotate --now` as well.
 

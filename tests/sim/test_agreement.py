@@ -137,6 +137,20 @@ def test_a_large_fleet_agrees_on_parcels_that_are_listed_just_as_a_new_radio_key
 
 
 @pytest.mark.full
+def test_a_large_fleet_agrees_again_within_five_seconds_of_a_revocation():
+    toml = 'seed = 12101\nfleet.robots = 330\nradio.mac = "csma"\n'
+    toml += "burst = [{at_s = 4, tasks = 100}, {at_s = 6.05, tasks = 40}]"
+    simulation = frozen_fleet(rows_of("hallbrook.map"), toml)
+    site = KeyedSite(simulation)
+    simulation.start()
+    simulation.run_until(6)
+    site.apply(site.draft._replace(new_radio_key=True, revokes_radio_key=True))
+    simulation.run_until(15)
+    simulation.writer.write(events.End(drained=False))
+    assert check_merged(Evidence(simulation.writer.history())).status == "kept"
+
+
+@pytest.mark.full
 def test_a_large_fleet_agrees_while_two_new_radio_keys_spread():
     toml = 'seed = 1\nfleet.robots = 330\nradio.mac = "csma"\nburst = [{at_s = 3.05, tasks = 40}]'
     simulation = frozen_fleet(rows_of("hallbrook.map"), toml)
