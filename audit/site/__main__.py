@@ -21,12 +21,18 @@ import traceback
 from pathlib import Path
 from typing import NoReturn
 
-from audit.site import falsify, verdict
+from audit.site import falsify, sorting_lies, verdict  # noqa: F401 (it enters its lies)
 from audit.site.deployment import REAL_TIMERS, SHORT_TIMERS
 from audit.site.record import Record
 from audit.site.stories import STORIES, Stage
 
 SLOW_FIRST = (
+    "sorting-under-faults",
+    "fifo-under-faults",
+    "redirects-in-unloading",
+    "chute-blocks-in-unloading",
+    "drains-of-absent-chutes",
+    "hanging-disks",
     "random-faults",
     "random-faults-and-pruning",
     "random-records",

@@ -12,6 +12,7 @@ from urllib.parse import quote, urlparse
 from audit.site.deployment import CLIENTS, Site
 
 Request = dict[str, Any]  # the arguments of `send`
+Chutes = str | list[str]
 
 
 ENDED = ("delivered", "undeliverable", "cancelled")
@@ -93,16 +94,18 @@ class Parcel:
         self,
         barcode: str,
         induct: str,
-        eject: str = "eject-0",
+        eject: Chutes = "eject-0",
         attempt: int = 1,
         priority: int = 0,
         cutoff: str | None = None,
         scanned_at: str | None = None,
+        **sorting: Any,
     ) -> None:
         self.barcode, self.induct, self.attempt = barcode, induct, attempt
         self.terms: dict[str, Any] = {"id": barcode, "eject": eject, "attempt": attempt, "priority": priority}
         self.terms |= {"cutoff": cutoff} if cutoff else {}
         self.terms |= {"scanned_at": scanned_at} if scanned_at else {}
+        self.terms |= sorting
         self.name, self.path = f"{barcode}#{attempt}@{induct[7:]}", f"/v1/tasks/{quote(barcode, safe='')}"
         self.saved = self.ended = False
 
@@ -133,9 +136,9 @@ class Parcel:
             "cancel", "POST", f"{self.path}/cancel" + name_attempt * f"?attempt={self.attempt}"
         )
 
-    def redirect(self, eject: str) -> Request:
+    def redirect(self, eject: Chutes, **sorting: Any) -> Request:
         return self._write(
-            "redirect", "POST", f"{self.path}/redirect?attempt={self.attempt}", {"eject": eject}
+            "redirect", "POST", f"{self.path}/redirect?attempt={self.attempt}", {"eject": eject, **sorting}
         )
 
     def prioritise(self, level: int) -> Request:
@@ -157,6 +160,10 @@ def drain(station: str, node: str, on: bool) -> Request:
         "node": node,
         "on": on,
     }
+
+
+def drain_chute(station: str, eject: str, on: bool) -> Request:
+    return drain(station, eject, on) | {"op": "chute_drain"}
 
 
 def retire(station: str, node: str) -> Request:

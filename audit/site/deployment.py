@@ -15,6 +15,7 @@ import subprocess
 import sys
 import tempfile
 import threading
+import time
 import tomllib
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -36,6 +37,8 @@ OPERATOR, CLIENTS = "10.77.0.1", "10.77.0.2"
 _HUB_MAC = "02:00:00:00:00:01"
 REAL_TIMERS = {"give_up_s": 270, "grace_s": 120, "overdue_s": 30, "withhold_s": 60}
 SHORT_TIMERS = {"give_up_s": 50, "grace_s": 25, "overdue_s": 10, "withhold_s": 20}
+
+SYNCS, WRITES = "fsync,fdatasync", "pwrite64"
 
 _FILTER = """
 table bridge audit {
@@ -65,6 +68,14 @@ def _run(*command: str, text: str | None = None) -> None:
     subprocess.run(command, input=text, text=True, check=True)
 
 
+def _is_traced(pid: int) -> bool:
+    with suppress(OSError):  # a thread has just ended
+        return all(
+            "TracerPid:\t0" not in one.read_text() for one in Path(f"/proc/{pid}").glob("task/*/status")
+        )
+    return False
+
+
 def rows_of(path: Path) -> list[Any]:
     """What a disk holds, read from a copy."""
     with tempfile.TemporaryDirectory() as folder:
@@ -85,11 +96,13 @@ class Site:
         hosts: Sequence[int] | None = None,
         false_clocks: bool = False,
         release: Path | None = None,
+        belt: str = "any",
+        capabilities: dict[str, range] | None = None,
         **rules: Any,
     ) -> None:
         """`hosts` gives the machine of each induct station. Any other node has a machine to itself.
 
-        `release` is a folder with another Skerry than the installed one.
+        `release` is a folder with another Skerry than the installed one. `capabilities` has robots' numbers.
         """
         self.release = release
         self.record, self.now, self.work = record, record.now, Path(work)
@@ -117,12 +130,16 @@ class Site:
             ),
         )
         _run("nft", "-f", "-", text=_FILTER)
-        width = max(12, 2 * inducts)
+        width = max(12, 2 * inducts, 4 * ejects)
         rows = [("E." * inducts).ljust(width, "."), *["." * width] * 3, ("S..." * ejects).ljust(width, ".")]
         (self.work / "m.map").write_text(
             f"type octile\nheight 5\nwidth {width}\nmap\n" + "\n".join(rows) + "\n"
         )
         init = [*SKERRY, "init", str(self.work / "m.map"), "--out", str(self.folder), "--robots", str(robots)]
+        init += ["--belt", belt] * (belt != "any")
+        capabilities = capabilities or {}
+        for name, numbers in capabilities.items():
+            init += ["--capability", f"{name}={numbers[0]}-{numbers[-1]}"]
         if inducts == 1 and not release:
             self.command(*init[len(SKERRY) :], promise="O22", expect=[1, 2], undone="single-copy")
             init += ["--accept", "single-copy"]
@@ -144,6 +161,8 @@ class Site:
             "site",
             nodes=self.nodes(),
             rules=self.rules,
+            belt=belt,
+            capabilities={name: [f"robot-{n}" for n in numbers] for name, numbers in capabilities.items()},
             hosts=len({self.machine(node) for node in self.nodes("induct")}),
         )
 
@@ -498,18 +517,45 @@ class Site:
         self.record.add("disk", node=node, kind="old" if backup else "empty", deck=is_robot)
 
     @contextmanager
-    def slow_disks(self, nodes: list[str], sync_s: float) -> Iterator[None]:
-        """Each sync takes that much longer."""
-        self.record.add("slow_disks", nodes=nodes, sync_s=sync_s)
-        syncs = "fsync,fdatasync"
-        delay = f"--inject={syncs}:delay_exit={round(sync_s * 1e6)}"
-        pids = [f"--attach={self.processes[node].pid}" for node in nodes]
-        tracer = subprocess.Popen(["strace", "-fqq", "-o", os.devnull, f"--trace={syncs}", delay, *pids])
-        with suppress(subprocess.TimeoutExpired):
-            raise SetupFailed(f"strace exited with {tracer.wait(1)}")
-        yield
+    def tampered(self, nodes: list[str], calls: str, how: str) -> Iterator[subprocess.Popen[bytes]]:
+        """Has strace delay or fail those system calls, in every thread of the nodes."""
+        pids = [self.processes[node].pid for node in nodes]
+        options = [f"--trace={calls}", f"--inject={calls}:{how}", *(f"--attach={pid}" for pid in pids)]
+        tracer = subprocess.Popen(["strace", "-fqq", "-o", os.devnull, *options], stderr=subprocess.DEVNULL)
+        while not all(map(_is_traced, pids)):
+            if tracer.poll() is not None:
+                raise SetupFailed(f"strace exited with {tracer.returncode}")
+            time.sleep(0.1)
+        yield tracer
         tracer.terminate()
         tracer.wait()
+
+    @contextmanager
+    def slow_disks(self, nodes: list[str], sync_s: float) -> Iterator[None]:
+        """Each sync takes that much longer."""
+        with self.tampered(nodes, SYNCS, f"delay_exit={round(sync_s * 1e6)}"):
+            time.sleep(1)
+            began = self.now()
+            yield
+            self.record.add("slow_disks", t0=began, nodes=nodes, sync_s=sync_s)
+
+    def hang_disks(self, nodes: list[str], calls: str, seconds: float, then_kill: Sequence[str] = ()) -> None:
+        """To the checks that is a full disk. A node that is killed while its writes hang loses them."""
+        for node in nodes:
+            self.record.add("disk", node=node, kind="full", hanging=calls)
+        with self.tampered(nodes, calls, "delay_enter=600s") as tracer:
+            time.sleep(seconds)
+            if then_kill:
+                threading.Timer(1, tracer.kill).start()  # it would keep the dead from being reaped
+                self.kill(*then_kill)
+        for node in nodes:
+            self.record.add("disk", node=node, kind="room")
+
+    def fill_chute(self, eject: str, full: bool) -> None:
+        """Presses its button, as docs/chutes.md says."""
+        began, button = self.now(), self.home(eject) / f"state/{eject}.full"
+        button.write_text("1\n") if full else button.unlink(missing_ok=True)
+        self.record.add("chute", t0=began, node=eject, full=full)
 
     def take_descriptors(self, node: str, taken: bool) -> None:
         """It keeps the files and connections that it has, and can open no other."""

@@ -4,7 +4,18 @@ from collections import Counter, defaultdict
 from collections.abc import Sequence
 from pathlib import Path
 
-from audit.site.checks import answers, auction, derived, operations, tasks, write_offs
+from audit.site.checks import (
+    answers,
+    auction,
+    belts,
+    chutes,
+    derived,
+    operations,
+    routes,
+    syncs,
+    tasks,
+    write_offs,
+)
 from audit.site.checks.evidence import (
     IDS,
     Judge,
@@ -27,6 +38,10 @@ def judged_record(events: list[Event]) -> Judge:
             tasks.check_changes(judge, task)
             tasks.check_progress(judge, task)
             tasks.check_reasons(judge, task)
+        if task.sightings and task.made("submit"):
+            routes.check_route(judge, task)
+            routes.check_too_late(judge, task)
+            belts.check_requirements(judge, task)
     for check in (
         tasks.check_permits,
         tasks.check_decks,
@@ -54,6 +69,10 @@ def judged_record(events: list[Event]) -> Judge:
         operations.check_commands,
         operations.check_refused_retirements,
         operations.check_nodes,
+        chutes.check_chutes,
+        belts.check_order,
+        syncs.check_acknowledgements,
+        syncs.check_answers_go_on,
         auction.check_views,
         auction.check_standstills,
         answers.check_episodes,

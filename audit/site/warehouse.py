@@ -16,6 +16,7 @@ from audit.site.clients import (
     MARK,
     NEEDS_STAMP,
     UNKNOWN,
+    Chutes,
     Parcel,
     Request,
     Writer,
@@ -35,12 +36,12 @@ class Warehouse:
         self._followed: set[str] = set()
         self._count = 0
         self.readers_away = False  # those of the stream
-        self._spawn(self._follow_all)
-        self._spawn(self._watch)
-        self._spawn(self._feel_stalls)
-        self._spawn(self._feel_starvation)
+        self.spawn(self._follow_all)
+        self.spawn(self._watch)
+        self.spawn(self._feel_stalls)
+        self.spawn(self._feel_starvation)
 
-    def _spawn(self, work: Callable[..., object], *arguments: Any) -> None:
+    def spawn(self, work: Callable[..., object], *arguments: Any) -> None:
         def guarded() -> None:
             try:
                 work(*arguments)
@@ -55,7 +56,7 @@ class Warehouse:
         if parcel not in self.parcels:
             self.parcels.append(parcel)
 
-    def parcel(self, induct: str, eject: str = "eject-0", odd: bool = False, **terms: Any) -> Parcel:
+    def parcel(self, induct: str, eject: Chutes = "eject-0", odd: bool = False, **terms: Any) -> Parcel:
         self._count += 1
         tail = (
             self.random.choice(["/a/b", " %2F", "?x=1&y", "#1@0", "/cancel", '"\\', "/../", "~" * 50])
@@ -133,15 +134,15 @@ class Warehouse:
         self, writers: int = 6, pause_s: float = 8.0, readers: int = 2, extras: bool = True
     ) -> None:
         for number in range(writers):
-            self._spawn(self._write, Writer(self, stamped=number % 3 > 0), self._fork(), pause_s)
+            self.spawn(self._write, Writer(self, stamped=number % 3 > 0), self.fork(), pause_s)
         for _ in range(readers):
-            self._spawn(self._read, self._fork())
-        self._spawn(self._survey, self._fork())
+            self.spawn(self._read, self.fork())
+        self.spawn(self._survey, self.fork())
         if extras:
-            self._spawn(self._misbehave, self._fork())
-            self._spawn(self._use_commands, self._fork())
+            self.spawn(self._misbehave, self.fork())
+            self.spawn(self._use_commands, self.fork())
 
-    def _fork(self) -> random.Random:
+    def fork(self) -> random.Random:
         return random.Random(self.random.random())
 
     def _ejects(self) -> list[str]:
@@ -198,7 +199,7 @@ class Warehouse:
             if (status := writer.insist(request)) in (*UNKNOWN, *NEEDS_STAMP):
                 break
         for deliver in late:
-            self._spawn(
+            self.spawn(
                 lambda deliver, wait_s: (self.quiet.wait(wait_s), deliver()), deliver, dice.uniform(0, 12)
             )
         return status not in (*UNKNOWN, *NEEDS_STAMP)
@@ -224,7 +225,7 @@ class Warehouse:
                 for request in (parcel.submit(), parcel.look_up(station), parcel.cancel()):
                     writer.insist(request | kept)
 
-        self._spawn(use)
+        self.spawn(use)
 
     def _survey(self, dice: random.Random) -> None:
         while not self.quiet.wait(1):
@@ -381,7 +382,7 @@ class Warehouse:
                 pass
 
         if not is_answered():
-            self._spawn(repeat)
+            self.spawn(repeat)
 
     def keep_trying(self, revoked_token: str) -> None:
         """Knocks at every station with a token that has been revoked."""
@@ -409,7 +410,7 @@ class Warehouse:
                 time.sleep(1.5 if status else 0.03)
 
         for station in self.site.in_service():
-            self._spawn(knock, station)
+            self.spawn(knock, station)
 
     # The stream of outcomes
 
@@ -417,7 +418,7 @@ class Warehouse:
         while not self.over.wait(0.5):
             for owner in set(self.site.urls) - self._followed:
                 self._followed.add(owner)
-                self._spawn(self._follow, owner, self._fork())
+                self.spawn(self._follow, owner, self.fork())
 
     def _follow(self, owner: str, dice: random.Random) -> None:
         """Hangs up now and then, and comes back with the last event's id, or the one that a gap names."""

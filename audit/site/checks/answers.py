@@ -410,8 +410,10 @@ def check_awaited(judge: Judge) -> None:
         text = f"not delivered in {wait['t'] - wait['t0']:.0f} s, while {wait['why']}"
         judge.case("B13", delivered, wait["t"], text, task.name)
     for due in judge.of["due"]:
-        text = f"no outcome in {due['t'] - due['t0']:.0f} s, while {due['why']}"
-        judge.case(due["promise"], judge.tasks[due["task"]].ended_by <= due["t"], due["t"], text, due["task"])
+        task, ends = judge.tasks[due["task"]], due.get("ends")
+        ok = task.ended_by <= due["t"] and (not ends or ends in (task.state, task.reason))
+        text = f"not {ends or 'ended'} in {due['t'] - due['t0']:.0f} s, while {due['why']}"
+        judge.case(due["promise"], ok, due["t"], f"{text}; it ended {task.state}/{task.reason}", task.name)
 
 
 def check_unserved(judge: Judge) -> None:

@@ -8,7 +8,7 @@ from audit.site.checks.evidence import (
     made_its_plan,
 )
 
-ABOUT_PARCELS = {"B1", "B2", "B3", "C1", "C4", "C6", "C7", "C8", "C9", "C10"}
+ABOUT_PARCELS = {"B1", "B2", "B3", "C1", "C4", "C6", "C7", "C8", "C9", "C10", "P1"}
 ABOUT_FATES = {"B1", "B2", "B3", "C6", "C7", "C9"}
 ABOUT_ANSWERS = ABOUT_PARCELS | {
     "C2",
@@ -24,6 +24,11 @@ ABOUT_ANSWERS = ABOUT_PARCELS | {
     "C30",
     "O1",
     "O2",
+    "P2",
+    "P3",
+    "P10",
+    "P11",
+    "P12",
 }
 
 

@@ -7,6 +7,7 @@ late copy, which has `given_up`: its client never saw the answer.
 import re
 from collections import Counter, defaultdict
 from collections.abc import Sequence
+from datetime import datetime
 from math import inf
 from typing import Any, NamedTuple
 
@@ -14,10 +15,11 @@ from audit.site.record import Event
 
 IDS = [
     f"{letter}{n}"
-    for letter, count in zip("BCOSR", (15, 34, 28, 6, 4), strict=True)
+    for letter, count in zip("BCOSRPD", (15, 34, 28, 6, 4, 16, 4), strict=True)
     for n in range(1, count + 1)
 ]
-TIMED = {"B5", "B6", "B7", "B9", "B13", "B15", "C25", "O9", "O11"}  # a starved machine can break these
+# A starved machine can break these.
+TIMED = {"B5", "B6", "B7", "B9", "B13", "B15", "C25", "O9", "O11", "P6", "D3", "D4"}
 ENDED = ("delivered", "undeliverable", "cancelled")
 UNCONFIRMED = ("undeliverable", "unconfirmed")
 ON_BELT = ("waiting", "claimed")
@@ -67,7 +69,7 @@ def name_of(uid: str) -> str:
 
 
 def acknowledged(event: Event) -> bool:
-    return event["status"] in (200, 201) and "given_up" not in event
+    return event["status"] in (200, 201, 202) and "given_up" not in event
 
 
 def denies(event: Event) -> bool:
@@ -96,6 +98,20 @@ def may_stand(writes: list[Event], began: float, ended: float) -> list[Event]:
         write
         for write in writes
         if (acknowledged(write) or in_doubt(write)) and sent(write) < ended and over(write) >= replaced_by
+    ]
+
+
+def standing(first: Event, writes: list[Event], began: float, ended: float) -> list[Event]:
+    """The bodies that such a read may show, of those writes and of the submission that came `first`."""
+    is_replaced = any(acknowledged(write) and write["t"] < began for write in writes)
+    return [write["body"] for write in may_stand(writes, began, ended)] + [first] * (not is_replaced)
+
+
+def summary(writes: list[Event]) -> list[tuple[Event, object]]:
+    return [
+        (one["body"], "late" if "given_up" in one else one["status"])
+        for one in writes
+        if one["status"] != 412
     ]
 
 
@@ -159,6 +175,7 @@ class Judge:
         if not self.of["site"]:
             return
         self.rules, self.http = self.of["site"][0]["rules"], self.of["http"]
+        self.is_fifo = self.of["site"][0].get("belt") == "fifo"
         self.end = self.of["last_look"][0]["t"] if self.of["last_look"] else events[-1]["t"]
         self.retired = {
             one["node"]: one
@@ -313,6 +330,16 @@ class Judge:
         """Its station must still hold it at that time."""
         seen_open = (one.event["t0"] for one in task.sightings if one.fresh and not one.outcome)
         return not task.ends or t < max(seen_open, default=task.saved_by) + self.rules["retention_s"]
+
+    def ended_at(self, task: Task) -> float:
+        """When a station recorded its first outcome, which a fault may have kept from clients for long."""
+        if not (task.ends and (time := task.ends[0].task.get("ended_at"))):
+            return float(task.ended_by)
+        return float(datetime.fromisoformat(time).timestamp() - self.story["began"])
+
+    def is_calm(self, began: float, ended: float) -> bool:
+        """The site was whole throughout."""
+        return any(a < began and ended < b for a, b in self.calm)
 
     def stalled(self, began: float, ended: float) -> bool:
         """The machine was starved then, so a missed deadline proves nothing."""

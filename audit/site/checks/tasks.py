@@ -3,7 +3,6 @@
 from itertools import takewhile
 from math import inf
 from operator import itemgetter
-from typing import Any
 
 from audit.site.checks.evidence import (
     LIFT_S,
@@ -18,8 +17,9 @@ from audit.site.checks.evidence import (
     denies,
     in_doubt,
     loses_deck,
-    may_stand,
     name_of,
+    standing,
+    summary,
 )
 from audit.site.checks.write_offs import was_sealed
 from audit.site.record import Event
@@ -161,6 +161,7 @@ def check_outcome(judge: Judge, task: Task) -> None:
             "eject_down": not task.picks,
             "no_robot": not task.picks,
             "induct_retired": True,
+            "chute_full": True,
         }.get(task.reason, False)
         judge.case("C7", true, task.ended_by, f"{task.reason}, but the lifts were {lifts}", task.name)
 
@@ -196,34 +197,17 @@ def check_changes(judge: Judge, task: Task) -> None:
         judge.case("C9", true, min(task.ended_by, judge.end), text, task.name)
     if not (submits := task.made("submit")):
         return
-    terms = submits[0]["body"]
-    for promise, op, field in (("C10", "redirect", "eject"), ("C11", "priority", "priority")):
-        writes = task.made(op)
-
-        def allowed(began: float, ended: float, writes: list[Event] = writes, field: str = field) -> set[Any]:
-            values = {write["body"][field] for write in may_stand(writes, began, ended)}
-            replaced = any(acknowledged(write) and write["t"] < began for write in writes)
-            return values if replaced else values | {terms[field]}
-
-        wrong = [
-            one
-            for one in task.sightings
-            if one.fresh and one.task[field] not in allowed(one.event["t0"], one.event["t"])
-        ]
-        if field == "priority":
-            wrong += [one for one in task.sightings if bool(one.task["cutoff"]) != ("cutoff" in terms)]
-        elif not wrong:
-            wrong = [
-                one for one in task.ends[-1:] if task.chutes and task.chutes[0]["at"] not in allowed(inf, inf)
-            ]
-        if writes or wrong:
-            shown = wrong[0].task[field] if wrong else None
-            history = [
-                (w["body"][field], "late" if "given_up" in w else w["status"])
-                for w in writes
-                if w["status"] != 412
-            ]
-            judge.none_of(promise, task, wrong, f"{field} is {shown} after {terms[field]}, {history}")
+    terms, writes = submits[0]["body"], task.made("priority")
+    wrong = [
+        one
+        for one in task.sightings
+        if one.fresh
+        and one.task["priority"]
+        not in [body["priority"] for body in standing(terms, writes, one.event["t0"], one.event["t"])]
+    ] + [one for one in task.sightings if bool(one.task["cutoff"]) != ("cutoff" in terms)]
+    if writes or wrong:
+        shown = wrong[0].task["priority"] if wrong else None
+        judge.none_of("C11", task, wrong, f"priority is {shown} after {terms['priority']}, {summary(writes)}")
 
 
 def check_progress(judge: Judge, task: Task) -> None:
@@ -319,7 +303,7 @@ def check_reasons(judge: Judge, task: Task) -> None:
     elif reason == "eject_down":
         judge.case(
             "C15",
-            gone,
+            gone or (judge.is_fifo and away_s >= judge.rules["withhold_s"]),
             t,
             f"eject_down, but {task.eject} was out for {away_s:.0f} s, and took "
             f"{sum(one['at'] == task.eject and t - give_up_s < one['t'] < t for one in judge.of['lift'])} "

@@ -1,8 +1,6 @@
 """Disks that report errors, and dock links that are slow."""
 
-import os
 import socket
-import subprocess
 import threading
 import time
 from collections import deque
@@ -10,12 +8,11 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 
 from audit.site.clients import drain
-from audit.site.deployment import Site
+from audit.site.deployment import SYNCS, WRITES, Site
 from audit.site.stories.random_faults import Nemesis
-from audit.site.stories.stage import Stage, need, story
+from audit.site.stories.stage import Stage, story
 
 _IP, _ALL = 0x800, 3
-_SYNCS, _WRITES = "fsync,fdatasync", "pwrite64"
 
 
 @contextmanager
@@ -23,14 +20,9 @@ def _failing(site: Site, nodes: list[str], calls: str, every: int) -> Iterator[N
     """Some calls end with EIO. To the checks that is a full disk, but a failed sync leaves its data."""
     for node in nodes:
         site.record.add("disk", node=node, kind="full", calls=calls, every=every)
-    error = f"--inject={calls}:error=EIO:when={every}+{every}"
-    pids = [f"--attach={site.processes[node].pid}" for node in nodes]
-    tracer = subprocess.Popen(["strace", "-fqq", "-o", os.devnull, f"--trace={calls}", error, *pids])
-    time.sleep(1)
-    need(tracer.poll() is None, "strace could not attach")
-    yield
-    tracer.terminate()
-    tracer.wait()
+    with site.tampered(nodes, calls, f"error=EIO:when={every}+{every}"):
+        time.sleep(1)
+        yield
     for node in nodes:
         site.record.add("disk", node=node, kind="room")
 
@@ -45,7 +37,7 @@ def disks_report_errors(stage: Stage) -> None:
         stations = sorted({"induct-0", *dice.choices(site.in_service(), k=2)})
         nodes = [*stations, dice.choice(site.nodes("eject")), dice.choice(site.nodes("robot"))]
         with stage.episode("disks report errors", nodes):
-            with _failing(site, nodes, dice.choice([_SYNCS, _SYNCS, _WRITES]), dice.choice([1, 2, 3, 7])):
+            with _failing(site, nodes, dice.choice([SYNCS, SYNCS, WRITES]), dice.choice([1, 2, 3, 7])):
                 time.sleep(dice.uniform(4, 10))
                 site.kill(*(node for node in nodes[:-1] if dice.random() < 0.6))
             site.start(*nodes)

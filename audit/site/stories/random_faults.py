@@ -29,8 +29,8 @@ class Nemesis:
         self.closed: str | None = None
         self.risks: list[str] = []  # what `plan apply` must be told to accept, until it has succeeded
 
-    def run(self) -> None:
-        faults = [
+    def faults(self) -> list[Callable[[], None]]:
+        return [
             self.crash,
             self.crash,
             self.crash_others,
@@ -45,7 +45,9 @@ class Nemesis:
             self.full_disk,
             self.junk,
         ]
-        changes: list[Callable[[random.Random], None] | None] = [
+
+    def changes(self) -> list[Callable[[random.Random], None] | None]:
+        return [
             self.setting,
             self.rotate,
             self.rekey,
@@ -58,6 +60,9 @@ class Nemesis:
             None,
             None,
         ]
+
+    def run(self) -> None:
+        faults, changes = self.faults(), self.changes()
         end = self.site.now() + self.stage.seconds
         deck: list[Callable[[], None]] = []
         while self.site.now() < end:

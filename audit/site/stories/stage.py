@@ -7,7 +7,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from audit.site.clients import Parcel, Writer, drain, send
+from audit.site.clients import Chutes, Parcel, Writer, drain, send
 from audit.site.deployment import SetupFailed, Site
 from audit.site.record import Record
 from audit.site.warehouse import Warehouse
@@ -114,7 +114,7 @@ class Stage:
         yield
         self.record.add("episode", t0=began, kind=kind, nodes=list(nodes), **notes)
 
-    def save(self, writer: Writer, station: str, eject: str = "eject-0", **terms: Any) -> Parcel:
+    def save(self, writer: Writer, station: str, eject: Chutes = "eject-0", **terms: Any) -> Parcel:
         parcel = self.warehouse.parcel(station, eject, **terms)
         need(writer.submit(parcel, 20) in (200, 201), f"{station} saved no task")
         return parcel

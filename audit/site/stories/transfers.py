@@ -7,6 +7,7 @@ import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from itertools import product
+from typing import Any
 
 from msgspec import msgpack
 
@@ -95,9 +96,11 @@ def overhear(site: Site, tap: socket.socket, station: str, name: str) -> bytes |
     return None
 
 
-def stop_at(stage: Stage, writer: Writer, station: str, moment: str, nodes: list[str]) -> Parcel | None:
+def stop_at(
+    stage: Stage, writer: Writer, station: str, moment: str, nodes: list[str], **terms: Any
+) -> Parcel | None:
     """Submits a parcel, and pauses the nodes at that moment of its transfer. None if it never came."""
-    site, parcel = stage.site, stage.warehouse.parcel("induct-0", "eject-0")
+    site, parcel = stage.site, stage.warehouse.parcel("induct-0", "eject-0", **terms)
     processes = [site.processes[node] for node in nodes]
     with tapped("robot-0") as tap:
         threading.Thread(target=writer.submit, args=[parcel]).start()
