@@ -123,7 +123,8 @@ def _check_waiting(judge: Judge, task: Task, chutes: dict[str, Chute]) -> None:
                 for one in task.sightings
                 if one.fresh and one.task["state"] == "claimed" and a < one.event["t0"] and one.event["t"] < b
             ]
-            text = f"had no chute since {since:.2f}, but was lifted at {task.picked_at}: {list(map(str, claims[:1]))}"
+            text = f"had no chute since {since:.2f}, but was lifted at {task.picked_at}"
+            text += f", and {claims[0]}" if claims else ""
             judge.case("P8", task.picked_at > b and not claims, b, text, task.name)
 
 

@@ -16,7 +16,7 @@ def check_acknowledgements(judge: Judge) -> None:
             for writes in (task.made("submit"), task.made("cancel")):
                 done = next(filter(acknowledged, writes), None)
                 if done and slow["t0"] < (asked := min(map(sent, writes))) and done["t"] < slow["t"]:
-                    text = f"its {done['op']} took {done['t'] - asked:.3f} s, and a sync takes {slow['sync_s']} s"
+                    text = f"its {done['op']} took {done['t'] - asked:.3f} s, and a sync {slow['sync_s']} s"
                     judge.case("D2", done["t"] - asked >= slow["sync_s"], done["t"], text, task.name)
 
 

@@ -100,9 +100,9 @@ def keys(stage: Stage) -> None:
     stage.settle()
     warehouse.keep_trying(token)
     need(site.apply(change="keys")[0] == 0, "the revocation was not finished")
-    for _ in range(3):
+    for flags in ([], ["--now"]) * 3:
         with stage.episode("the radio's key changes"):
-            site.command("keys", "rotate", change="keys")
+            site.command("keys", "rotate", *flags, change="keys")
             for station in site.in_service():
                 began = site.now()
                 ready = stage.ready([station], 5)
@@ -366,3 +366,23 @@ def cell_closed_under_robots(stage: Stage) -> None:
     stage.settle()
     warehouse.start_load(writers=3, pause_s=3, extras=False)
     time.sleep(25)
+
+
+@story("O11")
+def radio_key_spreads(stage: Stage) -> None:
+    """Under load, through the minute in which two radio keys hold. Some nodes restart, and two miss it."""
+    site, warehouse, _ = stage.open(max(stage.size, 3), robots=6)
+    warehouse.start_load(writers=5, pause_s=5, extras=False)
+    with stage.episode("the radio's key changes"):
+        site.kill("robot-0")
+        site.pause("robot-1")
+        site.command("keys", "rotate", change="keys")
+        for nodes in (["robot-2", "induct-0"], ["robot-3"], ["robot-4", "induct-1"]):
+            time.sleep(18)
+            site.kill(*nodes)
+            site.start(*nodes)
+        time.sleep(20)
+        site.start("robot-0")
+        site.resume("robot-1")
+    stage.settle()
+    time.sleep(15)

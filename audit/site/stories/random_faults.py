@@ -201,7 +201,7 @@ class Nemesis:
         self._apply("setting")
 
     def rotate(self, dice: random.Random) -> None:
-        self.site.command("keys", "rotate", "--patience", 6, change="keys")
+        self.site.command("keys", "rotate", *dice.choice([[], ["--now"]]), "--patience", 6, change="keys")
 
     def rekey(self, dice: random.Random) -> None:
         node = dice.choice(

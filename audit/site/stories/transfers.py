@@ -297,7 +297,7 @@ def keys_in_transfers(stage: Stage) -> None:
         with stage.episode("the keys change in a transfer", [node], moment=moment):
             if not (parcel := stop_at(stage, writer, station, moment, [node])):
                 raise SetupFailed("no transfer began")
-            site.command("keys", "rotate", "--patience", 3, change="keys")
+            site.command("keys", "rotate", "--now", "--patience", 3, change="keys")
             site.resume(node)
             warehouse.wait_for(parcel, seconds=25)
     stage.settle()
