@@ -67,7 +67,7 @@ class SortingLoad:
             stations = self.site.in_service()
             station = dice.choice(stations[:1] * 4 + stations)
             for _ in range(dice.choice([1, 1, 1, 3])):
-                terms = self._route(dice) | {"priority": dice.choice([0, 0, 0, 9])}
+                terms: dict[str, Any] = self._route(dice) | {"priority": dice.choice([0, 0, 0, 9])}
                 terms |= {"requires": dice.choice(_REQUIREMENTS)} if dice.random() < 0.25 else {}
                 writer.submit(parcel := self.warehouse.parcel(station, **terms))
             if parcel.saved:

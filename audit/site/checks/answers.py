@@ -97,7 +97,7 @@ def check_belts(judge: Judge) -> None:
 
 def check_late_copies(judge: Judge) -> None:
     for late in judge.http:
-        if "given_up" not in late or not late["status"] or late["op"] == "drain":
+        if "given_up" not in late or not late["status"] or late["op"] in ("drain", "chute_drain"):
             continue
         task, answer = judge.tasks[late["task"]], late["answer"]
         since = [

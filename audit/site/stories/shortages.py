@@ -35,7 +35,7 @@ def no_descriptors(stage: Stage) -> None:
                 site.take_descriptors(node, True)
             time.sleep(5)
             if keys_change:
-                site.command("keys", "rotate", "--patience", 6, change="keys")
+                site.command("keys", "rotate", "--now", "--patience", 6, change="keys")
             time.sleep(15)
             for node in nodes:
                 site.take_descriptors(node, False)

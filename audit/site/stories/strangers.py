@@ -87,7 +87,7 @@ def idle_connections(stage: Stage) -> None:
     with stage.episode("idle connections"):
         with _repeating(connect, 0.01):
             for _ in range(10):
-                site.command("keys", "rotate", "--patience", 4, change="keys")
+                site.command("keys", "rotate", "--now", "--patience", 4, change="keys")
                 stage.save(writer, "induct-0")
                 site.sample_memory("induct-2")
         for link in links:
