@@ -16,6 +16,7 @@ So a station again lists nothing while it saves a long run, and is paced afterwa
 
 A smaller real flood (15 stations, 400 robots, 3 busy cores) then listed about 450 parcels in its first two seconds instead of 690, and 320 once a run counted as long from 12 tasks instead of 24. It still broke promise 3.
 Its trace showed what we had not guessed: half the stations save their share in 0.3 s each, one after another, so each looks like a trailer. Direct bids are most of a listing's cost, so the limit of 32 unclaimed parcels is now the site's.
+With that, one more such run listed 460 parcels and disagreed for 9 s, against 4 to 7 s before. The machine's load varied too much to compare those.
 **Neither rule has been measured on a quiet machine,** for the flood or for what it costs a real burst.
 
 ## Each setting, switched off by itself
