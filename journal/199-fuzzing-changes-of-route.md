@@ -25,7 +25,7 @@ Ten of the twelve are found, and are in `tests/fuzz/test_chute_cases.py`. Two we
 A seed takes about 4 s of CPU: 1.4 s with one induct station, 3.7 s with three and 7.5 s with six. So fewer stations are drawn than elsewhere, and the witness reads a task just after its route has changed, and seldom otherwise.
 
 ## What it found in the product
-In about 2,000 seeds over all versions, no parcel went down a wrong chute. These faults were found:
+In about 2,400 trials over all versions of the fuzzer and the product, no parcel went down a wrong chute. These faults were found:
 
 - A belt with no scanner took its parcels to stand in the order of their serials, but admitted them in that of their commits. It also diverted from behind the head.
 - News of a chute was never confirmed. After lost messages a full one counted as free, and an emptied one as full, which ended a task `chute_full`.
@@ -33,7 +33,7 @@ In about 2,000 seeds over all versions, no parcel went down a wrong chute. These
 - A lost carrier was not overdue for 40 minutes while its chute was full. A carrier whose task had ended waited at a full chute for ever.
 - A permit of a chute that had crashed kept both the old route and the new one closed. One that was never recalled made a task `unconfirmed`.
 - Two incarnations of a chute restarted each other's read of its drain, and the messages grew without end.
-- Bugs 760 to 763 of the [known issues](../docs/known-issues.md).
+- Bugs 760 to 765 of the [known issues](../docs/known-issues.md).
 
 ## What it found in the checker
 Beside the two in [198](198-judging-the-right-chute.md): on a small floor every carrier is near the closed chute, so it must now also be nearest to that.

@@ -22,6 +22,7 @@ from skerry_testbed.fuzz.chute_cases import CHUTE_SEEDS, with_chutes
 from skerry_testbed.fuzz.harsh_cases import draw_any_case
 from skerry_testbed.sim import Simulation
 from skerry_testbed.world.emulated_hardware import EmulatedConveyor
+from tests.known_issues import expect, known_issue
 
 MOST_SEEDS = 300
 DRAIN_S = 100  # with a bug, a task may never end
@@ -61,6 +62,14 @@ def test_a_fixed_sample_passes_and_reaches_the_rare_paths():
         assert not trial.failures, f"skerry fuzz --seed {trial.seed}"
         tally.add(trial)
     assert not [path for path in RARE_PATHS if not tally.reached[path]]
+
+
+@pytest.mark.full
+@known_issue(765, "a carrier's timer allows for charging, but not for waiting for a charger", strict=False)
+def test_a_carrier_that_has_to_charge_on_its_way_to_another_chute_is_not_lost():
+    failures = run_trial(500_001_322, STRATEGY, site_changes=True, late_copies=True).failures
+    assert {failure.clause for failure in failures} <= {"hasty", "given up"}
+    expect(not failures, failures)
 
 
 def a_new_route_that_is_opened_while_a_chute_holds_a_permit(patch):
@@ -128,7 +137,7 @@ def a_head_that_is_never_scanned(patch):
 WRONG = {"wrong chute", "misreported chute"}
 BUGS = {  # the clauses that give each away, and where to start looking
     a_new_route_that_is_opened_while_a_chute_holds_a_permit: (WRONG, 44),
-    a_new_route_that_is_merged_with_a_permit_for_the_old: (WRONG, 5),
+    a_new_route_that_is_merged_with_a_permit_for_the_old: (WRONG, 1),
     a_chute_that_releases_the_permit_that_it_is_using: (WRONG, 5),
     a_permit_for_the_chute_on_an_old_label: ({"wrong chute"}, 5),
     an_outcome_that_names_the_first_chute: ({"misreported chute"}, 6),

@@ -1,10 +1,11 @@
 """What choosing among chutes, and going from one to another, may cost."""
 
+from skerry.model.ledger_rows import ServiceState
 from skerry.model.node_names import Kind
 from skerry.net.authenticated_channel import Channel
-from skerry.net.wire.messages import ChuteChosen
+from skerry.net.wire.messages import ChuteChosen, ChuteState
 from tests.induct.chute_site import FAR, NEAR, ChuteSite
-from tests.induct.fake_site import FIRST
+from tests.induct.fake_site import FIRST, HOME
 from tests.known_issues import expect, known_issue
 
 
@@ -35,3 +36,17 @@ def test_a_choice_of_chute_is_not_announced_again_and_again_while_the_ledger_can
     site.fill(NEAR)
     site.run(10)
     expect(sum(hints) <= 2, sum(hints))
+
+
+@known_issue(764, "the number of a free chute's last message is forgotten after six seconds")
+def test_a_late_copy_of_a_full_chutes_news_does_not_put_it_out_of_service():
+    site = ChuteSite(robots=0)
+
+    def hear(number, full):
+        state = ChuteState(number, full, ServiceState(NEAR), True, 700.0 * full, 0.0)
+        site.call(HOME, lambda node, now: node._chutes.on_state(NEAR, 1, state, now))
+
+    hear(2, False)
+    site.run(10)
+    hear(1, True)
+    expect(not site.nodes[HOME]._chutes.is_out_of_service(NEAR), "it has been emptied")
