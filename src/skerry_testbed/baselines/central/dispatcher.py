@@ -47,6 +47,10 @@ _TURNING_BACK_S = 2.0
 """A robot that is fetching a parcel has driven on since its report, and would have to come back. Without
 this allowance, one between two old parcels can be sent to and fro for ever."""
 
+_JOINING_S = 5.0
+_IN_LINE_S = 7.0
+"""As in the auction, a solid robot needs the first to join a line, and should be in it for the second."""
+
 _PARKED_WITHIN_S = 2.5 * STANDBY_S
 """A solid robot that stands by may have to go this far from the dock to park."""
 
@@ -65,7 +69,8 @@ class Dispatcher:
         self._special = SpecialShares()
         self._required: list[int] = []
         cycle_s = berth_cycle_s(floor, equipment, handling_s)
-        self._matcher = Matcher(self._demand.rates, cycle_s, is_fifo=equipment.is_fifo)
+        self._joining_s, in_line_s = (_JOINING_S, _IN_LINE_S) if equipment.is_solid else (0.0, 0.0)
+        self._matcher = Matcher(self._demand.rates, cycle_s, is_fifo=equipment.is_fifo, in_line_s=in_line_s)
         self._travel = TravelTimes(floor, equipment)
         self._battery = battery = equipment.battery
         self._charging = ChargingPolicy(floor, equipment, handling_s) if battery else None
@@ -109,9 +114,10 @@ class Dispatcher:
         cells = [availability.free_cell for availability in availabilities.values()]
         speeds_m_s = np.array([availability.speed_m_s for availability in availabilities.values()])
         goals = [self._assignments[robot].induct for robot in availabilities]
+        drive_s = self._travel.to_inducts_s(cells, speeds_m_s[:, None])
         robots = Robots(
             free_in_s=np.array([availability.free_in_s for availability in availabilities.values()]),
-            drive_s=self._travel.to_inducts_s(cells, speeds_m_s[:, None]),
+            drive_s=drive_s,
             goals=np.array([-1 if goal is None else goal - Kind.INDUCT for goal in goals]),
             capabilities=np.array([self._robots[robot][0].capabilities for robot in availabilities]),
         )
@@ -122,9 +128,14 @@ class Dispatcher:
         robots.drive_s[fetching[:, None] & elsewhere] += _TURNING_BACK_S
         queues = [self._queue(station, now) for station in range(len(self._floor.inducts))]
         charger_cells, chargers, queued = self._chargers(availabilities, robots, speeds_m_s)
+        if self._joining_s:
+            turning = elsewhere & ((robots.free_in_s == 0) & (robots.goals >= 0))[:, None]
+            robots = robots._replace(
+                drive_s=drive_s + self._joining_s * (drive_s > 0) + _TURNING_BACK_S * turning
+            )
         plan = self._matcher.match(robots, queues, self._demand.beliefs(), chargers, self._special.shares())
         plan = [queued.get(row, choice) for row, choice in enumerate(plan)]
-        for robot, choice, drives_s in zip(availabilities, plan, robots.drive_s, strict=True):
+        for robot, choice, drives_s in zip(availabilities, plan, drive_s, strict=True):
             assignment = (
                 Assignment(charger=charger_cells[choice.charger])
                 if isinstance(choice, Charge)

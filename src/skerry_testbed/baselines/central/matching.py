@@ -98,9 +98,14 @@ class Charge(NamedTuple):
 class Matcher:
     """Solves the assignment of robots to turns and chargers."""
 
-    def __init__(self, rates: Floats, cycle_s: float, *, is_fifo: bool = False) -> None:
-        """`cycle_s`: from the start of one loading in a berth to the start of the next."""
+    def __init__(
+        self, rates: Floats, cycle_s: float, *, is_fifo: bool = False, in_line_s: float = 0.0
+    ) -> None:
+        """`cycle_s`: from the start of one loading in a berth to the start of the next.
+        `in_line_s`: how long before its turn a robot should be there.
+        """
         self._cycle_s = cycle_s
+        self._in_line_s = in_line_s
         self._is_fifo = is_fifo
         self._rates = rates
         self._times_s = np.arange(_HORIZON_S) + 0.5
@@ -179,7 +184,9 @@ class Matcher:
             worth = np.vstack([parcels, calls[station, calls[station, :, 0] >= least]])
             # It is no use to be there before the dock can have served the earlier turns.
             rounds, berths = np.divmod(np.arange(len(worth)), len(queue.busy_s))
-            opens_s = (np.take(queue.busy_s, berths) + self._cycle_s * rounds).astype(np.intp)
+            opens_s = (np.take(queue.busy_s, berths) + self._cycle_s * rounds - self._in_line_s).astype(
+                np.intp
+            )
             useful_from = np.clip(seconds, opens_s[:, None], None).clip(max=_HORIZON_S - 1)
             rows.append(np.take_along_axis(worth, useful_from, axis=1))
             turns += [Turn(station, place) for place in range(len(worth))]
