@@ -27,6 +27,15 @@ a station had at most one within 25 m for 1% of the time, against 11%.
 
 Together, in the model, the mean fell by a fifth and changes of target by a third, but **the tail by only about 5%**.
 
+## What the model could not show
+**Lost adverts.** In the simulator the new rules were no better: a p99 of 11.5 and 12.3 s in two versions, on the first 869 measured parcels of seed 12500, where central had 7.9 s.
+A robot knew nothing of a tenth of the others that would reach its dock within 25 s, and of a fifth of the later ones. In the model, 0.6 s more delay alone takes the p99 from 9.1 to 11.6 s.
+So beacons now repeat a near station's adverts in a connected fleet too. That nearly halved what was missing, and gave **10.1 s,** with a mean of 1.26 s for 1.74 s. A tenth as many repeats changed little.
+
+**Solid robots came just in time,** so a bay's line was often one robot long. Two loadings then took 7.6 s, against 6.2 s with a long line. They now count only 5 s after they are due, and are wanted 7 s before their turn.
+On a small copy of season.toml (220 robots, one seed) that took the p99 from 23.8 to 18.9 s. Allowances of 9 and 12 s gave 20.5 s.
+Central got the same, and a cost for turning, and went from 25.1 to 14.8 s.
+
 ## What did not help
 | guess | tail, against the same without it |
 | --- | --- |

@@ -34,3 +34,11 @@ On flat-fleet.toml, seed 12500, 60 robots stood in the docks' lines in the first
 | recharging only when no dock at all would pass, as central does (other settings) | 110, against 98 |
 
 With the wait counted, a turn need not end a whole allowance above the guard. Half of one gave 53 s against 65 s. Central shares that margin.
+
+The simulator then showed two faults that the model lacked.
+
+- The price grew by e for each 0.4 points, whatever the battery. With flat-fleet's small one it soared, and robots that could still have done an errand went to charge.
+  It now grows by e for 22 s of work. That took seeds 12550 to 12552 from 47, 119 and 76 s to 21, 101 and 55 s. Central gave 22, 78 and 54 s.
+- An idle robot recharged for any far parcel that had waited 20 s, even if another was fetching it. On seed 12553 that sent 35 robots from their docks within half a minute. Without it the p99 fell from 84 to 28 s, and central gave 23 s.
+
+On narrows.toml, seed 12550, the fleet's charge now falls by 0.6 points, as the ghosts' does, and ends 0.8 points below theirs.

@@ -272,6 +272,14 @@ def test_an_idle_robot_charges_for_a_far_dock_that_is_waiting_for_it(heard: bool
     assert idle.goal == OTHER_INDUCT
 
 
+def test_an_idle_robot_does_not_charge_for_a_far_parcel_that_another_is_fetching() -> None:
+    rig = two_docks()
+    idle, fetching = robot(rig, 0, 0, 0.4), robot(rig, 1, 150, 1.0)
+    rig.offer("a", at=OTHER_INDUCT)
+    rig.run(40)
+    assert (idle.goal, fetching.goal, rig.counts["auction_recharging"]) == (INDUCT, OTHER_INDUCT, 0)
+
+
 def test_a_robot_whose_errand_is_beyond_its_battery_does_not_turn_back_on_the_way() -> None:
     rig = two_docks()
     small = BatteryModel(run_s=400, charge_s=100)
