@@ -113,10 +113,14 @@ class Rest(Manoeuvre):
     then only a drive round. A robot that will soon be wanted here again looks only nearby.
     """
 
-    def __init__(self, driver: Driver, for_s: float = inf, *, is_queueing: bool = False) -> None:
+    def __init__(
+        self, driver: Driver, for_s: float = inf, *, parked_s: float = LEAST_STAY_S, is_queueing: bool = False
+    ) -> None:
+        """It lasts `for_s` from now, and at least `parked_s` from reaching a parking cell."""
         super().__init__(driver)
         self.is_queueing = is_queueing
         self._until = driver.now + for_s
+        self._parked_s = parked_s
         self._cell = driver.here
         self._tried: set[Cell] = set()
         self._arrived_at = self._move_on_at = inf
@@ -151,7 +155,7 @@ class Rest(Manoeuvre):
             self._arrived_at = min(self._arrived_at, driver.now)
             is_in_the_way = driver.has_a_neighbour and not is_parking
             self._move_on_at = min(self._move_on_at, driver.now + _IN_THE_WAY_S) if is_in_the_way else inf
-            if driver.is_past(max(self._until, self._arrived_at + LEAST_STAY_S * is_parking)):
+            if driver.is_past(max(self._until, self._arrived_at + self._parked_s * is_parking)):
                 return OVER
             return self.start() if driver.is_past(self._move_on_at) else None
         if driver.has_seen(self._cell):

@@ -157,7 +157,7 @@ class Visit(Errand):
         if not driver.is_past(self._in_berth_at + (turn_s(turns) if is_due else self._idle_turn_s)):
             return None
         if turns.parking:
-            return Rest(driver, DRAINED_AWAY_S)
+            return Rest(driver, DRAINED_AWAY_S, parked_s=DRAINED_AWAY_S)
         self._entry = self._way[0]
         bay = self._bay
         minds_only_the_line = bay.is_off_the_road or (is_due and bay.line)
