@@ -227,3 +227,21 @@ def test_the_head_of_a_belt_is_not_diverted_on_old_news(monkeypatch):
     site.cut.clear()
     site.start(0)
     assert site.follow("P") == ["delivered"]
+
+
+def test_a_head_s_wait_begins_anew_after_a_time_in_which_its_station_could_not_watch_it(monkeypatch):
+    site = FifoSite(monkeypatch, give_up_s=270, withhold_s=60)
+    site.hardware[NEAR].full = True
+    site.call(NEAR)
+    site.put_on(["P"])
+    site.run(7)
+    site.cut.add(FIRST)
+    for full in (True, False, True):
+        site.hardware[NEAR].full = full
+        site.call(NEAR)
+        site.run(9)
+    site.cut.clear()
+    site.run(12)
+    assert site.read("P") == "waiting"
+    site.run(15)
+    assert site.read("P") == "chute_full"

@@ -4,6 +4,7 @@ import math
 
 import pytest
 
+from skerry.model.ledger_rows import OutcomeKind
 from skerry.model.tasks import Redirect, StatusCode
 from tests.induct.chute_site import ALL, FAR, MIDDLE, NEAR, ChuteSite
 from tests.induct.fake_site import FIRST, HOME
@@ -107,6 +108,19 @@ def test_a_parcel_is_not_given_up_for_its_old_chute_while_a_redirect_is_being_co
     site.heal()
     site.run(30)
     assert site.went_down("p") == FAR
+
+
+def test_no_task_ends_for_its_old_chute_while_a_mirror_may_be_opening_its_new_route():
+    site = on_its_way(NEAR)
+    site.crash(0)
+    site.cut.add(FIRST)
+    assert site.ask(HOME, "redirect", "p", FAR).code is StatusCode.UNAVAILABLE
+    tracker = site.nodes[HOME]._own.overdue_tracker
+    site.call(HOME, lambda node, now: tracker._end(site.row(), OutcomeKind.UNCONFIRMED, "eject_gone"))
+    site.heal()
+    site.start(0)
+    site.run(30)
+    assert (site.went_down("p"), site.status("p").task_request.ejects) == (FAR, (FAR,))
 
 
 def test_a_redirect_that_races_a_mirror_s_permit_is_answered_truly():

@@ -5,6 +5,7 @@ from skerry.model.task_id import barcode_of
 from skerry.model.tasks import Redirect, StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, FakeSite
 from tests.induct.fakes import HOME, FakeAuctioneer
+from tests.induct.test_fifo_belt import FifoSite
 
 PLAIN, BIG, COLD = range(3)
 BITS = ("chilled", "oversize")
@@ -96,3 +97,14 @@ def test_a_parcel_whose_only_row_was_lost_goes_to_a_robot_that_can_take_anything
     site.start(BIG)
     site.run(5)
     assert carriers(site) == {"p": BIG}
+
+
+def test_parcels_behind_a_head_that_no_capable_robot_fetches_are_not_given_up_with_it(monkeypatch):
+    site = FifoSite(
+        monkeypatch, capabilities=Capabilities(BITS, {BIG: OVERSIZE}), no_robot_s=20, standstill_max_s=5
+    )
+    site.conveyor.line += ["big", "small"]
+    site.submit("big", requires=OVERSIZE)
+    site.submit("small")
+    site.start(PLAIN)
+    assert site.follow("big", "small", for_s=70) == ["no_robot", "delivered"]

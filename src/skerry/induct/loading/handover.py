@@ -38,6 +38,7 @@ _RETRY_S = 0.01
 _RETRY_SHARE = 0.2  # of an award's age, so that a robot that is slow to answer is not asked ever more
 _LONGEST_RETRY_S = 0.1
 _IDLE_S = 30.0
+_UNWATCHED_S = 3.0
 
 
 class HandoverControl:
@@ -62,6 +63,7 @@ class HandoverControl:
         self._ledger = ledger
         self._drains = drains
         self._chutes = chutes
+        self._counted_at = inf
         self._config = config
         self._berths = berths = Berths(context)
         self._loadings = loadings = Loadings(context, belt, ledger, drains, berths, config)
@@ -191,7 +193,13 @@ class HandoverControl:
         is_put_off = is_stopped or is_claimed or bool(self.robots or self.doubts)
         for parcel in (*self.parcels.values(), *(loading.parcel for loading in self.doubts.values())):
             parcel.count_waiting(tick_s, is_put_off=is_put_off, is_stopped=is_stopped)
+        was_unwatched, self._counted_at = now > self._counted_at + _UNWATCHED_S, now
+        head = self.parcels.get(self._head.task or "")
         for task, parcel in self.parcels.items():
+            if head and not set(head.requires) <= set(parcel.requires):  # it lacks no robot of its own
+                parcel.unvisited_s = parcel.put_off_s = 0.0
+            if was_unwatched:  # a chute may have been free meanwhile
+                parcel.blocked_by = None
             parcel.count_blocking(self._queue.obstacle(task), tick_s)
         return {task: kind for task, parcel in self.parcels.items() if (kind := self._fate(task, parcel))}
 

@@ -398,6 +398,8 @@ class OverdueTracker:
         self._ledger.write(replace(row, carrier_status=status))
 
     def _end(self, row: Row, kind: OutcomeKind, counter: str) -> None:
+        if row.proposed and row.is_free_to_change:  # a mirror may have opened that route already
+            return
         self._recorder.count(counter)
         if row.open and row.eject in row.holders and not row.carrier_status.at_eject:
             self._write_status(row, overdue=row.carrier_status.overdue, at_eject=True)
