@@ -27,7 +27,7 @@ from skerry.net.wire.messages import CHUTE_LOAD_MAX, CHUTE_STATE_EVERY_S, AskDra
 _REPEATS_S = (0.25, 0.5)  # the gaps after a change
 _STORE_AGAIN_S = 0.25
 _ASK_GAP_S = 0.05  # from one chute to the next, since each read is a message to every induct station
-_FIRST_ASK_S = 0.7  # induct stations that started with it can't vote before they have their ledgers
+_FIRST_ASK_S = 2.0  # induct stations that started with it can't vote before they have their ledgers
 _ASK_AGAIN_S = 2.0
 _LOAD_OVER_S = 45.0
 _BUSY = 0.5  # a line forms only above about this load
