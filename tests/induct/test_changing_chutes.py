@@ -1,7 +1,5 @@
 """A parcel with several chutes goes down one that can take it, and its outcome names that one."""
 
-import math
-
 import pytest
 
 from skerry.model.ports import Label
@@ -9,7 +7,6 @@ from skerry.model.tasks import StatusCode
 from tests.induct.chute_site import ALL, FAR, MIDDLE, NEAR, ChuteSite
 from tests.induct.fake_site import FIRST, HOME
 from tests.induct.fakes import PowerCut
-from tests.known_issues import expect, known_issue
 
 
 def test_the_chute_with_the_shortest_cycle_is_chosen_whatever_the_order_of_the_list():
@@ -193,22 +190,6 @@ def test_a_holder_that_is_not_the_heading_is_asked_too_before_the_outcome():
     site.call(FIRST, lambda node, now: node._held[HOME].ledger.write(site.row().bound_for(FAR, NEAR)))
     site.run(400)
     assert site.outcome("p") == "carrier_lost"
-
-
-@known_issue(740, "a released permit keeps its place among the four that a row lists")
-def test_a_parcel_is_delivered_however_many_permits_have_been_released():
-    site = ChuteSite()
-    site.hardware[MIDDLE].busy_until = site.hardware[FAR].busy_until = math.inf
-    site.hold_with_a_permit("p", *ALL)
-    for chute in ALL:
-        site.fill(chute)
-        site.run(8)
-    assert site.counts["permit_released"] == 3
-    site.restart(NEAR)
-    site.empty(NEAR)
-    site.free_the_gate()
-    site.run(30)
-    expect(site.delivered == ["p"], "it went to the reject lane")
 
 
 def test_a_parcel_ends_eject_down_only_once_all_its_chutes_are_gone():

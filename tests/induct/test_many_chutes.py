@@ -20,7 +20,6 @@ def test_a_parcel_can_change_its_chute_once_four_have_released_their_permits():
     expect(not row.holders, row.holders)
 
 
-@known_issue(763, "a choice that can't be written is made and announced again at every step")
 def test_a_choice_of_chute_is_not_announced_again_and_again_while_the_ledger_cannot_commit(monkeypatch):
     site, send, hints = ChuteSite(robots=0), Channel.send, []
 
@@ -35,10 +34,9 @@ def test_a_choice_of_chute_is_not_announced_again_and_again_while_the_ledger_can
     monkeypatch.setattr(Channel, "send", count)
     site.fill(NEAR)
     site.run(10)
-    expect(sum(hints) <= 2, sum(hints))
+    assert sum(hints) <= 2, sum(hints)
 
 
-@known_issue(764, "the number of a free chute's last message is forgotten after six seconds")
 def test_a_late_copy_of_a_full_chutes_news_does_not_put_it_out_of_service():
     site = ChuteSite(robots=0)
 
@@ -49,4 +47,4 @@ def test_a_late_copy_of_a_full_chutes_news_does_not_put_it_out_of_service():
     hear(2, False)
     site.run(10)
     hear(1, True)
-    expect(not site.nodes[HOME]._chutes.is_out_of_service(NEAR), "it has been emptied")
+    assert not site.nodes[HOME]._chutes.is_out_of_service(NEAR), "it has been emptied"

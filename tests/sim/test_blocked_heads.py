@@ -6,7 +6,6 @@ from skerry_testbed.history import MemoryWriter, events
 from skerry_testbed.sim import ConfigOverrides, Simulation
 from skerry_testbed.world.load import Arrival
 from skerry_testbed.world.scenario import FaultSpec
-from tests.known_issues import expect, known_issue
 from tests.world.floors import fleet_setup_of
 
 INDUCT, EJECT = Kind.INDUCT + 0, Kind.EJECT + 0
@@ -17,7 +16,6 @@ def site(rows, toml, **settings):
     return Simulation(fleet_setup, STRATEGY, MemoryWriter, ConfigOverrides(induct=settings))
 
 
-@known_issue(760, "a parcel's wait for a robot counts while a head that needs another robot is in its way")
 def test_an_ordinary_parcel_behind_an_oversize_one_that_no_robot_fetches_is_delivered():
     fleet = "fleet = {robots = 2, oversize_share = 0.5}"
     simulation = site(["E....S", "......"], fleet, no_robot_s=60.0, standstill_max_s=30.0)
@@ -28,10 +26,9 @@ def test_an_ordinary_parcel_behind_an_oversize_one_that_no_robot_fetches_is_deli
     simulation.run()
     outcomes = {read.task: read.words for read in simulation.writer.history().of(events.OutcomeRead)}
     assert outcomes["big"] == "undeliverable (no_robot)"
-    expect(outcomes["small"] == "delivered", outcomes)
+    assert outcomes["small"] == "delivered", outcomes
 
 
-@known_issue(761, "a head's wait begins anew only if its ledger works while its chute has room")
 def test_a_heads_wait_begins_anew_when_its_chute_has_had_room():
     faults = """fault = [
         {at_s = 0, kind = "pause", for_s = 100},
@@ -43,4 +40,4 @@ def test_a_heads_wait_begins_anew_when_its_chute_has_had_room():
     simulation.client.add(Arrival(3.0, "head", INDUCT, EJECT, 1800.0))
     simulation.run()
     (divert,) = simulation.writer.history().of(events.Divert)
-    expect(divert.t >= 32 + 20 - 2, divert)
+    assert divert.t >= 32 + 20 - 2, divert

@@ -33,10 +33,10 @@ class BeltRouting:
             self._reviewed.clear()
         for task in on_the_belt:
             if task not in self._reviewed and (row := self._ledger.rows.get(task)) and row.open:
+                if len(row.chutes) > 1 and not self._ledger.can_write:  # a stuck write would stop the reads
+                    return
                 chute = self._chutes.best_for(row, self._context.me, keep=True)
                 if chute != row.eject:
-                    if not self._ledger.can_write:  # a write that is stuck would stop the reads too
-                        return
                     self._context.recorder.count("chute_changed_on_the_belt")
                     self._ledger.write(row.bound_for(chute))
                 self._reviewed.add(task)

@@ -60,6 +60,7 @@ class ChuteStates:
         self._drains = drains
         self._config = config
         self._heard: dict[NodeId, _Heard] = {}  # lately, or to be blocked
+        self._latest: dict[NodeId, tuple[int, int]] = {}  # the incarnation and number of each one's last news
         self._late_at: dict[NodeId, float] = {}  # of those whose news is not yet late, the soonest first
         self._stored: dict[NodeId, ServiceState] = {}  # what each chute has said that it follows
         self._drained: set[NodeId] = set()
@@ -172,11 +173,12 @@ class ChuteStates:
 
     def on_state(self, chute: NodeId, incarnation: int, state: ChuteState, now: float) -> bool:
         """True if the station has to act on it."""
-        last, service = self._heard.get(chute), state.service
+        (last_incarnation, last_number), service = self._latest.get(chute, (0, 0)), state.service
         if service.node != chute or service.service > ServiceMode.DRAINED:
             return False
-        if last and last.incarnation == incarnation and last.state.number > state.number:
+        if last_incarnation == incarnation and last_number > state.number:
             return False
+        self._latest[chute] = incarnation, state.number
         before = self._standing(chute)
         self._late_at.pop(chute, None)
         self._late_at[chute] = now + _LATE_S
