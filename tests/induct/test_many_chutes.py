@@ -42,7 +42,10 @@ def test_a_late_copy_of_a_full_chutes_news_does_not_put_it_out_of_service():
 
     def hear(number, full):
         state = ChuteState(number, full, ServiceState(NEAR), True, 700.0 * full, 0.0)
-        site.call(HOME, lambda node, now: node._chutes.on_state(NEAR, 1, state, now))
+        site.call(
+            HOME,
+            lambda node, now: node._chutes.on_state(NEAR, site.nodes[NEAR]._wire.incarnation, state, now),
+        )
 
     hear(2, False)
     site.run(10)
