@@ -56,7 +56,7 @@ def test_robots_that_queue_at_a_dead_station():
 
 
 def test_a_robot_on_a_charger():
-    site = ClosingSite("C...EEE.CS", toml="battery.start = [0.1, 0.1]")
+    site = ClosingSite("C...EEE.CS", toml="battery.start = [0.02, 0.02]")
     site.close([0, 1])
 
 
