@@ -7,6 +7,7 @@ from skerry.model.node_names import NodeId
 from skerry.model.ports import LEASE_S
 from tests.auction.rig import CORRIDOR, INDUCT, OTHER_INDUCT, Rig
 from tests.auction.test_stories import hall
+from tests.known_issues import expect, known_issue
 
 
 def corridor(inducts: int = 2, removed: tuple[NodeId, ...] = ()) -> Floor:
@@ -56,3 +57,18 @@ def test_the_claims_at_a_removed_station_end_with_it() -> None:
     adopt(rig, corridor(removed=(OTHER_INDUCT,)), {0: 150})
     rig.run(2)
     assert rig.agreed() == {"b": 0}
+
+
+@known_issue(721, "each node forgets a removed station's claims only when the plan reaches it")
+def test_a_robot_that_is_slow_to_get_the_plan_agrees_about_a_removed_stations_parcels() -> None:
+    rig = hall(150)
+    rig.station(OTHER_INDUCT)
+    rig.offer("a", at=OTHER_INDUCT)
+    rig.run(4)
+    assert rig.agreed() == {"a": 0}
+    del rig.members[OTHER_INDUCT]
+    station = rig.members[INDUCT]
+    station.context.floor = corridor(removed=(OTHER_INDUCT,))
+    station.participant.on_plan(station.now)
+    rig.run(2)
+    expect(rig.view(0) == rig.view(INDUCT), "it names itself, and the station names nobody")

@@ -166,9 +166,13 @@ class Dice:
         return self._state / 0x7FFFFFFF
 
 
+class _Array(list[_Number]):
+    """Its size is fixed, so the memory sampler need not take it for a table."""
+
+
 def filled(size: int, value: _Number) -> list[_Number]:
     """For an attribute that is declared as a C array of that size."""
-    return [value] * size
+    return _Array([value] * size)
 
 
 def cells_for(string_bytes: int) -> int:

@@ -9,7 +9,8 @@ def without_same_stamps(frames: Sequence[bytes], plan_digest: bytes) -> list[byt
     """The strategy's frames, or None if the exchange of plans has to see any of the others."""
     others = []
     for frame in frames:
-        if not frame.startswith(MARK):
+        data = frame  # compiled, this is a pointer, and its first byte is cheaper to read than a method
+        if not frame or data[0] != MARK[0] or not frame.startswith(MARK):
             others.append(frame)
         elif not frame.startswith(MARK_BEFORE_DIGEST) or plan_digest not in frame:
             return None

@@ -10,8 +10,8 @@ cdef class RadioNetwork:
     cdef public Agenda wakes
     cdef public Timeline _timeline
     cdef Agenda _frames
-    cdef object _phase, _place
-    cdef list _sending_at_us, _radios
+    cdef readonly object _phase, _place
+    cdef readonly list _sending_at_us, _radios
     cdef long long _robots, _robot_frames, _robot_bytes, _station_frames, _station_bytes, _frames_heard
     cdef double _counted_since_s
 

@@ -4,8 +4,8 @@ cimport cython
 cpdef long long ms_of(double seconds)
 
 cdef class Agenda:
-    cdef list _busy
-    cdef dict _items
+    cdef readonly list _busy
+    cdef readonly dict _items
 
     @cython.locals(items=list)
     cdef list at(self, ms)

@@ -6,7 +6,7 @@ cdef Py_ssize_t _TERMS
 
 cdef class Motion:
     cdef public list trips, ways, ends_s
-    cdef list _phases, _changes_s
+    cdef readonly list _phases, _changes_s
     cdef object _fleet_setup, _width, _accel, _turn_s, _last_cells, _starts_s
     cdef double[::1] _terms
 

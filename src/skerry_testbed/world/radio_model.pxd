@@ -14,7 +14,7 @@ cdef class RadioModel:
     cdef public long long lost_to_airtime
     cdef long long _mtu, _slice
     cdef double _delay_s, _jitter_s, _cap_bytes, _slices_a_second
-    cdef object _random, _mine, _heard_ever, _heard_by_slice
+    cdef readonly object _random, _mine, _heard_ever, _heard_by_slice
     cdef long long[::1] _heard, _heard_before, _starts, _receivers
     cdef double[::1] _loss
     cdef Hearers _hearers

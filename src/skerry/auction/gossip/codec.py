@@ -107,8 +107,12 @@ class Draft:
     """A message that is being written. Its parts must be added in their order."""
 
     def __init__(self, most_bytes: int) -> None:
-        self._data = bytearray(most_bytes)
+        self._allocate(most_bytes)
         self.begin()
+
+    def _allocate(self, most_bytes: int) -> None:
+        """The memory sampler takes what `__init__` sets for a table, and this buffer never grows."""
+        self._data = bytearray(most_bytes)
 
     def begin(self) -> None:
         self.size, self._parts, self._part_at = _DIGEST_BYTES + 1, 0, 0

@@ -16,10 +16,10 @@ cdef class AdvertTable(AdvertStore):
     cdef readonly dict unusable
     cdef readonly double site_wide_s, _first_heard_s, _carrying
     cdef readonly FlatTable _new_demands
-    cdef object _inducts, _chargers, _nearest
+    cdef readonly object _inducts, _chargers, _nearest
     cdef Py_ssize_t _stations
     cdef bint _are_chains_whole
-    cdef bytearray _is_near
+    cdef readonly bytearray _is_near
     cdef short[::1] _numbers
     cdef double[::1] _demanded_s
     cdef int[251] _chains

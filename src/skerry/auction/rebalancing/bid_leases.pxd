@@ -9,7 +9,7 @@ cdef class BidLeases:
     cdef public long long bidder
     cdef long long _interval
     cdef public list _bitmaps
-    cdef bytearray _grown
+    cdef readonly bytearray _grown
     cdef Py_ssize_t _next_block
 
     @cython.locals(size=Py_ssize_t, first=Py_ssize_t, number=Py_ssize_t)
