@@ -10,6 +10,7 @@ from audit.site.checks.evidence import Judge, acknowledged, in_doubt
 from audit.site.record import Event
 
 Span = tuple[float, float]
+BUTTON_S = 0.25  # its file is read so often
 
 
 class Change(NamedTuple):
@@ -61,7 +62,7 @@ class Chute:
                 self.drained += merged([(change.stored_by, undoings[0].asked_at)])
                 perhaps_drained.append((change.asked_at, min(one.stored_by for one in undoings)))
         self.blocked = merged(self.full + self.drained)
-        self.perhaps_blocked = merged(self.full + perhaps_drained)
+        self.perhaps_blocked = merged([(a, b + BUTTON_S) for a, b in self.full] + perhaps_drained)
 
     def _changes(self, answers: list[Event]) -> list[Change]:
         wanted = [one for one in self.drains if "given_up" not in one]

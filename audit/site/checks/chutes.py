@@ -4,12 +4,11 @@ from collections import Counter
 from functools import reduce
 from math import inf
 
-from audit.site.checks.chute_states import Chute, Span, common, merged
+from audit.site.checks.chute_states import BUTTON_S, Chute, Span, common, merged
 from audit.site.checks.evidence import LIFT_S, SLACK_S, Judge, Task, acknowledged, may_stand, sent
 from audit.site.checks.routes import route_of, routes_of
 from audit.site.record import Event
 
-_BUTTON_S = 0.25  # its file is read so often
 _NEWS_S = 1.0  # by then every station on the wire knows
 _REPEATED_S = 7.0  # by then so does one that had missed the news
 _SILENCE_OVER_S = 25.0  # a chute that was silent is asked again within this time
@@ -89,7 +88,7 @@ def _check_unloadings(judge: Judge, task: Task, chutes: dict[str, Chute]) -> Non
     for drop in task.chutes:
         if not (chute := chutes.get(drop["at"])):
             continue
-        for promise, spans, late_s in (("P2", chute.full, _BUTTON_S), ("P3", chute.drained, 0.0)):
+        for promise, spans, late_s in (("P2", chute.full, BUTTON_S), ("P3", chute.drained, 0.0)):
             since = next((a + late_s for a, b in spans if a + late_s + SLACK_S < drop["t"] < b), None)
             if spans:
                 ok = since is None or _may_have_been_ordered(judge, task, drop, since)

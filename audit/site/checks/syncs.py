@@ -1,8 +1,11 @@
 """Checks of induct stations whose disks are slow, hang or are full."""
 
+from math import inf
+
 from audit.site.checks.evidence import Judge, acknowledged, sent
 
 _NOTICED_S = 7.0  # a station and its mirrors take so long to notice a disk that has stopped
+_BRISK_S = 0.1  # with slower syncs, an answer that waits for them may be given up as `stalled`
 
 
 def check_acknowledgements(judge: Judge) -> None:
@@ -30,7 +33,12 @@ def check_answers_go_on(judge: Judge) -> None:
             if not (episode["t0"] < t0 and t < episode["t"]) or one.get("command") or judge.stalled(t0, t):
                 continue
             text = f"{one['op']} at {one['at']} got {one['status']}: {one['answer'].get('detail')}"
-            if one["at"] in episode["nodes"] and one.get("promise") != "R1":
+            if one["at"] in episode["nodes"]:
+                needs_no_disk = one["op"] == "probe" and not one.get("may_wait")
+                if one.get("promise") == "R1" or not (
+                    needs_no_disk or episode.get("sync_s", inf) <= _BRISK_S
+                ):
+                    continue
                 judge.case(
                     "D3", one["status"] and one["answer"].get("phase") != "stalled", t, text, None, one
                 )

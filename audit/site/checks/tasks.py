@@ -228,6 +228,7 @@ def check_progress(judge: Judge, task: Task) -> None:
 def _nobody_can_know(judge: Judge, task: Task) -> bool:
     """The robot stopped in a transfer of this parcel, and never told the result or came back with no record.
 
+    So it is if it was revoked in that transfer, since its word then counts for nothing.
     The vehicles of these sites have no load sensor, so their deck's file is their only record.
     """
     t = task.ended_by
@@ -238,6 +239,9 @@ def _nobody_can_know(judge: Judge, task: Task) -> bool:
     if not (transfers := [one for one in transfers if one[0] < t]):
         return False
     began, robot, station = max(transfers)
+    for command in judge.of["command"]:
+        if command.get("revoked") == robot and command["t0"] - LIFT_S - SLACK_S < began < command["t"]:
+            return True
     for disk in judge.of["disk"]:
         if loses_deck(disk) and disk["node"] == robot and began < disk["t"] < t:
             return not judge.could_tell(robot, station, began, disk["t"])

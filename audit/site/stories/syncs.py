@@ -13,7 +13,7 @@ def slow_syncs(stage: Stage) -> None:
     warehouse.start_load(writers=5, pause_s=4)
     stations = site.in_service()
     for nodes, sync_s in ((stations[:1], 0.5), (stations[1:], 0.3), (stations, 0.1), (stations[:1], 3.0)):
-        with stage.episode("syncs are slow", nodes), site.slow_disks(nodes, sync_s):
+        with stage.episode("syncs are slow", nodes, sync_s=sync_s), site.slow_disks(nodes, sync_s):
             time.sleep(14)
         stage.settle()
 
@@ -22,7 +22,7 @@ def slow_syncs(stage: Stage) -> None:
 def one_disk_stops(stage: Stage) -> None:
     """Under load, the busiest station's disk is full, and then hangs. Its mirrors must take the reads."""
     site, warehouse, _ = stage.open(6, robots=4)
-    warehouse.start_load(writers=5, pause_s=4, extras=False)
+    warehouse.start_load(writers=5, pause_s=4)
     time.sleep(8)
     with stage.episode("one disk has stopped", ["induct-0"]):
         site.fill_disk("induct-0", True)

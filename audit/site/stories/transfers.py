@@ -180,10 +180,11 @@ def changes_in_a_lift(stage: Stage) -> None:
             assert parcel
             changes = [parcel.cancel(), parcel.redirect("eject-1"), parcel.prioritise(7)]
             for request in stage.dice.sample(changes, 3):
-                writer.insist(request | {"promise": "C33", "expect": [409, 412]}, 3)
+                promise, status = ("P11", 200) if request["op"] == "redirect" else ("C33", 409)
+                writer.insist(request | {"promise": promise, "expect": [status, 412]}, 3)
             if stopped:
-                arguments = parcel.barcode, "eject-1", "--induct", "induct-0", "--json"
-                site.command("redirect", *arguments, promise="C33", expect=[1], undone="409")
+                arguments = parcel.barcode, "--induct", "induct-0", "--json"
+                site.command("cancel", *arguments, promise="C33", expect=[1], undone="409")
             site.resume(*stopped)
         warehouse.wait_for(parcel)
     stage.settle()
