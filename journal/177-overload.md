@@ -33,6 +33,10 @@ It also had no stamp for a station until its first answer, so every task of a fi
 - **That the memory sampler makes a flood's stragglers.** A sample costs 10 ms, which a crowded scheduler repays with a long wait. But the late robots were the same in each run, and had taken none. Putting samples off changed nothing.
 
 ## What is left
+**Six halls on 32 quiet cores still collapse.** Cut to 45 s, two seeds saved 631 of 898 and 321 of 879 tasks. One had its report two minutes after the command, and the other was stopped after 125 s.
+Induct stations took 13 cores and robots 12, and millions of frames were stale. Why a station there costs three times what it does in one hall is not traced.
+Season cut to 40 s does run there: three seeds broke no promise, on 8.2 to 10.7 cores, with an allocation p99 of 0.26 to 0.51 s from second 25 on.
+
 Stations did not get cheaper. In seconds 50 to 100 of real-peak.toml on six cores, three seeds took 2.25, 2.64 and 2.26 cores, and 2a90ffed took 2.80, 2.90 and 2.73 in turn with them. The aim was 0.7 of that.
 The emulator fell from 0.27 cores to 0.20, but the induct stations rose from 0.54 to 0.70. They take about 650 turns a second in all, and no part of a turn stands out.
 A site's start costs messages in the square of its induct stations: 550,000 for six halls. Robots that get their frames over a second late drop them as stale, so promises 3 and 4 break for as long as the shortage lasts.
