@@ -15,7 +15,8 @@ It costs a slow site some time: Hallbrook on a wire of 300 ms is ready within 10
 With a session of their own there were 19,000 pings and 3,400 inquiries in 38 s.
 
 **Induct stations used whatever they got.** Polls, retries and the radio kept each runnable, so every wake-up waited behind all the others. A commit takes several wake-ups, and took 0.1 s on one core. Ledgers then timed out, and forming them anew took the rest.
-A station whose alarms ring late now leaves a gap between such steps. It also asked a slow robot to hold still 100 times a second, which now falls to 10.
+A station whose alarms ring late now leaves a gap between such steps.
+It also polls a slow robot's handover 100 times a second. Backing that off to 10 was taken out again, since a blocked dock was then used late. The runs of six halls and season below still had it.
 
 | two halls on five cores, 254 tasks | saved | slowest save after the first 10 s |
 | --- | --- | --- |
@@ -23,7 +24,7 @@ A station whose alarms ring late now leaves a gap between such steps. It also as
 | the same, with the disks in memory | 251 | 1.2 s |
 | on real disks, with separate sessions and the gap | 254 | 0.3 s |
 
-The last two changes were measured apart only on one core, where of 129 tasks 11 were saved with neither, 35 with the sessions, and 60 with both. **So one hall on one core still refuses tasks.** On two it saves all.
+The last two changes were measured apart only on one core, where of 129 tasks 11 were saved with neither, 35 with the sessions, and 60 with both. **So one hall on one core still refuses tasks.** On two it saved all in one run, and in another some stations never answered.
 
 **The load's client added to it.** It read each open task by itself every 5 s, on the connections that submissions needed. It now reads a station's open tasks with one list, which has the same standing, and reads singly only those that are not in it.
 It also had no stamp for a station until its first answer, so every task of a first burst was sent twice. It now keeps the stamp of `/readyz`. A flood was saved in 3.9 and 9.0 s with that, and in 6.6 to over 16 s without.

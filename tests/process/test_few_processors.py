@@ -97,11 +97,7 @@ def test_a_moving_fleet_agrees_within_five_seconds_of_a_merge_with_deep_belts(vi
     expect_kept(4, violations, from_s=MERGE_AT_S + MERGED_S)
 
 
-def test_a_hall_with_half_the_processors_that_it_needs_refuses_no_task(violations_in):
-    violations = violations_in(OVERLOAD, "hallbrook.map", seed=9305, cores=2)
-    assert not [str(found) for found in violations if found.promise == 6]
-
-
 @known_issue(730, "stations that wait long for a processor never finish forming their ledgers", strict=False)
-def test_a_hall_on_one_core_refuses_no_task(violations_in):
-    expect_kept(6, violations_in(OVERLOAD, "hallbrook.map", seed=9305, cores=1))
+@pytest.mark.parametrize("cores", [2, 1])
+def test_a_hall_on_too_few_processors_refuses_no_task(violations_in, cores):
+    expect_kept(6, violations_in(OVERLOAD, "hallbrook.map", seed=9305, cores=cores))

@@ -35,8 +35,6 @@ from skerry.model.strategy import Auctioneer
 from skerry.net.dock import Dock, Grant
 
 _RETRY_S = 0.01
-_RETRY_SHARE = 0.2  # of an award's age, so that a robot that is slow to answer is not asked ever more
-_LONGEST_RETRY_S = 0.1
 _IDLE_S = 30.0
 _UNWATCHED_S = 3.0
 
@@ -256,7 +254,7 @@ class HandoverControl:
         if not self._belt.hand_over(task, robot, self._ledger.rows[task].token(robot)):
             if not self._belt.awaits_answer(robot):
                 self._recorder.count("belt_refused")
-            return now + min(max(_RETRY_S, _RETRY_SHARE * (now - award.at)), _LONGEST_RETRY_S)
+            return now + _RETRY_S
         self._berths.on_ordered(award, now)
         loading = self._loadings.begin(award, self._queue.take(task, now), offer.rank_s, now)
         # With mirrors, a lying robot is likelier than an old row.
