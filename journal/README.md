@@ -25,6 +25,9 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [160](160-bids-ahead.md) Bids ahead, and a lease that rides on hellos.
 - [161](161-which-waits-pay.md) Which waits pay, and a flood again.
 - [162](162-places-in-a-line.md) Naming solid robots by their places in the line.
+- [168](168-gossip-on-flat-state.md) Gossip on flat state.
+- [169](169-the-last-two-percent.md) The last 2% of nodes, and which of gossip's waits pay.
+- [170](170-spreading-a-radio-key.md) A new radio key: both for a minute, or a clean break.
 
 **Rebalancing and charging**
 - [64](64-intents.md) Intents that stand until they are due.
@@ -32,13 +35,9 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [66](66-charging.md) Chargers as the fleet's reserve.
 - [67](67-claims-kept.md) Who is named for a parcel, two seconds before it leaves.
 - [68](68-low-batteries.md) A fleet that keeps working on low batteries.
-- [204](204-right-of-way-by-depth.md) Right of way by depth, and turns at a dead end.
-- [205](205-thinning-out-crowds.md) Crowds at bottlenecks have to thin out early.
-- [206](206-where-a-trip-loses-time.md) Where a solid robot's trip loses time.
 - [212](212-where-the-long-waits-come-from.md) Where the long waits at peak come from.
 - [213](213-holding-the-fleets-charge.md) Holding the fleet's charge, and a guard that counts the line.
 - [214](214-standing-by.md) Capable robots stand by.
-- [215](215-choosing-a-chute.md) Choosing a chute.
 
 **The stations**
 - [10](10-ledger.md) A ledger with no leader and no log.
@@ -51,21 +50,24 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [17](17-how-many-replicas.md) Six replicas, of which four commit.
 - [18](18-checking-generations.md) Checking generations: a second model, ordeals, and planted bugs.
 - [19](19-quorums-do-not-shrink.md) Quorums do not shrink: old disks on a changed site, and retirement across a cut.
+- [100](100-one-side-decides.md) Only one side ever decides a task: volumes in place of forks.
 - [105](105-tombstones.md) Forgetting leaves a trace: tombstones, and 410 for a gap in the stream.
 - [106](106-unused-input.md) No part of a request is ignored.
 - [107](107-permits-and-silent-grants.md) Mirrors show no permit, and a retirement amid silence gets 503.
-- [100](100-one-side-decides.md) Only one side ever decides a task: volumes in place of forks.
 - [121](121-no-outcome-on-a-robots-word.md) `carrier_lost` never rests on a robot's word.
 - [122](122-a-change-during-a-lift.md) A change during a lift gets 409 at once.
 - [123](123-drains-and-halts.md) Drained and halted robots.
 - [151](151-what-can-still-be-untrue.md) What can still be untrue, and why.
 - [153](153-the-logic-never-waits-for-the-disk.md) The logic never waits for the disk.
 - [154](154-the-last-wrong-answers-of-write-offs.md) The last wrong answers of write-offs.
+
+**Sorting to chutes**
 - [184](184-one-chute-holds-permits.md) Changing chutes and late redirects: one chute holds permits at a time.
 - [185](185-news-of-full-chutes.md) News of full chutes: pushed to stations, and not sent to robots.
 - [192](192-first-in-first-out-belts.md) First-in, first-out belts, and a belt that remembers its diversions.
 - [193](193-requirements-at-the-dock.md) Requirements at the dock.
 - [194](194-sort-plans-and-the-chutes-button.md) Sort plans, and a chute's button.
+- [215](215-choosing-a-chute.md) Choosing a chute.
 
 **The floor**
 - [125](125-a-directed-floor.md) One-way aisles, and distances that name their direction.
@@ -75,6 +77,9 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [131](131-judging-gridlock.md) Judging gridlock from the history.
 - [140](140-each-robot-routes-itself.md) Each robot routes itself.
 - [141](141-blocks-by-sight.md) Doors and dead ends, with a sight of one cell.
+- [204](204-right-of-way-by-depth.md) Right of way by depth, and turns at a dead end.
+- [205](205-thinning-out-crowds.md) Crowds at bottlenecks have to thin out early.
+- [206](206-where-a-trip-loses-time.md) Where a solid robot's trip loses time.
 
 **The test world**
 - [20](20-links.md) Links that any shard can work out for itself.
@@ -91,19 +96,17 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 **The checker**
 - [30](30-history.md) Recording a run.
 - [31](31-checker.md) Checking agreement exactly, and fast.
-- [198](198-judging-the-right-chute.md) Judging the right chute.
-- [199](199-fuzzing-changes-of-route.md) Fuzzing changes of route, and what that found.
 - [32](32-live-floor.md) A live floor that only reads the history.
 - [33](33-excuses.md) An excuse has to hold when the decision was made.
 - [34](34-best-claim.md) Does the best claim win a merge? Not always, until a robot said its bid again.
 - [35](35-packed-views.md) Views: cheap to record, packed at rest, judged in parallel.
+- [198](198-judging-the-right-chute.md) Judging the right chute.
+- [199](199-fuzzing-changes-of-route.md) Fuzzing changes of route, and what that found.
 
 **A real site**
 - [40](40-the-shell.md) The shell round a node, and what it costs.
 - [41](41-the-api.md) The HTTP API, and what its tests found.
 - [42](42-hardware.md) A site with no emulator, and a third party's vehicle.
-- [110](110-one-transfer-path.md) One transfer path for a site and the test bed, and what it costs.
-- [111](111-a-finished-lift-is-final.md) A finished lift is never ordered again.
 - [43](43-the-site-plan.md) A site plan that is recorded, not computed.
 - [44](44-spreading-a-plan.md) How a plan reaches 600 robots.
 - [45](45-a-second-copy.md) A second live copy of a node.
@@ -111,6 +114,8 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [47](47-vehicle-battery.md) A real vehicle's battery.
 - [48](48-a-plan-adopted-in-place.md) A plan is adopted in place, with no restart.
 - [49](49-one-check-for-every-change.md) One check and one vote for every change of the plan.
+- [110](110-one-transfer-path.md) One transfer path for a site and the test bed, and what it costs.
+- [111](111-a-finished-lift-is-final.md) A finished lift is never ordered again.
 
 **Real processes**
 - [50](50-emulator.md) The link emulator: a mast, shards, and plain Python.
@@ -173,6 +178,3 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [115](115-one-way-to-build-a-node.md) One way to build a node, on a site and in the test bed.
 - [120](120-explicit-states-in-loading-and-robot.md) Explicit states in the handover and the robot.
 - [152](152-ci-side-by-side.md) CI side by side.
-- [168](168-gossip-on-flat-state.md) Gossip on flat state.
-- [169](169-the-last-two-percent.md) The last 2% of nodes, and which of gossip's waits pay.
-- [170](170-spreading-a-radio-key.md) A new radio key: both for a minute, or a clean break.
