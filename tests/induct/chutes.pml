@@ -10,8 +10,9 @@
  * station restarts with its disk kept, or with any part of it lost.
  *
  * The task lists chutes 0 and 1, and the client redirects it to chute 1 alone. With -DDRAIN, an operator
- * drains chute 0 in place of that. -DREQUESTS and -DRESTARTS set the size. -DSHOW_* make a good ending an
- * error, to prove that it can be reached. The other options each take one rule out.
+ * drains chute 0 in place of that. With -DROUNDS, any replica may close the first round of permits at any
+ * time. -DREQUESTS and -DRESTARTS set the size. -DSHOW_* make a good ending an error, to prove that it can be
+ * reached. The other options each take one rule out.
  */
 #ifndef REQUESTS
 #define REQUESTS 2
@@ -28,8 +29,16 @@
 #define VOID 256
 #define WENT_DOWN(c) (512 << (c))
 #define DELIVERED 1536
+#define ROUND_CLOSED 2048
+#define NEXT_ROUND 4096
 
-#define unreleased(r) ((r) & PERMITS & ~((r) >> 3))
+/* The second round has bits of its own, and a row that is in it ignores those of the first. */
+#define offset(r) ((r) & NEXT_ROUND -> 13 : 0)
+#define listed(r) (((r) >> offset(r)) & PERMITS)
+#define note(bits) row[k] = row[k] | ((bits) << offset(row[k]))
+#define is_between_rounds(r) (((r) & ROUND_CLOSED) && !((r) & NEXT_ROUND))
+
+#define unreleased(r) (listed(r) & ~((r) >> (offset(r) + 3)))
 #define held(r) (unreleased(r) & ((r) & REDIRECTED -> asked_by[1] : PERMITS))
 #define is_closed(r) (((r) & PROPOSED) && !((r) & REDIRECTED))
 #define deliverable(r) (!((r) & (VOID | DELIVERED)))
@@ -49,9 +58,14 @@
 #else
 #define is_open(r) (!is_closed(r))
 #endif
-#define may_unload(r, c) (deliverable(r) && is_open(r) && lists(r, c) && is_alone(r, c))
+#ifdef GRANT_BETWEEN_ROUNDS
+#define is_in_a_round(r) true
+#else
+#define is_in_a_round(r) (!is_between_rounds(r))
+#endif
+#define may_unload(r, c) (deliverable(r) && is_open(r) && is_in_a_round(r) && lists(r, c) && is_alone(r, c))
 
-short row[2], seen[2], committed;
+int row[2], seen[2], committed;
 
 /* Sets of requests, for each chute. */
 byte asked_by[2];
@@ -75,7 +89,7 @@ inline commit(k) { row[k] = row[k] | committed; committed = row[k]; seen[k] = co
 #endif
 #define may_list(n, c) ((asked_by[c] & PERMIT(n)) && may_unload(row[k], c))
 #define may_list_any(n) (may_list(n, 0) || may_list(n, 1))
-#define may_grant(c) ((basis & visit[c]) && may_unload(basis, c))
+#define may_grant(c) ((listed(basis) & visit[c]) && may_unload(basis, c))
 
 #if defined(OPEN_WITHOUT_AN_ACCOUNT)
 #define may_open (is_closed(seen[k]))
@@ -85,22 +99,34 @@ inline commit(k) { row[k] = row[k] | committed; committed = row[k]; seen[k] = co
 #define may_open (is_closed(seen[k]) && !held(seen[k]))
 #endif
 
+#if defined(CLEAR_WITHOUT_AN_ACCOUNT)
+#define may_clear (is_between_rounds(seen[k]))
+#elif defined(CLEAR_BEFORE_THE_CLOSE_COMMITS)
+#define may_clear (is_between_rounds(row[k]) && !held(row[k]))
+#else
+#define may_clear (is_between_rounds(seen[k]) && !held(seen[k]))
+#endif
+
 proctype replica(byte k) {
 end:
     do
     :: d_step { commit(k) }
     :: d_step { row[k] = row[k] | row[1 - k] }
     :: d_step { row[k] = committed; seen[k] = committed }
-    :: d_step { may_list_any(0) -> row[k] = row[k] | PERMIT(0) }
-    :: d_step { may_list_any(1) -> row[k] = row[k] | PERMIT(1) }
-    :: d_step { may_list_any(2) -> row[k] = row[k] | PERMIT(2) }
+    :: d_step { may_list_any(0) -> note(PERMIT(0)) }
+    :: d_step { may_list_any(1) -> note(PERMIT(1)) }
+    :: d_step { may_list_any(2) -> note(PERMIT(2)) }
     :: d_step { may_grant(0) -> granted = granted | visit[0] }
     :: d_step { may_grant(1) -> granted = granted | visit[1] }
-    :: d_step { row[k] = row[k] | RELEASED(released[0] & row[k]) }
-    :: d_step { row[k] = row[k] | RELEASED(released[1] & row[k]) }
+    :: d_step { note(RELEASED(released[0] & listed(row[k]))) }
+    :: d_step { note(RELEASED(released[1] & listed(row[k]))) }
     :: d_step { receipt[0] -> row[k] = row[k] | WENT_DOWN(0); commit(k) }
     :: d_step { receipt[1] -> row[k] = row[k] | WENT_DOWN(1); commit(k) }
     :: d_step { may_open -> row[k] = row[k] | REDIRECTED }
+#ifdef ROUNDS
+    :: d_step { !held(row[k]) -> row[k] = row[k] | ROUND_CLOSED }
+    :: d_step { may_clear -> row[k] = row[k] | NEXT_ROUND }
+#endif
     od
 }
 
@@ -181,6 +207,8 @@ end:
     atomic {
 #if defined(SHOW_A_CHANGE_AFTER_A_PERMIT)
         ((committed & asked_by[0]) && (committed & WENT_DOWN(1)) && !(committed & PROPOSED)) ||
+#elif defined(SHOW_A_DELIVERY_IN_THE_NEXT_ROUND)
+        ((committed & asked_by[0]) && (committed & WENT_DOWN(1)) && (committed & NEXT_ROUND)) ||
 #elif defined(SHOW_A_REDIRECT_AFTER_A_PERMIT)
         ((committed & asked_by[0]) && (committed & WENT_DOWN(1)) && told_redirected) ||
 #endif

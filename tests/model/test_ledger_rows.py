@@ -63,6 +63,7 @@ rows = st.builds(
     proposed=st.none() | st.builds(Route, small, small),
     end_chute=st.sampled_from([NOBODY, 1, 2]),
     is_stranded=st.booleans(),
+    permit_round=st.integers(0, 4),
 ).map(lambda row: replace(row, proposed=row.join(row).proposed))
 headers = st.builds(LedgerHeader, *[small] * len(LedgerHeader.__struct_fields__))
 service_states = st.builds(ServiceState, st.just(1), small, st.sampled_from(ServiceMode))
@@ -117,6 +118,7 @@ def test_the_largest_messages_fit() -> None:
         permit_owners=PermitOwners(
             (node,) * INCARNATIONS_MAX, (PermitOwner(big, node, count),) * INCARNATIONS_MAX
         ),
+        permit_round=count,
     )
     undelivered = replace(row, votes=(), proposed=replace(route, requires=()))
     assert len(msgpack.encode(undelivered)) < len(msgpack.encode(row)) <= _ROW_BYTES_A_MESSAGE

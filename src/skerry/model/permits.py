@@ -3,6 +3,10 @@
 A permit names one request of one incarnation of an eject station. That station *releases* it by saying that
 it has not used it, and never will. A chute with a permit that it has not released is a *holder*, and no other
 chute is given a permit meanwhile. So a parcel goes down at most one chute, whatever its carrier does.
+
+A row has room for few permits, so it lists only those of the present *round*. Any replica may close a round,
+and no permit is granted while it is closed. Once a value that is closed and has no holder is committed, none
+of that round's permits can be used any more, and any replica opens the next round, with an empty list.
 """
 
 from collections.abc import Iterator

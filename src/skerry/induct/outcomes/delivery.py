@@ -171,11 +171,17 @@ class Delivery:
             if row.deliverable and not self._director.is_welcome(row, request):
                 yield from self._send_on(incarnation, request, row, chute)
                 return
+        if row.deliverable and row.needs_new_round_for(incarnation):
+            self._ledger.write(row.with_round_closed())
+            yield from self.recall.open_next_round(row.task)
+            row = self._ledger.rows[row.task]
+            if not self._director.is_welcome(row, request):
+                return
         asked, committed = (incarnation, request.number), self._ledger.committed.get(row.task)
-        permits = committed.permits if committed else ()
+        permits = committed.permits if committed and committed.permit_round == row.permit_round else ()
         overtaken = dict(permits).get(incarnation, -inf) > request.number
         if overtaken or (len(permits) >= INCARNATIONS_MAX and incarnation > permits[-1][0]):
-            self._ledger.probe(row.task, partial(self._grant_unlisted, incarnation, request))
+            self._ledger.probe(row.task, partial(self._grant_unlisted, incarnation, request, row))
         elif row.deliverable:
             self._ledger.write(self._as_carried(row, request.robot).with_permit(request.label.eject, *asked))
         committed = yield from self._until_committed(
@@ -251,9 +257,10 @@ class Delivery:
     def _may_carry(self, row: Row, request: UnloadRequest) -> bool:
         return self._may_have_had(row, request.robot) and request.token in ("", row.token(request.robot))
 
-    def _grant_unlisted(self, incarnation: int, request: UnloadRequest) -> None:
+    def _grant_unlisted(self, incarnation: int, request: UnloadRequest, earlier: Row) -> None:
         if (
             (row := self._ledger.rows.get(request.label.task))
+            and row.permit_round == earlier.permit_round
             and row.deliverable
             and self._director.is_welcome(row, request)
         ):

@@ -50,9 +50,13 @@ class Director:
             has_answered = yield from self._recall.open_proposed_route(task)
             if rows[task].proposed and has_answered:
                 return None
-        if not rows[task].proposed:
+        if not (rows[task].proposed or rows[task].is_between_rounds):
             fits = asker in rows[task].chutes and asker not in request.avoid
             yield from self._recall.recall(task, asker) if fits else self._recall.recall(task)
+        if rows[task].is_between_rounds and not rows[task].proposed:
+            has_answered = yield from self._recall.open_next_round(task)
+            if rows[task].is_between_rounds and has_answered:
+                return None
         chute = self._choose(rows[task], request)
         if chute is None or chute in self._context.floor.removed:
             return None

@@ -5,7 +5,7 @@ A client's redirect of a parcel that is on its way needs that too. The sequencer
 holder is committed, no permit for the old route can be used any more, and any replica opens the new one.
 """
 
-from collections.abc import Generator
+from collections.abc import Callable, Generator
 from math import inf
 
 from msgspec.structs import replace
@@ -76,10 +76,25 @@ class PermitRecall:
 
     def open_proposed_route(self, task: str) -> Generator[None, None, bool]:
         """Ends once the route is open, or can't be opened. False if a silent holder is the reason."""
+        return self._open(task, lambda row: bool(row.proposed) and row.open, self.open_if_free)
+
+    def open_next_round(self, task: str) -> Generator[None, None, bool]:
+        """Likewise, for a row whose round of permits is closed."""
+        return self._open(task, lambda row: row.is_between_rounds and row.deliverable, self._clear_if_free)
+
+    def _clear_if_free(self, task: str) -> None:
+        row, committed = self._ledger.rows[task], self._ledger.committed.get(task)
+        if committed and committed.permit_round == row.permit_round and not committed.holders:
+            self._recorder.count("permit_round_opened")
+            self._ledger.write(row.in_next_round())
+
+    def _open(
+        self, task: str, is_closed: Callable[[Row], bool], open_if_free: Callable[[str], None]
+    ) -> Generator[None, None, bool]:
         ledger = self._ledger
         ledger.hasten(task)
-        while (row := ledger.rows[task]).proposed and row.open and not row.void:
-            self.open_if_free(task)
+        while is_closed(row := ledger.rows[task]) and not row.void:
+            open_if_free(task)
             if ledger.rows[task].holders:
                 has_answered = yield from self.recall(task)
                 if ledger.rows[task].holders:
