@@ -11,7 +11,6 @@ from skerry.ledger import volumes
 from skerry.model.ledger_rows import LedgerHeader, OutcomeKind, RowOutcome
 from skerry_testbed.fuzz import run_trial
 from skerry_testbed.fuzz.write_off_operator import FIRST_WRITE_OFF_SEED, with_write_offs
-from tests.known_issues import expect, known_issue
 
 SEEDS = range(FIRST_WRITE_OFF_SEED, FIRST_WRITE_OFF_SEED + 10)
 
@@ -48,10 +47,3 @@ def test_a_planted_bug_is_caught(target, name, bug, monkeypatch):
     monkeypatch.setattr(target, name, bug)
     clauses = ({failure.clause for failure in run_trial(seed, STRATEGY).failures} for seed in SEEDS)
     assert any(found - {"exception"} for found in clauses)
-
-
-@known_issue(661, "an outcome that the written-off committed just before a power cut is not taken back")
-def test_an_outcome_comes_back_though_every_station_lost_power_just_after_it():
-    trial = run_trial(FIRST_WRITE_OFF_SEED + 81_300_316, STRATEGY)
-    assert {failure.clause for failure in trial.failures} <= {"an outcome has not come back"}
-    expect(not trial.failures, trial.failures)

@@ -5,6 +5,7 @@ from unittest.mock import patch
 
 import pytest
 
+from skerry.induct.membership.take_back import TakeBack
 from skerry.induct.service.service_registry import ServiceRegistry
 from skerry.ledger.generation_acceptor import Acceptor
 from skerry.model.tasks import StatusCode, TaskRequest
@@ -80,6 +81,28 @@ def test_stations_that_have_restarted_give_back_their_tasks_and_deliveries() -> 
         site.start(station)
     heal(site)
     assert [site.outcome(barcode, NEAR) for barcode in ("before", "behind")] == ["delivered", "unconfirmed"]
+
+
+def test_an_outcome_comes_back_over_a_lossy_wire_though_every_station_lost_power_just_after_it() -> None:
+    """No disk knows it to be committed, so it takes a quorum. Half of that is unheard in each two seconds."""
+    site = behind_a_cut()
+    write_off(site)
+    assert site.ask(HOME, "cancel", "before").code is StatusCode.OK
+    for station in FAR:
+        site.crash(station)
+    site.parted.clear()
+    on_offer = TakeBack.on_offer
+
+    def lossy(self, sender, incarnation, offer, now, *, retired):
+        if not offer.nonce or (sender + int(now / 2)) % 2:
+            on_offer(self, sender, incarnation, offer, now, retired=retired)
+
+    with patch.object(TakeBack, "on_offer", lossy):
+        for station in FAR:
+            site.start(station)
+            site.run(3)
+        heal(site)
+    assert read(site, NEAR, "before") == "cancelled"
 
 
 def test_a_station_with_a_later_epoch_that_dies_half_way_keeps_no_saved_task_out() -> None:

@@ -102,6 +102,11 @@ def corrects(row: Row, known: Row) -> bool:
     return row.end.kind is OutcomeKind.DELIVERED or not ignores_a_trip
 
 
+def _is_quorum(generation: Generation, statuses: Mapping[NodeId, ReplicaStatus]) -> bool:
+    witnesses = statuses.keys() - lost_disks(generation, statuses)
+    return can_recover(generation, statuses, witnesses, generation.groups)
+
+
 class _ClosedVolume:
     """What one sequencer has fetched and heard of one earlier volume."""
 
@@ -116,8 +121,8 @@ class _ClosedVolume:
         self._fetched: dict[tuple[NodeId, Ballot], Snapshot] = {}
         self._written: set[str] = set()  # the tasks that may not be committed yet
         self._nonces = count(context.random.getrandbits(62) + 1)
-        self._nonce, self._ask_at = 0, -inf
-        self._earlier: dict[NodeId, _Answer] = {}  # to the round before the present one
+        self._nonce, self._ask_at = next(self._nonces), -inf
+        self._earlier: dict[NodeId, _Answer] = {}  # each one's latest, before the present round
         self._answers: dict[NodeId, _Answer] = {}
         self._awaits_quorum = ledger.header.has_sealed(number)
         self.sequencer = sequencer
@@ -166,18 +171,18 @@ class _ClosedVolume:
         return self._fetched.get(key)
 
     def _seek_quorum(self, offered: Generation, now: float) -> None:
+        """A round is repeated until a quorum has answered it, since on a lossy wire few are heard at once."""
         if now < self._ask_at:
             return
         known = (answer.status.generation or offered for answer in self._answers.values())
         latest = max((offered, *known), key=lambda generation: generation.ballot)
-        confirmed = {
-            node: answer.status for node, answer in self._answers.items() if self._earlier.get(node) == answer
-        }
-        witnesses = confirmed.keys() - lost_disks(latest, confirmed)
-        if can_recover(latest, confirmed, witnesses, latest.groups):
+        heard = {node: answer.status for node, answer in self._answers.items()}
+        confirmed = {node: heard[node] for node in heard if self._earlier.get(node) == self._answers[node]}
+        if _is_quorum(latest, confirmed):
             self._take_all(confirmed)
-        self._nonce, self._ask_at = next(self._nonces), now + _ROUND_S
-        self._earlier, self._answers = self._answers, {}
+        if _is_quorum(latest, heard):
+            self._nonce, self._earlier, self._answers = next(self._nonces), self._earlier | self._answers, {}
+        self._ask_at = now + _ROUND_S
         for member in latest.members if self._awaits_quorum else ():
             self._send(member, AskClosed(self._ledger.owner, self._number, self._nonce))
 
