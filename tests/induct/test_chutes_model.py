@@ -9,7 +9,9 @@ from tests.induct.test_exploration import spin
 pytestmark = pytest.mark.full
 
 
-@pytest.mark.parametrize("size", ["REQUESTS=2 RESTARTS=2", "GIVE_UP RESTARTS=0", "DRAIN", "ROUNDS RESTARTS=0"])
+@pytest.mark.parametrize(
+    "size", ["REQUESTS=2 RESTARTS=2", "GIVE_UP RESTARTS=0", "DRAIN", "ROUNDS RESTARTS=0"]
+)
 def test_a_parcel_goes_down_one_chute_of_its_route_in_every_state(size, tmp_path):
     report = spin(tmp_path, *size.split(), model_file="chutes.pml")
     assert "errors: 0" in report
