@@ -21,3 +21,6 @@ All five rules are gone.
 - Removing a node by `plan apply` is no longer a revocation, or each routine removal would cost the above. So a captured station now takes `keys rotate --now` as well.
 
 The tests of all three bugs pass. Of 80 fuzz seeds that change the key, none broke a promise.
+
+Later we took the third point back for induct stations. Version 0.2.0's threat model tells an operator to shut a captured one out by removing it or giving it a new key, and that has to keep working.
+So those two changes are revocations again. They are rare, and the price is the 3 s of disagreement.

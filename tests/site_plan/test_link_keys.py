@@ -79,3 +79,10 @@ def test_later_plans_still_tell_of_a_revocation_and_a_rotation_is_none() -> None
         revoked = successor(draft, [first])
         later = planned(first, revoked, without=OTHER, rotate=True)
         assert revoked.radio_revoked_in == later.radio_revoked_in == revoked.version
+
+
+def test_an_induct_stations_key_that_leaves_the_plan_loses_the_radio_at_once() -> None:
+    first = planned()
+    assert planned(first, without=OTHER).radio_revoked_in == 0
+    assert planned(first, rekeyed=OTHER).radio_revoked_in == 0
+    assert planned(first, rekeyed=INDUCT).radio_revoked_in == first.version + 1
