@@ -13,6 +13,7 @@ from audit.site.checks.evidence import (
     name_of,
     over,
     sent,
+    standing,
 )
 from audit.site.record import Event
 
@@ -95,6 +96,15 @@ def check_belts(judge: Judge) -> None:
             )
 
 
+def _asks_for_what_stands(task: Task, late: Event, others: list[Event]) -> bool:
+    """A redirect that names no requirements keeps those of an earlier request."""
+    body, span, blank = late["body"], (late["t0"], late["t"]), {"requires": None}
+    naming = [one for one in others if "requires" in one["body"]]
+    kept = [set(one.get("requires", ())) for one in standing(task.made("submit")[0]["body"], naming, *span)]
+    is_same = body | blank in [one["body"] | blank for one in may_stand(others, *span)]
+    return is_same and ("requires" not in body or set(body["requires"]) in kept)
+
+
 def check_late_copies(judge: Judge) -> None:
     for late in judge.http:
         if "given_up" not in late or not late["status"] or late["op"] in ("drain", "chute_drain"):
@@ -116,8 +126,8 @@ def check_late_copies(judge: Judge) -> None:
             undid = answer["attempt"] != task.attempt
         elif late["status"] == 200 and late["op"] in ("redirect", "priority"):
             others = [one for one in task.made(late["op"]) if "given_up" not in one]
-            standing = may_stand(others, late["t0"], late["t"])
-            undid = any(map(acknowledged, standing)) and late["body"] not in [one["body"] for one in standing]
+            undid = any(map(acknowledged, may_stand(others, late["t0"], late["t"])))
+            undid &= not _asks_for_what_stands(task, late, others)
         judge.case(
             "C17" if late["stamp"] else "C18",
             not undid,
