@@ -179,3 +179,8 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [115](115-one-way-to-build-a-node.md) One way to build a node, on a site and in the test bed.
 - [120](120-explicit-states-in-loading-and-robot.md) Explicit states in the handover and the robot.
 - [152](152-ci-side-by-side.md) CI side by side.
+- [168](168-gossip-on-flat-state.md) Gossip on flat state.
+- [169](169-the-last-two-percent.md) The last 2% of nodes, and which of gossip's waits pay.
+- [170](170-spreading-a-radio-key.md) A new radio key: both for a minute, or a clean break.
+- [225](225-rounds-of-permits.md) Rounds of permits.
+- [220](220-auditing-the-chutes.md) Auditing chutes, belts and write-behind disks.
