@@ -213,6 +213,20 @@ def test_only_the_head_is_diverted_for_a_silent_chute_and_each_parcel_waits_only
     assert site.read("b") == site.read("c") == "eject_down"
 
 
+def test_another_stations_word_that_its_chute_is_silent_ends_no_head(monkeypatch):
+    """Bug 820. That station's own path to the chute is cut, and the chute then restarts in half a minute."""
+    site = FifoSite(monkeypatch, give_up_s=270.0, withhold_s=60.0)
+    site.parted.add(frozenset((HOME + 1, OTHER_EJECT)))
+    site.run(100)
+    site.put_on("a", submitted="")
+    assert site.submit("a", OTHER_EJECT) is StatusCode.SAVED
+    site.crash(OTHER_EJECT, for_s=35)
+    site.run(60)
+    site.start_robots()
+    site.run(60)
+    assert site.read("a") == "delivered"
+
+
 @with_and_without_a_scanner
 @pytest.mark.parametrize("victim", ["station", "robot"])
 @pytest.mark.parametrize("for_s", [2, 100])

@@ -155,7 +155,7 @@ class OverdueTracker:
             self._end_stranded()
             in_vain = self._handover.count_waiting(tick_s, now, halted=halted) if self._handover else {}
             for task, kind in in_vain.items():
-                if task in self._open:
+                if task in self._open and not self._is_hearsay(kind, self._ledger.rows[task].eject):
                     self._end(self._ledger.rows[task], kind, kind.name.lower())
         rows = self.open_rows()
         for row in rows:
@@ -287,6 +287,11 @@ class OverdueTracker:
             elif row.picked and not row.void:
                 self._recorder.count("token_voided")
                 self._ledger.write(replace(row, void=True, is_stranded=True))
+
+    def _is_hearsay(self, kind: OutcomeKind, eject: NodeId) -> bool:
+        """Another station's report of a silence withholds a belt's head, but only this one's own ends it."""
+        is_for_silence = kind is OutcomeKind.EJECT_DOWN and self._context.floor.has(eject)
+        return is_for_silence and self.eject_monitor.silent_s(eject) < self._config.withhold_s
 
     def _end_lasting_doubts(self) -> None:
         for task, doubt in self._handover.doubts.items() if self._handover else ():
