@@ -18,6 +18,7 @@ from skerry_testbed.history.events import (
     DrainAsked,
     Drop,
     Handover,
+    Note,
     OutcomeRead,
     Positions,
     Redirect,
@@ -155,6 +156,12 @@ def test_a_parcel_with_nowhere_to_go_ties_up_no_robot():
     assert not loaded_at(20, *full(B, 10), Down(B, "pause", t=9), Up(B, t=19))
 
 
+@pytest.mark.parametrize(("changed_at", "clauses"), [(15, set()), (500, {"tied up"})])
+def test_delays_are_judged_until_the_plan_changes(changed_at, clauses):
+    plans = (Note(INDUCT, "plan_signed", {"hosts": {}}, t=t) for t in (0, changed_at))
+    assert Sorting(*full(A, 2), *full(B, 2), *plans).on_belt().loaded(t=20).clauses() == clauses
+
+
 def test_a_carrier_may_wait_at_a_full_chute_only_if_it_has_no_other():
     def waits(until, *events):
         return carried(*full(A, 10), *events).stands(A, 30, until, loaded=True).clauses()
@@ -216,6 +223,33 @@ def test_only_a_blocked_head_is_diverted_early_and_only_after_its_wait():
         assert hasty == {"given up"}
 
 
+@pytest.mark.parametrize(("t", "clauses"), [(21, {"fetchable"}), (60, {"fetchable"}), (66, set())])
+def test_a_head_is_eject_down_only_after_a_minute_of_silence(t, clauses):
+    story = Sorting(Down(A, "pause", t=5), belt="fifo").on_belt(ejects=(A,))
+    assert story.given_up("eject_down", t).clauses(1) == clauses
+
+
+@pytest.mark.parametrize("belt", ["any", "fifo"])
+def test_a_full_chute_is_not_called_dead_nor_a_dead_one_full(belt):
+    def allowed(*events):
+        def story():
+            return Sorting(*events, belt=belt).on_belt(ejects=(A,))
+
+        return {why for why in ("chute_full", "eject_down") if not story().given_up(why, 700).clauses(1)}
+
+    assert allowed(*full(A, 5)) == {"chute_full"}
+    assert allowed(*full(A, 5, 6), Down(A, "crash", t=50)) == {"eject_down"}
+    assert allowed(*full(A, 5, 60), Down(A, "crash", t=50)) == {"chute_full", "eject_down"}
+
+
+@pytest.mark.parametrize(("until", "clauses"), [(2000, set()), (12, {"hasty"})])
+def test_a_low_battery_excuses_a_rejection_only_if_the_chute_was_closed_then(until, clauses):
+    story = carried(*full(A, 10, until), *full(B, 10, until), Drop("a", 0, None, charge=0.01, t=200))
+    battery = {"battery": {"idle_share": 0.1, "plug_s": 10, "run_s": 5400}}
+    story = story.without(Setup).add(Setup("sorting", 1, "auction", "sim", 3, [ROW], scenario=battery, t=0))
+    assert story.given_up("carrier_lost", 500).clauses(1) == clauses
+
+
 def test_waiting_for_a_full_chute_is_no_lost_carrier():
     story = carried(*full(A, 10), *full(B, 10)).given_up("carrier_lost", 500)
     assert (story.clauses(), story.clauses(1)) == ({"given up"}, {"hasty"})
@@ -225,6 +259,11 @@ def test_another_chutes_outage_holds_up_only_a_carrier_that_came_to_it():
     story = carried(Down(B, "pause", t=10), Up(B, t=400)).given_up("carrier_lost", 700)
     assert story.clauses(1) == {"hasty"}
     assert not story.stands(B, 40, 350, loaded=True).clauses(1)
+
+
+def test_a_chute_that_was_never_its_own_holds_up_no_carrier():
+    story = carried(Down(C, "pause", t=10), Up(C, t=400)).stands(C, 450, 451, loaded=True)
+    assert story.given_up("carrier_lost", 700).clauses(1) == {"hasty"}
 
 
 def test_a_carrier_cannot_make_up_for_a_crash_in_the_act_at_a_chute_that_is_out_of_service():

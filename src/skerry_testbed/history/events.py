@@ -52,6 +52,7 @@ class Start(Event):
     blocked_head_s: float = 15.0
     belt: str = "any"
     capabilities: dict[NodeId, tuple[str, ...]] = {}  # of the robots that have any
+    withhold_s: float = 60.0
 
 
 class Setup(Event):

@@ -100,6 +100,7 @@ class WorldRecorder(FactRecorder):
             standstill_max_s=config.standstill_max_s,
             chute_full_s=config.chute_full_s,
             blocked_head_s=config.blocked_head_s,
+            withhold_s=config.withhold_s,
             belt=scenario.stations.belt,
             capabilities=self._fleet_setup.capabilities,
         )

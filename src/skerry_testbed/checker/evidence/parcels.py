@@ -64,6 +64,12 @@ class Parcel:
             return list(next(told, (self.label or self.submit.eject,)))
         return list(dict.fromkeys(chain(*self._lists)))
 
+    def may_have_had(self, eject: NodeId) -> bool:
+        """Whether this chute may ever have been on its list."""
+        if not self.submit or self.submit.outside:
+            return True
+        return eject in chain(self.submit.ejects, *((one.eject, *one.others) for one in self.redirects))
+
     def lists_with(self, eject: NodeId) -> list[tuple[NodeId, ...]]:
         """Each list of chutes that it may have had in the end, if it was then bound for this one."""
         is_ours = self.submit and not self.submit.outside

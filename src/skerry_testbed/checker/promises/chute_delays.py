@@ -39,11 +39,12 @@ class ChuteDelays:
         self._evidence = evidence
         self._chutes = evidence.chutes
         self._unable = cache(self._find_unable)
+        self._judged_until = min([evidence.end, *(signed_at for signed_at, _ in evidence.plans[1:])])
 
     def of(self, parcel: Parcel) -> Iterator[Breach]:
         """It is not judged if the history doesn't show exactly which chutes it had, and which were in use."""
         evidence, submit = self._evidence, parcel.submit
-        if not (submit and self._chutes.any_closed) or submit.outside or evidence.plans[1:]:
+        if not (submit and self._chutes.any_closed) or submit.outside:
             return
         if (since := parcel.unchanged_from) == math.inf:
             return
@@ -56,7 +57,9 @@ class ChuteDelays:
     def _tied_up(self, parcel: Parcel, submit: Submit, handover: Handover, since: float) -> Iterator[Breach]:
         ordered = max((one.t for one in parcel.agreed if one.t <= handover.began), default=handover.began)
         start, ejects = ordered - NOTICE_S, parcel.destinations
-        if start < since or any(gaps(self._chutes.closed(eject), start, ordered) for eject in ejects):
+        if start < since or ordered > self._judged_until:
+            return
+        if any(gaps(self._chutes.closed(eject), start, ordered) for eject in ejects):
             return
         if not common([(start, ordered)], self._faults(submit.induct, ejects)):
             yield "tied up", ordered, f"loaded onto {name_of(handover.robot)}, though it had nowhere to go"
@@ -66,7 +69,7 @@ class ChuteDelays:
     ) -> Iterator[Breach]:
         evidence, robot, ejects = self._evidence, handover.robot, parcel.destinations
         unloadings = (one.t for one in (*parcel.agreed, *parcel.drops) if one.t > handover.t)
-        end = min(unloadings, default=evidence.end)
+        end = min([self._judged_until, *unloadings])
         if len(ejects) < 2 or end - start < _KEPT_S:
             return
         for closed in ejects:
@@ -98,7 +101,7 @@ class ChuteDelays:
     def _passed_over(self, parcel: Parcel, submit: Submit, since: float) -> Iterator[Breach]:
         evidence = self._evidence
         ends = (parcel.cancel, parcel.divert, *parcel.agreed[:1], *parcel.outcomes[:1])
-        end = min([evidence.end, parcel.left_belt_at, *(event.t for event in ends if event)])
+        end = min([self._judged_until, parcel.left_belt_at, *(event.t for event in ends if event)])
         if not (parcel.admit and parcel.ack) or end - (start := max(since, parcel.admit.t)) < _IDLE_S:
             return
         if evidence.start.belt == "fifo":

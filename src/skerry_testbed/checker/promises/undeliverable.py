@@ -4,10 +4,9 @@ The history shows when an outcome was read, not when it was decided. The client 
 last told it that the task was open, so the decision lies between the two, and the excuse must hold there.
 How long a station has to wait is what the run's `Start` says that it was configured with.
 
-    on the belt      each of its chutes is gone or out of service, a station was retired, or no robot that
-                     could take it runs; or it has blocked the head of a first-in, first-out belt
-    chute_full       each of its chutes is out of service or gone, or it has blocked such a head,
-                     and one of them is full or drained
+    on the belt      a station was retired, or no robot that could take it runs;
+                     or it has no chute, and the one that its outcome names has been silent for `withhold_s`
+    chute_full       it has no chute, and one of its chutes is full or drained
     no_robot         it has waited for `no_robot_s`, in which no robot fetched anything from its belt,
                      its ledger worked, no e-stop held the fleet, and no robot was seen to be free for it
     carried          something held it up for longer than its station had to wait, or than its battery lasted
@@ -17,6 +16,7 @@ How long a station has to wait is what the run's `Start` says that it was config
                      or interrupted a loading whose robot was then drained;
                      or a write-off sealed its ledger
 
+It *has no chute* if each is gone or out of service, or it has blocked the head of a first-in, first-out belt.
 A ledger that can't commit is no excuse by itself: its parcels have to wait.
 """
 
@@ -43,6 +43,7 @@ _BLINK_S = 1.0  # a station that is back for no longer may not have been heard
 _HOLD_S = 3.0  # for which a vehicle waits for the order to lift
 _LIFT_PATIENCE_S = 60.0  # a vehicle gives up a lift that has failed for so long, until it is restarted
 UNDRAIN_S = 90.0  # a parked robot hears that it is wanted again only at its next turn in a berth
+_RETURN_S = 60.0  # for a carrier that has waited for a closed chute to get to the reject lane
 _DRIFT = 0.001  # of a station's clock, which shows over an hour
 _RESERVE = 0.03  # of a battery: with more than this beyond the drive to a charger, a robot can wait
 
@@ -68,7 +69,7 @@ class UndeliverableCauses:
     def stranded(self) -> bool:
         """Nobody could fetch it, or it had nowhere to go."""
         by = min(self._by, self._parcel.divert.t) if self._parcel.divert else self._by
-        if self._submit.induct in self._retired(by) or self._has_no_chute(by):
+        if self._submit.induct in self._retired(by) or (self._has_no_chute(by) and self._was_silent(by)):
             return True
         robots = self._evidence.robots_for(self._parcel)
         return bool(robots) and all(
@@ -78,9 +79,20 @@ class UndeliverableCauses:
 
     def chutes_stayed_closed(self) -> bool:
         by = min(self._by, self._parcel.divert.t) if self._parcel.divert else self._by
-        chutes = self._evidence.chutes
-        closed = [span for eject in self._parcel.destinations for span in chutes.possibly_closed(eject)]
-        return covered_s(closed, -math.inf, by) > 0 and self._has_no_chute(by)
+        is_closed = any(self._closed_s(eject, by) > 0 for eject in self._parcel.destinations)
+        return is_closed and self._has_no_chute(by)
+
+    def _was_silent(self, by: float) -> bool:
+        """The chute that its outcome names has left the site, or been away for `withhold_s`."""
+        evidence, eject = self._evidence, self._submit.eject
+        is_removed = any(outage.kind == "removed" for outage in self._outages.during(eject, by, by))
+        if is_removed or eject in self._retired(by) or self._eject_gone(by, eject):
+            return True
+        needed_s = evidence.start.withhold_s - _MOMENT_S - evidence.clock_error_s
+        return any(
+            min(until, by) - since >= needed_s and until >= min(self._since, by) - NOTICE_S
+            for since, until in union(self._outages.away(eject, [self._submit.induct]), NOTICE_S)
+        )
 
     def _has_no_chute(self, by: float) -> bool:
         """On any list of chutes that it may have had, and that has the one which its outcome names."""
@@ -94,13 +106,20 @@ class UndeliverableCauses:
             return True
         evidence = self._evidence
         needed_s = evidence.start.chute_full_s * (1 - _DRIFT) - _MOMENT_S - evidence.clock_error_s
+        return self._closed_s(eject, by) >= needed_s
+
+    def _closed_s(self, eject: NodeId, by: float) -> float:
+        """For how long it may have seemed closed when the outcome was decided. Negative if it did not."""
+        chutes = self._evidence.chutes
         # A station that is down when its chute is emptied can't know of that, should it fill again.
-        return any(
-            min(until, by) - closed >= needed_s and until >= min(self._since, by) - NOTICE_S
-            for since, until in union(evidence.chutes.unusable(eject, [self._submit.induct]), _BLINK_S)
-            for closed, _ in evidence.chutes.possibly_closed(eject)
+        lengths_s = (
+            min(until, by) - closed
+            for since, until in union(chutes.unusable(eject, [self._submit.induct]), _BLINK_S)
+            if until >= min(self._since, by) - NOTICE_S
+            for closed, _ in chutes.possibly_closed(eject)
             if since <= closed
         )
+        return max(lengths_s, default=-math.inf)
 
     def _blocked_the_head(self, ejects: Sequence[NodeId], by: float) -> bool:
         """It was the head of a first-in, first-out belt, and had had nowhere to go for `blocked_head_s`."""
@@ -298,7 +317,7 @@ class UndeliverableCauses:
         return next((since + needs_s for since, until in quiet if until - since >= needs_s), math.inf)
 
     def _visits(self, handover: Handover) -> Iterator[tuple[NodeId, Span]]:
-        """Each chute that its carrier came to, from the pickup until it was last there with the parcel."""
+        """Each of its chutes that its carrier came to, from the pickup until it was last there with it."""
         evidence, floor = self._evidence, self._evidence.floor
         end = min([self._by, *(drop.t for drop in self._parcel.drops)])
         last_s: dict[NodeId | None, float] = {}
@@ -308,7 +327,9 @@ class UndeliverableCauses:
                 last_s |= dict.fromkeys(
                     map(floor.station_at, cells[robots == handover.robot].tolist()), seen.t
                 )
-        return ((eject, (handover.t, t)) for eject, t in last_s.items() if eject and eject >= Kind.EJECT)
+        for eject, t in last_s.items():
+            if eject and eject >= Kind.EJECT and self._parcel.may_have_had(eject):
+                yield eject, (handover.t, t)
 
     def _berth_blocked(self) -> Iterator[Span]:
         """While a drop keeps failing in the eject station's berth, the queue behind it can't be heard."""
@@ -365,8 +386,9 @@ class UndeliverableCauses:
     def _was_kept_waiting(self, start: float, delays: list[Span]) -> bool:
         """A low battery is no reason to reject a parcel that nothing has held up."""
         waits = [*delays, *self._quorums.unable_to_clear(self._submit.eject)]
-        waits += self._evidence.chutes.possibly_closed(self._submit.eject)
-        return covered_s(waits, start, self._parcel.drops[0].t) > 0
+        rejected, closed = self._parcel.drops[0].t, self._evidence.chutes.possibly_closed(self._submit.eject)
+        waits += common(closed, [(rejected - _RETURN_S, rejected)])
+        return covered_s(waits, start, rejected) > 0
 
     def _travel(self, floor: Floor) -> TravelTimes:
         start = self._evidence.start
