@@ -115,6 +115,25 @@ def test_a_task_that_is_being_saved_holds_nothing_back() -> None:
     assert listed(rig) == FLOOD[:1]
 
 
+def test_a_few_tasks_are_listed_together_just_after_the_last_has_been_saved() -> None:
+    rig = hall(*range(10, 40), halted=False)
+    rig.run(1)
+    rig.offer(*FLOOD[:6])
+    rig.run(0.17)
+    assert listed(rig) == FLOOD[:6]
+
+
+def test_tasks_that_cannot_be_saved_hold_listings_back_only_for_a_while() -> None:
+    rig = hall(*range(10, 40), halted=False)
+    rig.members[INDUCT].participant.expect(6)
+    rig.offer(*FLOOD[:6])
+    rig.run(6.1)
+    assert listed(rig) == FLOOD[:6]
+    rig.offer(FLOOD[6])
+    rig.run(0.02)
+    assert listed(rig) == FLOOD[:7]
+
+
 @pytest.mark.parametrize("is_saved", [True, False])
 @pytest.mark.parametrize("parcels", [6, 40, 100])
 def test_a_still_fleet_comes_to_rest_in_time_though_listings_were_held_back(

@@ -1,5 +1,7 @@
 """When the head of a first-in, first-out belt is given up, and what becomes of the parcels behind it."""
 
+import pytest
+
 from skerry.auction import STRATEGY
 from skerry.model.node_names import Kind
 from skerry_testbed.history import MemoryWriter, events
@@ -41,3 +43,17 @@ def test_a_heads_wait_begins_anew_when_its_chute_has_had_room():
     simulation.run()
     (divert,) = simulation.writer.history().of(events.Divert)
     assert divert.t >= 32 + 20 - 2, divert
+
+
+@pytest.mark.parametrize("belt", ["fifo", "any"])
+def test_only_a_fifo_belt_keeps_the_order_of_parcels_that_are_tied_in_the_auction(belt):
+    """Bug 585, with the real auction and station."""
+    rows = ["E" + "." * 14 + "S", *["." * 16] * 8, "....S" + "." * 11]
+    stations = f'stations = {{belt = "{belt}", queue = 24, berths = 2, swap_s = 1.4}}'
+    fleet_setup = fleet_setup_of(rows, f"duration_s = 160\nfleet.robots = 12\n{stations}")
+    simulation, tasks = Simulation(fleet_setup, STRATEGY, MemoryWriter), [f"p{n}" for n in range(24)]
+    for n, task in enumerate(tasks):
+        simulation.client.add(Arrival(3 + n // 4 * 8 + n % 4 * 0.2, task, INDUCT, EJECT + n % 2, 1800.0))
+    simulation.run()
+    left = [handover.task for handover in simulation.writer.history().of(events.Handover)]
+    assert sorted(left) == sorted(tasks) and (left == tasks) == (belt == "fifo")

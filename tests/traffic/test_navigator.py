@@ -229,11 +229,20 @@ def test_no_robot_of_a_crowd_at_a_passage_is_held_until_its_parcel_would_be_give
     assert max(fleet.shuttle(900, [*fleet.floor.inducts, *fleet.floor.ejects])) < 285
 
 
-@known_issue(700, "a crowd at a passage that is used both ways is served only roughly in turn", strict=False)
+@known_issue(700, "a crowd at a passage that is used both ways is served only roughly in turn")
+def test_nor_is_one_of_a_larger_crowd_at_a_dead_end():
+    for seed in range(5):
+        fleet = Fleet(DEAD_END, CROWD, "[traffic]\nline = 3", seed)
+        longest_s = max(fleet.shuttle(900, [*fleet.floor.inducts, *fleet.floor.ejects]))
+        expect(longest_s < 285, longest_s)
+
+
+@known_issue(700, "a crowd at a passage that is used both ways is served only roughly in turn")
 def test_no_robot_of_a_crowd_waits_for_minutes_at_the_only_door():
-    fleet = Fleet(DOOR, AT_THE_DOOR, "[traffic]\nline = 3")
-    longest_s = max(fleet.shuttle(900, [*fleet.floor.inducts, *fleet.floor.ejects]))
-    expect(longest_s < 180, longest_s)
+    for seed in range(5):
+        fleet = Fleet(DOOR, AT_THE_DOOR, "[traffic]\nline = 3", seed)
+        longest_s = max(fleet.shuttle(900, [*fleet.floor.inducts, *fleet.floor.ejects]))
+        expect(longest_s < 180, longest_s)
 
 
 @pytest.mark.parametrize(("starts", "first"), [([(13, 4), (14, 4)], 0), ([(10, 4), (11, 4)], 1)])
