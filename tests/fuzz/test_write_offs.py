@@ -47,3 +47,8 @@ def test_a_planted_bug_is_caught(target, name, bug, monkeypatch):
     monkeypatch.setattr(target, name, bug)
     clauses = ({failure.clause for failure in run_trial(seed, STRATEGY).failures} for seed in SEEDS)
     assert any(found - {"exception"} for found in clauses)
+
+
+def test_an_outcome_comes_back_though_every_station_lost_power_just_after_it():
+    """Bug 661."""
+    assert run_trial(FIRST_WRITE_OFF_SEED + 81_300_316, STRATEGY).failures == []
