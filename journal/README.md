@@ -161,6 +161,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [93](93-auditing-late-requests-and-changes.md) Late requests, old disks and an operator who is cut off, audited on real sites.
 - [99](99-auditing-the-bug-fixes.md) The audits of the bug fixes, and what the fixes cost.
 - [145](145-checking-the-changed-tests.md) Checking that the changed tests are as strict as before.
+- [224](224-checking-the-checks-of-chutes.md) The same after chutes came: five excuses that were too wide, and a bug behind one.
 - [146](146-auditing-the-answers.md) Auditing what is new in 0.3.0.
 - [147](147-breaking-the-stations.md) Trying to break tombstones, write-offs, growth and upgrades.
 - [148](148-breaking-the-docks-and-the-floor.md) Trying to break the docks and the floor.
