@@ -67,7 +67,7 @@ class ChuteDelays:
     def _kept(
         self, parcel: Parcel, submit: Submit, handover: Handover, floor: Floor, start: float
     ) -> Iterator[Breach]:
-        evidence, robot, ejects = self._evidence, handover.robot, parcel.destinations
+        robot, ejects = handover.robot, parcel.destinations
         unloadings = (one.t for one in (*parcel.agreed, *parcel.drops) if one.t > handover.t)
         end = min([self._judged_until, *unloadings])
         if len(ejects) < 2 or end - start < _KEPT_S:
