@@ -11,7 +11,8 @@ A kill loses no write that only lacks its sync, so killing a station can't show 
 - **C10** compares the whole route, and `eject` must be in it. **C7** knows `chute_full`, which P10 judges. **C15** allows `eject_down` after `withhold_s` on a first-in, first-out belt.
 - **A plain change of the radio key is gradual,** so the stories that relied on an abrupt one say `--now`. `keys` and the random faults do both, and `radio-key-spreads` runs through the minute.
 - **C14** excuses a robot that is revoked in its transfer, as promise 1 always did. `keys` first met that at seed 1502.
-- The stories of full disks needed no change. `one-disk-stops` adds that the mirrors must take the reads.
+- **`lone-station-restored-to-a-hold`** could not be set up, since a full disk no longer lets a loading be ordered. It now checks that, and gets its hold from a paused robot.
+- The other stories of full disks needed no change. `one-disk-stops` adds that the mirrors must take the reads.
 
 ## The runs
 All ran on six cores of a busy machine, with their disks in memory, while the product was still changing.
@@ -32,7 +33,7 @@ The audit's own faults:
 
 ## The carried parcel that once took over 90 s
 `tests/runtime/test_sorting_site.py` had failed once in 20 runs, where the carrier of a redirected parcel stands at a dead chute. No log was kept.
-The first guess was a race in the question next door, but 30 more runs on a loaded machine all passed.
+The first guess was a race in the question next door, but 34 more runs on a loaded machine all passed.
 The failed run ended within about two minutes of a 74 s stall of the machine's disk. With every sync held for 35 s round the carrier's first question, the parcel was delivered after 151 s:
 the ledger couldn't commit an answer, the carrier went back after 10 s, and it asks only once a minute. So the stall is the likely cause, and it costs only time. The test is unchanged.
 

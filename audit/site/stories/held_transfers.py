@@ -133,7 +133,7 @@ def restored_to_a_held_loading(stage: Stage) -> None:
 
 @story("B11")
 def lone_station_restored_to_a_hold(stage: Stage) -> None:
-    """A full disk has a loading called off, and another robot delivers. A backup from the hold comes back."""
+    """After a full disk, a loading is called off and another robot delivers. A backup comes back."""
     site, warehouse, writer = stage.open(1, robots=2, without=["robot"])
     parcel = stage.save(writer, "induct-0")
     time.sleep(1)
@@ -144,14 +144,24 @@ def lone_station_restored_to_a_hold(stage: Stage) -> None:
         pid = site.processes["induct-0"].pid
         resource.prlimit(pid, resource.RLIMIT_FSIZE, (limit, resource.RLIM_INFINITY))
         site.start("robot-0")
-        _until(site, lambda: _is_ordered(site), "no loading was ordered")
-        site.pause("robot-0")
-        backup = site.backup_state("induct-0")
-        _until(site, lambda: not _is_ordered(site), "no loading was called off")
+        began = site.now()
+        time.sleep(10)
+        site.record.add("barred", promise="O14", t0=began, robot="robot-0", why="its station's disk was full")
         site.fill_disk("induct-0", False)
-        site.start("robot-1")
         need(warehouse.wait_for(parcel), "no delivery")
+    with stage.episode("a loading is called off"):
+        held = stop_at(stage, writer, "induct-0", "Held", ["robot-0"])
+        need(held, "no loading began")
+        assert held
+        _until(site, lambda: _is_ordered(site), "no loading was ordered")
+        need(writer.insist(drain("induct-0", "robot-0", True)) == 200, "the robot could not be drained")
+        backup = site.backup_state("induct-0")
+        time.sleep(5)  # its agreement lapses
         site.resume("robot-0")
+        _until(site, lambda: not _is_ordered(site), "no loading was called off")
+        site.start("robot-1")
+        need(warehouse.wait_for(held), "no delivery")
+        need(warehouse.read(held)[1].get("robot") == "robot-1", "the first robot was stopped too late")
         time.sleep(5)
     with stage.episode("the folder is restored"):
         site.kill("induct-0")
