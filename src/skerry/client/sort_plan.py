@@ -19,6 +19,7 @@ from skerry.model.errors import BadInput
 from skerry.model.tasks import DESTINATION_BYTES, EJECTS_MAX, REQUIRES_MAX
 
 _MOST_MB = 5
+_MOST_COLUMNS = 256
 _SUGGESTS_AMONG = 5000  # a search for a like name among more would delay the refusal
 _EJECT = re.compile("eject-(0|[1-9][0-9]{0,4})")
 _HEADINGS = {
@@ -28,6 +29,7 @@ _HEADINGS = {
     "requires": ("requires", "requirement", "requirements"),
 }
 _COLUMNS = {heading: column for column, headings in _HEADINGS.items() for heading in headings}
+_TELLTALES = {"overflow": "overflow", "require": "requires", "capabilit": "requires"}  # parts of headings
 
 Names = str | Sequence[str]
 """One name, or several."""
@@ -47,8 +49,9 @@ class SortPlan(Mapping[str, Destination]):
         self.path = Path(path)
         self._destinations: dict[str, Destination] = {}
         with reading_csv(self.path, _MOST_MB) as table:
-            columns = _columns(next(table.rows, []))
+            columns = _columns(header := next(table.rows, []))
             for cells in table.rows:
+                _check_unheaded(header, cells)
                 self._add(_row(columns, cells))
         if not self._destinations:
             raise BadInput(f"{path}: has no destinations: expected at least one line below the header")
@@ -139,15 +142,25 @@ def _key(name: str) -> str:
 
 def _columns(header: Sequence[str]) -> list[str]:
     """What each column holds, or nothing if it is ignored. Chutes may have several, such as "Chute 2"."""
+    if len(header) > _MOST_COLUMNS:
+        raise BadInput(f"has {len(header)} columns: expected at most {_MOST_COLUMNS}")
     headings = [letters_of(cell).rstrip("0123456789") for cell in header]
     columns = [_COLUMNS.get(heading, "") for heading in headings]
     if columns.count("destination") != 1 or "eject" not in columns:
         raise BadInput("expected a header with one column 'destination', and a column 'eject' or 'chute'")
     absent = [heading for heading, column in _COLUMNS.items() if column not in columns]
     for cell, heading, column in zip(header, headings, columns, strict=True):
-        if not column and (like := get_close_matches(heading, absent, 1, cutoff=0.75)):
+        told = [meant for part, meant in _TELLTALES.items() if part in heading and meant not in columns]
+        if not column and (like := told or get_close_matches(heading, absent, 1, cutoff=0.75)):
             raise BadInput(f"{cell!r}: expected {_COLUMNS[like[0]]!r}, or a name that is unlike it")
     return columns
+
+
+def _check_unheaded(header: Sequence[str], cells: Sequence[str]) -> None:
+    """A spreadsheet pads its header with empty cells, if further chutes were typed beside the first."""
+    for heading, cell in zip(header, cells, strict=False):
+        if not heading and _EJECT.match(cell.lower()):
+            raise BadInput(f"{cell[:80]!r} is in a column with no heading: expected one such as 'Chute 2'")
 
 
 def _row(columns: Sequence[str], cells: Sequence[str]) -> dict[str, str]:
