@@ -68,6 +68,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [193](193-requirements-at-the-dock.md) Requirements at the dock.
 - [194](194-sort-plans-and-the-chutes-button.md) Sort plans, and a chute's button.
 - [215](215-choosing-a-chute.md) Choosing a chute.
+- [221](221-breaking-the-new-work.md) Trying to break write-offs, write-behind disks and chutes.
 - [225](225-rounds-of-permits.md) Rounds of permits.
 
 **The floor**

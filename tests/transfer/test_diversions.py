@@ -6,7 +6,9 @@ import pytest
 
 from skerry.model.node_names import Kind
 from skerry.model.ports import Label
+from skerry.runtime.assembly import Assembly
 from skerry.runtime.drivers.bare_stand import BareStand
+from tests.known_issues import expect, known_issue
 from tests.runtime.test_sqlite_disk import FillingDisk
 from tests.transfer.scripted_vehicles import Vehicles
 
@@ -34,6 +36,23 @@ def test_a_diversion_that_a_crash_cut_short_is_made_at_the_next_start():
         belt.divert(PARCEL.task)
     assert link.belt(disk, conveyor).scan() == []
     assert conveyor.divert.call_count == 2
+
+
+@known_issue(801, "a diversion waits for the station's disk, and not for the belt's file")
+def test_a_diversion_is_remembered_after_a_power_cut_in_the_sync_of_the_belts_file(monkeypatch):
+    link, file, conveyor, syncs = Vehicles(), FillingDisk(), Mock(wraps=BareStand()), []
+    monkeypatch.setattr("skerry.runtime.assembly.InductNode", lambda context, auctioneer, belt, *_: belt)
+    assembly = Mock(context=link.context(Kind.INDUCT), _computer=Mock(disk=FillingDisk()))
+    monkeypatch.setattr("skerry.runtime.assembly.PlanAcceptor", Mock())
+    belt, _ = Assembly.induct(
+        assembly, Mock(), link, Mock(), conveyor, file, lambda _, work, done: syncs.append((work, done))
+    )
+    belt.admit(PARCEL)
+    belt.divert(PARCEL.task)
+    while not conveyor.divert.called:
+        work, done = syncs.pop(0)
+        done(work())
+    expect(link.belt(file).has_diverted(PARCEL.task), "the parcel is off the belt, and can be admitted again")
 
 
 def test_diversions_are_bounded_and_make_it_forget_no_handover(monkeypatch):
