@@ -1,6 +1,8 @@
 """Stations that are short of processors answer late. That must not make the others ask them ever more."""
 
 from skerry.auction import STRATEGY
+from skerry.site_plan import PlanAcceptor
+from skerry.site_plan.transfer import RequestBallots
 from skerry_testbed.history import MemoryWriter
 from skerry_testbed.sim import Failpoints, Simulation
 from tests.world.floors import fleet_setup_of
@@ -25,3 +27,15 @@ def messages_in_the_first_two_seconds(delay_ms):
 
 def test_a_site_that_starts_sends_at_most_twice_as_much_while_its_answers_are_late():
     assert messages_in_the_first_two_seconds(600) <= 2 * messages_in_the_first_two_seconds(1)
+
+
+def test_a_station_that_starts_does_not_ask_for_ballots_more_often_while_they_are_late(monkeypatch):
+    answer, asked = PlanAcceptor.answer, []
+
+    def counting(acceptor, message, running):
+        asked.append(isinstance(message, RequestBallots))
+        return answer(acceptor, message, running)
+
+    monkeypatch.setattr(PlanAcceptor, "answer", counting)
+    messages_in_the_first_two_seconds(600)
+    assert 24 * 19 <= sum(asked) <= 2 * 24 * 23

@@ -9,7 +9,8 @@ this chute among several, so the load rises a whole drive before the line would.
 
 A drain is saved by a quorum of the induct stations, and then stored here. This disk may come back old or
 empty, so each incarnation has the drain read from such a quorum before it unloads its first parcel.
-It asks soon after its start, since that quorum may be gone by the time that a parcel comes.
+It asks soon after its start, since that quorum may be gone by the time that a parcel comes. On a large site,
+chutes whose numbers follow each other ask the same station, which makes one read for them all.
 """
 
 from contextlib import suppress
@@ -22,11 +23,18 @@ from skerry.model.layout.capacity import chute_turn_s
 from skerry.model.ledger_rows import ServiceMode, ServiceState
 from skerry.model.node_names import NodeId, number_of
 from skerry.model.ports import Chute, Disk, DiskError, NodeContext
-from skerry.net.wire.messages import CHUTE_LOAD_MAX, CHUTE_STATE_EVERY_S, AskDrain, ChuteState, Wire
+from skerry.net.wire.messages import (
+    ASK_DRAIN_GAP_S,
+    CHUTE_LOAD_MAX,
+    CHUTE_STATE_EVERY_S,
+    AskDrain,
+    ChuteState,
+    Wire,
+    chutes_a_read,
+)
 
 _REPEATS_S = (0.25, 0.5)  # the gaps after a change
 _STORE_AGAIN_S = 0.25
-_ASK_GAP_S = 0.05  # from one chute to the next, since each read is a message to every induct station
 _FIRST_ASK_S = 2.0  # induct stations that started with it can't vote before they have their ledgers
 _ASK_AGAIN_S = 2.0
 _LOAD_OVER_S = 45.0
@@ -110,11 +118,13 @@ class ChuteCondition:
             return inf
         floor, number = self._context.floor, number_of(self._context.me)
         if self._ask_at is None:
-            self._ask_at = now + _FIRST_ASK_S + _ASK_GAP_S * number
+            self._ask_at = now + _FIRST_ASK_S + ASK_DRAIN_GAP_S * number
         if now >= self._ask_at:
-            self._wire.send(floor.induct_ids[(number + self._asked) % len(floor.induct_ids)], AskDrain())
+            inducts = floor.induct_ids
+            turn = number // chutes_a_read(len(inducts)) + self._asked
+            self._wire.send(inducts[turn % len(inducts)], AskDrain())
             self._asked += 1
-            self._ask_at = now + max(_ASK_AGAIN_S, _ASK_GAP_S * len(floor.eject_ids))
+            self._ask_at = now + max(_ASK_AGAIN_S, ASK_DRAIN_GAP_S * len(floor.eject_ids))
         return self._ask_at
 
     def _store(self) -> bool:

@@ -21,7 +21,7 @@ from skerry.ledger.storage import LedgerStorage, owners_in
 from skerry.ledger.witnesses import PlanWitnesses, is_covered, is_regrouped, one_may_be_silent
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Disk, NodeContext
-from skerry.net.roll_call import RollCall
+from skerry.model.roll_call import RollCall
 from skerry.net.wire.messages import Wire
 from skerry.net.wire.replication import (
     NO_BALLOT,

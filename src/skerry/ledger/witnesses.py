@@ -170,7 +170,13 @@ class PlanWitnesses:
     def _are_needed(self) -> bool:
         if self.confirmed_by_operator:
             return False
-        return len(set(self._hosts_of(self._placement.hosts))) <= LOST_DISKS_BORNE
+        in_use: set[str] = set()
+        for station, host in self._placement.hosts.items():  # every turn asks, so it stops early
+            if station not in self._retired:
+                in_use.add(host)
+            if len(in_use) > LOST_DISKS_BORNE:
+                return False
+        return True
 
     def _hosts_of(self, stations: Collection[NodeId]) -> list[str]:
         hosts = self._placement.hosts

@@ -24,6 +24,7 @@ from msgspec import DecodeError, Struct, msgpack
 from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, NodeId
 from skerry.model.ports import DiskError, Link
+from skerry.model.roll_call import RollCall
 from skerry.site_plan import seal, transfer
 from skerry.site_plan.labelled_disk import LabelledDisk
 from skerry.site_plan.signed_plan import SignedPlan, digest_of, read_body
@@ -31,6 +32,7 @@ from skerry.site_plan.succession import check_acceptable
 from skerry.site_plan.transfer import Downloads, Vote
 
 _ASK_EVERY_S = 0.25
+_ASKED_AT_ONCE = 128
 
 
 class PlanBallot(Struct, frozen=True, array_like=True, order=True):
@@ -91,6 +93,7 @@ class PlanAcceptor:
         self._heard: set[NodeId] = set()  # the stations whose ballots it has taken over
         self._caught_up_for = b""  # a plan's digest
         self._ask_at = -inf
+        self._roll_call = RollCall(me, _ASKED_AT_ONCE)
 
     def catching_up(self, running: SignedPlan) -> bool:
         if self._caught_up_for != running.digest:
@@ -103,7 +106,8 @@ class PlanAcceptor:
         if now >= self._ask_at and self.catching_up(running):
             self._ask_at = now + _ASK_EVERY_S
             request = transfer.encode(transfer.RequestBallots(running.site, self._incarnation, self._me))
-            for station in sorted(running.plan.existing(Kind.INDUCT).keys() - self._heard - {self._me}):
+            unheard = running.plan.existing(Kind.INDUCT).keys() - self._heard - {self._me}
+            for station in sorted(self._roll_call.next_round(unheard)):
                 self._wire.send(station, request)
 
     def answer(self, message: transfer.Message, running: SignedPlan) -> transfer.Message | None:

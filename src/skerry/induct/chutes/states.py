@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from skerry.induct.chutes.choice import choose_chute
 from skerry.induct.config import InductConfig
-from skerry.induct.pending_requests import PENDING_MAX, Steps
+from skerry.induct.pending_requests import PENDING_MAX, PendingRequests, Steps
 from skerry.induct.service.robot_drains import RobotDrains
 from skerry.induct.service.service_registry import ServiceRegistry
 from skerry.model.ledger_rows import Row, ServiceMode, ServiceState
@@ -21,11 +21,22 @@ from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
 from skerry.model.requests import ChuteStatus
 from skerry.net.backoff import Backoff
-from skerry.net.wire.messages import CHUTE_STATE_EVERY_S, ChuteChosen, ChuteDrain, ChuteState, Wire
+from skerry.net.wire.messages import (
+    ASK_DRAIN_GAP_S,
+    CHUTE_STATE_EVERY_S,
+    ChuteChosen,
+    ChuteDrain,
+    ChuteState,
+    Wire,
+    chutes_a_read,
+)
 
 _LATE_S = CHUTE_STATE_EVERY_S + 1.0
 _JUST_NOW_S = 1.5
 _TELL_AGAIN_S = 0.25, 2.0  # at first and at most
+_DRAIN_READ_S = 1.0  # for each chute that may share the read; one that gets no answer asks another station
+
+_Asker = tuple[NodeId, int]  # a chute and its incarnation
 
 
 class _Prospect(IntEnum):
@@ -65,7 +76,9 @@ class ChuteStates:
         self._stored: dict[NodeId, ServiceState] = {}  # what each chute has said that it follows
         self._drained: set[NodeId] = set()
         self._silent: set[NodeId] = set()
-        self._reads: dict[tuple[NodeId, int], Steps] = {}  # of drains, by chute and incarnation
+        self._reads: dict[_Asker, Steps] = {}  # of drains
+        self._askers: list[_Asker] = []  # for the next read
+        self._read_at = -inf
         self._backoff = Backoff(*_TELL_AGAIN_S)
         self._registry_revision = -1
         self._tell_at = -inf
@@ -114,18 +127,39 @@ class ChuteStates:
 
     def read_drain(self, chute: NodeId, incarnation: int) -> ServiceState | None:
         """Call it until it gives the chute's state, as read from a quorum since that incarnation began."""
-        reads = self._reads
-        if (key := (chute, incarnation)) not in reads:
-            if len(reads) >= len(self._context.floor.eject_ids) + PENDING_MAX:  # none that is awaited
-                del reads[next(iter(reads))]
-            reads[key] = self._drains.read(chute)
-        reads[key] = read = reads.pop(key)
+        read = self._read_for((chute, incarnation), self._drains.read(chute))
         return None if next(read, "read") is None else self._registry.about(chute)
 
-    def tell_drain(self, chute: NodeId, incarnation: int) -> Steps:
-        while (service := self.read_drain(chute, incarnation)) is None:
+    def on_ask_drain(self, chute: NodeId, incarnation: int, pending: PendingRequests, now: float) -> None:
+        """On a large site it waits for the next chutes to ask. None joins a read that has begun."""
+        sharing = chutes_a_read(len(self._context.floor.induct_ids))
+        if now < self._read_at and len(self._askers) < sharing:
+            self._askers.append((chute, incarnation))
+        else:
+            self._askers, self._read_at = [(chute, incarnation)], now + ASK_DRAIN_GAP_S * sharing
+            pending.start(
+                self._tell_drains(self._askers, sharing, self._read_at), now + _DRAIN_READ_S * sharing
+            )
+
+    def _tell_drains(self, gathering: list[_Asker], sharing: int, read_at: float) -> Steps:
+        while len(gathering) < sharing and self._wire.now < read_at:
             yield
-        self._wire.send(chute, ChuteDrain(service, incarnation))
+        askers = tuple(gathering)
+        read = self._drains.read(*(chute for chute, _ in askers))
+        for asker in askers:
+            self._read_for(asker, read)
+        for chute, incarnation in askers:
+            while (service := self.read_drain(chute, incarnation)) is None:
+                yield
+            self._wire.send(chute, ChuteDrain(service, incarnation))
+
+    def _read_for(self, asker: _Asker, unbegun: Steps) -> Steps:
+        """The read that it has already, or else this one."""
+        reads = self._reads
+        reads[asker] = read = reads.pop(asker, unbegun)
+        if len(reads) > len(self._context.floor.eject_ids) + PENDING_MAX:  # none that is awaited
+            del reads[next(iter(reads))]
+        return read
 
     def is_blocked(self, chute: NodeId) -> bool:
         return chute in self._drained or (chute in self._heard and self._heard[chute].state.is_blocked)

@@ -15,7 +15,7 @@ from math import inf
 from skerry.induct.roles.readiness import in_words
 from skerry.model.node_names import Kind, NodeId
 from skerry.model.ports import NodeContext
-from skerry.net.roll_call import RollCall
+from skerry.model.roll_call import RollCall
 from skerry.net.wire.messages import Ping, Wire
 from skerry.site_plan.plan_vote import majority, needed_to_catch_up
 

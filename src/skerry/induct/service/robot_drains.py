@@ -29,11 +29,13 @@ from skerry.ledger.local_replicas import LocalReplicas
 from skerry.ledger.quorum import LOST_DISKS_BORNE
 from skerry.model.ledger_rows import ServiceMode, ServiceState
 from skerry.model.node_names import NodeId
+from skerry.model.roll_call import RollCall
 from skerry.net.dock import REPEAT_S, Ready
-from skerry.net.roll_call import RollCall
 from skerry.net.wire.messages import ShareServiceState, Wire
 
 ASK_AGAIN_S = 0.2
+
+_States = tuple[ServiceState, ...]
 
 
 def quorum_size(stations: int) -> int:
@@ -60,7 +62,7 @@ class RobotDrains:
         self._ledgers = ledgers
         self._pending = pending
         self._numbers = count()
-        self._replies: dict[int, dict[NodeId, ServiceState]] = {}  # by nonce, while its request waits
+        self._replies: dict[int, dict[NodeId, _States]] = {}  # by nonce, while its request waits
         self._checked_at: dict[NodeId, float] = {}
         self.overruled: dict[NodeId, int] = {}  # robots, each with its lost version, until it is told
         self._catching_up = self.read(me)
@@ -107,42 +109,45 @@ class RobotDrains:
             self._pending.start(overrule(), now + REPEAT_S)
 
     def on_share(self, sender: NodeId, message: ShareServiceState) -> None:
-        registry = self._registry
-        registry.learn(message.state)
+        registry, nodes = self._registry, [state.node for state in message.states]
+        for state in message.states:
+            registry.learn(state)
         if message.is_reply:
-            self._replies.get(message.nonce, {})[sender] = message.state
-        elif message.state.node == sender and not registry.is_in_step(sender):
+            self._replies.get(message.nonce, {})[sender] = message.states
+        elif sender in nodes and not registry.is_in_step(sender):
             return
         elif registry.write() and self._ledgers.own.generation:
-            self._wire.send(
-                sender, ShareServiceState(True, message.nonce, registry.about(message.state.node))
-            )
+            states = tuple(map(registry.about, nodes))
+            self._wire.send(sender, ShareServiceState(True, message.nonce, states[0], states[1:]))
 
     def settle(self, robot: NodeId) -> Iterator[None]:
-        return self._share(robot, quorum_size)
+        return self._share((robot,), quorum_size)
 
-    def read(self, robot: NodeId) -> Iterator[None]:
+    def read(self, *nodes: NodeId) -> Iterator[None]:
         """When it ends, this station knows every state that was settled before it began."""
-        return self._share(robot, read_size)
+        return self._share(nodes, read_size)
 
-    def _share(self, robot: NodeId, needed: Callable[[int], int]) -> Iterator[None]:
+    def _share(self, nodes: tuple[NodeId, ...], needed: Callable[[int], int]) -> Iterator[None]:
         nonce = self._wire.incarnation ^ next(self._numbers)
         replies = self._replies[nonce] = {}
         asked, ask_at, roll_call = None, -inf, RollCall(self._me, len(self.voters))
         try:
             while True:
-                state, voters = self._registry.about(robot), self.voters
+                states, voters = tuple(map(self._registry.about, nodes)), self.voters
                 if self._registry.write():
-                    replies[self._me] = state
-                lacking = [voter for voter in sorted(voters) if replies.get(voter) != state]
+                    replies[self._me] = states
+                if states == asked and self._wire.now < ask_at and len(replies) < needed(len(voters)):
+                    yield  # each reply resumes this, so it must not compare them all each time
+                    continue
+                lacking = [voter for voter in sorted(voters) if replies.get(voter) != states]
                 if len(voters) - len(lacking) >= needed(len(voters)):
                     return
-                if state != asked or self._wire.now >= ask_at:
-                    to_ask = lacking if state != asked else roll_call.next_round(lacking)
-                    asked, ask_at = state, self._wire.now + ASK_AGAIN_S
+                if states != asked or self._wire.now >= ask_at:
+                    to_ask = lacking if states != asked else roll_call.next_round(lacking)
+                    asked, ask_at = states, self._wire.now + ASK_AGAIN_S
                     for voter in to_ask:
                         if voter != self._me:
-                            self._wire.send(voter, ShareServiceState(False, nonce, state))
+                            self._wire.send(voter, ShareServiceState(False, nonce, states[0], states[1:]))
                 yield
         finally:
             del self._replies[nonce]

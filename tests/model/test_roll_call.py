@@ -1,4 +1,4 @@
-from skerry.net.roll_call import RollCall
+from skerry.model.roll_call import RollCall
 
 
 def test_a_few_peers_are_all_asked_in_every_round():
