@@ -40,6 +40,15 @@ def test_a_parcel_waits_for_a_capable_robot_and_holds_up_no_other():
     assert carriers(site)["big"] == BIG
 
 
+def test_a_robot_that_cannot_take_a_parcel_does_not_put_its_outcome_off():
+    site = FakeSite(robots=2, late=[BIG], capabilities=Capabilities(BITS, {BIG: OVERSIZE}), no_robot_s=20)
+    site.submit("big", requires=OVERSIZE)
+    site.run(18)
+    assert site.outcome("big") != "no_robot"
+    site.run(7)
+    assert site.outcome("big") == "no_robot"
+
+
 def test_a_strategy_that_knows_nothing_of_requirements_is_overruled(monkeypatch):
     monkeypatch.setattr(FakeAuctioneer, "award_among", lambda self, allowed, now: self.award([PLAIN], now))
     site = site_with_a_plain_robot()

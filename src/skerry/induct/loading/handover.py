@@ -188,9 +188,10 @@ class HandoverControl:
         self._berths.forget_absent(now)
         is_claimed = any(self._auctioneer.claimant(task) not in (None, NOBODY) for task in self.parcels)
         is_stopped = halted or self.hears_of_a_stop
-        is_put_off = is_stopped or is_claimed or bool(self.robots or self.doubts)
+        is_put_off = is_stopped or is_claimed or bool(self.doubts)
         for parcel in (*self.parcels.values(), *(loading.parcel for loading in self.doubts.values())):
-            parcel.count_waiting(tick_s, is_put_off=is_put_off, is_stopped=is_stopped)
+            has_a_robot = any(self._context.capabilities.meets(one, parcel.requires) for one in self.robots)
+            parcel.count_waiting(tick_s, is_put_off=is_put_off or has_a_robot, is_stopped=is_stopped)
         was_unwatched, self._counted_at = now > self._counted_at + _UNWATCHED_S, now
         head = self.parcels.get(self._head.task or "")
         for task, parcel in self.parcels.items():
