@@ -72,6 +72,14 @@ def test_a_carrier_that_has_to_charge_on_its_way_to_another_chute_is_not_lost():
     expect(not failures, failures)
 
 
+@pytest.mark.full
+@known_issue(840, "a deaf robot keeps an old claim while an idle one has the berth", strict=False)
+def test_the_only_capable_robot_finds_its_parcel_without_a_radio():
+    failures = run_trial(500_012_012, STRATEGY, site_changes=True, late_copies=True).failures
+    assert {failure.clause for failure in failures} <= {"fetchable"}
+    expect(not failures, failures)
+
+
 def a_new_route_that_is_opened_while_a_chute_holds_a_permit(patch):
     """That needs a permit that another replica grants just as the new route is proposed."""
 
