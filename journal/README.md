@@ -186,4 +186,4 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [170](170-spreading-a-radio-key.md) A new radio key: both for a minute, or a clean break.
 - [225](225-rounds-of-permits.md) Rounds of permits.
 - [220](220-auditing-the-chutes.md) Auditing chutes, belts and write-behind disks.
-- [226](226-a-quorum-on-a-lossy-wire.md) A quorum of closed copies on a lossy wire, and five traced seeds.
+- [226](226-a-quorum-on-a-lossy-wire.md) A quorum of closed copies on a lossy wire, and six traced seeds.

@@ -80,6 +80,14 @@ def test_the_only_capable_robot_finds_its_parcel_without_a_radio():
     expect(not failures, failures)
 
 
+@pytest.mark.full
+@known_issue(841, "a restarted chute's news can be lost several times in a row", strict=False)
+def test_no_parcel_is_loaded_for_a_full_chute_that_has_restarted_on_a_lossy_wire():
+    failures = run_trial(500_014_127, STRATEGY, site_changes=True, late_copies=True).failures
+    assert {failure.clause for failure in failures} <= {"tied up"}
+    expect(not failures, failures)
+
+
 def a_new_route_that_is_opened_while_a_chute_holds_a_permit(patch):
     """That needs a permit that another replica grants just as the new route is proposed."""
 

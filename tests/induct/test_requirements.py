@@ -1,5 +1,7 @@
 """A robot is loaded only with a parcel whose requirements it meets, whatever the strategy does."""
 
+import pytest
+
 from skerry.model.capabilities import Capabilities
 from skerry.model.task_id import barcode_of
 from skerry.model.tasks import Redirect, StatusCode, TaskRequest
@@ -40,9 +42,11 @@ def test_a_parcel_waits_for_a_capable_robot_and_holds_up_no_other():
     assert carriers(site)["big"] == BIG
 
 
-def test_a_robot_that_cannot_take_a_parcel_does_not_put_its_outcome_off():
+@pytest.mark.parametrize("capable", [{BIG: OVERSIZE}, {}], ids=["dead", "removed"])
+def test_a_parcel_whose_only_capable_robot_is_gone_waits_no_longer_than_no_robot_s(capable):
     site = FakeSite(robots=2, late=[BIG], capabilities=Capabilities(BITS, {BIG: OVERSIZE}), no_robot_s=20)
     site.submit("big", requires=OVERSIZE)
+    replan(site, capable)
     site.run(18)
     assert site.outcome("big") != "no_robot"
     site.run(7)

@@ -190,8 +190,9 @@ class HandoverControl:
         is_stopped = halted or self.hears_of_a_stop
         is_put_off = is_stopped or is_claimed or bool(self.doubts)
         for parcel in (*self.parcels.values(), *(loading.parcel for loading in self.doubts.values())):
-            has_a_robot = any(self._context.capabilities.meets(one, parcel.requires) for one in self.robots)
-            parcel.count_waiting(tick_s, is_put_off=is_put_off or has_a_robot, is_stopped=is_stopped)
+            parcel.count_waiting(
+                tick_s, is_put_off=is_put_off or self._is_kept(parcel), is_stopped=is_stopped
+            )
         was_unwatched, self._counted_at = now > self._counted_at + _UNWATCHED_S, now
         head = self.parcels.get(self._head.task or "")
         for task, parcel in self.parcels.items():
@@ -201,6 +202,13 @@ class HandoverControl:
                 parcel.blocked_by = None
             parcel.count_blocking(self._queue.obstacle(task), tick_s)
         return {task: kind for task, parcel in self.parcels.items() if (kind := self._fate(task, parcel))}
+
+    def _is_kept(self, parcel: Parcel) -> bool:
+        """It stays on the belt for another reason than the lack of a robot that could take it."""
+        capabilities = self._context.capabilities
+        if not parcel.offer:
+            return capabilities.is_met(parcel.requires)
+        return any(capabilities.meets(robot, parcel.requires) for robot in self.robots)
 
     def _fate(self, task: str, parcel: Parcel) -> OutcomeKind | None:
         if parcel.has_waited_in_vain(self._config):

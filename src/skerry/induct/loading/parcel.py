@@ -43,7 +43,7 @@ class Parcel:
     def count_waiting(self, tick_s: float, *, is_put_off: bool, is_stopped: bool) -> None:
         if self.missing_s is not None and not is_stopped:  # or the conveyor may stand still too
             self.missing_s += tick_s
-        if is_put_off or not self.offer:
+        if is_put_off:
             self.put_off_s += tick_s
         else:
             self.unvisited_s += tick_s
