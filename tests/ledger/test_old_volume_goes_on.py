@@ -226,6 +226,33 @@ def test_also_once_they_have_been_removed_from_the_plan(stations: int) -> None:
     assert site.ask(HOME, "read", HOME, "p").code is site.submit("p") is StatusCode.UNAVAILABLE
 
 
+@pytest.mark.parametrize(("hosts", "number"), [("aaaabbbb", 3), ("abababab", 4), ("aaaaaaaa", 3)])
+def test_also_if_the_removed_shared_one_or_two_hosts(hosts: str, number: int) -> None:
+    """Bug 802. A plan notes shared hosts only where there were three or more."""
+    site = FakeSite(len(hosts), robots=0, hosts=hosts)
+    site.run(1)
+    owner = site.inducts[number]
+    assert site.ask(owner, "submit", TaskRequest("p", EJECT)).code is StatusCode.SAVED
+    assert site.ask(owner, "cancel", "p").code is StatusCode.OK
+    mirrors = site.get(owner, "health").mirrors
+    others = [station for station in site.inducts if station not in (owner, *mirrors)]
+    site.crash(owner, "empty")
+    for station in mirrors:
+        site.crash(station)
+    for station in mirrors:
+        assert retire(site, station, others[0], accept_loss=True).code is StatusCode.OK
+    site.run(5)
+    site.inducts = sorted([owner, *others])
+    site.replan("".join(hosts[station - HOME] for station in site.inducts))
+    site.plan.version = site.plan.hosts_since = 1
+    for station in others:
+        site.restart(station)
+    site.start(owner)
+    site.run(20)
+    assert site.ask(owner, "read", owner, "p").code is StatusCode.UNAVAILABLE
+    assert phases(site, [owner]) == {"lost"}
+
+
 def restart_as_the_cut_heals(site: FakeSite, disk: DiskFate = "kept") -> None:
     """It returns at the first moment at which `LEFT` serves."""
     site.crash(LEFT, disk)

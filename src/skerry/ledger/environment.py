@@ -4,7 +4,7 @@ from collections.abc import Set
 from dataclasses import dataclass
 
 from skerry.ledger.failure_detector import FailureDetector
-from skerry.ledger.placement import Placement
+from skerry.ledger.placement import REPLICAS, Placement
 from skerry.ledger.quorum import can_commit, is_outgrown
 from skerry.ledger.witnesses import PlanWitnesses
 from skerry.model.node_names import NodeId, name_of, number_of
@@ -57,7 +57,7 @@ class ReplicaEnvironment:
         """Whether every station that could say that this ledger has existed may be written off.
 
         A plan forgets the hosts of the stations that it removes. Unless it says that some were shared, each
-        had its own.
+        had its own. But it doesn't say that of a site on two hosts, where any five may have been the mirrors.
         """
         if not self.written_off:
             return False
@@ -66,6 +66,8 @@ class ReplicaEnvironment:
         if self.in_service() == {self.me} or (removed and number_of(owner) < plan.inducts_regrouped):
             return True
         as_old = {station: hosts[station] for station in plan.inducts_as_old_as(owner) if station in hosts}
+        if removed and len(set(as_old.values())) <= 2 and len(self.written_off) >= REPLICAS - 1:
+            return True
         places = (
             self._before_the_write_offs(owner, Placement({**kept, **removed})) for kept in (hosts, as_old)
         )
