@@ -5,6 +5,7 @@ from skerry.site_plan import PlanAcceptor
 from skerry.site_plan.transfer import RequestBallots
 from skerry_testbed.history import MemoryWriter
 from skerry_testbed.sim import Failpoints, Simulation
+from tests.known_issues import expect, known_issue
 from tests.world.floors import fleet_setup_of
 
 
@@ -39,3 +40,29 @@ def test_a_station_that_starts_does_not_ask_for_ballots_more_often_while_they_ar
     monkeypatch.setattr(PlanAcceptor, "answer", counting)
     messages_in_the_first_two_seconds(600)
     assert 24 * 19 <= sum(asked) <= 2 * 24 * 23
+
+
+class SharedProcessor(Failpoints):
+    """The wire's packets wait in one line, as if one processor read them all."""
+
+    def __init__(self, packet_ms):
+        self.packet_ms, self.free_at_ms, self.timeline = packet_ms, 0.0, None
+
+    def delays_ms(self, port):
+        if port != "wire":
+            return (1,)
+        self.free_at_ms = max(self.free_at_ms, self.timeline.ms) + self.packet_ms
+        return (int(self.free_at_ms - self.timeline.ms) + 1,)
+
+
+@known_issue(730, "the ledgers repeat their requests at a fixed rate, so late answers make more of them")
+def test_a_hall_whose_start_is_under_three_seconds_of_work_serves_within_ten():
+    fleet_setup = fleet_setup_of(["E." * 40, "." * 80, "." * 80, "S" * 80], "fleet.robots = 1")
+    simulation = Simulation(fleet_setup, STRATEGY, MemoryWriter, None, processor := SharedProcessor(0.1))
+    processor.timeline, serving = simulation.timeline, []
+    simulation.start()
+    simulation.run_until(10.0)
+    for station in fleet_setup.inducts:
+        simulation.hosts[station].call(lambda node, now: serving.append(node._readiness.serving))
+    assert len(serving) == 40
+    expect(all(serving), f"{sum(serving)} stations serve")
