@@ -47,7 +47,7 @@ Two trials, of which neither is in the code:
 - **A.** The detector greets 4 at once. After four rounds, `RollCall` uses its floor only in every eighth. The proposer waits half the age of its phase, up to 1 s.
 - **B.** `Channel.send` drops a body that it has sent to that peer before, until half the time since the first copy has passed, up to 2 s. It forgets a body after 3 s.
 
-B is five lines, and turns collapse into delay. **But it is not safe as it stands.** `EjectMonitor` and `Retirement` take many unanswered pings for proof of silence, and B would not send most of them.
+B is five lines, and in this model turns collapse into delay. **But it is not safe as it stands.** `EjectMonitor` and `Retirement` take many unanswered pings for proof of silence, and B would not send most of them.
 So the next step is to give that back-off to the ledger's messages alone, and to fuzz it. It will shift every history, and slow recovery on a lossy wire. After that, make the four exchanges of a start one.
 
 ## What was not the cause
@@ -58,3 +58,5 @@ Why real-peak's stations rose from 0.54 to 0.70 cores is not traced. The simulat
 
 ## As real processes
 Six halls were not run again. One hall for 35 s on two cores saved all 112 tasks, and broke promises 3 and 4. It had passed that at times before.
+**On one core, none of 124 tasks was saved in 35 s: not before the mends, not after them, and not with A and B.** The three runs were side by side on a busy machine, and the induct stations got about half a core.
+So either a packet costs 0.3 ms or more there, and the start outlasts the run, or there is a cause that the model lacks. A longer run with A and B would tell which, and should come first.
