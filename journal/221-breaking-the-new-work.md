@@ -15,7 +15,7 @@ Reading such a column would be a guess, as with `Required by`, so it is refused,
 
 **Bug 802, fixed.** Bug 663 was still there for eight stations on two hosts, since a plan notes shared hosts only where there were three or more.
 Noting them for two would not help plans that are signed already. So an owner now says `lost` if the stations as old as it are on at most two hosts, five are written off, and any of those is removed.
-A plan that also moves the survivors to three hosts has not been tried.
+A plan that also moves the survivors to three hosts still gives 404, which is bug 803. For that, the plan would have to note two shared hosts too.
 
 **Bug 801, open.** A diversion waits for the station's disk, but not for the belt's file, so a power cut in that sync makes the belt forget it.
 Waiting for the file is not the whole fix. One sync can hold several diversions, and a start repeats only the last, so the others would stay on the belt.

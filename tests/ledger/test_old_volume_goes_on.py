@@ -9,6 +9,7 @@ from skerry.model.tasks import StatusCode, TaskRequest
 from skerry.net.wire.replication import BALLOTS_A_VOLUME, Ballot
 from tests.induct.fake_site import EJECT, HOME, FakeSite
 from tests.induct.fakes import DiskFate
+from tests.known_issues import expect, known_issue
 from tests.ledger.test_changed_sites import cut, retire
 from tests.ledger.test_saved_retirements import losing_service_states
 from tests.ledger.write_offs import in_a_word
@@ -226,9 +227,7 @@ def test_also_once_they_have_been_removed_from_the_plan(stations: int) -> None:
     assert site.ask(HOME, "read", HOME, "p").code is site.submit("p") is StatusCode.UNAVAILABLE
 
 
-@pytest.mark.parametrize(("hosts", "number"), [("aaaabbbb", 3), ("abababab", 4), ("aaaaaaaa", 3)])
-def test_also_if_the_removed_shared_one_or_two_hosts(hosts: str, number: int) -> None:
-    """Bug 802. A plan notes shared hosts only where there were three or more."""
+def with_removed_mirrors_on(hosts: str, number: int, new_hosts: str = "") -> FakeSite:
     site = FakeSite(len(hosts), robots=0, hosts=hosts)
     site.run(1)
     owner = site.inducts[number]
@@ -243,14 +242,27 @@ def test_also_if_the_removed_shared_one_or_two_hosts(hosts: str, number: int) ->
         assert retire(site, station, others[0], accept_loss=True).code is StatusCode.OK
     site.run(5)
     site.inducts = sorted([owner, *others])
-    site.replan("".join(hosts[station - HOME] for station in site.inducts))
+    site.replan(new_hosts or "".join(hosts[station - HOME] for station in site.inducts))
     site.plan.version = site.plan.hosts_since = 1
     for station in others:
         site.restart(station)
     site.start(owner)
     site.run(20)
+    return site
+
+
+@pytest.mark.parametrize(("hosts", "number"), [("aaaabbbb", 3), ("abababab", 4), ("aaaaaaaa", 3)])
+def test_also_if_the_removed_shared_one_or_two_hosts(hosts: str, number: int) -> None:
+    """Bug 802. A plan notes shared hosts only where there were three or more."""
+    site, owner = with_removed_mirrors_on(hosts, number), HOME + number
     assert site.ask(owner, "read", owner, "p").code is StatusCode.UNAVAILABLE
     assert phases(site, [owner]) == {"lost"}
+
+
+@known_issue(803, "a plan doesn't say that its stations once shared two hosts")
+def test_also_if_the_survivors_move_to_three_hosts() -> None:
+    site = with_removed_mirrors_on("aaaabbbb", 0, "xyz")
+    expect(site.ask(HOME, "read", HOME, "p").code is not StatusCode.NOT_FOUND, "a saved task reads 404")
 
 
 def restart_as_the_cut_heals(site: FakeSite, disk: DiskFate = "kept") -> None:
