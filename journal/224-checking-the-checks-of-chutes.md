@@ -51,3 +51,13 @@ after a restart, two induct stations answered 503 for 12 s, until a split from f
 - A carried parcel may end `unconfirmed` once its named chute is gone, though another is open. A history doesn't show which chute has a permit.
 - In `skerry run`, robots have a lower priority than stations, so overloaded runs can't be compared with earlier ones. One list answers four or more reads of open tasks, so a false 404 there could go unseen.
 - The test of a hall on two cores became a mark of bug 730 that is not strict, so it can't fail on promise 6.
+
+## Later changes
+
+These were judged by reading alone, again by somebody who had written none of them.
+
+- **Rightly changed:** the audit's C7, C10, C17, C33, D3 and P10, and `lone-station-restored-to-a-hold`. No story now sees `skerry redirect` exit with 1.
+- **As strict:** the key stories with `--now`, and the tests of bugs 661 and 762. The sample of slow transfers gained a seed to reach a rare path, and lost none.
+- **Right, but wider than the promise:** C14 also excuses a robot whose loading was already confirmed when it was revoked. C15 allows the early `eject_down` for any parcel on a first-in, first-out belt, and not only its head.
+- **No fault was found** in the shared read of drains, or in the mend of bug 802.
+- **The mend of bug 820** uses `silent_s`, which includes time in which the ledger couldn't commit. So a head may end `eject_down` though its chute ran behind a split for most of that minute. `proven_s` would leave that time out.
