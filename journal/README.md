@@ -60,6 +60,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [151](151-what-can-still-be-untrue.md) What can still be untrue, and why.
 - [153](153-the-logic-never-waits-for-the-disk.md) The logic never waits for the disk.
 - [154](154-the-last-wrong-answers-of-write-offs.md) The last wrong answers of write-offs.
+- [226](226-a-quorum-on-a-lossy-wire.md) A quorum of closed copies on a lossy wire, and six traced seeds.
 
 **Sorting to chutes**
 - [184](184-one-chute-holds-permits.md) Changing chutes and late redirects: one chute holds permits at a time.
@@ -165,6 +166,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [145](145-checking-the-changed-tests.md) Checking that the changed tests are as strict as before.
 - [224](224-checking-the-checks-of-chutes.md) The same after chutes came: five excuses that were too wide, and a bug behind one.
 - [146](146-auditing-the-answers.md) Auditing what is new in 0.3.0.
+- [220](220-auditing-the-chutes.md) Auditing chutes, belts and write-behind disks.
 - [147](147-breaking-the-stations.md) Trying to break tombstones, write-offs, growth and upgrades.
 - [148](148-breaking-the-docks-and-the-floor.md) Trying to break the docks and the floor.
 - [149](149-fuzzing-the-new-answers.md) 4,150 fresh fuzz seeds against write-offs, pruning and transfers.
@@ -182,9 +184,3 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [115](115-one-way-to-build-a-node.md) One way to build a node, on a site and in the test bed.
 - [120](120-explicit-states-in-loading-and-robot.md) Explicit states in the handover and the robot.
 - [152](152-ci-side-by-side.md) CI side by side.
-- [168](168-gossip-on-flat-state.md) Gossip on flat state.
-- [169](169-the-last-two-percent.md) The last 2% of nodes, and which of gossip's waits pay.
-- [170](170-spreading-a-radio-key.md) A new radio key: both for a minute, or a clean break.
-- [225](225-rounds-of-permits.md) Rounds of permits.
-- [220](220-auditing-the-chutes.md) Auditing chutes, belts and write-behind disks.
-- [226](226-a-quorum-on-a-lossy-wire.md) A quorum of closed copies on a lossy wire, and six traced seeds.
