@@ -61,3 +61,5 @@ These were judged by reading alone, again by somebody who had written none of th
 - **Right, but wider than the promise:** C14 also excuses a robot whose loading was already confirmed when it was revoked. C15 allows the early `eject_down` for any parcel on a first-in, first-out belt, and not only its head.
 - **No fault was found** in the shared read of drains, or in the mend of bug 802.
 - **The mend of bug 820** uses `silent_s`, which includes time in which the ledger couldn't commit. So a head may end `eject_down` though its chute ran behind a split for most of that minute. `proven_s` would leave that time out.
+
+We then narrowed C14 and C15 as proposed. The gap in bug 820's fix was real: after a split of 70 s, a chute's restart in 35 s ended a head `eject_down`. Only proven silence counts now, as for any other parcel.

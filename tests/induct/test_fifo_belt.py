@@ -213,6 +213,22 @@ def test_only_the_head_is_diverted_for_a_silent_chute_and_each_parcel_waits_only
     assert site.read("b") == site.read("c") == "eject_down"
 
 
+def test_a_silence_behind_a_split_of_the_wire_ends_no_head(monkeypatch):
+    """The chute runs on the far side of a split, and restarts in half a minute as that heals."""
+    site = FifoSite(monkeypatch, give_up_s=270.0, withhold_s=60.0)
+    site.put_on("a", submitted="")
+    assert site.submit("a", OTHER_EJECT) is StatusCode.SAVED
+    far = *site.inducts[1:], OTHER_EJECT
+    site.parted = {frozenset((one, other)) for one in (HOME, EJECT) for other in far}
+    site.run(70)
+    site.crash(OTHER_EJECT, for_s=35)
+    site.parted.clear()
+    site.run(60)
+    site.start_robots()
+    site.run(60)
+    assert site.read("a") == "delivered"
+
+
 def test_another_stations_word_that_its_chute_is_silent_ends_no_head(monkeypatch):
     """Bug 820. That station's own path to the chute is cut, and the chute then restarts in half a minute."""
     site = FifoSite(monkeypatch, give_up_s=270.0, withhold_s=60.0)

@@ -225,6 +225,12 @@ def check_progress(judge: Judge, task: Task) -> None:
         judge.none_of("C12", task, untrue + back, f"lifted by {sorted(carriers)}; {picked[0]}, and then")
 
 
+def _may_be_head(judge: Judge, task: Task, t: float) -> bool:
+    came = min((one["t0"] for one in task.made("submit")), default=-inf)
+    ahead = (one for one in judge.tasks.values() if one.induct == task.induct and one.saved_by < came)
+    return judge.is_fifo and all(min(one.picked_at, judge.ended_at(one) - SLACK_S) <= t for one in ahead)
+
+
 def _nobody_can_know(judge: Judge, task: Task) -> bool:
     """The robot stopped in a transfer of this parcel, and never told the result or came back with no record.
 
@@ -239,7 +245,8 @@ def _nobody_can_know(judge: Judge, task: Task) -> bool:
     if not (transfers := [one for one in transfers if one[0] < t]):
         return False
     began, robot, station = max(transfers)
-    for command in judge.of["command"]:
+    was_confirmed = station == task.induct and any(one.task["state"] == "picked_up" for one in task.sightings)
+    for command in () if was_confirmed else judge.of["command"]:
         if command.get("revoked") == robot and command["t0"] - LIFT_S - SLACK_S < began < command["t"]:
             return True
     for disk in judge.of["disk"]:
@@ -307,7 +314,7 @@ def check_reasons(judge: Judge, task: Task) -> None:
     elif reason == "eject_down":
         judge.case(
             "C15",
-            gone or (judge.is_fifo and away_s >= judge.rules["withhold_s"]),
+            gone or (_may_be_head(judge, task, t) and away_s >= judge.rules["withhold_s"]),
             t,
             f"eject_down, but {task.eject} was out for {away_s:.0f} s, and took "
             f"{sum(one['at'] == task.eject and t - give_up_s < one['t'] < t for one in judge.of['lift'])} "

@@ -291,7 +291,7 @@ class OverdueTracker:
     def _is_hearsay(self, kind: OutcomeKind, eject: NodeId) -> bool:
         """Another station's report of a silence withholds a belt's head, but only this one's own ends it."""
         is_for_silence = kind is OutcomeKind.EJECT_DOWN and self._context.floor.has(eject)
-        return is_for_silence and self.eject_monitor.silent_s(eject) < self._config.withhold_s
+        return is_for_silence and self.eject_monitor.proven_s(eject) < self._config.withhold_s
 
     def _end_lasting_doubts(self) -> None:
         for task, doubt in self._handover.doubts.items() if self._handover else ():
