@@ -39,7 +39,8 @@ test-virtual-time: $(READY)
 	nice -n 19 $(PYTEST) -n $(WORKERS) -m full $(VIRTUAL_TIME)
 
 test-real-time: $(READY)
-	$(PYTEST) -n $$((($$(nproc) + 7) / 8)) --own-cores -m full $(addprefix --ignore=,$(VIRTUAL_TIME))
+	$(PYTEST) -n $$((($$(nproc) + 7) / 8)) --own-cores -m "full and not alone" $(addprefix --ignore=,$(VIRTUAL_TIME))
+	$(PYTEST) -n 1 -m alone tests/process
 
 # About two hours on a quiet 32-core machine. For less: make bench BENCH="--scenarios burst --seeds 101"
 bench: compile

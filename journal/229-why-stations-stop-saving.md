@@ -60,3 +60,6 @@ Why real-peak's stations rose from 0.54 to 0.70 cores is not traced. The simulat
 Six halls were not run again. One hall for 35 s on two cores saved all 112 tasks, and broke promises 3 and 4. It had passed that at times before.
 **On one core, none of 124 tasks was saved in 35 s: not before the mends, not after them, and not with A and B.** The three runs were side by side on a busy machine, and the induct stations got about half a core.
 So either a packet costs 0.3 ms or more there, and the start outlasts the run, or there is a cause that the model lacks. A longer run with A and B would tell which, and should come first.
+
+CI then showed such a cause. While one hall ran on one core, **every sync on the machine hung** for up to 30 s, and two tests on other cores failed. All 40 stations of the hall said "a sync has not returned".
+Our guess is that starved processes hold up the file system's journal. A run with its disks in memory would tell. Until then that test runs alone.

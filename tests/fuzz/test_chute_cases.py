@@ -66,8 +66,9 @@ def test_a_fixed_sample_passes_and_reaches_the_rare_paths():
 
 @pytest.mark.full
 @known_issue(765, "a carrier's timer allows for charging, but not for waiting for a charger", strict=False)
-def test_a_carrier_that_has_to_charge_on_its_way_to_another_chute_is_not_lost():
-    failures = run_trial(500_001_322, STRATEGY, site_changes=True, late_copies=True).failures
+@pytest.mark.parametrize("seed", [500_001_322, 560_020_088])
+def test_a_carrier_that_has_to_charge_on_its_way_to_another_chute_is_not_lost(seed):
+    failures = run_trial(seed, STRATEGY, site_changes=True, late_copies=True).failures
     assert {failure.clause for failure in failures} <= {"hasty", "given up"}
     expect(not failures, failures)
 
@@ -85,6 +86,14 @@ def test_the_only_capable_robot_finds_its_parcel_without_a_radio():
 def test_no_parcel_is_loaded_for_a_full_chute_that_has_restarted_on_a_lossy_wire():
     failures = run_trial(500_014_127, STRATEGY, site_changes=True, late_copies=True).failures
     assert {failure.clause for failure in failures} <= {"tied up"}
+    expect(not failures, failures)
+
+
+@pytest.mark.full
+@known_issue(842, "not traced: a parcel stays claimed on a site where a robot ran flat", strict=False)
+def test_a_claimed_parcel_is_fetched():
+    failures = run_trial(560_020_121, STRATEGY, site_changes=True, late_copies=True).failures
+    assert {failure.clause for failure in failures} <= {"no outcome"}
     expect(not failures, failures)
 
 

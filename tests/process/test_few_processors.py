@@ -98,6 +98,7 @@ def test_a_moving_fleet_agrees_within_five_seconds_of_a_merge_with_deep_belts(vi
 
 
 @known_issue(730, "stations that wait long for a processor never finish forming their ledgers", strict=False)
+@pytest.mark.alone
 @pytest.mark.parametrize("cores", [2, 1])
 def test_a_hall_on_too_few_processors_refuses_no_task(violations_in, cores):
     expect_kept(6, violations_in(OVERLOAD, "hallbrook.map", seed=9305, cores=cores))
