@@ -17,6 +17,13 @@
 **It fails on radio bytes.** At peak a robot sends nearly twice as much. The likely cause is that beacons now repeat a near station's adverts ([212](212-where-the-long-waits-come-from.md)), but we did not switch that off by itself.
 Those repeats were meant to shorten the belt wait, which at peak has hardly moved here. So they should be measured on ten seeds, and go if they don't pay.
 
+## As real processes
+
+[The results](../docs/results.md#chutes-peak-season-and-bids-ahead) have the bursts and storms. They ran side by side on one quiet machine, each on its own cores. In the first seed's runs, its processors waited 43 s in all for the host's, and in the others 2 s.
+The old commit was not run in turn with them. Journals [150](150-what-the-sites-path-costs.md) and [168](168-gossip-on-flat-state.md) have its figures, from other seeds.
+A real burst takes 0.3 to 0.4 s longer than a simulated one. The flood's brakes brought it back to about where it was before bids ahead, and no further.
+
 ## After the last fix
 
 At f5dc4a11, `skerry fuzz --first 500020000 --seeds 400` put no parcel down a wrong chute. Two seeds failed: 560020088 looks like bug 765, and 560020121 is bug 842. Neither is traced.
+In the second, the only robot that can take oversize parcels is flat, and the other stands still with two claims. Perhaps its first is behind an oversize head of a first-in, first-out belt.
