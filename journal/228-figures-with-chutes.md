@@ -14,6 +14,8 @@
 | poor-radio | 0.011 > 0.011 | 13.55 > 13.55 | 0.008 > 0.008 | 0.498 > 0.4155 | - > - | 336 > 337 | 1436 > 1339 | 0 > 0 |
 | low-batteries | 0.011 > 0.011 | 6.085 > 2.928 | 0.008 > 0.008 | 0.316 > 0.1525 | - > - | 738.8 > 736.6 | 431.3 > 524.6 | 0 > 0 |
 
+overload.toml is missing, since the earlier commit had not finished it after half an hour.
+
 **It fails on radio bytes.** At peak a robot sends nearly twice as much. The likely cause is that beacons now repeat a near station's adverts ([212](212-where-the-long-waits-come-from.md)), but we did not switch that off by itself.
 Those repeats were meant to shorten the belt wait, which at peak has hardly moved here. So they should be measured on ten seeds, and go if they don't pay.
 
@@ -27,3 +29,7 @@ A real burst takes 0.3 to 0.4 s longer than a simulated one. The flood's brakes 
 
 At f5dc4a11, `skerry fuzz --first 500020000 --seeds 400` put no parcel down a wrong chute. Two seeds failed: 560020088 looks like bug 765, and 560020121 is bug 842. Neither is traced.
 In the second, the only robot that can take oversize parcels is flat, and the other stands still with two claims. Perhaps its first is behind an oversize head of a first-in, first-out belt.
+
+The site audit ran there too: all 144 stories with seed 1520, and 330,352 requests, on a busy machine. 8 of 106 judged promises had a failed case, and none of those is about sorting or write-behind disks.
+They are [the known failures](146-auditing-the-answers.md#the-known-failures), and B5 while nodes were starved.
+One case of C14 is new in that nothing was killed. In `settings-that-restart`, a station restarted for a new plan during a loading, and its robot did so 3 s later. A robot could put such a restart off while it has agreed to a pick.
