@@ -25,6 +25,9 @@ Those repeats were meant to shorten the belt wait, which at peak has hardly move
 The old commit was not run in turn with them. Journals [150](150-what-the-sites-path-costs.md) and [168](168-gossip-on-flat-state.md) have its figures, from other seeds.
 A real burst takes 0.3 to 0.4 s longer than a simulated one. The flood's brakes brought it back to about where it was before bids ahead, and no further.
 
+season.toml ran whole once, and its processors waited 94 s in all for the host's. Only the first two violations of each promise were kept, so we can't say whether all of those of 3 and 4 came at the start.
+Three runs of its first 40 s at 6aae0ffa had broken none ([177](177-overload.md)), so compare those two commits first. The carrier was robot-836, at eject-206 at 325 s. Promise 1 was not judged for the 456 tasks that were still on their way.
+
 ## After the last fix
 
 At f5dc4a11, `skerry fuzz --first 500020000 --seeds 400` put no parcel down a wrong chute. Two seeds failed: 560020088 looks like bug 765, and 560020121 is bug 842. Neither is traced.
