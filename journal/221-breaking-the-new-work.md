@@ -15,7 +15,8 @@ Reading such a column would be a guess, as with `Required by`, so it is refused,
 
 **Bug 802, fixed.** Bug 663 was still there for eight stations on two hosts, since a plan notes shared hosts only where there were three or more.
 Noting them for two would not help plans that are signed already. So an owner now says `lost` if the stations as old as it are on at most two hosts, five are written off, and any of those is removed.
-A plan that also moves the survivors to three hosts still gives 404, which is bug 803. For that, the plan would have to note two shared hosts too.
+A plan that also moves the survivors to three hosts still gives 404, which is bug 803. So a plan now notes which stations were ever on one or two hosts (`inducts_began_small`). It is a field of its own, since `inducts_regrouped` also makes a founding wait for every station.
 
-**Bug 801, open.** A diversion waits for the station's disk, but not for the belt's file, so a power cut in that sync makes the belt forget it.
-Waiting for the file is not the whole fix. One sync can hold several diversions, and a start repeats only the last, so the others would stay on the belt.
+**Bug 801, fixed.** A diversion waited for the station's disk, but not for the belt's file, so a power cut in that sync made the belt forget it.
+Waiting for the file is not the whole fix. One sync can hold several diversions, and a start repeated only the last.
+Each now notes how many before it were still to be made, and a start repeats those. That costs no sync. Repeating all 4,096 would cost a real belt seconds at each start.

@@ -10,7 +10,7 @@ class FixedPlan:
     """A `PlanPort` whose plan has every node, and is never followed by another."""
 
     binding = b""
-    version = hosts_since = inducts_regrouped = 0
+    version = hosts_since = inducts_regrouped = inducts_began_small = 0
     earlier_eject_counts = ()
     due_at = idle_until = inf
 

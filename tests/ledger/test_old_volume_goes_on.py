@@ -9,10 +9,10 @@ from skerry.model.tasks import StatusCode, TaskRequest
 from skerry.net.wire.replication import BALLOTS_A_VOLUME, Ballot
 from tests.induct.fake_site import EJECT, HOME, FakeSite
 from tests.induct.fakes import DiskFate
-from tests.known_issues import expect, known_issue
 from tests.ledger.test_changed_sites import cut, retire
 from tests.ledger.test_saved_retirements import losing_service_states
 from tests.ledger.write_offs import in_a_word
+from tests.site_plan.test_earlier_places import plan_after
 
 FAR, NEAR, LEFT = [HOME, HOME + 1, HOME + 2], [HOME + 3, HOME + 4], HOME + 5
 
@@ -227,7 +227,7 @@ def test_also_once_they_have_been_removed_from_the_plan(stations: int) -> None:
     assert site.ask(HOME, "read", HOME, "p").code is site.submit("p") is StatusCode.UNAVAILABLE
 
 
-def with_removed_mirrors_on(hosts: str, number: int, new_hosts: str = "") -> FakeSite:
+def with_removed_mirrors_on(hosts: str, number: int, new_hosts: str = "", began_small: int = 0) -> FakeSite:
     site = FakeSite(len(hosts), robots=0, hosts=hosts)
     site.run(1)
     owner = site.inducts[number]
@@ -244,6 +244,7 @@ def with_removed_mirrors_on(hosts: str, number: int, new_hosts: str = "") -> Fak
     site.inducts = sorted([owner, *others])
     site.replan(new_hosts or "".join(hosts[station - HOME] for station in site.inducts))
     site.plan.version = site.plan.hosts_since = 1
+    site.plan.inducts_began_small = began_small
     for station in others:
         site.restart(station)
     site.start(owner)
@@ -259,10 +260,12 @@ def test_also_if_the_removed_shared_one_or_two_hosts(hosts: str, number: int) ->
     assert phases(site, [owner]) == {"lost"}
 
 
-@known_issue(803, "a plan doesn't say that its stations once shared two hosts")
 def test_also_if_the_survivors_move_to_three_hosts() -> None:
-    site = with_removed_mirrors_on("aaaabbbb", 0, "xyz")
-    expect(site.ask(HOME, "read", HOME, "p").code is not StatusCode.NOT_FOUND, "a saved task reads 404")
+    """Bug 803."""
+    plan = plan_after("aaaabbbb", "xyz", "xyw")
+    site = with_removed_mirrors_on("aaaabbbb", 0, "xyz", plan.inducts_began_small)
+    assert site.ask(HOME, "read", HOME, "p").code is StatusCode.UNAVAILABLE
+    assert phases(site, [HOME]) == {"lost"}
 
 
 def restart_as_the_cut_heals(site: FakeSite, disk: DiskFate = "kept") -> None:

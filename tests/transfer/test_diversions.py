@@ -8,7 +8,6 @@ from skerry.model.node_names import Kind
 from skerry.model.ports import Label
 from skerry.runtime.assembly import Assembly
 from skerry.runtime.drivers.bare_stand import BareStand
-from tests.known_issues import expect, known_issue
 from tests.runtime.test_sqlite_disk import FillingDisk
 from tests.transfer.scripted_vehicles import Vehicles
 
@@ -38,21 +37,45 @@ def test_a_diversion_that_a_crash_cut_short_is_made_at_the_next_start():
     assert conveyor.divert.call_count == 2
 
 
-@known_issue(801, "a diversion waits for the station's disk, and not for the belt's file")
-def test_a_diversion_is_remembered_after_a_power_cut_in_the_sync_of_the_belts_file(monkeypatch):
-    link, file, conveyor, syncs = Vehicles(), FillingDisk(), Mock(wraps=BareStand()), []
+def assembled_belt(monkeypatch, link, file, conveyor, syncs):
     monkeypatch.setattr("skerry.runtime.assembly.InductNode", lambda context, auctioneer, belt, *_: belt)
     assembly = Mock(context=link.context(Kind.INDUCT), _computer=Mock(disk=FillingDisk()))
     monkeypatch.setattr("skerry.runtime.assembly.PlanAcceptor", Mock())
     belt, _ = Assembly.induct(
         assembly, Mock(), link, Mock(), conveyor, file, lambda _, work, done: syncs.append((work, done))
     )
+    return belt
+
+
+def test_a_diversion_is_remembered_after_a_power_cut_in_the_sync_of_the_belts_file(monkeypatch):
+    """Bug 801."""
+    link, file, conveyor, syncs = Vehicles(), FillingDisk(), Mock(wraps=BareStand()), []
+    belt = assembled_belt(monkeypatch, link, file, conveyor, syncs)
     belt.admit(PARCEL)
     belt.divert(PARCEL.task)
     while not conveyor.divert.called:
         work, done = syncs.pop(0)
         done(work())
-    expect(link.belt(file).has_diverted(PARCEL.task), "the parcel is off the belt, and can be admitted again")
+    assert link.belt(file).has_diverted(PARCEL.task)
+
+
+def test_all_diversions_of_the_last_sync_are_made_after_a_power_cut_and_no_earlier_one(monkeypatch):
+    link, file, conveyor, syncs = Vehicles(), FillingDisk(), Mock(wraps=BareStand()), []
+    belt = assembled_belt(monkeypatch, link, file, conveyor, syncs)
+    for task in "abcd":
+        belt.admit(Label(task, Kind.INDUCT, Kind.EJECT))
+    belt.divert("a")
+    for work, done in syncs:
+        done(work())
+    syncs.clear()
+    for task in "bcd":
+        belt.divert(task)
+    syncs[0][1](syncs[0][0]())
+    syncs[1][0]()
+    assert [call.args[0] for call in conveyor.divert.call_args_list] == ["a", "b"]
+    conveyor.reset_mock()
+    link.belt(file, conveyor)
+    assert [call.args[0] for call in conveyor.divert.call_args_list] == ["b", "c", "d"]
 
 
 def test_diversions_are_bounded_and_make_it_forget_no_handover(monkeypatch):

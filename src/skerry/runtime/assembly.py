@@ -185,9 +185,8 @@ class Assembly:
             else:
                 file.then(partial(computer.defer_stop, for_s))
 
-        belt = InterlockedBelt(
-            context, GatedConveyor(conveyor, disk), GatedLink(dock, file), file, defer_stop
-        )
+        gated = GatedConveyor(conveyor, disk, file)
+        belt = InterlockedBelt(context, gated, GatedLink(dock, file), file, defer_stop, gated.backlog)
         auctioneer = self.strategy.auctioneer(context, radio)
         links = GatedLink(dock, disk), GatedLink(wire, disk)
         return InductNode(context, auctioneer, belt, *links, disk, self.induct_config), disk

@@ -141,6 +141,7 @@ class SitePlan(Struct, frozen=True, kw_only=True, dict=True):
     grown_at: int = 0  # the last version by which the site, having run, grew from one or two computers
     capability_bits: tuple[str, ...] = ()  # the name of each bit of a mask (see `model/capabilities.py`)
     radio_revoked_in: int = 0  # the last version that ended all earlier radio keys at once
+    inducts_began_small: int = 0  # the first so many were in an earlier plan that had one or two hosts
 
     def identity(self) -> tuple[int, bytes]:
         """Its version, and a hash that tells it from any other plan of that version."""

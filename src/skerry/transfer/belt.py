@@ -10,7 +10,7 @@ no mirror may be as old as the file, and no file shows whether it had one. So wi
 begins with a roll call of the vehicles.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
@@ -35,6 +35,7 @@ class _Entry(Struct, frozen=True, array_like=True):
     is_past: bool = False  # only its vehicle has told of this loading, in a roll call or a `Held`
     is_diverted: bool = False
     place: int = 0  # in the order in which parcels came onto the belt; an earlier release noted none
+    backlog: int = 0  # of a diversion: how many of those before it the conveyor had yet to make
 
 
 class InterlockedBelt:
@@ -48,7 +49,10 @@ class InterlockedBelt:
         dock: Link,
         memory: Disk,
         defer_stop: DeferStop = never_defer,
+        backlog: Callable[[], int] = lambda: 0,
     ) -> None:
+        """`backlog` is for a conveyor that takes orders ahead: how many diversions it has yet to make."""
+        self._backlog = backlog
         self._context = context
         self._conveyor = conveyor
         self._end = StationEnd(context, conveyor, dock, defer_stop)
@@ -87,7 +91,8 @@ class InterlockedBelt:
         loaded = [one.place for one in entries if one.handover and not (one.is_diverted or one.hold)]
         last_loaded = max(loaded, default=0)
         behind = [entry for entry in diverted if entry.place > last_loaded]
-        for entry in behind if self._context.equipment.is_fifo else diverted[-1:]:
+        unsure = diverted and diverted[-1 - diverted[-1].backlog :]
+        for entry in behind if self._context.equipment.is_fifo else unsure:
             self._line.take_off(entry.label.task, entry.place)
 
     def advance(self, now: float) -> None:
@@ -158,7 +163,8 @@ class InterlockedBelt:
         forgotten = [next(iter(self._diverted))] if len(self._diverted) >= _REMEMBERED else []
         self._handovers += 1
         place = self._line.places.pop(task)
-        entry = _Entry(self._waiting.pop(task), self._handovers, is_diverted=True, place=place)
+        label = self._waiting.pop(task)
+        entry = _Entry(label, self._handovers, is_diverted=True, place=place, backlog=self._backlog())
         self._write({task: msgpack.encode(entry), **dict.fromkeys(forgotten)})
         self._diverted[task] = None
         del self._serials[task]

@@ -1,6 +1,7 @@
 """A `Conveyor` that lets a parcel on or takes it off only once the station's disk has the reason for that.
 
-Until then its scans show the belt as it will be.
+A diversion also waits for the belt's file, which must never forget one. Until then its scans show
+the belt as it will be.
 """
 
 from collections.abc import Sequence
@@ -13,9 +14,10 @@ from skerry.transfer.hardware import Conveyor
 
 
 class GatedConveyor:
-    def __init__(self, conveyor: Conveyor, disk: WriteBehindDisk) -> None:
+    def __init__(self, conveyor: Conveyor, disk: WriteBehindDisk, file: WriteBehindDisk) -> None:
         self._conveyor = conveyor
         self._disk = disk
+        self._file = file
         self._coming: dict[str, Label] = {}
         self._going: set[str] = set()
 
@@ -27,7 +29,11 @@ class GatedConveyor:
     def divert(self, task: str) -> None:
         if task not in self._going:
             self._going.add(task)
-            self._disk.then(partial(self._take_off, task))
+            self._file.then(partial(self._take_off, task))
+
+    def backlog(self) -> int:
+        """How many diversions have yet to be made."""
+        return len(self._going)
 
     def _take_off(self, task: str) -> None:
         self._going.remove(task)
