@@ -65,7 +65,6 @@ def test_a_fixed_sample_passes_and_reaches_the_rare_paths():
 
 
 @pytest.mark.full
-@known_issue(765, "a carrier's timer allows for charging, but not for waiting for a charger", strict=False)
 @pytest.mark.parametrize("seed", [500_001_322, 560_020_088])
 def test_a_carrier_that_has_to_charge_on_its_way_to_another_chute_is_not_lost(seed):
     failures = run_trial(seed, STRATEGY, site_changes=True, late_copies=True).failures

@@ -114,7 +114,7 @@ def test_the_largest_messages_fit() -> None:
         1e9,
         (Vote(count, Times(1e9, 1e9)),) * 8,
         count,
-        heading=Heading(count, count, node, node),
+        heading=Heading(count, count, node, node, True),
         permit_owners=PermitOwners(
             (node,) * INCARNATIONS_MAX, (PermitOwner(big, node, count),) * INCARNATIONS_MAX
         ),

@@ -9,10 +9,10 @@ from unittest.mock import Mock
 
 import pytest
 
-from skerry.auction.rebalancing import guard
 from skerry.auction.trip_times import Trips, nearest
 from skerry.induct import InductConfig
 from skerry.induct.outcomes.trip_allowances import TripAllowances
+from skerry.model import guard
 from skerry.model.equipment import BatteryModel, Equipment
 from skerry.model.errors import BadInput
 from skerry.model.floor import map_text, parse_floor

@@ -51,3 +51,12 @@ def test_they_charge_with_their_parcels_aboard_if_the_wait_is_longer_than_a_batt
         assert all(robot._state.charge > 0 for robot in robots)
     assert Purpose.TOP_UP in purposes
     assert site.run(120, lambda: states(site) == {State.DELIVERED})
+
+
+def test_they_are_not_taken_for_lost_while_they_queue_for_a_charger():
+    battery = "[battery]\nrun_s = 500\nidle_share = 0.02\ncharge_s = 40\nplug_s = 450\nstart = [0.2, 0.2]\n"
+    site = waiting(FLOORS["a swap time"] + battery, 540)
+    robots = [site.simulation.hosts[robot].node for robot in site.physics.carriers()]
+    site.run(540 + 600)
+    assert Purpose.TOP_UP in {robot.job.purpose for robot in robots}
+    assert site.run(900, lambda: states(site) == {State.DELIVERED}, step_s=10)

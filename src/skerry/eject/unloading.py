@@ -14,6 +14,7 @@ from skerry.eject.berth_queue import BerthQueue
 from skerry.eject.chute_state import ChuteCondition
 from skerry.eject.receipt_store import ReceiptStore
 from skerry.eject.visit import LAST_RETRY_S, LATELY_S, Visit
+from skerry.model import guard
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry.model.ports import (
     LIFT_PATIENCE_S,
@@ -84,6 +85,7 @@ class Unloading:
         if visit := self._arrived(robot, arrived.label, arrived.token, unproven_in, now):
             visit.echoed |= arrived.visit == visit.number
             visit.battery_low, visit.avoid = arrived.battery_low, arrived.avoid
+            visit.may_charge = arrived.may_charge
             visit.away_s = min(max(0.0, arrived.away_s), _AWAY_MAX_S)
         elif not arrived.battery_low:
             self._keep_waiting(robot, arrived.label, now)
@@ -213,7 +215,9 @@ class Unloading:
     def _send_request(self, robot: NodeId, visit: Visit, now: float) -> None:
         avoid = (*visit.avoid, self._context.me) if visit.is_blocked else visit.avoid
         asks_drain = not (self._condition.knows_drain or visit.is_blocked)
-        request = wired.UnloadRequest(visit.label, robot, visit.token, visit.number, avoid, asks_drain)
+        request = wired.UnloadRequest(
+            visit.label, robot, visit.token, visit.number, avoid, asks_drain, visit.may_charge
+        )
         self._tell_replicas(visit.label, request, visit.backoff.tries)
         visit.ask_at = now + visit.backoff.count_try()
 
@@ -227,6 +231,11 @@ class Unloading:
         visit = self.visits[robot]
         if directions.chute == self._context.me:
             visit.away_s = max(visit.away_s, _BACK_WITHIN_S)
+        if visit.may_charge and not directions.by_ledger:  # so the ledger has not heard of that
+            context = self._context
+            visit.away_s += guard.longest_top_up_s(
+                context.floor, context.equipment.battery, len(context.robots)
+            )
         self._lapse(robot, now)
         self._dock.send(robot, directions)
 

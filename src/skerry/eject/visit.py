@@ -34,6 +34,7 @@ class Visit:
     withdrawn: bool = False  # the request is repeated only to learn when the ledger can commit
     recalled: tuple[int, ...] = ()  # its latest requests that were; a refusal of one still stands
     battery_low: bool = False
+    may_charge: bool = False  # before it comes back, or goes on to another chute
     away_s: float = 0.0  # the robot counts as waiting for so long after it has left
 
     def counts_as_waiting(self, now: float) -> bool:

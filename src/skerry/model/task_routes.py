@@ -52,3 +52,4 @@ class Heading(NamedTuple):
     version: int = 0  # 0: none has been chosen, so it is the route's first
     eject: NodeId = 0
     origin: NodeId = NOBODY  # the chute from which its carrier was sent there
+    may_charge: bool = False  # its carrier was sent away with a low battery. This counts for any route

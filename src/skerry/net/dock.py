@@ -81,6 +81,7 @@ class Arrived(_Message, frozen=True, tag=6):
     away_s: float = 0.0  # it is about to leave with `AskOutcome`, and will be back within this time
     unproven: bool = False  # it may have rejected the parcel before its restart, so no earlier permit counts
     avoid: Annotated[tuple[NodeId, ...], Meta(max_length=AVOID_MAX)] = ()  # chutes that it has found silent
+    may_charge: bool = False  # if it is sent on or told to wait, it may have to go to a charger first
 
 
 class Hold(_Message, frozen=True, tag=7):

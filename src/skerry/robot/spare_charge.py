@@ -6,9 +6,10 @@ pays for standing there, and a part of it, the *reserve*, is kept for a detour t
 
 from math import inf
 
+from skerry.model import guard
 from skerry.model.floor import Cell
 from skerry.model.next_door import NEXT_DOOR_STAY_S
-from skerry.model.node_names import NodeId
+from skerry.model.node_names import Kind, NodeId
 from skerry.model.ports import Docking, NodeContext, VehicleState
 
 _LOW = 0.03  # of a battery, for the queues at the berth and at a charger
@@ -60,6 +61,17 @@ def affords_a_question(context: NodeContext, state: VehicleState, chute: NodeId)
 def must_top_up(context: NodeContext, state: VehicleState, chute: NodeId) -> bool:
     """A carrier has used up too much of its allowance to go on to that chute, or to wait for it."""
     return _allowances_at(context, state, chute) < _TOP_UP_BELOW and state.charge < _NEARLY_FULL
+
+
+def may_top_up(context: NodeContext, state: VehicleState) -> bool:
+    """It could have to, if it were sent to some chute. None is farther than by way of an induct station."""
+    floor, equipment, speed_m_s = context.floor, context.equipment, state.speed_m_s
+    if (battery := equipment.battery) is None:
+        return False
+    induct = Kind.INDUCT + int(floor.to_inducts[state.cell].argmin())
+    working_s = context.travel.to_induct_s(state.cell, induct, speed_m_s)
+    working_s += guard.longest_errand_s(floor, equipment, context.handling_s, induct, speed_m_s)
+    return state.charge < battery.used(working_s) + _TOP_UP_TO * battery.allowance
 
 
 def has_topped_up(context: NodeContext, state: VehicleState, chute: NodeId) -> bool:

@@ -209,9 +209,8 @@ class Delivery:
             yield from self._until_committed(row, lambda later: later.void)
             self._refuse(incarnation, request)
             return
-        sent = self._as_carried(row, request.robot)
-        if chute != row.eject or chute not in request.avoid:
-            sent = sent.bound_for(chute, asker)
+        origin = asker if chute != row.eject or chute not in request.avoid else row.origin
+        sent = self._as_carried(row, request.robot).bound_for(chute, origin, may_charge=request.may_charge)
         if sent != row:
             self._recorder.count("chute_changed_on_the_way", chute != row.eject)
             self._ledger.write(sent)

@@ -5,6 +5,7 @@ from math import inf
 from skerry.induct.config import InductConfig
 from skerry.induct.outcomes.carrier_timer import ASK_AHEAD_S, CarrierTimer
 from skerry.ledger.replica import Replica
+from skerry.model import guard
 from skerry.model.ledger_rows import Row
 from skerry.model.next_door import ASK_NEXT_DOOR_S, NEXT_DOOR_STAY_S, next_door
 from skerry.model.node_names import NOBODY, NodeId
@@ -20,8 +21,6 @@ _DETOUR_SHARE = 0.25
 _QUEUE_S = 15.0
 _BLOCKED_S = 270.0
 
-_TOP_UP_SHARE = 0.25
-
 
 class TripAllowances:
     def __init__(self, context: NodeContext, ledger: Replica, config: InductConfig) -> None:
@@ -34,11 +33,11 @@ class TripAllowances:
             return CarrierTimer(now, -inf, now)
         # Being overdue says nothing of how long an earlier incarnation waited, since a silent eject station
         # makes a parcel overdue early.
-        if row.origin == NOBODY and not row.route.is_late:
-            return self.timer(0.0 if row.carrier_status.at_eject else self.drive_s(row), now)
-        timer = self.timer(0.0 if row.carrier_status.at_eject else self._onward_s(row), now)
-        if battery := self._context.equipment.battery:  # it may have to charge on the way
-            timer.void_from = timer.void_at + _TOP_UP_SHARE * battery.charge_s
+        way_s = self.drive_s if row.origin == NOBODY and not row.route.is_late else self._onward_s
+        context, timer = self._context, self.timer(0.0 if row.carrier_status.at_eject else way_s(row), now)
+        if row.heading.may_charge and not self.has_lost_its_carrier(row):
+            top_up_s = guard.longest_top_up_s(context.floor, context.equipment.battery, len(context.robots))
+            timer.void_from = timer.void_at + top_up_s
         return timer
 
     def next_door_s(self, row: Row) -> float:

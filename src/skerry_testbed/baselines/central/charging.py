@@ -17,7 +17,7 @@ from math import exp, inf, sqrt
 
 import numpy as np
 
-from skerry.auction.rebalancing import guard
+from skerry.model import guard
 from skerry.model.equipment import Equipment
 from skerry.model.floor import Floor
 from skerry_testbed.baselines.central.demand import Floats

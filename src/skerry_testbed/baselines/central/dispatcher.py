@@ -8,8 +8,8 @@ from math import inf
 
 import numpy as np
 
-from skerry.auction.rebalancing import guard
 from skerry.auction.rebalancing.chargers import STANDBY_S
+from skerry.model import guard
 from skerry.model.equipment import Equipment
 from skerry.model.floor import Cell, Floor
 from skerry.model.node_names import Kind, NodeId, number_of

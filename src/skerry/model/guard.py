@@ -3,7 +3,7 @@
 A dock gives its oldest parcel to whoever comes. So a robot must be able to do the dock's *longest errand*:
 to take a parcel to the eject station that is worst for it, and go on to a charger. It also keeps an
 *allowance* for mishaps. The guard is kept as low as safety permits, because a fleet whose batteries are all
-below it does no work. Keeping batteries well above it is the job of the price in `charging`.
+below it does no work. Keeping batteries well above it is the strategy's job.
 """
 
 from functools import lru_cache
@@ -16,6 +16,7 @@ from skerry.model.node_names import Kind, NodeId
 
 _FULL_LINES_S = 60.0
 """The driving that a solid robot may need besides, to come back to lines that it has found full."""
+_TOP_UP_MAX_S = 1800.0
 
 
 def margin(battery: BatteryModel) -> float:
@@ -25,6 +26,13 @@ def margin(battery: BatteryModel) -> float:
     for as long as plugging in took, so that no charger spends most of its time on that.
     """
     return battery.allowance / 2 + battery.plug_s / battery.charge_s
+
+
+def longest_top_up_s(floor: Floor, battery: BatteryModel | None, robots: int) -> float:
+    """By then a robot has had a charger, even if the whole fleet was in the queues before it."""
+    if battery is None or not floor.chargers:
+        return 0.0
+    return min(_TOP_UP_MAX_S, (1 + robots / len(floor.chargers)) * (battery.plug_s + battery.charge_s))
 
 
 def longest_errand_s(
