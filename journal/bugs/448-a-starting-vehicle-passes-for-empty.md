@@ -17,4 +17,4 @@ In a drop into a chute it shows nothing, and the vehicle is treated as one with 
 Such a vehicle that has forgotten its order visits a reject lane, and the task ends `unconfirmed`, even if the drop had finished.
 
 ## What was tried and failed
-Nothing failed. In a pick the setting still has to be true of the vehicle. One that takes orders before it knows its load sends the same states as the virtual AGV, which is empty and must be told to pick again. [The guide](../../docs/hardware.md#a-vda-5050-vehicle) now says so.
+Nothing failed. In a pick the setting still has to be true of the vehicle. One that takes orders before it knows its load sends the same states as the virtual AGV, which is empty and must be told to pick again. [The guide](../../docs/vehicles.md) now says so.

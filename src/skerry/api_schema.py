@@ -14,6 +14,7 @@ from pydantic.json_schema import SkipJsonSchema
 from skerry.model.requests import Protection
 from skerry.model.tasks import OUTCOMES, State
 from skerry.model.telemetry import Activity
+from skerry.model.vehicle_faults import VehicleFault
 
 
 def _doc(description: str) -> object:
@@ -165,13 +166,14 @@ class FloorPlan(_Record):
 class RobotSighting(_Record):
     name: str
     age_s: Annotated[float, _doc("The report is at least this old.")]
-    place: Place
+    place: Annotated[Place | None, _doc("Null only if `fault` has kept the robot from ever knowing it.")]
     activity: Activity
     loaded: bool
     charge: Annotated[float | None, _doc("From 0 to 1. Null without a battery.")]
     stamp: Annotated[int, _doc("The robot's clock in tenths of a second, modulo 65,536.")]
     incarnation: Annotated[int, _doc("Two stamps can be compared only if this is the same.")]
     held_up: Annotated[bool, _doc("Another robot has just stood in its way for seconds.")] = False
+    fault: Annotated[VehicleFault | None, _doc("What keeps its vehicle from working.")] = None
 
 
 class RobotList(_Record):

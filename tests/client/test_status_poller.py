@@ -131,6 +131,16 @@ def test_a_dead_robot_is_named_with_those_that_it_holds_up_even_if_it_is_drained
     assert hub.poller.status().problems[0].text == "seems to block robot-1, near x=1, y=0"
 
 
+def test_a_vehicles_fault_is_named_even_if_its_robot_has_never_known_its_place():
+    hub = Hub()
+    hub.details = {"robot-0": {"fault": "wrong_map", "place": None}, "robot-1": {"fault": "paused"}}
+    assert hub.at(100, ALL) == [("vehicle_fault", "robot-0"), ("vehicle_fault", "robot-1")]
+    assert [problem.text for problem in hub.poller.status().problems] == [
+        "has a vehicle on another map: check `map_id`",
+        "has a vehicle that is paused; last seen at x=1, y=0",
+    ]
+
+
 def test_batteries_and_drained_robots():
     hub = Hub(robots=[f"robot-{number}" for number in range(4)])
     hub.details = {

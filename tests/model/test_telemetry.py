@@ -2,6 +2,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from skerry.model.telemetry import TICK_S, TICKS, Activity, RobotReport, Sighting, latest, unpack_report
+from skerry.model.vehicle_faults import VehicleFault
 
 
 def seen(made_s: float, delay_s: float = 0.0, incarnation: int = 1, origin: int = TICKS - 70) -> Sighting:
@@ -18,6 +19,14 @@ def test_a_report_is_ten_bytes_that_begin_with_the_robot() -> None:
             report = RobotReport(0x1234, 65535, 255, charge, 18_000_000, True, activity)
             packed = report.pack()
             assert (len(packed), packed[:2], unpack_report(packed)) == (10, b"\x12\x34", report)
+
+
+def test_a_vehicles_fault_takes_one_byte_more() -> None:
+    for fault in VehicleFault:
+        for placed in (True, False):
+            report = RobotReport(7, 1, 2, None, 3, False, Activity.IDLE, fault=fault, placed=placed)
+            assert (len(report.pack()), unpack_report(report.pack())) == (11, report)
+        assert fault.in_words
 
 
 @given(st.binary(max_size=12))

@@ -11,7 +11,7 @@ from skerry.model.floor import Floor, parse_floor, read_floor
 from skerry.model.node_names import Kind, id_of
 from skerry.model.ports import UNKNOWN_PARCEL, Docking, Label
 from skerry.runtime.config_files import Vda5050
-from skerry.runtime.drivers.vda5050 import Pilot
+from skerry.runtime.drivers.vda5050.pilot import Pilot
 from skerry.transfer import ChassisVehicle
 from skerry.transfer.deck import Deck, read_deck
 from skerry.transfer.hardware import Lift, Pose

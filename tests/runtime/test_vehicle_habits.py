@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 from skerry.runtime.config_files import Vda5050
-from skerry.runtime.drivers import mqtt
+from skerry.runtime.drivers.vda5050 import mqtt
 from tests.known_issues import expect, known_issue
 from tests.runtime.test_vda5050 import FAR, FLOOR, IDLE, PICK, Talk, action_in
 from tests.runtime.transfer_site import Memory

@@ -19,7 +19,11 @@ from skerry.strategies import DEFAULT, strategy_named
 
 LINKS = {Kind.ROBOT: ("dock",), Kind.EJECT: ("dock", "wire"), Kind.INDUCT: ("dock", "wire", "http")}
 LETTERS = {Kind.INDUCT: "E", Kind.EJECT: "S"}
-_OPTIONAL = {Kind.ROBOT: "capabilities", Kind.EJECT: "closed"}
+_OPTIONAL = {
+    Kind.ROBOT: ("capabilities",),
+    Kind.EJECT: ("closed", "heading_deg"),
+    Kind.INDUCT: ("heading_deg",),
+}
 
 
 def read_draft(path: Path) -> Draft:
@@ -63,7 +67,7 @@ def _member(kind: Kind, table: NodeTable, floor: Floor) -> Member:
         given = getattr(table, key) is not None
         if key in needed and not given:
             raise BadInput(f"missing required field `{key}`")
-        if given and key not in needed and key != _OPTIONAL.get(kind):
+        if given and key not in needed and key not in _OPTIONAL[kind]:
             raise BadInput(f"`{key}` is not for {kind.name.lower()}s")
     for link in LINKS[kind]:
         address_of(getattr(table, link))
@@ -78,6 +82,7 @@ def _member(kind: Kind, table: NodeTable, floor: Floor) -> Member:
             )
     status = MemberStatus.CLOSED if table.closed else MemberStatus.OPEN
     member = Member(dock=table.dock, wire=table.wire or "", http=table.http or "", cell=cell, status=status)
+    member = replace(member, heading_deg=table.heading_deg)
     return replace(member, capabilities=tuple(sorted(map(check_capability, set(table.capabilities or ())))))
 
 

@@ -140,6 +140,8 @@ def write_draft(folder: SiteFolder, signed: SignedPlan) -> list[Path]:
         keys["public_key"] = member.public_key.hex()
         if member.status is MemberStatus.CLOSED:
             keys["closed"] = True
+        if member.heading_deg is not None:
+            keys["heading_deg"] = member.heading_deg
         if member.capabilities:
             keys["capabilities"] = list(member.capabilities)
     map_name = table.map.name if table.map.parent == folder.path else str(table.map.absolute())

@@ -12,6 +12,7 @@ from msgspec import Struct
 from skerry.api_schema import Place, Station
 from skerry.model.requests import DRAINED
 from skerry.model.telemetry import LOW_CHARGE, Activity
+from skerry.model.vehicle_faults import VehicleFault
 
 _BLOCKING_CELLS = 15
 """A robot may have driven on since its last report, and those that it holds up back off and try again."""
@@ -30,6 +31,7 @@ class Robot(Struct, frozen=True, kw_only=True):
     loaded: bool = False
     charge: float | None = None  # from 0 to 1; None without a battery
     held_up: bool = False  # another robot had just stood in its way for seconds
+    fault: VehicleFault | None = None  # what keeps its vehicle from working
 
     @property
     def low(self) -> bool:
@@ -70,6 +72,7 @@ class Trouble(StrEnum):
     ROBOT_BLOCKING = "robot_blocking"
     ROBOT_FLAT = "robot_flat"
     ROBOT_SILENT = "robot_silent"
+    VEHICLE_FAULT = "vehicle_fault"
     CHUTE_FULL = "chute_full"
     DRAIN_PENDING = "drain_pending"
     PARCELS_BLOCKED = "parcels_blocked"
@@ -195,6 +198,9 @@ def _of_robot(robot: Robot) -> Iterator[Problem]:
         text = f"has not been heard {since}" + (f"; last seen {where}" if where else "")
         text += "; it may be dead, or at work with no report getting through"
         yield Problem(Trouble.ROBOT_SILENT, robot.name, text)
+    elif robot.fault:
+        text = robot.fault.in_words + (f"; last seen {where}" if where else "")
+        yield Problem(Trouble.VEHICLE_FAULT, robot.name, text)
     elif robot.activity is Activity.ESTOPPED:
         yield Problem(Trouble.ROBOT_ESTOPPED, robot.name, f"is under an emergency stop, {where}")
     elif robot.low:

@@ -172,8 +172,8 @@ class StatusPoller:
     def _learn_robots(self, answer: _Answers) -> None:
         self._robots_silent_after_s = answer.robots.silent_after_s
         for seen in answer.robots.robots:
-            cell = seen.place.y * _WIDEST + seen.place.x
-            state = seen.charge, cell, seen.loaded, seen.activity, seen.held_up
+            cell = seen.place.y * _WIDEST + seen.place.x if seen.place else 0
+            state = seen.charge, cell, seen.loaded, seen.activity, seen.held_up, seen.fault, bool(seen.place)
             report = RobotReport(id_of(seen.name), seen.stamp, seen.incarnation, *state)
             sighting, known = Sighting(report, answer.robots_at - seen.age_s), self._sightings.get(seen.name)
             self._sightings[seen.name] = sighting if known is None else latest(known, sighting)
@@ -206,11 +206,12 @@ class StatusPoller:
             silent=silent,
             drained=drained,
             age_s=round(now - sighting.made_by, 1),
-            place=Place(report.cell % _WIDEST, report.cell // _WIDEST),
+            place=Place(report.cell % _WIDEST, report.cell // _WIDEST) if report.placed else None,
             activity=report.activity,
             loaded=report.loaded,
             charge=report.charge,
             held_up=report.held_up,
+            fault=report.fault,
         )
 
     def _eject(self, name: str, now: float, closed: bool) -> Eject:

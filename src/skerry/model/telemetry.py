@@ -17,6 +17,7 @@ from typing import NamedTuple
 from skerry.model.floor import Cell, Floor
 from skerry.model.node_names import Kind, NodeId, number_of
 from skerry.model.ports import Docking, NodeContext, VehicleState
+from skerry.model.vehicle_faults import VehicleFault
 
 REPORT_EVERY_S = 6.0
 """A robot reports this often."""
@@ -39,6 +40,7 @@ TICKS = 1 << 16
 
 _LAYOUT = struct.Struct(">HHBBI")  # robot, stamp, incarnation, charge; held up, cell, loaded and activity
 _CELL_BITS = 27
+_UNPLACED = 0x80  # in the byte that follows if the vehicle has a fault
 _FULL_CHARGE = 200
 _NO_BATTERY = 255
 _LONGEST_DELAY_S = 600.0
@@ -58,6 +60,7 @@ class Activity(StrEnum):
 
 
 _ACTIVITIES = tuple(Activity)  # all eight values of three bits
+_FAULTS = tuple(VehicleFault)
 
 
 class RobotReport(NamedTuple):
@@ -69,25 +72,32 @@ class RobotReport(NamedTuple):
     loaded: bool
     activity: Activity
     held_up: bool = False  # another robot has just stood in its way for seconds
+    fault: VehicleFault | None = None
+    placed: bool = True  # False if that fault has kept it from ever knowing its cell
 
     def pack(self) -> bytes:
         charge = _NO_BATTERY if self.charge is None else round(_FULL_CHARGE * min(max(self.charge, 0), 1))
         place = self.held_up << _CELL_BITS | self.cell
         state = place << 4 | self.loaded << 3 | _ACTIVITIES.index(self.activity)
-        return _LAYOUT.pack(self.robot, self.stamp, self.incarnation, charge, state)
+        fault = [_FAULTS.index(self.fault) | _UNPLACED * (not self.placed)] if self.fault else []
+        return _LAYOUT.pack(self.robot, self.stamp, self.incarnation, charge, state) + bytes(fault)
 
 
 def unpack_report(packed: bytes) -> RobotReport | None:
     """None if these bytes are no robot's report."""
-    if len(packed) != _LAYOUT.size:
+    more = packed[_LAYOUT.size :]
+    if len(packed) - _LAYOUT.size not in (0, 1) or (more and more[0] & ~_UNPLACED >= len(_FAULTS)):
         return None
-    robot, stamp, incarnation, level, state = _LAYOUT.unpack(packed)
+    robot, stamp, incarnation, level, state = _LAYOUT.unpack_from(packed)
     if robot >= Kind.INDUCT:
         return None
     charge = level / _FULL_CHARGE if level <= _FULL_CHARGE else None
     held_up, cell = divmod(state >> 4, 1 << _CELL_BITS)
     loaded, activity = bool(state & 8), _ACTIVITIES[state & 7]
-    return RobotReport(robot, stamp, incarnation, charge, cell, loaded, activity, bool(held_up))
+    fault, placed = (_FAULTS[more[0] & ~_UNPLACED], more[0] < _UNPLACED) if more else (None, True)
+    return RobotReport(
+        robot, stamp, incarnation, charge, cell, loaded, activity, bool(held_up), fault, placed
+    )
 
 
 class Sighting(NamedTuple):
@@ -126,17 +136,28 @@ class Reporter:
         # The incarnation is random. Starting the clock from it keeps two incarnations' stamps far apart.
         self._first_tick, self._incarnation = divmod(incarnation, 256)
 
-    def packed(self, state: VehicleState, drained: bool, now: float, held_up: bool = False) -> bytes:
+    def unplaced(self, fault: VehicleFault, now: float) -> bytes:
+        """For a vehicle that has yet to give its first state."""
+        head = self._context.me, self._stamp(now), self._incarnation
+        return RobotReport(*head, None, 0, False, Activity.IDLE, fault=fault, placed=False).pack()
+
+    def packed(
+        self, state: VehicleState, drained: bool, now: float, held_up: bool, fault: VehicleFault | None
+    ) -> bytes:
         return RobotReport(
             robot=self._context.me,
-            stamp=(self._first_tick + int(now / TICK_S)) % TICKS,
+            stamp=self._stamp(now),
             incarnation=self._incarnation,
             charge=state.charge if self._context.equipment.battery else None,
             cell=state.cell,
             loaded=state.deck is not None,
             activity=_activity(state, drained),
             held_up=held_up,
+            fault=fault,
         ).pack()
+
+    def _stamp(self, now: float) -> int:
+        return (self._first_tick + int(now / TICK_S)) % TICKS
 
 
 def _activity(state: VehicleState, drained: bool) -> Activity:

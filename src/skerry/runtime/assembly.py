@@ -71,12 +71,14 @@ class UnpackedPlan:
     strategy: Strategy
     configs: Configs
     capabilities: Capabilities
+    headings_deg: dict[NodeId, float]
 
     @classmethod
     def of(cls, signed: SignedPlan, floor: Floor, strategy: Strategy, source: Path) -> "UnpackedPlan":
         plan = signed.plan
         configs = config_of(plan.settings, plan.hosts(), source)
-        return cls(signed, floor, plan.existing(Kind.ROBOT).keys(), strategy, configs, plan.capabilities())
+        robots = plan.existing(Kind.ROBOT).keys()
+        return cls(signed, floor, robots, strategy, configs, plan.capabilities(), plan.headings_deg())
 
 
 def unpack_alone(signed: SignedPlan, earlier: UnpackedPlan | None, source: Path) -> UnpackedPlan:
@@ -161,7 +163,8 @@ class Assembly:
         vehicle = ChassisVehicle(context, chassis, dock, deck_file, computer.defer_stop, bench=bench)
         self.on_plan.append(vehicle.on_plan)
         bidder = self.strategy.bidder(context, radio)
-        return RobotNode(context, bidder, vehicle, dock, computer.disk, self.robot_config), vehicle
+        node = RobotNode(context, bidder, vehicle, dock, computer.disk, self.robot_config, vehicle.fault)
+        return node, vehicle
 
     def induct(
         self,
@@ -220,7 +223,7 @@ class Assembly:
     def _fill_context(self, keyring: NodeKeyring) -> None:
         context, settings = self.context, self.signed.plan.settings
         context.floor, context.robots = self._unpacked.floor, self._unpacked.robots
-        context.capabilities = self._unpacked.capabilities
+        context.capabilities, context.headings_deg = self._unpacked.capabilities, self._unpacked.headings_deg
         context.handling_s, context.equipment = settings.handling_s, settings.equipment
         context.keyring, context.site_key = keyring, keyring.radio_key()
         context.site_key_revoked_in = self.signed.plan.radio_revoked_in

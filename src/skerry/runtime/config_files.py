@@ -42,6 +42,7 @@ class NodeTable(_Table, frozen=True, kw_only=True):
     wire: HostPort | None = None  # stations
     http: HostPort | None = None  # induct stations
     at: tuple[int, int] | None = None  # stations: x and y of its letter on the map
+    heading_deg: Annotated[float, Meta(ge=-360, le=360)] | None = None  # stations: of a vehicle in a berth
     closed: bool | None = None  # eject stations
     capabilities: tuple[str, ...] | None = None  # robots
     public_key: str | None = None
@@ -72,8 +73,8 @@ class Vda5050(_Table, frozen=True, kw_only=True, tag="vda5050", tag_field="kind"
     manufacturer: Annotated[str, Meta(pattern="^[^/+#]+$")]
     serial_number: Annotated[str, Meta(pattern="^[A-Za-z0-9_.:-]+$")]
     map_id: str
-    interface: Annotated[str, Meta(pattern="^[^/+#]+$")] = "uagv"
-    version: Literal["2.0.0", "2.1.0"] = "2.1.0"
+    interface: Annotated[str, Meta(pattern="^[^/+#]+$")] | None = None  # uagv, or vda5050 from version 3
+    version: Literal["2.0.0", "2.1.0", "3.0.0", "3.0.1"] = "2.1.0"
     origin_m: tuple[float, float] = (0.0, 0.0)  # the middle of the map's top left cell, to the vehicle
     speed_m_s: Positive = 1.5
     station_type: str = "floor"

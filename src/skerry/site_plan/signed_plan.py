@@ -53,6 +53,7 @@ class Member(Struct, frozen=True, kw_only=True, omit_defaults=True):
     public_key: bytes = b""
     radio_key: bytes = b""  # wrapped for this node (see `link_keys`)
     capabilities: tuple[str, ...] = ()  # a robot's, sorted
+    heading_deg: float | None = None  # a station's: anticlockwise from the map's x axis
 
     @property
     def removed(self) -> bool:
@@ -169,6 +170,9 @@ class SitePlan(Struct, frozen=True, kw_only=True, dict=True):
     def capabilities(self) -> Capabilities:
         robots = self.existing(Kind.ROBOT).items()
         return Capabilities(self.capability_bits, {robot: member.capabilities for robot, member in robots})
+
+    def headings_deg(self) -> dict[NodeId, float]:
+        return {node: one.heading_deg for node, one in self.nodes.items() if one.heading_deg is not None}
 
     def hosts(self) -> dict[NodeId, str]:
         """Each induct station's, as written, since a name may resolve differently on two nodes."""

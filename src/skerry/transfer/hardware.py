@@ -15,6 +15,7 @@ from msgspec import Struct
 from skerry.model.floor import Cell
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Docking, Label, NodeContext, Route
+from skerry.model.vehicle_faults import VehicleFault
 
 
 class Gate(Protocol):
@@ -116,6 +117,14 @@ class Chassis(Protocol):
     def pursue(self, aim: Aim, now: float) -> Pose | None:
         """Called when the aim changes, and whenever its driver wakes the vehicle. None until it knows where
         it is."""
+
+
+@runtime_checkable
+class FaultFinder(Protocol):
+    """A chassis that can tell what keeps its vehicle from working."""
+
+    def fault(self) -> VehicleFault | None:
+        """It is asked every few seconds, for `skerry status`. Nothing is decided by it."""
 
 
 @runtime_checkable

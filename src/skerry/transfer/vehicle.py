@@ -17,9 +17,10 @@ from msgspec.structs import replace
 from skerry.model.floor import Cell
 from skerry.model.node_names import Kind, id_of, kind_of
 from skerry.model.ports import LIFT_PATIENCE_S, UNKNOWN_PARCEL, Disk, Link, NodeContext, Route, VehicleState
+from skerry.model.vehicle_faults import VehicleFault
 from skerry.transfer import deck_checks
 from skerry.transfer.deck import DeckFile
-from skerry.transfer.hardware import Chassis, Lift, Pose, RouteFollower
+from skerry.transfer.hardware import Chassis, FaultFinder, Lift, Pose, RouteFollower
 from skerry.transfer.interlock import MARK, DeferStop, never_defer
 from skerry.transfer.vehicle_end import VehicleEnd
 
@@ -46,6 +47,7 @@ class ChassisVehicle:
         self._floor = context.floor
         self._chassis = chassis
         self._follower = chassis if isinstance(chassis, RouteFollower) else None
+        self._fault_finder = chassis if isinstance(chassis, FaultFinder) else None
         self._bench = bench
         self._file = DeckFile(memory, context.recorder)
         self.end = VehicleEnd(context, self._file, dock, defer_stop, bench=bench)
@@ -62,6 +64,14 @@ class ChassisVehicle:
     @property
     def cell(self) -> Cell | None:
         return None if self.end.pose is None else self.end.pose.cell
+
+    def fault(self) -> VehicleFault | None:
+        """What keeps the vehicle from working, for the robot's reports."""
+        if fault := self._fault_finder and self._fault_finder.fault():
+            return fault
+        if self.end.jammed:
+            return VehicleFault.LIFT_GIVEN_UP
+        return VehicleFault.DECK_FILE if self._file.is_failing else None
 
     def wake(self) -> None:
         """For the chassis's driver: it has news, or wants to be asked."""

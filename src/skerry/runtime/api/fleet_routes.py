@@ -69,13 +69,14 @@ async def list_robots(
         RobotSighting(
             name=name_of(report.robot),
             age_s=round(now - made_by, 2),
-            place=backend.place_of(report.cell),
+            place=backend.place_of(report.cell) if report.placed else None,
             activity=report.activity,
             loaded=report.loaded,
             charge=report.charge,
             stamp=report.stamp,
             incarnation=report.incarnation,
             held_up=report.held_up,
+            fault=report.fault,
         )
         for _, (report, made_by) in sorted(backend.station.telemetry.robots.items())
         if made_by >= since

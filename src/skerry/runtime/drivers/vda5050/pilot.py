@@ -36,7 +36,7 @@ from skerry.model.floor import Cell, Floor
 from skerry.model.ports import Disk, DiskError, Docking
 from skerry.model.routes import route
 from skerry.runtime.config_files import Vda5050
-from skerry.runtime.drivers.vda5050_state import LIFTS, Connection, Position, State, VehicleError
+from skerry.runtime.drivers.vda5050.state import LIFTS, Connection, Position, State, VehicleError
 from skerry.transfer.hardware import UNKNOWN_LIFT, Aim, Lift, Pose
 
 log = logging.getLogger(__name__)

@@ -19,13 +19,21 @@ from skerry.model.errors import as_bad_input
 from skerry.model.floor import Floor
 from skerry.model.ports import Disk, NodeContext
 from skerry.runtime.config_files import Vda5050, address_of, read_secret
-from skerry.runtime.drivers.vda5050 import Body, Pilot, Topic, instant
+from skerry.runtime.drivers.vda5050.pilot import Body, Pilot, Topic, instant
 from skerry.transfer.hardware import Aim, Pose
 
 log = logging.getLogger(__name__)
 
 _KEEP_ALIVE_S = 5
 _BACKLOG = 64  # each state replaces the last, so the oldest can go
+
+
+def connect(context: NodeContext, config: Vda5050, wake: Callable[[], None], memory: Disk) -> "MqttChassis":
+    """Builds the driver. `wake` may be called from any thread, and `memory` holds the deck's file."""
+    if context.equipment.battery is None:
+        why = "site.toml has no [equipment.battery], so this robot never goes to a charger"
+        log.warning("battery_unmanaged", extra={"why": why})
+    return MqttChassis(context.floor, config, wake, memory)
 
 
 class MqttChassis:
@@ -35,7 +43,7 @@ class MqttChassis:
         self.speed_m_s = config.speed_m_s
         self._config = config
         self._wake = wake
-        self._prefix = f"{config.interface}/v2/{config.manufacturer}/{config.serial_number}/"
+        self._prefix = f"{config.interface or 'uagv'}/v2/{config.manufacturer}/{config.serial_number}/"
         self._pilot = Pilot(floor, config, self._publish, memory)
         self._heard: deque[MQTTMessage | None] = deque(maxlen=_BACKLOG)  # None: the connection was lost
         self._header_ids: Counter[Topic] = Counter()
