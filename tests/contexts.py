@@ -1,6 +1,7 @@
 """A context for a test of one part of a node, where plans and pairwise keys are beside the point."""
 
 from math import inf
+from types import MappingProxyType
 
 from skerry.model.node_names import Kind
 from skerry.model.ports import NodeContext
@@ -12,6 +13,8 @@ class FixedPlan:
     binding = b""
     version = hosts_since = inducts_regrouped = inducts_began_small = 0
     earlier_eject_counts = ()
+    zones = MappingProxyType({})
+    has_had_zones = False
     due_at = idle_until = inf
 
     def has(self, node):

@@ -104,8 +104,8 @@ class Ledger(_Record):
 
 
 class Station(_Record):
-    """An induct station. For one that is silent, the client makes up a record with no `time`, and with the
-    phase `down`, or `retired` if its replicas say so. So it does for one whose plan is not yet confirmed."""
+    """An induct station or a mirror. For one that is silent, the client makes up a record with no `time`, and
+    the phase `down`, or `retired` if its replicas say so. So it does for one whose plan is unconfirmed."""
 
     name: str
     ready: Annotated[bool, _doc("It can save a task now, if it has room.")] = False
@@ -128,6 +128,8 @@ class Station(_Record):
     ledgers: Annotated[tuple[Ledger, ...], _doc("All that this station holds, its own among them.")] = ()
     retired: Annotated[tuple[str, ...], _doc("The induct stations that it knows to be retired.")] = ()
     written_off: Annotated[tuple[str, ...], _doc("Those of them whose loss was accepted.")] = ()
+    zone: Annotated[str | None, _doc("The computers that it may fail together with.")] = None
+    needs_zones: Annotated[tuple[str, ...], _doc("Other zones whose loss would now stop its belt.")] = ()
 
     @property
     def is_full(self) -> bool:
@@ -161,6 +163,8 @@ class FloorPlan(_Record):
     layout: Annotated[list[str], _doc("As `skerry layout` prints it. Empty unless robots are solid.")] = (
         field(default_factory=list)
     )
+    mirrors: Annotated[list[str], _doc("The stations that have no belt.")] = field(default_factory=list)
+    zones: Annotated[dict[str, str], _doc("By induct station and mirror.")] = field(default_factory=dict)
 
 
 class RobotSighting(_Record):

@@ -16,6 +16,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from msgspec.structs import replace
 
 from skerry.admin import wire_client
+from skerry.admin.locations import Location
 from skerry.admin.new_site import write_site
 from skerry.admin.site_folder import SiteFolder
 from skerry.cli import skerry
@@ -64,7 +65,7 @@ class Site:
     """It also stands in for the command's socket and clock."""
 
     def __init__(self, path):
-        write_site(MAP, path, 2, 3, 1, "127.0.0.1", itertools.count(7400))
+        write_site(MAP, path, 2, 3, 1, [Location("127.0.0.1")], itertools.count(7400))
         (path / "state").mkdir()
         (path / "state/induct-0.db").touch()  # the site has run
         self.folder, self.stations, self.inbox, self.now = SiteFolder(path), {}, [], 0.0

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from skerry import cli
+from skerry.admin.locations import Location
 from skerry.admin.new_site import write_site
 from skerry.cli import node
 from tests.runtime.bench import MAP, skerry
@@ -34,6 +35,6 @@ def test_a_passing_error_is_not_bad_input(monkeypatch, capsys, command, number, 
 @pytest.mark.parametrize("name", ["robot-0", "induct-0"])
 def test_nor_is_a_radio_interface_that_is_not_there_yet(tmp_path, name):
     """The node's addresses are on that interface too."""
-    write_site(MAP, tmp_path, 1, 1, 1, "192.0.2.77", itertools.count(7400), ["single-copy"])
+    write_site(MAP, tmp_path, 1, 1, 1, [Location("192.0.2.77")], itertools.count(7400), ["single-copy"])
     ended = skerry("node", tmp_path / f"{name}.toml")
     assert (ended.returncode, "can't use the radio" in ended.stderr) == (3, True)

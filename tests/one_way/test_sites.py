@@ -6,12 +6,12 @@ from types import SimpleNamespace
 import pytest
 from msgspec import msgpack
 
+from skerry.admin.locations import Location
 from skerry.admin.new_site import add_node, write_site
 from skerry.admin.site_edits import write_draft
 from skerry.admin.site_folder import SiteFolder
 from skerry.model.errors import BadInput
 from skerry.model.floor import map_text, parse_floor, read_floor
-from skerry.model.node_names import Kind
 from skerry.runtime.drivers.bench_chassis import BenchChassis
 from skerry.site_plan.signed_plan import Layout
 from skerry.site_plan.succession import describe
@@ -29,7 +29,14 @@ def floor_of(*rows):
 def folder(tmp_path):
     (tmp_path / "m.map").write_text(map_text(ROWS))
     write_site(
-        tmp_path / "m.map", tmp_path / "site", 1, 0, 0, "127.0.0.1", count(7400), accepted=["single-copy"]
+        tmp_path / "m.map",
+        tmp_path / "site",
+        1,
+        0,
+        0,
+        [Location("127.0.0.1")],
+        count(7400),
+        accepted=["single-copy"],
     )
     return SiteFolder(tmp_path / "site")
 
@@ -72,7 +79,7 @@ def test_closing_the_only_way_back_is_refused(folder):
 
 def test_no_station_is_added_on_an_arrow(folder):
     with pytest.raises(BadInput, match="expected a vacant floor cell"):
-        add_node(folder, Kind.EJECT, (2, 0), None)
+        add_node(folder, "eject", (2, 0), None)
 
 
 def test_a_bench_vehicle_turns_back_when_a_new_plan_turns_the_arrows_round():

@@ -7,7 +7,7 @@ import subprocess
 import sys
 import time
 import tomllib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 from typing import Any, TypeVar
@@ -52,10 +52,21 @@ def own_address() -> tuple[str, int]:
 
 
 class Bench:
-    def __init__(self, folder: Path, inducts: int, ejects: int, robots: int, floor: Path = MAP) -> None:
+    def __init__(
+        self,
+        folder: Path,
+        inducts: int,
+        ejects: int,
+        robots: int,
+        floor: Path = MAP,
+        zones: Sequence[str] = (),
+    ) -> None:
+        """`zones` has one for each computer, or "" for none. By default there is one computer."""
         self.host, port = own_address()
+        hosts = [f"{self.computer(number)}={zone}".rstrip("=") for number, zone in enumerate(zones)]
         made = skerry(
-            *("init", floor, "--out", folder, "--host", self.host, "--port", port),
+            *("init", floor, "--out", folder, "--port", port),
+            *(f"--host={host}" for host in hosts or [self.host]),
             *("--inducts", inducts, "--ejects", ejects, "--robots", robots),
             *("--accept", "single-copy") * (inducts == 1),
         )
@@ -68,6 +79,9 @@ class Bench:
             with self.editing(f"robot-{number}") as robot:
                 robot["vehicle"]["speed_m_s"] = 8.0
 
+    def computer(self, number: int) -> str:
+        return f"{self.host.rpartition('.')[0]}.{number + 1}"
+
     def _open(self, folder: Path) -> None:
         self.folder = folder
         self.running: dict[str, subprocess.Popen[bytes]] = {}
@@ -76,7 +90,7 @@ class Bench:
 
     def read_endpoints(self) -> None:
         endpoints = json.loads((self.folder / "endpoints.json").read_text())
-        self.urls: dict[str, str] = endpoints["inducts"]
+        self.urls: dict[str, str] = endpoints["inducts"] | endpoints.get("mirrors", {})
         self.token: str = endpoints["token"]
         self.http.headers["Authorization"] = f"Bearer {self.token}"
 

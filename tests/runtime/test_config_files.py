@@ -5,6 +5,7 @@ import tomllib
 import pytest
 import tomlkit
 
+from skerry.admin.locations import Location
 from skerry.admin.new_site import write_site
 from skerry.cli.plan import plan
 from skerry.model.errors import BadInput
@@ -18,7 +19,7 @@ def folder(tmp_path, monkeypatch):
     monkeypatch.setattr(launch, "run_robot", lambda *_, **__: pytest.fail("it started"))
     monkeypatch.setattr("skerry.site_plan.rollout.SURVEY_S", 0.0)
     host, port = own_address()
-    write_site(MAP, tmp_path, 1, 0, 0, host, itertools.count(port))
+    write_site(MAP, tmp_path, 1, 0, 0, [Location(host)], itertools.count(port))
     return tmp_path
 
 
@@ -97,4 +98,4 @@ def test_secrets_are_private_and_never_overwritten(folder):
     for name in ("plan.key", "robot-0.key", "api.token", "endpoints.json"):
         assert stat.S_IMODE((folder / name).stat().st_mode) == 0o600
     with pytest.raises(BadInput, match="overwritten"):
-        write_site(MAP, folder, 1, 0, 0, "127.0.0.1", itertools.count(7400))
+        write_site(MAP, folder, 1, 0, 0, [Location("127.0.0.1")], itertools.count(7400))

@@ -1,8 +1,8 @@
 """Writes a new site's folder from a map, and adds nodes to an existing one's `site.toml`.
 
-As written, a site runs on one machine with bench vehicles. A real site then edits the addresses in
-`site.toml` and each robot's `[vehicle]`, runs `skerry plan apply`, and gives each machine only the files
-that its node's own file names.
+As written, a site has bench vehicles, and runs on the computers that were named (`locations.py`). A real site
+then edits the addresses in `site.toml` and each robot's `[vehicle]`, runs `skerry plan apply`, and gives each
+machine only the files that its node's own file names.
 """
 
 import itertools
@@ -15,6 +15,7 @@ import numpy as np
 import tomlkit
 from msgspec import to_builtins
 
+from skerry.admin.locations import Location, check_zone, dealt, mirrors_for
 from skerry.admin.plan_draft import LETTERS, LINKS
 from skerry.admin.plan_review import ONLY_ONE_COPY, SINGLE_COPY
 from skerry.admin.site_folder import SiteFolder, write_file, write_toml
@@ -23,12 +24,22 @@ from skerry.model.capabilities import check_capability, with_bits
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.floor import map_text, read_floor
 from skerry.model.map_file import PLAIN, map_rows, read_map
-from skerry.model.node_names import CAPACITY, Kind, NodeId, id_of, kind_of, name_of
+from skerry.model.node_names import CAPACITY, IDS, Kind, NodeId, id_of, name_of, prefix_of
 from skerry.runtime.addresses import resolve
-from skerry.runtime.config_files import EjectFile, InductFile, SiteFile, address_of, blaming, read_file
+from skerry.runtime.config_files import (
+    EjectFile,
+    InductFile,
+    MirrorFile,
+    NodeFile,
+    SiteFile,
+    address_of,
+    blaming,
+    read_file,
+)
 from skerry.runtime.drivers.udp_link import bind_udp
 
 _GROUP = "239.255.83.75"  # administratively scoped (RFC 2365)
+_FILES: dict[str, type[NodeFile]] = {"induct": InductFile, "mirror": MirrorFile, "eject": EjectFile}
 
 
 def write_site(
@@ -37,7 +48,7 @@ def write_site(
     robots: int,
     inducts: int,
     ejects: int,
-    host: str,
+    computers: Sequence[Location],
     ports: Iterator[int],
     accepted: Collection[str] = (),
     belt: str = "any",
@@ -47,16 +58,21 @@ def write_site(
     floor = read_floor(map_path, inducts=inducts, ejects=ejects)
     if not 0 < robots <= CAPACITY[Kind.ROBOT]:
         raise BadInput(f"--robots {robots}: expected 1 to {CAPACITY[Kind.ROBOT]}")
-    if len(floor.induct_ids) == 1 and SINGLE_COPY not in accepted:
-        raise BadInput(f"{ONLY_ONE_COPY}: give it another, or say `--accept {SINGLE_COPY}`")
+    stations = *floor.induct_ids, *floor.eject_ids
+    located = dealt((*stations, *range(robots)), computers)
+    mirrors = mirrors_for(located, computers)
+    if len(floor.induct_ids) + len(mirrors) == 1 and SINGLE_COPY not in accepted:
+        remedy = f"give it another, or more of --host for mirrors, or say `--accept {SINGLE_COPY}`"
+        raise BadInput(f"{ONLY_ONE_COPY}: {remedy}")
+    located = {**located, **mirrors}
     if out.exists() and (not out.is_dir() or any(out.iterdir())):
         raise BadInput(f"{out}: expected a new or empty folder, so that no site's keys are overwritten")
     channel = f"{_GROUP}:{next(ports)}"
     next(ports)  # the radio uses two
-    positions = {node: floor.xy(floor.cell_of(node)) for node in (*floor.induct_ids, *floor.eject_ids)}
+    positions = {node: floor.xy(floor.cell_of(node)) for node in stations}
     free = np.flatnonzero(floor.reachable)
     positions |= {n: floor.xy(int(free[(2 * n + 1) * free.size // (2 * robots)])) for n in range(robots)}
-    tables = {node: _node_table(node, at, host, ports) for node, at in positions.items()}
+    tables = {node: _node_table(node, positions.get(node), located[node], ports) for node in located}
     with_bits((), {check_capability(name) for name, _ in capabilities})
     for name, able in capabilities:
         if not able or able.stop > robots:
@@ -86,36 +102,61 @@ def write_site(
     _append_nodes(folder, tables)
     signed = folder.sign(folder.next_plan([]), None)
     folder.save(signed)
-    for node, at in positions.items():
-        folder.write_node_file(node, signed.site, host, at)
-    return list(map(name_of, positions))
+    for node, location in located.items():
+        folder.write_node_file(node, signed.site, location.host, positions.get(node))
+    return list(map(name_of, located))
 
 
-def add_node(folder: SiteFolder, kind: Kind, at: tuple[int, int], host: str | None) -> Path:
-    """Gives a new node the next name, and writes its own file. Nothing runs it until the plan is applied."""
+def add_node(
+    folder: SiteFolder, kind: str, at: tuple[int, int] | None, host: str | None, zone: str | None = None
+) -> Path:
+    """Gives a new node the next name, and writes its own file. Nothing runs it until the plan is applied.
+
+    `kind` is the prefix of that name. A station that is given no zone takes that of any other on its host.
+    """
+    if kind == "mirror" and (at or not host):
+        raise BadInput("a mirror is not on the map: expected --host, the computer that runs it, and no --at")
+    if kind != "mirror" and not at:
+        raise BadInput("expected --at X Y, its cell on the map")
+    if kind == "robot" and zone is not None:
+        raise BadInput("--zone is not for robots")
     signed, site = folder.plan(), read_file(folder.draft_file, SiteFile)
-    floor = read_floor(site.floor.map)
     with blaming(folder.draft_file, "nodes"):
         used = {*signed.plan.nodes, *map(id_of, site.nodes)}
-        written = [
-            table[link] for table in site.nodes.values() for link in LINKS[Kind.INDUCT] if link in table
-        ]
+        written = [table[link] for table in site.nodes.values() for link in LINKS["induct"] if link in table]
         addresses = [address_of(str(text)) for text in written]
-    node = 1 + max((other for other in used if kind_of(other) is kind), default=kind - 1)
-    if node - kind >= CAPACITY[kind]:
-        raise BadInput(f"the site has used all {CAPACITY[kind]} names for {kind.name.lower()}s")
+    node = 1 + max(filter(IDS[kind].__contains__, used), default=IDS[kind].start - 1)
+    if node not in IDS[kind]:
+        raise BadInput(f"the site has used all {len(IDS[kind])} names for {kind}s")
+    if at:
+        _check_cell(site, kind, at)
+    host = host or next((address[0] for address in addresses), "127.0.0.1")
+    ports = itertools.count(1 + max((address[1] for address in addresses), default=7401))
+    zone = _default_zone(site, kind, host) if zone is None else check_zone(zone)
+    _append_nodes(folder, {node: _node_table(node, at, Location(host, zone), ports)})
+    if at and kind in LETTERS:
+        draw_on_map(site.floor.map, *at, LETTERS[kind])
+    return folder.write_node_file(node, signed.site, host, at)
+
+
+def _default_zone(site: SiteFile, kind: str, host: str) -> str:
+    zoned = [table for table in site.nodes.values() if "zone" in table and kind != "robot"]
+    zones = {str(table.get("wire")).partition(":")[0]: str(table["zone"]) for table in zoned}
+    if host not in zones and "http" in LINKS[kind] and any("http" in table for table in zoned):
+        raise BadInput(
+            f"the site has zones, so expected --zone: {', '.join(sorted({*zones.values()}))} or a new one"
+        )
+    return zones.get(host, "")
+
+
+def _check_cell(site: SiteFile, kind: str, at: tuple[int, int]) -> None:
+    floor = read_floor(site.floor.map)
     with blaming(site.floor.map, "--at"):
         cell, (x, y) = floor.cell_at(*at), at
         vacant = cell not in floor.chargers and [x, y] not in (row.get("at") for row in site.nodes.values())
         vacant &= floor.marks[y, x] == PLAIN
         if not floor.reachable[cell] or (kind in LETTERS and not vacant):
             raise BadInput(f"[{x}, {y}]: expected a vacant floor cell from which the stations can be reached")
-    host = host or next((address[0] for address in addresses), "127.0.0.1")
-    ports = itertools.count(1 + max((address[1] for address in addresses), default=7401))
-    _append_nodes(folder, {node: _node_table(node, at, host, ports)})
-    if kind in LETTERS:
-        draw_on_map(site.floor.map, x, y, LETTERS[kind])
-    return folder.write_node_file(node, signed.site, host, at)
 
 
 def looks_new(folder: SiteFolder) -> bool:
@@ -123,8 +164,7 @@ def looks_new(folder: SiteFolder) -> bool:
     on another machine, silence says nothing. One that runs from a copy of the folder can't be seen."""
     try:
         for node, member in folder.plan().plan.existing(Kind.INDUCT, Kind.EJECT).items():
-            kind = InductFile if kind_of(node) is Kind.INDUCT else EjectFile
-            if read_file(folder.path / f"{name_of(node)}.toml", kind).disk.exists():
+            if read_file(folder.path / f"{name_of(node)}.toml", _FILES[prefix_of(node)]).disk.exists():
                 return False
             bind_udp(resolve(member.wire)).close()
     except BadInput:
@@ -138,11 +178,14 @@ def draw_on_map(path: Path, x: int, y: int, letter: str) -> None:
     write_file(path, map_text(rows).encode())
 
 
-def _node_table(node: NodeId, at: tuple[int, int], host: str, ports: Iterator[int]) -> dict[str, object]:
-    addresses = {link: f"{host}:{next(ports)}" for link in LINKS[kind_of(node)]}
+def _node_table(
+    node: NodeId, at: tuple[int, int] | None, location: Location, ports: Iterator[int]
+) -> dict[str, object]:
+    addresses = {link: f"{location.host}:{next(ports)}" for link in LINKS[prefix_of(node)]}
     for address in addresses.values():
         address_of(address)
-    return {"at": at, **addresses} if kind_of(node) in LETTERS else {**addresses}
+    place = {"at": at} if prefix_of(node) in LETTERS else {}
+    return {**place, **addresses, **({"zone": location.zone} if location.zone else {})}
 
 
 def _append_nodes(folder: SiteFolder, tables: Mapping[NodeId, dict[str, object]]) -> None:

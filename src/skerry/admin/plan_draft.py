@@ -5,11 +5,12 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from skerry.admin.locations import check_zone
 from skerry.model.api_tokens import ApiToken
 from skerry.model.capabilities import check_capability
 from skerry.model.errors import BadInput
 from skerry.model.floor import Floor, read_floor
-from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
+from skerry.model.node_names import NodeId, id_of, name_of, prefix_of
 from skerry.runtime.assembly import config_of
 from skerry.runtime.config_files import NodeTable, Positive, SiteFile, address_of, blaming, convert, read_file
 from skerry.site_plan import Draft, Member, MemberStatus, Settings
@@ -17,12 +18,19 @@ from skerry.site_plan.link_keys import is_public_key
 from skerry.site_plan.signed_plan import Layout
 from skerry.strategies import DEFAULT, strategy_named
 
-LINKS = {Kind.ROBOT: ("dock",), Kind.EJECT: ("dock", "wire"), Kind.INDUCT: ("dock", "wire", "http")}
-LETTERS = {Kind.INDUCT: "E", Kind.EJECT: "S"}
+# By the prefix of a node's name.
+LINKS = {
+    "robot": ("dock",),
+    "induct": ("dock", "wire", "http"),
+    "eject": ("dock", "wire"),
+    "mirror": ("wire", "http"),
+}
+LETTERS = {"induct": "E", "eject": "S"}
 _OPTIONAL = {
-    Kind.ROBOT: ("capabilities",),
-    Kind.EJECT: ("closed", "heading_deg"),
-    Kind.INDUCT: ("heading_deg",),
+    "robot": ("capabilities",),
+    "induct": ("zone", "heading_deg"),
+    "eject": ("closed", "zone", "heading_deg"),
+    "mirror": ("zone",),
 }
 
 
@@ -36,7 +44,7 @@ def read_draft(path: Path) -> Draft:
         typed = convert(table, NodeTable, path, f"nodes.{name}")
         with blaming(path, f"nodes.{name}"):
             node = id_of(name)
-            nodes[node] = replace(_member(kind_of(node), typed, floor), public_key=_public_key(name, typed))
+            nodes[node] = replace(_member(prefix_of(node), typed, floor), public_key=_public_key(name, typed))
     with blaming(path, "nodes"):
         _check_nothing_is_shared(nodes)
         _check_every_letter_is_named(nodes, floor, site.floor.map)
@@ -61,27 +69,30 @@ def _tokens(site: SiteFile, path: Path) -> dict[str, ApiToken]:
     return tokens
 
 
-def _member(kind: Kind, table: NodeTable, floor: Floor) -> Member:
+def _member(kind: str, table: NodeTable, floor: Floor) -> Member:
     needed = (*LINKS[kind], *(("at",) if kind in LETTERS else ()))
     for key in (key for key in NodeTable.__struct_fields__ if key != "public_key"):
         given = getattr(table, key) is not None
         if key in needed and not given:
             raise BadInput(f"missing required field `{key}`")
         if given and key not in needed and key not in _OPTIONAL[kind]:
-            raise BadInput(f"`{key}` is not for {kind.name.lower()}s")
+            raise BadInput(f"`{key}` is not for {kind}s")
     for link in LINKS[kind]:
         address_of(getattr(table, link))
     cell = None
     if table.at is not None:
         cell = floor.cell_at(*table.at)
         station = floor.station_at(cell)
-        if station is None or kind_of(station) is not kind:
+        if station is None or prefix_of(station) != kind:
             raise BadInput(
                 f"at: the map has no {LETTERS[kind]} at {list(table.at)}. "
                 "Put it back or, to remove the station, delete this table too"
             )
     status = MemberStatus.CLOSED if table.closed else MemberStatus.OPEN
-    member = Member(dock=table.dock, wire=table.wire or "", http=table.http or "", cell=cell, status=status)
+    zone = "" if table.zone is None else check_zone(table.zone)
+    member = Member(
+        cell=cell, status=status, zone=zone, **{link: getattr(table, link) for link in LINKS[kind]}
+    )
     member = replace(member, heading_deg=table.heading_deg)
     return replace(member, capabilities=tuple(sorted(map(check_capability, set(table.capabilities or ())))))
 
@@ -100,11 +111,11 @@ def _check_nothing_is_shared(nodes: dict[NodeId, Member]) -> None:
 
 def _check_every_letter_is_named(nodes: dict[NodeId, Member], floor: Floor, map_path: Path) -> None:
     named = {member.cell for member in nodes.values()}
-    for kind, cells in ((Kind.INDUCT, floor.inducts), (Kind.EJECT, floor.ejects)):
+    for kind, cells in (("induct", floor.inducts), ("eject", floor.ejects)):
         for x, y in (floor.xy(cell) for cell in cells if cell not in named):
             raise BadInput(
                 f"{map_path.name} has an {LETTERS[kind]} at [{x}, {y}], and no station is `at` it. "
-                f"Name it with `skerry plan add {kind.name.lower()} --at {x} {y}`, or write . in its place"
+                f"Name it with `skerry plan add {kind} --at {x} {y}`, or write . in its place"
             )
 
 

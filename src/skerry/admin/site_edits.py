@@ -14,6 +14,7 @@ from msgspec import to_builtins
 from numpy.typing import NDArray
 from tomlkit.exceptions import TOMLKitError
 
+from skerry.admin.locations import check_zone
 from skerry.admin.new_site import draw_on_map
 from skerry.admin.plan_draft import LINKS, read_draft
 from skerry.admin.site_folder import SiteFolder, write_file, write_toml
@@ -21,7 +22,7 @@ from skerry.model.api_tokens import ApiToken, Role
 from skerry.model.capabilities import check_capability
 from skerry.model.errors import BadInput
 from skerry.model.floor import Floor, map_text, read_floor
-from skerry.model.node_names import Kind, id_of, kind_of, name_of
+from skerry.model.node_names import Kind, id_of, kind_of, name_of, prefix_of
 from skerry.runtime.config_files import SiteFile, read_file
 from skerry.site_plan import MemberStatus, SignedPlan, SitePlan
 
@@ -55,6 +56,15 @@ def set_capability(folder: SiteFolder, capability: str, robots: Iterable[str], o
             table = _table(folder, site, name)
             others = set(table.get("capabilities", ())) - {capability}
             table["capabilities"] = sorted(others | {capability} if on else others)
+
+
+def set_zone(folder: SiteFolder, zone: str, stations: Iterable[str]) -> None:
+    check_zone(zone)
+    with editing(folder) as site:
+        for name in stations:
+            if kind_of(id_of(name)) is Kind.ROBOT:
+                raise BadInput(f"{name}: expected a station or a mirror")
+            _table(folder, site, name)["zone"] = zone
 
 
 def set_aisle_closed(folder: SiteFolder, aisle: Aisle, closed: bool) -> None:
@@ -136,12 +146,14 @@ def write_draft(folder: SiteFolder, signed: SignedPlan) -> list[Path]:
     nodes: dict[str, dict[str, object]] = {}
     for node, member in plan.existing(*Kind).items():
         keys = nodes[name_of(node)] = {} if member.cell is None else {"at": floor.xy(member.cell)}
-        keys |= {link: getattr(member, link) for link in LINKS[kind_of(node)]}
+        keys |= {link: getattr(member, link) for link in LINKS[prefix_of(node)]}
         keys["public_key"] = member.public_key.hex()
         if member.status is MemberStatus.CLOSED:
             keys["closed"] = True
         if member.heading_deg is not None:
             keys["heading_deg"] = member.heading_deg
+        if member.zone:
+            keys["zone"] = member.zone
         if member.capabilities:
             keys["capabilities"] = list(member.capabilities)
     map_name = table.map.name if table.map.parent == folder.path else str(table.map.absolute())

@@ -7,7 +7,7 @@ NAME.toml               one node's own settings
 NAME.key                one node's own secret, which only its machine needs
 api.token               the operator's token for the HTTP API; no node needs it
 new-tokens.json         the API tokens that the last growth has made (`token_renewal.py`), for the clients
-endpoints.json          where clients find the induct stations
+endpoints.json          where clients find the induct stations and the mirrors
 """
 
 import json
@@ -25,7 +25,7 @@ from skerry.admin.plan_draft import read_draft
 from skerry.admin.token_renewal import Renewal
 from skerry.model.api_tokens import token_hash
 from skerry.model.errors import BadInput, as_bad_input
-from skerry.model.node_names import Kind, NodeId, kind_of, name_of
+from skerry.model.node_names import Kind, NodeId, name_of, prefix_of
 from skerry.runtime.config_files import blaming, read_keys, read_plan
 from skerry.site_plan import Draft, SignedPlan, SitePlan, successor
 from skerry.site_plan.link_keys import KEY_BYTES, public_key_of, with_radio_key
@@ -130,15 +130,16 @@ class SiteFolder:
         """Each station keeps its scheme. A new one gets https if any has it, so that no token goes bare."""
         try:
             endpoints = json.loads(self.endpoints_file.read_bytes())
-            schemes = {name: url.partition(":")[0].lower() for name, url in endpoints["inducts"].items()}
+            urls = endpoints["inducts"] | endpoints.pop("mirrors", {})
+            schemes = {name: url.partition(":")[0].lower() for name, url in urls.items()}
         except (OSError, ValueError, LookupError, TypeError, AttributeError) as error:
             expected = "the file that `skerry init` wrote"
             raise BadInput(f"{self.endpoints_file}: expected {expected}: {error}") from None
         default = "https" if "https" in schemes.values() else "http"
-        endpoints["inducts"] = {
-            name_of(node): f"{schemes.get(name_of(node), default)}://{own.http}"
-            for node, own in signed.plan.existing(Kind.INDUCT).items()
-        }
+        endpoints["inducts"] = {}
+        for node, own in signed.plan.existing(Kind.INDUCT).items():
+            url = f"{schemes.get(name_of(node), default)}://{own.http}"
+            endpoints.setdefault(f"{prefix_of(node)}s", {})[name_of(node)] = url
         return json.dumps(endpoints, indent=2).encode()
 
     def has_key_in_use(self, node: NodeId, plan: SitePlan) -> bool:
@@ -154,14 +155,14 @@ class SiteFolder:
         write_file(path, "".join(f"{key.hex()}\n" for key in keys).encode(), secret=True)
         return public_key_of(secret).hex()
 
-    def write_node_file(self, node: NodeId, site: str, host: str, start: tuple[int, int]) -> Path:
+    def write_node_file(self, node: NodeId, site: str, host: str, start: tuple[int, int] | None) -> Path:
         """`start` is where a robot's bench vehicle first stands."""
         name = name_of(node)
         keys: dict[str, object] = {"name": name, "site_id": site, "plan": self.plan_file.name}
         keys |= {"key_file": f"{name}.key", "disk": f"state/{name}.db"}
-        if kind_of(node) is Kind.INDUCT:
+        if prefix_of(node) == "induct":
             keys |= {"belt_memory": f"state/{name}.belt", "radio_interface": host}
-        elif kind_of(node) is Kind.ROBOT:
+        elif prefix_of(node) == "robot":
             keys |= {"deck_memory": f"state/{name}.deck", "radio_interface": host}
             keys |= {"vehicle": {"kind": "bench", "start": start, "speed_m_s": 1.5}}
         write_toml(path := self.path / f"{name}.toml", keys)

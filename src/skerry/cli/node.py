@@ -1,4 +1,4 @@
-"""`skerry robot`, `induct` and `eject`: one node, as a site deploys it. `skerry init` writes their files."""
+"""`skerry robot`, `induct`, `eject` and `mirror`: one node of a site. `skerry init` writes their files."""
 
 import errno
 import itertools
@@ -15,16 +15,17 @@ import click
 from msgspec import Struct
 from msgspec.structs import replace
 
+from skerry.admin.locations import Location, check_zone
 from skerry.admin.new_site import write_site
 from skerry.admin.plan_review import SINGLE_COPY
+from skerry.admin.protection import protection_in_words
 from skerry.admin.site_folder import SiteFolder
-from skerry.ledger.placement import shortfall
 from skerry.model.errors import BadInput, RunFailed
 from skerry.model.formats import FORMAT
-from skerry.model.node_names import Kind, id_of, kind_of
+from skerry.model.node_names import id_of, prefix_of
 from skerry.runtime.config_files import blaming, read_file
 from skerry.runtime.drivers import deferred_sigterm
-from skerry.runtime.launch import OnPlanFile, launch_eject, launch_induct, launch_robot
+from skerry.runtime.launch import OnPlanFile, launch_eject, launch_induct, launch_mirror, launch_robot
 from skerry.site_plan import SignedPlan, describe
 
 log = logging.getLogger("skerry.node")
@@ -118,13 +119,26 @@ def eject(config: Path) -> None:
 
 @click.command()
 @_config
+def mirror(config: Path) -> None:
+    """Run one mirror, which holds copies of the stations' tasks, from its config file."""
+    _run(launch_mirror, config)
+
+
+@click.command()
+@_config
 @_restartable()
 def node(config: Path) -> None:
     """Run whichever node a config file names. One service unit can so run any of them."""
     name = read_file(config, _Named).name
     with blaming(config, "name"):
-        kind = kind_of(id_of(name))
-    _run({Kind.ROBOT: launch_robot, Kind.INDUCT: launch_induct, Kind.EJECT: launch_eject}[kind], config)
+        kind = prefix_of(id_of(name))
+    launches = {
+        "robot": launch_robot,
+        "induct": launch_induct,
+        "eject": launch_eject,
+        "mirror": launch_mirror,
+    }
+    _run(launches[kind], config)
 
 
 def _capability(option: str) -> tuple[str, range]:
@@ -133,13 +147,25 @@ def _capability(option: str) -> tuple[str, range]:
     return given[1], range(int(given[2]), int(given[3] or given[2]) + 1)
 
 
+def _location(option: str) -> Location:
+    host, has_zone, zone = option.partition("=")
+    return Location(host, check_zone(zone) if has_zone else "")
+
+
 @click.command(context_settings={"show_default": True})
 @click.argument("map_path", metavar="MAP", type=click.Path(path_type=Path))
 @click.option("--out", required=True, type=click.Path(path_type=Path), help="A new or empty folder.")
 @click.option("--robots", default=3, help="How many robots the site has.")
 @click.option("--inducts", default=0, type=click.IntRange(0), help="Keep this many of the map's; 0: all.")
 @click.option("--ejects", default=0, type=click.IntRange(0), help="Keep this many of the map's; 0: all.")
-@click.option("--host", default="127.0.0.1", help="The address of every node, until you change the plan.")
+@click.option(
+    "--host",
+    multiple=True,
+    default=["127.0.0.1"],
+    metavar="ADDRESS[=ZONE]",
+    help="A computer of the site. If it is repeated, the stations take them in turn, and those with no "
+    "induct station get the mirrors that the site needs.",
+)
 @click.option("--port", default=7400, type=click.IntRange(1, 65535), help="The first of the ports to use.")
 @click.option(
     "--accept", multiple=True, type=click.Choice([SINGLE_COPY]), help="Make a site of one induct station."
@@ -162,7 +188,7 @@ def init(
     robots: int,
     inducts: int,
     ejects: int,
-    host: str,
+    host: tuple[str, ...],
     port: int,
     accept: tuple[str, ...],
     belt: str,
@@ -170,11 +196,12 @@ def init(
 ) -> None:
     """Write a site's config files and keys from a map."""
     ports, capabilities = itertools.count(port), list(map(_capability, capability))
-    names = write_site(map_path, out, robots, inducts, ejects, host, ports, accept, belt, capabilities)
+    computers = list(map(_location, host))
+    names = write_site(map_path, out, robots, inducts, ejects, computers, ports, accept, belt, capabilities)
     click.echo(f"Wrote {len(names)} nodes to {out}. Start each with its own command:")
     for kind, same in itertools.groupby(names, lambda name: name.partition("-")[0]):
         first, *others = same
         click.echo(f"  skerry {kind} {out / first}.toml" + (f"    # up to {others[-1]}" if others else ""))
-    if lacks := shortfall(SiteFolder(out).plan().plan.hosts()):
-        click.echo(f"What this site gives up: {lacks}.")
+    for line in protection_in_words(SiteFolder(out).plan().plan):
+        click.echo(line)
     click.echo(f"Then: skerry submit PARCEL-1 --induct induct-0 --eject eject-0 --site {out}")

@@ -15,13 +15,14 @@ from skerry.admin.site_edits import (
     set_aisle_closed,
     set_capability,
     set_chute_closed,
+    set_zone,
     write_draft,
 )
 from skerry.admin.site_folder import SiteFolder
 from skerry.admin.wire_client import over_the_wire
 from skerry.cli.plan_change import REFUSED, SiteChange, change_options, site_option, yes_option
 from skerry.model.errors import BadInput
-from skerry.model.node_names import Kind, name_of
+from skerry.model.node_names import IDS, Kind, name_of
 from skerry.runtime.addresses import resolve
 from skerry.runtime.config_files import blaming
 from skerry.site_plan import Draft
@@ -85,13 +86,18 @@ def status(folder: SiteFolder) -> None:
 
 
 @plan.command()
-@click.argument("kind", type=click.Choice([kind.name.lower() for kind in Kind]))
-@click.option("--at", required=True, type=(int, int), metavar="X Y", help="Its cell; a robot's first one.")
+@click.argument("kind", type=click.Choice(list(IDS)))
+@click.option(
+    "--at", type=(int, int), metavar="X Y", help="Its cell; a robot's first one. A mirror has none."
+)
 @click.option("--host", help="Its address. Default: that of the first node in site.toml.")
+@click.option("--zone", help="A station's. Default: that of another on its host.")
 @site_option
-def add(kind: str, at: tuple[int, int], host: str | None, folder: SiteFolder) -> None:
+def add(
+    kind: str, at: tuple[int, int] | None, host: str | None, zone: str | None, folder: SiteFolder
+) -> None:
     """Write a new node into site.toml and the map, under the next free name, and write its own file."""
-    path = add_node(folder, Kind[kind.upper()], at, host)
+    path = add_node(folder, kind, at, host, zone)
     click.echo(f"Added {path.stem}. Next: `skerry plan apply`, and then `skerry {kind} {path}`")
 
 
@@ -132,6 +138,16 @@ def capability(name: str, robots: tuple[str, ...], undo: bool, folder: SiteFolde
     set_capability(folder, name, robots, not undo)
     done = f"Took {name} from" if undo else f"Gave {name} to"
     click.echo(f"{done} {', '.join(robots)}. Next: `skerry plan apply`")
+
+
+@plan.command()
+@click.argument("name")
+@click.argument("stations", nargs=-1, required=True)
+@site_option
+def zone(name: str, stations: tuple[str, ...], folder: SiteFolder) -> None:
+    """Put stations that may fail together, as on one power feed, into one zone in site.toml."""
+    set_zone(folder, name, stations)
+    click.echo(f"Put {', '.join(stations)} in zone {name}. Next, once all have a zone: `skerry plan apply`")
 
 
 def _set_closed(folder: SiteFolder, eject: str | None, aisle: Aisle | None, *, closed: bool) -> None:

@@ -34,6 +34,7 @@ from skerry.admin.plan_review import (
     objections_to_completing,
     review,
 )
+from skerry.admin.protection import protection_in_words
 from skerry.admin.site_folder import SiteFolder
 from skerry.admin.wire_client import over_the_wire
 from skerry.api_schema import Station
@@ -126,6 +127,9 @@ class SiteChange:
             click.echo("\n  ".join([f"Version {found.proposed.version} would:", *found.changes]))
             if found.proposed.grown_at == found.proposed.version and OLD_TOKENS not in self.accepted:
                 click.echo(_WHY_NEW_TOKENS)
+            if found.proposed.hosts_since == found.proposed.version:
+                for line in protection_in_words(found.proposed):
+                    click.echo(line)
         elif not found.objections:
             click.echo(f"No change: {self.folder.draft_file} and its map are plan version {running.version}.")
         _refuse_if_any(found.objections)
@@ -288,7 +292,7 @@ class SiteChange:
 
     def _answering(self) -> list[str]:
         names = set(map(name_of, self._rollout.answering()))
-        return [name for name in self._transport.inducts if name in names]
+        return [name for name in self._transport.stations if name in names]
 
 
 def _could_allow_what_was_revoked(plan: SitePlan, lacking: Sequence[str]) -> list[str]:

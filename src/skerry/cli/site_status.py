@@ -8,13 +8,15 @@ from typing import Any
 import msgspec
 
 from skerry.client import Client, HubStatus, Reply, Station
+from skerry.ledger.zones import zone_losses_in_words
 from skerry.model.errors import BadInput
+from skerry.model.node_names import id_of, is_mirror
 
 _LISTED = 10  # problems of one kind, and chutes or destinations
 
 
 def read_hub(client: Client, induct: str | None) -> Reply:
-    if induct is not None and induct not in client.inducts:
+    if induct is not None and induct not in client.transport.stations:
         raise BadInput(f"{induct}: the site has no such induct station")
     status = client.status(wait=induct is None)
     if induct is not None:
@@ -35,6 +37,8 @@ def _lines(status: HubStatus) -> Iterator[str]:
     yield from (_station_in_words(station, shared) for station in status.stations)
     if shared:
         yield f"each {'of them' if len(details) == len(status.stations) else 'that answers'}: {shared}"
+    if (stopped := status.stopped_by_zone) is not None:
+        yield from zone_losses_in_words({zone: list(map(id_of, names)) for zone, names in stopped.items()})
     if status.robots:
         doing = Counter(
             "drained" if robot.drained else "not heard lately" if robot.silent
@@ -75,9 +79,13 @@ def _station_in_words(station: Station, shared: str) -> str:
     if not station.answers:
         return f"{station.name}: {station.phase}; {station.detail}"
     line = f"{station.name}: {station.phase}"
-    if station.waiting is not None:
+    if is_mirror(id_of(station.name)):
+        belts = [ledger.induct for ledger in station.ledgers if not is_mirror(id_of(ledger.induct))]
+        line += f", holds the tasks of {', '.join(belts) or 'no station'}"
+    elif station.waiting is not None:
         line += f", {station.waiting} of {station.queue} waiting, "
         line += f"{station.carried} carried, {station.overdue} overdue"
+    line += f", in zone {station.zone}" if station.zone else ""
     return "; ".join(filter(None, [line, "" if station.detail == shared else station.detail]))
 
 

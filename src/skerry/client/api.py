@@ -19,7 +19,7 @@ from skerry.client.sort_plan import Names, SortPlan, route_fields
 from skerry.client.status_poller import HubStatus, StatusPoller
 from skerry.client.transport import Transport, task_path
 from skerry.model.errors import BadInput
-from skerry.model.node_names import Kind, id_of, kind_of
+from skerry.model.node_names import Kind, id_of, is_mirror, kind_of
 from skerry.model.task_id import NEWEST
 
 _PAGE = 500
@@ -125,7 +125,7 @@ class Client:
         def read(induct: str) -> Reply:
             return self._read(induct, task_path(barcode, attempt), among, is_search=True)
 
-        replies = self.transport.each(read, inducts)
+        replies = self.transport.each(read, self.inducts if inducts is None else inducts)
         found = Found([], [])
         if inducts is None:  # only now, since those reads have waited for stations that were starting
             held = self.transport.held_ledgers(among)
@@ -192,7 +192,9 @@ class Client:
 
     def ask_to_drain(self, node: str, on: bool) -> Reply:
         """As `drain`, but it returns the stations' reply."""
-        stations = [node] if kind_of(id_of(node)) is Kind.INDUCT else self.inducts
+        if is_mirror(id_of(node)):
+            raise BadInput(f"{node} has no belt to drain")
+        stations = [node] if kind_of(id_of(node)) is Kind.INDUCT else self.transport.stations
         path = f"/v1/nodes/{node}/drain"
         saved = self.transport.insist_at_any(stations, "PUT" if on else "DELETE", path)
         if not saved.is_pending:
@@ -215,13 +217,13 @@ class Client:
 
     def ask_to_retire(self, induct: str, *, accept_loss: bool = False, preview: bool = False) -> Reply:
         """As `retire`, but it returns the stations' reply. A `preview` only says what would be sealed."""
-        others = [name for name in self.inducts if name != induct]
+        others = [name for name in self.transport.stations if name != induct]
         if kind_of(id_of(induct)) is not Kind.INDUCT or not others:
             raise BadInput(f"{induct}: expected an induct station of a site that has another")
         return self.transport.retire(induct, others, accept_loss=accept_loss, preview=preview)
 
     def floor(self) -> FloorPlan:
-        return self.transport.insist_at_any(self.inducts, "GET", "/v1/floor").as_type(FloorPlan)
+        return self.transport.insist_at_any(self.transport.stations, "GET", "/v1/floor").as_type(FloorPlan)
 
     def status(self, *, wait: bool = True) -> HubStatus:
         """The stations, the robots as last seen, the eject stations, and what is wrong with any of them.

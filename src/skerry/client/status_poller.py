@@ -41,6 +41,9 @@ class HubStatus(Struct, frozen=True):
     ejects: list[Eject]
     problems: list[Problem]  # the worst first
     delivered_by_destination: dict[str, int] = {}  # like `Eject.delivered`; "" stands for all the rest
+    stopped_by_zone: dict[str, list[str]] | None = (
+        None  # the belts outside a zone that its loss would stop now
+    )
 
 
 class _Answers(NamedTuple):
@@ -135,9 +138,22 @@ class StatusPoller:
             checked_at = max(self.answered_at.values())
             robots = [self._robot(name, now, checked_at) for name in self.floor.robots]
             ejects = [self._eject(name, now, name in self.floor.closed) for name in self.floor.ejects]
-            unasked = sorted(self.floor.inducts.keys() - self._stations.keys() - self._retired)
+            unasked = sorted(
+                {*self.floor.inducts, *self.floor.mirrors} - self._stations.keys() - self._retired
+            )
         problems = problems_of(stations, robots, ejects, unasked)
-        return HubStatus(stations, robots, ejects, problems, dict(sorted(self._by_destination.items())))
+        by_destination = dict(sorted(self._by_destination.items()))
+        return HubStatus(stations, robots, ejects, problems, by_destination, self._stopped_by_zone())
+
+    def _stopped_by_zone(self) -> dict[str, list[str]] | None:
+        """None for a site without zones."""
+        if self.floor is None or not self.floor.zones:
+            return None
+        stopped: dict[str, list[str]] = {}
+        for station in self._stations.values():
+            for zone in station.needs_zones:
+                stopped.setdefault(zone, []).append(station.name)
+        return dict(sorted(stopped.items()))
 
     def _ask(self, name: str) -> _Answers | Station:
         is_known = self.answered_at.get(name, -inf) > self._round_began - _RECENT_S / 4

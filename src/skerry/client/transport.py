@@ -36,6 +36,7 @@ from skerry.client.replies import (
     reply_of,
 )
 from skerry.model.errors import BadInput, as_bad_input
+from skerry.model.node_names import id_of, is_mirror
 from skerry.model.task_id import NEWEST
 from skerry.model.tasks import (
     NO_STAMP,
@@ -62,6 +63,7 @@ class Endpoints(msgspec.Struct, frozen=True):
 
     inducts: dict[str, str]
     token: str
+    mirrors: dict[str, str] = {}
 
 
 class HeldLedgers(NamedTuple):
@@ -84,7 +86,8 @@ class Transport:
         self._path = Path(site) / "endpoints.json" if Path(site).is_dir() else Path(site)
         self._given_token = None if token is None else _checked_token(token, "token")
         self._endpoints = self._read_endpoints()
-        self._addresses = self._endpoints.inducts  # and of removed stations, which a call may have listed
+        # It keeps those of removed stations, which a call may have listed.
+        self._addresses = self._endpoints.inducts | self._endpoints.mirrors
         with as_bad_input(f"{ca_file}: can't read the certificate", OSError):
             self._tls = ssl.create_default_context(cafile=ca_file)
         self._pools: dict[str, httpx.Client] = {}
@@ -102,13 +105,18 @@ class Transport:
         return list(self._endpoints.inducts)
 
     @property
+    def stations(self) -> list[str]:
+        """All that can be asked: the induct stations, and then the mirrors, which have no belts."""
+        return [*self._endpoints.inducts, *self._endpoints.mirrors]
+
+    @property
     def token(self) -> str:
         return self._given_token or self._endpoints.token
 
     def reload(self) -> None:
         with suppress(BadInput):
             endpoints = self._read_endpoints()
-            self._addresses = self._addresses | endpoints.inducts
+            self._addresses = self._addresses | endpoints.inducts | endpoints.mirrors
             self._endpoints = endpoints
 
     def change(
@@ -173,7 +181,7 @@ class Transport:
         self, induct: str, others: Sequence[str], *, accept_loss: bool = False, preview: bool = False
     ) -> Reply:
         """The others know only that it is silent on the wire. If it ran, it would go on loading robots."""
-        own = self.ask(induct, "GET", "/v1/station") if induct in self.inducts else None
+        own = self.ask(induct, "GET", "/v1/station") if induct in self.stations else None
         path = f"/v1/nodes/{induct}/retire"
         if own and own.phase not in ("", "retired") and own.body["name"] == induct:
             return self.unless_in_doubt(self._refusal_to_retire(induct), others, path)
@@ -264,7 +272,7 @@ class Transport:
     @property
     def not_silent(self) -> list[str]:
         """The stations but those that left their last request without any answer."""
-        return [induct for induct in self.inducts if induct not in self._silent_at]
+        return [induct for induct in self.stations if induct not in self._silent_at]
 
     def last_stamp(self, induct: str) -> str:
         return self._stamps.get(induct, NO_STAMP)
@@ -303,14 +311,14 @@ class Transport:
         witnesses = [one for one in stations if one.phase in ("serving", "lost") and one.name not in retired]
         # The site may have grown since this client's file was written.
         replicas = {name for one in witnesses for held in one.ledgers for name in held.replicas}
-        silent = {*self.inducts, *replicas} - retired - {one.name for one in witnesses}
+        silent = {*self.stations, *replicas} - retired - {one.name for one in witnesses}
         # A site's ledgers are all of one size, which goes by its hosts and not by its stations.
         size = min((len({*held.replicas} - retired) for one in witnesses for held in one.ledgers), default=1)
         inducts = {ledger.induct for station in stations for ledger in station.ledgers}
         # A ledger that was founded has a holder, unless its holders were written off or lost their disks.
         is_whole = not silent and all(one.phase == "serving" and not one.written_off for one in witnesses)
         return HeldLedgers(
-            sorted(inducts),
+            sorted(name for name in inducts if not is_mirror(id_of(name))),
             are_all=bool(witnesses) and len(silent) < min(max(size, 1), _SURE_HOLDERS),
             never_started=sorted(retired - inducts) if size > 1 and is_whole else (),
         )
@@ -322,7 +330,7 @@ class Transport:
 
     def candidates(self, induct: str, among: Sequence[str] | None = None) -> list[str]:
         """The stations that may hold a ledger, the likeliest first: replicas mostly follow their station."""
-        ring = self.inducts
+        ring = self.stations
         start = ring.index(induct) if induct in ring else 0
         likeliest = [induct, self._replica_that_answered.get(induct, induct), *ring[start:], *ring[:start]]
         allowed = set(ring if among is None else among)
@@ -347,7 +355,7 @@ class Transport:
 
     def each(self, call: Callable[[str], T], inducts: Iterable[str] | None = None) -> dict[str, T]:
         """Calls a function for every station at the same time, so that silent ones delay it only once."""
-        names = self.inducts if inducts is None else list(inducts)
+        names = self.stations if inducts is None else list(inducts)
         with ThreadPoolExecutor(_AT_ONCE) as threads:
             return dict(zip(names, threads.map(call, names), strict=True))
 

@@ -32,6 +32,8 @@ class FloorView(Struct, frozen=True, kw_only=True):
     inducts: dict[str, Cell]
     ejects: dict[str, Cell]
     chargers: list[Cell]
+    mirrors: list[str] = []  # they are not on the floor
+    zones: dict[str, str] = {}  # by induct station and mirror
     solid: bool = False  # no two robots are ever on one cell
     berths: list[Cell] = []  # those of solid robots, as are
     lines: list[Cell] = []  # the cells on which they wait for a berth
@@ -76,6 +78,8 @@ class Frame(Struct, frozen=True, kw_only=True):
     queues: list[int]
     stations: list[StationState]
     induct_islands: list[int] = []
+
+    mirrors: list[StationState] = []
 
     island_sizes: list[int] = []  # in robots
     down: dict[str, str]  # by node: crash, pause, flat, towed, silent or down

@@ -1,7 +1,7 @@
 """Turns what the stations said into what the page shows."""
 
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from math import inf
 
 import numpy as np
@@ -44,6 +44,8 @@ def layout_of(name: str, floor: FloorPlan) -> FloorView:
         inducts={induct: _cell(place, floor) for induct, place in floor.inducts.items()},
         ejects={eject: _cell(place, floor) for eject, place in floor.ejects.items()},
         chargers=[_cell(place, floor) for place in floor.chargers],
+        mirrors=floor.mirrors,
+        zones=floor.zones,
         solid=bool(floor.layout),
         berths=[cell for cell, letter in letters if letter in "BE"],
         lines=[cell for cell, letter in letters if letter == "="],
@@ -56,7 +58,7 @@ def layout_of(name: str, floor: FloorPlan) -> FloorView:
 def frame_of(
     t: float, floor: FloorPlan, status: HubStatus, entries: Sequence[TaskEntry], age_s: float
 ) -> Frame:
-    stations = _stations_of(floor, status)
+    stations = _stations_of(floor.inducts, status)
     on_belts = [entry for entry in entries if entry.task.state in (State.WAITING, State.CLAIMED)]
     queues = Counter(entry.task.induct for entry in on_belts)
     saved, picked_up, delivered = np.array([_times(entry) for entry in entries]).reshape(-1, 3).T
@@ -74,6 +76,7 @@ def frame_of(
         ages_s=[_whole(robot.age_s) for robot in robots],
         queues=[queues[station.name] if station.waiting is None else station.waiting for station in stations],
         stations=[_state_of(station) for station in stations],
+        mirrors=list(map(_state_of, _stations_of(floor.mirrors, status))),
         down=_down(stations, status),
         out_of_service=_out_of_service(stations, status),
         chutes={eject.name: _view_of(eject) for eject in ejects if eject.condition or eject.closed},
@@ -101,10 +104,10 @@ def steps_of(entry: TaskEntry) -> Iterator[Step]:
         yield Step(ended, f"{task.state}: {task.reason.replace('_', ' ')}" if task.reason else task.state)
 
 
-def _stations_of(floor: FloorPlan, status: HubStatus) -> list[Station]:
+def _stations_of(names: Iterable[str], status: HubStatus) -> list[Station]:
     answered = {station.name: station for station in status.stations}
     unlisted = "endpoints.json has no address for it"
-    return [answered.get(name, Station(name=name, phase="down", detail=unlisted)) for name in floor.inducts]
+    return [answered.get(name, Station(name=name, phase="down", detail=unlisted)) for name in names]
 
 
 def _down(stations: Sequence[Station], status: HubStatus) -> dict[str, str]:

@@ -154,7 +154,7 @@ class _Visitors:
         """None if no station answers."""
         accepted = None
         # No station counts as answering once the console's own token is revoked.
-        for station in self._view.answering or self._transport.not_silent or self._transport.inducts[:2]:
+        for station in self._view.answering or self._transport.not_silent or self._transport.stations[:2]:
             try:
                 reply = self._transport.ask(station, "GET", "/v1/station", token=token)
             except BadInput:

@@ -27,6 +27,7 @@ from skerry.console.page_model import FloorView, Frame, NotYet, PageStatus, Parc
 from skerry.console.site_frames import TREND_S, WINDOW_S, frame_of, layout_of, steps_of
 from skerry.console.task_poller import TaskEntry, TaskPoller
 from skerry.console.trends import NEAR_CUTOFF_S
+from skerry.model.node_names import id_of, is_mirror
 from skerry.model.task_id import is_barcode
 from skerry.model.tasks import State
 
@@ -68,7 +69,7 @@ class SiteView:
     def _ledgers(self) -> list[str]:
         """The site's stations, and those that were removed but whose tasks the others still hold."""
         held = [ledger.induct for station in self._status.stations for ledger in station.ledgers]
-        return list(dict.fromkeys([*self._client.inducts, *held]))
+        return [name for name in dict.fromkeys([*self._client.inducts, *held]) if not is_mirror(id_of(name))]
 
     def start(self) -> None:
         for round_of_reads in (self.poll_status_once, self.read_tasks_once):

@@ -120,7 +120,7 @@ class ChuteCondition:
         if self._ask_at is None:
             self._ask_at = now + _FIRST_ASK_S + ASK_DRAIN_GAP_S * number
         if now >= self._ask_at:
-            inducts = floor.induct_ids
+            inducts = self._context.ledger_stations
             turn = number // chutes_a_read(len(inducts)) + self._asked
             self._wire.send(inducts[turn % len(inducts)], AskDrain())
             self._asked += 1
@@ -139,7 +139,7 @@ class ChuteCondition:
 
     def _tell_all(self, now: float) -> None:
         state = self._state(now)
-        for induct in self._context.floor.induct_ids:
+        for induct in self._context.ledger_stations:
             self._wire.send(induct, state)
         if self._repeats_s:
             self._tell_at, self._repeats_s = now + self._repeats_s[0], self._repeats_s[1:]

@@ -57,7 +57,7 @@ class ReplicaEnvironment:
         """Whether every station that could say that this ledger has existed may be written off.
 
         A plan forgets the hosts of the stations that it removes. Unless it says that some were shared, each
-        had its own. On a site that is or was on two hosts, any five may have been the mirrors.
+        had its own. On a site that has had zones, or only two hosts, any five may have been the mirrors.
         """
         if not self.written_off:
             return False
@@ -67,7 +67,7 @@ class ReplicaEnvironment:
             return True
         as_old = {station: hosts[station] for station in plan.inducts_as_old_as(owner) if station in hosts}
         was_small = len(set(as_old.values())) <= 2 or number_of(owner) < plan.inducts_began_small
-        if removed and was_small and len(self.written_off) >= REPLICAS - 1:
+        if (plan.has_had_zones or (removed and was_small)) and len(self.written_off) >= REPLICAS - 1:
             return True
         places = (
             self._before_the_write_offs(owner, Placement({**kept, **removed})) for kept in (hosts, as_old)

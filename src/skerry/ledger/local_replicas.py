@@ -54,7 +54,7 @@ class LocalReplicas:
     ) -> None:
         """`has_told_all` says whether a station has echoed the drains and retirements that this one has."""
         self._has_told_all = has_told_all
-        self.placement = Placement(hosts)
+        self.placement = Placement(hosts, context.plan_port.zones)
         detector = FailureDetector(wire, replace_after_s)
         retired: set[NodeId] = set()
         witnesses = PlanWitnesses(context, wire, self.placement, retired)
@@ -73,7 +73,7 @@ class LocalReplicas:
 
     def on_plan(self, hosts: Hosts, replace_after_s: float) -> None:
         """It greets every station again, since the last plan may have lacked some that hold its ledgers."""
-        self.placement.on_plan(hosts)
+        self.placement.on_plan(hosts, self._env.context.plan_port.zones)
         self._env.plan_witnesses.on_plan()
         self._env.detector.replace_after_s = replace_after_s
         for owner in sorted(self._planned_here() - self._replicas.keys()):
@@ -213,7 +213,7 @@ class LocalReplicas:
                 if message.has_own_ledger:
                     self._founded.add(sender)
                 self._consider_founding()
-        elif env.context.floor.knows(owner := message.owner):
+        elif (owner := message.owner) in self.placement.hosts or owner in env.context.removed_stations:
             env.detector.clear(sender)
             (self._replicas.get(owner) or self._open(owner, {})).on_message(sender, incarnation, message, now)
 

@@ -2,16 +2,28 @@
 
 The induct stations form a ring in which neighbours are on different hosts. A ledger belongs on its owner and
 the next stations round the ring, skipping those that are unavailable and hosts that it already uses.
+
+On up to six hosts every host has a replica, whatever the zones. On more, neighbours in the ring are also in
+different zones, and a ledger takes stations in this order:
+
+1. up to two in each zone, since it can do without two. Among the nearest, a zone's second comes after the
+   first of every other, so that the ledger can also restart without any one zone;
+2. more of its owner's zone, whose loss stops that belt anyway;
+3. the rest.
+
+No station falls back in that order when another drops out. So a retirement never takes a ledger off a station
+that it was planned on, which `witnesses.py` relies on.
 """
 
 from collections import Counter
-from collections.abc import Callable, Collection, Mapping, Set
+from collections.abc import Callable, Collection, Iterable, Mapping, Set
 
 from skerry.ledger.quorum import LOST_DISKS_BORNE, commit_size
+from skerry.ledger.zones import ENOUGH_ZONES, Zones, zones_that_stop
 from skerry.model.node_names import NodeId
 
 Hosts = Mapping[NodeId, str]
-"""The host of each induct station in the site's plan."""
+"""The host of each induct station and mirror in the site's plan."""
 
 Mirrors = Mapping[NodeId, tuple[NodeId, ...]]
 
@@ -24,20 +36,19 @@ EVERYWHERE = 3
 
 _HOSTS_WORTH_KEEPING_APART = 3
 _FURTHER_A_TRY = 8
+_NEAREST = 2 * REPLICAS  # if it looked further, the stations of a small zone would hold every ledger
 
 
 class Placement:
-    def __init__(self, hosts: Hosts) -> None:
-        self.on_plan(hosts)
+    def __init__(self, hosts: Hosts, zones: Zones | None = None) -> None:
+        self.on_plan(hosts, zones)
 
-    def on_plan(self, hosts: Hosts) -> None:
-        self.hosts = hosts
-        sharing: dict[str, list[NodeId]] = {}
-        for station in sorted(hosts):
-            sharing.setdefault(hosts[station], []).append(station)
-        groups = sharing.values()
-        order = {node: (rank / len(group), group[0]) for group in groups for rank, node in enumerate(group)}
-        self._ring = sorted(hosts, key=order.__getitem__)
+    def on_plan(self, hosts: Hosts, zones: Zones | None = None) -> None:
+        self.hosts, self.zones = hosts, zones or {}
+        self._ring = _interleaved(sorted(hosts), hosts)
+        self._goes_by_zones = bool(zones) and len(set(hosts.values())) > REPLICAS
+        if self._goes_by_zones:
+            self._ring = _interleaved(self._ring, self.zones)
         self._full_size = self.size()
         self._planned: dict[NodeId, tuple[NodeId, ...]] = {}
 
@@ -54,7 +65,8 @@ class Placement:
         chosen: list[NodeId] = []
         passed_over: list[NodeId] = []
         used: Counter[str] = Counter()
-        for station in filter(usable, self.ring_from(owner)):
+        by_zone = self._by_zone(owner, size, usable) if self._goes_by_zones else []
+        for station in by_zone if len(by_zone) >= size else filter(usable, self.ring_from(owner)):
             if len(chosen) == size:
                 break
             (passed_over if used[self.hosts[station]] else chosen).append(station)
@@ -70,6 +82,14 @@ class Placement:
         if owner not in self._planned:
             self._planned[owner] = self.choose(owner, frozenset(), lambda station: True)
         return self._planned[owner]
+
+    def stopped_by_zone(self) -> dict[str, list[NodeId]]:
+        """For each zone whose loss would stop belts outside it, those, if every station is in service."""
+        stopped: dict[str, list[NodeId]] = {}
+        for owner in sorted(self.zones):
+            for zone in zones_that_stop(owner, self.planned(owner), self.zones):
+                stopped.setdefault(zone, []).append(owner)
+        return dict(sorted(stopped.items()))
 
     def whom_to_ask(self, owner: NodeId, tries: int) -> tuple[NodeId, ...]:
         """For a node that holds no replica: first the owner, then the planned replicas, and then in turn
@@ -89,7 +109,7 @@ class Placement:
         two_hosts_commit = sum(count for _, count in fullest) >= commit_size(len(replicas))
         return two_hosts_commit and not self._must_share(retired)
 
-    def shortfall(self, replicas: Collection[NodeId]) -> str:
+    def shortfall(self, owner: NodeId, replicas: Collection[NodeId]) -> str:
         """What a ledger on these stations gives up, in words. Empty if it gives up nothing."""
         on_one_host = max(Counter(self.hosts.get(node, node) for node in replicas).values(), default=0)
         lacks = [_FEWER_REPLICAS.get(len(replicas), "")]
@@ -100,8 +120,10 @@ class Placement:
                 f"{on_one_host} replicas of a ledger share a host, whose failure stops that ledger{worse}"
             )
         text = "; ".join(filter(None, lacks))
-        remedy = f"full protection takes {ENOUGH_REPLICAS} induct stations on hosts of their own"
-        return text and f"{text} ({remedy})"
+        remedy = f"{ENOUGH_REPLICAS} induct stations or mirrors on hosts of their own"
+        if not text and (zones := zones_that_stop(owner, replicas, self.zones)):
+            text, remedy = f"the loss of zone {' or '.join(zones)} would stop it", ENOUGH_ZONES
+        return text and f"{text} (full protection takes {remedy})"
 
     def ring_from(self, owner: NodeId) -> list[NodeId]:
         """A station that has left the plan has left its place to the next in number."""
@@ -109,20 +131,49 @@ class Placement:
         start = self._ring.index(first)
         return self._ring[start:] + self._ring[:start]
 
+    def _by_zone(self, owner: NodeId, size: int, usable: Callable[[NodeId], bool]) -> list[NodeId]:
+        """Usable stations on different hosts, the best first."""
+        spare, own_zone = size - commit_size(size), self.zones.get(owner)
+        order: dict[NodeId, tuple[int, int]] = {}
+        taken: Counter[str] = Counter()
+        hosts, harmless = set(), 0
+        for distance, station in enumerate(self.ring_from(owner)):
+            if distance >= _NEAREST and harmless >= size:
+                break
+            if self.hosts[station] in hosts or not usable(station):
+                continue
+            hosts.add(self.hosts[station])
+            if taken[zone := self.zones[station]] < spare:
+                order[station] = 1, taken[zone] if distance < _NEAREST else spare
+                harmless += 1
+            else:
+                order[station] = 2 if zone == own_zone else 3, 0
+            taken[zone] += 1
+        return sorted(order, key=order.__getitem__)
+
     def _must_share(self, retired: Set[NodeId]) -> bool:
         hosts = {host for station, host in self.hosts.items() if station not in retired}
         return len(hosts) < _HOSTS_WORTH_KEEPING_APART
 
 
-def planned_mirrors(hosts: Hosts) -> Mirrors:
-    placement = Placement(hosts)
+def _interleaved(stations: Iterable[NodeId], group_of: Mapping[NodeId, str]) -> list[NodeId]:
+    """In an order that spreads each group's members evenly."""
+    groups: dict[str, list[NodeId]] = {}
+    for station in stations:
+        groups.setdefault(group_of[station], []).append(station)
+    order = {node: (rank / len(its), its[0]) for its in groups.values() for rank, node in enumerate(its)}
+    return sorted(order, key=order.__getitem__)
+
+
+def planned_mirrors(hosts: Hosts, zones: Zones | None = None) -> Mirrors:
+    placement = Placement(hosts, zones)
     return {station: placement.planned(station)[1:] for station in sorted(hosts)}
 
 
 def shortfall(hosts: Hosts) -> str:
     """What a site with these induct stations gives up, in words. Empty if it gives up nothing."""
     placement = Placement(hosts)
-    return placement.shortfall(placement.planned(min(hosts)))
+    return placement.shortfall(min(hosts), placement.planned(min(hosts)))
 
 
 _FEWER_REPLICAS = {

@@ -47,6 +47,7 @@ def is_regrouped(plan: PlanPort, hosts: Hosts, owner: NodeId, retired: Set[NodeI
 
     The plan records that, except where stations were only added to five shared hosts or more. Ledgers were
     small there only if retirements left fewer hosts, and the plan doesn't know of retirements.
+    Nor does it record that of a mirror, whose own ledger has nothing to lose.
     """
     if number_of(owner) < plan.inducts_regrouped:
         return True
@@ -73,7 +74,7 @@ def first_replicas(plan: PlanPort, hosts: Hosts, owner: NodeId, retired: Set[Nod
     """Where a ledger is that has never moved to the stations which were added after its owner."""
     as_old = plan.inducts_as_old_as(owner)
     first = {station: host for station, host in hosts.items() if station in as_old}
-    return Placement(first).choose(owner, retired, lambda station: station not in retired)
+    return Placement(first, plan.zones).choose(owner, retired, lambda station: station not in retired)
 
 
 def witnesses_among(

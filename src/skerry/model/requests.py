@@ -120,3 +120,4 @@ class Health(Struct, frozen=True, kw_only=True):
     ledgers: tuple[LedgerHealth, ...]  # all that this station holds
     retired: tuple[NodeId, ...]  # the induct stations that it knows to be
     written_off: tuple[NodeId, ...]  # some of those
+    needs_zones: tuple[str, ...] = ()  # other zones whose loss would now stop its belt

@@ -192,8 +192,8 @@ class Channel(Generic[M]):
         )
 
     def _has_station_besides(self, other: NodeId) -> bool:
-        floor = self._context.floor
-        return any(station not in (self._me, other) for station in (*floor.induct_ids, *floor.eject_ids))
+        stations = *self._context.ledger_stations, *self._context.floor.eject_ids
+        return any(station not in (self._me, other) for station in stations)
 
     def _meet_challenge(
         self, sender: NodeId, incarnation: int, offer: int, counter: int

@@ -24,7 +24,7 @@ from skerry.eject import EjectConfig, EjectNode
 from skerry.induct import InductConfig, InductNode
 from skerry.model.capabilities import Capabilities
 from skerry.model.floor import Floor
-from skerry.model.node_names import Kind, NodeId, kind_of
+from skerry.model.node_names import Kind, NodeId, is_mirror, kind_of
 from skerry.model.ports import (
     Link,
     Memo,
@@ -34,11 +34,12 @@ from skerry.model.ports import (
     WallClock,
     afresh,
 )
-from skerry.model.strategy import Strategy
+from skerry.model.strategy import Auctioneer, Strategy
 from skerry.model.write_behind import GatedLink, Offload, WriteBehindDisk
 from skerry.robot import RobotConfig, RobotNode
 from skerry.robot.traffic import road_map_of
 from skerry.runtime.config_files import blaming, convert
+from skerry.runtime.no_belt import NoAuction
 from skerry.site_plan import (
     LabelledDisk,
     NodeKeyring,
@@ -175,9 +176,11 @@ class Assembly:
         belt_file: LabelledDisk,
         offload: Offload,
     ) -> tuple[InductNode, WriteBehindDisk]:
-        """`offload` does its syncs. Radio frames don't wait for those, since nothing rests on a claim."""
+        """`offload` does its syncs. Radio frames don't wait for those, since nothing rests on a claim.
+
+        A mirror is built here too. It uses neither the radio nor the dock, and gets no parcel.
+        """
         context, computer = self.context, self._computer
-        self.exchange.use_radio(radio)
         self.exchange.use_acceptor(PlanAcceptor(context.me, computer.disk, wire, context.random))
         disk = WriteBehindDisk(computer.disk, offload, context.recorder)
         file = WriteBehindDisk(belt_file, offload, context.recorder, after=disk)
@@ -190,7 +193,10 @@ class Assembly:
 
         gated = GatedConveyor(conveyor, disk, file)
         belt = InterlockedBelt(context, gated, GatedLink(dock, file), file, defer_stop, gated.backlog)
-        auctioneer = self.strategy.auctioneer(context, radio)
+        auctioneer: Auctioneer = NoAuction()
+        if not is_mirror(context.me):
+            self.exchange.use_radio(radio)
+            auctioneer = self.strategy.auctioneer(context, radio)
         links = GatedLink(dock, disk), GatedLink(wire, disk)
         return InductNode(context, auctioneer, belt, *links, disk, self.induct_config), disk
 
@@ -227,6 +233,8 @@ class Assembly:
         context.handling_s, context.equipment = settings.handling_s, settings.equipment
         context.keyring, context.site_key = keyring, keyring.radio_key()
         context.site_key_revoked_in = self.signed.plan.radio_revoked_in
+        context.mirrors = tuple(filter(self.signed.plan.has, self.signed.plan.mirrors_ever_named))
+        context.removed_mirrors = frozenset(self.signed.plan.mirrors_ever_named).difference(context.mirrors)
         if kind_of(context.me) is Kind.ROBOT:  # a station needs fewer of the floor's tables, or none
             context.travel.prepare()
             if context.equipment.is_solid:

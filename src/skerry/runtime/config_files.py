@@ -38,9 +38,10 @@ class FloorTable(_Table, frozen=True, kw_only=True):
 
 
 class NodeTable(_Table, frozen=True, kw_only=True):
-    dock: HostPort
-    wire: HostPort | None = None  # stations
-    http: HostPort | None = None  # induct stations
+    dock: HostPort | None = None  # all but mirrors
+    wire: HostPort | None = None  # stations and mirrors
+    http: HostPort | None = None  # induct stations and mirrors
+    zone: str | None = None  # stations and mirrors
     at: tuple[int, int] | None = None  # stations: x and y of its letter on the map
     heading_deg: Annotated[float, Meta(ge=-360, le=360)] | None = None  # stations: of a vehicle in a berth
     closed: bool | None = None  # eject stations
@@ -124,13 +125,16 @@ class EjectFile(NodeFile, frozen=True, kw_only=True):
         return self.full_file or self.disk.with_name(f"{self.name}.full")
 
 
-class InductFile(NodeFile, frozen=True, kw_only=True):
-    radio_interface: str  # this machine's own address on the mesh
-    belt_memory: Path
+class MirrorFile(NodeFile, frozen=True, kw_only=True):
     # TLS keeps API tokens from being overheard, which is not a gain that was measured. Under a flood it cost
     # 68 MB against 44 (journal/bugs/35-unbounded-requests.md). It is off because it needs a certificate from
     # the operator. Turn it on if clients reach the station over a network that others can listen to.
     tls: Tls | None = None
+
+
+class InductFile(MirrorFile, frozen=True, kw_only=True):
+    radio_interface: str  # this machine's own address on the mesh
+    belt_memory: Path
 
 
 class RobotFile(NodeFile, frozen=True, kw_only=True):

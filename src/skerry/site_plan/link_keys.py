@@ -22,7 +22,7 @@ from cryptography.hazmat.primitives.keywrap import aes_key_unwrap, aes_key_wrap
 from msgspec.structs import replace
 
 from skerry.model.errors import MustStop
-from skerry.model.node_names import Kind, NodeId, kind_of, name_of
+from skerry.model.node_names import Kind, NodeId, is_mirror, kind_of, name_of
 from skerry.site_plan.signed_plan import SitePlan
 
 KEY_BYTES = 32
@@ -45,7 +45,7 @@ class NodeKeyring:
         self._secret = X25519PrivateKey.from_private_bytes(secret)
 
     def radio_key(self) -> bytes:
-        """Empty for an eject station, which has no radio."""
+        """Empty for an eject station or a mirror, which have no radio."""
         plan = self._plan
         if not (wrapped := plan.nodes[self._me].radio_key):
             return b""
@@ -55,6 +55,8 @@ class NodeKeyring:
         if (key := self._keys.get((link, peer))) is None:
             robots = sum(kind_of(node) is Kind.ROBOT for node in (self._me, peer))
             if robots != (0 if link == "wire" else 1) or peer == self._me or not self._plan.has(peer):
+                return None
+            if robots and is_mirror(max(self._me, peer)):  # it has no dock
                 return None
             shared = _agree(self._secret, self._plan.nodes[peer].public_key)
             ends = b"".join(node.to_bytes(2) for node in sorted((self._me, peer)))
@@ -78,7 +80,7 @@ def with_radio_key(plan: SitePlan, signing_secret: bytes) -> SitePlan:
     wrapper = X25519PrivateKey.from_private_bytes(_derive(signing_secret, b"wrapper"))
     radio_key = _derive(signing_secret, b"radio " + plan.radio_key_id)[:_RADIO_KEY_BYTES]
     nodes = dict(plan.nodes)
-    for node, member in plan.existing(Kind.ROBOT, Kind.INDUCT).items():
+    for node, member in plan.radios().items():
         wrapped = aes_key_wrap(_wrapping_key(wrapper, member.public_key, plan), radio_key)
         nodes[node] = replace(member, radio_key=wrapped)
     return replace(plan, nodes=nodes, wrapper_key=wrapper.public_key().public_bytes_raw())

@@ -27,7 +27,7 @@ from skerry.model.floor import Cell, Floor
 from skerry.model.formats import FORMAT, PROTOCOL_LEVEL
 from skerry.model.grid import Letters
 from skerry.model.map_file import PLAIN
-from skerry.model.node_names import Kind, NodeId, kind_of, number_of
+from skerry.model.node_names import FIRST_MIRROR, Kind, NodeId, has_radio, is_mirror, kind_of
 from skerry.site_plan import seal
 from skerry.site_plan.seal import site_of
 
@@ -48,12 +48,13 @@ class Member(Struct, frozen=True, kw_only=True, omit_defaults=True):
     dock: str = ""
     wire: str = ""
     http: str = ""
-    cell: Cell | None = None  # a station's; it never changes
+    cell: Cell | None = None  # a station's, unless it is a mirror; it never changes
     status: MemberStatus = MemberStatus.OPEN
     public_key: bytes = b""
     radio_key: bytes = b""  # wrapped for this node (see `link_keys`)
     capabilities: tuple[str, ...] = ()  # a robot's, sorted
     heading_deg: float | None = None  # a station's: anticlockwise from the map's x axis
+    zone: str = ""  # a station's (see `ledger/zones.py`)
 
     @property
     def removed(self) -> bool:
@@ -129,7 +130,7 @@ class SitePlan(Struct, frozen=True, kw_only=True, dict=True):
     tokens: Mapping[str, ApiToken] = {}  # by name
     radio_key_id: bytes = b""
     wrapper_key: bytes = b""  # the public key with which nodes unwrap the radio's key
-    induct_counts: tuple[int, ...] = ()  # how many induct stations had been named, in each version so far
+    induct_counts: tuple[int, ...] = ()  # how many belts had been named, in each version that named no mirror
     earlier_eject_counts: tuple[int, ...] = ()  # likewise for eject stations, in the versions before this
     hosts_since: int = 0  # the version since which the induct stations and their hosts have been these
     inducts_regrouped: int = 0  # the first so many were in a plan with other hosts, some of them shared
@@ -143,6 +144,8 @@ class SitePlan(Struct, frozen=True, kw_only=True, dict=True):
     capability_bits: tuple[str, ...] = ()  # the name of each bit of a mask (see `model/capabilities.py`)
     radio_revoked_in: int = 0  # the last version that ended all earlier radio keys at once
     inducts_began_small: int = 0  # the first so many were in an earlier plan that had one or two hosts
+    mirror_counts: tuple[tuple[int, int], ...] = ()  # how many belts and mirrors, in each version with those
+    has_had_zones: bool = False
 
     def identity(self) -> tuple[int, bytes]:
         """Its version, and a hash that tells it from any other plan of that version."""
@@ -174,18 +177,31 @@ class SitePlan(Struct, frozen=True, kw_only=True, dict=True):
     def headings_deg(self) -> dict[NodeId, float]:
         return {node: one.heading_deg for node, one in self.nodes.items() if one.heading_deg is not None}
 
+    def radios(self) -> dict[NodeId, Member]:
+        return {node: one for node, one in self.existing(Kind.ROBOT, Kind.INDUCT).items() if has_radio(node)}
+
+    def zones(self) -> dict[NodeId, str]:
+        """Each induct station's and mirror's. Either all have one, or none."""
+        return {node: member.zone for node, member in self.existing(Kind.INDUCT).items() if member.zone}
+
+    @cached_property
+    def mirrors_ever_named(self) -> tuple[NodeId, ...]:
+        return tuple(filter(is_mirror, self.nodes))
+
     def hosts(self) -> dict[NodeId, str]:
-        """Each induct station's, as written, since a name may resolve differently on two nodes."""
+        """Each induct station's and mirror's, as written, since nodes may resolve a name differently."""
         return {node: member.wire.partition(":")[0] for node, member in self.existing(Kind.INDUCT).items()}
 
     def inducts_as_old_as(self, station: NodeId) -> set[NodeId]:
         """The existing induct stations that were in every version that had this one, itself included.
 
-        Stations are numbered in turn, so every such version had the names of the smallest one.
+        Belts are numbered in turn, and so are mirrors. So every such version had the names of the smallest.
         """
-        number = number_of(station)
-        named = min((count for count in self.induct_counts if count > number), default=number + 1)
-        return {node for node in self.existing(Kind.INDUCT) if number_of(node) < named}
+        counts = *((belts, 0) for belts in self.induct_counts), *self.mirror_counts
+        ends = [(Kind.INDUCT + belts, FIRST_MIRROR + mirrors) for belts, mirrors in counts]
+        ends = [end for end in ends if station < end[is_mirror(station)]] or [(station + 1, FIRST_MIRROR)]
+        least = [min(column) for column in zip(*ends, strict=True)]
+        return {node for node in self.existing(Kind.INDUCT) if node < least[is_mirror(node)]}
 
     def stations_at_last_revocation(self) -> tuple[NodeId, ...]:
         """Those that may hold a plan with a key, a token or a role that this one has taken away."""

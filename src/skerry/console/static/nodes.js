@@ -1,4 +1,4 @@
-// The induct stations by name, the list of what is wrong, and the card of the node that was chosen.
+// The induct stations and mirrors by name, the list of what is wrong, and the card of the node that was chosen.
 
 import { $, count, duration, element, list, operate } from "./page.js";
 
@@ -14,10 +14,11 @@ export class Nodes {
     this.robots = numbered(plan.robots);
     this.inducts = numbered(Object.keys(plan.inducts));
     this.ejects = numbered(Object.keys(plan.ejects));
+    this.mirrors = numbered(plan.mirrors);
     // These buttons are made once and then changed, since one that is replaced under the pointer loses clicks.
     const many = this.inducts.size > NAMED_IN_FULL;
-    this.chips = [...this.inducts.keys()].map((name) => {
-      const spans = [element("span", {}, many ? name.split("-")[1] : name), element("span", {})];
+    this.chips = [...this.inducts.keys(), ...plan.mirrors].map((name) => {
+      const spans = [element("span", {}, many && this.inducts.has(name) ? name.split("-")[1] : name), element("span", {})];
       return element("button", { onclick: () => this.choose(name), ariaLabel: name }, ...spans);
     });
     $("stations").classList.toggle("many", many);
@@ -33,7 +34,7 @@ export class Nodes {
   }
 
   has(name) {
-    return this.robots.has(name) || this.inducts.has(name) || this.ejects.has(name);
+    return this.robots.has(name) || this.inducts.has(name) || this.ejects.has(name) || this.mirrors.has(name);
   }
 
   choose(name) {
@@ -44,8 +45,8 @@ export class Nodes {
 
   show(frame) {
     this.frame = frame;
-    frame.stations.forEach(({ state, mood, detail }, number) => {
-      const [chip, queue] = [this.chips[number], frame.queues[number]];
+    [...frame.stations, ...frame.mirrors].forEach(({ state, mood, detail }, number) => {
+      const [chip, queue] = [this.chips[number], frame.queues[number] ?? 0];
       Object.assign(chip, { className: mood, title: [state, detail].filter(Boolean).join(": ") });
       chip.style.setProperty("--full", `${(100 * queue) / this.plan.queue}%`);
       chip.lastChild.textContent = mood === "good" || mood === "warn" ? queue || "" : state;
@@ -74,10 +75,15 @@ export class Nodes {
     const outOfService = this.ejects.has(name) ? frame.chutes[name]?.state : this.#isDrained(name) && "drained";
     const heard = (age) => age != null && (age < 0 ? "not heard yet" : `heard ${duration(age)} ago`);
     const place = (cell) => cell >= 0 && `at x=${cell % this.floor.columns}, y=${Math.floor(cell / this.floor.columns)}`;
+    const zone = this.plan.zones[name] && `in zone ${this.plan.zones[name]}`;
+    if (this.mirrors.has(name)) {
+      const { state, detail } = frame.mirrors[this.mirrors.get(name)];
+      return [state, "holds copies of tasks, and has no belt", zone, detail].filter(Boolean);
+    }
     if (this.inducts.has(name)) {
       const number = this.inducts.get(name);
       const { state, detail } = frame.stations[number];
-      return [state, `${frame.queues[number]} of ${this.plan.queue} waiting`, place(this.plan.inducts[name]), detail].filter(Boolean);
+      return [state, `${frame.queues[number]} of ${this.plan.queue} waiting`, place(this.plan.inducts[name]), zone, detail].filter(Boolean);
     }
     const trouble = [DOWN[frame.down[name]], outOfService].filter(Boolean);
     if (this.ejects.has(name)) {
@@ -113,7 +119,7 @@ export class Nodes {
     $("node").hidden = !name;
     if (!name || !this.frame) return;
     $("node-name").textContent = name;
-    $("drain").hidden = this.plan.mode !== "site";
+    $("drain").hidden = this.plan.mode !== "site" || this.mirrors.has(name);
     $("drain").textContent = this.#isDrained(name) ? "Put back in service" : "Drain";
     list($("node-facts"), this.facts(name), (fact) => element("li", {}, fact));
   }

@@ -132,7 +132,7 @@ class ChuteStates:
 
     def on_ask_drain(self, chute: NodeId, incarnation: int, pending: PendingRequests, now: float) -> None:
         """On a large site it waits for the next chutes to ask. None joins a read that has begun."""
-        sharing = chutes_a_read(len(self._context.floor.induct_ids))
+        sharing = chutes_a_read(len(self._context.ledger_stations))
         if now < self._read_at and len(self._askers) < sharing:
             self._askers.append((chute, incarnation))
         else:

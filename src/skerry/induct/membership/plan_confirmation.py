@@ -12,8 +12,7 @@ An eject station on a new disk is not heard until its plan has been vouched for 
 from collections.abc import Set
 from math import inf
 
-from skerry.induct.roles.readiness import in_words
-from skerry.model.node_names import Kind, NodeId
+from skerry.model.node_names import Kind, NodeId, in_words
 from skerry.model.ports import NodeContext
 from skerry.model.roll_call import RollCall
 from skerry.net.wire.messages import Ping, Wire
@@ -72,7 +71,7 @@ class PlanConfirmation:
         return inf if self._confirmed else self._ask_at
 
     def _other_inducts(self) -> list[NodeId]:
-        inducts = self._context.floor.induct_ids
+        inducts = self._context.ledger_stations
         return [node for node in inducts if node != self._context.me and node not in self._retired]
 
     def _unheard(self) -> list[NodeId]:

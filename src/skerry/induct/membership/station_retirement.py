@@ -23,14 +23,14 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from skerry.induct.roles.pause_fence import RETIRE_S
-from skerry.induct.roles.readiness import in_words
 from skerry.induct.service.service_registry import ServiceRegistry
 from skerry.ledger.local_replicas import LocalReplicas
-from skerry.ledger.quorum import can_commit, commit_size, is_damaged
+from skerry.ledger.placement import REPLICAS
+from skerry.ledger.quorum import can_commit, commit_size, covering_size, is_damaged
 from skerry.ledger.volumes import may_continue
 from skerry.ledger.witnesses import first_replicas, is_regrouped
 from skerry.model.ledger_rows import ServiceMode, ServiceState
-from skerry.model.node_names import NodeId, name_of
+from skerry.model.node_names import NodeId, in_words, name_of
 from skerry.model.ports import NodeContext
 from skerry.model.tasks import StatusCode, TaskResponse
 from skerry.net.wire.messages import (
@@ -131,7 +131,9 @@ class LedgerCensus:
         places = [placement.choose(owner, retired, lambda station: station not in retired)]
         if owner not in retired:  # or else this was settled when it was retired
             places.append(first_replicas(plan, placement.hosts, owner, retired))
-            if is_regrouped(plan, placement.hosts, owner, retired):
+            # Earlier zones may have put it on any six stations, so any three may be indispensable.
+            may_be_enough = plan.has_had_zones and len(silent) >= covering_size(REPLICAS)
+            if may_be_enough or is_regrouped(plan, placement.hosts, owner, retired):
                 places.append(tuple(sorted(silent)))
         return [Generation(NO_BALLOT, replicas) for replicas in places if replicas]
 
@@ -178,7 +180,7 @@ class Retirement:
         self._grant: ServiceState | None = None
         self._asked_at = self._ping_at = now
         self._pings = 0
-        inducts = [n for n in context.floor.induct_ids if n not in (context.me, induct, *registry.retired)]
+        inducts = [n for n in context.ledger_stations if n not in (context.me, induct, *registry.retired)]
         self._needs_witness = bool(inducts)
         self._ejects = cycle(context.floor.eject_ids)
 

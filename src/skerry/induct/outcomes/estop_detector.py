@@ -56,7 +56,7 @@ class HaltDetector:
         return is_fresh or now < self._reported_elsewhere_at + SILENT_AFTER_S
 
     def _tell_all(self, message: FleetHalted | StopReported) -> None:
-        for station in self._context.floor.induct_ids:
+        for station in self._context.ledger_stations:
             if station != self._context.me:
                 self._wire.send(station, message)
 

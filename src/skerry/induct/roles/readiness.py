@@ -1,6 +1,6 @@
 """Whether an induct station is fit to serve, and if not, why: the words of its 503s and of its health."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 
 from skerry.induct.config import InductConfig
 from skerry.induct.roles.ledger_roles import HeldLedger, Primary, TakingOver
@@ -9,8 +9,9 @@ from skerry.induct.roles.quorum_read import GAP
 from skerry.induct.service.service_registry import ServiceRegistry
 from skerry.ledger.local_replicas import LocalReplicas
 from skerry.ledger.replica import Replica
+from skerry.ledger.zones import zones_that_stop
 from skerry.model.ledger_rows import Row, ServiceMode
-from skerry.model.node_names import NodeId, name_of
+from skerry.model.node_names import NodeId, in_words, is_mirror, name_of
 from skerry.model.ports import Disk
 from skerry.model.requests import DRAINED, Health, LedgerHealth, Protection
 from skerry.model.write_behind import DISK_FAILING
@@ -19,7 +20,6 @@ RETIRED = "this station has been retired; its mirrors answer for its tasks"
 
 _MUST_GROW = "no task is saved until the ledger has moved to the stations that the plan gives it"
 _LOOKING = "looking for this station's ledger: waiting for"
-_NAMED_MAX = 6
 
 
 class Readiness:
@@ -66,7 +66,7 @@ class Readiness:
     def obstacle(self) -> str | None:
         """Why a station that is serving can't save a new task, if it can't."""
         ledger = self._own.ledger
-        if ledger.header.has_gap:
+        if _lacks_tasks(ledger):
             return GAP
         if self.drained:
             return DRAINED
@@ -127,7 +127,7 @@ class Readiness:
         rows, knows_rows = self._tracked_rows(own), self.serving or self.retired
         carried = sum(row.picked or own.is_out_of_date(row.task) for row in rows)
         with_inherited = (row for held in self._held.values() for row in self._tracked_rows(held))
-        phase = "lost" if ledger.header.has_gap else "serving" if self.serving else "catching_up"
+        phase = "lost" if _lacks_tasks(ledger) else "serving" if self.serving else "catching_up"
         return Health(
             ready=not obstacle,
             phase="retired" if self.retired else phase,
@@ -143,13 +143,19 @@ class Readiness:
             mirrors=tuple(ledger.peers),
             mirrors_in_step=len(self._in_step(ledger)),
             ledgers=tuple(
-                LedgerHealth(owner, held.generation.replicas, self._protection(held)[0], held.header.has_gap)
+                LedgerHealth(owner, held.generation.replicas, self._protection(held)[0], _lacks_tasks(held))
                 for owner, held in sorted(self._ledgers.replicas.items())
                 if held.generation and held.is_member
             ),
             retired=tuple(sorted(self._registry.retired)),
             written_off=tuple(sorted(self._registry.written_off)),
+            needs_zones=self._needed_zones(ledger),
         )
+
+    def _needed_zones(self, ledger: Replica) -> tuple[str, ...]:
+        replicas = ledger.generation.replicas if ledger.generation and self.serving else ()
+        out = set(replicas) - {self._me, *ledger.peers_in_step}
+        return tuple(zones_that_stop(self._me, replicas, self._ledgers.placement.zones, out))
 
     def _tracked_rows(self, held: HeldLedger) -> list[Row]:
         """The open rows of a ledger whose primary this station is: its own, or a retired station's."""
@@ -163,7 +169,7 @@ class Readiness:
         """And what is lacking, in words."""
         if (generation := ledger.generation) is None:
             return Protection.DEGRADED, ""
-        lacks = self._ledgers.placement.shortfall(generation.replicas)
+        lacks = self._ledgers.placement.shortfall(ledger.owner, generation.replicas)
         behind = set(generation.members) - {self._me, *self._in_step(ledger)}
         if behind or generation.previous or not ledger.recovered:
             why = f"replicas that are not in step: {in_words(behind)}" if behind else "the ledger is moving"
@@ -176,15 +182,14 @@ class Readiness:
         return Protection.REDUCED if lacks else Protection.FULL, lacks
 
 
+def _lacks_tasks(ledger: Replica) -> bool:
+    """A mirror's own ledger never had any."""
+    return ledger.header.has_gap and not is_mirror(ledger.owner)
+
+
 def _why_it_has_not_grown(ledger: Replica) -> str:
     if ejects := ledger.awaited_to_move:
         return f"{_MUST_GROW}. Eject stations must have the plan first: start or remove {in_words(ejects)}"
     if silent := ledger.awaited_to_grow:
         return f"{_MUST_GROW}: start or retire {in_words(silent)}"
     return _MUST_GROW
-
-
-def in_words(stations: Iterable[NodeId]) -> str:
-    names = [name_of(station) for station in sorted(stations)]
-    more = f" and {len(names) - _NAMED_MAX} more" if len(names) > _NAMED_MAX else ""
-    return ", ".join(names[:_NAMED_MAX]) + more

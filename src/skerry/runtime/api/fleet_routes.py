@@ -47,6 +47,8 @@ def _floor_under(backend: Backend, plan_digest: bytes) -> FloorPlan:
         belt="fifo" if equipment.is_fifo else "any",
         capabilities={name_of(robot): sorted(names) for robot, names in able.items() if names},
         layout=as_text(floor, layout_of(floor, equipment)) if equipment.is_solid else [],
+        mirrors=list(map(name_of, backend.context.mirrors)),
+        zones={name_of(node): zone for node, zone in backend.context.plan_port.zones.items()},
     )
     return replace(plan, version=sha256(msgspec.json.encode(plan)).hexdigest()[:16])
 

@@ -17,6 +17,7 @@ from prometheus_client import (
 )
 
 from skerry.induct import InductConfig
+from skerry.model.node_names import prefix_of
 from skerry.model.ports import NodeContext
 from skerry.model.requests import Health
 
@@ -33,6 +34,7 @@ _GAUGES = {
     "tasks_blocked": "Waiting parcels that none of their chutes can take now.",
     "mirrors": "Stations that should hold a copy of this ledger.",
     "mirrors_in_step": "Stations that do.",
+    "zones_needed": "Other zones whose loss would now stop this belt.",
 }
 
 
@@ -53,6 +55,13 @@ class Metrics:
             "skerry_tasks_carried", "Parcels picked up that have no outcome yet.", registry=counts
         )
         self._gauges["queue_limit"].set_function(lambda: config.queue)
+        self._context = context
+        self._about = Gauge(
+            "skerry_station_info",
+            "Its role, induct or mirror, and its zone.",
+            ["role", "zone"],
+            registry=registry,
+        )
         self._tables = Gauge("skerry_table_entries", "Entries in a table.", ["table"], registry=registry)
         self._events = Counter("skerry_events", "What the logic counted.", ["event"], registry=registry)
         self._answers = Counter("skerry_http_answers", "HTTP answers.", ["method", "code"], registry=registry)
@@ -86,9 +95,13 @@ class Metrics:
             "tasks_blocked": health.blocked,
             "mirrors": len(health.mirrors),
             "mirrors_in_step": health.mirrors_in_step,
+            "zones_needed": len(health.needs_zones),
         }
         for name, reading in readings.items():
             self._gauges[name].set(reading)
+        self._about.clear()  # a new plan may have changed the zone
+        me = self._context.me
+        self._about.labels(prefix_of(me), self._context.plan_port.zones.get(me, "")).set(1)
         for table, entries in tables.items():
             self._tables.labels(table).set(entries)
         for event, times in self._uncollected.items():

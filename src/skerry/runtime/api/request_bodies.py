@@ -48,6 +48,9 @@ Time = Annotated[AwareDatetime, BeforeValidator(_rfc_3339)]
 Priority = Annotated[int, Field(ge=0, le=9, strict=True, description="Higher goes first.")]
 EjectName = Annotated[str, Field(pattern="^eject" + _NUMBER, examples=["eject-0"]), AfterValidator(_named)]
 InductName = Annotated[str, Field(pattern="^induct" + _NUMBER, examples=["induct-0"]), AfterValidator(_named)]
+HolderName = Annotated[
+    str, Field(pattern="^(induct|mirror)" + _NUMBER, examples=["induct-0"]), AfterValidator(_named)
+]
 RobotName = Annotated[str, Field(pattern="^robot" + _NUMBER, examples=["robot-0"]), AfterValidator(_named)]
 NodeName = Annotated[
     str, Field(pattern="^(robot|induct|eject)" + _NUMBER, examples=["robot-0"]), AfterValidator(_named)

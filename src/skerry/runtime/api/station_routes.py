@@ -9,13 +9,13 @@ from fastapi.responses import PlainTextResponse
 from msgspec.structs import asdict
 
 from skerry.api_schema import Done, Drain, Ledger, Station
-from skerry.model.node_names import Kind, id_of, kind_of, name_of
+from skerry.model.node_names import Kind, id_of, is_mirror, kind_of, name_of
 from skerry.model.tasks import BARE, StatusCode, TaskResponse
 from skerry.runtime.api.backend import Backend, GivenBackend
 from skerry.runtime.api.errors import documented, require
 from skerry.runtime.api.metrics import MEDIA_TYPE, Metrics
 from skerry.runtime.api.operations_metrics import OperationsMetrics
-from skerry.runtime.api.request_bodies import EjectName, InductName, NodeName, Stamp
+from skerry.runtime.api.request_bodies import EjectName, HolderName, NodeName, Stamp
 
 router = APIRouter()
 probes = APIRouter()
@@ -70,7 +70,9 @@ async def read_station(backend: GivenBackend) -> Station:
     fields.update({key: tuple(map(name_of, fields[key])) for key in ("mirrors", "retired", "written_off")})
     fields.update(ledgers=tuple(ledgers))
     time = datetime.fromtimestamp(backend.context.wall(), UTC)
-    return Station(name=name_of(backend.context.me), time=time, queue=backend.config.queue, **fields)
+    me = backend.context.me
+    queue, zone = 0 if is_mirror(me) else backend.config.queue, backend.context.plan_port.zones.get(me)
+    return Station(name=name_of(me), time=time, queue=queue, zone=zone, **fields)
 
 
 @router.post("/station/accept-loss", responses=documented(412, 428))
@@ -117,7 +119,7 @@ async def read_drain(backend: GivenBackend, name: EjectName) -> Drain:
 
 @router.post("/nodes/{name}/retire", responses=documented(409, 412, 428))
 async def retire_station(
-    backend: GivenBackend, name: InductName, accept_loss: bool = False, stamp: Stamp = BARE
+    backend: GivenBackend, name: HolderName, accept_loss: bool = False, stamp: Stamp = BARE
 ) -> Done:
     """Of another station, that will never return. Its tasks get their outcomes.
 
@@ -129,7 +131,7 @@ async def retire_station(
 
 
 @router.get("/nodes/{name}/retire", responses=documented(409))
-async def preview_write_off(backend: GivenBackend, name: InductName) -> Done:
+async def preview_write_off(backend: GivenBackend, name: HolderName) -> Done:
     """Says which ledgers a retirement with `accept_loss` would seal. It changes nothing."""
     preview = partial(backend.station.requests.retire, id_of(name), preview=True)
     return _done(await backend.runner.ask(preview), "")

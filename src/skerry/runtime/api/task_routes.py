@@ -15,7 +15,7 @@ from msgspec import to_builtins
 from skerry.api_schema import Task, TaskAndEarlier, TaskPage
 from skerry.http_server import DetailedProblem
 from skerry.model import requests
-from skerry.model.node_names import NodeId, id_of, name_of
+from skerry.model.node_names import NodeId, id_of, is_mirror, name_of
 from skerry.model.requests import PAGE_MAX
 from skerry.model.task_id import ATTEMPT_MAX, ID_CHARS, NEWEST
 from skerry.model.tasks import BARE, STAMP_HEADER, State, StatusCode, TaskResponse
@@ -51,7 +51,10 @@ async def _require_own(
     backend: GivenBackend,
     induct: Annotated[InductName | None, Query(description="If given, it has to be this station.")] = None,
 ) -> None:
-    if induct not in (None, me := name_of(backend.context.me)):
+    me = name_of(backend.context.me)
+    if is_mirror(backend.context.me):
+        require(StatusCode.INVALID, f"{me} has no belt: ask the induct station on which the parcel lies")
+    if induct not in (None, me):
         require(StatusCode.INVALID, f"query.induct: {me} changes only its own tasks; ask {induct}")
 
 
@@ -149,7 +152,8 @@ async def read_task(
 
     answer = await (read(id_of(induct), binds=may_write) if induct else read(backend.context.me))
     if induct is None and answer.code is StatusCode.NOT_FOUND:
-        for reading in asyncio.as_completed([read(other) for other in backend.station.requests.mirrored()]):
+        belts = [other for other in backend.station.requests.mirrored() if not is_mirror(other)]
+        for reading in asyncio.as_completed(list(map(read, belts))):
             answer = max(answer, await reading, key=_rank)
             if answer.code is StatusCode.OK:
                 break
