@@ -39,10 +39,10 @@ _Time = datetime | None
 
 @dataclass(frozen=True)
 class Place:
-    """A cell of the map, counted from its top left corner."""
+    """A cell of the map, counted from its top left corner. On a LIF layout, its position in metres."""
 
-    x: int
-    y: int
+    x: int | float
+    y: int | float
 
 
 class Task(_Record):

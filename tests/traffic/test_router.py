@@ -6,9 +6,10 @@ from random import Random
 
 import pytest
 
+from skerry.model.ground import ANY_HEADING
 from skerry.model.layout import BARRED
 from skerry.robot.traffic.road_map import RoadMap
-from skerry.robot.traffic.router import ANY_HEADING, Router
+from skerry.robot.traffic.router import Router
 from tests.traffic.test_navigator import HALL
 from tests.world.floors import fleet_setup_of
 
@@ -40,7 +41,7 @@ def least_cost(floor, costs, origin, goal):
 
 def test_a_route_is_the_cheapest(setup):
     floor, costs, random = setup.floor, setup.layout.costs, Random(1)
-    router, cells = Router(costs, floor.width, TURN), floor.reachable.nonzero()[0].tolist()
+    router, cells = Router(costs, floor.ground, TURN), floor.reachable.nonzero()[0].tolist()
     for origin, goal in (random.sample(cells, 2) for _ in range(40)):
         route = router.route(origin, ANY_HEADING, goal, {})
         moves = [floor.strides.index(after - cell) for cell, after in pairwise(route)]
@@ -51,7 +52,7 @@ def test_a_route_is_the_cheapest(setup):
 def test_a_barred_cell_is_avoided_and_only_in_that_search(setup):
     floor = setup.floor
     router, origin, goal = (
-        Router(setup.layout.costs, floor.width, TURN),
+        Router(setup.layout.costs, floor.ground, TURN),
         floor.cell_at(2, 6),
         floor.cell_at(20, 6),
     )

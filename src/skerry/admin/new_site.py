@@ -23,6 +23,7 @@ from skerry.model.api_tokens import ApiToken, Role
 from skerry.model.capabilities import check_capability, with_bits
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.floor import map_text, read_floor
+from skerry.model.ground import At
 from skerry.model.map_file import PLAIN, map_rows, read_map
 from skerry.model.node_names import CAPACITY, IDS, Kind, NodeId, id_of, name_of, prefix_of
 from skerry.runtime.addresses import resolve
@@ -69,9 +70,11 @@ def write_site(
         raise BadInput(f"{out}: expected a new or empty folder, so that no site's keys are overwritten")
     channel = f"{_GROUP}:{next(ports)}"
     next(ports)  # the radio uses two
-    positions = {node: floor.xy(floor.cell_of(node)) for node in stations}
+    positions = {node: floor.ground.at(floor.cell_of(node)) for node in stations}
     free = np.flatnonzero(floor.reachable)
-    positions |= {n: floor.xy(int(free[(2 * n + 1) * free.size // (2 * robots)])) for n in range(robots)}
+    positions |= {
+        n: floor.ground.at(int(free[(2 * n + 1) * free.size // (2 * robots)])) for n in range(robots)
+    }
     tables = {node: _node_table(node, positions.get(node), located[node], ports) for node in located}
     with_bits((), {check_capability(name) for name, _ in capabilities})
     for name, able in capabilities:
@@ -178,9 +181,7 @@ def draw_on_map(path: Path, x: int, y: int, letter: str) -> None:
     write_file(path, map_text(rows).encode())
 
 
-def _node_table(
-    node: NodeId, at: tuple[int, int] | None, location: Location, ports: Iterator[int]
-) -> dict[str, object]:
+def _node_table(node: NodeId, at: At | None, location: Location, ports: Iterator[int]) -> dict[str, object]:
     addresses = {link: f"{location.host}:{next(ports)}" for link in LINKS[prefix_of(node)]}
     for address in addresses.values():
         address_of(address)

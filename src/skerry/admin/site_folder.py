@@ -25,6 +25,7 @@ from skerry.admin.plan_draft import read_draft
 from skerry.admin.token_renewal import Renewal
 from skerry.model.api_tokens import token_hash
 from skerry.model.errors import BadInput, as_bad_input
+from skerry.model.ground import At
 from skerry.model.node_names import Kind, NodeId, name_of, prefix_of
 from skerry.runtime.config_files import blaming, read_keys, read_plan
 from skerry.site_plan import Draft, SignedPlan, SitePlan, successor
@@ -155,7 +156,7 @@ class SiteFolder:
         write_file(path, "".join(f"{key.hex()}\n" for key in keys).encode(), secret=True)
         return public_key_of(secret).hex()
 
-    def write_node_file(self, node: NodeId, site: str, host: str, start: tuple[int, int] | None) -> Path:
+    def write_node_file(self, node: NodeId, site: str, host: str, start: At | None) -> Path:
         """`start` is where a robot's bench vehicle first stands."""
         name = name_of(node)
         keys: dict[str, object] = {"name": name, "site_id": site, "plan": self.plan_file.name}

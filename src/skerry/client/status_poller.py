@@ -32,7 +32,6 @@ _ANSWER_S = 2.0
 _RECENT_S = 60.0
 _ASK_AGAIN_S = 0.5
 _FIRST_REPORT_S = max(EJECT_STATUS_EVERY_S, REPORT_EVERY_S) + 2.0
-_WIDEST = 1 << 20  # cells are numbered here as on a map this wide, since a new plan may change the width
 
 
 class HubStatus(Struct, frozen=True):
@@ -72,6 +71,8 @@ class StatusPoller:
         """Set while the stations refuse the token."""
         self._transport = transport
         self._clock = clock
+        self._places: list[Place] = []  # cells are numbered here as they are seen, whatever the floor's plan
+        self._place_numbers: dict[Place, int] = {}
         self._stations: dict[str, Station] = {}
         self._sightings: dict[str, Sighting] = {}
         self._expected_since: dict[str, float] = {}
@@ -185,10 +186,16 @@ class StatusPoller:
             elif self.floor is None:  # no robot or eject station can be checked, which must not go unsaid
                 self._stations[name] = Station(name=name, phase="down", detail=reply.detail)
 
+    def _number_of(self, place: Place) -> int:
+        if place not in self._place_numbers:
+            self._place_numbers[place] = len(self._places)
+            self._places.append(place)
+        return self._place_numbers[place]
+
     def _learn_robots(self, answer: _Answers) -> None:
         self._robots_silent_after_s = answer.robots.silent_after_s
         for seen in answer.robots.robots:
-            cell = seen.place.y * _WIDEST + seen.place.x if seen.place else 0
+            cell = self._number_of(seen.place) if seen.place else 0
             state = seen.charge, cell, seen.loaded, seen.activity, seen.held_up, seen.fault, bool(seen.place)
             report = RobotReport(id_of(seen.name), seen.stamp, seen.incarnation, *state)
             sighting, known = Sighting(report, answer.robots_at - seen.age_s), self._sightings.get(seen.name)
@@ -222,7 +229,7 @@ class StatusPoller:
             silent=silent,
             drained=drained,
             age_s=round(now - sighting.made_by, 1),
-            place=Place(report.cell % _WIDEST, report.cell // _WIDEST) if report.placed else None,
+            place=self._places[report.cell] if report.placed else None,
             activity=report.activity,
             loaded=report.loaded,
             charge=report.charge,

@@ -146,7 +146,7 @@ def _state_of(station: Station) -> StationState:
 
 
 def _cell(place: Place | None, floor: FloorPlan) -> Cell:
-    return UNKNOWN if place is None else place.y * len(floor.rows[0]) + place.x
+    return UNKNOWN if place is None else int(place.y * len(floor.rows[0]) + place.x)
 
 
 def _whole(age_s: float | None) -> int:

@@ -1,6 +1,7 @@
 """The floor: which cells are free, where the stations stand, and how far it is to drive.
 
-A cell is one integer, `y * width + x`. Arrows make aisles one-way (see `grid`), so the drive from A to B need
+A cell is one integer. The floor's `ground` says where it lies: on a map's grid, or on a graph of `tracks`. A
+graph's `free` and `marks` have all cells in one row. Aisles may be one-way, so the drive from A to B need
 not be as long as the drive back. Every name says which of the two it means: `to_inducts`, `from_inducts`.
 The induct stations' fields are made once and kept, since every bid reads them; others are made on demand.
 
@@ -11,6 +12,7 @@ list the stations that exist. A floor never changes: a new site plan gives a nod
 
 from collections.abc import Collection, Sequence
 from functools import cached_property, lru_cache
+from math import dist
 from pathlib import Path
 
 import numpy as np
@@ -18,31 +20,20 @@ from numpy.typing import NDArray
 
 from skerry.model import map_file
 from skerry.model.errors import BadInput
-from skerry.model.grid import (
-    MOVES,
-    STEPS,
-    UNREACHABLE,
-    Field,
-    Letters,
-    Move,
-    bars_of,
-    count_legs,
-    count_steps,
-    turned_round,
-)
+from skerry.model.graph import Graph, Tracks
+from skerry.model.grid import STEPS, Grid, Letters, bars_of, turned_round
+from skerry.model.ground import UNREACHABLE, Cell, Field, Ground
 from skerry.model.map_file import CHARGER, EJECT, INDUCT, MARKS, PARKING, PLAIN, SHELVING, map_text
 from skerry.model.node_names import CAPACITY, Kind, NodeId, kind_of, name_of, number_of
 
 __all__ = ["UNREACHABLE", "Cell", "Field", "Floor", "floor_of", "map_text", "parse_floor", "read_floor"]
-
-Cell = int
 
 _FIELD_CACHE_BYTES = 1 << 30
 _FLOODS_AT_ONCE = 64  # bounds the memory
 
 
 class Floor:
-    """The grid and its stations, with their distance fields."""
+    """The ground and its stations, with their distance fields."""
 
     def __init__(
         self,
@@ -55,6 +46,7 @@ class Floor:
         marks: Letters | None = None,
         removed: Collection[NodeId] = (),
         closed: Collection[NodeId] = (),
+        tracks: Tracks | None = None,
     ) -> None:
         self.free = free
         self.height: int = free.shape[0]
@@ -62,9 +54,11 @@ class Floor:
         self.marks: Letters = np.full(free.shape, PLAIN) if marks is None else np.where(free, marks, PLAIN)
         """The arrows and parking cells that are painted on the free cells."""
         self.bars = bars_of(self.marks)
-        """None if every aisle is two-way."""
+        """None if there is no arrow."""
         self.strides = tuple(dx + dy * self.width for dx, dy in STEPS)
-        """What each move adds to a cell."""
+        """What each move adds to a cell of a grid."""
+        self.tracks = tracks
+        self.ground: Ground = Graph(tracks, free.ravel()) if tracks else Grid(free, self.bars)
         self.inducts = tuple(inducts)
         self.ejects = tuple(ejects)
         self.chargers = tuple(chargers)
@@ -101,18 +95,20 @@ class Floor:
 
     def closes_a_way_of(self, earlier: "Floor") -> bool:
         """Whether some drive may have become longer, since a cell has been closed or made one-way."""
-        if self.free.shape != earlier.free.shape or (earlier.free & ~self.free).any():
-            return True
-        if self.bars is None:
-            return False
-        return bool((self.bars if earlier.bars is None else self.bars & ~earlier.bars).any())
+        return self.ground.may_be_slower_than(earlier.ground)
+
+    def with_free(self, free: NDArray[np.bool_], marks: Letters | None = None) -> "Floor":
+        """The floor with other cells free, or other marks, and without its chargers."""
+        marks, stations = self.marks if marks is None else marks, (self.inducts, self.ejects)
+        return Floor(free, *stations, self.cell_m, marks=marks, removed=self.removed, tracks=self.tracks)
 
     @property
     def reversed(self) -> "Floor":
-        """The floor with every arrow turned round. Its way from A to B is this one's from B to A."""
-        if self.bars is not None and self._reversed is None:
-            marks, stations = turned_round(self.marks), (self.inducts, self.ejects)
-            self._reversed = Floor(self.free, *stations, self.cell_m, marks=marks, removed=self.removed)
+        """The floor with every step turned round. Its way from A to B is this one's from B to A."""
+        if self._reversed is None and (self.bars is not None or self.tracks):
+            self._reversed = self.with_free(self.free, turned_round(self.marks))
+            if self.tracks:
+                self._reversed.ground = Graph(self.tracks, self.free.ravel(), is_reversed=True)
         return self._reversed or self
 
     @cached_property
@@ -128,7 +124,7 @@ class Floor:
     @property
     def across_m(self) -> float:
         """From one corner to the opposite one, along the walls."""
-        return (self.width + self.height) * self.cell_m
+        return sum(self.ground.extent) * self.cell_m
 
     @cached_property
     def to_inducts(self) -> Field:
@@ -181,18 +177,20 @@ class Floor:
         cells = self.inducts if kind_of(station) is Kind.INDUCT else self.ejects
         return cells[number_of(station)]
 
-    def xy(self, cell: Cell) -> tuple[int, int]:
-        return cell % self.width, cell // self.width
+    def xy(self, cell: Cell) -> tuple[float, float]:
+        """As people know it: a map's column and row, or a graph's metres. To measure, use `apart_m`."""
+        return self.ground.xy(cell)
 
     def cell_at(self, x: int, y: int) -> Cell:
-        if not (0 <= x < self.width and 0 <= y < self.height):
-            most_x, most_y = self.width - 1, self.height - 1
-            raise BadInput(f"[{x}, {y}]: expected x from 0 to {most_x} and y from 0 to {most_y}")
-        return y * self.width + x
+        return self.ground.cell_at((x, y))
 
     def place(self, cell: Cell) -> str:
         """For a message."""
-        return "x={}, y={}".format(*self.xy(cell))
+        return self.ground.place(cell)
+
+    def apart_m(self, one: Cell, other: Cell) -> float:
+        """In a straight line."""
+        return dist(self.ground.point(one), self.ground.point(other)) * self.cell_m
 
     def steps_from(self, origin: Cell) -> Field:
         """For each cell, the steps from this origin to it."""
@@ -202,7 +200,7 @@ class Floor:
         """For each cell, the fewest legs of a shortest way from it to this goal."""
         if (legs := self._legs_to.get(goal)) is None:
             steps = self._steps_to[goal] if goal in self._steps_to else self._flood(goal)
-            legs = count_legs(steps.reshape(self.free.shape), self.bars).ravel()
+            legs = self.ground.count_legs(goal, steps)
         return legs
 
     def drive_m(self, *, origin: Cell, goal: Cell) -> float:
@@ -232,11 +230,11 @@ class Floor:
 
     def ways_out(self, cell: Cell) -> list[Cell]:
         """The free cells to which one move leads from this one."""
-        return [cell + self.strides[move] for move in MOVES if self._is_open(cell, move)]
+        return self.ground.ways_out(cell)
 
     def may_move(self, origin: Cell, goal: Cell) -> bool:
         """Whether the goal is free and next to the origin, and no arrow bars the move."""
-        return goal in self.ways_out(origin)
+        return goal in self.ground.ways_out(origin)
 
     def beside(self, cell: Cell) -> Cell:
         """A cell next to this one that a robot can leave again. If possible it has no station or charger,
@@ -244,14 +242,14 @@ class Floor:
         cells = [other for other in self.ways_out(cell) if self.reachable[other] or not self.reachable[cell]]
 
         def drawbacks(other: Cell) -> tuple[bool, bool]:
-            has_no_way_back = self.bars is not None and not self.may_move(other, cell)
+            has_no_way_back = self.ground.has_one_way_steps and not self.may_move(other, cell)
             return other in self._station_at or other in self.chargers, has_no_way_back
 
         return min(cells, key=drawbacks, default=cell)
 
     def has_room_beside(self, cell: Cell) -> bool:
         """Whether a robot can step aside from this cell and come straight back."""
-        return self.bars is None or self.may_move(self.beside(cell), cell)
+        return not self.ground.has_one_way_steps or self.may_move(self.beside(cell), cell)
 
     def off_the_stations(self, origin: Cell) -> Cell:
         """The cell without a station to which the drive is shortest, or this one if there is none."""
@@ -284,26 +282,19 @@ class Floor:
             return f"{places[stray]} at {self.place(stray)} can't be left: no way leads to {places[home]}"
         return f"{places[stray]} at {self.place(stray)} can't be reached from {places[home]}"
 
-    def _is_open(self, cell: Cell, move: Move) -> bool:
-        (x, y), (dx, dy) = self.xy(cell), STEPS[move]
-        if not (0 <= x + dx < self.width and 0 <= y + dy < self.height and self.free[y + dy, x + dx]):
-            return False
-        return self.bars is None or not self.bars[move, y, x]
-
     def _joined_with(self, cell: Cell) -> NDArray[np.bool_]:
         there = self._flood(cell)
-        back = there if self.bars is None else self.steps_from(cell)
+        back = self.steps_from(cell) if self.ground.has_one_way_steps else there
         return np.not_equal(np.maximum(there, back), UNREACHABLE)
 
     def _flood(self, goal: Cell) -> Field:
-        return count_steps(self.free, self.bars, [self.xy(goal)]).ravel()
+        return self.ground.count_steps([goal]).ravel()
 
     def _find_steps_to(self, goals: Sequence[Cell]) -> None:
         new = [goal for goal in goals if goal not in self._steps_to]
         for first in range(0, len(new), _FLOODS_AT_ONCE):
             some = new[first : first + _FLOODS_AT_ONCE]
-            fields = count_steps(self.free, self.bars, [self.xy(goal) for goal in some])
-            self._steps_to.update(zip(some, fields.reshape(len(some), -1), strict=True))
+            self._steps_to.update(zip(some, self.ground.count_steps(some), strict=True))
 
     def _steps_table(self, goals: Sequence[Cell]) -> Field:
         self._find_steps_to(goals)
@@ -322,11 +313,11 @@ def _table_of(columns: dict[Cell, Field], goals: Sequence[Cell]) -> Field:
     return table
 
 
-def floor_of(letters: Letters, cell_m: float = 1.0) -> Floor:
+def floor_of(letters: Letters, cell_m: float = 1.0, tracks: Tracks | None = None) -> Floor:
     """Stations and chargers are numbered in reading order."""
     inducts, ejects, chargers = (np.flatnonzero(letters == key).tolist() for key in (INDUCT, EJECT, CHARGER))
     marks = np.where(np.isin(letters, MARKS), letters, PLAIN)
-    return Floor(letters != SHELVING, inducts, ejects, cell_m, chargers=chargers, marks=marks)
+    return Floor(letters != SHELVING, inducts, ejects, cell_m, chargers=chargers, marks=marks, tracks=tracks)
 
 
 def read_floor(

@@ -6,25 +6,16 @@ real fleet does, so it takes the one nearest the straight line.
 
 No route costs work in proportion to the whole floor. The fields of induct stations are columns of the
 floor's tables, and any other goal is flooded only in a box around the trip.
+
+All that is about grids. A graph seldom has two equal ways, and every vehicle takes its quickest.
 """
 
-from itertools import accumulate
 from typing import NamedTuple
 
 from skerry.model.floor import Cell, Floor
-from skerry.model.grid import (
-    MOVES,
-    SOUTH,
-    STEPS,
-    UNREACHABLE,
-    Bars,
-    Field,
-    Move,
-    count_legs,
-    count_steps,
-    opposite,
-    quarter_turns,
-)
+from skerry.model.graph import Graph
+from skerry.model.grid import MOVES, SOUTH, STEPS, Bars, count_legs, count_steps, opposite, quarter_turns
+from skerry.model.ground import ANY_HEADING, UNREACHABLE, Field, Move
 from skerry.model.node_names import Kind, kind_of, number_of
 
 _FIRST_MARGIN = 4
@@ -49,14 +40,15 @@ class _Box(NamedTuple):
 
 def route(floor: Floor, origin: Cell, goal: Cell) -> list[Cell]:
     """The cells of a shortest way with the fewest turns, both ends included."""
-    cells = cells_of(floor, origin, moves_with_fewest_turns(floor, origin, goal, SOUTH))
+    heading = ANY_HEADING if floor.tracks else SOUTH
+    cells = cells_of(floor, origin, moves_with_fewest_turns(floor, origin, goal, heading))
     if cells[-1] != goal:
         raise ValueError(f"no way from {floor.xy(origin)} to {floor.xy(goal)}")
     return cells
 
 
 def cells_of(floor: Floor, origin: Cell, moves: bytes) -> list[Cell]:
-    return list(accumulate(map(floor.strides.__getitem__, moves), initial=origin))
+    return floor.ground.cells_of(origin, moves)
 
 
 def reverse(moves: bytes) -> bytes:
@@ -65,10 +57,12 @@ def reverse(moves: bytes) -> bytes:
 
 def moves_near_the_line(floor: Floor, origin: Cell, goal: Cell) -> bytes:
     """The moves of the shortest way that is nearest the straight line; none if there is no way."""
+    if isinstance(floor.ground, Graph):
+        return floor.ground.quickest_moves(origin, goal, ANY_HEADING)
     if _induct_number(floor, origin) is not None and _induct_number(floor, goal) is None:
         return reverse(moves_near_the_line(floor.reversed, goal, origin))
     box = _box(floor, origin, goal)
-    (x, y), (goal_x, goal_y) = floor.xy(origin), floor.xy(goal)
+    (y, x), (goal_y, goal_x) = divmod(origin, floor.width), divmod(goal, floor.width)
     across, down = goal_x - x, goal_y - y
     x, y = x - box.left, y - box.top
     (height, width), steps, bars = box.steps.shape, box.steps.data, box.bars
@@ -97,10 +91,12 @@ def moves_near_the_line(floor: Floor, origin: Cell, goal: Cell) -> bytes:
 
 def moves_with_fewest_turns(floor: Floor, origin: Cell, goal: Cell, heading: Move) -> bytes:
     """The moves of a shortest way with the fewest legs that, among those, needs the least turn to set off."""
+    if isinstance(floor.ground, Graph):
+        return floor.ground.quickest_moves(origin, goal, heading)
     box, number = _box(floor, origin, goal), _induct_number(floor, goal)
     shape = floor.free.shape
     legs = count_legs(box.steps, box.bars) if number is None else floor.legs_to(goal).reshape(shape)
-    x, y = floor.xy(origin)
+    y, x = divmod(origin, floor.width)
     left = box.steps.item(y - box.top, x - box.left)
     moves = b""
     while 0 < left < UNREACHABLE:
@@ -127,7 +123,7 @@ def _induct_number(floor: Floor, cell: Cell) -> int | None:
 def _box(floor: Floor, origin: Cell, goal: Cell) -> _Box:
     if (number := _induct_number(floor, goal)) is not None:
         return _Box(0, 0, floor.to_inducts[:, number].reshape(floor.free.shape), floor.bars)
-    (x, y), (goal_x, goal_y) = floor.xy(origin), floor.xy(goal)
+    (y, x), (goal_y, goal_x) = divmod(origin, floor.width), divmod(goal, floor.width)
     margin = _FIRST_MARGIN
     while True:
         left, top = max(min(x, goal_x) - margin, 0), max(min(y, goal_y) - margin, 0)

@@ -7,7 +7,8 @@ nearby, and robots that still have the earlier plan agree with the others everyw
     road       the cells to drive through: all but chargers and marked parking cells
     bays       takes a line, berths and exits for each induct station out of the road
     passages   finds what is only one cell wide
-    lanes      gives the road its directions
+    lanes      gives the road its directions; on a graph, by `strokes`
+    loops      finds a graph's bays
     blocks     says who may be in a passage
     queues     finds places to wait on the road, for blocks and chutes
     parking    finds places to stand
@@ -28,6 +29,7 @@ from skerry.model.layout.bays import Siding, take_sidings
 from skerry.model.layout.blocks import find_blocks
 from skerry.model.layout.costs import price_moves
 from skerry.model.layout.lanes import Lanes
+from skerry.model.layout.loops import take_loops
 from skerry.model.layout.parking import find_parking
 from skerry.model.layout.queues import Queues
 from skerry.model.layout.records import (
@@ -74,8 +76,10 @@ def derive_layout(floor: Floor, berths: int = 1, line: int = 8) -> TrafficLayout
     Raises `BadInput`, with the place named, if solid robots could block this floor for good.
     """
     road = Road(floor)
-    sidings = take_sidings(road, berths, line)
+    sidings = take_sidings(road, berths, line) if road.is_grid else {}
     lanes = Lanes(road)
+    if not road.is_grid:
+        sidings = take_loops(road, lanes)
     doorsteps = [spot for siding in sidings.values() for spot in siding.doorsteps]
     queues = Queues(road, lanes, kept_clear=doorsteps)
     blocks = find_blocks(road, lanes, queues)

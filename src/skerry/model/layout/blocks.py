@@ -56,7 +56,8 @@ def _shape(
         floor, cell = road.floor, road.floor.cell_of(road.floor.induct_ids[0])
         raise BadInput(
             f"robots can pass each other nowhere near {floor.places()[cell]} at {floor.place(cell)}. "
-            "Make part of it two cells wide, or close it to a ring"
+            f"{'Make part of it two cells wide' if road.is_grid else 'Add a track beside it'}, "
+            "or close it to a ring"
         )
     inside = set(spots).difference(mouths)
     has_stops = any(spot in road.stations or road.stands.intersection(road.around(spot)) for spot in inside)

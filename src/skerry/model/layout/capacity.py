@@ -21,7 +21,7 @@ class Pace(Struct, frozen=True, kw_only=True):
     handling_s: float
     sense_s: float  # from asking for a cell until holding it
 
-    def drive_s(self, cells: int) -> float:
+    def drive_s(self, cells: float) -> float:
         """Straight on, from a stand to a stand."""
         metres, speed, accel = cells * self.cell_m, self.speed_m_s, self.equipment.accel_m_s2 or math.inf
         is_short = metres < speed**2 / accel

@@ -1,5 +1,6 @@
 """The cheapest ways, turns included, from many starts to the nearest of a few goals, all at once in NumPy.
 
+A graph has a search of its own, and the rest of this is about grids.
 A straight leg costs the difference of two running sums along its row or column. So one running minimum finds,
 for every cell, the best cell at which a leg in one direction can end. A *sweep* does so in each direction,
 and finds ways with at least one more leg than the sweep before.
@@ -11,8 +12,10 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from skerry.model.floor import Cell
-from skerry.model.grid import EAST, MOVES, NORTH, SOUTH, STEPS, WEST, Move, opposite
+from skerry.model.floor import Cell, Floor
+from skerry.model.graph.search import FAR, search
+from skerry.model.grid import EAST, MOVES, NORTH, SOUTH, STEPS, WEST, opposite
+from skerry.model.ground import Move, Steps
 from skerry.model.layout.records import BARRED
 
 Numbers = NDArray[np.int32]
@@ -32,6 +35,32 @@ class Visits(NamedTuple):
         """Of the same ways, driven from their ends."""
         opposites = np.array([opposite(move) for move in MOVES])
         return Visits(self.cells, opposites[self.moves_out], opposites[self.moves_in])
+
+
+def cheapest_ways_on(
+    floor: Floor, costs: Numbers, turn_costs: Numbers, starts: Sequence[Cell], goals: Sequence[Cell]
+) -> Visits:
+    """`costs` is by move and cell, and `turn_costs` by cell."""
+    if floor.tracks:
+        return _on_a_graph(floor.ground.steps, costs, turn_costs, starts, goals)
+    return cheapest_ways(
+        costs.reshape(-1, *floor.free.shape), turn_costs.reshape(floor.free.shape), starts, goals
+    )
+
+
+def _on_a_graph(
+    steps: Steps, costs: Numbers, turn_costs: Numbers, starts: Sequence[Cell], goals: Sequence[Cell]
+) -> Visits:
+    to_go, best = search(steps, np.where(costs == BARRED, -1, costs).T, turn_costs, goals)
+    cells = np.array([cell for cell in starts if 0 < to_go[cell].min() < FAR], np.intp)
+    moves, visits = best[cells, to_go[cells].argmin(axis=1)], [np.empty((3, 0), np.intp)]
+    while cells.size:
+        cells, headings = steps.onward[cells, moves].astype(np.intp), steps.heading_after[cells, moves]
+        on_the_way = to_go[cells, headings] > 0
+        cells, headings = cells[on_the_way], headings[on_the_way]
+        moves = best[cells, headings]
+        visits.append(np.array([cells, headings, moves]))
+    return Visits(*np.concatenate(visits, axis=1))
 
 
 def cheapest_ways(

@@ -8,7 +8,9 @@ keep through traffic away from the cells on which robots stop, queue or set off.
 import numpy as np
 from numpy.typing import NDArray
 
-from skerry.model.grid import MOVES, STEPS, Move, opposite
+from skerry.model.graph import Graph
+from skerry.model.grid import MOVES, STEPS, opposite
+from skerry.model.ground import Move
 from skerry.model.layout.records import BARRED, STEP_COST, Role
 from skerry.model.layout.road import Mask, Road, mask
 
@@ -28,25 +30,34 @@ def price_moves(road: Road, lanes: Mask, roles: NDArray[np.uint8]) -> NDArray[np
     on_road = mask(road.has)
     tolls = np.array([_TOLLS.get(role, 0) for role in Role], np.int32)[roles]
     berths_off_the_road = (roles == Role.BERTH) & ~on_road
-    for move in MOVES:
+    for move in road.moves:
         tolls += _BESIDE_A_BERTH * road.ahead(berths_off_the_road, move)
     in_bays = np.isin(roles, (Role.LINE, Role.BERTH))
     costs = np.empty(lanes.shape, np.uint16)
-    for move in MOVES:
+    into_a_bay, driving = road.ground.backwards(in_bays & ~lanes), _driving(road)
+    for move in road.moves:
         onto_road = road.ahead(on_road, move)
         # A robot may enter a bay at its side, but not by an exit, and get back onto the road from anywhere.
-        joins = on_road & ~onto_road & road.ahead(in_bays & ~lanes[opposite(move)], move)
+        joins = on_road & ~onto_road & into_a_bay[move]
         is_right = lanes[move] | joins | (~on_road & onto_road)
         against = np.where(_serves_a_berth(road, roles, move), _AGAINST_A_LANE_AT_A_BERTH, _AGAINST_A_LANE)
-        cost = STEP_COST + road.ahead(tolls, move) + against * ~is_right
+        cost = driving[move] + road.ahead(tolls, move) + against * ~is_right
         cost += _OFF_THE_ROAD * (on_road & ~onto_road)
         costs[move] = np.where(mask(road.allowed[move]), cost, BARRED)
     return costs
 
 
+def _driving(road: Road) -> NDArray[np.int32]:
+    """By move and spot: the cost of the step itself, by its length and its speed limit."""
+    lengths = road.ground.slowed_lengths.T if isinstance(road.ground, Graph) else np.ones((len(MOVES), 1))
+    return np.asarray(np.clip(np.rint(STEP_COST * lengths), 1, BARRED // 2), np.int32)
+
+
 def _serves_a_berth(road: Road, roles: NDArray[np.uint8], move: Move) -> Mask:
     """The spots from which this move leads straight to a berth nearby, or straight away from one, and has
     road on both sides. Two robots that meet there can pass."""
+    if not road.is_grid:
+        return np.zeros(len(roles), np.bool_)
     is_open = mask(road.has).copy()
     for side in (side for side in MOVES if abs(STEPS[side][0]) != abs(STEPS[move][0])):
         is_open &= road.ahead(mask(road.has), side)

@@ -18,8 +18,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from skerry.model.floor import Floor
-from skerry.model.grid import MOVES, ahead, opposite
-from skerry.model.layout.cheapest_ways import Numbers, cheapest_ways
+from skerry.model.layout.cheapest_ways import Numbers, cheapest_ways_on
 from skerry.model.layout.records import BARRED, STEP_COST, TURN_COST, Bay, TrafficLayout
 
 _Item = TypeVar("_Item")
@@ -52,7 +51,7 @@ def derive_guidance(floor: Floor, layout: TrafficLayout) -> Guidance:
 
 def guidance_rounds(floor: Floor, layout: TrafficLayout) -> Iterator[Guidance]:
     """The guidance so far after each round, for a caller that has other things to do in between."""
-    base = layout.costs.reshape(len(MOVES), *floor.free.shape).astype(np.int32)
+    ground, base = floor.ground, layout.costs.astype(np.int32)
     entered = np.zeros_like(base)  # by the move that led into the cell
     turned = np.zeros_like(base[0])
     districts = list(_districts(floor, [layout.bays[induct] for induct in floor.induct_ids]))
@@ -63,34 +62,30 @@ def guidance_rounds(floor: Floor, layout: TrafficLayout) -> Iterator[Guidance]:
         belts = [bay.berths[turn % len(bay.berths)] for bays in districts for bay in _some(bays, turn, 1)]
         tails = [bay.cells[-1] for bays in districts for bay in _some(bays, turn, _RETURN_CHOICES)]
         # One search finds the ways from many starts to a few goals, so the loaded drives are found backwards.
-        loaded = cheapest_ways(_backwards(costs), TURN_COST + turn_tolls, chutes, belts).reversed()
+        backwards = ground.backwards(costs - BARRED) + BARRED
+        loaded = cheapest_ways_on(floor, backwards, TURN_COST + turn_tolls, chutes, belts).reversed()
         for cells, moves_in, moves_out in (
             loaded,
-            cheapest_ways(costs, TURN_COST + turn_tolls, chutes, tails),
+            cheapest_ways_on(floor, costs, TURN_COST + turn_tolls, chutes, tails),
         ):
-            np.add.at(entered.reshape(len(MOVES), -1), (moves_in, cells), 1)
-            np.add.at(turned.reshape(-1), cells[moves_in != moves_out], 1)
+            np.add.at(entered, (moves_in, cells), 1)
+            np.add.at(turned, cells[moves_in != moves_out], 1)
         # The first rounds count as part of a larger sample, so that they don't drive the next ones far off.
         parcels = count * max(turn + 1, _ROUNDS // 3)
         passes, belt_count = entered.sum(axis=0, dtype=np.int32), len(floor.induct_ids)
-        tolls = _traffic_met(entered, turned) * belt_count // parcels
+        tolls = ground.on_arrival(_traffic_met(entered, turned)) * belt_count // parcels
         costs = np.minimum(base + np.minimum(tolls, _MOST_TOLL), BARRED)
         turn_tolls = np.minimum(_TURNING * passes * belt_count // parcels, _MOST_TOLL)
-        by_cell = costs.reshape(len(MOVES), -1).astype(np.uint16), turn_tolls.ravel().astype(np.uint16)
-        yield Guidance(*by_cell, passes.ravel(), count * (turn + 1))
-
-
-def _backwards(costs: Numbers) -> Numbers:
-    """What each move costs when it is made the other way. Beyond the floor's edge, that is barred."""
-    return np.stack([ahead(costs[opposite(move)] - BARRED, move) + BARRED for move in MOVES])
+        by_cell = costs.astype(np.uint16), turn_tolls.astype(np.uint16)
+        yield Guidance(*by_cell, passes, count * (turn + 1))
 
 
 def _traffic_met(entered: Numbers, turned: Numbers) -> Numbers:
-    """By move and cell, in the cell to which the move leads."""
+    """By heading and cell."""
     against = entered[::-1]
     across = entered.sum(axis=0, dtype=np.int32) - entered - against
-    met = _ALONG * entered + _ACROSS * across + _AGAINST * against + _TURNING * turned
-    return np.stack([ahead(met[move], move) for move in MOVES])
+    met: Numbers = _ALONG * entered + _ACROSS * across + _AGAINST * against + _TURNING * turned
+    return met
 
 
 def _districts(floor: Floor, bays: list[Bay]) -> Iterator[list[Bay]]:

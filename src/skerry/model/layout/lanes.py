@@ -9,6 +9,9 @@
 5. What has no way back in either direction is two-way.
 
 So whatever the map allows can be replaced by a drive along lanes.
+
+On a graph, `strokes` takes the place of rules 2 and 3. A way back may have any length there, since most of a
+graph is passages, and two-way ones that touch would make a single block.
 """
 
 import heapq
@@ -18,8 +21,9 @@ from typing import NamedTuple
 import numpy as np
 
 from skerry.model.grid import EAST, MOVES, NORTH, SOUTH, WEST, opposite
-from skerry.model.layout.passages import Passages, Way
+from skerry.model.layout.passages import Passages, Way, joined_by
 from skerry.model.layout.road import Mask, Road, Spot, mask, spots_in
+from skerry.model.layout.strokes import components, directed
 
 _WIDE_WAY_BACK = 32
 _NARROW_WAY_BACK = 128
@@ -44,12 +48,12 @@ class _Unsure(NamedTuple):
 class Lanes:
     def __init__(self, road: Road) -> None:
         self._road = road
-        self.lead = [bytearray(len(road.has)) for _ in MOVES]
+        self.lead = [bytearray(len(road.has)) for _ in road.moves]
         """By move and spot: whether a lane leads that way."""
         self._loose: dict[Edge, int] = {}
         """The lanes that may yet be turned round, by the edge that each would then be, with the cost."""
         passages = Passages(road)
-        unsure = self._direct_wide_road(passages)
+        unsure = self._direct_wide_road(passages) if road.is_grid else []
         for way in passages.dead_ends:
             self._open_both_ways(way)
         unsure += self._direct_passages(passages)
@@ -103,17 +107,33 @@ class Lanes:
         ]
 
     def _direct_passages(self, passages: Passages) -> list[_Unsure]:
-        road, unsure = self._road, []
-        edges = {(min(edge), max(edge)) for way in passages.through for edge in pairwise(way)}
-        for way in passages.through:
+        """Returns those that may have no way back."""
+        road, ways, undecided = self._road, passages.through, []
+        if not road.is_grid:
+            wide = joined_by(road, passages.edges & ~passages.narrow)
+            ways = ways + [(spot, other) for spot in wide for other in wide[spot] if spot < other]
+        for way in ways:
             possible = [one for one in (way, way[::-1]) if all(road.may_move(*e) for e in pairwise(one))]
             if len(possible) == 2:
-                chosen = way if self._suits_its_neighbours(way, edges) else way[::-1]
-                unsure.append(_Unsure(chosen, _NARROW_WAY_BACK + len(way)))
+                undecided.append(way)
             else:
-                chosen = possible[0]
-            self.add(chosen)
-        return unsure
+                self.add(possible[0])
+        return (self._alternate if road.is_grid else self._direct_strokes)(undecided, passages)
+
+    def _alternate(self, ways: list[Way], passages: Passages) -> list[_Unsure]:
+        edges = {(min(edge), max(edge)) for way in passages.through for edge in pairwise(way)}
+        ways = [way if self._suits_its_neighbours(way, edges) else way[::-1] for way in ways]
+        for way in ways:
+            self.add(way)
+        return [_Unsure(way, _NARROW_WAY_BACK + len(way)) for way in ways]
+
+    def _direct_strokes(self, ways: list[Way], passages: Passages) -> list[_Unsure]:
+        road, ways = self._road, directed(self._road, ways)
+        for way in ways:
+            self.add(way)
+        part = components(spots_in(mask(road.has)), self.after, self.before) if ways else {}
+        unbounded = (1 + _TURNING_ROUND) * road.ground.size
+        return [_Unsure(way, unbounded) for way in ways if part[way[0]] != part[way[-1]]]
 
     def _suits_its_neighbours(self, way: Way, narrow: set[Edge]) -> bool:
         """Judged at its middle, by the distance to the nearest passage that is parallel there."""
@@ -152,9 +172,8 @@ class Lanes:
 
     def _way_back(self, way: Way, longest: int) -> tuple[int, Way] | None:
         """The cheapest from its end to its start, and the cost of that, by A*."""
-        width, loose, start, goal = self._road.width, self._loose, way[-1], way[0]
-        goal_y, goal_x = divmod(goal, width)
-        moves = list(zip(self.lead, self._road.strides, strict=True))
+        ground, loose, start, goal = self._road.ground, self._loose, way[-1], way[0]
+        goal_x, goal_y = ground.point(goal)
         came_from: dict[Spot, Spot] = {}
         frontier = [(0, 0, start, start)]  # the least total, minus the cost so far, the spot and the last one
         while frontier:
@@ -167,13 +186,14 @@ class Lanes:
                 while back[-1] != start:
                     back.append(came_from[back[-1]])
                 return -gained, tuple(reversed(back))
-            for leads, stride in moves:
-                other = spot + stride
+            for move, leads in enumerate(self.lead):
+                other = ground.onward(spot, move)
                 extra = 0 if leads[spot] else loose.get((spot, other))
                 if extra is None or other in came_from or (spot, other) == (start, way[-2]):
                     continue
                 cost = 1 + extra - gained
-                total = cost + abs(other // width - goal_y) + abs(other % width - goal_x)
+                x, y = ground.point(other)
+                total = cost + int(abs(y - goal_y) + abs(x - goal_x))
                 if total <= longest:
                     heapq.heappush(frontier, (total, -cost, other, spot))
         return None

@@ -1,13 +1,14 @@
 """Finds the *passages*: the stretches of road that are one cell wide, each from one junction to the next.
 
 An *edge* joins two neighbouring road spots. It is *narrow* unless it is the side of a square of road.
+On a graph, any ring of three or four spots counts as a square.
 """
 
 from itertools import pairwise
 
 import numpy as np
 
-from skerry.model.grid import EAST, MOVES, NORTH, SOUTH, WEST
+from skerry.model.grid import EAST, NORTH, SOUTH, WEST
 from skerry.model.layout.road import Mask, Road, Spot, mask, spots_in
 
 Way = tuple[Spot, ...]
@@ -15,18 +16,10 @@ Way = tuple[Spot, ...]
 
 class Passages:
     def __init__(self, road: Road) -> None:
-        has, edges = mask(road.has), np.stack([road.edges(move) for move in MOVES])
-        squares = has & road.ahead(has, EAST)
-        squares &= road.ahead(squares, SOUTH)
-        east = edges[EAST] & ~(squares | road.ahead(squares, NORTH))
-        south = edges[SOUTH] & ~(squares | road.ahead(squares, WEST))
-        self.edges: Mask = edges
-        self.narrow: Mask = np.stack([road.ahead(south, NORTH), road.ahead(east, WEST), east, south])
+        self.edges = edges = road.edges()
+        self.narrow = (_narrow_on_a_grid if road.is_grid else _narrow_on_a_graph)(road, edges)
         """Like `edges`, by move and spot."""
-        self._next: dict[Spot, list[Spot]] = {}
-        for move, stride in enumerate(road.strides):
-            for spot in spots_in(self.narrow[move]):
-                self._next.setdefault(spot, []).append(spot + stride)
+        self._next = joined_by(road, self.narrow)
         self._on_wide = set(
             spots_in(np.asarray(self.narrow.any(axis=0) & (edges & ~self.narrow).any(axis=0)))
         )
@@ -65,3 +58,28 @@ class Passages:
                     if left[other] == 1:
                         dead.append(other)
         return set(dead)
+
+
+def joined_by(road: Road, edges: Mask) -> dict[Spot, list[Spot]]:
+    joined: dict[Spot, list[Spot]] = {}
+    for move in road.moves:
+        for spot in spots_in(edges[move]):
+            joined.setdefault(spot, []).append(road.ground.onward(spot, move))
+    return joined
+
+
+def _narrow_on_a_grid(road: Road, edges: Mask) -> Mask:
+    squares = mask(road.has) & road.ahead(mask(road.has), EAST)
+    squares &= road.ahead(squares, SOUTH)
+    east = edges[EAST] & ~(squares | road.ahead(squares, NORTH))
+    south = edges[SOUTH] & ~(squares | road.ahead(squares, WEST))
+    return np.stack([road.ahead(south, NORTH), road.ahead(east, WEST), east, south])
+
+
+def _narrow_on_a_graph(road: Road, edges: Mask) -> Mask:
+    narrow, joined = edges.copy(), joined_by(road, edges)
+    for spot, others in joined.items():
+        for other in others:
+            round_it = {one for side in others if side != other for one in (side, *joined[side])} - {spot}
+            narrow[road.move(spot, other), spot] = round_it.isdisjoint(joined[other])
+    return narrow

@@ -6,6 +6,7 @@ Such a queue runs up a lane from where it leads, along a wall if it can, and no 
 from collections.abc import Iterable
 from itertools import takewhile
 
+from skerry.model.ground import NOWHERE
 from skerry.model.layout.lanes import Lanes
 from skerry.model.layout.parking import by_a_wide_aisle
 from skerry.model.layout.passages import Way
@@ -35,14 +36,16 @@ class Queues:
         line = max(lines, key=lambda one: sum(1 + self._road.is_by_a_wall(spot) for spot in one), default=())
         line = (*line[:_IN_THE_OPEN], *takewhile(self._road.is_by_a_wall, line[_IN_THE_OPEN:]))
         while 1 < len(line) < longest:
-            spot = 2 * line[-1] - line[-2]
+            if (spot := self._road.straight_on(line[-2], line[-1])) == NOWHERE or spot in line:
+                break
             if not (self._aside[spot] and self._is_vacant(spot) and self._lanes.leads(spot, line[-1])):
                 break
-            if not self._road.stations.isdisjoint((2 * spot - line[-1], 3 * spot - 2 * line[-1])):
+            beyond = self._road.straight_on(line[-1], spot)
+            if beyond == NOWHERE or self._road.stations & {beyond, self._road.straight_on(spot, beyond)}:
                 break  # that one's robots leave this way
             line += (spot,)
         self._taken.update(line)
-        onward = 2 * station - line[0] if line else None
+        onward = self._road.straight_on(line[0], station) if line else None
         exits = [spot for spot in exits if spot not in line]
         return line, (min(exits, key=lambda spot: (spot in self._taken, spot != onward)),)
 
@@ -55,6 +58,9 @@ class Queues:
             if step := self._first_place(mouth):
                 heads[mouth] = step
                 self._taken.add(step[0])
+            elif not self._road.is_grid:  # dead ends may branch off a track at every cell, and have to share
+                before = [spot for spot in self._lanes.before(mouth) if not self._is_in_a_block(spot, mouth)]
+                heads[mouth] = before[0], mouth
         for mouth, (head, ahead) in heads.items():
             places = self._line(head, ahead, length, [])
             while len(places) > 1 and not self._leads_away(exits[mouth], {mouth, *places}):
@@ -101,7 +107,7 @@ class Queues:
         """It bends only where its lane does, and never away from a wall."""
         road, way = self._road, [ahead, head]
         while len(way) <= length:
-            before, straight = self._lanes.before(way[-1]), 2 * way[-1] - way[-2]
+            before, straight = self._lanes.before(way[-1]), road.straight_on(way[-2], way[-1])
             options = [straight] if straight in before else before
             if road.is_by_a_wall(way[-1]) and len(options) > 1:
                 options = list(filter(road.is_by_a_wall, options))

@@ -84,10 +84,10 @@ class TrafficLayout(Struct, frozen=True, eq=False):
     roles: NDArray[np.uint8]
     """Each cell's `Role`."""
     lanes: NDArray[np.bool_]
-    """By move (see `grid`) and cell: whether a lane leads that way. Lanes lead from every berth, charger and
+    """By move and cell: whether a lane leads that way. Lanes lead from every berth, charger and
     parking cell to every other."""
     costs: NDArray[np.uint16]
-    """By move and cell: what a route pays for that move. It is at least `STEP_COST`, without any turn."""
+    """By move and cell: what a route pays. It is at least `STEP_COST` a cell, without any turn."""
     bays: Mapping[NodeId, Bay]
     station_at: Mapping[Cell, NodeId]
     """By berth."""

@@ -2,6 +2,7 @@
 
 The grid is the floor with a rim of shelving, so that every free cell has neighbours. A *spot* is a cell's
 number in it. A spot is *wide* if it is part of a square of two by two road spots, where robots can pass.
+A graph needs no rim, so its spots are its cells. The methods about squares are only for grids.
 """
 
 from collections.abc import Iterable
@@ -12,8 +13,8 @@ from numpy.typing import NDArray
 
 from skerry.model.errors import BadInput
 from skerry.model.floor import Cell, Floor
-from skerry.model.grid import EAST, MOVES, SOUTH, STEPS, Move, opposite
-from skerry.model.map_file import PARKING
+from skerry.model.grid import STEPS, Grid
+from skerry.model.ground import Ground, Move
 from skerry.model.routes import route
 
 Spot = int
@@ -29,17 +30,21 @@ class Road:
 
     def __init__(self, floor: Floor) -> None:
         self.floor = floor
-        self.width = floor.width + 2 * _RIM
+        self.is_grid = floor.tracks is None
+        self._rim = _RIM * self.is_grid
+        self.width = floor.width + 2 * self._rim
         self.strides = tuple(dx + dy * self.width for dx, dy in STEPS)
         self.free = self._table(floor.reachable)
-        self.has = self._table(_through_cells(floor))
+        self.ground: Ground = Grid(mask(self.free).reshape(-1, self.width)) if self.is_grid else floor.ground
+        self.moves, self.move = self.ground.moves, self.ground.move
+        self.around, self.straight_on = self.ground.neighbours, self.ground.straight_on
+        self.parking = floor.parking or _spare_dead_ends(floor)
+        self.has = self._table(_through_cells(floor, self.parking))
         """For each spot, whether it is road."""
-        self.allowed = [self._allowed(move) for move in MOVES]
+        self.allowed = list(map(self._allowed, self.moves, floor.ground.open))
         """By move and spot: whether the map allows it."""
         self.stations = {self.spot(floor.cell_of(node)) for node in (*floor.induct_ids, *floor.eject_ids)}
-        self.stands = {
-            spot for spot in map(self.spot, (*floor.chargers, *floor.parking)) if self.serves(spot)
-        }
+        self.stands = {spot for spot in map(self.spot, (*floor.chargers, *self.parking)) if self.serves(spot)}
         """The chargers and marked parking cells. Each lies beside the road."""
         for cell in floor.chargers:
             if self.spot(cell) not in self.stands:
@@ -47,29 +52,25 @@ class Road:
         self._drop_empty_dead_ends()
 
     def spot(self, cell: Cell) -> Spot:
-        x, y = self.floor.xy(cell)
-        return (y + _RIM) * self.width + x + _RIM
+        y, x = divmod(cell, self.floor.width)
+        return (y + self._rim) * self.width + x + self._rim
 
     def cell(self, spot: Spot) -> Cell:
         y, x = divmod(spot, self.width)
-        return (y - _RIM) * self.floor.width + x - _RIM
+        return (y - self._rim) * self.floor.width + x - self._rim
 
     def cells(self, spots: Iterable[Spot]) -> tuple[Cell, ...]:
         return tuple(map(self.cell, spots))
 
     def unrimmed(self, values: NDArray[Any]) -> NDArray[Any]:
         """By cell, in place of by spot."""
+        if not self.is_grid:
+            return values
         rows = values.reshape(*values.shape[:-1], -1, self.width)
         return rows[..., _RIM:-_RIM, _RIM:-_RIM].reshape(*values.shape[:-1], -1)
 
-    def move(self, origin: Spot, goal: Spot) -> Move:
-        return self.strides.index(goal - origin)
-
     def may_move(self, origin: Spot, goal: Spot) -> bool:
         return bool(self.allowed[self.move(origin, goal)][origin])
-
-    def around(self, spot: Spot) -> list[Spot]:
-        return [spot + stride for stride in self.strides]
 
     def serves(self, spot: Spot) -> bool:
         """Whether a robot can drive from the road straight onto this spot, and straight back onto it."""
@@ -78,6 +79,8 @@ class Road:
 
     def is_by_a_wall(self, spot: Spot) -> bool:
         free, width = self.free, self.width
+        if not self.is_grid:
+            return sum(free[other] for other in self.around(spot)) < len(STEPS)
         return not (free[spot - 1] and free[spot + 1] and free[spot - width] and free[spot + width])
 
     def is_square(self, corner: Spot) -> bool:
@@ -97,12 +100,15 @@ class Road:
 
     def ahead(self, values: NDArray[Any], move: Move, steps: int = 1) -> NDArray[Any]:
         """For each spot, the value of the one that lies so many moves on."""
+        if not self.is_grid:
+            assert steps == 1
+            return self.ground.ahead(values, move)
         return np.roll(values, -steps * self.strides[move])
 
     def grown(self, spots: Mask) -> Mask:
         """These spots, and the eight round each."""
-        for move in (EAST, SOUTH):
-            spots = spots | self.ahead(spots, move) | self.ahead(spots, opposite(move))
+        for move in self.moves[len(self.moves) // 2 :]:
+            spots = spots | self.ahead(spots, move) | self.ahead(spots, self.ground.opposite(move))
         return spots
 
     def turn(self, spot: Spot) -> tuple[int, int, Spot]:
@@ -114,7 +120,7 @@ class Road:
     def _drop_empty_dead_ends(self) -> None:
         """Those that are one cell wide, and lead to no station, charger or marked parking cell."""
         has = mask(self.has)
-        neighbours = np.sum([self.ahead(has, move) for move in MOVES], axis=0)
+        neighbours = np.sum([self.ahead(has, move) for move in self.moves], axis=0)
         tips = spots_in(has & (neighbours == 1))
         for tip in tips:
             around = self.around(tip)
@@ -129,18 +135,17 @@ class Road:
                 tips += others
 
     def _table(self, cells: Mask) -> bytearray:
-        return bytearray(np.pad(cells.reshape(self.floor.free.shape), _RIM).tobytes())
+        return bytearray(np.pad(cells.reshape(self.floor.free.shape), self._rim).tobytes())
 
-    def _allowed(self, move: Move) -> bytes:
-        allowed = mask(self.free) & self.ahead(mask(self.free), move)
-        if self.floor.bars is not None:
-            allowed &= ~mask(self._table(self.floor.bars[move]))
+    def _allowed(self, move: Move, is_open: Mask) -> bytes:
+        allowed = mask(self._table(is_open)) & mask(self.free) & self.ahead(mask(self.free), move)
         return bytes(allowed.tobytes())
 
-    def edges(self, move: Move) -> Mask:
-        """For each spot, whether this move joins it to road, in a direction that the map allows."""
-        either_way = mask(self.allowed[move]) | self.ahead(mask(self.allowed[opposite(move)]), move)
-        edges: Mask = either_way & mask(self.has) & self.ahead(mask(self.has), move)
+    def edges(self) -> Mask:
+        """By move and spot: whether it joins road to road, in a direction that the map allows."""
+        has = mask(self.has)
+        steps = np.stack([mask(self.allowed[move]) & has & self.ahead(has, move) for move in self.moves])
+        edges: Mask = steps | self.ground.backwards(steps)
         return edges
 
 
@@ -153,10 +158,17 @@ def spots_in(values: Mask) -> list[Spot]:
     return spots
 
 
-def _through_cells(floor: Floor) -> Mask:
-    free = floor.free & (floor.marks != PARKING)
-    free.flat[list(floor.chargers)] = False
-    through = Floor(free, floor.inducts, floor.ejects, marks=floor.marks, removed=floor.removed).reachable
+def _spare_dead_ends(floor: Floor) -> tuple[Cell, ...]:
+    """The nodes of a graph at which a track ends, and which have no purpose of their own."""
+    nodes, places = floor.tracks.nodes if floor.tracks else (), floor.places()
+    plain = (node.cell for node in nodes if not (node.station or node.actions or node.cell in places))
+    return tuple(cell for cell in plain if floor.reachable[cell] and len(floor.ground.neighbours(cell)) == 1)
+
+
+def _through_cells(floor: Floor, parking: tuple[Cell, ...]) -> Mask:
+    free = floor.free.copy()
+    free.flat[[*floor.chargers, *parking]] = False
+    through = floor.with_free(free).reachable
     for station in (*floor.induct_ids, *floor.eject_ids):
         if not through[floor.cell_of(station)]:
             raise _in_the_way(floor, floor.cell_of(station), through)

@@ -13,10 +13,10 @@ from math import inf
 from random import Random
 
 from skerry.model.floor import Cell
+from skerry.model.ground import ANY_HEADING
 from skerry.model.layout import BARRED, STEP_COST
 from skerry.model.ports import Route, Vehicle, VehicleState
 from skerry.robot.traffic.road_map import RoadMap
-from skerry.robot.traffic.router import ANY_HEADING
 from skerry.robot.traffic.trail import Trail
 
 _PATIENCE = 0.37  # of the time that it takes to move up by one cell
@@ -30,11 +30,6 @@ _LEAD = 2  # cells that a vehicle may have taken since its last report
 _OPEN_COST = 4 * STEP_COST
 _MOST_HELD = 4
 _SALTS = 1 << 16
-
-
-def corners_of(route: Sequence[Cell]) -> list[int]:
-    """The places in it at which it turns."""
-    return [at for at in range(1, len(route) - 1) if 2 * route[at] != route[at - 1] + route[at + 1]]
 
 
 class Driver:
@@ -58,6 +53,7 @@ class Driver:
         self._vehicle = vehicle
         self._at = 0  # the place of `here` in the route
         self._corners: list[int] = []
+        self._along: Sequence[float] = ()
         self._heading = ANY_HEADING
         self._goal: Cell | None = None
         self._line: Sequence[Cell] = ()
@@ -86,7 +82,7 @@ class Driver:
 
     @property
     def has_a_neighbour(self) -> bool:
-        return any(cell - self.here in self.road_map.floor.strides for cell in self.state.sight)
+        return any(cell in self.road_map.ground.around(self.here) for cell in self.state.sight)
 
     def ahead(self, steps: int) -> Cell | None:
         return self.route[self._at + steps] if self._at + steps < len(self.route) else None
@@ -99,7 +95,7 @@ class Driver:
         except ValueError:
             return None
         turns = len(self._corners) - bisect_right(self._corners, at)
-        drive_s = (len(route) - 1 - at) * self.road_map.floor.cell_m / state.speed_m_s
+        drive_s = (self._along[-1] - self._along[at]) * self.road_map.floor.cell_m / state.speed_m_s
         return drive_s + (turns + 0.5) * self.road_map.equipment.leg_overhead_s(state.speed_m_s)
 
     def will_pass(self, cell: Cell) -> bool:
@@ -189,16 +185,16 @@ class Driver:
                 self._plan([self.here])
             return
         if self.stands and (onward := self.ahead(1)) is not None:
-            self._heading = self.road_map.floor.strides.index(onward - self.here)
+            self._heading = self.road_map.ground.move(self.here, onward)
             if self.state.goal is None:  # a new plan, or the end of a hold, has cleared it
                 self._vehicle.follow(self.route[self._at :])
         elif self._at:
-            self._heading = self.road_map.floor.strides.index(self.here - self.route[self._at - 1])
+            self._heading = self.road_map.ground.heading_after(self.route[self._at - 1], self.here)
 
     def _remember(self, taken: Sequence[Cell]) -> None:
         now, seen, cell = self.now, self._seen, self.state.cell
         if seen:
-            beside = [cell + stride for stride in (0, *self.road_map.floor.strides)]
+            beside = [cell, *self.road_map.ground.neighbours(cell)]
             for gone in [
                 one
                 for one, (_, last_at) in seen.items()
@@ -221,21 +217,22 @@ class Driver:
     def _committed(self) -> list[Cell]:
         """The cells with which a new route has to begin."""
         if self.stands and self.here == self._hurries_from and self._heading != ANY_HEADING:
-            road_map, heading = self.road_map, self._heading
-            cells = [self.here + step * road_map.floor.strides[heading] for step in range(3)]
+            ground, costs = self.road_map.ground, self.road_map.layout.costs
+            onward = ground.onward(self.here, self._heading)
             if (
-                all(road_map.layout.costs[heading, cell] <= _OPEN_COST for cell in cells[:2])
-                and cells[1] not in self._seen
+                costs[self._heading, self.here] <= _OPEN_COST
+                and costs[ground.heading_after(self.here, onward), onward] <= _OPEN_COST
+                and onward not in self._seen
             ):
-                return cells
+                return [self.here, onward, ground.straight_on(self.here, onward)]
         if self.stands or self.ahead(0) != self.here:
             return [self.here]
         return list(self.route[self._at : self._at + 1 + _LEAD])
 
     def _plan(self, first: list[Cell]) -> None:
         assert self._goal is not None
-        strides, tolls = self.road_map.floor.strides, self._tolls()
-        heading = strides.index(first[-1] - first[-2]) if len(first) > 1 else self._heading
+        ground, tolls = self.road_map.ground, self._tolls()
+        heading = ground.heading_after(first[-2], first[-1]) if len(first) > 1 else self._heading
         cells = [] if self._barred is None else self._search(first, heading, tolls | {self._barred: BARRED})
         cells = cells or self._search(first, heading, tolls) or first
         for place in range(max(1, len(first) - 1) if len(cells) > 1 else 0, len(cells)):
@@ -254,14 +251,15 @@ class Driver:
             if route[1:2] != (self.ahead(1),):
                 self.blocker, self._set_off_at = None, self.now
             self.route, self._at = route, 0
-            self._corners = corners_of(route)
+            self._corners = self.road_map.ground.corners(route)
+            self._along = self.road_map.ground.along(route, self.state.speed_m_s / self.road_map.floor.cell_m)
             self._vehicle.follow(route)
 
     def _aside(self) -> Cell | None:
         """A cell beside it that seems free, and more likely one to which a lane leads."""
-        road_map, strides = self.road_map, self.road_map.floor.strides
+        road_map = self.road_map
         costs = {
-            cell: road_map.layout.costs.item(strides.index(cell - self.here), self.here)
+            cell: road_map.layout.costs.item(road_map.ground.move(self.here, cell), self.here)
             for cell in road_map.floor.ways_out(self.here)
             if cell not in self._seen and cell not in road_map.inside
         }

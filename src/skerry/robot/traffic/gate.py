@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from skerry.model.floor import Cell
 from skerry.model.layout import Mouth
-from skerry.robot.traffic.driver import Driver, corners_of
+from skerry.robot.traffic.driver import Driver
 from skerry.robot.traffic.manoeuvres import OVER, LeaveJam, Manoeuvre, Rest
 
 _SHOW_S = 1.5  # on the first place, so that the next robot sees it there
@@ -38,9 +38,9 @@ def stay_s(driver: Driver, way_in: Sequence[Cell]) -> float:
         replace(driver.road_map.pace, speed_m_s=driver.state.speed_m_s),
         driver.road_map.equipment,
     )
-    drive_s = pace.drive_s(len(way_in) - 1) + len(corners_of(way_in)) * equipment.leg_overhead_s(
-        pace.speed_m_s
-    )
+    ground = driver.road_map.ground
+    drive_s = pace.drive_s(ground.along(way_in, pace.speed_m_s / pace.cell_m)[-1])
+    drive_s += len(ground.corners(way_in)) * equipment.leg_overhead_s(pace.speed_m_s)
     return pace.drive_s(1) + 3 * equipment.turn_s + 2 * drive_s + _SLACK_S
 
 

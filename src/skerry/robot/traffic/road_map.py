@@ -6,14 +6,12 @@ costs, and work it out a round at a time, between other things.
 
 from collections.abc import Iterator
 from functools import lru_cache
-from math import hypot
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skerry.model.equipment import Equipment
 from skerry.model.floor import Cell, Floor
-from skerry.model.grid import MOVES, ahead, opposite
 from skerry.model.layout import STEP_COST, Role, Rule, layout_of
 from skerry.model.layout.capacity import usual_pace
 from skerry.model.layout.guidance import Guidance, guidance_rounds
@@ -29,6 +27,7 @@ _LEAST_TURN_STEPS, _MOST_TURN_STEPS = 0.25, 5
 class RoadMap:
     def __init__(self, floor: Floor, equipment: Equipment) -> None:
         self.floor = floor
+        self.ground = ground = floor.ground
         self.equipment = equipment
         self.layout = layout = layout_of(floor, equipment)
         self.roles = layout.roles.tobytes()
@@ -48,12 +47,16 @@ class RoadMap:
         """Where a robot that stands can't be passed, or those behind it can't back out."""
         if floor.bars is not None:
             self.narrow.update(np.flatnonzero(floor.bars.any(axis=0)).tolist())
+        elif ground.has_one_way_steps:
+            self.narrow.update(
+                np.flatnonzero((ground.open < ground.backwards(ground.open)).any(axis=0)).tolist()
+            )
         self.gate_at = {cell: mouth for mouth in self.mouths.values() for cell in mouth.waiting}
         self.pace = usual_pace(equipment, floor.cell_m, 0.0)
         speed_m_s = self.pace.speed_m_s
         turn_steps = equipment.leg_overhead_s(speed_m_s) * speed_m_s / floor.cell_m
         turn_cost = round(STEP_COST * min(max(turn_steps, _LEAST_TURN_STEPS), _MOST_TURN_STEPS))
-        self.router = Router(with_tolls(floor, layout, layout.costs), floor.width, turn_cost)
+        self.router = Router(with_tolls(floor, layout, layout.costs), ground, turn_cost)
         self.is_near_a_bottleneck = self._near(layout.roles == Role.BLOCK)
         self._rounds: Iterator[Guidance] | None = guidance_rounds(floor, layout)
         self._guidance: Guidance | None = None
@@ -82,8 +85,7 @@ class RoadMap:
 
     def apart_m(self, one: Cell, other: Cell) -> float:
         """In a straight line."""
-        (x, y), (other_x, other_y) = self.floor.xy(one), self.floor.xy(other)
-        return hypot(x - other_x, y - other_y) * self.floor.cell_m
+        return self.floor.apart_m(one, other)
 
     def is_two_way(self, one: Cell, other: Cell) -> bool:
         """Whether the step between these cells is part of a two-way block."""
@@ -91,8 +93,8 @@ class RoadMap:
             return False
         if one in self.inside or other in self.inside:
             return True
-        move, lanes = self.floor.strides.index(other - one), self.layout.lanes
-        return bool(lanes[move, one] and lanes[opposite(move), other])
+        move, lanes = self.ground.move, self.layout.lanes
+        return bool(lanes[move(one, other), one] and lanes[move(other, one), other])
 
     def _find_depths(self) -> dict[Cell, int]:
         depths, reached = dict.fromkeys(self.mouths, 0), list(self.mouths)
@@ -104,10 +106,9 @@ class RoadMap:
         return depths
 
     def _near(self, cells: NDArray[np.bool_]) -> bytes:
-        near = cells.reshape(self.floor.free.shape)
-        for move in _NEAR_CELLS * [*MOVES]:
-            near = near | ahead(near, move)
-        return near.tobytes()
+        for move in _NEAR_CELLS * [*self.ground.moves]:
+            cells = cells | self.ground.ahead(cells, move)
+        return cells.tobytes()
 
 
 @lru_cache(maxsize=4)

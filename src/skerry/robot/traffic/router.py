@@ -14,28 +14,35 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skerry.model.floor import Cell
-from skerry.model.grid import Move
+from skerry.model.grid import Grid
+from skerry.model.ground import FORBIDDEN_TURN, NOWHERE, Ground, Move
 from skerry.model.layout import BARRED, STEP_COST
 
-ANY_HEADING = -1
-_NOWHERE = -1
+_TURNING_BACK = 135  # degrees, from which a turn costs half as much again
+_FORBIDDEN_TURN_COST = 1000 * STEP_COST
 
 
 class Router:
-    def __init__(self, costs: NDArray[np.uint16], width: int, turn_cost: int) -> None:
+    def __init__(self, costs: NDArray[np.uint16], ground: Ground, turn_cost: int) -> None:
         """`costs` are by move and cell."""
-        cells = costs.shape[1]
-        self._width = width
+        (moves, cells), steps = costs.shape, ground.steps
+        self._moves = moves
+        self._is_grid = isinstance(ground, Grid)
         self._turn_cost = turn_cost
         self._barred, self._step_cost = BARRED, STEP_COST
-        self._strides = np.array([-width, -1, 1, width], np.intc).data
+        self._onward, self._heading_after = steps.onward.ravel().data, steps.heading_after.ravel().data
+        self._xs, self._ys = (row.data for row in ground.points.round().astype(np.intc))
+        turn_costs = turn_cost * (steps.turns > 0) + turn_cost // 2 * (steps.turns >= _TURNING_BACK)
+        turn_costs += _FORBIDDEN_TURN_COST * (steps.turns == FORBIDDEN_TURN)
+        self._turn_costs, self._kinds = turn_costs.astype(np.intc).ravel().data, steps.kind.data
         self._tolls = np.zeros(cells, np.intc).data
         # By state. An entry counts only if its stamp is the present search's, so nothing has to be cleared.
-        self._stamps = np.zeros(4 * cells, np.intc).data
-        self._paid = np.zeros(4 * cells, np.intc).data
-        self._came_by = np.zeros(4 * cells, np.int8).data
+        self._stamps = np.zeros(moves * cells, np.intc).data
+        self._paid = np.zeros(moves * cells, np.intc).data
+        self._came_by = np.zeros(moves * cells, np.short).data
         self._stamp = 0
-        self._heap = np.zeros(16 * cells + 1, np.longlong).data  # each state is reached by four moves at most
+        pushes = int(((steps.onward >= 0).sum(axis=1) ** 2).sum()) + moves**2  # each way in, by each way out
+        self._heap = np.zeros(pushes + moves + 2, np.longlong).data
         self._heaped = 0
         self.set_costs(costs, np.zeros(cells, np.uint16))
 
@@ -52,14 +59,14 @@ class Router:
             return []
         cells = [goal]
         while self._came_by[state] >= 0:
-            cells.append(cells[-1] - self._strides[state & 3])
-            state = 4 * cells[-1] + self._came_by[state]
+            cells.append(self._onward[state + self._moves - 1 - 2 * (state % self._moves)])
+            state = self._moves * cells[-1] + self._came_by[state]
         return cells[::-1]
 
     def nearest(self, origin: Cell, heading: Move, tolls: Mapping[Cell, int], count: int) -> list[Cell]:
         """So many cells, in the order of what it costs to drive to them."""
         reached: dict[Cell, None] = {}
-        self._search_with(tolls, origin, heading, _NOWHERE, 0, reached, count)
+        self._search_with(tolls, origin, heading, NOWHERE, 0, reached, count)
         return list(reached)
 
     def _search_with(
@@ -84,11 +91,11 @@ class Router:
     ) -> int:
         """The state in which it reaches the goal, or -1. With no goal it fills `reached`, up to `most`."""
         self._stamp += 2  # one more marks a state that is settled
-        stamp, width, self._heaped = self._stamp, self._width, 0
-        goal_x, goal_y = max(goal, 0) % width, max(goal, 0) // width
-        for move in range(4):
+        stamp, moves, self._heaped = self._stamp, self._moves, 0
+        goal_x, goal_y = self._xs[max(goal, 0)], self._ys[max(goal, 0)]
+        for move in range(moves):
             if heading < 0 or heading == move:
-                state = 4 * origin + move
+                state = moves * origin + move
                 self._stamps[state], self._paid[state], self._came_by[state] = stamp, 0, -1
                 self._push(state)
         while self._heaped:
@@ -96,41 +103,48 @@ class Router:
             if self._stamps[state] != stamp:
                 continue
             self._stamps[state] = stamp + 1
-            cell, heading = state >> 2, state & 3
+            cell, heading = state // moves, state % moves
             if cell == goal:
                 return state
             if goal < 0:
                 reached[cell] = None
                 if len(reached) >= most:
                     break
-            for move in range(4):
-                cost = self._costs[4 * cell + move]
+            for move in range(moves):
+                step = state - heading + move
+                cost = self._costs[step]
                 if cost == self._barred:
                     continue
-                onward = cell + self._strides[move]
-                after = 4 * onward + move
+                onward = self._onward[step]
+                after = moves * onward + self._heading_after[step]
                 if self._tolls[onward] >= self._barred or self._stamps[after] == stamp + 1:
                     continue
                 cost += self._paid[state] + self._tolls[onward]
                 if move != heading:
-                    cost += self._turn_cost + (self._turn_cost // 2 if move + heading == 3 else 0)
-                    cost += self._turn_tolls[cell]
-                x, y = onward % width, onward // width
+                    key = self._turn_costs[(self._kinds[cell] * moves + heading) * moves + move]
+                    cost += key + self._turn_tolls[cell] if key else 0
+                x, y = self._xs[onward], self._ys[onward]
                 if salt:
-                    key = 2 * y if 0 < move < 3 else 2 * x + 1
+                    key = 2 * y if y == self._ys[cell] else 2 * x + 1
                     cost += ((key + salt) * (key + 7919) * 40503 >> 7) & 7
                 if self._stamps[after] != stamp or cost < self._paid[after]:
                     self._stamps[after], self._paid[after], self._came_by[after] = stamp, cost, heading
                     if goal >= 0:
-                        x, y = x - goal_x, y - goal_y
-                        if (x if move == 0 or move == 3 else y) or (x + y) * self._strides[move] > 0:
-                            cost += self._turn_cost  # the goal is not straight ahead
-                        x, y = max(x, -x), max(y, -y)
-                        # Counting the mean toll makes a route a little dearer at times, and the search short.
-                        cost += (x + y) * (self._step_cost + (3 if salt else 0))
+                        cost += self._least_to_go(x - goal_x, y - goal_y, move, salt)
                     key = cost
                     self._push(key << 30 | after)
         return -1
+
+    def _least_to_go(self, x: int, y: int, move: Move, salt: int) -> int:
+        """From so far beside and below the goal, after this move."""
+        across, down = max(x, -x), max(y, -y)
+        # Counting the mean toll makes a route a little dearer at times, and the search short.
+        cost = self._step_cost + (3 if salt else 0)
+        if not self._is_grid:
+            return cost * max(across, down, (across + down) * 7 // 10)
+        if (x if move == 0 or move == 3 else y) or (x + y if move > 1 else -x - y) > 0:
+            return (across + down) * cost + self._turn_cost  # the goal is not straight ahead
+        return (across + down) * cost
 
     # `heapq` would make a Python object of each entry, which takes most of a compiled search's time.
 

@@ -6,7 +6,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skerry.model.floor import Floor
-from skerry.model.grid import MOVES, ahead
 from skerry.model.layout import BARRED, STEP_COST, Role, TrafficLayout
 
 _BY_ROLE = {Role.PARKING: 2 * STEP_COST, Role.WAITING: STEP_COST}
@@ -18,14 +17,14 @@ leave a door by that exit, which mostly takes a turn, and so show themselves to 
 
 def with_tolls(floor: Floor, layout: TrafficLayout, costs: NDArray[np.uint16]) -> NDArray[np.uint16]:
     by_role = np.array([_BY_ROLE.get(role, 0) for role in Role], np.int32)
-    by_cell = by_role[layout.roles].reshape(floor.free.shape)
-    tolls = np.stack([ahead(by_cell, move).ravel() for move in MOVES])
+    ground, by_cell = floor.ground, by_role[layout.roles]
+    tolls = np.stack([ground.ahead(by_cell, move) for move in ground.moves])
     for block in layout.blocks:
         for mouth in block.mouths:
             steps = [
                 (side, cell)
                 for cell, behind in pairwise((mouth.cell, *mouth.waiting))
-                if cell - behind in floor.strides
+                if behind in ground.neighbours(cell)
                 for side in floor.ways_out(cell)
                 if side != behind and layout.roles[side] != Role.BLOCK
             ]
@@ -33,6 +32,6 @@ def with_tolls(floor: Floor, layout: TrafficLayout, costs: NDArray[np.uint16]) -
                 sides = set(floor.ways_out(mouth.cell)) - {mouth.exit, *block.cells}
                 steps += [(mouth.cell, side) for side in sides]
             for origin, goal in steps:
-                tolls[floor.strides.index(goal - origin), origin] += _OUT_OF_FILE
+                tolls[ground.move(origin, goal), origin] += _OUT_OF_FILE
     total: NDArray[np.uint16] = np.minimum(costs + tolls, BARRED).astype(np.uint16)
     return total

@@ -39,7 +39,7 @@ class Visit(Errand):
         """One that `may_cut_in` drives straight into a belt's berth, if a parcel waits for it there."""
         super().__init__(driver, context, bay.berths[0])
         self._bay = bay
-        straight_on = 2 * bay.line[0] - bay.line[1] if len(bay.line) > 1 else None
+        straight_on = driver.road_map.ground.straight_on(*bay.line[1::-1]) if len(bay.line) > 1 else None
         self._berths = sorted(bay.berths, key=lambda berth: berth != straight_on)
         self._way = (*reversed(bay.line), self._berths[0])  # in the order of driving
         self._entry = bay.line[:_FIRST_TRY][-1] if bay.is_off_the_road and bay.line else self._way[-1]
@@ -178,6 +178,7 @@ def _idle_turn_s(driver: Driver, bay: Bay) -> float:
     road_map, berth = driver.road_map, bay.berths[0]
     if bay.is_off_the_road:
         return driver.random.uniform(*_IDLE_TURN_S)
-    if berth in road_map.inside and len(road_map.floor.ways_out(berth)) == 1:
+    taken = (berth, *road_map.ground.touching.get(berth, ()))
+    if all(cell in road_map.inside for cell in taken) and len(road_map.floor.ways_out(berth)) == 1:
         return inf  # at the end of a dead end it is in nobody's way
     return driver.random.uniform(*_IDLE_IN_A_LANE_S) if road_map.narrow.isdisjoint(bay.cells) else 0.0

@@ -110,8 +110,8 @@ def _search(floor: Floor, here: Cell, goals: frozenset[Cell], closed: frozenset[
     """Best first, since a way is nearly always open, and then few cells are looked at."""
     if goals <= closed:
         return _Proof(False, goals)
-    goal_x, goal_y = floor.xy(min(goals))
-    came_from, frontier, barring = {here: here}, [(0, here)], set()
+    goal_x, goal_y = floor.ground.point(min(goals))
+    came_from, frontier, barring = {here: here}, [(0.0, here)], set()
     while frontier:
         cell = heappop(frontier)[1]
         if cell in goals:
@@ -124,6 +124,6 @@ def _search(floor: Floor, here: Cell, goals: frozenset[Cell], closed: frozenset[
                 barring.add(near)
             elif near not in came_from:
                 came_from[near] = cell
-                x, y = floor.xy(near)
+                x, y = floor.ground.point(near)
                 heappush(frontier, (abs(x - goal_x) + abs(y - goal_y), near))
     return _Proof(False, frozenset(barring))
