@@ -143,7 +143,7 @@ def test_nor_can_one_who_takes_over_halfway(site, monkeypatch, step, ending):
 
 def test_an_answer_counts_only_for_its_own_station_request_and_step(site):
     rollout, station = Rollout(site.folder.plan()), site.stations[id_of("induct-0")]
-    (question,) = next(rollout.survey())
+    (question,) = next(rollout.survey()).datagrams[station.node]
     challenger = Challenger(rollout, b"now")
     challenge = transfer.decode(challenger.challenge(question))
     earlier = transfer.decode(Challenger(rollout, b"earlier").challenge(question))

@@ -8,7 +8,7 @@ import pytest
 
 from skerry.auction import STRATEGY
 from skerry.site_plan import PlanExchange
-from skerry.site_plan.rollout import Agreement
+from skerry.site_plan.rollout import Agreement, Round
 from skerry_testbed.fuzz import run_trial
 from skerry_testbed.fuzz.plan_command_operator import uses_commands
 from skerry_testbed.fuzz.random_scenario import draw_case
@@ -101,7 +101,7 @@ def test_the_commands_meet_cuts_old_folders_and_each_other():
 
 
 def no_vote(self, own, *_):
-    yield ()
+    yield Round({})
     return Agreement(own, proposed=True)
 
 

@@ -238,7 +238,7 @@ def test_after_a_power_cut_with_one_of_six_dead_the_others_catch_up_on_their_vot
     site.simulation.inject(FaultSpec(kind="crash", for_s=1), others)
     site.run(5)
     rollout = Rollout(site.plans[0])
-    (question,) = next(rollout.survey())
+    (question,) = next(rollout.survey()).datagrams[dead]
     for station in others:
         site.deployment.ask(station, question, lambda answer: rollout.answer(answer, print))
     site.run(1)

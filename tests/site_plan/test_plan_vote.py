@@ -71,8 +71,9 @@ class Command:
 
     def step(self, stations, lose=lambda: False):
         try:
-            for datagram in () if self.agreement else next(self.steps):
-                for station in stations:
+            datagrams = {} if self.agreement else next(self.steps).datagrams
+            for station in stations:
+                for datagram in datagrams.get(station.node, ()):
                     station.hear(self.rollout, datagram, lose)
         except StopIteration as end:
             self.agreement = end.value

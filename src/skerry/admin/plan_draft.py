@@ -11,12 +11,10 @@ from skerry.model.capabilities import check_capability
 from skerry.model.errors import BadInput
 from skerry.model.floor import Floor, read_floor
 from skerry.model.node_names import NodeId, id_of, name_of, prefix_of
-from skerry.runtime.assembly import config_of
 from skerry.runtime.config_files import NodeTable, Positive, SiteFile, address_of, blaming, convert, read_file
 from skerry.site_plan import Draft, Member, MemberStatus, Settings
 from skerry.site_plan.link_keys import is_public_key
 from skerry.site_plan.signed_plan import Layout
-from skerry.strategies import DEFAULT, strategy_named
 
 # By the prefix of a node's name.
 LINKS = {
@@ -128,6 +126,10 @@ def _layout(floor: Floor, closed: tuple[tuple[int, int, int, int], ...]) -> Layo
 
 
 def _settings(site: SiteFile, path: Path) -> Settings:
+    # These import all the nodes' logic, which would take as long as the rest of a revocation.
+    from skerry.runtime.assembly import config_of
+    from skerry.strategies import DEFAULT, strategy_named
+
     with blaming(path, "radio.channel"):
         address_of(site.radio.channel)
     with blaming(path, "strategy"):

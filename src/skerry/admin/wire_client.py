@@ -8,7 +8,7 @@ from functools import cache, partial
 from typing import TypeVar
 
 from skerry.model.errors import BadInput
-from skerry.model.node_names import Kind
+from skerry.model.node_names import NodeId
 from skerry.runtime.addresses import resolve
 from skerry.runtime.drivers.udp_link import DATAGRAM_BYTES, RECEIVE_BUFFER_BYTES, Address
 from skerry.site_plan.challenge import Challenger
@@ -16,36 +16,36 @@ from skerry.site_plan.rollout import REPEAT_S, Exchanges, Rollout
 
 T = TypeVar("T")
 
+_LOOK_S = 0.02  # how often it asks whether a round is over
 
-def over_the_wire(rollout: Rollout, step: Exchanges[T], head_start_s: float = 0.0) -> T:
-    """For `head_start_s`, only the induct stations are spoken to."""
+
+def over_the_wire(rollout: Rollout, step: Exchanges[T]) -> T:
     challenger = Challenger(rollout, secrets.token_bytes(32))
-    ejects_from = time.monotonic() + head_start_s
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as sock:
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+        sock.settimeout(_LOOK_S)
         while True:
             try:
-                datagrams = next(step)
+                datagrams, is_over = next(step)
             except StopIteration as end:
                 result: T = end.value
                 return result
-            datagrams = list(map(challenger.challenge, datagrams))
-            kinds = (Kind.INDUCT, Kind.EJECT) if time.monotonic() >= ejects_from else (Kind.INDUCT,)
-            for address in _addresses(rollout, kinds):
-                for datagram in datagrams:
-                    _send(sock, address, datagram)
+            for station, its in datagrams.items():
+                for address in _addresses(rollout, station):
+                    for datagram in its:
+                        _send(sock, address, challenger.challenge(datagram))
             repeat_at = time.monotonic() + REPEAT_S
-            while (left_s := repeat_at - time.monotonic()) > 0:
-                sock.settimeout(left_s)
-                with suppress(OSError):
-                    datagram, source = sock.recvfrom(DATAGRAM_BYTES)
-                    challenger.answer(datagram, partial(_send, sock, source))
+            while (now := time.monotonic()) < repeat_at and not is_over():
+                while time.monotonic() < now + _LOOK_S:
+                    with suppress(OSError):
+                        datagram, source = sock.recvfrom(DATAGRAM_BYTES)
+                        challenger.answer(datagram, partial(_send, sock, source))
 
 
-def _addresses(rollout: Rollout, kinds: tuple[Kind, ...]) -> set[Address]:
-    """Of all known plans: a station that is being moved listens at its old address until it has the new."""
-    stations = (signed.plan.existing(*kinds) for signed in rollout.plans.values())
-    return set(filter(None, (_resolved(member.wire) for members in stations for member in members.values())))
+def _addresses(rollout: Rollout, station: NodeId) -> set[Address]:
+    """In all known plans: a station that is being moved listens at its old address until it has the new."""
+    members = (signed.plan.nodes[station] for signed in rollout.plans.values() if signed.plan.has(station))
+    return set(filter(None, (_resolved(member.wire) for member in members)))
 
 
 @cache

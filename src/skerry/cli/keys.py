@@ -82,7 +82,10 @@ def _change_radio_key(
         if robot not in old.nodes:
             raise BadInput(f"{name_of(robot)}: plan version {old.version} has no such robot")
     signed = change.decide(with_new_radio_key(old, revoked, now=now), question)
-    if revoked and not forget_robots(change.folder, map(name_of, revoked)):
-        click.echo(f"{change.folder.draft_file} has a mistake. Mend it, and delete those robots' tables.")
-    stale_from = "" if edited_from == old.draft_id else edited_from  # a stale draft stays stale
-    change.publish(signed, stale_from)
+    try:  # the stations come first, since a large site.toml takes a while to edit
+        behind = change.spread(signed)
+    finally:
+        if revoked and not forget_robots(change.folder, map(name_of, revoked)):
+            click.echo(f"{change.folder.draft_file} has a mistake. Mend it, and delete those robots' tables.")
+        change.save(signed, "" if edited_from == old.draft_id else edited_from)  # a stale draft stays stale
+    change.report(signed, behind)

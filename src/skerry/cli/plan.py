@@ -49,7 +49,8 @@ def diff(change: SiteChange) -> None:
 def apply(change: SiteChange, yes: bool) -> None:
     """Show what has been edited, sign it as the next version, and give it to the running stations."""
     signed = change.decide(_draft(change.folder), None if yes else "Apply it?")
-    change.publish(signed)
+    change.save(signed)
+    change.report(signed, change.spread(signed))
     change.follow_growth(signed)
 
 

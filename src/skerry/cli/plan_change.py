@@ -5,10 +5,11 @@
     confirm   ask the operator; then survey and review again
     retire    have the stations retire each induct station that is to leave    `induct/membership/`
     agree     have a majority of the induct stations choose the plan           `site_plan/plan_vote.py`
-    publish   write it into the folder, and give it to every station
+    save      write it into the folder
+    spread    give it to the induct stations, which pass it on                 `site_plan/relay.py`
     follow    after a growth, see that the ledgers have moved                  `admin/growth.py`
 
-The folder is not written to before `publish`. From `retire` on, a failure can't say that nothing changed.
+The folder is not written to before `save`. From `retire` on, a failure can't say that nothing changed.
 """
 
 import sys
@@ -19,12 +20,11 @@ from dataclasses import dataclass, field
 from functools import cached_property, partial, wraps
 from pathlib import Path
 from random import SystemRandom
-from typing import Any, NoReturn
+from typing import TYPE_CHECKING, Any, NoReturn
 from urllib.parse import urlencode
 
 import click
 
-from skerry.admin.growth import unmoved_ledgers
 from skerry.admin.new_site import looks_new
 from skerry.admin.plan_review import (
     NEVER_STARTED,
@@ -37,9 +37,6 @@ from skerry.admin.plan_review import (
 from skerry.admin.protection import protection_in_words
 from skerry.admin.site_folder import SiteFolder
 from skerry.admin.wire_client import over_the_wire
-from skerry.api_schema import Station
-from skerry.client.replies import Refused, Unknown
-from skerry.client.transport import Transport
 from skerry.ledger.witnesses import ejects_by_plan
 from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, NodeId, id_of, name_of
@@ -49,12 +46,12 @@ from skerry.site_plan.plan_vote import majority
 from skerry.site_plan.rollout import Rollout
 from skerry.site_plan.succession import descends_from
 
+if TYPE_CHECKING:  # most changes need no HTTP, whose libraries are slow to import
+    from skerry.api_schema import Station
+    from skerry.client.transport import Transport
+
 REFUSED, UNFINISHED = 1, 3
 """Exit statuses."""
-
-_HEAD_START_S = 0.5
-"""The induct stations are offered a plan this long before the rest. No ledger commits while its stations are
-on different plans, and that moment is shorter if they needn't take turns with hundreds of eject stations."""
 
 _POLL_S = 0.5
 _NOT_MOVED = "the plan is made, but the growth is not done until the ledgers have moved"
@@ -136,7 +133,7 @@ class SiteChange:
         return found
 
     def decide(self, draft: Draft, question: str | None) -> SignedPlan:
-        """Every step before `publish`. The plan that it returns is the site's, and has this change."""
+        """Every step before `save`. The plan that it returns is the site's, and has this change."""
         found = self.check(draft)
         if found.proposed is None:
             return self.running
@@ -161,14 +158,14 @@ class SiteChange:
         if chosen is None:
             _fail(REFUSED, "too few stations answered in time, and the plan was not changed: repeat it")
         if own.plan.identity() not in (chosen.plan.identity(), *chosen.plan.replaces):
-            over_the_wire(self._rollout, self._rollout.spread(chosen, self.patience_s))
+            self.spread(chosen)
             theirs = "; ".join(describe(self.running.plan, chosen.plan))
             why = f"another command came first, with version {chosen.version} ({theirs})"
             _fail(REFUSED, f"{why}. Your change was not made: repeat it")
         self._own_draft_id = own.plan.draft_id
         return chosen  # not `own`, since another command may have signed the same edit in other bytes
 
-    def publish(self, signed: SignedPlan, edited_from: str = "") -> None:
+    def save(self, signed: SignedPlan, edited_from: str = "") -> None:
         """`edited_from` is as for `SiteFolder.save`."""
         renewed = self.folder.renewals(signed)
         self.folder.save(signed, edited_from or self._own_draft_id)
@@ -177,8 +174,13 @@ class SiteChange:
                 f"These API tokens have been replaced: {', '.join(sorted(renewed))}. Give each client its "
                 f"new one from {self.folder.new_tokens_file}, and then delete that file."
             )
-        spread = self._rollout.spread(signed, self.patience_s)
-        behind = over_the_wire(self._rollout, spread, min(_HEAD_START_S, self.patience_s / 2))
+
+    def spread(self, signed: SignedPlan) -> list[NodeId]:
+        """Returns the stations that answer, and have not taken the plan."""
+        return over_the_wire(self._rollout, self._rollout.spread(signed, self.patience_s))
+
+    def report(self, signed: SignedPlan, behind: Sequence[NodeId]) -> None:
+        """Says who has the plan, and ends the command unless that is enough."""
         stations = signed.plan.existing(Kind.INDUCT, Kind.EJECT)
         lacking = [name_of(node) for node in stations if not self._rollout.runs(node, signed)]
         click.echo(
@@ -200,6 +202,8 @@ class SiteChange:
         """A growth is done only once every ledger has moved. No station that is silent is waited for."""
         if not signed.plan.grown_at:
             return
+        from skerry.admin.growth import unmoved_ledgers
+
         self._transport.reload()
         give_up_at = time.monotonic() + self.patience_s
         while unmoved := unmoved_ledgers(signed.plan, self._stations()):
@@ -229,7 +233,9 @@ class SiteChange:
         return rollout
 
     @cached_property
-    def _transport(self) -> Transport:
+    def _transport(self) -> "Transport":
+        from skerry.client.transport import Transport
+
         return Transport(self.folder.endpoints_file, self.ca, self.patience_s)
 
     def _review(self, draft: Draft) -> Review:
@@ -245,8 +251,9 @@ class SiteChange:
                 found = reviewed(draft, accepted=self.accepted)
         return found
 
-    def _stations(self) -> list[Station]:
+    def _stations(self) -> list["Station"]:
         """Those that say how they are."""
+        from skerry.client import Refused, Station, Unknown
 
         def ask(induct: str) -> Station | None:
             with suppress(Refused, Unknown):

@@ -6,12 +6,15 @@ import threading
 from collections.abc import Mapping
 from contextlib import suppress
 from functools import cache
+from typing import TYPE_CHECKING
 
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.node_names import Kind, NodeId, name_of
-from skerry.runtime.assembly import Assembly
 from skerry.runtime.config_files import address_of
 from skerry.runtime.drivers.udp_link import Address
+
+if TYPE_CHECKING:  # an operator's command needs `resolve`, and none of the nodes' logic
+    from skerry.runtime.assembly import Assembly
 
 log = logging.getLogger(__name__)
 
@@ -21,7 +24,7 @@ _LOOK_UP_AGAIN_S = 1.0
 class SiteAddresses:
     """Every node's dock link and wire, by the plan in force. A new plan changes both tables in place."""
 
-    def __init__(self, assembly: Assembly) -> None:
+    def __init__(self, assembly: "Assembly") -> None:
         self._assembly = assembly
         self._dock_book, self._wire_book = AddressBook(assembly.context.me), AddressBook(assembly.context.me)
         self.docks, self.wires = self._dock_book.addresses, self._wire_book.addresses

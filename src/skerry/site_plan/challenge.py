@@ -15,11 +15,12 @@ import hmac
 from collections.abc import Callable
 from contextlib import suppress
 
+from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from msgspec.structs import replace
 
 from skerry.model.node_names import NodeId
 from skerry.site_plan import transfer
-from skerry.site_plan.link_keys import NodeKeyring, answer_key, public_key_of
+from skerry.site_plan.link_keys import NodeKeyring, answer_key
 from skerry.site_plan.rollout import Rollout
 from skerry.site_plan.transfer import Challenge, PlanStamp, Response, Vote
 
@@ -50,12 +51,16 @@ class Challenger:
     def __init__(self, rollout: Rollout, secret: bytes) -> None:
         self._rollout = rollout
         self._secret = secret
-        self._requests: dict[bytes, bytes] = {}  # by their challenges' public keys
+        self._requests: dict[bytes, tuple[bytes, X25519PrivateKey]] = {}  # by their challenges' public keys
+        self._challenges: dict[bytes, bytes] = {}  # by their requests, many of which go to every station
 
     def challenge(self, request: bytes) -> bytes:
-        public_key = public_key_of(self._secret_for(request))
-        self._requests[public_key] = request
-        return transfer.encode(Challenge(public_key, request))
+        if request not in self._challenges:
+            secret = X25519PrivateKey.from_private_bytes(hmac.digest(self._secret, request, "sha256"))
+            public_key = secret.public_key().public_bytes_raw()
+            self._requests[public_key] = request, secret
+            self._challenges[request] = transfer.encode(Challenge(public_key, request))
+        return self._challenges[request]
 
     def answer(self, datagram: bytes, reply: Callable[[bytes], object]) -> None:
         """As `Rollout.answer`, which gets a stamp or a vote only if it is its station's."""
@@ -79,15 +84,14 @@ class Challenger:
         """
         if isinstance(message, Vote):
             plans = self._rollout.heads()
+        elif self._rollout.stamps.get(message.node) == message:  # it has been proven before
+            return True
         else:
             plans = [signed for signed in self._rollout.plans.values() if signed.digest == message.digest]
-        request = self._requests[response.public_key]
+        request, secret = self._requests[response.public_key]
         members = (signed.plan.nodes[message.node] for signed in plans if signed.plan.has(message.node))
-        keys = (answer_key(self._secret_for(request), member.public_key) for member in members)
+        keys = (answer_key(secret, member.public_key) for member in members)
         return any(hmac.compare_digest(response.tag, _tag(key, request, response.answer)) for key in keys)
-
-    def _secret_for(self, request: bytes) -> bytes:
-        return hmac.digest(self._secret, request, "sha256")
 
 
 def _tag(key: bytes, request: bytes, answer: bytes) -> bytes:

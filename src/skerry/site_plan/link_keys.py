@@ -67,12 +67,12 @@ class NodeKeyring:
         return _derive(self._secret.private_bytes_raw(), b"own")
 
     def answer_key(self, public_key: bytes) -> bytes:
-        return answer_key(self._secret.private_bytes_raw(), public_key)
+        return answer_key(self._secret, public_key)
 
 
-def answer_key(secret: bytes, public_key: bytes) -> bytes:
+def answer_key(secret: X25519PrivateKey, public_key: bytes) -> bytes:
     """For a station's answers to a command (see `challenge`). Each end gives the other's public key."""
-    return _derive(_agree(X25519PrivateKey.from_private_bytes(secret), public_key), b"answer")
+    return _derive(_agree(secret, public_key), b"answer")
 
 
 def with_radio_key(plan: SitePlan, signing_secret: bytes) -> SitePlan:

@@ -86,7 +86,7 @@ class PlanAcceptor:
     def __init__(self, me: NodeId, disk: LabelledDisk, wire: Link, random: Random) -> None:
         self._me = me
         self._disk = disk
-        self._wire = wire
+        self.wire = wire
         self._incarnation = 1 + random.getrandbits(62)
         self._downloads = Downloads(lambda said: (said.mark, said.site) == (seal.BALLOT_MARK, disk.site))
         self._considered: set[bytes] = set()  # the digests of the ballots fetched while it catches up
@@ -108,7 +108,7 @@ class PlanAcceptor:
             request = transfer.encode(transfer.RequestBallots(running.site, self._incarnation, self._me))
             unheard = running.plan.existing(Kind.INDUCT).keys() - self._heard - {self._me}
             for station in sorted(self._roll_call.next_round(unheard)):
-                self._wire.send(station, request)
+                self.wire.send(station, request)
 
     def answer(self, message: transfer.Message, running: SignedPlan) -> transfer.Message | None:
         match message:
@@ -138,6 +138,12 @@ class PlanAcceptor:
                             self._considered.add(signed.digest)
                     return self._vote(running)
         return None
+
+    def plan_under(self, plan_seal: bytes) -> bytes | None:
+        """The plan that it has accepted, in its signed form, if this is the true seal of that."""
+        accepted = SignedBallot.read(self._disk.ballots[1], self._disk.site)
+        data = plan_seal + accepted.ballot.body if accepted else b""
+        return data if data and seal.contents_of(data) else None
 
     def _take(self, signed: SignedBallot, running: SignedPlan) -> None:
         """A plan is kept even if a higher ballot was promised. That is no vote, which goes to the highest

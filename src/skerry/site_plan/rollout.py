@@ -2,12 +2,15 @@
 stations agree on the next (`plan_vote.py`), and gives it to them.
 
 It speaks on the wire as a peer would (`exchange.py`), so it reaches eject stations too, and needs no token.
-It has no socket or clock. Each of its steps is a generator, which yields the datagrams that every station is
-to get. Its driver sends them, passes the replies to `answer` for `REPEAT_S`, and resumes it. On a real wire
+It has no socket or clock. Each of its steps is a generator, which yields a `Round` of datagrams.
+Its driver sends them, passes the replies to `answer` for `REPEAT_S`, and resumes it. On a real wire
 both go through a `Challenger` (`challenge.py`), which keeps forged replies out.
+
+The operator's computer may be slow. So a round goes only to the stations whose answers are lacking, and the
+eject stations get a new plan from the induct stations (`relay.py`).
 """
 
-from collections.abc import Callable, Collection, Generator, Iterator, Sequence
+from collections.abc import Callable, Collection, Generator, Iterator, Mapping, Sequence
 from contextlib import suppress
 from math import ceil
 from random import Random
@@ -26,9 +29,17 @@ from skerry.site_plan.transfer import Downloads, PlanStamp, Vote
 REPEAT_S = 0.2
 SURVEY_S = 2.0
 _BACKOFF_REPEATS_MAX = 6  # a command that meets a higher ballot waits up to this long, for the other to end
+_FEW_EJECTS = 8  # so many are offered a plan at once
+_RELAY_REPEATS = 5  # more are offered it once the induct stations have passed it on to none for so long
+
+
+class Round(NamedTuple):
+    datagrams: Mapping[NodeId, Sequence[bytes]]
+    is_over: Callable[[], bool] = bool  # the driver need not wait for the rest of `REPEAT_S`
+
 
 T = TypeVar("T")
-Exchanges = Generator[Sequence[bytes], None, T]
+Exchanges = Generator[Round, None, T]
 
 
 class Electorate(NamedTuple):
@@ -64,6 +75,8 @@ class Rollout:
         self.unproven: dict[NodeId, PlanStamp] = {}
         """What was said in a station's name with no proof. It may be shown, and is never acted on."""
         self._site = local.site
+        # This stamp names no plan, so that nobody asks for ours.
+        self._question = transfer.encode(PlanStamp(local.site, NOBODY, 0, b"", "", is_reply=False))
         self._downloads = Downloads(lambda said: said.site == local.site)
         self._ballots: dict[bytes, SignedBallot] = {}
         self._votes: dict[bytes, dict[NodeId, _HeldVote]] = {}  # by the ballot's digest
@@ -82,11 +95,14 @@ class Rollout:
 
     def survey(self) -> Exchanges[None]:
         """Ends when every station has answered and its plan has been fetched. It changes nothing."""
-        # The stamp names no plan, so that nobody asks for ours.
-        question = transfer.encode(PlanStamp(self._site, NOBODY, 0, b"", "", is_reply=False))
+
+        def is_complete() -> bool:
+            return self.answering() >= self.heads()[0].plan.existing(Kind.INDUCT, Kind.EJECT).keys()
+
         for _ in _repeats(SURVEY_S):
-            yield [question]
-            if self.answering() >= self.heads()[0].plan.existing(Kind.INDUCT, Kind.EJECT).keys():
+            awaited = self._stations(Kind.INDUCT, Kind.EJECT) - (self.answering() - self.catching_up())
+            yield Round(dict.fromkeys(sorted(awaited), (self._question,)), is_complete)
+            if is_complete():
                 return
 
     def agree(
@@ -107,6 +123,8 @@ class Rollout:
         # With this stamp a station that is behind catches up, and one that is ahead says so.
         stamp = transfer.encode(transfer.stamp_of(self.heads()[0], NOBODY, is_reply=False))
         heads = {signed.digest for signed in self.heads()}
+        voters = sorted(self._stations(Kind.INDUCT))
+        present = self.answering().intersection(voters)
 
         if not electorates:  # the site is stopped
             return Agreement(own, True)
@@ -118,14 +136,28 @@ class Rollout:
             """What its voters had accepted, once they are enough. None if it has lost, or time is up."""
             signed = SignedBallot.sign(ballot, key)
             self._ballots[signed.digest] = signed
+
+            def enough() -> list[Vote] | None:
+                at_once = self._simultaneous_votes(signed.digest)
+                return next(
+                    (its for its in at_once if all(one.is_satisfied_by(its, heads) for one in electorates)),
+                    None,
+                )
+
+            def is_over() -> bool:
+                """All have the ballot, and their votes count now or after one more request."""
+                held = self._votes.get(signed.digest, {})
+                is_new = any(vote.first_request > self._requests for vote in held.values())
+                return present <= held.keys() and (is_new or enough() is not None)
+
             while not (released() or self._highest(own.version) > ballot):
                 if next(repeats, None) is None:
                     break
                 self._requests += 1
-                yield [stamp, transfer.encode(transfer.RequestVote(signed.digest, self._requests))]
-                for votes in self._simultaneous_votes(signed.digest):
-                    if all(electorate.is_satisfied_by(votes, heads) for electorate in electorates):
-                        return [self._ballots[vote.accepted] for vote in votes if vote.accepted]
+                request = transfer.encode(transfer.RequestVote(signed.digest, self._requests))
+                yield Round(dict.fromkeys(voters, (stamp, request)), is_over)
+                if (votes := enough()) is not None:
+                    return [self._ballots[vote.accepted] for vote in votes if vote.accepted]
             return None
 
         while not released() and next(repeats, None) is not None:
@@ -138,18 +170,37 @@ class Rollout:
                 if (yield from collect_votes(PlanBallot(own.version, number, proposer, body))) is not None:
                     return Agreement(SignedPlan.sign_body(body, key), proposed)
             for _ in zip(range(random.randint(1, _BACKOFF_REPEATS_MAX)), repeats, strict=False):
-                yield [stamp]
+                yield Round(dict.fromkeys(voters, (stamp,)))
         return Agreement(released(), proposed)
 
     def spread(self, signed: SignedPlan, patience_s: float) -> Exchanges[list[NodeId]]:
         """Returns the stations that have answered before, and still don't run this plan or a later one."""
-        behind = sorted(filter(signed.plan.has, self.answering()))
+        awaited = sorted(filter(signed.plan.has, self.answering()))
         self.plans[signed.digest] = signed
+        offer = transfer.encode(transfer.stamp_of(signed, NOBODY, is_reply=False))
+        relayed = signed.plan.existing(Kind.EJECT).keys() & awaited  # they are only asked if they have it
+        in_vain = 0  # repeats, since the last of those got it
+
+        def behind() -> list[NodeId]:
+            return [node for node in awaited if not self.runs(node, signed)]
+
         for _ in _repeats(patience_s):
-            yield [transfer.encode(transfer.stamp_of(signed, NOBODY, is_reply=False))]
-            if not (behind := [node for node in behind if not self.runs(node, signed)]):
+            lacking = {
+                node for node in self._stations(Kind.INDUCT, Kind.EJECT) if not self.runs(node, signed)
+            }
+            in_vain, relayed = in_vain + 1 if relayed <= lacking else 0, relayed & lacking
+            if len(relayed) <= _FEW_EJECTS or in_vain > _RELAY_REPEATS:
+                relayed.clear()
+            datagrams = {node: (self._question if node in relayed else offer,) for node in sorted(lacking)}
+            yield Round(
+                datagrams,
+                lambda: all(
+                    self.runs(node, signed) for node in signed.plan.existing(Kind.INDUCT, Kind.EJECT)
+                ),
+            )
+            if not behind():
                 break
-        return behind
+        return behind()
 
     def runs(self, station: NodeId, signed: SignedPlan) -> bool:
         """Whether it has said that it holds this plan, or one that was made from it."""
@@ -166,6 +217,9 @@ class Rollout:
             self.unproven[stamp.node] = stamp
             if stamp.site == self._site and stamp.digest not in self.plans:
                 reply(transfer.encode(self._downloads.resume(stamp.digest)))
+
+    def _stations(self, *kinds: Kind) -> set[NodeId]:
+        return {node for signed in self.plans.values() for node in signed.plan.existing(*kinds)}
 
     def _answer(self, message: transfer.Message | None) -> transfer.Message | None:
         match message:

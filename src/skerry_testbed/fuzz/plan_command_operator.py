@@ -18,7 +18,7 @@ from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry.model.tasks import StatusCode, TaskResponse
 from skerry.site_plan import Draft, Member, SignedPlan, SitePlan
-from skerry.site_plan.rollout import REPEAT_S, Exchanges, Rollout
+from skerry.site_plan.rollout import REPEAT_S, Exchanges, Rollout, Round
 from skerry.site_plan.succession import draft_of, with_new_radio_key
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.random_scenario import Case
@@ -206,7 +206,7 @@ class CommandOperator(SiteOperator):
         host = simulation.hosts[self._own_rng.choice(near)]
         host.call(lambda station, now: station.requests.retire(inducts[0], now, station.gated(reply)))
         for _ in range(_RETIRE_REPEATS):
-            yield ()
+            yield Round({})
             if codes:
                 return "retired" if codes[0] is StatusCode.OK else "refused: not retired"
         simulation.client.retire(inducts[0], self._now)  # it may have been done, so it is repeated
@@ -216,12 +216,12 @@ class CommandOperator(SiteOperator):
         """What `admin/wire_client.py` does with a socket. The command is abandoned when `left` comes to
         zero."""
         try:
-            datagrams = next(steps)
+            datagrams = next(steps).datagrams
         except StopIteration as end:
             self._count(f"command{' across a cut' if self._cut_off else ''}: {end.value}")
             return
         for station in self._stations():
-            for datagram in datagrams:
+            for datagram in datagrams.get(station, ()):
                 self._send(operator, rollout, station, datagram)
         if left:
             self._later(REPEAT_S, partial(self._drive, operator, rollout, steps, left - 1))
