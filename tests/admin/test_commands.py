@@ -64,8 +64,8 @@ class Station:
 class Site:
     """It also stands in for the command's socket and clock."""
 
-    def __init__(self, path):
-        write_site(MAP, path, 2, 3, 1, [Location("127.0.0.1")], itertools.count(7400))
+    def __init__(self, path, floor=MAP, inducts=3, ejects=1):
+        write_site(floor, path, 2, inducts, ejects, [Location("127.0.0.1")], itertools.count(7400))
         (path / "state").mkdir()
         (path / "state/induct-0.db").touch()  # the site has run
         self.folder, self.stations, self.inbox, self.now = SiteFolder(path), {}, [], 0.0
@@ -108,7 +108,10 @@ class Site:
 
 @pytest.fixture
 def site(tmp_path, monkeypatch):
-    site = Site(tmp_path / "site")
+    return wire_up(Site(tmp_path / "site"), monkeypatch)
+
+
+def wire_up(site, monkeypatch):
     sock = Mock(sendto=site.sendto, recvfrom=site.recvfrom, __exit__=Mock(return_value=False))
     sock.__enter__ = Mock(return_value=sock)
     monkeypatch.setattr(wire_client, "socket", Mock(socket=Mock(return_value=sock)))

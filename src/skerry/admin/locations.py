@@ -39,7 +39,7 @@ def dealt(nodes: Collection[NodeId], computers: Sequence[Location]) -> Locations
 
 def mirrors_for(nodes: Locations, computers: Collection[Location]) -> Locations:
     """On computers that have no induct station: enough for six replicas, and more if that is what it takes
-    for a zone's loss to stop no belt outside it."""
+    for every ledger to do without any one zone."""
     holders = {node: location for node, location in nodes.items() if kind_of(node) is Kind.INDUCT}
     spare = [computer for computer in dict.fromkeys(computers) if computer not in holders.values()]
     mirrors: dict[NodeId, Location] = {}
@@ -55,8 +55,9 @@ def mirrors_for(nodes: Locations, computers: Collection[Location]) -> Locations:
     return chosen
 
 
-def _lacks(holders: Locations) -> tuple[int, int]:
-    """The replicas that a ledger would be short of, and the belts that other zones' losses would stop."""
+def _lacks(holders: Locations) -> tuple[int, ...]:
+    """The replicas that a ledger lacks, the belts that other zones can stop, and the indispensable zones."""
     hosts = {node: location.host for node, location in holders.items()}
     placement = Placement(hosts, {node: location.zone for node, location in holders.items() if location.zone})
-    return REPLICAS - placement.size(), sum(map(len, placement.stopped_by_zone().values()))
+    stopped = sum(map(len, placement.stopped_by_zone().values()))
+    return REPLICAS - placement.size(), stopped, len(placement.indispensable_zones())

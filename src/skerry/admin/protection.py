@@ -16,9 +16,13 @@ def protection_in_words(plan: SitePlan) -> Iterator[str]:
         yield f"What this site gives up: {lacks}."
     if zones := plan.zones():
         placement = Placement(plan.hosts(), zones)
-        yield from zone_losses_in_words(stopped := placement.stopped_by_zone())
-        if stopped:
-            yield f"To prevent that takes {ENOUGH_ZONES}: `skerry plan add mirror --host HOST --zone ZONE`"
+        yield from zone_losses_in_words(placement.stopped_by_zone())
+        if needed := placement.indispensable_zones():
+            yield (
+                f"While zone {' or '.join(needed)} is down, parcels on their way may have to wait, and its "
+                f"stations can only be written off. To prevent that takes {ENOUGH_ZONES}: "
+                "`skerry plan add mirror --host HOST --zone ZONE`"
+            )
         held = Counter(station for owner in zones for station in placement.planned(owner))
         ((busiest, ledgers),) = held.most_common(1)
         if ledgers > _MANY_LEDGERS:

@@ -20,7 +20,7 @@ from collections.abc import Callable, Collection, Iterable, Mapping, Set
 
 from skerry.ledger.quorum import LOST_DISKS_BORNE, commit_size
 from skerry.ledger.zones import ENOUGH_ZONES, Zones, zones_that_stop
-from skerry.model.node_names import NodeId
+from skerry.model.node_names import NOBODY, NodeId
 
 Hosts = Mapping[NodeId, str]
 """The host of each induct station and mirror in the site's plan."""
@@ -90,6 +90,13 @@ class Placement:
             for zone in zones_that_stop(owner, self.planned(owner), self.zones):
                 stopped.setdefault(zone, []).append(owner)
         return dict(sorted(stopped.items()))
+
+    def indispensable_zones(self) -> list[str]:
+        """Some ledger can't commit without them, if only one of their own. So `retire` would be refused."""
+        ledgers = map(self.planned, self.zones)
+        return sorted(
+            {zone for replicas in ledgers for zone in zones_that_stop(NOBODY, replicas, self.zones)}
+        )
 
     def whom_to_ask(self, owner: NodeId, tries: int) -> tuple[NodeId, ...]:
         """For a node that holds no replica: first the owner, then the planned replicas, and then in turn

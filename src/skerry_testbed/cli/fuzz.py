@@ -16,6 +16,7 @@ from skerry_testbed.fuzz.one_way_floors import on_one_way_floors
 from skerry_testbed.fuzz.solid_cases import with_solid_cases
 from skerry_testbed.fuzz.transfer_nemesis import with_slow_transfers
 from skerry_testbed.fuzz.write_off_operator import with_write_offs
+from skerry_testbed.fuzz.zone_cases import with_zones
 from skerry_testbed.history.integrity import seal
 from skerry_testbed.machine import run_folder
 from skerry_testbed.world.scenario import LARGEST_SEED
@@ -63,6 +64,7 @@ def fuzz(
     From 350,000,000 on, their plans also change the radio's key.
     Those from 400,000,000 on write off stations that still run behind a cut, and one is run for every eight.
     Those from 500,000,000 on sort to chutes that fill, and change routes. One is run for every two.
+    Those from 600,000,000 on have mirrors and zones, and one is run for every four.
     """
     chosen, tally = any_strategy(strategy), CampaignTotals()
     flag = " --fixed-site" * fixed_site + " --no-late-copies" * no_late_copies
@@ -74,6 +76,7 @@ def fuzz(
         chosen_seeds = with_chutes(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_write_offs(on_one_way_floors(chosen_seeds), range(first, first + seeds))
         chosen_seeds = with_solid_cases(chosen_seeds, range(first, first + seeds))
+        chosen_seeds = with_zones(chosen_seeds, range(first, first + seeds))
         for trial in campaign(chosen_seeds, strategy, jobs, not fixed_site, not no_late_copies):
             tally.add(trial)
             if failures := trial.later_failures or trial.failures:

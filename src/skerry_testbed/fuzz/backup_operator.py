@@ -40,7 +40,9 @@ class Backup(NamedTuple):
 
 def restores_backups(case: Case) -> bool:
     """True of some of the cases that have no other site operator, by a random stream of its own."""
-    suitable = len(case.floor.inducts) > 2 and not case.loses_a_station and not changes_the_site(case)
+    suitable = (
+        len(case.floor.inducts) + case.mirrors > 2 and not case.loses_a_station and not changes_the_site(case)
+    )
     return suitable and case.scenario.rng("backups").random() < 0.5
 
 
@@ -59,7 +61,7 @@ class BackupOperator(SiteOperator):
         bound.reserve_all()
 
     def _choose_latecomers(self) -> list[NodeId]:
-        inducts = self._simulation.fleet_setup.inducts
+        inducts = self._simulation.fleet_setup.ledger_stations
         return list(inducts[self._rng.randint(1, len(inducts) - 1) :])
 
     def _member(self, node: NodeId) -> Member:
@@ -90,6 +92,8 @@ class BackupOperator(SiteOperator):
                 yield from self._take_out(dispensable[0])
             for node in self._not_yet_added[: rng.choice((1, 1, 2, 5))]:
                 self._add(node)
+            if self._case.changes_zones and rng.random() < 0.7:
+                self._change_zones()
             if not self._not_yet_added and (not replaces or rng.random() < 0.5):
                 break
         for node in list(self._not_yet_added):

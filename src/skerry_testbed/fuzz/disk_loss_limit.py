@@ -24,7 +24,7 @@ _NOTICE_S = 3.0  # for the others to notice that a mirror which they thought in 
 class DiskLossLimit:
     def __init__(self, simulation: Simulation, case: Case) -> None:
         self._simulation = simulation
-        self._inducts = simulation.fleet_setup.inducts
+        self._inducts = simulation.fleet_setup.ledger_stations
         self._allowed = 2 if len(self._inducts) >= ENOUGH_REPLICAS else 1
         self._alone = len(self._inducts) == 1
         self._spent = int(case.loses_a_station)

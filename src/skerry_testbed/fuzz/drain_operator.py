@@ -57,7 +57,7 @@ class DrainOperator:
 
     def watch(self) -> None:
         """Call it every second."""
-        simulation, inducts = self._simulation, self._simulation.fleet_setup.inducts
+        simulation, inducts = self._simulation, self._simulation.fleet_setup.ledger_stations
         if simulation.wire_is_split:  # which is when stations can be played off against each other
             self._begin()
         serving = {induct: station for induct in inducts if (station := self._if_serving(induct))}
@@ -87,7 +87,9 @@ class DrainOperator:
     def _want(self, robot: NodeId, wishes: list[bool]) -> None:
         self._wishes[robot] = _Wish(wishes[0], self._now)
         self._simulation.writer.write(events.Drain(robot, wishes[0]))
-        self._send(robot, wishes, self._rng.choice(self._simulation.fleet_setup.inducts), self._first_stamp)
+        self._send(
+            robot, wishes, self._rng.choice(self._simulation.fleet_setup.ledger_stations), self._first_stamp
+        )
 
     def _send(self, robot: NodeId, wishes: list[bool], induct: NodeId, stamp: str) -> None:
         simulation, rng, sent_s = self._simulation, self._rng, self._now
@@ -112,7 +114,7 @@ class DrainOperator:
             elif answer and answer.code in (StatusCode.STALE, StatusCode.NEEDS_STAMP):
                 self._send(robot, wishes, induct, stamp_of_answer)
             else:
-                other = rng.choice(simulation.fleet_setup.inducts)
+                other = rng.choice(simulation.fleet_setup.ledger_stations)
                 again = partial(self._send, robot, wishes, other, self._first_stamp)
                 self._later(sent_s + WRITE_LIFE_S - self._now, again)
 

@@ -12,6 +12,7 @@ from 300,000,000   promises 3, 4 and 5 are judged while the site is changed too.
                    or logical clocks that are far apart
 from 350,000,000   as those, and the operator's plans also change the radio's key
 from 500,000,000   parcels are sorted (see `chute_cases`), with any of the above up to 300,000,000
+from 600,000,000   sites have mirrors and zones (see `zone_cases`), and some are cross-examined
 """
 
 import dataclasses
@@ -25,6 +26,7 @@ from skerry_testbed.fuzz.one_way_floors import FIRST_ONE_WAY_SEED
 from skerry_testbed.fuzz.random_scenario import SHORT_RETENTION_S, Case, draw_case, draw_floor
 from skerry_testbed.fuzz.solid_cases import SOLID_SEEDS, with_solid_robots
 from skerry_testbed.fuzz.transfer_nemesis import FIRST_SEED
+from skerry_testbed.fuzz.zone_cases import ZONE_SEEDS, draw_zone_case
 from skerry_testbed.world.scenario import FaultKind, FaultSpec, Target
 
 FIRST_HARSH_SEED = 200_000_000
@@ -57,6 +59,9 @@ def draw_any_case(seed: int) -> Case:
     rng = Random(f"harshness/{seed}")
     if seed in CHUTE_SEEDS:
         return _for_the_chutes(draw_chute_case(seed), rng)
+    if seed in ZONE_SEEDS:
+        case = draw_zone_case(seed)
+        return _cross_examined(case, rng) if rng.random() < 0.3 else case
     case = draw_case(seed)
     if seed in SOLID_SEEDS:
         return with_solid_robots(case, rng)

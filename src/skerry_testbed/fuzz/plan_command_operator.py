@@ -22,7 +22,8 @@ from skerry.site_plan.rollout import REPEAT_S, Exchanges, Rollout, Round
 from skerry.site_plan.succession import draft_of, with_new_radio_key
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.random_scenario import Case
-from skerry_testbed.fuzz.site_operator import SiteOperator
+from skerry_testbed.fuzz.site_operator import SiteOperator, in_zones
+from skerry_testbed.fuzz.zone_cases import draw_zones
 from skerry_testbed.history import events
 from skerry_testbed.sim import Simulation
 from skerry_testbed.world.scenario_site import note_of_signing
@@ -70,7 +71,7 @@ class CommandOperator(SiteOperator):
         rng = self._own_rng
         operator = rng.randrange(2) if operator is None else operator
         edits = (self._add_token, self._revoke_token, self._restore_token, self._add_robot, self._change_keys)
-        self._run(operator, rng.choice(edits))
+        self._run(operator, rng.choice([*edits, *[self._deal_zones] * 3 * self._case.changes_zones]))
 
     def _two_at_once(self) -> None:
         self._folders = [self.plans[-1]] * 2
@@ -126,6 +127,10 @@ class CommandOperator(SiteOperator):
         draft, node = draft_of(folder), 1 + max(node for node in folder.nodes if kind_of(node) is Kind.ROBOT)
         member = Member(dock="nowhere:1", public_key=self._own_rng.randbytes(32))
         return draft._replace(nodes={**draft.nodes, node: member})
+
+    def _deal_zones(self, folder: SitePlan, _: SitePlan) -> Draft:
+        draft, zones = draft_of(folder), draw_zones(self._own_rng, list(folder.hosts()))
+        return draft._replace(nodes=in_zones(draft.nodes, zones))
 
     def _change_keys(self, _: SitePlan, newest: SitePlan) -> Draft:
         """`keys revoke` or `keys rotate`."""

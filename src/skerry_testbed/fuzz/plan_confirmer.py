@@ -27,7 +27,7 @@ class PlanConfirmer:
 
     def watch(self) -> None:
         """Call it every second."""
-        for induct in self._simulation.fleet_setup.inducts:
+        for induct in self._simulation.fleet_setup.ledger_stations:
             host = self._simulation.hosts[induct]
             station = None if host.paused else host.node
             if not isinstance(station, InductNode):

@@ -4,6 +4,7 @@ Each *case* uses only some kinds of fault, so that those happen often enough to 
 are small and the nodes' patience is short, so that a minute of virtual time reaches what takes ten at a site.
 """
 
+from collections.abc import Mapping
 from dataclasses import dataclass
 from random import Random
 from typing import Literal
@@ -12,9 +13,11 @@ from msgspec.structs import replace
 
 from skerry.model.errors import BadInput
 from skerry.model.floor import Floor, map_text, parse_floor
+from skerry.model.node_names import NodeId
 from skerry_testbed.fuzz.one_way_floors import has_one_way_floor, with_arrows
 from skerry_testbed.sim import ConfigOverrides
 from skerry_testbed.world import scenario as specs
+from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.load_client import LoadClientConfig
 from skerry_testbed.world.scenario import DiskFate, FaultKind, FaultSpec, Scenario, Target, When
 
@@ -69,6 +72,13 @@ class Case:
     changes_radio_key: bool = False  # with half of the operator's plans
     ages_s: tuple[float, ...] = ()  # by which robots' clocks may be ahead when they start
     sorts: bool = False  # it has a `Rerouter`, and parcels come onto a belt in another order than was asked
+    # These are drawn by `zone_cases`.
+    mirrors: int = 0
+    zones: Mapping[NodeId, str] | None = None
+    changes_zones: bool = False  # if it has an operator who changes the site
+
+    def fleet_setup(self) -> FleetSetup:
+        return FleetSetup(self.scenario, self.floor, self.mirrors, self.zones)
 
     @property
     def loses_a_station(self) -> bool:

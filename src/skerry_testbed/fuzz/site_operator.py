@@ -6,7 +6,7 @@ part of another site, and signs rival plans. It gives each plan to all stations,
 refuses to run, it takes a while to put that right.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -14,11 +14,12 @@ from msgspec.structs import replace
 
 from skerry import site_plan
 from skerry.model.errors import BadInput, MustStop
-from skerry.model.node_names import Kind, NodeId, kind_of
+from skerry.model.node_names import Kind, NodeId, kind_of, prefix_of
 from skerry.site_plan import Draft, Member, MemberStatus, Settings, SignedPlan
 from skerry.site_plan.signed_plan import Layout
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.random_scenario import Case
+from skerry_testbed.fuzz.zone_cases import draw_zones
 from skerry_testbed.history import events
 from skerry_testbed.sim import Failpoints, Simulation
 from skerry_testbed.sim.deployment import Machine
@@ -45,6 +46,17 @@ def changes_the_site(case: Case) -> bool:
     return case.scenario.rng("site changes").random() < 0.5
 
 
+def in_zones(nodes: Mapping[NodeId, Member], zones: Mapping[NodeId, str]) -> dict[NodeId, Member]:
+    """Stations that share a host get the zone of the first of them."""
+    by_host: dict[str, str] = {}
+    return {
+        node: replace(one, zone=by_host.setdefault(one.wire.partition(":")[0], zones[node]))
+        if node in zones
+        else one
+        for node, one in nodes.items()
+    }
+
+
 class SiteOperator:
     """Signs random changes of the plan, and gives them to the stations."""
 
@@ -56,6 +68,7 @@ class SiteOperator:
         self._other_key = Ed25519PrivateKey.from_private_bytes(rng.randbytes(32))
         self._settings = self._site.settings
         self._layout = Layout.of(fleet_setup.floor)
+        self._zones = fleet_setup.zones
         self._addresses = self._faults = 0
         self._own_disks: dict[NodeId, MemoryDisk] = {}  # of nodes that have been given another's
         self._not_yet_added = self._choose_latecomers()
@@ -93,8 +106,11 @@ class SiteOperator:
         # A station that is lost for good while it has no mirror takes its tasks with it.
         least = {Kind.ROBOT: 1, Kind.INDUCT: 1 + case.loses_a_station, Kind.EJECT: 1}
         latecomers: list[NodeId] = []
-        for kind, nodes in fleet_setup.of_kind.items():
+        for kind, nodes in (fleet_setup.of_kind | {Kind.INDUCT: fleet_setup.inducts}).items():
             latecomers += nodes[max(least[kind], len(nodes) - rng.choice((0, 0, 0, 1, 2))) :]
+        if (mirrors := fleet_setup.mirrors) and rng.random() < 0.6:
+            at = rng.randint(0, len(latecomers))
+            latecomers[at:at] = mirrors[rng.randint(case.loses_a_station, len(mirrors)) :]
         return latecomers
 
     def _schedule(self) -> None:
@@ -109,6 +125,8 @@ class SiteOperator:
         chosen = rng.sample([*on_nodes, *on_nodes[:4], *on_site], rng.randint(1, 4))
         for _ in range(rng.choice((1, 1, 2, 4, 6))):
             self._later(rng.uniform(0.01, duration_s), partial(self._try, rng.choice(chosen)))
+        for _ in range(rng.randint(1, 3) if self._case.changes_zones else 0):
+            self._later(rng.uniform(0.01, duration_s), self._change_zones)
 
     def _try(self, action: Callable[[NodeId], bool]) -> None:
         """On the first of a few running nodes that it suits. Each kind of node is as likely as another."""
@@ -167,6 +185,12 @@ class SiteOperator:
             self._later(for_s, partial(self._reinstall, node))
         self._count("move" if careful else "move in the plan only", node)
         return True
+
+    def _change_zones(self) -> None:
+        stations = self._simulation.fleet_setup.ledger_stations
+        self._zones = draw_zones(self._rng, stations) if self._rng.random() < 0.8 else {}
+        self._apply()
+        self._count("deal the zones anew" if self._zones else "do without zones")
 
     def _close_chute(self, node: NodeId) -> bool:
         if kind_of(node) is not Kind.EJECT or self._nodes[node].status is not MemberStatus.OPEN:
@@ -309,7 +333,7 @@ class SiteOperator:
         return [signed for signed in self.plans if signed.version == self.plans[-1].version]
 
     def _sign(self, earlier: list[SignedPlan], settings: Settings | None = None) -> SignedPlan:
-        draft = Draft(self._layout, self._nodes, settings or self._settings)
+        draft = Draft(self._layout, in_zones(self._nodes, self._zones), settings or self._settings)
         if earlier and self._case.changes_radio_key and self._rng.random() < 0.5:
             draft = draft._replace(new_radio_key=True)
             self._count("change the radio's key")
@@ -363,7 +387,7 @@ class SiteOperator:
         """Another of its kind must be left, and one robot must be left that can work."""
         scenario, kind = self._case.scenario, kind_of(node)
         doomed = scenario.battery or any(f.for_s is None and f.target == "robot" for f in scenario.fault)
-        others = [other for other in self._nodes if kind_of(other) is kind and other != node]
+        others = [other for other in self._nodes if prefix_of(other) == prefix_of(node) and other != node]
         return node in self._nodes and bool(others) and not (kind is Kind.ROBOT and doomed)
 
     def _has_parcels(self, node: NodeId) -> bool:
@@ -386,6 +410,6 @@ class SiteOperator:
         self._simulation.timeline.after(ms_of(delay_s), call)
 
     def _count(self, what: str, node: NodeId | None = None) -> None:
-        whose = "" if node is None else f": {kind_of(node).name.lower()}"
+        whose = "" if node is None else f": {prefix_of(node)}"
         self.counts[f"site operator: {what}{whose}"] += 1
         self._simulation.writer.write(events.Note(self._stations()[0] if node is None else node, what, {}))

@@ -10,7 +10,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from skerry.model.grid import ARROWS
-from skerry.model.node_names import kind_of, name_of
+from skerry.model.node_names import name_of, prefix_of
 from skerry.model.strategy import Strategy
 from skerry.model.tasks import StatusCode
 from skerry_testbed.baselines.central import STRATEGY as CENTRAL
@@ -18,7 +18,6 @@ from skerry_testbed.checker import Evidence, Violation, judge
 from skerry_testbed.fuzz.answer_witness import AnswerWitness
 from skerry_testbed.fuzz.backup_operator import BackupOperator, restores_backups, with_time_to_rebuild
 from skerry_testbed.fuzz.barcode_reuse import BarcodeReuse
-from skerry_testbed.fuzz.chute_cases import CHUTE_SEEDS
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.drain_operator import DrainOperator
 from skerry_testbed.fuzz.full_ledgers import FullLedgers
@@ -32,12 +31,11 @@ from skerry_testbed.fuzz.rerouter import Rerouter
 from skerry_testbed.fuzz.site_operator import SiteOperator, changes_the_site
 from skerry_testbed.fuzz.task_operator import TaskOperator
 from skerry_testbed.fuzz.transfer_nemesis import TransferNemesis
-from skerry_testbed.fuzz.write_off_operator import FIRST_WRITE_OFF_SEED
+from skerry_testbed.fuzz.write_off_operator import is_write_off
 from skerry_testbed.fuzz.write_off_trial import WriteOffTrial
 from skerry_testbed.history import FileWriter, History, MemoryWriter, events, read_history
 from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.node_process import NodeFailed
-from skerry_testbed.world.fleet_setup import FleetSetup
 
 _KEPT = (1, 2, 6, 8)
 """The promises that are judged while a site is changed, unless the case is `judged_in_full`."""
@@ -86,7 +84,7 @@ def run_trial(
     With `run_on`, or in a case that has no deadline, tasks have `RUN_ON_S` to end, and nothing excuses one
     that doesn't. `harsh_cases` says what the seeds from 100,000,000 on add.
     """
-    if seed >= FIRST_WRITE_OFF_SEED and seed not in CHUTE_SEEDS:
+    if is_write_off(seed):
         return _run_write_off(seed, strategy, out)
     started_s = time.process_time()
     case = draw_any_case(seed)
@@ -96,7 +94,7 @@ def run_trial(
         case = with_time_to_rebuild(case)
     nemesis = (TransferNemesis if case.slow_transfers else Nemesis)(case.scenario.rng("gremlins"))
     writer = partial(FileWriter, out, "sim") if out else MemoryWriter
-    simulation = Simulation(FleetSetup(case.scenario, case.floor), strategy, writer, case.config, nemesis)
+    simulation = Simulation(case.fleet_setup(), strategy, writer, case.config, nemesis)
     bound = DiskLossLimit(simulation, case)
     nemesis.attach(simulation, bound)
     operator = TaskOperator(simulation, case)
@@ -242,7 +240,7 @@ def _seen_from_outside(history: History) -> Iterator[str]:
         match event:
             case events.Down():
                 disk = f", disk {event.disk}" if event.kind == "crash" else ""
-                yield f"down: {kind_of(event.node).name.lower()} {event.kind}{disk}"
+                yield f"down: {prefix_of(event.node)} {event.kind}{disk}"
             case events.Fault() if event.kind not in ("crash", "pause"):
                 yield f"fault: {event.kind}"
             case events.Refuse():

@@ -19,8 +19,10 @@ from skerry.ledger.quorum import commit_size
 from skerry.model.node_names import NodeId
 from skerry.model.requests import Reply
 from skerry.model.tasks import StatusCode, TaskResponse
+from skerry_testbed.fuzz.chute_cases import CHUTE_SEEDS
 from skerry_testbed.fuzz.random_scenario import SHORT_RETENTION_S, Case, draw_case, draw_floor
 from skerry_testbed.fuzz.side_requests import ask
+from skerry_testbed.fuzz.zone_cases import MIRROR_WRITE_OFF_SEEDS, ZONE_SEEDS
 from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.timeline import ms_of
 from skerry_testbed.world.scenario import DiskFate, FaultSpec
@@ -30,6 +32,12 @@ FIRST_WRITE_OFF_SEED = 400_000_000
 _ASK_AGAIN_MS = 500
 _LONG_RETENTION_S = 3600.0
 _OTHER_DISKS: tuple[DiskFate, ...] = ("empty", "old")
+
+
+def is_write_off(seed: int) -> bool:
+    if seed in ZONE_SEEDS:
+        return seed in MIRROR_WRITE_OFF_SEEDS
+    return seed >= FIRST_WRITE_OFF_SEED and seed not in CHUTE_SEEDS
 
 
 def with_write_offs(seeds: Sequence[int], among: range) -> list[int]:
@@ -42,7 +50,8 @@ def draw_write_off_case(seed: int) -> Case:
     """Every fault ends, and only the operator retires a station. The load lasts into the cut."""
     case, rng = draw_case(seed), Random(f"write-offs/{seed}")
     inducts = rng.choice((2, 3, 4, 4, 4, 5, 5, 6, 6, 6, 7))
-    while len((floor := draw_floor(rng, (6, 32), (3, 12))).inducts) != inducts:
+    mirrors = rng.randrange(1, inducts) if seed in MIRROR_WRITE_OFF_SEEDS else 0
+    while len((floor := draw_floor(rng, (6, 32), (3, 12))).inducts) != inducts - mirrors:
         pass
     scenario = case.scenario
     retention_s = rng.choice((SHORT_RETENTION_S, SHORT_RETENTION_S, _LONG_RETENTION_S))
@@ -60,6 +69,7 @@ def draw_write_off_case(seed: int) -> Case:
         floor=floor,
         config=config,
         retires_rashly=False,
+        mirrors=mirrors,
         slow_transfers=rng.random() < 0.3,
     )
 
@@ -69,7 +79,7 @@ class WriteOffOperator:
         self._simulation = simulation
         self._counts = counts
         self._rng = rng = case.scenario.rng("write-offs")
-        inducts, after = list(simulation.fleet_setup.inducts), simulation.timeline.after
+        inducts, after = list(simulation.fleet_setup.ledger_stations), simulation.timeline.after
         size = min(len(inducts), REPLICAS)
         # Mostly they are enough to commit by themselves. Otherwise they are just enough to be missed.
         can_go_on = commit_size(size) < size and rng.random() < 0.7

@@ -16,7 +16,6 @@ from skerry_testbed.fuzz.write_off_operator import WriteOffOperator, draw_write_
 from skerry_testbed.fuzz.write_off_witness import WriteOffWitness
 from skerry_testbed.history import MemoryWriter, Writer, events, read_history
 from skerry_testbed.sim import Simulation
-from skerry_testbed.world.fleet_setup import FleetSetup
 
 _OUTAGE_S = 90.0  # no fault lasts longer, nor a wait for the plan to be confirmed
 _SETTLE_S = 60.0
@@ -29,9 +28,7 @@ class WriteOffTrial:
     ) -> None:
         self._case = case = draw_write_off_case(seed)
         nemesis = (TransferNemesis if case.slow_transfers else Nemesis)(case.scenario.rng("gremlins"))
-        self.simulation = Simulation(
-            FleetSetup(case.scenario, case.floor), strategy, writer, case.config, nemesis
-        )
+        self.simulation = Simulation(case.fleet_setup(), strategy, writer, case.config, nemesis)
         self.counts: Counter[str] = nemesis.counts
         bound = DiskLossLimit(self.simulation, case)
         bound.reserve_all()

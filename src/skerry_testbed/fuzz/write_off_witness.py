@@ -116,13 +116,15 @@ class WriteOffWitness:
         simulation, rng = self._simulation, self._rng
         simulation.timeline.after(_ASK_EVERY_MS, self._question)
         faults, now = simulation.physics.active_faults, simulation.timeline.now
-        if not all(faults.running(one) and faults.wired(one) for one in simulation.fleet_setup.inducts):
+        if not all(
+            faults.running(one) and faults.wired(one) for one in simulation.fleet_setup.ledger_stations
+        ):
             self._parted_until_s = max(self._parted_until_s, now)
         if not (shown := [name for name, task in self._tasks.items() if task.shown_at_s is not None]):
             return
         name = rng.choice(shown)
         if rng.random() < 0.8:
-            self._read(name, rng.choice(simulation.fleet_setup.inducts), [])
+            self._read(name, rng.choice(simulation.fleet_setup.ledger_stations), [])
         else:
             self._send(self._tasks[name].submission)
 
@@ -141,7 +143,7 @@ class WriteOffWitness:
     def _follow_streams(self) -> None:
         self._simulation.timeline.after(_FOLLOW_EVERY_MS, self._follow_streams)
         for owner in self._cursors:
-            for to in self._simulation.fleet_setup.inducts:
+            for to in self._simulation.fleet_setup.ledger_stations:
                 self._follow(owner, to)
 
     def _follow(self, owner: NodeId, to: NodeId) -> None:

@@ -6,9 +6,10 @@ from random import Random
 from types import SimpleNamespace
 from typing import Any
 
-from skerry.model.node_names import Kind, NodeId, kind_of
+from skerry.model.node_names import Kind, NodeId, is_mirror, kind_of
 from skerry.model.strategy import Strategy
 from skerry.runtime.assembly import Assembly
+from skerry.runtime.drivers.bare_stand import BareStand
 from skerry.site_plan import LabelledDisk
 from skerry_testbed.baselines.central import STRATEGY as CENTRAL
 from skerry_testbed.baselines.central import Dispatcher
@@ -119,7 +120,7 @@ class SimFleet:
         if kind_of(me) is Kind.INDUCT:
             file = LabelledDisk(hardware.files[me], site, me, "belt")
             syncs = SimSyncs(me, self._network.hosts[me], self._timeline, self._failpoints)
-            conveyor = hardware.conveyor(me)
+            conveyor = BareStand() if is_mirror(me) else hardware.conveyor(me)
             syncs.station, _ = assembly.induct(self._radio(me), dock, wire, conveyor, file, syncs.offload)
             return syncs.station
         chassis, file = hardware.chassis(me), LabelledDisk(hardware.files[me], site, me, "deck")

@@ -43,7 +43,9 @@ class SimHardware:
         setup, physics.lift_fails = physics.fleet_setup, failpoints.lift_fails
         self.world = Hardware(physics)
         self.world.sensors.update({node: failpoints.sensors(node) for node in setup.nodes})
-        self.files = {node: MemoryDisk(node, timeline, failpoints, "file") for node in setup.radios}
+        self.files = {
+            node: MemoryDisk(node, timeline, failpoints, "file") for node in (*setup.radios, *setup.mirrors)
+        }
         self._coming: dict[str, Label] = {}  # parcels that have been admitted, and are not on their belts yet
         self._cables: dict[NodeId, _Cable] = {}
         self._vehicles: dict[NodeId, tuple[ChassisVehicle, EmulatedChassis]] = {}
@@ -86,7 +88,8 @@ class SimHardware:
 
     def detach(self, node: NodeId) -> None:
         """The running incarnation loses its hardware, and the next gets a copy of its file."""
-        self._cables[node].attached = False
+        if node in self._cables:  # a mirror has no hardware
+            self._cables[node].attached = False
         self._vehicles.pop(node, None)
         if node in self.files:
             self.files[node] = self.files[node].copy(node)

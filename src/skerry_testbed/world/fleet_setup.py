@@ -1,6 +1,7 @@
 """Who is in a run: the nodes, where each robot starts, its speed and charge, and how wrong each clock is."""
 
 import copy
+from collections.abc import Mapping, Sequence
 from typing import Any, Self
 
 import numpy as np
@@ -10,7 +11,7 @@ from msgspec.structs import replace
 from skerry.model.errors import BadInput
 from skerry.model.floor import Cell, Floor
 from skerry.model.layout import layout_of
-from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
+from skerry.model.node_names import IDS, Kind, NodeId, id_of, kind_of, name_of
 from skerry.model.travel_times import TravelTimes
 from skerry.robot.traffic import road_map_of
 from skerry_testbed.world.csv_arrivals import read_arrivals
@@ -27,7 +28,10 @@ class NodeClock(Struct, frozen=True):
 class FleetSetup:
     """What the scenario and its seed fix about each node before the run starts."""
 
-    def __init__(self, scenario: Scenario, floor: Floor) -> None:
+    def __init__(
+        self, scenario: Scenario, floor: Floor, mirrors: int = 0, zones: Mapping[NodeId, str] | None = None
+    ) -> None:
+        """Only a simulation can have mirrors."""
         self.scenario = scenario
         self.floor = floor
         self.equipment = scenario.equipment()
@@ -39,10 +43,17 @@ class FleetSetup:
         self.robots = range(scenario.fleet.robots)
         self.inducts = range(Kind.INDUCT, Kind.INDUCT + len(floor.inducts))
         self.ejects = range(Kind.EJECT, Kind.EJECT + len(floor.ejects))
-        self.of_kind = {Kind.ROBOT: self.robots, Kind.INDUCT: self.inducts, Kind.EJECT: self.ejects}
-        self.stations: tuple[NodeId, ...] = (*self.inducts, *self.ejects)
+        self.mirrors = IDS["mirror"][:mirrors]
+        self.zones = zones or {}
+        self.ledger_stations: tuple[NodeId, ...] = (*self.inducts, *self.mirrors)
+        self.of_kind: dict[Kind, Sequence[NodeId]] = {
+            Kind.ROBOT: self.robots,
+            Kind.INDUCT: self.ledger_stations,
+            Kind.EJECT: self.ejects,
+        }
+        self.stations: tuple[NodeId, ...] = (*self.ledger_stations, *self.ejects)
         self.radios: tuple[NodeId, ...] = (*self.robots, *self.inducts)
-        self.nodes: tuple[NodeId, ...] = (*self.radios, *self.ejects)
+        self.nodes: tuple[NodeId, ...] = (*self.radios, *self.ejects, *self.mirrors)
         self.place = {node: place for place, node in enumerate(self.nodes)}
         """Each node's index in `nodes`, and so in `radios`. Every array of the world is indexed by it."""
 

@@ -76,7 +76,9 @@ class Physics:
         self._handling_s = fleet_setup.scenario.fleet.handling_s
         self._tell = tell
         self._mine = {robot for robot in fleet_setup.robots if mine is None or robot in mine}
-        self._cells = {station: self._floor.cell_of(station) for station in fleet_setup.stations}
+        self._cells = {
+            station: self._floor.cell_of(station) for station in (*fleet_setup.inducts, *fleet_setup.ejects)
+        }
         self._handled_s = dict.fromkeys(fleet_setup.robots, -math.inf)  # when its loading or unloading ends
         self._served: dict[NodeId, dict[NodeId, float]] = {station: {} for station in self._cells}  # likewise
         equipment = fleet_setup.equipment

@@ -21,7 +21,7 @@ from skerry.induct import InductConfig
 from skerry.ledger.placement import Hosts, planned_mirrors
 from skerry.model.api_tokens import ApiToken
 from skerry.model.floor import Floor
-from skerry.model.node_names import Kind, NodeId, kind_of, name_of
+from skerry.model.node_names import Kind, NodeId, is_mirror, kind_of, name_of
 from skerry.model.ports import Disk, Memo, Recorder, WallClock, afresh
 from skerry.model.strategy import Strategy
 from skerry.runtime.assembly import Computer, UnpackedPlan, config_of
@@ -60,11 +60,11 @@ class ScenarioSite:
         self._fleet_setup = fleet_setup
         self._strategy = strategy
         self._secret = secret
-        self._hosts = hosts or {induct: str(induct) for induct in fleet_setup.inducts}
+        self._hosts = hosts or {induct: str(induct) for induct in fleet_setup.ledger_stations}
         self._tokens = tokens or {}
         self.signing_key = Ed25519PrivateKey.from_private_bytes(self._derive("signing"))
         self.settings = _settings(fleet_setup, strategy, overrides or NodeSettings())
-        self.mirrors = planned_mirrors(self._hosts)
+        self.mirrors = planned_mirrors(self._hosts, fleet_setup.zones)
         self.induct_config: InductConfig = config_of(self.settings, self._hosts, _SOURCE)[1]
         self._floors: dict[Hashable, Floor] = {}
         self._unpacked: dict[bytes, UnpackedPlan] = {}
@@ -73,13 +73,15 @@ class ScenarioSite:
         return self._derive(name_of(node))
 
     def member(self, node: NodeId, address: str = "") -> Member:
+        """With an `address` of the caller's choice, a station has no zone."""
+        zone = "" if address else self._fleet_setup.zones.get(node, "")
         address = address or f"{self._hosts.get(node, node)}:1"
         public_key = public_key_of(self.secret_of(node))
         if kind_of(node) is Kind.ROBOT:
             capabilities = self._fleet_setup.capabilities.get(node, ())
             return Member(dock=address, public_key=public_key, capabilities=capabilities)
-        cell = self._fleet_setup.floor.cell_of(node)
-        return Member(dock=address, wire=address, cell=cell, public_key=public_key)
+        cell = None if is_mirror(node) else self._fleet_setup.floor.cell_of(node)
+        return Member(dock=address, wire=address, cell=cell, public_key=public_key, zone=zone)
 
     @cached_property
     def draft(self) -> Draft:
@@ -136,12 +138,14 @@ class ScenarioSite:
 def note_of_signing(plan: SitePlan, t: float = nan) -> events.Note:
     """Tells the checker which stations the site has from now on."""
     hosts = plan.hosts()
-    mirrors = planned_mirrors(hosts)
+    mirrors = planned_mirrors(hosts, plan.zones())
     fields = {
         "hosts": {name_of(station): host for station, host in hosts.items()},
         "mirrors_of": {name_of(station): list(map(name_of, mirrors[station])) for station in mirrors},
         "ejects": [name_of(node) for node in plan.nodes if kind_of(node) is Kind.EJECT],
     }
+    if zones := plan.zones():
+        fields["zones"] = {name_of(station): zone for station, zone in zones.items()}
     return events.Note(min(hosts), "plan_signed", fields, t=t)
 
 

@@ -116,7 +116,7 @@ class WorldRecorder(FactRecorder):
                 floor.cell_m,
                 radio=strategy != "central",
                 scenario=_portable(msgspec.to_builtins(scenario)),
-                mirrors_of=dict(planned_mirrors(config.hosts)),
+                mirrors_of=dict(planned_mirrors(config.hosts, self._fleet_setup.zones)),
                 build="" if driver == "sim" else " and ".join(sorted({skerry.BUILD, skerry_testbed.BUILD})),
             )
         )

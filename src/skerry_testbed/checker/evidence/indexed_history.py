@@ -92,6 +92,12 @@ class Evidence:
         ]
 
     @cached_property
+    def first_zones(self) -> dict[NodeId, str]:
+        """Of the first plan's induct stations and mirrors."""
+        first = next((note.fields for note in self.history.of(Note) if note.what == "plan_signed"), {})
+        return {id_of(name): zone for name, zone in first.get("zones", {}).items()}
+
+    @cached_property
     def ejects_named(self) -> list[tuple[float, list[NodeId]]]:
         """When each plan was signed, and the eject stations that it names."""
         signed = (note for note in self.history.of(Note) if note.what == "plan_signed")

@@ -7,6 +7,8 @@ and if too few are left to commit, for an operator to accept the loss as well.
 
 Which stations hold a ledger is the stations' own word, but they can't buy an excuse with it: unless the
 site's plan has changed, a ledger that has had time to grow to its planned size is judged as if it had.
+Likewise, one that has needlessly put over two replicas into another zone is judged as if it had two there.
+A mirror that has no belt counts as any induct station does.
 """
 
 import math
@@ -67,6 +69,8 @@ class Quorums:
         self._ejects_in_plan = evidence.ejects_in_plan
         self._ejects_named = evidence.ejects_named
         self._mirrors_of = evidence.planned_mirrors
+        self._zones = {} if evidence.replanned else evidence.first_zones
+        self._misplaced = cache(self._find_misplaced)
         self._catching_up = cache(self._find_catching_up)
         groups = [group for _, generation in self._generations for group in generation]
         self.nodes = tuple(dict.fromkeys(node for group in groups for node in group))
@@ -207,6 +211,8 @@ class Quorums:
     def _too_few(self, sizes: Mapping[int, int], out: Callable[[NodeId], list[Span]]) -> list[Span]:
         def short(t: float, gone: set[NodeId]) -> bool:
             groups, retired = self._groups_at(t), self._retired(t)
+            if sizes is TO_COMMIT and self._zones:
+                gone = gone - self._misplaced(max(since for since, _ in self._generations if since <= t))
             reached = all(len(set(group) - gone - retired) >= sizes[len(group)] for group in groups)
             if reached and not (sizes is TO_RECOVER and self._outgrown(groups[0], gone)):
                 return False
@@ -220,6 +226,20 @@ class Quorums:
         changes += [*self._retired_s.values(), *self._written_off_s.values(), *self._granted_s.values()]
         changes += [t for t, _ in self._signed_plans]
         return when(short, {node: out(node) for node in {*self.nodes, *self._stations}}, changes)
+
+    def _find_misplaced(self, formed_s: float) -> set[NodeId]:
+        """A generation's replicas beyond two in another zone than its owner's. There is no cause for those if
+        three zones each had two hosts whose stations had never been out, and so can't have been replaced."""
+        zones, hosts, groups = self._zones, self._plans[0][1], self._groups_at(formed_s)
+        since_s = {node: min(self._outages.away(node, [self._own]), default=(math.inf,))[0] for node in zones}
+        sound = {
+            (zones[node], hosts[node]) for node in zones if min(since_s[node], since_s[self._own]) > formed_s
+        }
+        roomy = [zone for zone, count in Counter(zone for zone, _ in sound).items() if count >= 2]
+        if len(roomy) < 3 or len(groups) > 1 or self._retired(formed_s + _RETIRING_S):
+            return set()
+        others = {*zones.values()} - {zones[self._own]}
+        return {node for zone in others for node in [one for one in groups[0] if zones[one] == zone][2:]}
 
     def _indispensable(self, t: float) -> set[NodeId]:
         """Some ledger can't commit without them, so their retirement is refused unless a loss is accepted."""
