@@ -185,3 +185,4 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [115](115-one-way-to-build-a-node.md) One way to build a node, on a site and in the test bed.
 - [120](120-explicit-states-in-loading-and-robot.md) Explicit states in the handover and the robot.
 - [152](152-ci-side-by-side.md) CI side by side.
+- [310](310-drivers-by-name.md) Drivers by name, and Modbus.

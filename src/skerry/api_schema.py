@@ -123,6 +123,7 @@ class Station(_Record):
     overdue: Annotated[int, _doc("Also those of retired stations whose ledgers it has taken over.")] = 0
     unfetched: Annotated[int, _doc("Waiting parcels whose line has not moved for `give_up_s`.")] = 0
     blocked: Annotated[int, _doc("Waiting parcels that none of their chutes can take now.")] = 0
+    fault: Annotated[str, _doc("What is wrong with its belt's driver or its dock link, if anything.")] = ""
     mirrors: Annotated[tuple[str, ...], _doc("The stations that answer for this one while it is down.")] = ()
     mirrors_in_step: int = 0
     ledgers: Annotated[tuple[Ledger, ...], _doc("All that this station holds, its own among them.")] = ()
@@ -196,18 +197,21 @@ class EjectSighting(_Record):
 
 class Chute(_Record):
     name: str
-    full: Annotated[bool, _doc("By its sensor or its button.")]
+    full: Annotated[bool, _doc("By its sensor or its button, or because its driver is stuck.")]
     drained: Annotated[bool, _doc("As an operator has last set it.")]
     pending: _Pending
     blocked_s: Annotated[float | None, _doc("For how long it has been full or drained, if it has said.")]
     out_of_service: Annotated[bool, _doc("That has lasted for `chute_full_s`.")]
+    fault: Annotated[str, _doc("What is wrong with its driver or its dock link, if anything.")] = ""
 
 
 class EjectList(_Record):
     listening_s: _Listening
     silent_after_s: float
     ejects: list[EjectSighting]
-    chutes: Annotated[tuple[Chute, ...], _doc("All of the site's that are full, drained or pending.")] = ()
+    chutes: Annotated[
+        tuple[Chute, ...], _doc("All of the site's that are full, drained, pending or faulty.")
+    ] = ()
     delivered_by_chute: _Deliveries = field(default_factory=dict)
     delivered_by_destination: _Deliveries = field(default_factory=dict)
 

@@ -8,8 +8,8 @@ from collections.abc import Mapping
 from dataclasses import replace
 
 from skerry import auction
-from skerry.model.errors import BadInput
 from skerry.model.strategy import Strategy
+from skerry.plugins import load_plugin
 
 STRATEGIES: Mapping[str, Strategy] = {auction.STRATEGY.name: auction.STRATEGY}
 DEFAULT = auction.STRATEGY.name
@@ -20,17 +20,4 @@ def strategy_named(name: str, among: Mapping[str, Strategy] = STRATEGIES) -> Str
     """One of `among`, or else an installed plugin."""
     if name in among:
         return among[name]
-    from importlib.metadata import entry_points  # only a node that runs a plugin pays for this import
-
-    plugins = entry_points(group=ENTRY_POINT_GROUP)
-    if name not in plugins.names:
-        known = ", ".join(sorted({*among, *plugins.names}))
-        raise BadInput(f"{name!r} is not a strategy: expected one of {known}")
-    plugin = plugins[name]
-    try:
-        strategy = plugin.load()
-    except Exception as error:
-        raise BadInput(f"strategy {name}: can't load {plugin.value}: {error!r}") from None
-    if not isinstance(strategy, Strategy):
-        raise BadInput(f"strategy {name}: {plugin.value}: expected a skerry.model.strategy.Strategy")
-    return replace(strategy, name=name)
+    return replace(load_plugin(ENTRY_POINT_GROUP, name, Strategy, "strategy", {}, among), name=name)

@@ -18,7 +18,7 @@ from skerry.cli import skerry as command_line
 from skerry.cli.plan_change import SiteChange
 from skerry.model.floor import read_floor
 from skerry.runtime.config_files import Bench
-from skerry.runtime.launch import _bench_cell
+from skerry.runtime.drivers.bench_driver import bench_cell
 from tests.runtime.bench import FOUR_INDUCTS, MAP, bench, eventually, own_address, skerry
 
 
@@ -375,7 +375,7 @@ def test_a_station_whose_api_moves_serves_only_at_the_new_address(tmp_path):
 
 def test_a_bench_robot_with_no_disk_starts_though_a_plan_has_closed_its_first_cell():
     floor = read_floor(MAP)
-    assert floor.reachable[_bench_cell(floor, Bench(start=(3, 2)), None, plan_version=2)]
+    assert floor.reachable[bench_cell(floor, Bench(start=(3, 2)), None, plan_version=2)]
 
 
 def test_and_it_delivers_a_parcel(tmp_path):

@@ -37,7 +37,7 @@ def folder(tmp_path, monkeypatch):
         ("robot-0", "site_id", "0" * 24, "site.plan: is a plan of site"),
         ("robot-0", "vehicle.speed_m_s", 0, "vehicle.speed_m_s: expected `float` > 0"),
         ("robot-0", "vehicle.start", [3, 2], "vehicle: start = [3, 2]: expected a floor cell"),
-        ("robot-0", "vehicle.kind", "horse", "vehicle.kind: invalid value 'horse'"),
+        ("robot-0", "vehicle.kind", "horse", "vehicle.kind: 'horse' is not a vehicle driver"),
         ("robot-0", "key_file", "api.token", "api.token: expected a key of 64 hexadecimal digits"),
         (
             "robot-0",

@@ -12,7 +12,6 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import click
-from msgspec import Struct
 from msgspec.structs import replace
 
 from skerry.admin.locations import Location, check_zone
@@ -22,8 +21,7 @@ from skerry.admin.protection import protection_in_words
 from skerry.admin.site_folder import SiteFolder
 from skerry.model.errors import BadInput, RunFailed
 from skerry.model.formats import FORMAT
-from skerry.model.node_names import id_of, prefix_of
-from skerry.runtime.config_files import blaming, read_file
+from skerry.runtime.config_files import kind_in_file
 from skerry.runtime.drivers import deferred_sigterm
 from skerry.runtime.launch import OnPlanFile, launch_eject, launch_induct, launch_mirror, launch_robot
 from skerry.site_plan import SignedPlan, describe
@@ -35,10 +33,6 @@ _config = click.argument("config", type=click.Path(path_type=Path))
 _SHORTAGES = (errno.EMFILE, errno.ENFILE, errno.ENOMEM, errno.ENOBUFS, errno.ENOSPC, errno.EDQUOT)
 _PASSING_FAULTS = (errno.EIO, errno.EAGAIN, errno.EBUSY, errno.ENETDOWN, errno.ESTALE, errno.ETIMEDOUT)
 _PASSING_SQLITE_CODES = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_NOMEM)
-
-
-class _Named(Struct):
-    name: str
 
 
 def _warn_of_unapplied_edits(plan_file: Path, given: SignedPlan) -> None:
@@ -129,16 +123,13 @@ def mirror(config: Path) -> None:
 @_restartable()
 def node(config: Path) -> None:
     """Run whichever node a config file names. One service unit can so run any of them."""
-    name = read_file(config, _Named).name
-    with blaming(config, "name"):
-        kind = prefix_of(id_of(name))
     launches = {
         "robot": launch_robot,
         "induct": launch_induct,
         "eject": launch_eject,
         "mirror": launch_mirror,
     }
-    _run(launches[kind], config)
+    _run(launches[kind_in_file(config)], config)
 
 
 def _capability(option: str) -> tuple[str, range]:

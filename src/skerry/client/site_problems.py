@@ -50,6 +50,7 @@ class Eject(Struct, frozen=True, kw_only=True):
     pending: bool = False  # it has yet to store that drain, or the undoing of one
     blocked_s: float | None = None  # for how long it has been full or drained
     out_of_service: bool = False  # that has lasted so long that parcels with no other chute are given up
+    fault: str = ""  # of its driver or its dock link
     delivered: int = 0  # as counted by the induct stations, each since its start
 
     @property
@@ -65,6 +66,7 @@ class Trouble(StrEnum):
 
     STATION_DOWN = "station_down"
     STATION_NOT_READY = "station_not_ready"
+    HARDWARE_FAULT = "hardware_fault"
     STATION_FULL = "station_full"
     PARCELS_UNFETCHED = "parcels_unfetched"
     EJECT_SILENT = "eject_silent"
@@ -128,6 +130,8 @@ def _of_station(station: Station) -> Iterator[Problem]:
     elif station.mirrors_in_step < len(station.mirrors):
         text = f"has only {station.mirrors_in_step} of its {len(station.mirrors)} mirrors in step"
         yield Problem(Trouble.REPLICA_BEHIND, name, text)
+    if station.fault:
+        yield Problem(Trouble.HARDWARE_FAULT, name, f"has a fault: {station.fault}")
     if station.is_full:
         yield Problem(Trouble.STATION_FULL, name, "is full, and turns parcels away")
     if station.unfetched:
@@ -144,11 +148,14 @@ def _has_parcels(count: int) -> str:
 
 
 def _of_chute(eject: Eject) -> Iterator[Problem]:
+    if eject.fault and not eject.drained:
+        yield Problem(Trouble.HARDWARE_FAULT, eject.name, f"has a fault: {eject.fault}")
     if eject.pending:
         what = "its drain, and may still unload" if eject.drained else "its return to service"
         yield Problem(Trouble.DRAIN_PENDING, eject.name, f"has yet to store {what}")
     if eject.full and not eject.drained:
-        kind, text = Trouble.CHUTE_FULL, f"has been full for {duration_in_words(eject.blocked_s or 0.0)}"
+        kind, verb = Trouble.CHUTE_FULL, "counted as" if eject.fault else "been"
+        text = f"has {verb} full for {duration_in_words(eject.blocked_s or 0.0)}"
         if eject.out_of_service:
             kind, text = Trouble.CHUTE_OUT_OF_SERVICE, f"{text}, so parcels with no other chute are given up"
         yield Problem(kind, eject.name, text)

@@ -252,5 +252,6 @@ class StatusPoller:
             pending=bool(told) and all(chute.pending for chute in told),
             blocked_s=max((one.blocked_s for one in told if one.blocked_s is not None), default=None),
             out_of_service=any(chute.out_of_service for chute in told),
+            fault=max((chute.fault for chute in told), default=""),
             delivered=self._by_chute[name],
         )

@@ -65,8 +65,9 @@ class ChuteCondition:
             self._on_disk = msgpack.decode(disk.load()[DRAIN_KEY], type=ServiceState)
         self._service = self._on_disk
         self._is_full = False
+        self._fault = ""
         self._is_stored = True
-        self._told = False, ServiceState(context.me), True
+        self._told = False, ServiceState(context.me), True, False
         self._blocked_since = self._tell_at = inf
         self._repeats_s: tuple[float, ...] = ()
         self._number = self._asked = 0
@@ -100,12 +101,12 @@ class ChuteCondition:
 
     def step(self, now: float) -> float:
         """Reads the sensor, stores a new drain, and sends what is due."""
-        self._is_full = self._chute.is_full()
+        self._is_full, self._fault = self._chute.is_full(), self._chute.fault()
         self._chute.bar(self.is_blocked)
         self._blocked_since = min(self._blocked_since, now) if self.is_blocked else inf
         if self._service != self._on_disk or not self._is_stored:
             self._is_stored = self._store() and not self._chute.may_yet_begin()
-        if (news := (self._is_full, self._service, self._is_stored)) != self._told:
+        if (news := (self._is_full, self._service, self._is_stored, bool(self._fault))) != self._told:
             self._told, self._tell_at, self._repeats_s = news, now, _REPEATS_S
             drained = self._service.service is ServiceMode.DRAINED
             self._context.recorder.event("chute_state", full=self._is_full, drained=drained)
@@ -144,12 +145,15 @@ class ChuteCondition:
         if self._repeats_s:
             self._tell_at, self._repeats_s = now + self._repeats_s[0], self._repeats_s[1:]
         else:
-            self._tell_at = now + CHUTE_STATE_EVERY_S if self.is_blocked or state.load >= _BUSY else inf
+            is_unusual = self.is_blocked or state.load >= _BUSY or self._fault
+            self._tell_at = now + CHUTE_STATE_EVERY_S if is_unusual else inf
 
     def _state(self, now: float) -> ChuteState:
         self._number += 1
         blocked_s, load = max(0.0, now - self._blocked_since), min(self._load_by(now), CHUTE_LOAD_MAX)
-        return ChuteState(self._number, self._is_full, self._service, self._is_stored, blocked_s, load)
+        return ChuteState(
+            self._number, self._is_full, self._service, self._is_stored, blocked_s, load, self._fault
+        )
 
     def _load_by(self, now: float) -> float:
         context = self._context

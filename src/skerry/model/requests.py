@@ -79,6 +79,7 @@ class ChuteStatus(Struct, frozen=True, kw_only=True):
     pending: bool = False  # the chute has yet to say that it has stored that
     blocked_s: float | None = None  # for how long it has been full or drained, if it has lately said so
     out_of_service: bool = False  # that has reached `chute_full_s`
+    fault: str = ""  # of its driver or its dock link
 
 
 class ChuteReport(Struct, frozen=True, kw_only=True):
@@ -115,6 +116,7 @@ class Health(Struct, frozen=True, kw_only=True):
     overdue: int  # also those of retired stations whose ledgers it has taken over
     unfetched: int = 0  # of those waiting: no robot has come for them, or for any ahead, for `give_up_s`
     blocked: int = 0  # of those waiting: none of their chutes can take them
+    fault: str = ""  # of its belt's driver or its dock link
     mirrors: tuple[NodeId, ...]
     mirrors_in_step: int
     ledgers: tuple[LedgerHealth, ...]  # all that this station holds

@@ -192,7 +192,7 @@ class Assembly:
                 file.then(partial(computer.defer_stop, for_s))
 
         gated = GatedConveyor(conveyor, disk, file)
-        belt = InterlockedBelt(context, gated, GatedLink(dock, file), file, defer_stop, gated.backlog)
+        belt = InterlockedBelt(context, gated, GatedLink(dock, file), file, defer_stop)
         auctioneer: Auctioneer = NoAuction()
         if not is_mirror(context.me):
             self.exchange.use_radio(radio)

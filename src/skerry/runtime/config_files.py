@@ -16,6 +16,7 @@ from msgspec import Meta, Struct, field
 
 from skerry.model.equipment import Equipment
 from skerry.model.errors import BadInput, as_bad_input
+from skerry.model.node_names import id_of, prefix_of
 from skerry.model.text_file import read_toml
 from skerry.site_plan import RadioSettings, SignedPlan
 
@@ -27,17 +28,21 @@ HostPort = str  # checked by `address_of`
 _HOST_PORT = re.compile(r"([A-Za-z0-9._-]+):([0-9]{1,5})")
 
 
-class _Table(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    pass
+class Table(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """A table of a TOML file."""
 
 
-class FloorTable(_Table, frozen=True, kw_only=True):
+DriverTable = Mapping[str, Any]
+"""The `kind` of a driver, and its settings, which `drivers/plugins.py` checks."""
+
+
+class FloorTable(Table, frozen=True, kw_only=True):
     map: Path
     cell_m: Positive = 1.0
     closed: tuple[tuple[int, int, int, int], ...] = ()  # aisles, each as x and y of two opposite corners
 
 
-class NodeTable(_Table, frozen=True, kw_only=True):
+class NodeTable(Table, frozen=True, kw_only=True):
     dock: HostPort | None = None  # all but mirrors
     wire: HostPort | None = None  # stations and mirrors
     http: HostPort | None = None  # induct stations and mirrors
@@ -49,7 +54,7 @@ class NodeTable(_Table, frozen=True, kw_only=True):
     public_key: str | None = None
 
 
-class SiteFile(_Table, frozen=True, kw_only=True):
+class SiteFile(Table, frozen=True, kw_only=True):
     floor: FloorTable
     radio: RadioSettings
     nodes: Mapping[str, Mapping[str, Any]]  # each is converted to a NodeTable, so that an error can name it
@@ -64,12 +69,12 @@ class SiteFile(_Table, frozen=True, kw_only=True):
     eject: Mapping[str, Any] = field(default_factory=dict)
 
 
-class Bench(_Table, frozen=True, kw_only=True, tag="bench", tag_field="kind"):
+class Bench(Table, frozen=True, kw_only=True, tag="bench", tag_field="kind"):
     start: tuple[int, int]  # x and y on the map, until it has moved
     speed_m_s: Positive = 1.5
 
 
-class Vda5050(_Table, frozen=True, kw_only=True, tag="vda5050", tag_field="kind"):
+class Vda5050(Table, frozen=True, kw_only=True, tag="vda5050", tag_field="kind"):
     broker: HostPort
     manufacturer: Annotated[str, Meta(pattern="^[^/+#]+$")]
     serial_number: Annotated[str, Meta(pattern="^[A-Za-z0-9_.:-]+$")]
@@ -103,12 +108,16 @@ class Vda5050(_Table, frozen=True, kw_only=True, tag="vda5050", tag_field="kind"
     ca_file: Path | None = None  # TLS to the broker
 
 
-class Tls(_Table, frozen=True, kw_only=True):
+class Tls(Table, frozen=True, kw_only=True):
     certificate: Path
     private_key: Path
 
 
-class NodeFile(_Table, frozen=True, kw_only=True):
+class _Named(Struct):
+    name: str
+
+
+class NodeFile(Table, frozen=True, kw_only=True):
     name: str
     site_id: str
     plan: Path  # the node runs on this or on its disk's, whichever is newer
@@ -118,6 +127,8 @@ class NodeFile(_Table, frozen=True, kw_only=True):
 
 
 class EjectFile(NodeFile, frozen=True, kw_only=True):
+    dock: DriverTable | None = None
+    chute: DriverTable | None = None
     full_file: Path | None = None  # see `drivers/chute_button.py`
 
     @property
@@ -135,12 +146,17 @@ class MirrorFile(NodeFile, frozen=True, kw_only=True):
 class InductFile(MirrorFile, frozen=True, kw_only=True):
     radio_interface: str  # this machine's own address on the mesh
     belt_memory: Path
+    dock: DriverTable | None = None
+    belt: DriverTable | None = None
+    radio: DriverTable | None = None
 
 
 class RobotFile(NodeFile, frozen=True, kw_only=True):
     radio_interface: str
     deck_memory: Path
-    vehicle: Bench | Vda5050
+    vehicle: DriverTable
+    dock: DriverTable | None = None
+    radio: DriverTable | None = None
 
 
 @contextmanager
@@ -165,6 +181,13 @@ def read_file(path: Path, shape: type[_T]) -> _T:
     except tomllib.TOMLDecodeError as error:
         raise BadInput(f"{path}: not TOML: {error}") from None
     return convert(document, shape, path)
+
+
+def kind_in_file(path: Path) -> str:
+    """Of the node whose file it is, as in its name."""
+    name = read_file(path, _Named).name
+    with blaming(path, "name"):
+        return prefix_of(id_of(name))
 
 
 def convert(table: object, shape: type[_T], path: Path, under: str = "") -> _T:

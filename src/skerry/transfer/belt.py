@@ -10,7 +10,7 @@ no mirror may be as old as the file, and no file shows whether it had one. So wi
 begins with a roll call of the vehicles.
 """
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Disk, DiskError, Label, Link, NodeContext, Transfer
 from skerry.transfer.belt_order import BeltOrder
-from skerry.transfer.hardware import Conveyor
+from skerry.transfer.hardware import Conveyor, monitor_of
 from skerry.transfer.interlock import MARK, DeferStop, never_defer, unseal
 from skerry.transfer.roll_call import RollCaller
 from skerry.transfer.station_end import StationEnd
@@ -49,12 +49,10 @@ class InterlockedBelt:
         dock: Link,
         memory: Disk,
         defer_stop: DeferStop = never_defer,
-        backlog: Callable[[], int] = lambda: 0,
     ) -> None:
-        """`backlog` is for a conveyor that takes orders ahead: how many diversions it has yet to make."""
-        self._backlog = backlog
         self._context = context
         self._conveyor = conveyor
+        self._monitor = monitor_of(conveyor)
         self._end = StationEnd(context, conveyor, dock, defer_stop)
         self._memory = memory
         entries = [msgpack.decode(value, type=_Entry) for value in memory.load().values()]
@@ -78,6 +76,7 @@ class InterlockedBelt:
             if not any(label.task in known for known in (self._gone, self._diverted, self._waiting)):
                 self._waiting[label.task], self._serials[label.task] = label, 0
                 self._line.admit(label.task)
+        self._monitor.on_listed(sorted(self._waiting.values(), key=lambda one: self._line.places[one.task]))
         for task in self._waiting:  # a crash may have come between the conveyor's part and the file's
             conveyor.close(task)
         for task, entry in self._doubts.items():
@@ -144,6 +143,8 @@ class InterlockedBelt:
 
     def divert(self, task: str) -> None:
         place, is_fifo = self._line.places.get(task, 0), self._context.equipment.is_fifo
+        if self.still_has(task):
+            self.call_off(task)
         if task in self._waiting:
             self._note_diversion(task)
             self._line.take_off(task, place)
@@ -164,7 +165,7 @@ class InterlockedBelt:
         self._handovers += 1
         place = self._line.places.pop(task)
         label = self._waiting.pop(task)
-        entry = _Entry(label, self._handovers, is_diverted=True, place=place, backlog=self._backlog())
+        entry = _Entry(label, self._handovers, is_diverted=True, place=place, backlog=self._monitor.backlog())
         self._write({task: msgpack.encode(entry), **dict.fromkeys(forgotten)})
         self._diverted[task] = None
         del self._serials[task]
@@ -251,6 +252,12 @@ class InterlockedBelt:
     def may_call_back(self, task: str, on: bool) -> None:
         if order := self._end.orders.get(task):  # one that a roll call has told of has none
             order.calls_back = on
+
+    def still_has(self, task: str) -> bool:
+        return self._end.is_unmoved(task)
+
+    def fault(self) -> str:
+        return self._end.fault()
 
     def result(self, task: str) -> Transfer:
         if (result := self._end.result(task)) is Transfer.MOVED:

@@ -4,13 +4,13 @@ from math import inf
 
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Link, NodeContext, Transfer
-from skerry.transfer.hardware import FullSensor, Gate
+from skerry.transfer.hardware import FullSensor, Gate, monitor_of
 from skerry.transfer.interlock import HOLD_S, MARK, DeferStop, never_defer, unseal
 from skerry.transfer.states import OrderState
 from skerry.transfer.station_end import StationEnd
 
 _FOLLOWED = 256  # unloadings in doubt; an older one stays in doubt for good
-_NOT_BEGUN = (OrderState.ORDERED, OrderState.LAPSED)
+_NOT_BEGUN = (OrderState.HELD, OrderState.ORDERED, OrderState.LAPSED)
 _HOLDS_LAPSE_S = HOLD_S + 1.0  # a signal that renews a hold may still be on its way
 
 
@@ -20,6 +20,7 @@ class InterlockedChute:
     ) -> None:
         self._context = context
         self._gate = gate
+        self._monitor = monitor_of(gate)
         self._sensor = gate if isinstance(gate, FullSensor) else None
         self._end = StationEnd(context, gate, dock, defer_stop)
         self._barred_at = inf
@@ -55,7 +56,8 @@ class InterlockedChute:
         end.follow(task, robot, hold, None)
         end.result(task)
         if len(end.orders) > _FOLLOWED:
-            end.forget(next(iter(end.orders)))
+            end.forget(oldest := next(iter(end.orders)))
+            self._monitor.on_settled(oldest)
         return True
 
     def awaits_answer(self, robot: NodeId) -> bool:
@@ -67,8 +69,14 @@ class InterlockedChute:
     def lacks(self, task: str) -> bool:
         return self._gate.has_passed(task) is False
 
+    def fault(self) -> str:
+        return self._end.fault()
+
     def result(self, task: str) -> Transfer:
-        return Transfer.IN_DOUBT if self._may_be_held(task) else self._end.result(task)
+        result = Transfer.IN_DOUBT if self._may_be_held(task) else self._end.result(task)
+        if result is Transfer.MOVED:
+            self._monitor.on_settled(task)
+        return result
 
     def _may_be_held(self, task: str) -> bool:
         """The question about an order would start it, so a barred chute asks only once no hold is left."""

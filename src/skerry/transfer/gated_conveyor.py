@@ -4,18 +4,19 @@ A diversion also waits for the belt's file, which must never forget one. Until t
 the belt as it will be.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import partial
 
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Label
 from skerry.model.write_behind import WriteBehindDisk
-from skerry.transfer.hardware import Conveyor
+from skerry.transfer.hardware import Conveyor, Monitor, monitor_of
 
 
-class GatedConveyor:
+class GatedConveyor(Monitor):
     def __init__(self, conveyor: Conveyor, disk: WriteBehindDisk, file: WriteBehindDisk) -> None:
         self._conveyor = conveyor
+        self._monitor = monitor_of(conveyor)
         self._disk = disk
         self._file = file
         self._coming: dict[str, Label] = {}
@@ -32,8 +33,7 @@ class GatedConveyor:
             self._file.then(partial(self._take_off, task))
 
     def backlog(self) -> int:
-        """How many diversions have yet to be made."""
-        return len(self._going)
+        return len(self._going) + self._monitor.backlog()
 
     def _take_off(self, task: str) -> None:
         self._going.remove(task)
@@ -62,3 +62,15 @@ class GatedConveyor:
 
     def has_passed(self, task: str) -> bool | None:
         return self._conveyor.has_passed(task)
+
+    def is_ready_for(self, task: str) -> bool:
+        return self._monitor.is_ready_for(task)
+
+    def is_waiting(self, task: str) -> bool:
+        return self._monitor.is_waiting(task)
+
+    def fault(self) -> str:
+        return self._monitor.fault()
+
+    def on_listed(self, labels: Iterable[Label]) -> None:
+        self._monitor.on_listed(labels)

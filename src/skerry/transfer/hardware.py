@@ -7,7 +7,7 @@ Every sensor is optional, and one that is missing answers None. The vehicle's wo
 Calls return at once.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Literal, Protocol, runtime_checkable
 
 from msgspec import Struct
@@ -61,6 +61,38 @@ class Conveyor(Gate, Protocol):
     def divert(self, task: str) -> None:
         """Takes a parcel off for a person to deal with. A first-in, first-out belt is told so only for the
         parcel that `scan_head` has just shown. The task is empty if that can't be read."""
+
+
+class Monitor:
+    """What else a station needs of hardware that carries its orders out later, and may fail to.
+
+    Such a conveyor or gate inherits from this. These defaults are for hardware that acts at once.
+    """
+
+    def is_ready_for(self, task: str) -> bool:
+        """Whether it has carried out `open` for this parcel, and has lately read its sensor since."""
+        return True
+
+    def is_waiting(self, task: str) -> bool:
+        """Whether a sensor sees now that this parcel, for which it is open, is still on the belt."""
+        return False
+
+    def backlog(self) -> int:
+        """How many diversions it has yet to make."""
+        return 0
+
+    def fault(self) -> str:
+        return ""
+
+    def on_listed(self, labels: Iterable[Label]) -> None:
+        """At a start: these were admitted, but a crash may have lost the orders."""
+
+    def on_settled(self, task: str) -> None:
+        """The station will ask no more about this unloading."""
+
+
+def monitor_of(gate: Gate) -> Monitor:
+    return gate if isinstance(gate, Monitor) else Monitor()
 
 
 class Lift(Struct, frozen=True):

@@ -91,6 +91,7 @@ class Go(Struct, frozen=True, tag=True, array_like=True):
     task: str = ""
     ticket: bytes = b""
     begun: bool = False  # the vehicle has once said `Begun`
+    is_waiting: bool = False  # it has not, and a sensor sees the parcel on the belt
 
 
 class Begun(Struct, frozen=True, tag=True, array_like=True):

@@ -15,7 +15,8 @@ from msgspec.structs import replace
 
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Label, Link, NodeContext, Transfer
-from skerry.transfer.hardware import Gate
+from skerry.transfer.dock_delays import DockDelays
+from skerry.transfer.hardware import Gate, monitor_of
 from skerry.transfer.interlock import (
     ANSWER_S,
     HOLD_S,
@@ -71,6 +72,8 @@ class StationEnd:
     def __init__(self, context: NodeContext, gate: Gate, dock: Link, defer_stop: DeferStop) -> None:
         self._context = context
         self._gate = gate
+        self._monitor = monitor_of(gate)
+        self._delays = DockDelays(context.recorder)
         self._dock = dock
         self._defer_stop = defer_stop
         self._asking: dict[NodeId, _Asking] = {}
@@ -93,6 +96,7 @@ class StationEnd:
             ask = Ask(self.nonce(), self._context.me, robot, task, loading, hold=hold)
             awaited_until = -inf if is_repeat else self.now + ANSWER_S
             asking = self._asking[robot] = _Asking(ask, self.now + _ROUND_TRIP_S, awaited_until)
+            self._delays.on_asked(ask.nonce, self.now)
         if asking.state is AskState.HELD:
             del self._asking[robot]
             self._defer_stop(HOLD_S)
@@ -129,14 +133,24 @@ class StationEnd:
         if order.state is OrderState.HELD and self.now >= order.due:
             self.send(Confirm(order.go.nonce, order.go.hold), order.robot)
             order.due = self.now + _REPEAT_S
-        return order.state is OrderState.CONFIRMED
+        return order.state is OrderState.CONFIRMED and self._monitor.is_ready_for(task)
+
+    def is_unmoved(self, task: str) -> bool:
+        """No vehicle has spoken of a lift, and a sensor sees the parcel where it was."""
+        order = self.orders.get(task)
+        is_unbegun = order is not None and not order.go.begun and order.state is not OrderState.MOVED
+        return is_unbegun and self._monitor.is_waiting(task)
+
+    def fault(self) -> str:
+        return self._monitor.fault() or self._delays.fault(self.now)
 
     def result(self, task: str) -> Transfer:
         """Sends or repeats the `Go`, which is also the question."""
         if (order := self.orders.get(task)) is None:
             return Transfer.IN_DOUBT
         if order.state in (OrderState.HELD, OrderState.CONFIRMED):
-            self._start(task, order)
+            if self._monitor.is_ready_for(task):
+                self._start(task, order)
         elif self._has_moved(task, order):
             self.forget(task)
             return Transfer.MOVED
@@ -146,6 +160,7 @@ class StationEnd:
         return Transfer.PUT_OFF if is_expected else Transfer.IN_DOUBT
 
     def on_signal(self, robot: NodeId, answer: Signal) -> None:
+        self._delays.on_answered(robot, answer.nonce, self.now)
         if (asking := self._asking.get(robot)) and asking.ask.nonce == answer.nonce:
             self._on_ask_answered(asking, answer)
         for order in self.orders.values():
@@ -169,7 +184,11 @@ class StationEnd:
     def _send_go(self, order: _Order) -> None:
         is_urgent = order.calls_back and self.now < order.urgent_until
         order.due = self.now + (_REPEAT_S if is_urgent else _REMIND_S)
-        self.send(order.go if order.calls_back else replace(order.go, ticket=b""), order.robot)
+        go = order.go
+        if self.is_unmoved(go.task):
+            go = replace(go, is_waiting=True)
+        may_renew = order.calls_back and self._monitor.is_ready_for(go.task)
+        self.send(go if may_renew else replace(go, ticket=b""), order.robot)
 
     def _has_moved(self, task: str, order: _Order) -> bool:
         """A parcel that had passed before this order may have left with another vehicle."""

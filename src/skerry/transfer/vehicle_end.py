@@ -220,7 +220,7 @@ class VehicleEnd:
             return None
         if begun:
             return Begun(go.nonce) if deck.lift and deck.lift.id == go.hold.hex() else Ended(go.nonce, True)
-        may_be_used = (go.deck or self._bench) and go.hold in self._inherited
+        may_be_used = (go.deck or self._bench) and go.hold in self._inherited and not go.is_waiting
         if pose.loaded is None and (go.begun or may_be_used):
             return None  # its disk may be old, and no sensor shows that the lift is still to be done
         if go.deck and self.stays_away:

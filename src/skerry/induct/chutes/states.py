@@ -198,12 +198,13 @@ class ChuteStates:
             pending=self.is_pending(chute),
             blocked_s=heard.state.blocked_s + now - heard.at if heard and heard.state.is_blocked else None,
             out_of_service=self.is_out_of_service(chute),
+            fault=heard.state.fault if heard else "",
         )
 
     def unusual(self, now: float) -> tuple[ChuteStatus, ...]:
         chutes = filter(self._context.floor.has, sorted(self._heard.keys() | self._registry.chutes))
         statuses = (self.status(chute, now) for chute in chutes)
-        return tuple(one for one in statuses if one.full or one.drained or one.pending)
+        return tuple(one for one in statuses if one.full or one.drained or one.pending or one.fault)
 
     def on_state(self, chute: NodeId, incarnation: int, state: ChuteState, now: float) -> bool:
         """True if the station has to act on it."""

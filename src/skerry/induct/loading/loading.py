@@ -79,6 +79,8 @@ class Loading:
     waited_s: float = 0.0  # for the vehicle's word
     put_off_s: float = 0.0  # by an emergency stop or the vehicle's other work, which don't count as waiting
     is_put_off: bool = False  # its vehicle says that it has yet to come back for it
+    was_seen_waiting: bool = False  # by the belt, while its vehicle had not spoken of a lift
+    has_waited_anew: bool = False
     # These count only while it is `HELD`:
     call_off_at: float = inf
     check_at: float = inf  # from then on, it starts only once a quorum has said that the robot is in service

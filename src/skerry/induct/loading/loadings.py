@@ -99,6 +99,14 @@ class Loadings:
             self._on(loading, Event.BELT_HAS_MOVED_IT)
         else:
             self._count_doubt(loading, gap_s, is_put_off=is_excused or loading.is_put_off)
+            self._allow_for_a_late_lift(loading)
+
+    def _allow_for_a_late_lift(self, loading: Loading) -> None:
+        """While the belt sees the parcel wait, nothing is in doubt. So the wait begins anew after that."""
+        if self._belt.still_has(loading.task):
+            loading.was_seen_waiting = True
+        elif loading.was_seen_waiting and not loading.has_waited_anew:
+            loading.waited_s, loading.has_waited_anew = 0.0, True
 
     def _ask_belt(self, loading: Loading) -> Transfer:
         """A drained robot is not fetched back. Unless it has lifted the parcel, the doubt lasts."""

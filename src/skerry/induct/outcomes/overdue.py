@@ -17,6 +17,7 @@ The *carrier* is the robot that has the parcel. The parcel's state is in its row
     on the belt        no_robot       no robot fetches it (`HandoverControl.count_waiting`)
     void               unconfirmed    the station answers `Voided`, but its unloading is in doubt
     loading, in doubt  unconfirmed    the vehicle has not said for `give_up_s` that it has it, or is revoked
+    loading, in doubt  void           likewise, but the belt sees the parcel wait; then no_robot
     off the belt       void           it has waited too long over several starts (`_end_inherited`)
     carried or later   delivered      a receipt comes (`delivery.py`)
 
@@ -264,7 +265,7 @@ class OverdueTracker:
             self._end(row, OutcomeKind.CHUTE_FULL, "chute_full")
         elif row.picked:
             self._end(row, OutcomeKind.CARRIER_LOST, "carrier_lost")
-        else:
+        elif not (self._handover and row.task in self._handover.doubts):
             self._end(row, OutcomeKind.INDUCT_RETIRED, "induct_retired")
 
     def _count(self, tick_s: float, now: float, *, halted: bool, commits: bool) -> None:
@@ -297,8 +298,18 @@ class OverdueTracker:
         for task, doubt in self._handover.doubts.items() if self._handover else ():
             patience_s = self._config.give_up_s if doubt.robot in self._context.robots else _REVOKED_S
             if doubt.waited_s >= patience_s and task in self._open:
-                self._recorder.event("loading_unconfirmed", task=task, robot=name_of(doubt.robot))
-                self._end(self._ledger.rows[task], OutcomeKind.UNCONFIRMED, "unconfirmed_loading")
+                self._end_doubt(self._ledger.rows[task], doubt.robot)
+
+    def _end_doubt(self, row: Row, robot: NodeId) -> None:
+        """The vehicle may yet lift, so `no_robot` waits until no permit can be granted."""
+        is_intact = row.serial >> ledger_rows.EPOCH_SHIFT > self._ledger.header.doubt_epoch
+        if not (self._handover and self._handover.still_has(row.task) and is_intact) or row.permits:
+            self._recorder.event("loading_unconfirmed", task=row.task, robot=name_of(robot))
+            self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_loading")
+        elif self._is_void(row.task):
+            self._end(row, OutcomeKind.NO_ROBOT, "no_robot")
+        elif not row.void:
+            self._ledger.write(replace(row, void=True))
 
     def _end_unsettled(self, tick_s: float, now: float) -> None:
         """Any message ends an eject station's silence, so one that only pings must not hold a task open.

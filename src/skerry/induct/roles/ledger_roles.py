@@ -119,6 +119,10 @@ class HeldLedger:
         return self._handover.unfetched if self._handover else 0
 
     @property
+    def fault(self) -> str:
+        return self._handover.fault() if self._handover else ""
+
+    @property
     def blocked(self) -> int:
         return self._handover.blocked if self._handover else 0
 

@@ -140,6 +140,7 @@ class Readiness:
             overdue=sum(row.carrier_status.overdue for row in with_inherited),
             unfetched=own.unfetched,
             blocked=own.blocked,
+            fault=own.fault,
             mirrors=tuple(ledger.peers),
             mirrors_in_step=len(self._in_step(ledger)),
             ledgers=tuple(

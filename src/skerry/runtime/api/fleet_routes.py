@@ -128,4 +128,5 @@ def _chute(status: ChuteStatus) -> Chute:
         pending=status.pending,
         blocked_s=None if status.blocked_s is None else round(status.blocked_s, 1),
         out_of_service=status.out_of_service,
+        fault=status.fault,
     )

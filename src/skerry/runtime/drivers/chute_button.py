@@ -4,9 +4,11 @@ The chute is full while that file exists and holds anything but 0. So it may be 
 be written by a button's own program or by `skerry full`. It outlasts a restart, as a full chute does.
 """
 
+from collections.abc import Callable
 from pathlib import Path
 
 from skerry.runtime.drivers.bare_stand import BareStand
+from skerry.runtime.drivers.threaded import ThreadedHardware
 
 BUTTON_POLL_S = 0.25
 
@@ -30,3 +32,14 @@ class ChuteWithButton(BareStand):
             self._path.write_text("1\n")
         else:
             self._path.unlink(missing_ok=True)
+
+
+class ThreadedChute(ThreadedHardware):
+    """A chute that has a driver keeps its button."""
+
+    def __init__(self, driver: object, button: ChuteWithButton, wake: Callable[[], None]) -> None:
+        super().__init__(driver, "chute", wake)
+        self._button = button
+
+    def is_full(self) -> bool:
+        return super().is_full() or self._button.is_full()

@@ -14,7 +14,7 @@ from collections.abc import Mapping
 
 from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.ports import NodeContext
-from skerry.runtime.drivers.interfaces import Clock
+from skerry.runtime.drivers.interfaces import Clock, Inbox
 from skerry.runtime.drivers.udp_link import Address, UdpInbox
 from skerry.transfer import ChassisVehicle
 from skerry.transfer.interlock import HOLD_S, MARK
@@ -53,15 +53,16 @@ class VehicleDock(UdpInbox):
             self._unanswered = 0
         return datagrams
 
-    def finish_transfer(self, clock: Clock) -> None:
-        """Before this incarnation ends for a new plan, since the next may not trust an unused hold."""
-        give_up_at = clock() + HOLD_S  # a hold can be renewed for as long as the vehicle is away
-        while (hold := self.vehicle.end.hold) and clock() < min(hold.until, give_up_at):
-            select.select([self._sock], [], [], _WAIT_S)
-            for datagram in self.drain():
-                self.vehicle.on_signal(datagram, clock())
-
     def _station(self) -> NodeId | None:
         cell = self.vehicle.cell
         station = None if cell is None else self._context.station_at(cell)
         return station if station in self._docks else None
+
+
+def finish_transfer(dock: Inbox[bytes], vehicle: ChassisVehicle, clock: Clock) -> None:
+    """Before this incarnation ends for a new plan, since the next may not trust an unused hold."""
+    give_up_at = clock() + HOLD_S  # a hold can be renewed for as long as the vehicle is away
+    while (hold := vehicle.end.hold) and clock() < min(hold.until, give_up_at):
+        select.select([dock], [], [], _WAIT_S)
+        for datagram in dock.drain():
+            vehicle.on_signal(datagram, clock())

@@ -1,0 +1,26 @@
+"""The vehicle driver `bench`."""
+
+from skerry.model.errors import BadInput
+from skerry.model.floor import Cell, Floor
+from skerry.runtime.config_files import Bench
+from skerry.runtime.drivers.bench_chassis import BenchChassis, pushed_clear
+from skerry.runtime.drivers.plugins import Driver, Place
+from skerry.transfer.deck import read_deck
+
+
+def _open(vehicle: Bench, place: Place) -> BenchChassis:
+    context, last = place.context, read_deck(place.deck_file).cell if place.deck_file else None
+    cell = bench_cell(context.floor, vehicle, last, place.plan_version)
+    return BenchChassis(context.floor, cell, vehicle.speed_m_s, context.handling_s)
+
+
+def bench_cell(floor: Floor, vehicle: Bench, last: Cell | None, plan_version: int) -> Cell:
+    if last is None:
+        last = floor.cell_at(*vehicle.start)
+        if plan_version == 1 and not floor.reachable[last]:  # a later plan may have closed its aisle
+            expected = "a floor cell from which the stations can be reached"
+            raise BadInput(f"start = {list(vehicle.start)}: expected {expected}")
+    return pushed_clear(floor, last)
+
+
+DRIVER = Driver(Bench, _open)

@@ -1,0 +1,249 @@
+"""Runs a belt's or a chute's driver in a thread of its own, so that it may wait, fail or hang.
+
+The station's *orders* queue up, and are carried out in turn. One that fails is repeated until it works.
+The station's *questions* are answered from the last *reading*, in which the thread asked the driver all of
+them. No transfer begins unless that is recent, and was taken after the last order about its parcel. So while
+a driver is stuck, no lift starts, and none that is under way counts as done.
+
+A driver has only those methods of `Conveyor` and `FullSensor` that its hardware can serve.
+"""
+
+import logging
+import threading
+from collections import Counter, deque
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from math import inf
+from typing import Any, NamedTuple
+
+import msgspec
+
+from skerry.model.node_names import NodeId
+from skerry.model.ports import FAULT_CHARS, TRANSFER_POLL_S, Label
+from skerry.runtime.drivers.interfaces import Clock, node_clock
+from skerry.transfer.hardware import Monitor
+
+log = logging.getLogger(__name__)
+
+STALE_S = 3.0
+_IDLE_POLL_S = 0.2
+_ORDERS_S = 0.2  # between two readings
+
+QUESTIONS: Mapping[str, tuple[Any, object]] = {
+    "is_clear": (bool, True),
+    "is_full": (bool, False),
+    "has_passed": (bool | None, None),
+    "is_waiting": (bool, False),
+    "scan": (tuple[Label, ...], None),
+    "scan_head": (tuple[Label, ...], None),
+}
+"""The type of each one's answer, and the answer of a driver that lacks it."""
+
+
+def ask(driver: object, question: str, *about: str) -> Any:
+    shape, otherwise = QUESTIONS[question]
+    if (method := getattr(driver, question, None)) is None:
+        return otherwise
+    answer = method(*about)
+    try:
+        return msgspec.convert(answer, shape)
+    except msgspec.ValidationError as error:
+        raise TypeError(f"{question} gave {answer!r}: {error}") from None
+
+
+class _Order(NamedTuple):
+    method: str
+    task: str
+    arguments: tuple[object, ...]
+
+
+class _Reading(NamedTuple):
+    at: float  # when it began
+    is_clear: bool
+    is_full: bool
+    scan: Sequence[Label] | None
+    head: Sequence[Label] | None
+
+
+class _Watch:
+    """What is known of a parcel's transfer since its `open`."""
+
+    has_passed: bool | None = False
+    is_waiting = False
+    is_read = False
+    had_passed = False  # at the first reading, so perhaps with another vehicle
+
+
+class ThreadedHardware(Monitor):
+    """A `Conveyor`, or a chute's `Gate`. `wake` is called, in the driver's thread, when there is news."""
+
+    def __init__(
+        self, driver: object, noun: str, wake: Callable[[], None] = lambda: None, clock: Clock = node_clock
+    ) -> None:
+        self._driver = driver
+        self._noun = noun
+        self._wake = wake
+        self._clock = clock
+        self._lock = threading.Lock()  # never held while the driver is called
+        self._has_work = threading.Event()
+        self._is_stopped = False
+        self._orders: deque[_Order] = deque()  # until a reading shows what came of them
+        self._done = 0  # of those
+        self._ordered: Counter[str] = Counter()  # of those, by task
+        self._diversions = 0  # of those
+        self._watches: dict[str, _Watch] = {}
+        scan, head = (() if hasattr(driver, one) else None for one in ("scan", "scan_head"))
+        self._reading = _Reading(-inf, False, False, scan, head)
+        self._began_at = clock()
+        self._error = ""
+
+    def __enter__(self) -> "ThreadedHardware":
+        threading.Thread(target=self._work, name=self._noun, daemon=True).start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._is_stopped = True
+        self._has_work.set()
+
+    # Orders.
+
+    def admit(self, label: Label) -> None:
+        self._order("admit", label.task, label)
+
+    def open(self, task: str, robot: NodeId, token: str) -> None:
+        self._order("open", task, task, robot, token)
+        with self._lock:
+            self._watches[task] = _Watch()
+        self._has_work.set()
+
+    def close(self, task: str) -> None:
+        self.on_settled(task)
+
+    def divert(self, task: str) -> None:
+        self._order("divert", task, task)
+
+    def on_listed(self, labels: Iterable[Label]) -> None:
+        for label in labels:
+            self.admit(label)
+
+    def on_settled(self, task: str) -> None:
+        with self._lock:
+            self._watches.pop(task, None)
+        self._order("close", task, task)
+
+    # Questions.
+
+    def is_clear(self) -> bool:
+        return self._reading.is_clear and self._is_recent()
+
+    def is_full(self) -> bool:
+        """A chute whose driver is stuck takes no parcel, so they had better go to another."""
+        return self._reading.is_full or bool(self.fault())
+
+    def has_passed(self, task: str) -> bool | None:
+        watch = self._watches.get(task)
+        return watch.has_passed if watch and hasattr(self._driver, "has_passed") else None
+
+    def scan(self) -> Sequence[Label] | None:
+        with self._lock:
+            if (seen := self._reading.scan) is None:
+                return None
+            labels: dict[str, Any] = {label.task: label for label in seen}
+            for order in self._orders:
+                if order.method == "admit":
+                    labels[order.task] = order.arguments[0]
+                elif order.method == "divert":
+                    labels.pop(order.task, None)
+        return list(labels.values())
+
+    def scan_head(self) -> Sequence[Label] | None:
+        with self._lock:
+            head = self._reading.head
+            return () if head and (self._diversions or not self._is_recent()) else head
+
+    def is_ready_for(self, task: str) -> bool:
+        with self._lock:
+            watch = self._watches.get(task)
+            return watch is not None and watch.is_read and task not in self._ordered and self._is_recent()
+
+    def is_waiting(self, task: str) -> bool:
+        return self.is_ready_for(task) and self._watches[task].is_waiting
+
+    def backlog(self) -> int:
+        return self._diversions
+
+    def fault(self) -> str:
+        if self._clock() < max(self._reading.at, self._began_at) + STALE_S:
+            return ""
+        return f"its {self._noun}'s driver {self._error or 'does not answer'}"[:FAULT_CHARS]
+
+    def _is_recent(self) -> bool:
+        return self._clock() < self._reading.at + STALE_S
+
+    def _order(self, method: str, task: str, *arguments: object) -> None:
+        order = _Order(method, task, arguments)
+        with self._lock:
+            is_repeat = len(self._orders) > self._done and self._orders[-1] == order
+            if hasattr(self._driver, method) and not is_repeat:
+                self._orders.append(order)
+                self._ordered[task] += 1
+                self._diversions += method == "divert"
+        self._has_work.set()
+
+    # The driver's thread.
+
+    def _work(self) -> None:
+        while not self._is_stopped:
+            self._has_work.clear()
+            self._has_work.wait(self.take_a_turn())
+
+    def take_a_turn(self) -> float:
+        """Carries out some orders, takes a reading, and says how long to rest."""
+        try:
+            self._carry_out()
+            self._read()
+        except BaseException as error:  # even a driver's SystemExit would only end this thread
+            if not self._error:
+                log.warning("driver_failed", extra={"why": f"{self._noun}: {error!r}"})
+            self._error = f"fails: {ascii(str(error) or type(error).__name__)[1:-1]}"
+            return _IDLE_POLL_S
+        if self._error:
+            log.info("driver_recovered")
+        self._error = ""
+        return 0.0 if self._orders else TRANSFER_POLL_S if self._watches else _IDLE_POLL_S
+
+    def _carry_out(self) -> None:
+        until = self._clock() + _ORDERS_S
+        while self._done < len(self._orders) and self._clock() < until and not self._is_stopped:
+            order = self._orders[self._done]
+            getattr(self._driver, order.method)(*order.arguments)
+            self._done += 1
+
+    def _read(self) -> None:
+        driver, at = self._driver, self._clock()
+        with self._lock:
+            undone = self._ordered - Counter(self._orders[one].task for one in range(self._done))
+            watches = {task: watch for task, watch in self._watches.items() if task not in undone}
+        seen = {task: (ask(driver, "is_waiting", task), ask(driver, "has_passed", task)) for task in watches}
+        reading = _Reading(at, *(ask(driver, one) for one in ("is_clear", "is_full", "scan", "scan_head")))
+        with self._lock:
+            is_news = reading[1:] != self._reading[1:]
+            self._reading = reading
+            self._forget_done_orders()
+            for task, (is_waiting, has_passed) in seen.items():
+                watch = watches[task]
+                watch.had_passed |= bool(has_passed) and not watch.is_read
+                has_passed = None if watch.had_passed else has_passed
+                is_news |= not watch.is_read or has_passed != watch.has_passed
+                watch.is_read, watch.has_passed = True, has_passed
+                watch.is_waiting = is_waiting and has_passed is False
+        if is_news:
+            self._wake()
+
+    def _forget_done_orders(self) -> None:
+        for _ in range(self._done):
+            order = self._orders.popleft()
+            self._diversions -= order.method == "divert"
+            self._ordered[order.task] -= 1
+            if not self._ordered[order.task]:
+                del self._ordered[order.task]
+        self._done = 0
