@@ -2,6 +2,8 @@
 
 A module is *hot* if a `.pxd` file lies beside it. The module is plain Python, and the `.pxd` file tells
 Cython the C types of its classes and variables. `python -m skerry.compiler` compiles them.
+A few hot modules only wrap a system call or a hash. Each of those has a `.pyx` file as well, which does the
+same without Python's library, and is compiled in its place.
 
 The name of a compiled file holds a hash of everything that it was made from. So one that is out of date is
 never found. Compiled modules know each other's layout, and a package therefore uses all of them or none.
@@ -33,7 +35,8 @@ class HotModule(NamedTuple):
 def hot_modules(package: Path) -> list[HotModule]:
     compiler, modules = Path(__file__).with_name("compiler.py"), []
     for declarations in sorted(package.rglob("*.pxd")):
-        source = declarations.with_suffix(".py")
+        source = declarations.with_suffix(".pyx")
+        source = source if source.exists() else declarations.with_suffix(".py")
         name = ".".join(source.relative_to(package.parent).with_suffix("").parts)
         made_from = [compiler, source, *_with_cimported(declarations, package.parent)]
         stamp = sha256(b"".join(map(_contents, made_from))).hexdigest()[:16]

@@ -21,6 +21,7 @@ cdef class FlatTable:
     cpdef put_string(self, Py_ssize_t cell, bytes data, Py_ssize_t at, Py_ssize_t end)
     cdef Py_ssize_t string_bytes(self, Py_ssize_t cell) except -1
     cdef copy_string(self, Py_ssize_t cell, bytearray into, Py_ssize_t at)
+    @cython.locals(data=cython.p_char)
     cpdef bytes string(self, Py_ssize_t cell)
     cpdef Py_ssize_t compare_string(self, Py_ssize_t cell, bytes data, Py_ssize_t at, Py_ssize_t end) except? -999
     cdef Py_ssize_t _slot_of(self, long long key) except -1

@@ -114,7 +114,9 @@ class FlatTable:
 
     def string(self, cell: int) -> bytes:
         start = cell * _CELL_BYTES + 1
-        return bytes(self._buffer[start : start + self.string_bytes(cell)])
+        end = min(start + self.string_bytes(cell), self._cells * _CELL_BYTES)
+        data = self._buffer  # compiled, this is a pointer, which is cheap to slice
+        return bytes(data[start:end])
 
     def compare_string(self, cell: int, data: bytes, at: int, end: int) -> int:
         """Above 0 if `data[at:end]` sorts after the string, and 0 if it is equal."""

@@ -27,12 +27,10 @@ from skerry.model.floor import Floor
 from skerry.model.node_names import Kind, NodeId, is_mirror, kind_of
 from skerry.model.ports import (
     Link,
-    Memo,
     NodeContext,
     Radio,
     Recorder,
     WallClock,
-    afresh,
 )
 from skerry.model.strategy import Auctioneer, Strategy
 from skerry.model.write_behind import GatedLink, Offload, WriteBehindDisk
@@ -109,7 +107,6 @@ class Computer:
     plan_path: Path = Path("site.plan")  # these two are only for error messages
     key_path: Path = Path("node.key")
     unpack: Callable[[SignedPlan, UnpackedPlan | None, Path], UnpackedPlan] = unpack_alone
-    memo: Memo = afresh
     defer_stop: DeferStop = never_defer
 
 
@@ -142,7 +139,6 @@ class Assembly:
             recorder=computer.recorder,
             plan_port=self.exchange,
             keyring=keyring,
-            memo=computer.memo,
         )
         self._fill_context(keyring)
 

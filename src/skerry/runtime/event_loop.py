@@ -6,12 +6,12 @@ all the frames that have arrived. Hundreds of these loops may share a machine, w
 `poll` and not asyncio.
 """
 
-import select
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple, NoReturn
 
 from skerry.model.ports import Node
 from skerry.runtime.drivers.interfaces import Clock, Inbox, RadioInbox
+from skerry.runtime.poller import Poller
 
 LONGEST_WAIT_S = _LONGEST_WAIT_S = 60.0  # compiled, the private name is a C number
 _NO_FRAMES: Sequence[bytes] = ()
@@ -32,18 +32,11 @@ def by_descriptor(feeds: Sequence[Feed]) -> dict[int, list[Feed]]:
 
 
 def run_loop(node: Node, radio: RadioInbox | None, feeds: Sequence[Feed], clock: Clock) -> NoReturn:
-    listening, resting = select.poll(), select.poll()
     feeds_of = by_descriptor(feeds)
-    for fd in feeds_of:
-        listening.register(fd, select.POLLIN)
-        resting.register(fd, select.POLLIN)
-    radio_fd = -1
-    if radio is not None:
-        radio_fd = radio.fileno()
-        listening.register(radio_fd, select.POLLIN)
-    is_radio_shared = radio_fd in feeds_of
+    groups, radios = list(feeds_of.values()), int(radio is not None)
+    poller = Poller([radio.fileno(), *feeds_of] if radio else list(feeds_of))
     # Each lookup of a method would touch cold memory.
-    step, listen, rest = node.step, listening.poll, resting.poll
+    step = node.step
     drain, rest_after = (radio.drain, radio.rest_s) if radio else (tuple, None)
 
     rest_until = now = clock()
@@ -52,17 +45,15 @@ def run_loop(node: Node, radio: RadioInbox | None, feeds: Sequence[Feed], clock:
         now = clock()
         rests = now < rest_until
         wait_s = (rest_until if rests and rest_until < wake else wake) - now
-        wait_ms = 0.0 if wait_s < 0 else 1000 * (wait_s if wait_s < _LONGEST_WAIT_S else _LONGEST_WAIT_S)
-        woken = fed = False
-        for fd, _ in (rest if rests else listen)(wait_ms):
-            if fd == radio_fd and not rests:
-                woken = True
-            if fd != radio_fd or is_radio_shared:
-                for inbox, take in feeds_of[fd]:
+        ready = poller.wait(radios if rests else 0, max(0.0, min(wait_s, _LONGEST_WAIT_S)))
+        woken, fed = ready & radios > 0, False
+        for place in range(len(groups) if ready > radios else 0):
+            if ready >> radios + place & 1:
+                for inbox, take in groups[place]:
                     for item in inbox.drain():
                         take(item, clock())
                         fed = True
-        if not (woken or fed or clock() >= wake):
+        if not (woken or fed or float(clock()) >= wake):
             continue
         frames = drain()
         now = clock()  # a frame that was sent after `now` would push the fleet's logical clock ahead

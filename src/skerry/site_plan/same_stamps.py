@@ -5,13 +5,20 @@ from collections.abc import Sequence
 from skerry.site_plan.transfer import MARK, MARK_BEFORE_DIGEST
 
 
-def without_same_stamps(frames: Sequence[bytes], plan_digest: bytes) -> list[bytes] | None:
+def without_same_stamps(frames: Sequence[bytes], plan_digest: bytes) -> Sequence[bytes] | None:
     """The strategy's frames, or None if the exchange of plans has to see any of the others."""
-    others = []
+    stamps = 0
     for frame in frames:
-        data = frame  # compiled, this is a pointer, and its first byte is cheaper to read than a method
-        if not frame or data[0] != MARK[0] or not frame.startswith(MARK):
-            others.append(frame)
-        elif not frame.startswith(MARK_BEFORE_DIGEST) or plan_digest not in frame:
-            return None
-    return others
+        if _begins_with(frame, MARK):
+            if not _begins_with(frame, MARK_BEFORE_DIGEST) or plan_digest not in frame:
+                return None
+            stamps += 1
+    return [frame for frame in frames if not _begins_with(frame, MARK)] if stamps else frames
+
+
+def _begins_with(frame: bytes, mark: bytes) -> bool:
+    """Compiled, this is cheaper than the method."""
+    at = 0
+    while at < len(mark) and at < len(frame) and frame[at] == mark[at]:
+        at += 1
+    return at == len(mark)

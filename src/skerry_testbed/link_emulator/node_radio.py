@@ -12,13 +12,13 @@ no exception on learning that a socket is empty.
 
 import socket
 import struct
-from functools import partial
 
 import msgspec
 
 from skerry.model.node_names import NodeId
 from skerry.runtime.drivers.udp_link import DRAIN_LIMIT, RECEIVE_BUFFER_BYTES, bind_udp
 from skerry_testbed.machine.run_context import LOOPBACK, RunContext
+from skerry_testbed.machine.system_calls import receive_datagram, send_datagram
 
 SENT = struct.Struct("<HHd")
 """Comes before each frame: its sender's place, its length, and when it was sent."""
@@ -43,21 +43,23 @@ class _Receiver:
         self.sock = bind_udp(LOOPBACK)
         self.sock.setblocking(False)
         self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
-        self._receive = partial(self.sock.recv, DATAGRAM_BYTES)
+        self._fd = self.sock.fileno()
         self._latest = run_context.shared_memory.radio_serial[number : number + 1]
         self._serial: int = self._latest[0]
         run_context.shared_memory.radio_port[number] = self.sock.getsockname()[1]
 
     def drain(self) -> list[bytes]:
         frames: list[bytes] = []
-        try:
-            self._serial, frames = _decode(self._receive())
-            left = DRAIN_LIMIT
-            while self._serial != self._latest[0] and (left := left - 1):
-                self._serial, more = _decode(self._receive())
-                frames += more
-        except (OSError, msgspec.DecodeError):
-            pass
+        for _ in range(DRAIN_LIMIT):
+            if not (datagram := receive_datagram(self._fd)):
+                break
+            try:
+                self._serial, more = _decode(datagram)
+            except msgspec.DecodeError:
+                break
+            frames = frames + more if frames else more
+            if not self.has_unread():
+                break
         return frames
 
     def has_unread(self) -> bool:
@@ -79,18 +81,18 @@ class EmulatedRadio:
         self._out = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self._out.setblocking(False)
         self._out.connect(run_context.emulator_address)
-        self._send = self._out.send
+        self._out_fd = self._out.fileno()
 
     def send(self, frame: bytes) -> None:
         if len(frame) > self.mtu:
             raise ValueError(f"a frame of {len(frame)} bytes, on a radio whose MTU is {self.mtu}")
-        try:
-            self._send(_pack_sent(self._place, len(frame), self._clock()) + frame)
-        except OSError:
-            return  # a loss like any other
+        send_datagram(self._out_fd, _pack_sent(self._place, len(frame), self._clock()), frame)
 
     def sleep_through(self, digest: bytes) -> None:
-        self._digests[self._place] = 1 + int.from_bytes(digest)
+        number = 0
+        for byte in digest:
+            number = number << 8 | byte
+        self._digests[self._place] = 1 + number
 
     def nap(self, seconds: float) -> None:
         self._nap_s = seconds

@@ -1,10 +1,9 @@
 """Builds each incarnation of each node, and stops and starts their simulated processes as faults demand."""
 
 from collections.abc import Callable
-from functools import cache, lru_cache, partial
+from functools import partial
 from random import Random
 from types import SimpleNamespace
-from typing import Any
 
 from skerry.model.node_names import Kind, NodeId, is_mirror, kind_of
 from skerry.model.strategy import Strategy
@@ -57,7 +56,6 @@ class SimFleet:
         self.deployment = Deployment(self.site, physics, network.hosts, timeline, writer)
         self.mirrors = self.site.mirrors
         self.disks = {node: MemoryDisk(node, timeline, failpoints) for node in fleet_setup.nodes}
-        self._memo: Any = cache(lru_cache(maxsize=256))  # one memory for each function, whoever asks
         self._incarnations = dict.fromkeys(fleet_setup.nodes, 0)
         self.hardware = SimHardware(physics, network.hosts, timeline, failpoints)
         self._recorders: dict[NodeId, SimRecorder] = {}
@@ -105,9 +103,7 @@ class SimFleet:
 
     def _build(self, me: NodeId, rng: Random) -> Steps:
         plan_file, recorder = self.deployment.plan_file(me), self._recorders[me]
-        computer = self.site.computer(
-            me, plan_file, self.disks[me], rng, self._wall(me), recorder, self._memo
-        )
+        computer = self.site.computer(me, plan_file, self.disks[me], rng, self._wall(me), recorder)
         assembly = Assembly(me, computer)
         dock, wire = self.deployment.connect(
             assembly,

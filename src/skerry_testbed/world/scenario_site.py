@@ -22,7 +22,7 @@ from skerry.ledger.placement import Hosts, planned_mirrors
 from skerry.model.api_tokens import ApiToken
 from skerry.model.floor import Floor
 from skerry.model.node_names import Kind, NodeId, is_mirror, kind_of, name_of
-from skerry.model.ports import Disk, Memo, Recorder, WallClock, afresh
+from skerry.model.ports import Disk, Recorder, WallClock
 from skerry.model.strategy import Strategy
 from skerry.runtime.assembly import Computer, UnpackedPlan, config_of
 from skerry.site_plan import Draft, LabelledDisk, Member, RadioSettings, Settings, SignedPlan, SitePlan
@@ -107,7 +107,6 @@ class ScenarioSite:
         random: Random,
         wall: WallClock,
         recorder: Recorder,
-        memo: Memo = afresh,
     ) -> Computer:
         def secrets(_: SitePlan) -> Sequence[bytes]:
             return [self.secret_of(node)]
@@ -120,7 +119,6 @@ class ScenarioSite:
             wall=wall,
             recorder=recorder,
             unpack=self._unpack,
-            memo=memo,
         )
 
     def _unpack(self, signed: SignedPlan, earlier: UnpackedPlan | None, source: Path) -> UnpackedPlan:

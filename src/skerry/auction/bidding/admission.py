@@ -79,7 +79,7 @@ class Admission:
         most_unclaimed = self._config.most_unclaimed
         if has_bid or sum(claim.robot == NOBODY for claim in alike) < min(_OWN_UNCLAIMED, most_unclaimed):
             return True
-        return sum(listing.count_unclaimed() for listing in self._table.listings.values()) < most_unclaimed
+        return sum(listing.unclaimed for listing in self._table.listings.values()) < most_unclaimed
 
     def _may_be_flood(self, deep_for_s: float) -> bool:
         if not 0 <= deep_for_s < _SITE_NEWS_S or len(self._context.floor.induct_ids) <= _FEW:

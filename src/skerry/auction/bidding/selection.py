@@ -144,7 +144,7 @@ class Selection:
         waits_s = (
             logical_now_s - claim.rank / TENTHS
             for induct, listing in self._table.listings.items()
-            if listing.has_unclaimed() and self._adverts.heard_s(induct) > since_s and not is_barred(induct)
+            if listing.unclaimed and self._adverts.heard_s(induct) > since_s and not is_barred(induct)
             for claim in self.fitting(induct)
             if claim.robot == NOBODY
         )

@@ -14,11 +14,12 @@ A heartbeat is good until a fixed logical time, so neither an echo nor a pause c
 import struct
 
 from skerry.auction.consensus.records import KEY_BYTES, RECORD_BYTES, RecordStore
+from skerry.model.flat import filled, number_at
 from skerry.model.node_names import Kind, NodeId
 from skerry.model.ports import LEASE_S
 
-INTERVAL_S = 3.0
-INTERVALS_KEPT = 3
+INTERVAL_S = _INTERVAL_S = 3.0  # compiled, the private names are C numbers
+INTERVALS_KEPT = _INTERVALS_KEPT = 3
 """A heartbeat is good for this many intervals, which is within a lease."""
 _HALTED_INTERVALS_KEPT = 2
 _HALTED_LEASE_S = 6.5
@@ -34,7 +35,7 @@ _BLOCKS = int(Kind.INDUCT) // _BLOCK_ROBOTS + 1
 
 
 def interval_at(logical_now_s: float) -> int:
-    return int(logical_now_s / INTERVAL_S)
+    return int(logical_now_s / _INTERVAL_S)
 
 
 def first_lease(logical_now_s: float, *, halted: bool) -> int:
@@ -50,6 +51,7 @@ class HeartbeatBitmap:
         self._store = store
         self._keys: dict[bytes, int] = {}
         """The interval of each block that is held."""
+        self._joined = filled(RECORD_BYTES, 0)
 
     def vouches_for(self, robot: NodeId, *, halted: bool) -> bool:
         return self.expiry(robot, halted=halted) > self.interval
@@ -60,10 +62,10 @@ class HeartbeatBitmap:
             return 0
         block, bit = robot // _BLOCK_ROBOTS + _BLOCKS * halted, robot % _BLOCK_ROBOTS
         slots = self._store.slots_of(block)
-        for interval in range(self.interval, self.interval - INTERVALS_KEPT, -1):
+        for interval in range(self.interval, self.interval - _INTERVALS_KEPT, -1):
             record = slots[interval % _SLOTS] if interval % _SLOTS < len(slots) else b""
             if record and record[RECORD_BYTES - 1 - bit // 8] >> bit % 8 & 1:
-                return interval + (_HALTED_INTERVALS_KEPT if halted else INTERVALS_KEPT)
+                return interval + (_HALTED_INTERVALS_KEPT if halted else _INTERVALS_KEPT)
         return 0
 
     def heartbeat(self, robot: NodeId, *, halted: bool) -> bytes:
@@ -80,22 +82,26 @@ class HeartbeatBitmap:
         """Says whether the block had a heartbeat that was new."""
         if record == (held := self._store.held(record)):
             return False
-        block, remainder, interval = _HEAD.unpack_from(record)
-        kept = self.interval - INTERVALS_KEPT < interval <= self.interval
+        block, remainder, interval = number_at(record, 0, 2), record[2], number_at(record, 3, 4)
+        kept = self.interval - _INTERVALS_KEPT < interval <= self.interval
         if not kept or block >= 2 * _BLOCKS or remainder != interval % _SLOTS:
             return False
-        # Two blocks of one key have the same head, so whole records can be joined.
-        known = int.from_bytes(held or record[: _HEAD.size].ljust(RECORD_BYTES, b"\0"))
-        if (joined := known | int.from_bytes(record)) == known:
+        is_new = False
+        for at in range(RECORD_BYTES):  # two blocks of one key have the same head
+            known = held[at] if held else record[at] * (at < RECORD_BYTES - _BLOCK_BYTES)
+            self._joined[at] = known | record[at]
+            is_new |= self._joined[at] != known
+        if not is_new:
             return False
-        self._store.put(record, joined.to_bytes(RECORD_BYTES), logical_now_s)
-        self._keys[record[:KEY_BYTES]] = interval
+        self._store.put(record, bytes(self._joined[:RECORD_BYTES]), logical_now_s)
+        if not held:
+            self._keys[record[:KEY_BYTES]] = interval
         return True
 
     def advance(self, interval: int) -> None:
         """A new interval has begun, with which the oldest heartbeats end."""
         assert interval > self.interval
         self.interval = interval
-        for key in [key for key, old in self._keys.items() if old <= interval - INTERVALS_KEPT]:
+        for key in [key for key, old in self._keys.items() if old <= interval - _INTERVALS_KEPT]:
             del self._keys[key]
             self._store.put(key, b"", interval * INTERVAL_S)

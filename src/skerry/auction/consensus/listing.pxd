@@ -1,17 +1,17 @@
 cimport cython
 
-from skerry.auction.consensus.claim cimport bid_key_in, bid_s_of, eject_of, is_halted, rank_of, robot_of, unpack
+from skerry.auction.consensus.claim cimport bid_key_in, bid_s_of, eject_of, is_halted, rank_of, unpack
 
 cdef int NOBODY
 
+@cython.final
 cdef class Listing:
     cdef public list records, named_s, _claims, _in_order
-    cdef public long long epoch, count, _oldest_rank, _weakest_key
+    cdef public long long epoch, count, unclaimed, _oldest_rank, _weakest_key
 
     cpdef on_change(self, int slot, bint relisted)
     cpdef parcel(self, int slot)
     cpdef list in_order(self)
-    cpdef bint has_unclaimed(self)
     cpdef long long oldest_rank(self)
     cpdef double weakest_s(self)
 

@@ -14,7 +14,6 @@ from skerry.auction.consensus.claim import (
     eject_of,
     is_halted,
     rank_of,
-    robot_of,
     unpack,
 )
 from skerry.model.node_names import NOBODY
@@ -27,8 +26,8 @@ class Listing:
         self.records = records
         """By slot. The record store keeps it up to date, and the table then calls `on_change`."""
         self.epoch = -1
-        self.count = 0
-        """How many slots have a parcel."""
+        self.count = self.unclaimed = 0
+        """How many slots have a parcel, and how many of those have no claimant."""
         self.named_s: list[float] = []
         """When each slot last got a new parcel or a new claimant."""
         # These are worked out when first asked for, and kept until they change.
@@ -58,12 +57,6 @@ class Listing:
             parcels = [claim for slot in range(len(self._claims)) if (claim := self.parcel(slot)) is not None]
             self._in_order = sorted(parcels, key=_departure_order)
         return self._in_order
-
-    def has_unclaimed(self) -> bool:
-        return NOBODY in [robot_of(record) for record in self.records if has_parcel(record)]
-
-    def count_unclaimed(self) -> int:
-        return [robot_of(record) for record in self.records if has_parcel(record)].count(NOBODY)
 
     def oldest_rank(self) -> int:
         if self._oldest_rank < 0:

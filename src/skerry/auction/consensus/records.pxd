@@ -1,6 +1,6 @@
 cimport cython
 
-cdef int _BUCKETS, _RECORD_BYTES
+cdef int _BUCKETS, _FEWEST_BUCKETS, _RECORD_BYTES
 cdef unsigned long long _FNV_BASIS, _FNV_PRIME, _LOW_32_BITS, _SCRAMBLE_HIGH, _SCRAMBLE_LOW
 
 @cython.final
@@ -10,6 +10,7 @@ cdef class RecordStore:
     cdef public set _used_buckets
     cdef unsigned int[::1] _hashes, _record_hashes
     cdef double[::1] _changed_s
+    cdef unsigned char[513] _summary
 
     @cython.locals(place=int)
     cpdef list slots_of(self, int owner)
@@ -20,8 +21,12 @@ cdef class RecordStore:
     cdef bint holds(self, const unsigned char *record)
     @cython.locals(owner=int, slot=int, bucket=int, change=cython.uint, held=bytes)
     cpdef put(self, bytes key, bytes record, double logical_now_s)
-    @cython.locals(mine=bytes, theirs=bytes, slots=list, record=bytes, width=int, bucket=int)
+    @cython.locals(width=int)
+    cpdef bytes summary(self, int salt, Py_ssize_t most_bytes)
+    @cython.locals(slots=list, width=Py_ssize_t, place=int, owner=int, slot=int, bucket=int, at=int)
     cpdef list differing(self, bytes summary, double settled_s)
+    @cython.locals(at=int, bucket=int, folded=cython.uint)
+    cdef _fold(self, int salt, int width)
 
 cdef int _bucket_of(int owner, int slot)
 @cython.locals(mixed=cython.ulonglong, column=int)

@@ -9,6 +9,8 @@ there are about as many as are in use. A salt picks which byte is used, so that 
 from array import array
 from collections.abc import Sequence
 
+from skerry.model.flat import filled
+
 RECORD_BYTES = 26
 KEY_BYTES = 3
 SALTS = 4
@@ -16,8 +18,6 @@ SALTS = 4
 _RECORD_BYTES = RECORD_BYTES  # compiled, this one is a C integer
 _BUCKETS = 512
 _FEWEST_BUCKETS = 16
-_BYTE_ORDER = array("I", [0x03020100]).tobytes()[0]
-"""Where this processor keeps the lowest byte of a hash."""
 _LOW_32_BITS = 0xFFFFFFFF
 _SCRAMBLE_HIGH, _SCRAMBLE_LOW = 0x9E3779B9, 0x7F4A7C15
 """Multiplying by this spreads a change in a record's last byte over the whole hash."""
@@ -37,6 +37,7 @@ class RecordStore:
         """By `_place_in_buckets`, of the record that was last put there."""
         self._changed_s = array("d", [0.0]) * _BUCKETS
         self._used_buckets: set[int] = set()
+        self._summary = filled(1 + _BUCKETS, 0)
 
     def slots_of(self, owner: int) -> list[bytes]:
         """The store's own list, which it keeps up to date."""
@@ -91,33 +92,39 @@ class RecordStore:
         width = _BUCKETS
         while width > _FEWEST_BUCKETS and (width >= most_bytes or width >= 2 * len(self._used_buckets)):
             width //= 2
-        return bytes([salt]) + self._folded(salt, width)
+        self._fold(salt, width)
+        return bytes(self._summary[: 1 + width])
 
     def differing(self, summary: bytes, settled_s: float) -> list[bytes]:
         """This store's keys in the buckets in which another store's summary differs.
 
         A bucket that has changed since `settled_s` is left out, because that change would explain it.
         """
-        theirs, width = summary[1:], len(summary) - 1
+        width = len(summary) - 1
         if width < _FEWEST_BUCKETS or _BUCKETS % width:
             return []
-        mine = self._folded(summary[0] % SALTS, width)
+        self._fold(summary[0] % SALTS, width)
         keys = []
-        for slots in self._by_owner:
-            for record in slots or ():
-                if not record:
-                    continue
-                bucket = _bucket_of(record[0] << 8 | record[1], record[2])
-                if mine[bucket % width] != theirs[bucket % width] and self._changed_s[bucket] <= settled_s:
-                    keys.append(record[:KEY_BYTES])
+        for place in range(len(self._by_owner)):
+            slots, owner = self._by_owner[place], (place & 1) << 15 | place >> 1
+            if slots is None:
+                continue
+            for slot in range(len(slots)):
+                bucket = _bucket_of(owner, slot)
+                at = 1 + (bucket & width - 1)
+                if self._summary[at] != summary[at] and self._changed_s[bucket] <= settled_s and slots[slot]:
+                    keys.append(slots[slot][:KEY_BYTES])
         return keys
 
-    def _folded(self, salt: int, width: int) -> bytes:
-        folded, bits = int.from_bytes(bytes(self._hashes)[salt ^ _BYTE_ORDER :: SALTS]), 8 * _BUCKETS
-        while bits > 8 * width:
-            bits //= 2
-            folded = folded >> bits ^ folded & ((1 << bits) - 1)
-        return folded.to_bytes(width)
+    def _fold(self, salt: int, width: int) -> None:
+        """Writes a summary into the store's buffer."""
+        self._summary[0] = salt
+        for at in range(width):
+            folded, bucket = 0, at
+            while bucket < _BUCKETS:
+                folded ^= self._hashes[bucket]
+                bucket += width
+            self._summary[1 + at] = folded >> 8 * salt & 0xFF
 
 
 def asking_for(records: list[bytes], summary: bytes) -> bytes:

@@ -5,6 +5,8 @@ from skerry.model.flat cimport FlatTable, bits_in, number_at
 
 cdef int RECORD_BYTES, NOBODY, _DIGEST_BYTES, _MASK_BYTES, _SLOT_COLUMN, _ROBOT_COLUMN
 cdef int QUESTION, HELLO, RECORDS, REPORTS, ADVERTS, ITEM_FRAMING_BYTES, LEAST_ITEM_BYTES, MOST_RECORD_BYTES
+cdef bytes _NO_RECORD
+cdef bytearray _BLANK
 
 @cython.final
 cdef class Message:
@@ -41,6 +43,7 @@ cdef class Draft:
     cdef _put_number(self, Py_ssize_t at, Py_ssize_t size, long long number)
 
 @cython.locals(
-    data=bytearray, former=bytes, record=bytes, at=Py_ssize_t, mask_at=Py_ssize_t, mask=int, bit=int, is_masked=bint
+    data=bytearray, former=bytes, record=bytes, at=Py_ssize_t, mask_at=Py_ssize_t, mask=int, bit=int, is_masked=bint,
+    written=cython.p_char,
 )
 cpdef bytes shorten(list records)

@@ -24,6 +24,7 @@ _DIGEST_BYTES = 4
 _MASK_BYTES = 3
 _SLOT_COLUMN, _ROBOT_COLUMN = 2, 14
 """These two bytes of a record are always sent, so that the others need only 24 bits of mask."""
+_NO_RECORD, _BLANK = bytes(RECORD_BYTES), bytearray(MOST_RECORD_BYTES)
 
 
 class Message:
@@ -163,7 +164,7 @@ def shorten(records: list[bytes]) -> bytes:
     Sorted records differ in little. So each has only the bytes in which it differs from the one before, after
     a *mask* of three bytes that says which those are. That halves them, and is cheap to undo.
     """
-    data, former, at = bytearray(MOST_RECORD_BYTES * len(records)), bytes(RECORD_BYTES), 0
+    data, former, at = _BLANK * len(records), _NO_RECORD, 0
     for record in sorted(records):
         mask_at, mask, bit = at, 0, 1
         at += _MASK_BYTES
@@ -177,4 +178,5 @@ def shorten(records: list[bytes]) -> bytes:
                 bit <<= 1
         data[mask_at], data[mask_at + 1], data[mask_at + 2] = mask >> 16, mask >> 8 & 0xFF, mask & 0xFF
         former = record
-    return bytes(data[:at])
+    written = data  # compiled, this is a pointer, which is cheap to slice
+    return bytes(written[:at])

@@ -12,7 +12,8 @@ cdef class Transceiver:
     cdef public LogicalClock clock
     cdef public FlatTable heard, _heads
     cdef public FrameMac _mac
-    cdef public object _broadcast, _count, _context, _random, _is_authentic, _check_several_tags, _key, _nonce
+    cdef public object _broadcast, _count, _context, _random, _nonce
+    cdef public bytes _key
     cdef public long long payload_bytes, revoked_in, _me, _mtu, _stamp
     cdef public bint _greeted, _asking
     cdef public double _nonce_until, _greet_after, _greetings_paid_until

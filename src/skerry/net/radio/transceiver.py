@@ -79,14 +79,12 @@ class Transceiver:
 
     def _take_key(self) -> None:
         self._key = self._context.site_key
-        self._mac = mac = mac_for(self._key)
-        self._is_authentic = self._context.memo(mac.is_authentic)
-        self._check_several_tags = self._context.memo(mac.check_several_tags)
+        self._mac = mac_for(self._key)
 
     def _follow_key(self, now: float) -> None:
         """A new plan may change the key at any step, and with it `payload_bytes`. A payload that leaves no
         room for more tags goes without."""
-        if self._key != self._context.site_key:
+        if self._key is not (key := self._context.site_key) and self._key != key:
             self._former_macs[self._mac] = now + FORMER_KEY_S
             if self.revoked_in != self._context.site_key_revoked_in:
                 self.revoked_in = self._context.site_key_revoked_in
@@ -136,7 +134,7 @@ class Transceiver:
     def _sift_one(self, place: int, frame: bytes, now: float) -> bool:
         """Says whether the frame asks for an echo."""
         end, asks = len(frame) - OVERHEAD_BYTES + PAYLOAD_AT, False
-        if len(frame) > self._mtu or not self._is_authentic(frame):
+        if len(frame) > self._mtu or not self._mac.is_authentic(frame):
             end = self._payload_end_by_any_key(frame) if len(frame) <= self._mtu else 0
             if not end:
                 self._count("radio_oversized" if len(frame) > self._mtu else "radio_forged")
@@ -175,7 +173,7 @@ class Transceiver:
 
     def _payload_end_by_any_key(self, frame: bytes) -> int:
         """0 unless the frame is authentic."""
-        end = self._check_several_tags(frame)
+        end = self._mac.check_several_tags(frame)
         for mac in self._former_macs:
             end = end or mac.check_several_tags(frame)
             if not end and mac.is_authentic(frame):
