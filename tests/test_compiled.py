@@ -89,7 +89,7 @@ def test_a_module_that_was_edited_runs_as_python_until_it_is_compiled(package: P
     assert use(package) == "4 .py plain Python, because the compiled modules are out of date"
     python(package.parent, "-m", "skerry.compiler", "hot")
     assert use(package) == "4 .so compiled"
-    assert len(list((package / "_compiled").iterdir())) == 1
+    assert len(list((package / "_compiled").iterdir())) == 2, "the module and the library"
 
 
 @pytest.fixture(scope="module")

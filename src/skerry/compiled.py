@@ -40,8 +40,14 @@ def hot_modules(package: Path) -> list[HotModule]:
         name = ".".join(source.relative_to(package.parent).with_suffix("").parts)
         made_from = [compiler, source, *_with_cimported(declarations, package.parent)]
         stamp = sha256(b"".join(map(_contents, made_from))).hexdigest()[:16]
-        modules.append(HotModule(name, source, package / FOLDER / f"{name}-{stamp}{EXTENSION_SUFFIXES[0]}"))
+        modules.append(HotModule(name, source, package / FOLDER / f"{name}-{stamp}.o"))
     return modules
+
+
+def library_of(package: Path, modules: Sequence[HotModule]) -> Path:
+    """The one file into which they are linked. With one for each, a step would touch far more pages."""
+    stamp = sha256(" ".join(module.binary.name for module in modules).encode()).hexdigest()[:16]
+    return package / FOLDER / f"{package.name}-{stamp}{EXTENSION_SUFFIXES[0]}"
 
 
 _contents = cache(Path.read_bytes)
@@ -58,11 +64,11 @@ def _with_cimported(declarations: Path, root: Path) -> list[Path]:
 
 
 class _Finder:
-    def __init__(self, modules: Sequence[HotModule]) -> None:
-        self._binaries = {module.name: module.binary for module in modules}
+    def __init__(self, modules: Sequence[HotModule], library: Path) -> None:
+        self._names, self._library = {module.name for module in modules}, library
 
     def find_spec(self, name: str, path: object = None, target: object = None) -> ModuleSpec | None:
-        return spec_from_file_location(name, self._binaries[name]) if name in self._binaries else None
+        return spec_from_file_location(name, self._library) if name in self._names else None
 
 
 def use_if_built(package_file: str) -> str:
@@ -71,7 +77,7 @@ def use_if_built(package_file: str) -> str:
     if os.environ.get(SWITCH) == "0" or not any((package / FOLDER).glob("*")):
         return "plain Python"
     modules = hot_modules(package)
-    if not all(module.binary.exists() for module in modules):
+    if not (library := library_of(package, modules)).exists():
         return "plain Python, because the compiled modules are out of date"
-    sys.meta_path.insert(0, _Finder(modules))
+    sys.meta_path.insert(0, _Finder(modules, library))
     return COMPILED

@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from importlib.util import find_spec
 from pathlib import Path
 
-from skerry.compiled import FOLDER, HotModule, hot_modules
+from skerry.compiled import FOLDER, HotModule, hot_modules, library_of
 
 # Types come from the `.pxd` files alone. An integer that outgrows its C type raises, and never wraps round.
 _DIRECTIVES = "annotation_typing=False,overflowcheck=True,auto_pickle=False,binding=False"
@@ -34,19 +34,22 @@ _C_OPTIONS = (
 
 def compile_packages(packages: list[Path]) -> None:
     """Raises `CalledProcessError` if the tools work but a module doesn't compile."""
-    modules = [module for package in packages for module in hot_modules(package)]
-    current = {module.binary for module in modules}
+    libraries = {library_of(package, modules := hot_modules(package)): modules for package in packages}
+    current = {*libraries, *(module.binary for modules in libraries.values() for module in modules)}
     for binary in [path for package in packages for path in (package / FOLDER).glob("*")]:
         if binary not in current:
             binary.unlink()
-    if not (missing := [module for module in modules if not module.binary.exists()]):
+    if not (unlinked := [library for library in libraries if not library.exists()]):
         return
     if lack := _lack():
         print(f"Skerry will run as plain Python, which takes more processor time: {lack}.", file=sys.stderr)
         return
+    missing = [module for library in unlinked for module in libraries[library] if not module.binary.exists()]
     print(f"Compiling {len(missing)} modules.", file=sys.stderr)
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as threads:
         list(threads.map(_compile, missing))
+    for library in unlinked:
+        _make(library, *(module.binary for module in libraries[library]))
 
 
 def _c_compiler() -> list[str]:
@@ -68,11 +71,16 @@ def _compile(module: HotModule) -> None:
     module.binary.parent.mkdir(exist_ok=True)
     root = module.binary.parents[2]
     with tempfile.TemporaryDirectory() as folder:
-        code, draft = Path(folder, "module.c"), module.binary.with_suffix(".draft")
+        code = Path(folder, "module.c")
         cython = [sys.executable, "-m", "cython", *_CYTHON_OPTIONS, str(module.source.relative_to(root))]
         subprocess.run([*cython, "-o", code], check=True, cwd=root)
-        subprocess.run([*_c_compiler(), code, "-o", draft], check=True)
-        draft.replace(module.binary)
+        _make(module.binary, "-c", code)
+
+
+def _make(target: Path, *arguments: str | Path) -> None:
+    draft = target.with_suffix(".draft")
+    subprocess.run([*_c_compiler(), *arguments, "-o", draft], check=True)
+    draft.replace(target)
 
 
 if __name__ == "__main__":
