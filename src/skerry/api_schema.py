@@ -166,6 +166,14 @@ class FloorPlan(_Record):
     )
     mirrors: Annotated[list[str], _doc("The stations that have no belt.")] = field(default_factory=list)
     zones: Annotated[dict[str, str], _doc("By induct station and mirror.")] = field(default_factory=dict)
+    cells: Annotated[
+        list[Place],
+        _doc("Only a LIF layout has these. Its `rows` and `layout` are one row, with a letter each."),
+    ] = field(default_factory=list)
+    steps: Annotated[
+        list[tuple[int, int]],
+        _doc("From which of `cells` robots drive to which, by their places in that list."),
+    ] = field(default_factory=list)
 
 
 class RobotSighting(_Record):

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from scipy.spatial.distance import pdist
 
+from skerry.model.grid import Grid
 from skerry_testbed.history.hold_rows import Change, rows_of
 from skerry_testbed.world.holds import Holds
 from skerry_testbed.world.leg import Leg
@@ -29,7 +30,13 @@ def way(cell, *strides):
 def holds_of(*cells, top=1.0, accel=0.0, turn_s=0.0, sense_s=0.2, sight=1.0, seed=1):
     legs = [Leg(top, accel) for _ in cells]
     return Holds(
-        (SIDE, SIDE), cells, legs, turn_s=turn_s, sense_s=sense_s, sight_steps=sight, rng=Random(seed)
+        Grid(np.ones((SIDE, SIDE), bool)),
+        cells,
+        legs,
+        turn_s=turn_s,
+        sense_s=sense_s,
+        sight_steps=sight,
+        rng=Random(seed),
     )
 
 
@@ -194,7 +201,15 @@ def crowd(seed, look=None, seconds=40):
     cells = rng.sample(range(SIDE**2), rng.choice((5, 20, 50)))
     legs = [Leg(rng.uniform(0.5, 3), accel) for _ in cells]
     sense_s = rng.choice((0, 0.2, 0.2, 1))
-    holds = Holds((SIDE, SIDE), cells, legs, turn_s=turn_s, sense_s=sense_s, sight_steps=1, rng=Random(seed))
+    holds = Holds(
+        Grid(np.ones((SIDE, SIDE), bool)),
+        cells,
+        legs,
+        turn_s=turn_s,
+        sense_s=sense_s,
+        sight_steps=1,
+        rng=Random(seed),
+    )
     for tick in range(50 * seconds):
         now, vehicle, dice = tick / 50, rng.choice(holds.vehicles), rng.random()
         if dice < 0.003 or (tick % 100 == 0 and dice < 0.9):

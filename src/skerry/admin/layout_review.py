@@ -33,7 +33,8 @@ class _Neck(NamedTuple):
 
 
 def review(floor: Floor, layout: TrafficLayout, pace: Pace, berths: int, line: int) -> Iterator[str]:
-    yield f"{'station':<12}{'at':<16}{'berths':>6}{'line':>6}{'parcels/h':>11}"
+    wide = max(16, *(len(floor.place(bay.berths[0])) for bay in layout.bays.values()))
+    yield f"{'station':<12}{'at':<{wide}}{'berths':>6}{'line':>6}{'parcels/h':>11}"
     rates = {station: bay_per_hour(layout, bay, pace) for station, bay in layout.bays.items()}
     usual = max(rates[chute] for chute in floor.eject_ids)
     odd = [chute for chute in floor.eject_ids if rates[chute] != usual]
@@ -41,9 +42,9 @@ def review(floor: Floor, layout: TrafficLayout, pace: Pace, berths: int, line: i
         bay = layout.bays[station]
         figures = f"{len(bay.berths):>6}{len(bay.line):>6}{round(rates[station], -1):>11,.0f}"
         remark = _remark(floor, layout, station, berths, line)
-        yield f"{name_of(station):<12}{floor.place(bay.berths[0]):<16}{figures}  {remark}".rstrip()
+        yield f"{name_of(station):<12}{floor.place(bay.berths[0]):<{wide}}{figures}  {remark}".rstrip()
     others = f"each {'other ' * bool(odd)}eject station"
-    yield f"{others:<40}{round(usual, -1):>11,.0f}"
+    yield f"{others:<{wide + 24}}{round(usual, -1):>11,.0f}"
     loading, unloading = (sum(map(rates.__getitem__, kind)) for kind in (floor.induct_ids, floor.eject_ids))
     yield ""
     yield f"Chargers: {len(layout.chargers):,}. Parking cells: {len(layout.parking):,}."
@@ -99,7 +100,7 @@ def _necks(floor: Floor, layout: TrafficLayout, pace: Pace) -> Iterator[_Neck]:
             yield _Neck("the dead end", inside, 2 * per_hour)
         else:
             yield _Neck(f"the passage for {block.rule}", inside, per_hour)
-    for cross_sections in _two_cells_wide(floor):
+    for cross_sections in () if floor.tracks else _two_cells_wide(floor):
         yield _Neck("the passage two cells wide", cross_sections, 2 * lane_per_hour(pace))
 
 

@@ -8,7 +8,7 @@ machine only the files that its node's own file names.
 import itertools
 import json
 import secrets
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -18,12 +18,14 @@ from msgspec import to_builtins
 from skerry.admin.locations import Location, check_zone, dealt, mirrors_for
 from skerry.admin.plan_draft import LETTERS, LINKS
 from skerry.admin.plan_review import ONLY_ONE_COPY, SINGLE_COPY
+from skerry.admin.site_floor import new_floor_file, site_floor
 from skerry.admin.site_folder import SiteFolder, write_file, write_toml
 from skerry.model.api_tokens import ApiToken, Role
 from skerry.model.capabilities import check_capability, with_bits
 from skerry.model.errors import BadInput, as_bad_input
-from skerry.model.floor import map_text, read_floor
+from skerry.model.floor import map_text
 from skerry.model.ground import At
+from skerry.model.lif import LifOptions
 from skerry.model.map_file import PLAIN, map_rows, read_map
 from skerry.model.node_names import CAPACITY, IDS, Kind, NodeId, id_of, name_of, prefix_of
 from skerry.runtime.addresses import resolve
@@ -54,9 +56,17 @@ def write_site(
     accepted: Collection[str] = (),
     belt: str = "any",
     capabilities: Sequence[tuple[str, range]] = (),
+    *,
+    cell_m: float = 1.0,
+    lif: LifOptions | None = None,
+    warn: Callable[[str], None] = print,
 ) -> list[str]:
     """Returns the nodes' names. Each node's file is `NAME.toml`. A capability comes with its robots."""
-    floor = read_floor(map_path, inducts=inducts, ejects=ejects)
+    floor, floor_data, floor_table, notes = new_floor_file(
+        map_path, lif or LifOptions(), cell_m, inducts, ejects
+    )
+    for note in notes:
+        warn(note)
     if not 0 < robots <= CAPACITY[Kind.ROBOT]:
         raise BadInput(f"--robots {robots}: expected 1 to {CAPACITY[Kind.ROBOT]}")
     stations = *floor.induct_ids, *floor.eject_ids
@@ -92,10 +102,10 @@ def write_site(
         (folder.endpoints_file, json.dumps({"inducts": {}, "token": token})),
     ):
         write_file(path, f"{secret}\n".encode(), secret=True)
-    write_file(out / "floor.map", map_text(floor.rows()).encode())
+    write_file(out / str(floor_table["map"]), floor_data)
     head = {
         "handling_s": 3.0,
-        "floor": {"map": "floor.map", "cell_m": 1.0, "closed": []},
+        "floor": floor_table,
         "radio": {"channel": channel, "mtu": 1200, "kbit_s": 6000},
         "induct": {"queue": 16},
         **({} if belt == "any" else {"equipment": {"belt": belt}}),
@@ -110,9 +120,7 @@ def write_site(
     return list(map(name_of, located))
 
 
-def add_node(
-    folder: SiteFolder, kind: str, at: tuple[int, int] | None, host: str | None, zone: str | None = None
-) -> Path:
+def add_node(folder: SiteFolder, kind: str, at: At | None, host: str | None, zone: str | None = None) -> Path:
     """Gives a new node the next name, and writes its own file. Nothing runs it until the plan is applied.
 
     `kind` is the prefix of that name. A station that is given no zone takes that of any other on its host.
@@ -120,7 +128,7 @@ def add_node(
     if kind == "mirror" and (at or not host):
         raise BadInput("a mirror is not on the map: expected --host, the computer that runs it, and no --at")
     if kind != "mirror" and not at:
-        raise BadInput("expected --at X Y, its cell on the map")
+        raise BadInput("expected --at X Y, its cell on the map, or --node ID on a LIF layout")
     if kind == "robot" and zone is not None:
         raise BadInput("--zone is not for robots")
     signed, site = folder.plan(), read_file(folder.draft_file, SiteFile)
@@ -132,12 +140,12 @@ def add_node(
     if node not in IDS[kind]:
         raise BadInput(f"the site has used all {len(IDS[kind])} names for {kind}s")
     if at:
-        _check_cell(site, kind, at)
+        at = _checked_place(folder, site, kind, at)
     host = host or next((address[0] for address in addresses), "127.0.0.1")
     ports = itertools.count(1 + max((address[1] for address in addresses), default=7401))
     zone = _default_zone(site, kind, host) if zone is None else check_zone(zone)
     _append_nodes(folder, {node: _node_table(node, at, Location(host, zone), ports)})
-    if at and kind in LETTERS:
+    if isinstance(at, tuple) and kind in LETTERS:
         draw_on_map(site.floor.map, *at, LETTERS[kind])
     return folder.write_node_file(node, signed.site, host, at)
 
@@ -152,14 +160,16 @@ def _default_zone(site: SiteFile, kind: str, host: str) -> str:
     return zones.get(host, "")
 
 
-def _check_cell(site: SiteFile, kind: str, at: tuple[int, int]) -> None:
-    floor = read_floor(site.floor.map)
-    with blaming(site.floor.map, "--at"):
-        cell, (x, y) = floor.cell_at(*at), at
-        vacant = cell not in floor.chargers and [x, y] not in (row.get("at") for row in site.nodes.values())
-        vacant &= floor.marks[y, x] == PLAIN
+def _checked_place(folder: SiteFolder, site: SiteFile, kind: str, at: At) -> At:
+    floor = site_floor(folder.draft_file, site)
+    with blaming(site.floor.map, "--node" if floor.tracks else "--at"):
+        at = floor.ground.at(cell := floor.ground.cell_at(at))
+        written = at if isinstance(at, str) else list(at)
+        vacant = cell not in floor.chargers and written not in (row.get("at") for row in site.nodes.values())
+        vacant &= floor.marks.item(cell) == PLAIN
         if not floor.reachable[cell] or (kind in LETTERS and not vacant):
-            raise BadInput(f"[{x}, {y}]: expected a vacant floor cell from which the stations can be reached")
+            raise BadInput(f"{written}: expected a vacant floor cell from which the stations can be reached")
+    return at
 
 
 def looks_new(folder: SiteFolder) -> bool:

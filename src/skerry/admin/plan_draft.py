@@ -6,10 +6,11 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from skerry.admin.locations import check_zone
+from skerry.admin.site_floor import site_floor
 from skerry.model.api_tokens import ApiToken
 from skerry.model.capabilities import check_capability
 from skerry.model.errors import BadInput
-from skerry.model.floor import Floor, read_floor
+from skerry.model.floor import Floor
 from skerry.model.node_names import NodeId, id_of, name_of, prefix_of
 from skerry.runtime.config_files import NodeTable, Positive, SiteFile, address_of, blaming, convert, read_file
 from skerry.site_plan import Draft, Member, MemberStatus, Settings
@@ -34,7 +35,7 @@ _OPTIONAL = {
 
 def read_draft(path: Path) -> Draft:
     site = read_file(path, SiteFile)
-    floor = read_floor(site.floor.map, site.floor.cell_m)
+    floor = site_floor(path, site)
     if site.equipment.battery and not floor.chargers:
         raise BadInput(f"{path}: equipment.battery: {site.floor.map} has no chargers")
     nodes = {}
@@ -47,7 +48,7 @@ def read_draft(path: Path) -> Draft:
         _check_nothing_is_shared(nodes)
         _check_every_letter_is_named(nodes, floor, site.floor.map)
     with blaming(path, "floor.closed"):
-        layout = _layout(floor, site.floor.closed)
+        layout = _layout(floor, [aisle for aisle in site.floor.closed if not isinstance(aisle, str)])
     return Draft(layout, nodes, _settings(site, path), _tokens(site, path), edited_from=site.edited_from)
 
 
@@ -79,9 +80,9 @@ def _member(kind: str, table: NodeTable, floor: Floor) -> Member:
         address_of(getattr(table, link))
     cell = None
     if table.at is not None:
-        cell = floor.cell_at(*table.at)
+        cell = floor.ground.cell_at(table.at)
         station = floor.station_at(cell)
-        if station is None or prefix_of(station) != kind:
+        if not floor.tracks and (station is None or prefix_of(station) != kind):
             raise BadInput(
                 f"at: the map has no {LETTERS[kind]} at {list(table.at)}. "
                 "Put it back or, to remove the station, delete this table too"
@@ -117,7 +118,7 @@ def _check_every_letter_is_named(nodes: dict[NodeId, Member], floor: Floor, map_
             )
 
 
-def _layout(floor: Floor, closed: tuple[tuple[int, int, int, int], ...]) -> Layout:
+def _layout(floor: Floor, closed: list[tuple[int, int, int, int]]) -> Layout:
     free = floor.free.copy()
     for x1, y1, x2, y2 in closed:
         floor.cell_at(x1, y1), floor.cell_at(x2, y2)

@@ -11,17 +11,20 @@ from typing import Any
 import numpy as np
 import tomlkit
 from msgspec import to_builtins
+from msgspec.structs import replace
 from numpy.typing import NDArray
 from tomlkit.exceptions import TOMLKitError
 
 from skerry.admin.locations import check_zone
 from skerry.admin.new_site import draw_on_map
 from skerry.admin.plan_draft import LINKS, read_draft
+from skerry.admin.site_floor import FloorFile, lif_file_of, site_floor
 from skerry.admin.site_folder import SiteFolder, write_file, write_toml
 from skerry.model.api_tokens import ApiToken, Role
 from skerry.model.capabilities import check_capability
 from skerry.model.errors import BadInput
 from skerry.model.floor import Floor, map_text, read_floor
+from skerry.model.lif import is_lif
 from skerry.model.node_names import Kind, id_of, kind_of, name_of, prefix_of
 from skerry.runtime.config_files import SiteFile, read_file
 from skerry.site_plan import MemberStatus, SignedPlan, SitePlan
@@ -36,7 +39,7 @@ def remove_node(folder: SiteFolder, name: str) -> None:
     with editing(folder) as site:
         at = _table(folder, site, name).get("at")
         del site["nodes"][name]
-    if at is not None:
+    if isinstance(at, list):
         draw_on_map(read_file(folder.draft_file, SiteFile).floor.map, at[0], at[1], ".")
 
 
@@ -67,14 +70,19 @@ def set_zone(folder: SiteFolder, zone: str, stations: Iterable[str]) -> None:
             _table(folder, site, name)["zone"] = zone
 
 
-def set_aisle_closed(folder: SiteFolder, aisle: Aisle, closed: bool) -> None:
-    floor = read_floor(read_file(folder.draft_file, SiteFile).floor.map)
-    floor.cell_at(*aisle[:2]), floor.cell_at(*aisle[2:])
+def set_aisle_closed(folder: SiteFolder, aisle: Aisle | str, closed: bool) -> None:
+    """On a LIF layout, the aisle is the id of a node or an edge."""
+    read = read_file(folder.draft_file, SiteFile)
+    if is_lif(read.floor.map) != isinstance(aisle, str):
+        raise BadInput("expected --aisle X1 Y1 X2 Y2 on a map, and --track ID on a LIF layout")
+    floor = site_floor(folder.draft_file, replace(read, floor=replace(read.floor, closed=(aisle,))))
+    if not isinstance(aisle, str):
+        floor.cell_at(*aisle[:2]), floor.cell_at(*aisle[2:])
     with editing(folder) as site:
-        aisles = [list(other) for other in site["floor"].get("closed", ())]
-        if not closed and list(aisle) not in aisles:
-            raise BadInput(f"{folder.draft_file}: floor.closed: has no {list(aisle)}, only {aisles}")
-        site["floor"]["closed"] = [other for other in aisles if other != list(aisle)] + [list(aisle)] * closed
+        this, *aisles = (one if isinstance(one, str) else list(one) for one in (aisle, *read.floor.closed))
+        if not closed and this not in aisles:
+            raise BadInput(f"{folder.draft_file}: floor.closed: has no {this}, only {aisles}")
+        site["floor"]["closed"] = [other for other in aisles if other != this] + [this] * closed
 
 
 def add_token(folder: SiteFolder, name: str, role: Role) -> str:
@@ -134,18 +142,12 @@ def _table(folder: SiteFolder, site: Any, name: str) -> Any:
 def write_draft(folder: SiteFolder, signed: SignedPlan) -> list[Path]:
     """Writes a plan back into a folder that is out of date. Returns where the two old files are kept."""
     plan, table = signed.plan, read_file(folder.draft_file, SiteFile).floor
-    free = plan.layout.free_cells()
-    # A plan doesn't tell a closed aisle from shelving. What the old map has as floor counts as an aisle.
-    old = read_floor(table.map).free
-    ground = free | old if old.shape == free.shape else free
-    inducts, ejects = (
-        [member.cell for member in plan.existing(kind).values() if member.cell is not None]
-        for kind in (Kind.INDUCT, Kind.EJECT)
+    file = (
+        lif_file_of(plan.floor(), table.lif.vehicle_type) if plan.layout.tracks else _map_of(plan, table.map)
     )
-    floor = Floor(ground, inducts, ejects, chargers=plan.layout.chargers, marks=plan.layout.marked_cells())
     nodes: dict[str, dict[str, object]] = {}
     for node, member in plan.existing(*Kind).items():
-        keys = nodes[name_of(node)] = {} if member.cell is None else {"at": floor.xy(member.cell)}
+        keys = nodes[name_of(node)] = {} if member.cell is None else {"at": file.floor.ground.at(member.cell)}
         keys |= {link: getattr(member, link) for link in LINKS[prefix_of(node)]}
         keys["public_key"] = member.public_key.hex()
         if member.status is MemberStatus.CLOSED:
@@ -157,19 +159,32 @@ def write_draft(folder: SiteFolder, signed: SignedPlan) -> list[Path]:
         if member.capabilities:
             keys["capabilities"] = list(member.capabilities)
     map_name = table.map.name if table.map.parent == folder.path else str(table.map.absolute())
-    closed = _rectangles(ground & ~free)
     document = _without_none(to_builtins(plan.settings)) | {
         "edited_from": plan.draft_id,
-        "floor": {"map": map_name, "cell_m": plan.layout.cell_m, "closed": closed},
+        "floor": {"map": map_name, **file.table},
         "tokens": to_builtins(plan.tokens),
         "nodes": nodes,
     }
     folder.check_can_save(signed)
     kept = [_keep_copy(path, f"before-{plan.version}") for path in (folder.draft_file, table.map)]
-    write_file(table.map, map_text(floor.rows()).encode())
+    write_file(table.map, file.data)
     write_toml(folder.draft_file, document)
     folder.save(signed)
     return kept
+
+
+def _map_of(plan: SitePlan, old_map: Path) -> FloorFile:
+    free = plan.layout.free_cells()
+    # A plan doesn't tell a closed aisle from shelving. What the old map has as floor counts as an aisle.
+    old = read_floor(old_map).free
+    ground = free | old if old.shape == free.shape else free
+    inducts, ejects = (
+        [member.cell for member in plan.existing(kind).values() if member.cell is not None]
+        for kind in (Kind.INDUCT, Kind.EJECT)
+    )
+    floor = Floor(ground, inducts, ejects, chargers=plan.layout.chargers, marks=plan.layout.marked_cells())
+    table = {"cell_m": plan.layout.cell_m, "closed": _rectangles(ground & ~free)}
+    return FloorFile(floor, map_text(floor.rows()).encode(), table)
 
 
 def _keep_copy(path: Path, suffix: str) -> Path:

@@ -3,15 +3,18 @@
 from pathlib import Path
 
 import click
+from msgspec.structs import replace
 
 from skerry.admin.layout_drawing import LEGEND, as_svg
 from skerry.admin.layout_review import review
+from skerry.admin.site_floor import new_floor_file
+from skerry.cli.lif_options import lif_options
 from skerry.model.equipment import Equipment
 from skerry.model.errors import BadInput, as_bad_input
-from skerry.model.floor import read_floor
 from skerry.model.layout import derive_layout
 from skerry.model.layout.capacity import Pace
 from skerry.model.layout.text import as_text
+from skerry.model.lif import LifOptions
 
 _POSITIVE = click.FloatRange(0, 1000, min_open=True)
 _AT_LEAST_0 = click.FloatRange(0, 1000)
@@ -30,6 +33,7 @@ _AT_LEAST_0 = click.FloatRange(0, 1000)
 @click.option("--turn-s", type=_AT_LEAST_0, default=0.5, help="For a quarter turn.")
 @click.option("--handling-s", type=_AT_LEAST_0, default=3.0, help="To load or to unload.")
 @click.option("--sense-s", type=_AT_LEAST_0, default=0.2, help="From asking for a cell until holding it.")
+@lif_options
 def layout(
     map_path: Path,
     out: Path | None,
@@ -39,15 +43,20 @@ def layout(
     ejects: int,
     accel_m_s2: float,
     turn_s: float,
+    lif: LifOptions,
     **timing: float,
 ) -> None:
     """Draw a map's lanes, bays, blocks and parking, with each station's capacity and the bottlenecks.
 
-    The drawing depends only on the map, --berths and --line. The other options are for the estimates.
+    MAP may be a LIF layout. The drawing depends only on the map, --berths and --line.
+    The other options are for the estimates.
     """
     if out and out.suffix.lower() != ".svg":
         raise BadInput(f"--out {out}: expected a name that ends in .svg")
-    floor = read_floor(map_path, timing["cell_m"], inducts=inducts, ejects=ejects)
+    lif = replace(lif, speed_m_s=timing["speed_m_s"])
+    floor, *_, notes = new_floor_file(map_path, lif, timing["cell_m"], inducts, ejects)
+    for note in notes:
+        click.echo(note, err=True)
     try:
         derived = derive_layout(floor, berths, line)
     except BadInput as error:
@@ -55,6 +64,8 @@ def layout(
     if out:
         with as_bad_input(f"{out}: can't write the drawing", OSError):
             out.write_text(as_svg(floor, derived), encoding="utf-8")
+    elif floor.tracks:
+        click.echo("To draw a LIF layout, add --out FILE.svg.\n")
     else:
         click.echo("\n".join([*as_text(floor, derived), "", LEGEND, ""]))
     pace = Pace(equipment=Equipment(accel_m_s2=accel_m_s2, turn_s=turn_s), **timing)

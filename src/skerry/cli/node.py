@@ -19,8 +19,10 @@ from skerry.admin.new_site import write_site
 from skerry.admin.plan_review import SINGLE_COPY
 from skerry.admin.protection import protection_in_words
 from skerry.admin.site_folder import SiteFolder
+from skerry.cli.lif_options import lif_options
 from skerry.model.errors import BadInput, RunFailed
 from skerry.model.formats import FORMAT
+from skerry.model.lif import LifOptions
 from skerry.runtime.config_files import kind_in_file
 from skerry.runtime.drivers import deferred_sigterm
 from skerry.runtime.launch import OnPlanFile, launch_eject, launch_induct, launch_mirror, launch_robot
@@ -173,6 +175,8 @@ def _location(option: str) -> Location:
     metavar="NAME=FIRST-LAST",
     help="Give it to these robots, as in oversize=0-4. It may be repeated.",
 )
+@click.option("--cell-m", default=1.0, type=click.FloatRange(0.1, 100), help="The room that a vehicle needs.")
+@lif_options
 def init(
     map_path: Path,
     out: Path,
@@ -184,11 +188,26 @@ def init(
     accept: tuple[str, ...],
     belt: str,
     capability: tuple[str, ...],
+    cell_m: float,
+    lif: LifOptions,
 ) -> None:
-    """Write a site's config files and keys from a map."""
+    """Write a site's config files and keys from a map, or from a LIF layout (.lif or .json)."""
     ports, capabilities = itertools.count(port), list(map(_capability, capability))
     computers = list(map(_location, host))
-    names = write_site(map_path, out, robots, inducts, ejects, computers, ports, accept, belt, capabilities)
+    names = write_site(
+        map_path,
+        out,
+        robots,
+        inducts,
+        ejects,
+        computers,
+        ports,
+        accept,
+        belt,
+        capabilities,
+        cell_m=cell_m,
+        lif=lif,
+    )
     click.echo(f"Wrote {len(names)} nodes to {out}. Start each with its own command:")
     for kind, same in itertools.groupby(names, lambda name: name.partition("-")[0]):
         first, *others = same

@@ -29,6 +29,9 @@ from skerry.site_plan import Draft
 from skerry.site_plan.rollout import Rollout
 
 _aisle = click.option("--aisle", type=(int,) * 4, metavar="X1 Y1 X2 Y2", help="Two opposite corners.")
+_track = click.option(
+    "--track", metavar="ID", help="On a LIF layout: a node, or an edge in its one direction."
+)
 
 
 @click.group()
@@ -91,14 +94,20 @@ def status(folder: SiteFolder) -> None:
 @click.option(
     "--at", type=(int, int), metavar="X Y", help="Its cell; a robot's first one. A mirror has none."
 )
+@click.option("--node", metavar="ID", help="On a LIF layout, its node or station in place of --at.")
 @click.option("--host", help="Its address. Default: that of the first node in site.toml.")
 @click.option("--zone", help="A station's. Default: that of another on its host.")
 @site_option
 def add(
-    kind: str, at: tuple[int, int] | None, host: str | None, zone: str | None, folder: SiteFolder
+    kind: str,
+    at: tuple[int, int] | None,
+    node: str | None,
+    host: str | None,
+    zone: str | None,
+    folder: SiteFolder,
 ) -> None:
     """Write a new node into site.toml and the map, under the next free name, and write its own file."""
-    path = add_node(folder, kind, at, host, zone)
+    path = add_node(folder, kind, at or node, host, zone)
     click.echo(f"Added {path.stem}. Next: `skerry plan apply`, and then `skerry {kind} {path}`")
 
 
@@ -114,19 +123,21 @@ def remove(node: str, folder: SiteFolder) -> None:
 @plan.command()
 @click.argument("eject", required=False)
 @_aisle
+@_track
 @site_option
-def close(eject: str | None, aisle: Aisle | None, folder: SiteFolder) -> None:
+def close(eject: str | None, aisle: Aisle | None, track: str | None, folder: SiteFolder) -> None:
     """Mark an eject station or an aisle as closed in site.toml."""
-    _set_closed(folder, eject, aisle, closed=True)
+    _set_closed(folder, eject, aisle, track, closed=True)
 
 
 @plan.command()
 @click.argument("eject", required=False)
 @_aisle
+@_track
 @site_option
-def reopen(eject: str | None, aisle: Aisle | None, folder: SiteFolder) -> None:
+def reopen(eject: str | None, aisle: Aisle | None, track: str | None, folder: SiteFolder) -> None:
     """Undo `close`."""
-    _set_closed(folder, eject, aisle, closed=False)
+    _set_closed(folder, eject, aisle, track, closed=False)
 
 
 @plan.command()
@@ -151,13 +162,16 @@ def zone(name: str, stations: tuple[str, ...], folder: SiteFolder) -> None:
     click.echo(f"Put {', '.join(stations)} in zone {name}. Next, once all have a zone: `skerry plan apply`")
 
 
-def _set_closed(folder: SiteFolder, eject: str | None, aisle: Aisle | None, *, closed: bool) -> None:
-    if eject and not aisle:
+def _set_closed(
+    folder: SiteFolder, eject: str | None, aisle: Aisle | None, track: str | None, *, closed: bool
+) -> None:
+    ways: list[Aisle | str] = [way for way in (aisle, track) if way]
+    if eject and not ways:
         set_chute_closed(folder, eject, closed)
-    elif aisle and not eject:
-        set_aisle_closed(folder, aisle, closed)
+    elif len(ways) == 1 and not eject:
+        set_aisle_closed(folder, ways[0], closed)
     else:
-        raise BadInput("expected either an eject station or --aisle X1 Y1 X2 Y2")
+        raise BadInput("expected either an eject station or --aisle X1 Y1 X2 Y2, or --track ID")
     click.echo(f"{'Closed' if closed else 'Reopened'} {eject or 'the aisle'}. Next: `skerry plan apply`")
 
 

@@ -38,6 +38,9 @@ class FloorView(Struct, frozen=True, kw_only=True):
     berths: list[Cell] = []  # those of solid robots, as are
     lines: list[Cell] = []  # the cells on which they wait for a berth
     layout: list[str] = []  # their lanes and parking, as `skerry layout` prints them
+    cells: list[Place] = []  # where each cell of a LIF layout lies, in metres
+    steps: list[tuple[Cell, Cell]] = []  # along which robots drive on it
+    cell_m: float = 1.0
     window_s: float  # each point of a trend covers this much ...
     trend_s: float  # ... and the points go back this far
 

@@ -1,7 +1,7 @@
 """Turns what the stations said into what the page shows."""
 
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from math import inf
 
 import numpy as np
@@ -32,6 +32,7 @@ _MILD = (
 
 
 def layout_of(name: str, floor: FloorPlan) -> FloorView:
+    cell_of = _cell_finder(floor)
     letters = list(enumerate("".join(floor.layout)))
     return FloorView(
         mode="site",
@@ -41,15 +42,18 @@ def layout_of(name: str, floor: FloorPlan) -> FloorView:
         rows=floor.rows,
         queue=floor.queue,
         robots=floor.robots,
-        inducts={induct: _cell(place, floor) for induct, place in floor.inducts.items()},
-        ejects={eject: _cell(place, floor) for eject, place in floor.ejects.items()},
-        chargers=[_cell(place, floor) for place in floor.chargers],
+        inducts={induct: cell_of(place) for induct, place in floor.inducts.items()},
+        ejects={eject: cell_of(place) for eject, place in floor.ejects.items()},
+        chargers=[cell_of(place) for place in floor.chargers],
         mirrors=floor.mirrors,
         zones=floor.zones,
         solid=bool(floor.layout),
         berths=[cell for cell, letter in letters if letter in "BE"],
         lines=[cell for cell, letter in letters if letter == "="],
         layout=floor.layout,
+        cells=floor.cells,
+        steps=floor.steps,
+        cell_m=floor.cell_m,
         window_s=WINDOW_S,
         trend_s=TREND_S,
     )
@@ -64,12 +68,13 @@ def frame_of(
     saved, picked_up, delivered = np.array([_times(entry) for entry in entries]).reshape(-1, 3).T
     figures = trends(saved, picked_up, delivered, t, WINDOW_S, TREND_S)
     robots, ejects = status.robots, status.ejects
+    cell_of = _cell_finder(floor)
     return Frame(
         t=t,
         first=t,
         last=t,
         version=floor.version,
-        cells=[_cell(robot.place, floor) for robot in robots],
+        cells=[cell_of(robot.place) for robot in robots],
         loaded=[int(robot.loaded) for robot in robots],
         charges=[UNKNOWN if robot.charge is None else round(100 * robot.charge) for robot in robots],
         activities=[robot.activity or "" for robot in robots],
@@ -145,8 +150,11 @@ def _state_of(station: Station) -> StationState:
     return StationState(phase, "good", station.detail)
 
 
-def _cell(place: Place | None, floor: FloorPlan) -> Cell:
-    return UNKNOWN if place is None else int(place.y * len(floor.rows[0]) + place.x)
+def _cell_finder(floor: FloorPlan) -> Callable[[Place | None], Cell]:
+    if floor.cells:
+        cells: dict[Place | None, Cell] = {place: cell for cell, place in enumerate(floor.cells)}
+        return lambda place: cells.get(place, UNKNOWN)
+    return lambda place: UNKNOWN if place is None else int(place.y * len(floor.rows[0]) + place.x)
 
 
 def _whole(age_s: float | None) -> int:

@@ -258,7 +258,7 @@ class Floor:
 
     def nearest_plain_cell(self, origin: Cell, among: NDArray[np.bool_]) -> Cell | None:
         """The nearest of these cells that has no station or charger, if a robot can drive to any."""
-        steps = np.where(among, self.steps_from(origin), UNREACHABLE)
+        steps = np.where(among[: self.free.size], self.steps_from(origin), UNREACHABLE)
         steps[[*self._station_at, *self.chargers]] = UNREACHABLE
         nearest = int(steps.argmin())
         return None if steps[nearest] == UNREACHABLE else nearest
@@ -335,7 +335,16 @@ def parse_floor(
     ejects: int = 0,
 ) -> Floor:
     """Reads a MovingAI grid. `inducts` and `ejects` keep that many of the map's stations; 0 keeps all."""
-    grid = map_file.letters_of(map_file.map_rows(text, source))
+    letters = map_file.letters_of(map_file.map_rows(text, source))
+    floor = floor_of(keep_stations(letters, source, inducts, ejects, tile), cell_m)
+    if trouble := floor.cut_off_place():
+        raise BadInput(f"{source}: {trouble}. Open a way, or write . in its place")
+    return floor
+
+
+def keep_stations(
+    grid: Letters, source: str, inducts: int, ejects: int, tile: tuple[int, int] = (1, 1)
+) -> Letters:
     for letter, keep, key in ((INDUCT, inducts, "inducts"), (EJECT, ejects, "ejects")):
         cells = np.flatnonzero(grid == letter)
         if not cells.size:
@@ -350,10 +359,7 @@ def parse_floor(
             grid.flat[cells[np.arange(keep) * cells.size // keep]] = letter
     grid = np.tile(grid, (tile[1], tile[0]))
     _check_station_counts(grid, source)
-    floor = floor_of(grid, cell_m)
-    if trouble := floor.cut_off_place():
-        raise BadInput(f"{source}: {trouble}. Open a way, or write . in its place")
-    return floor
+    return grid
 
 
 def _check_station_counts(grid: Letters, source: str) -> None:

@@ -27,6 +27,8 @@ def read_map(path: Path) -> str:
 
 def map_rows(text: str, source: str) -> list[str]:
     """The rows as they are written, checked against the header."""
+    if text.lstrip().startswith("{"):
+        raise BadInput(f"{source}: looks like JSON. If it is a LIF layout, give it a name that ends in .lif")
     lines = [line.rstrip() for line in text.rstrip().splitlines()]
     blank = next((number for number, line in enumerate(lines) if line), 0)
     first = blank + _HEADER_LINES

@@ -16,6 +16,8 @@ from msgspec import Meta, Struct, field
 
 from skerry.model.equipment import Equipment
 from skerry.model.errors import BadInput, as_bad_input
+from skerry.model.ground import At
+from skerry.model.lif import LifOptions
 from skerry.model.node_names import id_of, prefix_of
 from skerry.model.text_file import read_toml
 from skerry.site_plan import RadioSettings, SignedPlan
@@ -39,7 +41,9 @@ DriverTable = Mapping[str, Any]
 class FloorTable(Table, frozen=True, kw_only=True):
     map: Path
     cell_m: Positive = 1.0
-    closed: tuple[tuple[int, int, int, int], ...] = ()  # aisles, each as x and y of two opposite corners
+    # A map's aisles, each as x and y of two opposite corners, or the ids of a LIF layout's nodes and edges.
+    closed: tuple[tuple[int, int, int, int] | str, ...] = ()
+    lif: LifOptions = field(default_factory=LifOptions)
 
 
 class NodeTable(Table, frozen=True, kw_only=True):
@@ -47,7 +51,7 @@ class NodeTable(Table, frozen=True, kw_only=True):
     wire: HostPort | None = None  # stations and mirrors
     http: HostPort | None = None  # induct stations and mirrors
     zone: str | None = None  # stations and mirrors
-    at: tuple[int, int] | None = None  # stations: x and y of its letter on the map
+    at: At | None = None  # stations: x and y of its letter on the map, or its node of a LIF layout
     heading_deg: Annotated[float, Meta(ge=-360, le=360)] | None = None  # stations: of a vehicle in a berth
     closed: bool | None = None  # eject stations
     capabilities: tuple[str, ...] | None = None  # robots
@@ -70,7 +74,7 @@ class SiteFile(Table, frozen=True, kw_only=True):
 
 
 class Bench(Table, frozen=True, kw_only=True, tag="bench", tag_field="kind"):
-    start: tuple[int, int]  # x and y on the map, until it has moved
+    start: At  # x and y on the map, or a node of a LIF layout, until it has moved
     speed_m_s: Positive = 1.5
 
 

@@ -25,6 +25,7 @@ from skerry.model.equipment import Equipment
 from skerry.model.errors import BadInput
 from skerry.model.floor import Cell, Floor
 from skerry.model.formats import FORMAT, PROTOCOL_LEVEL
+from skerry.model.graph import Tracks
 from skerry.model.grid import Letters
 from skerry.model.map_file import PLAIN
 from skerry.model.node_names import FIRST_MIRROR, Kind, NodeId, has_radio, is_mirror, kind_of
@@ -92,6 +93,7 @@ class Layout(Struct, frozen=True, kw_only=True, omit_defaults=True):
     free: bytes  # one bit a cell
     chargers: tuple[Cell, ...]
     marks: bytes = b""  # the map's letter for each cell that has an arrow or is for parking, if any has
+    tracks: Tracks | None = None  # of a LIF layout, whose cells make one row
 
     @classmethod
     def of(cls, floor: Floor) -> "Layout":
@@ -104,6 +106,7 @@ class Layout(Struct, frozen=True, kw_only=True, omit_defaults=True):
             free=free,
             chargers=floor.chargers,
             marks=marks,
+            tracks=floor.tracks,
         )
 
     @staticmethod
@@ -119,7 +122,7 @@ class Layout(Struct, frozen=True, kw_only=True, omit_defaults=True):
         return np.frombuffer(marks, "S1").reshape(self.height, self.width)
 
     def place(self, cell: Cell | None) -> str:
-        return "nowhere" if cell is None else f"x={cell % self.width}, y={cell // self.width}"
+        return "nowhere" if cell is None else Floor(self.free_cells(), (), (), tracks=self.tracks).place(cell)
 
 
 class SitePlan(Struct, frozen=True, kw_only=True, dict=True):
@@ -222,6 +225,7 @@ class SitePlan(Struct, frozen=True, kw_only=True, dict=True):
             self.layout.cell_m,
             chargers=self.layout.chargers,
             marks=self.layout.marked_cells(),
+            tracks=self.layout.tracks,
             removed=[node for node in stations if self.nodes[node].removed],
             closed=[node for node in stations if self.nodes[node].status is MemberStatus.CLOSED],
         )

@@ -65,8 +65,7 @@ def state_at(
     if (handover := parcel.handover) and handover.t <= t and playback.setup:
         now.state, now.robot = State.PICKED_UP, name_of(handover.robot)
         cell = int(playback.snapshot(min([t, *(drop.t for drop in parcel.drops)])).cells[handover.robot])
-        y, x = divmod(cell, len(playback.setup.rows[0]))
-        now.last_seen = Place(x, y)
+        now.last_seen = Place(*playback.floor.xy(cell))
     if parcel.delivery and parcel.delivery.t <= t:
         now.state, now.eject = State.DELIVERED, parcel.delivery.place
     for read in parcel.outcomes:

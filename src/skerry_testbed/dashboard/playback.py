@@ -8,6 +8,7 @@ from bisect import bisect_right
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
+from functools import cached_property
 from operator import attrgetter
 
 import numpy as np
@@ -16,7 +17,7 @@ from numpy.typing import NDArray
 
 from skerry.console.page_model import UNKNOWN, Alert, ChuteView, Frame, StationState
 from skerry.console.trends import trends
-from skerry.model.floor import Cell
+from skerry.model.floor import Cell, Floor
 from skerry.model.node_names import NOBODY, Kind, NodeId, name_of
 from skerry.model.telemetry import Activity
 from skerry_testbed.checker.evidence.parcels import Parcel
@@ -76,6 +77,11 @@ class Playback:
         self._flat: set[NodeId] = set()
         self._times: NDArray[np.float64] | None = None
         self._forgotten: Counter[str] = Counter()
+
+    @cached_property
+    def floor(self) -> Floor:
+        assert self.setup
+        return self.setup.floor()
 
     def add(self, new: Iterable[events.Event]) -> None:
         for event in new:

@@ -14,11 +14,13 @@ from fastapi import FastAPI, Request, Response
 from msgspec import convert
 from msgspec.structs import replace
 
+from skerry.client import Place
 from skerry.client.transport import Transport, task_path
 from skerry.console.page_model import FloorView, Frame, NotYet, PageStatus, ParcelState, ParcelTrace
 from skerry.console.server import page_application, run
 from skerry.http_server import problem, read_body
 from skerry.model.errors import BadInput
+from skerry.model.layout.text import lanes_of
 from skerry.model.node_names import Kind, name_of
 from skerry.model.task_id import parse_task
 from skerry_testbed.dashboard import parcel_trace
@@ -67,6 +69,7 @@ class RunView:
         playback = self._caught_up()
         assert playback.setup and playback.start
         bays = playback.layout.bays.values() if playback.layout else ()
+        floor = playback.floor
         return FloorView(
             mode="live" if self._live else "replay",
             name=playback.setup.name,
@@ -81,6 +84,9 @@ class RunView:
             berths=[cell for bay in bays for cell in bay.berths],
             lines=[cell for bay in bays for cell in bay.line],
             layout=list(playback.layout.rows if playback.layout else ()),
+            cells=[Place(*floor.xy(cell)) for cell in range(floor.free.size)] if floor.tracks else [],
+            steps=list(playback.layout.lanes) if playback.layout else lanes_of(floor, floor.ground.open),
+            cell_m=floor.cell_m,
             window_s=WINDOW_S,
             trend_s=TREND_S,
         )

@@ -1,6 +1,7 @@
 """What the later ranges of seeds add to a `random_scenario`. A seed keeps the case that it has always had.
 
 from  30,000,000   robots are solid, up to 31,000,000 (see `solid_cases`)
+from  35,000,000   the floor is a LIF layout, up to 36,000,000 (see `lif_cases`)
 from 100,000,000   faults aim at transfers, and the hardware has sensors or not
 from 200,000,000   every answer is cross-examined, and robots are drained through the stations. Some cases
                    aim at transfers, have a client with no stamps or one that only follows the stream,
@@ -22,6 +23,7 @@ from random import Random
 from msgspec.structs import replace
 
 from skerry_testbed.fuzz.chute_cases import CHUTE_SEEDS, draw_chute_case
+from skerry_testbed.fuzz.lif_cases import LIF_SEEDS, on_a_lif_layout
 from skerry_testbed.fuzz.one_way_floors import FIRST_ONE_WAY_SEED
 from skerry_testbed.fuzz.random_scenario import SHORT_RETENTION_S, Case, draw_case, draw_floor
 from skerry_testbed.fuzz.solid_cases import SOLID_SEEDS, with_solid_robots
@@ -63,6 +65,8 @@ def draw_any_case(seed: int) -> Case:
         case = draw_zone_case(seed)
         return _cross_examined(case, rng) if rng.random() < 0.3 else case
     case = draw_case(seed)
+    if seed in LIF_SEEDS:
+        return on_a_lif_layout(case, rng)
     if seed in SOLID_SEEDS:
         return with_solid_robots(case, rng)
     if seed >= FIRST_AUCTION_SEED:

@@ -5,7 +5,7 @@ that the layout accepts, and at most one robot for each `_CELLS_A_ROBOT` cells o
 """
 
 import dataclasses
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from random import Random
 
 import numpy as np
@@ -30,7 +30,9 @@ def with_solid_cases(seeds: Sequence[int], plain: range) -> list[int]:
     return [*seeds, *(SOLID_SEEDS[number] for number in numbers)]
 
 
-def with_solid_robots(case: Case, rng: Random) -> Case:
+def with_solid_robots(
+    case: Case, rng: Random, draw_floor: Callable[[Random, Floor], Floor] | None = None
+) -> Case:
     scenario = case.scenario
     traffic = TrafficSpec(
         sense_s=rng.choice((0.05, 0.2, 0.2)),
@@ -41,7 +43,7 @@ def with_solid_robots(case: Case, rng: Random) -> Case:
     stations = replace(scenario.stations, berths=rng.randint(1, 3), swap_s=0.0)
     robots = scenario.fleet.robots * rng.choice((1, 1, 2))
     while True:
-        floor = _draw_floor(rng, case.floor)
+        floor = (draw_floor or _draw_floor)(rng, case.floor)
         try:
             roles = derive_layout(floor, stations.berths, traffic.line).roles
         except BadInput:

@@ -11,10 +11,11 @@ from collections.abc import Iterable, Sequence
 from typing import Any, Literal, Self
 
 import numpy as np
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 from numpy.typing import ArrayLike, NDArray
 
 from skerry.model.floor import Cell, Floor, floor_of
+from skerry.model.graph import Tracks
 from skerry.model.map_file import letters_of
 from skerry.model.node_names import NodeId, name_of
 
@@ -69,12 +70,13 @@ class Setup(Event):
     scenario: dict[str, Any] = {}
     mirrors_of: dict[NodeId, Sequence[NodeId]] = {}
     build: str = ""  # compiled or not; empty on virtual time, where that makes no difference
+    tracks: Tracks | UnsetType = UNSET  # of a LIF layout
 
     def cells(self, letter: str) -> list[Cell]:
         return [cell for cell, found in enumerate("".join(self.rows)) if found == letter]
 
     def floor(self) -> Floor:
-        return floor_of(letters_of(self.rows), self.cell_m)
+        return floor_of(letters_of(self.rows), self.cell_m, self.tracks or None)
 
 
 class End(Event):
@@ -352,6 +354,7 @@ class Layout(Event):
     bays: dict[NodeId, BayCells]
     parking: Sequence[Cell]
     rows: Sequence[str] = ()  # as `skerry layout` prints them
+    lanes: Sequence[tuple[Cell, Cell]] = ()  # of a LIF layout, which letters can not show
 
 
 class Holds(Event):

@@ -52,12 +52,12 @@ def lines(history: History, task: str | None = None) -> Iterator[bytes]:
 
 def hold_lines(history: History) -> Iterator[bytes]:
     """Each cell that a solid robot took or gave up, and each tow. `lines` leaves the cells out."""
-    width = next((len(setup.rows[0]) for setup in history.of(Setup) if setup.rows), 1)
+    floor = next((setup.floor() for setup in history.of(Setup) if setup.rows), None)
     for block in history.of(Holds):
         rows = rows_of([block])
         for t, change, robot, cell in rows[rows["change"] <= Change.TOW].tolist():
             line = {"t": round(t, 6), "ev": _CHANGES[change], "robot": _name(robot)}
-            yield _encode(line | {"cell": (cell % width, cell // width)}) + b"\n"
+            yield _encode(line | {"cell": floor.xy(cell) if floor else (0, cell)}) + b"\n"
 
 
 def shown(event: Event, t: float) -> dict[str, Any]:
@@ -77,7 +77,9 @@ def shown(event: Event, t: float) -> dict[str, Any]:
         case Note():
             # Under a key of its own, so that no node can pass a note off as the world's word.
             return head | {"node": _name(event.node), "what": event.what, "fields": event.fields}
-    fields = msgspec.structs.asdict(event)
+    fields = {
+        key: value for key, value in msgspec.structs.asdict(event).items() if value is not msgspec.UNSET
+    }
     del fields["t"]
     for key in _NODE_FIELDS:
         if fields.get(key) is not None:

@@ -91,7 +91,7 @@ def assign_machines(fleet_setup: FleetSetup, machines: int) -> NDArray[np.uint8]
     """The machine of each node, by node index."""
     robots = len(fleet_setup.robots)
     homes = np.empty(len(fleet_setup.nodes), np.uint8)
-    eastward = np.argsort(np.array(fleet_setup.start_cells) % fleet_setup.floor.width, kind="stable")
+    eastward = np.argsort(fleet_setup.floor.ground.points[0, fleet_setup.start_cells], kind="stable")
     homes[eastward] = np.arange(robots) * machines // robots
     homes[robots:] = np.arange(len(homes) - robots) % machines
     return homes

@@ -7,10 +7,13 @@ from collections.abc import Iterable, Mapping, Sequence
 import matplotlib
 import numpy as np
 from matplotlib.axes import Axes
+from matplotlib.cm import ScalarMappable
+from matplotlib.collections import LineCollection
 from matplotlib.colors import ListedColormap, LogNorm
 from matplotlib.figure import Figure
 from matplotlib.ticker import MaxNLocator, NullLocator
 
+from skerry.model.layout.text import lanes_of
 from skerry.model.node_names import id_of, number_of
 from skerry_testbed.checker.metrics.run_statistics import Spread, by_station
 from skerry_testbed.checker.metrics.traffic_delay import TrafficDelay
@@ -159,14 +162,25 @@ def chutes(record: Record) -> Figure:
 def lost_time(record: Record, delay: TrafficDelay) -> Figure:
     """The floor, with each cell coloured by how long robots stood on it in traffic."""
     floor = record.setup.floor()
-    height = min(max(0.9 * _WIDE[0] * floor.height / floor.width, 2.0), _WIDE[0])
+    height = min(max(0.9 * _WIDE[0] * floor.ground.extent[1] / floor.ground.extent[0], 2.0), _WIDE[0])
     figure = Figure((_WIDE[0], height + 0.7), layout="constrained")
     axes = figure.subplots()
     lost_s = np.zeros(floor.free.shape)
     lost_s.flat[list(delay.by_cell_s)] = list(delay.by_cell_s.values())
-    axes.imshow(floor.free, ListedColormap(["#c9ced6", "white"]), vmin=0, vmax=1, interpolation="none")
-    scale = LogNorm(1.0, max(lost_s.max(), 10.0))
-    image = axes.imshow(np.ma.masked_less(lost_s, 1.0), "YlOrRd", scale, interpolation="none")
+    scale, points = LogNorm(1.0, max(lost_s.max(), 10.0)), floor.ground.points
+    image: ScalarMappable
+    if floor.tracks:
+        axes.add_collection(
+            LineCollection(points.T[lanes_of(floor, floor.ground.open)].tolist(), colors="#c9ced6")
+        )
+        lost = np.flatnonzero(lost_s >= 1.0)
+        image = axes.scatter(
+            points[0, lost], points[1, lost], 14, lost_s[0, lost], cmap="YlOrRd", norm=scale, zorder=3
+        )
+        axes.set(aspect="equal", xticks=[], yticks=[], ylim=(floor.ground.extent[1], -1))
+    else:
+        axes.imshow(floor.free, ListedColormap(["#c9ced6", "white"]), vmin=0, vmax=1, interpolation="none")
+        image = axes.imshow(np.ma.masked_less(lost_s, 1.0), "YlOrRd", scale, interpolation="none")
     figure.colorbar(image, label="seconds, of all robots", format="{x:g}", shrink=0.8, pad=0.01)
     places = (
         ("induct", floor.inducts, BLUE),
@@ -175,7 +189,7 @@ def lost_time(record: Record, delay: TrafficDelay) -> Figure:
     )
     for name, cells, colour in places:
         if cells:
-            ys, xs = np.divmod(cells, floor.width)
+            xs, ys = points[:, list(cells)]
             axes.scatter(xs, ys, 22, "none", marker="s", edgecolors=colour, lw=0.7, label=name)
     axes.set_title("Where time was lost in traffic")
     axes.grid(visible=False)

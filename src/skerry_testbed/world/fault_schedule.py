@@ -117,7 +117,9 @@ class FaultSchedule:
         edge = xs[robots[-1]] if robots else -math.inf
         down = [robot for robot in fleet_setup.robots if robot in active_faults.down and xs[robot] < edge]
         floor = fleet_setup.floor
-        stations = [induct for induct in fleet_setup.inducts if floor.xy(floor.cell_of(induct))[0] < edge]
+        stations = [
+            induct for induct in fleet_setup.inducts if floor.ground.point(floor.cell_of(induct))[0] < edge
+        ]
         return sorted(robots + down + stations), count - len(robots)
 
 

@@ -112,6 +112,12 @@ class FleetSetup:
         # A free cell that shelving walls in is no place to start from.
         cells: list[Cell] = np.flatnonzero(self.floor.reachable).tolist()
         rng, robots = self.scenario.rng("cells"), len(self.robots)
+        if self.scenario.traffic and (touching := self.floor.ground.touching):
+            apart: set[Cell] = set()
+            for cell in cells:
+                if apart.isdisjoint(touching.get(cell, ())):
+                    apart.add(cell)
+            cells = sorted(apart)
         if self.scenario.traffic and robots > len(cells):
             raise BadInput(
                 f"fleet.robots: expected at most {len(cells):,} with [traffic], one for each free cell"

@@ -13,6 +13,8 @@ start, and has its answer `sense_s` later. It asks for one cell at a time.
 
 A cell round a corner is needed only once the vehicle has stopped and turned, so what a vehicle holds is
 always one straight run. Nothing here chooses a route, forms a line or breaks a deadlock.
+On a graph, a cell also counts as held while another vehicle holds one that touches it (`graph/touching.py`).
+A vehicle keeps to the lowest speed limit of the steps that it holds.
 
 Nothing ticks. Each vehicle has one timer, and every call first does what has fallen due, at its exact time.
 The outcome therefore depends on the orders and their times, and not on how often anyone looks.
@@ -20,13 +22,15 @@ The outcome therefore depends on the orders and their times, and not on how ofte
 
 from collections.abc import Sequence
 from heapq import heappop, heappush
-from math import floor, inf
+from math import inf
 from random import Random
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from skerry.model.floor import Cell
+from skerry.model.ground import Ground, Move
 from skerry.model.node_names import NodeId
 from skerry_testbed.history.hold_rows import Change, HoldLog
 from skerry_testbed.world.leg import Leg
@@ -41,14 +45,21 @@ _HOLD, _FREE, _BOUND, _UNBOUND, _TOW = map(
 
 
 class Vehicle:
-    """Only `Holds` changes it. A heading is what a step in that direction adds to a cell."""
+    """Only `Holds` changes it. Its heading is the one that it will have on its last cell."""
 
-    def __init__(self, robot: NodeId, cell: Cell, heading: int, leg: Leg) -> None:
+    def __init__(self, robot: NodeId, cell: Cell, leg: Leg) -> None:
         self.robot = robot
         self.leg = leg
-        self.heading = heading
+        self.top = leg.top
+        self.heading: Move = 0
         self.held = [cell]
         """From the one that it has last been on the middle of. Empty while it is off the floor."""
+        self.marks = [0.0]
+        """For each of those, how far it will have driven in all when it is there."""
+        self.limits = [inf]
+        """Likewise, the speed limit of the step that leads there."""
+        self.along: Sequence[float] = (0.0,)
+        """See `Ground.along`. It is that of the last route that it was given."""
         self.last = cell
         """The last cell that it holds, or held before it was towed."""
         self.ahead: list[Cell] = []
@@ -67,13 +78,18 @@ class Vehicle:
     def has_route(self) -> bool:
         return self.goal != _NONE
 
+    @property
+    def unheld(self) -> float:
+        """How long the part of its route is that it doesn't hold yet."""
+        return self.along[-1] - self.along[-1 - len(self.ahead)]
+
 
 class Holds:
     """All vehicles of a floor. Times must not go back; an earlier one counts as the latest so far."""
 
     def __init__(
         self,
-        shape: tuple[int, int],
+        ground: Ground,
         cells: Sequence[Cell],
         legs: Sequence[Leg],
         *,
@@ -82,19 +98,26 @@ class Holds:
         sight_steps: float,
         rng: Random,
     ) -> None:
-        """`shape` is the floor's height and width. Each robot has a cell of its own to start on."""
+        """Each robot has a cell of its own to start on."""
         assert len(set(cells)) == len(cells)
-        self._height, self._width = shape
+        self._ground, steps = ground, ground.steps
+        self._onward: Any = steps.onward.data
+        self._heading_after: Any = steps.heading_after.data
+        self._lengths: Any = steps.length.data
+        self._limits: Any = steps.limit.data
+        self._turns: Any = steps.turns.data
+        self._kinds = steps.kind.data
+        self._touching = dict(ground.touching)
         self._turn_s = turn_s
         self._sense_s = sense_s
         self._rng = rng
-        near = range(-floor(sight_steps), floor(sight_steps) + 1)
-        self._in_sight = [(x, y) for y in near for x in near if 0 < x * x + y * y <= sight_steps**2]
-        self.vehicles = [Vehicle(robot, cell, -self._width, legs[robot]) for robot, cell in enumerate(cells)]
+        self._sight_steps = sight_steps
+        self._in_sight: list[tuple[Cell, ...] | None] = [None] * ground.size
+        self.vehicles = [Vehicle(robot, cell, legs[robot]) for robot, cell in enumerate(cells)]
         self.log = HoldLog()
         self.changed: set[NodeId] = set()
         """Those that have stopped, started, turned or seen a change while standing. The caller empties it."""
-        self._holders: list[Vehicle | None] = [None] * (self._height * self._width)
+        self._holders: list[Vehicle | None] = [None] * ground.size
         self._asking: dict[Cell, list[Vehicle]] = {}
         self._waiting: dict[Cell, list[Vehicle]] = {}
         self._timers: list[tuple[float, NodeId]] = []
@@ -131,6 +154,7 @@ class Holds:
             self._withdraw(vehicle)
             vehicle.retry_s = -inf
         vehicle.ahead = list(reversed(cells))
+        vehicle.along = self._ground.along((vehicle.last, *cells), vehicle.top)
         goal = cells[-1] if cells else vehicle.last
         if goal != vehicle.goal and (cells or vehicle.goal != _NONE):
             vehicle.goal = goal
@@ -159,7 +183,7 @@ class Holds:
         """Takes a vehicle off the floor."""
         self.follow(robot, (), now)
         now, vehicle = self._now, self.vehicles[robot]
-        leg = Leg(vehicle.leg.top, vehicle.leg.accel)
+        leg = Leg(vehicle.top, vehicle.leg.accel)
         leg.end, vehicle.leg = vehicle.leg.end, leg
         while vehicle.held:
             self._free(vehicle, now)
@@ -170,7 +194,7 @@ class Holds:
     def put_back(self, robot: NodeId, cell: Cell, now: float) -> None:
         now, vehicle = self.advance(now), self.vehicles[robot]
         assert not vehicle.held
-        self._hold(vehicle, cell, now)
+        self._hold(vehicle, cell, inf, now)
         self._show_change(cell)
 
     # Questions.
@@ -185,7 +209,7 @@ class Holds:
 
     def is_free(self, cell: Cell, now: float) -> bool:
         self.advance(now)
-        return self._holders[cell] is None
+        return self._in_the_way(cell, None) == _NONE
 
     def cell(self, robot: NodeId, now: float) -> Cell:
         """The nearer one, if it is between two."""
@@ -203,16 +227,18 @@ class Holds:
         """The cells near it that are held by another vehicle, which stands or is stopping there."""
         around, vehicle, seen = self._around(self.cell(robot, now)), self.vehicles[robot], []
         for cell in around if vehicle.held else ():
-            other = self._holders[cell]
-            if other is None or other is vehicle:
-                continue
-            if self._frozen or (other.stopping and other.last == cell):
+            if self._is_stood_on(cell, vehicle):
                 seen.append(cell)
+            elif self._touching:
+                for touched in self._touching.get(cell, ()):
+                    if self._is_stood_on(touched, vehicle):
+                        seen.append(cell)
+                        break
         return tuple(seen)
 
     def positions(self, now: float) -> tuple[NDArray[np.float64], NDArray[np.int32]]:
         """Every robot's x and y, in cells (two rows), and its cell. A towed one stays where it last stood."""
-        now, positions = self.advance(now), Positions(len(self.vehicles), self._width)
+        now, positions = self.advance(now), Positions(len(self.vehicles), self._ground.points)
         for vehicle in self.vehicles:
             if len(vehicle.held) > 1:
                 positions.put(vehicle.robot, vehicle.held[0], vehicle.held[1], self._part(vehicle, now))
@@ -225,11 +251,11 @@ class Holds:
     def _step(self, vehicle: Vehicle, now: float) -> None:
         """Does all that is due for one vehicle, and sets its timer."""
         leg, held = vehicle.leg, vehicle.held
-        while len(held) > 1 and leg.reaches_s(leg.end - len(held) + 2) <= now:
+        while len(held) > 1 and leg.reaches_s(vehicle.marks[1]) <= now:
             self._free(vehicle, now)
         due_s = self._go_on(vehicle, now) if vehicle.ahead and not self._frozen else inf
         if len(held) > 1:
-            due_s = min(due_s, leg.reaches_s(leg.end - len(held) + 2))
+            due_s = min(due_s, leg.reaches_s(vehicle.marks[1]))
         elif not vehicle.ahead and vehicle.goal != _NONE:
             vehicle.goal = _NONE
             self.log.add(now, _UNBOUND, vehicle.robot, vehicle.last)
@@ -248,12 +274,13 @@ class Holds:
         """Turns, takes an answer and asks, as far as each is due. Says when the next of them is."""
         while vehicle.ahead:
             cell, leg = vehicle.ahead[-1], vehicle.leg
-            heading, turn_due_s = cell - vehicle.last, inf
-            if heading == vehicle.heading:
+            heading, turn_due_s = self._move(vehicle.last, cell), inf
+            degrees = min(self._turns[self._kinds[vehicle.last], vehicle.heading, heading], 180)
+            if not degrees:
                 needed_s = max(leg.brake_s, vehicle.free_s)
             else:
                 turn_due_s = max(leg.end_s, vehicle.free_s, now)
-                needed_s = turn_due_s + self._turn_s * (2 if heading == -vehicle.heading else 1)
+                needed_s = turn_due_s + self._turn_s * (degrees / 90)
                 if turn_due_s == now:
                     vehicle.heading, vehicle.free_s, turn_due_s = heading, needed_s, inf
                     if self._turn_s:
@@ -266,11 +293,12 @@ class Holds:
                 return turn_due_s
             elif now < max(needed_s - self._sense_s, vehicle.retry_s):
                 return min(turn_due_s, max(needed_s - self._sense_s, vehicle.retry_s))
-            elif self._holders[cell] is not None:
-                vehicle.awaited = cell
-                self._waiting.setdefault(cell, []).append(vehicle)
             else:
-                self._ask(vehicle, cell, needed_s, now)
+                vehicle.awaited = self._in_the_way(cell, vehicle)
+                if vehicle.awaited == _NONE:
+                    self._ask(vehicle, cell, needed_s, now)
+                else:
+                    self._waiting.setdefault(vehicle.awaited, []).append(vehicle)
         return inf
 
     def _ask(self, vehicle: Vehicle, cell: Cell, needed_s: float, now: float) -> None:
@@ -289,14 +317,17 @@ class Holds:
         self._withdraw(vehicle)
         if vehicle.tied:
             vehicle.retry_s = now + _BACK_OFF * self._sense_s * self._rng.random()
-        elif self._holders[cell] is None:
-            assert cell - vehicle.last == vehicle.heading
+        elif self._in_the_way(cell, vehicle) == _NONE:
+            last, leg = vehicle.last, vehicle.leg
+            move = self._move(last, cell)
+            assert not self._turns[self._kinds[last], vehicle.heading, move]
             if vehicle.stopping:
                 vehicle.stopping = False
                 self._show_change(vehicle.last)
             vehicle.ahead.pop()
-            self._hold(vehicle, cell, now)
-            vehicle.leg.drive_to(vehicle.leg.end + 1, now)
+            vehicle.heading, leg.top = self._heading_after[last, move], min(leg.top, self._limits[last, move])
+            leg.drive_to(leg.end + self._lengths[last, move], now)
+            self._hold(vehicle, cell, self._limits[last, move], now)
 
     def _withdraw(self, vehicle: Vehicle) -> None:
         """Ends its request, or its wait for a cell."""
@@ -306,14 +337,21 @@ class Holds:
             _leave(self._waiting, vehicle.awaited, vehicle)
         vehicle.asked = vehicle.awaited = _NONE
 
-    def _hold(self, vehicle: Vehicle, cell: Cell, now: float) -> None:
+    def _hold(self, vehicle: Vehicle, cell: Cell, limit: float, now: float) -> None:
         assert self._holders[cell] is None
         self._holders[cell], vehicle.last = vehicle, cell
         vehicle.held.append(cell)
+        vehicle.marks.append(vehicle.leg.end)
+        vehicle.limits.append(limit)
         self.log.add(now, _HOLD, vehicle.robot, cell)
 
     def _free(self, vehicle: Vehicle, now: float) -> None:
-        cell = vehicle.held.pop(0)
+        cell, leg = vehicle.held.pop(0), vehicle.leg
+        del vehicle.marks[0], vehicle.limits[0]
+        if leg.top < vehicle.top and leg.top not in vehicle.limits[1:]:
+            leg.top = min(vehicle.top, min(vehicle.limits[1:], default=inf))
+            if now < leg.brake_s:
+                leg.drive_to(leg.end, now)
         self._holders[cell] = None
         self.log.add(now, _FREE, vehicle.robot, cell)
         for waiter in self._waiting.pop(cell, ()):
@@ -327,7 +365,8 @@ class Holds:
 
     def _part(self, vehicle: Vehicle, now: float) -> float:
         """How far it has come from the first cell that it holds towards the second."""
-        return vehicle.leg.done_at(now) - (vehicle.leg.end - len(vehicle.held) + 1)
+        behind, coming = vehicle.marks[0], vehicle.marks[1]
+        return (vehicle.leg.done_at(now) - behind) / (coming - behind)
 
     def _show_change(self, cell: Cell) -> None:
         """To the vehicles that stand within sight of the cell."""
@@ -336,12 +375,32 @@ class Holds:
             if other is not None and other.standing:
                 self.changed.add(other.robot)
 
-    def _around(self, cell: Cell) -> list[Cell]:
-        x, y, cells = cell % self._width, cell // self._width, []
-        for dx, dy in self._in_sight:
-            if 0 <= x + dx < self._width and 0 <= y + dy < self._height:
-                cells.append(cell + dx + dy * self._width)
+    def _around(self, cell: Cell) -> tuple[Cell, ...]:
+        if (cells := self._in_sight[cell]) is None:
+            cells = self._in_sight[cell] = tuple(self._ground.within(cell, self._sight_steps))
         return cells
+
+    def _move(self, origin: Cell, goal: Cell) -> Move:
+        move = 0
+        while self._onward[origin, move] != goal:
+            move += 1
+        return move
+
+    def _in_the_way(self, cell: Cell, vehicle: Vehicle | None) -> Cell:
+        """The cell whose holder keeps this vehicle from this cell, if there is one."""
+        if self._holders[cell] is not None:
+            return cell
+        if self._touching:
+            for touched in self._touching.get(cell, ()):
+                if self._holders[touched] is not None and self._holders[touched] is not vehicle:
+                    return touched
+        return _NONE
+
+    def _is_stood_on(self, cell: Cell, onlooker: Vehicle) -> bool:
+        other = self._holders[cell]
+        if other is None or other is onlooker:
+            return False
+        return self._frozen or (other.stopping and other.last == cell)
 
 
 def _leave(lists: dict[Cell, list[Vehicle]], cell: Cell, vehicle: Vehicle) -> None:

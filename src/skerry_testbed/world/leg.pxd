@@ -1,13 +1,14 @@
 cimport cython
 
+cdef double _ROUNDING
+
 cdef class Leg:
-    cdef public double top, accel, brake_s, end_s
-    cdef public long long end
-    cdef double _start_s, _cruise_s, _start, _cruise_from, _brake_from, _speed, _peak
+    cdef public double top, accel, end, brake_s, end_s
+    cdef double _start_s, _cruise_s, _start, _cruise_from, _brake_from, _speed, _peak, _gain
 
     @cython.locals(done=double, speed=double, accel=double, peak=double)
-    cpdef drive_to(self, long long end, double now)
+    cpdef drive_to(self, double end, double now)
     cpdef double done_at(self, double now)
     cpdef double speed_at(self, double now)
     @cython.locals(speed=double)
-    cpdef double reaches_s(self, long long done)
+    cpdef double reaches_s(self, double done)

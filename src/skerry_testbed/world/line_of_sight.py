@@ -2,6 +2,7 @@
 
 The cells that a line crosses, and its length in each, depend only on the offset between its ends. They are
 worked out once for every offset in range; a link's shelving is then a walk along that list.
+A LIF layout tells of no shelving, so it has none.
 """
 
 import math
@@ -18,7 +19,7 @@ _LEAST_CELLS = 1e-9  # a line that only touches a cell's corner doesn't cross it
 class Shelving:
     def __init__(self, floor: Floor, range_m: float, shelf_cost_m: float) -> None:
         # Robots between cells are up to half a cell from the centre, each.
-        reach = math.ceil(range_m / floor.cell_m) + 1
+        reach = 0 if floor.tracks else math.ceil(range_m / floor.cell_m) + 1
         across, down = min(reach, floor.width - 1), min(reach, floor.height - 1)
         ys, xs, lengths = _lines(across, down)
         crossed = lengths > _LEAST_CELLS
@@ -29,7 +30,7 @@ class Shelving:
         self._steel = (~floor.free).ravel().data
         # With these, a difference of two cells' keys is the row of their offset.
         y, x = np.divmod(np.arange(floor.free.size), floor.width)
-        self._keys = (y * (2 * across + 1) + x).data
+        self._keys = ((y * (2 * across + 1) + x) * bool(reach)).data
         self._centre = len(lengths) // 2
         self._cost = shelf_cost_m
 

@@ -21,11 +21,11 @@ class _Fact(Struct, frozen=True, array_like=True, tag=True):
 
 
 class Trip(_Fact, frozen=True):
-    """A robot's position from now on: at `t`, which may lie ahead, it is `done` steps along its way."""
+    """A robot's position from now on: at `t`, which may lie ahead, it is `done` cells along its way."""
 
     robot: NodeId
     origin: Cell
-    moves: bytes = b""  # a step each: 0 north, 1 west, 2 east, 3 south
+    moves: bytes = b""  # a step each. On a grid: 0 north, 1 west, 2 east, 3 south
     done: float = 0.0
     steps_s: float = 0.0  # its top speed; 0: it stands still
     heading: int = 0  # a move; it matters only to a vehicle with a body, as does

@@ -141,10 +141,10 @@ class Physics:
 
     def state(self, robot: NodeId, now: float) -> VehicleState:
         trip, done = self.motion.trips[robot], self.motion.done(robot, now)
-        steps = len(trip.moves) - done
+        steps = self.motion.marks[robot][-1] - done
         goal = self._goals.get(robot) if steps else None
         return VehicleState(
-            self.motion.ways[robot][math.floor(done + 0.5)],
+            self.motion.cell_at(robot, done),
             goal,
             0.0 if goal is None else steps * self._floor.cell_m,
             self.fleet_setup.speeds_m_s[robot],
@@ -450,7 +450,7 @@ class Physics:
         return is_free and self.motion.stands_on(robot, now) == self._cells[station]
 
     def _goal(self, robot: NodeId, now: float) -> Cell | None:
-        arrived = self.motion.done(robot, now) == len(self.motion.trips[robot].moves)
+        arrived = self.motion.done(robot, now) == self.motion.marks[robot][-1]
         return None if arrived else self._goals.get(robot)
 
     def _plan(self, robot: NodeId, now: float) -> None:

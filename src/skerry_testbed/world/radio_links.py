@@ -97,7 +97,7 @@ class Links:
         self._pair_finder = PairFinder(shelving, Fades(fleet_setup), range_m, reach_m)
         self._everyone = np.ones(len(fleet_setup.radios), np.bool_)
         self._induct_cells = np.array(fleet_setup.floor.inducts, np.int32)
-        self._induct_xy = np.array(list(map(fleet_setup.floor.xy, fleet_setup.floor.inducts)), float).T
+        self._induct_xy = fleet_setup.floor.ground.points[:, self._induct_cells]
         self._follow_faults()
 
     def apply(self, fact: Fact) -> None:

@@ -1,5 +1,6 @@
 """A scenario file, as typed records. scenarios/FORMAT.md gives each key's meaning."""
 
+import logging
 import re
 import tomllib
 from collections.abc import Iterator
@@ -8,12 +9,13 @@ from random import Random
 from typing import Annotated, Literal, get_args
 
 import msgspec
-from msgspec import UNSET, Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 from msgspec.structs import replace
 
 from skerry.model.equipment import BatteryModel, Equipment, TrafficSettings
 from skerry.model.errors import BadInput
 from skerry.model.floor import Floor, read_floor
+from skerry.model.lif import LifFile, LifOptions, is_lif
 from skerry.model.node_names import CAPACITY, Kind
 from skerry.model.text_file import read_toml
 
@@ -69,6 +71,7 @@ class FloorSpec(_Table, frozen=True):
     tile: tuple[Copies, Copies] = (1, 1)
     inducts: Count | None = None
     ejects: Count | None = None
+    lif: LifOptions | UnsetType = UNSET
 
 
 class FleetSpec(_Table, frozen=True):
@@ -168,7 +171,7 @@ class FaultSpec(_Table, frozen=True):
     until_s: Amount | None = None
     by_s: Annotated[float, Meta(ge=-1e9, le=1e9)] | None = None
     nodes: tuple[str, ...] = ()
-    area: tuple[Annotated[int, Meta(ge=0, le=1_000_000)], ...] = ()
+    area: tuple[Annotated[int, Meta(ge=-1_000_000, le=1_000_000)], ...] = ()
 
 
 class Scenario(_Table, frozen=True):
@@ -198,9 +201,20 @@ class Scenario(_Table, frozen=True):
 
     def read_floor(self) -> Floor:
         spec = self.floor
-        floor = read_floor(Path(spec.map), spec.cell_m, spec.tile, spec.inducts or 0, spec.ejects or 0)
+        path, kept = Path(spec.map), (spec.inducts or 0, spec.ejects or 0)
+        if is_lif(path):
+            lif = spec.lif or LifOptions()
+            file = LifFile(
+                path, replace(lif, speed_m_s=lif.speed_m_s or self.fleet.speed_m_s[1]), spec.cell_m
+            )
+            floor = file.floor(*kept)
+            for note in file.notes():
+                logging.getLogger(__name__).warning(note)
+        else:
+            floor = read_floor(path, spec.cell_m, spec.tile, *kept)
         if self.battery and not floor.chargers:
-            raise BadInput(f"{spec.map}: has no chargers: expected at least one 'C', or no [battery] table")
+            charger = "station with the role charger" if floor.tracks else "'C'"
+            raise BadInput(f"{path}: has no chargers: expected at least one {charger}, or no [battery] table")
         return floor
 
     def equipment(self) -> Equipment:
@@ -260,6 +274,8 @@ def _explain(complaint: str) -> str:
             schema = schema.item_type
         elif isinstance(schema, msgspec.inspect.UnionType):  # a key that may be left out
             schema = schema.types[0]
+    if isinstance(schema, msgspec.inspect.DictType) and key.endswith("[...]"):
+        schema, key = schema.value_type, key.removesuffix("[...]")
     if isinstance(schema, msgspec.inspect.StructType) and (odd := re.search("unknown field `(.*)`", what)):
         known = ", ".join(field.name for field in schema.fields)
         return f"{key + '.' if key else ''}{odd[1]}: unknown key: expected one of {known}"
@@ -274,6 +290,11 @@ def _contradictions(scenario: Scenario) -> Iterator[tuple[str, str]]:
     period = f"0, or at least {SHORTEST_PERIOD_S}"
     if scenario.warmup_s > scenario.duration_s:
         yield "warmup_s", within_run
+    if not is_lif(Path(scenario.floor.map)):
+        if scenario.floor.lif is not UNSET:
+            yield "floor.lif", "no such table, unless the map is a LIF layout (.lif or .json)"
+    elif scenario.floor.tile != (1, 1):
+        yield "floor.tile", "[1, 1] with a LIF layout"
     if scenario.fleet.speed_m_s[0] > scenario.fleet.speed_m_s[1]:
         yield "fleet.speed_m_s", "[slowest, fastest]"
     if scenario.battery and scenario.battery.start[0] > scenario.battery.start[1]:

@@ -42,7 +42,7 @@ class SolidPhysics(Physics):
         assert scenario.traffic and fleet_setup.layout
         accel, bays = equipment.accel_m_s2 / floor.cell_m, fleet_setup.layout.bays
         self.bodies = self.holds = Holds(
-            (floor.height, floor.width),
+            floor.ground,
             fleet_setup.start_cells,
             [Leg(speed_m_s / floor.cell_m, accel) for speed_m_s in fleet_setup.speeds_m_s],
             turn_s=equipment.turn_s,
@@ -67,7 +67,7 @@ class SolidPhysics(Physics):
         if not self._can_drive(robot) or goal == vehicle.goal:
             return
         if self.fleet_setup.equipment.has_body:
-            moves = moves_with_fewest_turns(floor, vehicle.last, goal, floor.strides.index(vehicle.heading))
+            moves = moves_with_fewest_turns(floor, vehicle.last, goal, vehicle.heading)
         else:
             moves = moves_near_the_line(floor, vehicle.last, goal)
         self._routes.pop(robot, None)
@@ -96,7 +96,7 @@ class SolidPhysics(Physics):
 
     def state(self, robot: NodeId, now: float) -> VehicleState:
         vehicle = self.holds.vehicle(robot, now)
-        steps = vehicle.leg.end - self.holds.done(robot, now) + len(vehicle.ahead)
+        steps = vehicle.leg.end - self.holds.done(robot, now) + vehicle.unheld
         return VehicleState(
             self.holds.cell(robot, now),
             vehicle.goal if vehicle.has_route else None,

@@ -12,7 +12,7 @@ import skerry
 import skerry_testbed
 from skerry.induct import InductConfig
 from skerry.ledger.placement import planned_mirrors
-from skerry.model.layout.text import as_text
+from skerry.model.layout.text import as_text, lanes_of
 from skerry.model.node_names import Kind, kind_of
 from skerry.model.ports import LEASE_S, Docking
 from skerry_testbed.history import Writer, events
@@ -114,6 +114,7 @@ class WorldRecorder(FactRecorder):
                 fleet.robots,
                 floor.rows(),
                 floor.cell_m,
+                tracks=floor.tracks or msgspec.UNSET,
                 radio=strategy != "central",
                 scenario=_portable(msgspec.to_builtins(scenario)),
                 mirrors_of=dict(planned_mirrors(config.hosts, self._fleet_setup.zones)),
@@ -122,7 +123,8 @@ class WorldRecorder(FactRecorder):
         )
         if layout := self._fleet_setup.layout:
             bays = {station: events.BayCells(bay.berths, bay.line) for station, bay in layout.bays.items()}
-            self._write(events.Layout(bays, layout.parking, as_text(self._fleet_setup.floor, layout)))
+            lanes = lanes_of(floor, layout.lanes)
+            self._write(events.Layout(bays, layout.parking, as_text(floor, layout), lanes))
 
     def groups(self, mesh: Mesh, t: float = math.nan) -> None:
         """Records them if they have changed."""

@@ -59,9 +59,12 @@ export class Floor {
 
   constructor(canvas, plan, { onPoint, onChoose }) {
     Object.assign(this, { canvas, plan });
-    this.rows = plan.rows;
     this.robots = new Map(plan.robots.map((name, robot) => [name, robot]));
-    this.columns = this.rows[0].length;
+    // The cells of a LIF layout are in metres, with y running upwards. They are drawn from its top left corner.
+    this.isGraph = plan.cells.length > 0;
+    this.corner = plan.cells.reduce(([x, y], cell) => [Math.min(x, cell.x), Math.max(y, cell.y)], [Infinity, -Infinity]);
+    const extent = plan.cells.map((cell) => this.#point(cell)).reduce(([x, y], point) => [Math.max(x, point[0] + 0.5), Math.max(y, point[1] + 0.5)], [0, 0]);
+    [this.columns, this.height] = this.isGraph ? extent : [plan.rows[0].length, plan.rows.length];
     this.from = new Float32Array(2 * plan.robots.length);
     this.at = this.from.slice();
     this.to = this.from.slice();
@@ -100,8 +103,19 @@ export class Floor {
     if (this.scale >= NAMES_FROM_PX) this.#drawNames();
   }
 
+  /** As the stations' API gives it. */
+  place(cell) {
+    if (this.isGraph) return this.plan.cells[cell] ?? { x: NaN, y: NaN };
+    return { x: cell % this.columns, y: Math.floor(cell / this.columns) };
+  }
+
+  #point({ x, y }) {
+    if (!this.isGraph) return [x + 0.5, y + 0.5];
+    return [(x - this.corner[0]) / this.plan.cell_m + 0.5, (this.corner[1] - y) / this.plan.cell_m + 0.5];
+  }
+
   #xy(cell) {
-    return [(cell % this.columns) + 0.5, Math.floor(cell / this.columns) + 0.5];
+    return this.#point(this.place(cell));
   }
 
   #screen([x, y]) {
@@ -117,10 +131,10 @@ export class Floor {
 
   #lay() {
     const { clientWidth: width, clientHeight: height } = this.canvas;
-    const fit = Math.min((width - 2 * MARGIN_PX) / this.columns, (height - 2 * MARGIN_PX) / this.rows.length);
+    const fit = Math.min((width - 2 * MARGIN_PX) / this.columns, (height - 2 * MARGIN_PX) / this.height);
     const scale = (this.scale = fit * this.#view.zoom);
     this.left = width / 2 + (this.#view.x - this.columns / 2) * scale;
-    this.top = height / 2 + (this.#view.y - this.rows.length / 2) * scale;
+    this.top = height / 2 + (this.#view.y - this.height / 2) * scale;
     this.radius = Math.min(8, Math.max(1.6, (this.plan.solid ? 0.46 : 0.62) * scale));
     this.pen = sharp(this.canvas);
 
@@ -130,9 +144,9 @@ export class Floor {
     pen.translate(this.left, this.top);
     pen.scale(scale, scale);
     pen.fillStyle = "#131b2a";
-    pen.fillRect(0, 0, this.columns, this.rows.length);
+    pen.fillRect(0, 0, this.columns, this.height);
     pen.beginPath();
-    this.rows.forEach((row, y) => {
+    (this.isGraph ? [] : this.plan.rows).forEach((row, y) => {
       for (const run of row.matchAll(/@+/g)) pen.rect(run.index, y, run[0].length, 1);
     });
     pen.fillStyle = "#27334a";
@@ -143,9 +157,9 @@ export class Floor {
     }
     pen.strokeStyle = "#41537a";
     pen.lineWidth = 0.1;
-    (this.plan.layout.length ? this.plan.layout : this.rows).forEach((row, y) => {
-      for (const mark of row.matchAll(/[<>^vP]/g)) pen.stroke(new Path2D(`M${mark.index + 0.5} ${y + 0.5}${MARKS[mark[0]]}`));
-    });
+    const letters = (this.plan.layout.length ? this.plan.layout : this.plan.rows).join("");
+    for (const mark of letters.matchAll(/[<>^vP]/g)) pen.stroke(new Path2D(`M${this.#xy(mark.index)}${MARKS[mark[0]]}`));
+    this.#drawSteps(pen);
     pen.fillStyle = "#2f7a68";
     for (const [x, y] of Object.values(this.plan.ejects).map((cell) => this.#xy(cell))) pen.fillRect(x - 0.5, y - 0.5, 1, 1);
     pen.strokeStyle = "#7f9a45";
@@ -154,6 +168,23 @@ export class Floor {
       pen.stroke(new Path2D(`M${x} ${y - 0.9}l0.9 0.9l-0.9 0.9l-0.9 -0.9z`));
     }
     this.draw(performance.now());
+  }
+
+  /** A line for each step of a graph, with an arrowhead on some of those that have no step back. */
+  #drawSteps(pen) {
+    const steps = new Set(this.plan.steps.map(String));
+    pen.beginPath();
+    for (const [from, to] of this.plan.steps) {
+      const [[x, y], [toX, toY]] = [this.#xy(from), this.#xy(to)];
+      pen.moveTo(x, y);
+      pen.lineTo(toX, toY);
+      if (from % 3 || steps.has(`${to},${from}`)) continue;
+      const [tipX, tipY, angle] = [(x + 2 * toX) / 3, (y + 2 * toY) / 3, Math.atan2(y - toY, x - toX)];
+      pen.moveTo(tipX + 0.35 * Math.cos(angle - 0.7), tipY + 0.35 * Math.sin(angle - 0.7));
+      pen.lineTo(tipX, tipY);
+      pen.lineTo(tipX + 0.35 * Math.cos(angle + 0.7), tipY + 0.35 * Math.sin(angle + 0.7));
+    }
+    pen.stroke();
   }
 
   #colourOf(name, robot) {
@@ -202,7 +233,7 @@ export class Floor {
       pen.roundRect(x - half, y - half, 2 * half, 2 * half, half / 3);
       pen.stroke();
       // Its number stands on the side of the nearest wall, and its belt, as long as its queue, runs along that wall.
-      const [width, height] = [this.columns * this.scale, this.rows.length * this.scale];
+      const [width, height] = [this.columns * this.scale, this.height * this.scale];
       const upright = Math.min(x - this.left, this.left + width - x) < 4 * this.scale;
       const outwards = (upright ? x - this.left < width / 2 : y - this.top < height / 2) ? -1 : 1;
       pen.fillStyle = pen.strokeStyle;
@@ -243,7 +274,7 @@ export class Floor {
     pen.lineWidth = 1.5;
     for (const { last_seen: place, overdue, state } of this.troubles) {
       pen.strokeStyle = overdue ? QUEUE : BAD;
-      if (place && (overdue || state === "undeliverable")) ring(this.#screen([place.x + 0.5, place.y + 0.5]), 2 * radius + 4);
+      if (place && (overdue || state === "undeliverable")) ring(this.#screen(this.#point(place)), 2 * radius + 4);
     }
     pen.strokeStyle = "#fff";
     if (this.chosen) ring(this.#find(this.chosen), 2 * radius + 7);
@@ -298,7 +329,7 @@ export class Floor {
       const reach = (1 - 1 / view.zoom) / 2;
       const within = (value, limit) => Math.max(-limit, Math.min(limit, value));
       view.x = within(view.x + x, reach * this.columns);
-      view.y = within(view.y + y, reach * this.rows.length);
+      view.y = within(view.y + y, reach * this.height);
       this.#lay();
     };
     canvas.addEventListener("wheel", (event) => {

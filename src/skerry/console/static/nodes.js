@@ -74,7 +74,7 @@ export class Nodes {
     if (!frame) return [];
     const outOfService = this.ejects.has(name) ? frame.chutes[name]?.state : this.#isDrained(name) && "drained";
     const heard = (age) => age != null && (age < 0 ? "not heard yet" : `heard ${duration(age)} ago`);
-    const place = (cell) => cell >= 0 && `at x=${cell % this.floor.columns}, y=${Math.floor(cell / this.floor.columns)}`;
+    const place = (cell) => cell >= 0 && `at x=${this.floor.place(cell).x}, y=${this.floor.place(cell).y}`;
     const zone = this.plan.zones[name] && `in zone ${this.plan.zones[name]}`;
     if (this.mirrors.has(name)) {
       const { state, detail } = frame.mirrors[this.mirrors.get(name)];

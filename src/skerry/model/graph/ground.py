@@ -130,7 +130,7 @@ class Graph(Ground):
         return sorted({*near, *(self.around(cell) if radius >= 1 else ())} - {cell})
 
     def ways_out(self, cell: Cell) -> list[Cell]:
-        ways = zip(self.neighbours(cell), self._drivable[cell].tolist(), strict=True)
+        ways = zip(self._steps.onward[cell].tolist(), self._drivable[cell].tolist(), strict=True)
         return [onward for onward, is_drivable in ways if is_drivable and self._free[onward]]
 
     def quarter_turns(self, cell: Cell, heading: Move, move: Move) -> float:
@@ -183,7 +183,8 @@ class Graph(Ground):
 
     @cached_property
     def _cell_of(self) -> dict[str, Cell]:
-        return {node.id: node.cell for node in self._tracks.nodes}
+        stations = {node.station: node.cell for node in reversed(self._tracks.nodes) if node.station}
+        return stations | {node.id: node.cell for node in self._tracks.nodes}
 
     @cached_property
     def _levels(self) -> NDArray[np.intp]:

@@ -34,7 +34,9 @@ class Network:
         self.positions_m = np.zeros(tracks.cells, complex)
         self.positions_m[list(self.nodes)] = [complex(node.x, node.y) for node in tracks.nodes]
         self.edges_from: dict[tuple[Cell, Cell], list[Edge]] = {}
-        """By their first two cells."""
+        """By their first two cells. One that is gone counts only as a way out of cells that are gone too."""
+        for edge in tracks.edges:
+            self.edges_from.setdefault((edge.start, edge.cells[1]), []).append(edge)
         bearings: list[dict[Cell, int]] = [{} for _ in range(tracks.cells)]  # to each neighbour
         lengths = [self._survey(edge, bearings) / tracks.cell_m for edge in tracks.edges]
         self._check_size(bearings)

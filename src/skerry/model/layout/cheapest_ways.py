@@ -14,8 +14,8 @@ from numpy.typing import NDArray
 
 from skerry.model.floor import Cell, Floor
 from skerry.model.graph.search import FAR, search
-from skerry.model.grid import EAST, MOVES, NORTH, SOUTH, STEPS, WEST, opposite
-from skerry.model.ground import Move, Steps
+from skerry.model.grid import EAST, NORTH, SOUTH, STEPS, WEST
+from skerry.model.ground import Ground, Move, Steps
 from skerry.model.layout.records import BARRED
 
 Numbers = NDArray[np.int32]
@@ -31,9 +31,9 @@ class Visits(NamedTuple):
     moves_in: NDArray[np.intp]
     moves_out: NDArray[np.intp]
 
-    def reversed(self) -> "Visits":
+    def reversed(self, ground: Ground) -> "Visits":
         """Of the same ways, driven from their ends."""
-        opposites = np.array([opposite(move) for move in MOVES])
+        opposites = np.array([ground.opposite(move) for move in ground.moves])
         return Visits(self.cells, opposites[self.moves_out], opposites[self.moves_in])
 
 

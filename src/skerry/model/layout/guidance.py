@@ -63,7 +63,7 @@ def guidance_rounds(floor: Floor, layout: TrafficLayout) -> Iterator[Guidance]:
         tails = [bay.cells[-1] for bays in districts for bay in _some(bays, turn, _RETURN_CHOICES)]
         # One search finds the ways from many starts to a few goals, so the loaded drives are found backwards.
         backwards = ground.backwards(costs - BARRED) + BARRED
-        loaded = cheapest_ways_on(floor, backwards, TURN_COST + turn_tolls, chutes, belts).reversed()
+        loaded = cheapest_ways_on(floor, backwards, TURN_COST + turn_tolls, chutes, belts).reversed(ground)
         for cells, moves_in, moves_out in (
             loaded,
             cheapest_ways_on(floor, costs, TURN_COST + turn_tolls, chutes, tails),

@@ -50,6 +50,10 @@ class Backend:
     def place_of(self, cell: Cell) -> Place:
         return Place(*self.context.floor.xy(cell))
 
+    def _known_place(self, cell: Cell | None) -> Place | None:
+        """A row may name a cell that only a later plan's LIF layout has."""
+        return self.place_of(cell) if cell is not None and self.context.floor.has_cell(cell) else None
+
     def task_of(self, status: TaskStatus) -> Task:
         request = status.task_request
         return Task(
@@ -63,7 +67,7 @@ class Backend:
             state=status.state,
             robot=None if status.robot is None else name_of(status.robot),
             overdue=status.overdue,
-            last_seen=None if status.last_seen is None else self.place_of(status.last_seen),
+            last_seen=self._known_place(status.last_seen),
             reason=status.reason,
             saved_at=_time(status.saved_at),
             picked_up_at=_time(status.picked_up_at),

@@ -15,7 +15,7 @@ from fastapi import APIRouter, Query
 
 from skerry.api_schema import Chute, EjectList, EjectSighting, FloorPlan, RobotList, RobotSighting
 from skerry.model.layout import layout_of
-from skerry.model.layout.text import as_text
+from skerry.model.layout.text import as_text, lanes_of
 from skerry.model.node_names import name_of
 from skerry.model.requests import ChuteStatus
 from skerry.model.telemetry import SILENT_AFTER_S
@@ -33,6 +33,7 @@ def _floor_under(backend: Backend, plan_digest: bytes) -> FloorPlan:
     """The digest is only the cache's key: a new plan changes the backend's floor in place."""
     floor, equipment = backend.context.floor, backend.context.equipment
     able = {robot: backend.context.capabilities.names_of(robot) for robot in sorted(backend.context.robots)}
+    layout = layout_of(floor, equipment) if equipment.is_solid else None
     plan = FloorPlan(
         rows=floor.ground_rows(),
         cell_m=floor.cell_m,
@@ -46,7 +47,9 @@ def _floor_under(backend: Backend, plan_digest: bytes) -> FloorPlan:
         version="",
         belt="fifo" if equipment.is_fifo else "any",
         capabilities={name_of(robot): sorted(names) for robot, names in able.items() if names},
-        layout=as_text(floor, layout_of(floor, equipment)) if equipment.is_solid else [],
+        layout=as_text(floor, layout) if layout else [],
+        cells=list(map(backend.place_of, range(floor.free.size))) if floor.tracks else [],
+        steps=lanes_of(floor, layout.lanes if layout else floor.ground.open),
         mirrors=list(map(name_of, backend.context.mirrors)),
         zones={name_of(node): zone for node, zone in backend.context.plan_port.zones.items()},
     )

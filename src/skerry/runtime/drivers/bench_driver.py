@@ -16,10 +16,11 @@ def _open(vehicle: Bench, place: Place) -> BenchChassis:
 
 def bench_cell(floor: Floor, vehicle: Bench, last: Cell | None, plan_version: int) -> Cell:
     if last is None:
-        last = floor.cell_at(*vehicle.start)
+        last = floor.ground.cell_at(vehicle.start)
         if plan_version == 1 and not floor.reachable[last]:  # a later plan may have closed its aisle
             expected = "a floor cell from which the stations can be reached"
-            raise BadInput(f"start = {list(vehicle.start)}: expected {expected}")
+            start = repr(vehicle.start) if isinstance(vehicle.start, str) else list(vehicle.start)
+            raise BadInput(f"start = {start}: expected {expected}")
     return pushed_clear(floor, last)
 
 

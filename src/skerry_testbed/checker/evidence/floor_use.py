@@ -5,7 +5,7 @@ it holds, since it frees a cell on reaching the middle of the next. It *stands* 
 """
 
 import math
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Mapping
 from functools import cached_property
 from typing import NamedTuple
 
@@ -108,6 +108,23 @@ class FloorUse:
             holder, intruder = order[latest.searchsorted(latest[before])], order[before + 1]
             robots = int(self._robot[holder]), int(self._robot[intruder])
             yield Overlap(float(self._taken_s[intruder]), int(cells[before]), *robots)
+
+    def brushes(self, touching: Mapping[Cell, Collection[Cell]]) -> Iterator[Overlap]:
+        """Each time that a robot took a cell of a graph while another held one that touches it."""
+        order, cells = self._by_cell
+        holds = {cell: order[slice(*cells.searchsorted((cell, cell + 1)))] for cell in touching}
+        for cell, own in holds.items():
+            for others in (holds[other] for other in touching[cell] if holds[other].size):
+                earlier = self._taken[others].searchsorted(self._taken[own])
+                last = others[earlier - 1]
+                clash = (
+                    (earlier > 0)
+                    & (self._freed[last] > self._taken[own])
+                    & (self._robot[last] != self._robot[own])
+                )
+                for holder, intruder in zip(last[clash], own[clash], strict=True):
+                    robots = int(self._robot[holder]), int(self._robot[intruder])
+                    yield Overlap(float(self._taken_s[intruder]), cell, *robots)
 
     @cached_property
     def _by_cell(self) -> tuple[NDArray[np.intp], NDArray[np.int64]]:

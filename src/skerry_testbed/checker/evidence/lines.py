@@ -132,10 +132,7 @@ class Lines:
         return _long(common(self._floor_use.trails[robot].stands_on(cells), self._errands.at_ease(robot)))
 
     def _is_near(self, cell: Cell, charger: Cell) -> bool:
-        floor = self._floor
-        return floor.cell_m * math.dist(floor.xy(cell), floor.xy(charger)) <= max(
-            _CHARGER_LINE_M, floor.cell_m
-        )
+        return self._floor.apart_m(cell, charger) <= _CHARGER_LINE_M or self._floor.may_move(cell, charger)
 
 
 def _ranks_of(bay: BayCells) -> dict[Cell, int]:

@@ -90,7 +90,7 @@ class Traffic:
         trail = trail.between(start, end)
         since = np.maximum(trail.reached_s[trail.reached_s < end], start)
         until, cells = np.append(since[1:], end), trail.cell[: len(since)]
-        xy = np.array(np.divmod(cells, self.floor.width))
+        xy = self.floor.ground.points[:, cells]
         maybe = since + STAND_S <= end
         for later_s in (STAND_S / 2, STAND_S):  # nearly always it has got well away by then
             maybe &= np.hypot(*(xy[:, since.searchsorted(since + later_s) - 1] - xy)) <= 2 * self._radius
@@ -107,11 +107,11 @@ class Traffic:
 
     def _count_near_one_spot(self, cells: NDArray[np.int64]) -> int:
         """How many of them, from the first on."""
-        spots, seen = self._spots + np.array(self.floor.xy(int(cells[0])))[:, None], set()
+        spots, seen = self._spots + np.array(self.floor.ground.point(int(cells[0])))[:, None], set()
         for count, cell in enumerate(map(int, cells)):
             if cell not in seen:
                 seen.add(cell)
-                x, y = self.floor.xy(cell)
+                x, y = self.floor.ground.point(cell)
                 spots = spots[:, np.hypot(spots[0] - x, spots[1] - y) <= self._radius]
                 if not spots.size:
                     return count

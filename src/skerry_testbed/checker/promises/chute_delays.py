@@ -159,8 +159,8 @@ class ChuteDelays:
         """When it was near that chute, and no nearer to any of the others."""
         times, cells, _ = self._positions
         rows = slice(*times.searchsorted(within))
-        ys, xs = np.divmod(cells[rows, robot], floor.width)
-        places = (floor.xy(floor.cell_of(one)) for one in (eject, *others))
+        xs, ys = floor.ground.points[:, cells[rows, robot]]
+        places = (floor.ground.point(floor.cell_of(one)) for one in (eject, *others))
         away_m = floor.cell_m * np.array([np.hypot(xs - x, ys - y) for x, y in places])
         return _runs(times[rows], away_m[0] <= away_m.min(axis=0, initial=_NEAR_M))
 

@@ -28,8 +28,14 @@ def check(evidence: Evidence, traffic: Traffic) -> Finding:
     for overlap in floor_use.overlaps():
         story = f"{name_of(overlap.intruder)} took {list(floor.xy(overlap.cell))}"
         finding.add("overlap", overlap.t, None, f"{story}, which {name_of(overlap.holder)} held")
+    for overlap in floor_use.brushes(floor.ground.touching):
+        story = f"{name_of(overlap.intruder)} took {floor.place(overlap.cell)}"
+        finding.add(
+            "overlap", overlap.t, None, f"{story}, too close to a cell that {name_of(overlap.holder)} held"
+        )
     for stand in traffic.long_stands:
-        where = f"within {RADIUS_M:g} m of one spot, at {list(floor.xy(stand.cell))}"
+        place = floor.place(stand.cell) if floor.tracks else list(floor.xy(stand.cell))
+        where = f"within {RADIUS_M:g} m of one spot, at {place}"
         story = f"{name_of(stand.robot)} had somewhere to go, but stayed {where}, until {stand.end:.0f} s"
         finding.add("long stand", stand.start, None, story)
     for parcel in evidence.parcels.values():
