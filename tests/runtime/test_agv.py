@@ -17,9 +17,11 @@ STOPPED = ["cancel", "stands"]
 INDUCT_XY, EJECT_XY, CHARGER_XY = (10, 20), (18, 16), (13, 19)
 
 
-def start_broker(site, port):
+def start_broker(site, port, more=""):
     config = site.folder / "mosquitto.conf"
-    config.write_text(f"listener {port} {site.host}\nallow_anonymous true\n")
+    config.write_text(
+        f"per_listener_settings true\nlistener {port} {site.host}\nallow_anonymous true\n{more}"
+    )
     site.spawn("broker", [shutil.which("mosquitto") or "/usr/sbin/mosquitto", "-c", str(config)])
 
     def listens():

@@ -33,7 +33,7 @@ def test_it_leaves_by_the_nearer_end_and_goes_on_by_the_new_floor():
     assert places(way_out) == [(3.2, 0), (3, 0), (2, 0)]
     assert CLOSED.reachable[talk.pose.cell] and not talk.pose.done
     onward = talk.turn(4, chute, orderId=way_out["orderId"], **at(2.0))
-    assert places(onward) == [(2, 0), (0, 0), (0, -2), (7, -2), (7, 0)]
+    assert places(onward) == [(2, 0), (0, 0), (0, -2), (4, -2)]
 
 
 def test_a_vehicle_that_is_put_into_an_aisle_that_was_closed_before_its_last_order_stays_there():

@@ -52,14 +52,15 @@ def test_an_order_names_the_corners_and_a_lost_one_is_repeated_under_its_id():
     talk = Talk()
     task_request = talk.turn(0, FAR)
     places = [(node["nodePosition"]["x"], node["nodePosition"]["y"]) for node in task_request["nodes"]]
-    assert places == [(0, 0), (0, -4), (8, -4)]
+    assert places == [(0, 0), (0, -4), (4, -4)]
     assert talk.turn(0.5, FAR) is None
     assert talk.turn(1.1, FAR) == task_request
 
 
-def test_a_new_goal_cancels_first_and_a_restarted_pilot_knows_its_own_order():
-    busy = {"orderId": Talk().turn(0, FAR)["orderId"], "nodeStates": [{}]}
+def test_a_new_goal_cancels_first_and_so_does_a_restarted_pilot():
     talk = Talk()
+    busy = {"orderId": talk.turn(0, FAR)["orderId"], "nodeStates": [{}]}
+    assert action_in(Talk().turn(1, FAR, **busy)) == "cancelOrder"
     assert talk.turn(1, FAR, **busy) is None
     assert talk.turn(2, 4, **busy)["actions"][0]["actionType"] == "cancelOrder"
     assert talk.turn(2.1, 4, orderId=busy["orderId"])["orderId"].startswith("to-4-")
@@ -182,7 +183,7 @@ def test_one_that_restarts_empty_in_a_pick_is_told_to_pick_again():
     carrier, _ = picking()
     carrier.pilot.on_lost()
     orders = carrier.hear()
-    assert orders and orders[-1].startswith("pick-7-")
+    assert orders and orders[-1].startswith("pick-") and orders[-1].endswith(".7")
     carrier.hear(orderId=orders[-1], loads=[{}])
     assert (carrier.decks[-1], read_deck(carrier.memory).lift) == (PARCEL, None)
 
@@ -482,9 +483,10 @@ def test_so_is_one_on_another_map():
 
 def test_so_is_one_that_falls_silent_or_loses_its_connection():
     talk = Talk()
-    talk.turn(0, None)
+    talk.pilot.pursue(None, 0)
+    talk.turn(0, None, actionStates=[action(talk.sent.pop()["actions"][0]["actionId"], "FINISHED")])
     talk.pilot.on_message("state", b"\xff{", 1)
-    assert not talk.pilot.pursue(None, 1).halted
+    assert not talk.pilot.pursue(None, 2).halted
     assert talk.pilot.pursue(None, 6).halted
     talk.turn(7, None)
     talk.pilot.on_message("connection", b'{"connectionState": "CONNECTIONBROKEN"}', 7)
@@ -577,8 +579,8 @@ def test_a_vehicle_that_refuses_its_orders_counts_as_halted_and_is_still_given_t
     talk = Talk()
     refuses = {"errors": [{"errorType": "noRouteError", "errorLevel": "WARNING"}]}
     assert halted_seconds(talk, range(200), FAR, **refuses)[-1:] == [199]
-    assert talk.turn(200, FAR, **refuses)["orderId"].startswith(f"to-{FAR}-")
-    assert halted_seconds(talk, range(201, 210), 0) == []  # it may still load or unload where it stands
+    assert talk.turn(250, FAR, **refuses)["orderId"].startswith(f"to-{FAR}-")
+    assert halted_seconds(talk, range(251, 260), 0) == []  # it may still load or unload where it stands
 
 
 def test_a_vehicle_in_a_slow_queue_is_not_halted():

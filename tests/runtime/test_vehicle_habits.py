@@ -8,7 +8,6 @@ import pytest
 
 from skerry.runtime.config_files import Vda5050
 from skerry.runtime.drivers.vda5050 import mqtt
-from tests.known_issues import expect, known_issue
 from tests.runtime.test_vda5050 import FAR, FLOOR, IDLE, PICK, Talk, action_in
 from tests.runtime.transfer_site import Memory
 
@@ -28,17 +27,17 @@ def test_a_null_in_an_optional_field_stops_nothing(state):
 
 
 @pytest.mark.parametrize(
-    ("state", "retried_at"), [({}, [118]), ({"driving": True}, []), ({"operatingMode": "MANUAL"}, [])]
+    ("state", "cancelled_at"), [({}, 11), ({"driving": True}, 31), ({"operatingMode": "MANUAL"}, None)]
 )
-def test_a_route_that_the_vehicle_has_given_up_is_ordered_anew(state, retried_at):
+def test_a_route_that_the_vehicle_has_given_up_is_ordered_anew(state, cancelled_at):
     talk = Talk()
     stuck = {"orderId": talk.turn(0, FAR)["orderId"], "nodeStates": [{}]} | state
-    sent = {now: action_in(talk.turn(now, FAR, **stuck)) for now in range(1, 119)}
-    assert [now for now, action in sent.items() if action == "cancelOrder"] == retried_at
-    if retried_at:
-        again = talk.turn(121, FAR, orderId=stuck["orderId"])["orderId"]
+    cancels = (now for now in range(1, 119) if action_in(talk.turn(now, FAR, **stuck)) == "cancelOrder")
+    assert next(cancels, None) == cancelled_at
+    if cancelled_at:
+        again = talk.turn(cancelled_at + 1, FAR, orderId=stuck["orderId"])["orderId"]
         assert again != stuck["orderId"] and again.startswith(f"to-{FAR}-")
-        assert talk.turn(123, FAR, orderId=again, nodeStates=[{}]) is None
+        assert talk.turn(cancelled_at + 3, FAR, orderId=again, nodeStates=[{}]) is None
 
 
 def test_a_pick_that_ends_inside_the_belt_is_done_and_the_way_leads_back_through_the_stations_cell():
@@ -68,11 +67,10 @@ def test_what_keeps_a_vehicle_from_being_placed_is_logged_once(position, cause, 
         if position != "silent":
             pilot.on_message("state", json.dumps(IDLE | {"agvPosition": position}).encode(), now)
         assert pilot.pursue(None, now) is None
-        assert len(caplog.records) == (now >= 10)
+        assert len(caplog.records) == (now >= 4)
     assert re.search(cause, caplog.records[0].why)
 
 
-@known_issue(640, "an idle vehicle is sent instant actions without end")
 def test_an_idle_vehicle_that_reports_by_itself_has_few_actions_to_list():
     talk = Talk()
     for now in range(600):
@@ -80,16 +78,15 @@ def test_an_idle_vehicle_that_reports_by_itself_has_few_actions_to_list():
             talk.pilot.on_message("state", json.dumps(IDLE).encode(), now)
         talk.pilot.pursue(None, now)
     has_new_order = any("orderId" in body for body in talk.sent)
-    expect(has_new_order or len(talk.sent) <= 30, f"{len(talk.sent)} actions in ten minutes")
+    assert has_new_order or len(talk.sent) <= 30, f"{len(talk.sent)} actions in ten minutes"
 
 
-@known_issue(641, "the factsheet is not read")
 def test_an_order_keeps_to_the_length_of_ids_in_the_factsheet():
     talk = Talk()
     factsheet = {"protocolLimits": {"maxStringLens": {"idLen": 36}}}
     talk.pilot.on_message("factsheet", json.dumps(factsheet).encode(), 0)
     longest = max(len(node["nodeId"]) for node in talk.turn(0, FAR)["nodes"])
-    expect(longest <= 36, f"an id of {longest} characters")
+    assert longest <= 36, f"an id of {longest} characters"
 
 
 @pytest.fixture
@@ -97,7 +94,7 @@ def client(monkeypatch):
     """Paho's, of a chassis that has just been made."""
     monkeypatch.setattr(mqtt, "Client", Mock(return_value=(client := Mock())))
     config = Vda5050(broker="b:1", manufacturer="m", serial_number="s", map_id="hall")
-    mqtt.MqttChassis(FLOOR, config, Mock(), Memory())
+    client.chassis = mqtt.MqttChassis(Mock(floor=FLOOR, headings_deg={}), config, Mock(), Memory())
     return client
 
 
@@ -110,9 +107,18 @@ def test_each_connections_last_will_has_an_id_of_its_own(client):
 
 
 def test_a_broker_that_cannot_be_reached_is_logged_once_with_the_cause(client, caplog):
-    for _ in range(3):
+    for now in range(30):
         try:
             raise ConnectionRefusedError("refused")
         except OSError:
             client.on_connect_fail(client, None)  # as Paho calls it
-    assert [(record.message, record.why) for record in caplog.records] == [("broker_unreachable", "refused")]
+        client.chassis.pursue(None, now)
+    said = [(record.message, record.why) for record in caplog.records]
+    assert said == [("broker_unreachable", "the broker at b:1: refused")]
+
+
+@pytest.mark.parametrize("retain", [True, False])
+def test_a_state_that_the_broker_has_kept_is_not_believed(client, retain):
+    message = Mock(topic="uagv/v2/m/s/state", payload=json.dumps(IDLE).encode(), retain=retain)
+    client.on_message(client, None, message)
+    assert (client.chassis.pursue(None, 0) is None) == retain

@@ -82,7 +82,7 @@ class Vda5050(Table, frozen=True, kw_only=True, tag="vda5050", tag_field="kind")
     broker: HostPort
     manufacturer: Annotated[str, Meta(pattern="^[^/+#]+$")]
     serial_number: Annotated[str, Meta(pattern="^[A-Za-z0-9_.:-]+$")]
-    map_id: str
+    map_id: str = ""  # needed unless the floor is a layout that names its maps
     interface: Annotated[str, Meta(pattern="^[^/+#]+$")] | None = None  # uagv, or vda5050 from version 3
     version: Literal["2.0.0", "2.1.0", "3.0.0", "3.0.1"] = "2.1.0"
     origin_m: tuple[float, float] = (0.0, 0.0)  # the middle of the map's top left cell, to the vehicle

@@ -45,7 +45,7 @@ def is_unaccounted(deck: Deck, pose: Pose) -> bool:
         return True  # the vehicle has made a pick that it had reported as failed
     if deck.lift:
         return pose.restarted or pose.handled_elsewhere
-    return bool(pose.loaded and not deck.label)
+    return pose.restarted or bool(pose.loaded and not deck.label)
 
 
 def salvaged(deck: Deck, pose: Pose, *, knows_every_lift: bool) -> Deck:

@@ -1,1 +1,24 @@
-"""VDA 5050 as a chassis: each Skerry robot is the master control of its own vehicle."""
+"""VDA 5050 (2.0, 2.1 and 3.0) as a chassis: each Skerry robot is the master control of its own vehicle.
+
+    mqtt         connects to the broker, and builds the driver
+    pilot        takes the vehicle's messages, and gives the chassis's pose
+    headway      tells when it is blocked or stalled
+    diagnosis    names what keeps the vehicle from working
+
+    supervisor   compares the aim with the vehicle's state, and sends what would close the gap
+    attempts     spaces out and bounds whatever is sent again
+    lifts        what is known of the latest pick or drop, and whether it may be ordered
+    charging     starts and stops it
+    polling      asks for states, and tells when the vehicle is silent
+
+    order        one order, whose route is released a few metres at a time
+    chart        where the vehicle is on the floor, and which way it is to take
+
+    state        what a vehicle says, in one model for all versions
+    factsheet    what it can take
+    dialect      the keys in which the versions differ
+    writer       orders and instant actions, as this vehicle takes them
+    ids          the ids in those, which tell a restarted robot its vehicle's latest lift
+
+All but `mqtt` are given messages and the time, and never wait.
+"""

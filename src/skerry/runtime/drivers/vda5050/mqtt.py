@@ -6,6 +6,8 @@ process dies, the broker stops its vehicle.
 """
 
 import logging
+import math
+import ssl
 import sys
 from collections import Counter, deque
 from collections.abc import Callable
@@ -14,48 +16,67 @@ from datetime import UTC, datetime
 from msgspec import json
 from paho.mqtt.client import Client, MQTTMessage
 from paho.mqtt.enums import CallbackAPIVersion
+from paho.mqtt.reasoncodes import ReasonCode
 
-from skerry.model.errors import as_bad_input
-from skerry.model.floor import Floor
-from skerry.model.ports import Disk, NodeContext
+from skerry.model.errors import BadInput, as_bad_input
+from skerry.model.layout import layout_of
+from skerry.model.ports import Disk, NodeContext, Route
+from skerry.model.vehicle_faults import VehicleFault
+from skerry.model.waypoints import node_at
 from skerry.runtime.config_files import Vda5050, address_of, read_secret
-from skerry.runtime.drivers.vda5050.pilot import Body, Pilot, Topic, instant
+from skerry.runtime.drivers.vda5050.diagnosis import Finding
+from skerry.runtime.drivers.vda5050.pilot import Pilot
+from skerry.runtime.drivers.vda5050.writer import Body, Topic
 from skerry.transfer.hardware import Aim, Pose
 
 log = logging.getLogger(__name__)
 
 _KEEP_ALIVE_S = 5
-_BACKLOG = 64  # each state replaces the last, so the oldest can go
+_BACKLOG = 256  # if a state is lost, that costs time or leaves a lift in doubt
+_ANY_VEHICLE = "+/+/+/+/connection"
+_OTHERS_NAMED = 8
+_CLOSED = "it has closed the connection: it has stopped, or another robot has this serial_number"
+_CLOSED_AT_ONCE = "it closed the connection without an answer, as one does that expects TLS"
 
 
 def connect(context: NodeContext, config: Vda5050, wake: Callable[[], None], memory: Disk) -> "MqttChassis":
     """Builds the driver. `wake` may be called from any thread, and `memory` holds the deck's file."""
+    if not (config.map_id or node_at(context.floor, context.floor.inducts[0]).map_id):
+        raise BadInput("missing required field `map_id`, since the floor names no map")
     if context.equipment.battery is None:
         why = "site.toml has no [equipment.battery], so this robot never goes to a charger"
         log.warning("battery_unmanaged", extra={"why": why})
-    return MqttChassis(context.floor, config, wake, memory)
+    return MqttChassis(context, config, wake, memory)
 
 
 class MqttChassis:
     """A `Chassis` whose vehicle is reached through an MQTT broker."""
 
-    def __init__(self, floor: Floor, config: Vda5050, wake: Callable[[], None], memory: Disk) -> None:
-        self.speed_m_s = config.speed_m_s
+    def __init__(self, context: NodeContext, config: Vda5050, wake: Callable[[], None], memory: Disk) -> None:
         self._config = config
         self._wake = wake
-        self._prefix = f"{config.interface or 'uagv'}/v2/{config.manufacturer}/{config.serial_number}/"
-        self._pilot = Pilot(floor, config, self._publish, memory)
-        self._heard: deque[MQTTMessage | None] = deque(maxlen=_BACKLOG)  # None: the connection was lost
+        major = config.version.partition(".")[0]
+        interface = config.interface or ("uagv" if major == "2" else "vda5050")
+        self._prefix = f"{interface}/v{major}/{config.manufacturer}/{config.serial_number}/"
+        self._pilot = Pilot(context.floor, config, self._publish, memory)
+        self._pilot.on_lost(self._finding(VehicleFault.BROKER, "it doesn't answer"))
+        self.on_plan(context)
+        # A finding is why there is no connection, and None says that there is one again.
+        self._heard: deque[MQTTMessage | Finding | None] = deque(maxlen=_BACKLOG)
         self._header_ids: Counter[Topic] = Counter()
-        self._failure = ""  # of the last attempt to connect
+        self._answer: ReasonCode | None = None  # the broker's, on this connection
+        self._will_is_in_digits = False
+        self._has_heard_it = False
+        self._others: set[str] | None = None  # the broker's other vehicles, once they are looked for
 
         client_id = f"skerry-{config.manufacturer}-{config.serial_number}"
         self._client = client = Client(CallbackAPIVersion.VERSION2, client_id)
-        client.on_connect = lambda _client, _data, _flags, reason, _more: self._on_connect(str(reason))
-        client.on_disconnect = lambda *_: self._hear(None)
-        client.on_message = lambda _client, _data, message: self._hear(message)
         client.on_pre_connect = lambda *_: self._write_will()
-        client.on_connect_fail = lambda *_: self._on_connect_failed(str(sys.exception()))
+        client.on_connect_fail = lambda *_: self._on_connect_failed(sys.exception())
+        client.on_connect = lambda _client, _data, _flags, answer, _more: self._on_answer(answer)
+        client.on_subscribe = lambda _client, _data, _id, answers, _more: self._on_subscribed(answers)
+        client.on_disconnect = lambda *_: self._on_closed()
+        client.on_message = lambda _client, _data, message: self._hear(message)
         if config.username:
             password = read_secret(config.password_file) if config.password_file else None
             client.username_pw_set(config.username, password)
@@ -63,45 +84,78 @@ class MqttChassis:
             with as_bad_input(f"{config.ca_file}: can't read the certificate", OSError):
                 client.tls_set(str(config.ca_file))
         client.reconnect_delay_set(1, 2)
-        client.connect_async(*address_of(config.broker), keepalive=_KEEP_ALIVE_S)
-        client.loop_start()
+        self._connect()
+
+    @property
+    def speed_m_s(self) -> float:
+        return self._pilot.speed_m_s
+
+    def fault(self) -> VehicleFault | None:
+        return self._pilot.fault()
 
     def close(self) -> None:
         """Stops the vehicle, since the broker sends no last will after an orderly disconnection."""
-        self._publish("instantActions", instant("cancelOrder"))
-        self._client.disconnect()
-        self._client.loop_stop()
+        self._publish("instantActions", self._pilot.cancellation())
+        self._disconnect()
 
     def on_plan(self, context: NodeContext) -> None:
-        self._pilot.on_plan(context.floor)
+        floor, equipment, headings_rad = context.floor, context.equipment, {}
+        for station in filter(floor.has, context.headings_deg):
+            bay = layout_of(floor, equipment).bays[station] if equipment.is_solid else None
+            for berth in bay.berths if bay else (floor.cell_of(station),):
+                headings_rad[berth] = math.radians(context.headings_deg[station])
+        self._pilot.on_plan(floor, headings_rad)
 
     def pursue(self, aim: Aim, now: float) -> Pose | None:
-        while self._heard:
-            if (message := self._heard.popleft()) is None:
-                log.warning("broker_lost")
-                self._pilot.on_lost()
-            else:
-                self._pilot.on_message(message.topic.removeprefix(self._prefix), bytes(message.payload), now)
+        self._pass_on(now)
         return self._pilot.pursue(aim, now)
 
-    def _write_will(self) -> None:
-        """A new one for each connection, since a vehicle may ignore an action whose id it has seen."""
-        topic: Topic = "instantActions"
-        self._client.will_set(self._prefix + topic, self._encode(topic, instant("cancelOrder")))
+    def follow(self, route: Route, now: float) -> Pose | None:
+        self._pass_on(now)
+        return self._pilot.follow(route, now)
 
-    def _on_connect_failed(self, why: str) -> None:
-        if why != self._failure:
-            self._failure = why
-            log.warning("broker_unreachable", extra={"broker": self._config.broker, "why": why})
+    def _pass_on(self, now: float) -> None:
+        while self._heard:
+            heard = self._heard.popleft()
+            if heard is None:
+                log.info("broker_answered")
+                self._pilot.on_connected()
+            elif isinstance(heard, Finding):
+                if heard.why.endswith(_CLOSED):
+                    log.warning("broker_lost")
+                self._pilot.on_lost(heard)
+            else:
+                self._on_message(heard, now)
+        if self._others is None and not self._has_heard_it and self.fault() is VehicleFault.SILENT:
+            self._others = set()
+            self._client.subscribe(_ANY_VEHICLE)
 
-    def _on_connect(self, answer: str) -> None:
-        self._failure = ""
-        log.info("broker_answered", extra={"answer": answer})
-        self._client.subscribe([(self._prefix + "state", 0), (self._prefix + "connection", 1)])
+    def _on_message(self, message: MQTTMessage, now: float) -> None:
+        if message.topic.startswith(self._prefix):
+            self._has_heard_it, topic = True, message.topic.removeprefix(self._prefix)
+            if not (
+                topic == "state" and message.retain
+            ):  # a state that the broker has kept may be of any age
+                self._pilot.on_message(topic, bytes(message.payload), now)
+            if topic == "factsheet" and self._will_is_in_digits != self._pilot.has_ids_in_digits:
+                self._will_is_in_digits = self._pilot.has_ids_in_digits
+                self._disconnect()  # only a new connection can have another last will
+                self._connect()
+        elif (
+            self._others is not None
+            and message.topic not in self._others
+            and len(self._others) < _OTHERS_NAMED
+        ):
+            self._others.add(message.topic)
+            log.warning("other_vehicle_heard", extra={"topic": message.topic, "expected": self._prefix})
 
-    def _hear(self, message: MQTTMessage | None) -> None:
-        self._heard.append(message)
-        self._wake()
+    def _connect(self) -> None:
+        self._client.connect_async(*address_of(self._config.broker), keepalive=_KEEP_ALIVE_S)
+        self._client.loop_start()
+
+    def _disconnect(self) -> None:
+        self._client.disconnect()
+        self._client.loop_stop()
 
     def _publish(self, topic: Topic, body: Body) -> None:
         if self._client.is_connected():
@@ -117,3 +171,44 @@ class MqttChassis:
             "serialNumber": self._config.serial_number,
         }
         return json.encode({**header, **body})
+
+    def _finding(self, fault: VehicleFault, why: object) -> Finding:
+        return Finding(fault, f"the broker at {self._config.broker}: {why}")
+
+    # The rest runs in Paho's thread.
+
+    def _write_will(self) -> None:
+        """A new one for each connection, since a vehicle may ignore an action whose id it has seen."""
+        topic: Topic = "instantActions"
+        self._answer, self._will_is_in_digits = None, self._pilot.has_ids_in_digits
+        self._client.will_set(self._prefix + topic, self._encode(topic, self._pilot.cancellation()))
+
+    def _on_connect_failed(self, error: BaseException | None) -> None:
+        in_the_handshake = isinstance(error, ssl.SSLError | ConnectionResetError) or "handshake" in str(error)
+        is_tls = self._config.ca_file is not None and in_the_handshake
+        self._hear(
+            self._finding(VehicleFault.TLS if is_tls else VehicleFault.BROKER, "TLS: " * is_tls + str(error))
+        )
+
+    def _on_answer(self, answer: ReasonCode) -> None:
+        self._answer = answer
+        self._hear(self._finding(VehicleFault.LOGIN, answer) if answer.is_failure else None)
+        if not answer.is_failure:
+            topics = {"factsheet": 0, "connection": 1, "state": 0}
+            self._client.subscribe([(self._prefix + topic, qos) for topic, qos in topics.items()])
+
+    def _on_subscribed(self, answers: list[ReasonCode]) -> None:
+        if len(answers) > 1 and answers[-1].is_failure:
+            self._hear(
+                self._finding(VehicleFault.LOGIN, f"it doesn't let this user read {self._prefix}state")
+            )
+
+    def _on_closed(self) -> None:
+        if self._answer is None and not self._config.ca_file:
+            self._hear(self._finding(VehicleFault.TLS, _CLOSED_AT_ONCE))
+        elif self._answer is None or not self._answer.is_failure:
+            self._hear(self._finding(VehicleFault.BROKER, _CLOSED))
+
+    def _hear(self, heard: MQTTMessage | Finding | None) -> None:
+        self._heard.append(heard)
+        self._wake()

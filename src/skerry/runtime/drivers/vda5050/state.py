@@ -1,114 +1,163 @@
-"""What a VDA 5050 vehicle says, as far as the pilot reads it.
-
-An optional field may be null. The standard's schema has no nulls, but many vehicles send them.
-"""
+"""What a VDA 5050 vehicle says, as far as the driver reads it. `dialect.py` brings every version to this."""
 
 from msgspec import Struct
 
-LIFTS = ("pick-", "drop-")
-_PLUGGING = ("startCharging", "stopCharging")
-_INSTANT = ("stateRequest", "cancelOrder", *_PLUGGING)
+from skerry.runtime.drivers.vda5050 import dialect
+from skerry.runtime.drivers.vda5050.dialect import Finite
+from skerry.runtime.drivers.vda5050.ids import LIFTS, Ids, Kind
+
+_PARTS_OF_AN_ORDER = ("orderid", "nodeid", "edgeid", "actionid")
+_WORDS_FOR_AN_ORDER = ("order", "route", "navigation")
 
 
 class Position(Struct, rename="camel"):
-    x: float
-    y: float
-    position_initialized: bool
-    map_id: str | None = None
+    x: Finite | None = None
+    y: Finite | None = None
+    theta: Finite = 0.0
+    position_initialized: bool = False
+    map_id: str = ""
 
 
-class _Action(Struct, rename="camel"):
-    action_id: str
-    action_status: str
+class ActionState(Struct, rename="camel"):
+    action_status: str = ""
+    action_id: str = ""
+    action_type: str = ""
+    own_kind: Kind | None = None  # these two are read from its id
+    own_lift: str = ""
 
     @property
-    def open(self) -> bool:
+    def is_open(self) -> bool:
         return self.action_status not in ("FINISHED", "FAILED")
 
 
 class _Battery(Struct, rename="camel"):
-    battery_charge: float  # in percent
-    charging: bool
+    battery_charge: Finite | None = None  # in percent
+    charging: bool = False
 
 
-class _Safety(Struct, rename="camel"):
-    e_stop: str
-    field_violation: bool
+class _Safety(Struct, frozen=True, rename="camel"):
+    e_stop: str = "NONE"
+    field_violation: bool = False
+
+
+class _Reference(Struct, frozen=True, rename="camel"):
+    reference_key: str = ""
 
 
 class VehicleError(Struct, frozen=True, rename="camel"):
-    error_type: str
-    error_level: str
-    error_description: str | None = None
+    error_type: str = ""
+    error_level: str = "WARNING"
+    error_description: str = ""
+    error_references: tuple[_Reference, ...] = ()
+
+    @property
+    def needs_a_person(self) -> bool:
+        """Version 2 has only FATAL for an order that can't go on, and it is the next order that clears it."""
+        keys = [one.reference_key.lower().replace("_", "") for one in self.error_references]
+        is_of_an_order = any(word in self.error_type.lower() for word in _WORDS_FOR_AN_ORDER)
+        return self.error_level == "FATAL" and not (is_of_an_order or {*keys} & {*_PARTS_OF_AN_ORDER})
 
 
 class _Load(Struct, rename="camel"):
-    load_id: str | None = None
+    load_id: str = ""
 
 
 class State(Struct, rename="camel"):
-    order_id: str
-    node_states: list[object]
-    edge_states: list[object]
-    action_states: list[_Action]
-    driving: bool
     operating_mode: str
-    safety_state: _Safety
-    errors: list[VehicleError]
-    paused: bool | None = None
+    header_id: int = 0
+    order_id: str = ""
+    order_update_id: int = 0
+    last_node_id: str = ""
+    last_node_sequence_id: int = 0
+    node_states: tuple[object, ...] = ()
+    edge_states: tuple[object, ...] = ()
+    action_states: tuple[ActionState, ...] = ()
+    instant_action_states: tuple[ActionState, ...] = ()  # version 2 lists them with the others
+    driving: bool = False
+    paused: bool = False
+    safety_state: _Safety = _Safety()
+    errors: tuple[VehicleError, ...] = ()
     agv_position: Position | None = None
-    loads: list[_Load] | None = None  # None: the vehicle can't tell
+    loads: tuple[_Load, ...] | None = None  # None: the vehicle can't tell
     battery_state: _Battery | None = None
+    own_kind: Kind | None = None  # these two are read from its order's id
+    own_lift: str = ""
 
     @property
-    def last_lift(self) -> str:
-        return self.order_id.partition(".")[2]
+    def at_m(self) -> complex | None:
+        """Its x and y. Nothing that a vehicle says in its start-up need be true."""
+        position = self.agv_position
+        if not position or position.x is None or position.y is None or self.is_starting:
+            return None
+        return complex(position.x, position.y) if position.position_initialized else None
 
     @property
-    def has_finished_its_lift(self) -> bool:
-        """That of its present order, which gives the action its id."""
-        return self.order_id in self.actions(LIFTS, "FINISHED")
-
-    def bears_out(self, lift_order_id: str) -> bool:
-        """Whether `loads` is as that lift leaves it, or can't tell."""
-        return self.loads is None or bool(self.loads) == lift_order_id.startswith("pick-")
+    def theta(self) -> float:
+        return self.agv_position.theta if self.agv_position else 0.0
 
     @property
-    def cancelled_lifts(self) -> set[str]:
-        """The ids of their actions."""
-        if not any(action.action_id.startswith("cancelOrder") for action in self.action_states):
-            return set()
-        return set(self.actions(LIFTS, "FAILED"))
+    def map_id(self) -> str:
+        return self.agv_position.map_id if self.agv_position else ""
 
-    def actions(self, prefix: str | tuple[str, ...], *statuses: str) -> list[str]:
-        """The ids of those that have one of these statuses."""
-        named = (action for action in self.action_states if action.action_id.startswith(prefix))
-        return [action.action_id for action in named if action.action_status in statuses]
+    @property
+    def actions(self) -> tuple[ActionState, ...]:
+        return self.action_states + self.instant_action_states
+
+    def own(self, *kinds: Kind) -> list[ActionState]:
+        return [action for action in self.actions if action.own_kind in kinds]
+
+    def is_doing(self, *kinds: Kind) -> bool:
+        return any(action.is_open for action in self.own(*kinds))
 
     @property
     def charging(self) -> bool:
         return self.battery_state is not None and self.battery_state.charging
 
     @property
-    def plugging(self) -> bool:
-        return any(action.open and action.action_id.startswith(_PLUGGING) for action in self.action_states)
+    def is_lifting(self) -> bool:
+        """For whatever tool."""
+        return any(one.is_open and (one.own_kind or one.action_type) in LIFTS for one in self.actions)
 
     @property
-    def busy(self) -> bool:
-        lifting = any(one.open and not one.action_id.startswith(_INSTANT) for one in self.action_states)
-        return bool(self.node_states or self.edge_states or self.driving or lifting)
+    def has_given_up_its_lift(self) -> bool:
+        """It keeps the action open until that is cancelled."""
+        is_stopped = any(error.error_level in ("CRITICAL", "FATAL") for error in self.errors)
+        statuses = {action.action_status for action in self.own(*LIFTS)}
+        return "RETRIABLE" in statuses or ("WAITING" in statuses and is_stopped)
 
     @property
-    def halted(self) -> bool:
-        return self.held or any(error.error_level == "FATAL" for error in self.errors)
+    def is_busy(self) -> bool:
+        """Other tools' actions, such as a lamp's or a horn's, may run for ever and don't count."""
+        has_a_route = bool(self.node_states or self.edge_states)
+        return has_a_route or self.driving or self.is_lifting or self.is_doing(Kind.LAYOUT_ACTION)
 
     @property
-    def held(self) -> bool:
-        """By a person or by its safety system."""
-        automatic = self.operating_mode in ("AUTOMATIC", "SEMIAUTOMATIC")
-        stopped = self.safety_state.e_stop != "NONE" or self.safety_state.field_violation
-        return self.paused or stopped or not automatic
+    def is_starting(self) -> bool:
+        return self.operating_mode == "STARTUP"
+
+    @property
+    def is_automatic(self) -> bool:
+        """In any other mode it may be sent nothing."""
+        return self.operating_mode in ("AUTOMATIC", "SEMIAUTOMATIC")
+
+    @property
+    def is_held(self) -> bool:
+        """By a person or by an emergency stop."""
+        return self.paused or self.safety_state.e_stop not in ("NONE", "") or not self.is_automatic
+
+    @property
+    def takes_orders(self) -> bool:
+        """One that has something in its protective field does, since only an order can lead it away."""
+        return not (self.is_held or any(error.needs_a_person for error in self.errors))
 
 
 class Connection(Struct, rename="camel"):
     connection_state: str
+
+
+def read_state(payload: bytes, ids: Ids) -> State:
+    state = dialect.read(payload, State)
+    state.own_kind, state.own_lift = ids.read(state.order_id)
+    for action in state.actions:
+        action.own_kind, action.own_lift = ids.read(action.action_id)
+    return state

@@ -1,0 +1,158 @@
+"""The floor in the vehicle's terms: which cell it is on, which way it is to take, and that way's nodes.
+
+A vehicle that is in an aisle as that is closed has to be led out by the floor as it was. So the aisles by
+which it was last routed are kept on the disk.
+"""
+
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+
+import numpy as np
+from msgspec.structs import replace
+
+from skerry.model.floor import UNREACHABLE, Cell, Floor
+from skerry.model.graph import Edge, Node
+from skerry.model.ports import Disk, DiskError
+from skerry.model.routes import route
+from skerry.model.waypoints import Waypoint, cell_near, node_at, waypoints
+from skerry.runtime.config_files import Vda5050
+from skerry.runtime.drivers.vda5050.ids import Ids, Kind
+from skerry.runtime.drivers.vda5050.state import State
+
+_AISLES_KEY = "aisles"
+_STOPS_SHORT_M = 1.0  # a vehicle decides for itself when it has reached a node
+_INTO_A_STATION_M = 3.0  # as far as a fork may take it in a lift
+_AVOIDED_S = 300.0
+_MOST_AVOIDED = 32
+
+
+class Chart:
+    def __init__(self, floor: Floor, config: Vda5050, ids: Ids, memory: Disk) -> None:
+        self.floor = floor
+        self.headings_rad: Mapping[Cell, float] = {}
+        self._origin_m = complex(*config.origin_m)
+        self._map_id = config.map_id
+        self._ids = ids
+        self._memory = memory
+        self._stored = memory.load().get(_AISLES_KEY, b"")
+        self._routed_on = _with_aisles(floor, self._stored)  # of the last way that began on an open cell
+        self._avoided: list[tuple[float, Sequence[Cell]]] = []  # until when, and a stretch from its near end
+
+    def locate(
+        self, state: State, ahead: Sequence[Cell], lifted_at: Cell | None, *, has_worked: bool
+    ) -> Cell | None:
+        """`ahead` are the cells that have been released to it, and `lifted_at` that of a lift that it has not
+        left since. One that `has_worked` for this robot is known to have the right origin."""
+        if (at_m := state.at_m) is None or not self.has_the_map_of(state):
+            return None
+        own = at_m - self._origin_m
+        cell = cell_near(self.floor, own.real, own.imag, state.map_id, state.last_node_id, ahead)
+        beside = (
+            [] if cell is None else self.floor.ground.within(cell, 1.5 + _STOPS_SHORT_M / self.floor.cell_m)
+        )
+        if not state.driving and state.last_node_id:
+            named = [one for one in (*ahead, *beside) if self.node(one).id == state.last_node_id]
+            if (reached := self._nearest(at_m, named, _STOPS_SHORT_M)) is not None:
+                return reached
+        if cell is not None and (self.floor.reachable[cell] or self._routed_on.reachable[cell]):
+            return cell
+        # A lift may move it off the floor, into the belt or the chute, and a drive may cut a corner.
+        stations = [self.floor.cell_of(one) for one in (*self.floor.induct_ids, *self.floor.eject_ids)]
+        found = (
+            self._nearest(at_m, [] if lifted_at is None else [lifted_at], _INTO_A_STATION_M),
+            self._nearest(at_m, stations, self.floor.cell_m),
+            self._nearest(at_m, [*ahead, *beside] if has_worked else [], self.floor.cell_m),
+            self._nearest(at_m, stations if has_worked else [], _INTO_A_STATION_M),
+        )
+        return next((one for one in found if one is not None), None)
+
+    def has_the_map_of(self, state: State) -> bool:
+        nodes = self.floor.tracks.nodes if self.floor.tracks else ()
+        return state.map_id in ("", self._map_id) or any(node.map_id == state.map_id for node in nodes)
+
+    def way_out(self, closed: Cell) -> Cell:
+        open_cells = np.flatnonzero(self.floor.reachable)
+        return int(open_cells[self._routed_on.steps_from(closed)[open_cells].argmin()])
+
+    def avoid(self, stretch: Sequence[Cell], now: float) -> None:
+        """The vehicle has got nowhere along these cells. It doesn't say which of them is blocked."""
+        self._avoided = [*self._avoided[1 - _MOST_AVOIDED :], (now + _AVOIDED_S, stretch)]
+
+    def way(self, cell: Cell, goal: Cell, now: float) -> list[Cell]:
+        """The shortest that avoids what is to be avoided, or as much of that as it can."""
+        if self.floor.reachable[cell]:
+            self._routed_on = self.floor
+            self._store_aisles()
+        floor = self._routed_on
+        shortest = route(floor, cell, goal)
+        self._avoided = [(until, cells) for until, cells in self._avoided if now < until]
+        stretches = [cells for _, cells in self._avoided]
+        whole, near_ends = {one for cells in stretches for one in cells}, {cells[0] for cells in stretches}
+        for closed in (whole - {cell, goal}, near_ends - {cell, goal}):
+            if closed.isdisjoint(shortest):
+                return shortest
+            free = floor.free.copy()
+            free.flat[list(closed)] = False
+            if (narrowed := floor.with_free(free)).steps_to(goal)[cell] != UNREACHABLE:
+                return route(narrowed, cell, goal)
+        self._avoided = []  # every way has failed, so each is tried again
+        return shortest
+
+    def joining(self, cell: Cell, chosen: Sequence[Cell], now: float) -> list[Cell]:
+        """A way that the robot has chosen, from where the vehicle can best join it."""
+        nearest = min(chosen, key=lambda one: (one != cell, self.floor.apart_m(cell, one)))
+        return [*self.way(cell, nearest, now), *chosen[chosen.index(nearest) + 1 :]]
+
+    def node(self, cell: Cell) -> Node:
+        return self._placed(node_at(self.floor, cell))
+
+    def waypoints(self, cells: Sequence[Cell], every_m: float, *, loaded: bool) -> list[Waypoint]:
+        """The last has the heading that its station asks for."""
+        found = waypoints(self._routed_on, cells, loaded=loaded, every_m=every_m)
+        found = [Waypoint(self._placed(one.node), one.edge and self._laid(one.edge)) for one in found]
+        if (theta := self.headings_rad.get(cells[-1])) is not None:
+            found[-1] = Waypoint(replace(found[-1].node, theta=theta), found[-1].edge)
+        return found
+
+    def _placed(self, node: Node) -> Node:
+        at_m = complex(node.x, node.y) + self._origin_m
+        name = str(node.cell) if self._ids.digits and not self.floor.tracks else node.id
+        return replace(node, id=name, x=at_m.real, y=at_m.imag, map_id=node.map_id or self._map_id)
+
+    def _laid(self, edge: Edge) -> Edge:
+        if curve := edge.trajectory:
+            dx, dy = self._origin_m.real, self._origin_m.imag
+            points = tuple((x + dx, y + dy, weight) for x, y, weight in curve.points)
+            return replace(edge, trajectory=replace(curve, points=points))
+        return (
+            replace(edge, id=self._ids.new(Kind.EDGE)) if self._ids.digits and not self.floor.tracks else edge
+        )
+
+    def _nearest(self, at_m: complex, cells: Sequence[Cell], within_m: float) -> Cell | None:
+        nodes = (self.node(cell) for cell in cells if self.floor.reachable[cell])
+        apart = [(abs(complex(node.x, node.y) - at_m), node.cell) for node in nodes]
+        return min(apart)[1] if apart and min(apart)[0] < within_m else None
+
+    def _store_aisles(self) -> None:
+        """If the disk is full, the next order tries again."""
+        if (aisles := _aisles_of(self.floor)) != self._stored:
+            with suppress(DiskError):
+                self._memory.commit({_AISLES_KEY: aisles})
+                self._stored = aisles
+
+
+def _aisles_of(floor: Floor) -> bytes:
+    """One bit for each cell that says whether it is free. If there are arrows, each cell's letter follows."""
+    return np.packbits(floor.free).tobytes() + (b"" if floor.bars is None else floor.marks.tobytes())
+
+
+def _with_aisles(floor: Floor, aisles: bytes) -> Floor:
+    """The floor with the ways open that were open when these aisles were stored."""
+    bits = np.packbits(floor.free).size
+    if aisles == _aisles_of(floor) or len(aisles) not in (bits, bits + floor.free.size):
+        return floor
+    marks = np.frombuffer(aisles[bits:] or b"." * floor.free.size, "S1").reshape(floor.free.shape)
+    was_free = np.unpackbits(np.frombuffer(aisles, np.uint8), count=floor.free.size).reshape(floor.free.shape)
+    earlier = floor.with_free(floor.free | (was_free > 0), marks)
+    earlier.keep_fields(2)
+    return earlier

@@ -1,0 +1,242 @@
+"""What is known of the latest pick or drop, and whether it may be ordered.
+
+A lift is not idempotent. So it is ordered again only on evidence that no earlier order has moved the parcel:
+
+    the action is         without a load sensor        if the sensor shows no change
+    not shown yet         the same order again, once the vehicle has read on and still shows the one before
+    FAILED                ordered again                ordered again
+    FINISHED              done                         no order at all, until the sensor agrees
+    gone without a word   in doubt                     as if FINISHED
+    gone in an upset      in doubt                     ordered again if the sensor is trusted, else in doubt
+
+An *upset* is whatever may have cut a lift short: a restart, a broken connection, a cancel, a new error or a
+person's hand. A sensor is *trusted* if it has shown the last lift promptly, and has ever shown a load. A lift
+*in doubt* is never ordered again. Its task ends `unconfirmed`, and the vehicle visits a reject lane.
+"""
+
+from collections import deque
+from contextlib import suppress
+from dataclasses import dataclass
+from enum import Enum, auto
+from math import inf
+
+from skerry.model.ports import Disk, DiskError
+from skerry.runtime.drivers.vda5050.ids import LIFTS, Kind, unknown_lift
+from skerry.runtime.drivers.vda5050.state import State
+from skerry.transfer.hardware import Lift
+
+_SENSOR_LAG_S = 3.0  # `loads` may show a lift this long after its action has ended, with no alarm
+_SETTLE_S = 1.0  # a vehicle may yet begin a lift that it has reported as cancelled, or has only just read
+_MOST_IN_DOUBT = 3  # in a row
+_FINISHED_KEPT = 64
+_SENSOR_KEY = "sensor_is_trusted"
+
+
+class Stage(Enum):
+    ORDERED = auto()
+    UNDER_WAY = auto()
+    FAILED = auto()
+    FINISHED = auto()
+    GONE = auto()  # without a word
+    UPSET = auto()
+
+
+class Verdict(Enum):
+    """On the latest lift, whatever the aim is now."""
+
+    CLEAR = auto()
+    WAIT = auto()  # for the sensor, or for the vehicle's word
+    CONTRADICTED = auto()  # by the sensor, and that is no longer a lag
+    IN_DOUBT = auto()  # said once
+
+
+@dataclass
+class _Attempt:
+    lift: str
+    action_id: str
+    picks: bool
+    stage: Stage
+    since: float
+    shown_before: str = ""  # the id of the order that the vehicle had
+    is_sensed: bool = False  # `loads` has borne it out, or can't tell
+    is_in_doubt: bool = False
+
+
+class Lifts:
+    def __init__(self, memory: Disk, *, has_sensor: bool) -> None:
+        self.latest = ""
+        """The id of the latest lift that the vehicle has been given, once that has been looked for."""
+        self.was_a_pick = False
+        self._memory = memory
+        self._stored_trust = memory.load().get(_SENSOR_KEY)
+        self._trusts_sensor = has_sensor if self._stored_trust is None else self._stored_trust == b"\1"
+        self._attempt: _Attempt | None = None
+        self._closed: deque[str] = deque(maxlen=_FINISHED_KEPT)  # finished or in doubt
+        self._previous: State | None = None
+        self._is_upset = False  # since the previous state
+        self._doubts = 0
+        self._others: set[str] = set()  # other tools' lifts that it lists
+        self._is_meddled_with = False
+        self._cancelled: set[str] = set()
+        self._settled_at = self._heard_at = -inf
+
+    @property
+    def is_settling(self) -> bool:
+        """An earlier state doesn't prove that a cancelled lift has stayed cancelled."""
+        return self._heard_at < self._settled_at
+
+    @property
+    def are_untold(self) -> bool:
+        """If so it gets no more, or it would go on dropping at a reject lane for ever."""
+        return self._doubts >= _MOST_IN_DOUBT
+
+    def begin_anew(self) -> None:
+        self._doubts = 0
+
+    def on_upset(self) -> None:
+        self._is_upset = True
+
+    def on_ordered(self, lift: Lift, action_id: str, state: State, now: float) -> None:
+        self.latest, self.was_a_pick = lift.id, lift.action == "pick"
+        self._attempt = _Attempt(lift.id, action_id, self.was_a_pick, Stage.ORDERED, now, state.order_id)
+
+    def recall(self, state: State, now: float, *, echoes: bool) -> None:
+        """Finds the latest lift of a vehicle that shows no order, from the requests that it still lists.
+
+        They count only if all agree, and it `echoes` new ones: a list that is full may lack the latest.
+        """
+        named = {request.own_lift for request in state.own(Kind.STATE_REQUEST)} - {""}
+        if echoes and len(named) == 1 and not state.order_id:
+            self.latest = named.pop()
+            self._attempt = self._attempt or _Attempt(self.latest, "", False, Stage.UPSET, now)
+        else:
+            self.latest = unknown_lift()
+
+    def on_state(self, state: State, read_up_to: float, now: float) -> None:
+        """It must be shown every state, since a vehicle may say FINISHED only once."""
+        self._heard_at = now
+        if state.is_starting:
+            self._is_upset = True
+            return
+        previous, self._previous = self._previous, state
+        is_upset, self._is_upset = self._is_upset or previous is None or _is_upset(previous, state), False
+        if state.own_lift and (previous is None or state.order_id != previous.order_id):
+            self.latest = state.own_lift
+            is_new = self._attempt is None or self._attempt.action_id != state.order_id
+            if is_new and state.own_kind in LIFTS:  # an earlier incarnation has ordered it
+                self.was_a_pick = state.own_kind is Kind.PICK
+                self._attempt = _Attempt(self.latest, state.order_id, self.was_a_pick, Stage.UNDER_WAY, now)
+        self._note_actions(state, now)
+        if attempt := self._attempt:
+            stage = _next_stage(
+                attempt, state, now, is_upset=is_upset, is_read=read_up_to >= attempt.since + _SETTLE_S
+            )
+            if stage is not attempt.stage:
+                attempt.stage, attempt.since = stage, now
+                self._doubts *= stage not in (Stage.FINISHED, Stage.FAILED)
+            if stage in (Stage.FINISHED, Stage.GONE) and not attempt.is_sensed:
+                self._sense(attempt, state, now, is_upset=is_upset)
+
+    def verdict(self, aim: object, state: State, now: float, *, is_first: bool) -> Verdict:
+        """`state` may have the empty `loads` that a vehicle with a sensor means by leaving them out."""
+        attempt = self._attempt
+        if self._is_meddled_with and not (is_first or state.is_lifting):
+            self._is_meddled_with, self.latest = False, unknown_lift()
+            return Verdict.IN_DOUBT
+        if attempt is None:
+            return Verdict.CLEAR
+        is_late, is_wanted = (
+            now >= attempt.since + _SENSOR_LAG_S,
+            isinstance(aim, Lift) and aim.id == attempt.lift,
+        )
+        if attempt.stage in (Stage.FINISHED, Stage.GONE) and not (attempt.is_sensed or attempt.is_in_doubt):
+            if not _bears_out(state, attempt):
+                return Verdict.CONTRADICTED if is_late else Verdict.WAIT
+            attempt.is_sensed = True
+        is_shown = isinstance(aim, Lift) and is_wanted and self.is_done(aim, state)
+        if attempt.stage in (Stage.GONE, Stage.UPSET) and not (is_shown or is_late):
+            may_yet_show = attempt.stage is Stage.UPSET and state.loads is not None
+            return Verdict.WAIT if is_wanted or may_yet_show else Verdict.CLEAR
+        is_undone = attempt.stage is Stage.UPSET and state.loads is not None and self._trusts_sensor
+        is_over = attempt.stage in (Stage.FINISHED, Stage.GONE, Stage.UPSET) and not is_undone
+        if attempt.is_in_doubt or (is_wanted and not is_shown and (is_over or attempt.lift in self._closed)):
+            self._closed.append(attempt.lift)
+            self._attempt, self._doubts = None, self._doubts + 1
+            return Verdict.IN_DOUBT
+        return Verdict.CLEAR
+
+    def is_done(self, lift: Lift, state: State) -> bool:
+        if state.loads is not None:
+            return bool(state.loads) == (lift.action == "pick")
+        return self.stage_of(lift) is Stage.FINISHED
+
+    def stage_of(self, lift: Lift) -> Stage | None:
+        return self._attempt.stage if self._attempt and self._attempt.lift == lift.id else None
+
+    def may_order(self, lift: Lift, read_up_to: float) -> bool:
+        """Asked only after a verdict of CLEAR, for a lift that is not done."""
+        attempt = self._attempt
+        if lift.id in self._closed or self.are_untold:
+            return False
+        if attempt is None or attempt.stage is not Stage.ORDERED:
+            return self.stage_of(lift) in (None, Stage.FAILED, Stage.UPSET)
+        return read_up_to >= attempt.since + _SETTLE_S
+
+    def _note_actions(self, state: State, now: float) -> None:
+        own = state.own(*LIFTS)
+        finished = {one.own_lift for one in own if one.action_status == "FINISHED"}
+        self._closed.extend(finished.difference(self._closed))
+        failed = {one.action_id for one in own if one.action_status == "FAILED"}
+        if state.own(Kind.CANCEL) and not failed <= self._cancelled:
+            self._cancelled, self._settled_at = failed, now + _SETTLE_S
+        begun = (one for one in state.actions if one.action_type in LIFTS and one.action_status != "WAITING")
+        others = {one.action_id for one in begun if one.own_kind is None}
+        self._is_meddled_with |= not others <= self._others
+        self._others = others
+
+    def _sense(self, attempt: _Attempt, state: State, now: float, *, is_upset: bool) -> None:
+        """Compares `loads` with a lift that has ended. A restart of the vehicle ends a contradiction."""
+        is_late, is_listed = now >= attempt.since + _SENSOR_LAG_S, state.order_id == attempt.action_id
+        if state.loads is not None:
+            attempt.is_sensed = _bears_out(state, attempt)
+            self._trusts_sensor = attempt.is_sensed and not is_late and (attempt.picks or self._trusts_sensor)
+            if (trust := bytes([self._trusts_sensor])) != self._stored_trust:
+                with suppress(DiskError):
+                    self._memory.commit({_SENSOR_KEY: trust})
+                    self._stored_trust = trust
+        attempt.is_in_doubt |= is_upset and is_late and not (is_listed or attempt.is_sensed)
+
+
+def _is_upset(previous: State, state: State) -> bool:
+    has_restarted = state.header_id <= previous.header_id and state.order_id != previous.order_id
+    has_restarted |= state.header_id < previous.header_id
+    cancels = [
+        {one.action_id for one in each.own(Kind.CANCEL) if not one.is_open} for each in (previous, state)
+    ]
+    was_in_hand = not (previous.is_automatic and state.is_automatic)
+    is_cancelled = state.is_doing(Kind.CANCEL) or not cancels[1] <= cancels[0]
+    return has_restarted or is_cancelled or was_in_hand or not {*state.errors} <= {*previous.errors}
+
+
+def _next_stage(attempt: _Attempt, state: State, now: float, *, is_upset: bool, is_read: bool) -> Stage:
+    statuses = {one.action_id: one.action_status for one in state.own(*LIFTS) if one.own_lift == attempt.lift}
+    if attempt.stage is Stage.FINISHED or "FINISHED" in statuses.values():
+        return Stage.FINISHED
+    if attempt.action_id in statuses:
+        return Stage.FAILED if statuses[attempt.action_id] == "FAILED" else Stage.UNDER_WAY
+    has_the_order = state.order_id == attempt.action_id != ""
+    if attempt.stage is Stage.ORDERED and not has_the_order:
+        # A vehicle that shows no order may have forgotten this one too.
+        is_unseen = state.order_id == attempt.shown_before != ""
+        return Stage.UPSET if not is_unseen and (is_upset or is_read) else Stage.ORDERED
+    if attempt.stage not in (Stage.ORDERED, Stage.UNDER_WAY):
+        return attempt.stage
+    may_list_it_yet = state.driving or (state.is_busy and now < attempt.since + _SENSOR_LAG_S)
+    if has_the_order and (may_list_it_yet or not state.is_automatic):
+        return Stage.UNDER_WAY
+    return Stage.UPSET if is_upset else Stage.GONE
+
+
+def _bears_out(state: State, attempt: _Attempt) -> bool:
+    """Whether `loads` is as that lift leaves it, or can't tell."""
+    return state.loads is None or bool(state.loads) == attempt.picks

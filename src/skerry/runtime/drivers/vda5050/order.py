@@ -1,0 +1,192 @@
+"""One order. Its *base* is the part of its way that has been released, and updates add to that.
+
+It has no horizon (nodes that are announced but not released). Some vehicles stitch an update to the horizon's
+end, or keep the horizon after a cancel. Without one, a vehicle that takes no update is idle at the end of its
+base, and gets the rest as a new order.
+
+Some vehicles replace their base with an update, and head straight for its nodes. So the base is extended only
+once no corner is left in it, and it ends beyond a corner where it can.
+"""
+
+import cmath
+import math
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from skerry.model.floor import Cell
+from skerry.model.graph import Edge, Node
+from skerry.model.waypoints import Waypoint
+from skerry.runtime.drivers.vda5050.chart import Chart
+from skerry.runtime.drivers.vda5050.ids import Kind
+from skerry.runtime.drivers.vda5050.state import State
+from skerry.runtime.drivers.vda5050.writer import FACING_RAD, ON_A_NODE_M, Body, Writer
+from skerry.transfer.hardware import Lift
+
+_LEAST_LEAD_M = 4.0
+_LEAD_S = 2.0
+_BASE_LEADS, _LONGEST_BASE_LEADS = 1.5, 3.0
+
+
+class Order:
+    def __init__(
+        self,
+        order_id: str,
+        aim: Lift | Cell,
+        cells: list[Cell],
+        state: State,
+        chart: Chart,
+        writer: Writer,
+        *,
+        loaded: bool,
+        first_actions: Sequence[Body] = (),
+        last_actions: Sequence[Body] = (),
+    ) -> None:
+        self.id = order_id
+        self.aim = aim
+        self.cells = cells
+        self.is_taken = False
+        """The vehicle has shown it."""
+        self.is_up_to_date = False
+        """The vehicle has shown its latest update."""
+        self.is_void = False
+        """It has been cancelled, or is to be."""
+        self.message: Body = {}
+        self._chart, self._writer, self._loaded = chart, writer, loaded
+        self._lead_m = max(_LEAST_LEAD_M, _LEAD_S * writer.speed_m_s)  # the least that is kept released
+        self._from_m = state.at_m
+        self._last_actions = last_actions
+        self._at = 0  # the vehicle's place in `cells`
+        self._passed = 0  # that of the last node that it has reported
+        self._update_id = -1
+        self._released = 0  # the place in `_stops` at which the base ends
+        self._lay_out(self._from_the_vehicle(chart.waypoints(cells, self._lead_m, loaded=loaded), state))
+        actions = (*first_actions, *(last_actions if len(self._stops) == 1 else ()))
+        self._last_node = writer.node(self._stops[0].node, 0, math.remainder(state.theta, math.tau), actions)
+        self.release()
+
+    @property
+    def base(self) -> list[Cell]:
+        """What is left of it, from the vehicle's cell on."""
+        return self.cells[self._at : self._places[self._released] + 1]
+
+    @property
+    def next_stretch(self) -> list[Cell]:
+        """The cells after the vehicle's, up to the next node."""
+        end = next((place for place in self._places if place > self._at), self._at)
+        return self.cells[self._at + 1 : end + 1]
+
+    @property
+    def got_nowhere(self) -> bool:
+        return self.is_taken and self._at == 0 and len(self.cells) > 1
+
+    @property
+    def ran_out(self) -> bool:
+        """Whether the vehicle has driven the whole base, and that was not the whole way."""
+        return 0 < self._at == self._places[self._released] < len(self.cells) - 1
+
+    @property
+    def needs_more(self) -> bool:
+        end = self._places[self._released]
+        is_straight = not any(max(self._at - 1, self._passed) < corner < end for corner in self._corners)
+        is_short = self._along_m[end] - self._along_m[self._at] <= self._lead_m
+        return is_straight and is_short and self._released < len(self._stops) - 1 and self._room > 0
+
+    def begins_at(self, state: State) -> bool:
+        return self._from_m is not None and abs(self._from_m - (state.at_m or 0)) <= ON_A_NODE_M
+
+    def on_state(self, state: State) -> None:
+        if state.order_id == self.id:
+            self.is_taken = True
+            self.is_up_to_date |= state.order_update_id >= self._update_id
+
+    def on_cell(self, cell: Cell, state: State) -> None:
+        """A vehicle that steers round something is on none of the cells, and only its last node tells."""
+        if cell in (base := self.base):
+            self._at += base.index(cell)
+        passed = state.last_node_sequence_id // 2
+        if state.order_id == self.id and 0 <= passed <= self._released:
+            is_its_node = self._stops[passed].node.id == state.last_node_id
+            self._passed = self._places[passed] * is_its_node
+            self._at = max(self._at, self._passed)
+
+    def go_on_along(self, cells: Sequence[Cell]) -> None:
+        """From the end of the base, in place of what has not been released."""
+        self.aim, self.cells = cells[-1], [*self.cells[: self._places[self._released]], *cells]
+        onward = self._chart.waypoints(cells, self._lead_m, loaded=self._loaded)[1:]
+        self._lay_out(self._stops[: self._released + 1] + onward)
+
+    def release(self) -> None:
+        """Makes the next `message`."""
+        self._update_id += 1
+        self.is_up_to_date = False
+        nodes, writer, room = [self._last_node], self._writer, self._room
+        edges: list[Body] = []
+        self.message = {"orderId": self.id, "orderUpdateId": self._update_id, "nodes": nodes, "edges": edges}
+        while self._released < len(self._stops) - 1 and (not edges or (len(edges) < room and self._is_short)):
+            index = self._released + 1
+            start, end, edge = self._stops[index - 1].node, self._stops[index].node, self._stops[index].edge
+            assert edge is not None
+            actions = self._last_actions if index == len(self._stops) - 1 else ()
+            line = _at_m(end) - _at_m(start)
+            curve_m = self._along_m[self._places[index]] - self._along_m[self._places[index - 1]]
+            nodes.append(writer.node(end, 2 * index, cmath.phase(line), actions))
+            edges.append(
+                writer.edge(edge, 2 * index - 1, start, end, curve_m if edge.trajectory else abs(line))
+            )
+            if len(edges) > 1 and not writer.fits(self.message):
+                del nodes[-1], edges[-1]
+                break
+            self._released, self._last_node = index, nodes[-1]
+
+    @property
+    def _room(self) -> int:
+        """For further nodes."""
+        ahead = sum(place > self._at for place in self._places[: self._released + 1])
+        return self._writer.most_nodes - 1 - ahead
+
+    @property
+    def _is_short(self) -> bool:
+        end, following = self._places[self._released : self._released + 2]
+        leads = [
+            (self._along_m[place] - self._along_m[self._at]) / self._lead_m for place in (end, following)
+        ]
+        return leads[0] < _BASE_LEADS or (end in self._corners and leads[1] <= _LONGEST_BASE_LEADS)
+
+    def _lay_out(self, stops: list[Waypoint]) -> None:
+        floor = self._chart.floor
+        self._stops, self._places = stops, [0]
+        for stop in stops[1:]:
+            self._places.append(self.cells.index(stop.node.cell, self._places[-1]))
+        self._corners = set(floor.ground.corners(self.cells))
+        self._along_m = [cells * floor.cell_m for cells in floor.ground.along(self.cells)]
+
+    def _from_the_vehicle(self, stops: list[Waypoint], state: State) -> list[Waypoint]:
+        """The first node is exactly where the vehicle is, since some vehicles allow no deviation at all."""
+        at_m, ids, node = state.at_m or 0j, self._writer.ids, stops[0].node
+        here = replace(node, x=at_m.real, y=at_m.imag, theta=None, actions=())
+        temporary = Waypoint(replace(here, id=ids.new(Kind.START_NODE)), None)
+        off_m = at_m - _at_m(node)
+        if edge := stops[1].edge if stops[1:] else None:
+            onward = _at_m(self._chart.node(self.cells[1])) - _at_m(node)
+            ahead_m = off_m * cmath.rect(1, -cmath.phase(onward))
+            is_under_way = edge.start != node.cell or ahead_m.real > ON_A_NODE_M >= abs(ahead_m.imag)
+            if is_under_way or abs(off_m) <= ON_A_NODE_M:
+                return [temporary if is_under_way else Waypoint(here, None), *stops[1:]]
+            if ON_A_NODE_M < abs(ahead_m.imag) <= abs(onward) / 2 and not self._chart.floor.tracks:
+                # What has stopped it may keep it from the middle of its cell, so it turns where it is.
+                beside = replace(here, id=ids.new(Kind.START_NODE), cell=self.cells[1])
+                node = replace(beside, x=(at_m + onward).real, y=(at_m + onward).imag)
+        elif abs(off_m) <= ON_A_NODE_M and _faces(state, node):
+            # Some vehicles skip a node, with its actions, that has the id and number of their last one.
+            is_last = (state.last_node_id, state.last_node_sequence_id) == (node.id, 0)
+            return [temporary if is_last else Waypoint(here, None)]
+        return [temporary, Waypoint(node, Edge(ids.new(Kind.EDGE), node.cell, node.cell)), *stops[1:]]
+
+
+def _at_m(node: Node) -> complex:
+    return complex(node.x, node.y)
+
+
+def _faces(state: State, node: Node) -> bool:
+    return node.theta is None or abs(math.remainder(state.theta - node.theta, math.tau)) <= FACING_RAD

@@ -1,0 +1,242 @@
+"""Compares the chassis's aim with the vehicle's latest state, and sends whatever would close the gap.
+
+    the vehicle                                        is sent
+    is idle, and the aim isn't reached                 an order
+    nears the end of what has been released            an order update
+    works on something else, or has long stood still   cancelOrder
+    stands on a charger, or has to leave one           startCharging, or stopCharging
+
+It doesn't ask why there is a gap. A lost message, a refusal, a route that was given up and a restart all look
+alike, and get the same again, as often as `attempts.py` allows. Later attempts vary: they cancel first, take
+another way, or stop the charging themselves. Only a lift needs more evidence, which `lifts.py` weighs.
+"""
+
+from math import inf
+
+from skerry.model.floor import Cell
+from skerry.model.ports import Route
+from skerry.model.waypoints import action_at
+from skerry.runtime.drivers.vda5050.attempts import Attempts
+from skerry.runtime.drivers.vda5050.charging import Charging
+from skerry.runtime.drivers.vda5050.chart import Chart
+from skerry.runtime.drivers.vda5050.ids import Kind
+from skerry.runtime.drivers.vda5050.lifts import Lifts, Stage
+from skerry.runtime.drivers.vda5050.order import Order
+from skerry.runtime.drivers.vda5050.polling import Polling
+from skerry.runtime.drivers.vda5050.state import State
+from skerry.runtime.drivers.vda5050.writer import Body, Writer
+from skerry.transfer.hardware import Aim, Lift
+
+_IN_FLIGHT_S = 3.0  # an order that the state doesn't show by now was lost or refused
+_CROSSING_S = 0.5  # an update may still be on its way as the vehicle ends its base
+_PLAIN_ATTEMPTS = 3
+# For how long a vehicle may stand in its order:
+_AT_THE_END_S = 2.0  # it has nothing left to do, and yet lists something
+_STANDING_S = 10.0
+_TURNING_S = 30.0  # it says that it drives
+_ACTING_S = 120.0  # in an action that the layout asks for, such as waiting for a door
+
+
+class Supervisor:
+    def __init__(
+        self, chart: Chart, writer: Writer, lifts: Lifts, polling: Polling, charging: Charging
+    ) -> None:
+        self.order: Order | None = None
+        """The latest."""
+        self._orders = Attempts(1.0)
+        self._chart, self._writer, self._lifts = chart, writer, lifts
+        self._polling, self._charging = polling, charging
+        self._updates = Attempts(1.0, most=_PLAIN_ATTEMPTS)
+        self._cancels = Attempts(1.0)
+        self._aim: Aim = None
+        self._least_steps = inf  # that it has been from this aim
+        self._route: Route = ()  # that the order follows, if the robot has chosen one
+        self._stood_at_m, self._stood_in, self._stands_since = complex(inf), "", -inf
+
+    def begin_anew(self) -> None:
+        for attempts in (self._orders, self._cancels, self._charging.attempts):
+            attempts.begin_anew()
+
+    def awaits_an_answer(self, now: float) -> bool:
+        order = self.order
+        return order is not None and not order.is_taken and now < self._writer.ordered_at + _IN_FLIGHT_S
+
+    def attempts_at(self, aim: Aim) -> int:
+        return self._orders.count if aim == self._aim else 0
+
+    def is_refused(self, now: float) -> bool:
+        is_untaken = self.order is not None and not self.order.is_taken
+        return is_untaken and self._orders.have_failed(_PLAIN_ATTEMPTS, now)
+
+    def steer(self, aim: Aim, route: Route, cell: Cell, state: State, now: float) -> bool:
+        """True if the aim is reached and the vehicle stands still."""
+        self._watch(aim, cell, state, now)
+        is_busy = state.is_busy and not self._is_only_listed(state, now)
+        stays = not isinstance(aim, Lift) and aim in (None, cell)
+        on_charger = stays and not is_busy and cell in self._chart.floor.chargers
+        plugging = self._charging.step(state, now, on_charger=on_charger, leaves=not stays)
+        if plugging and self._writer.sheet.offers(plugging, "INSTANT"):
+            self._charging.send(plugging, action_at(self._chart.floor, cell, plugging), now)
+            plugging = None
+        if is_busy:
+            self._keep_going(aim, route, state, now)
+            return False
+        if self._lifts.is_settling:
+            return False
+        if aim is None or (self._lifts.is_done(aim, state) if isinstance(aim, Lift) else stays):
+            self._stand(plugging, cell, state, now)
+            return not self.awaits_an_answer(now)
+        if state.takes_orders and self._writer.may_order(now) and not self._charging.holds_it_back(now):
+            self._set_off(aim, route, cell, state, now)
+        return False
+
+    def _watch(self, aim: Aim, cell: Cell, state: State, now: float) -> None:
+        """Only getting nearer is progress, so a vehicle that is sent to and fro runs out of attempts too."""
+        floor, at_m = self._chart.floor, state.at_m or 0j
+        has_moved_on = abs(at_m - self._stood_at_m) >= floor.cell_m / 2 or state.order_id != self._stood_in
+        if has_moved_on or not state.takes_orders or state.is_lifting:
+            self._stood_at_m, self._stood_in, self._stands_since = at_m, state.order_id, now
+        if self.order:
+            self.order.on_cell(cell, state)
+        goal = aim.cell if isinstance(aim, Lift) else aim
+        steps = 0 if goal is None or goal == cell else int(floor.steps_to(goal)[cell])
+        if aim != self._aim or steps < self._least_steps:
+            self._aim, self._least_steps = aim, steps
+            self._orders.begin_anew()
+        self._cancels.want((state.order_id, state.is_busy))
+
+    def _is_only_listed(self, state: State, now: float) -> bool:
+        """Some vehicles go on listing a part of their order, whatever is cancelled, and take the next."""
+        stands = now >= self._stands_since + _IN_FLIGHT_S
+        return stands and self._cancels.have_failed(_PLAIN_ATTEMPTS - 1, now)
+
+    def _keep_going(self, aim: Aim, route: Route, state: State, now: float) -> None:
+        order = self.order if self.order and self.order.id == state.order_id else None
+        if isinstance(aim, Lift) and self._lifts.stage_of(aim) is Stage.UNDER_WAY:
+            is_wanted = not state.has_given_up_its_lift or now < self._writer.ordered_at + _IN_FLIGHT_S
+        else:
+            is_wanted = order is not None and self._serves(order, aim, route, now)
+            is_wanted = order is not None and is_wanted and not self._is_stuck(order, state, now)
+        if not is_wanted:
+            # A cancel ends some vehicles' pause.
+            if state.is_automatic and not state.paused and self._cancels.take(now):
+                self._cancel()
+        elif order and state.takes_orders and self._writer.may_order(now):
+            if order.is_up_to_date and order.needs_more:
+                order.release()
+                self._updates.begin_anew()
+            if not order.is_up_to_date and self._updates.take(now):
+                self._writer.send_order(order.message, now)
+
+    def _serves(self, order: Order, aim: Aim, route: Route, now: float) -> bool:
+        """Whether it leads to the aim, or can be made to by a change beyond its base."""
+        goal, base = aim.cell if isinstance(aim, Lift) else aim, order.base
+        if order.is_void or goal is None or isinstance(order.aim, Lift):
+            return order.aim == aim and not order.is_void
+        if (order.aim, self._route) == (goal, route):
+            return True
+        way = self._way(base[0], goal, route, now)
+        onward = way[len(base) - 1 :] if route else self._chart.way(base[-1], goal, now)
+        if way[: len(base)] != base if route else len(base) - 1 + len(onward) > len(way):
+            order.is_void = True
+            return False
+        order.go_on_along(onward)
+        self._route = route
+        return True
+
+    def _is_stuck(self, order: Order, state: State, now: float) -> bool:
+        """Once the attempts have run out it keeps its order, and so goes on if its way is cleared."""
+        stood_s = (self._polling.heard_at if state.driving else now) - self._stands_since
+        if any(one.action_status == "RUNNING" for one in state.own(Kind.LAYOUT_ACTION)):
+            return stood_s >= _ACTING_S
+        if len(order.base) == 1 and not state.driving:
+            return stood_s >= _AT_THE_END_S
+        return stood_s >= (_TURNING_S if state.driving else _STANDING_S) and self._orders.is_due(now)
+
+    def _cancel(self) -> None:
+        if self.order and self.order.is_taken:
+            self.order.is_void = True
+        self._writer.send_instant(Kind.CANCEL)
+
+    def _stand(self, plugging: Kind | None, cell: Cell, state: State, now: float) -> None:
+        """An order that goes nowhere carries an action that can't be instant, or empties their list."""
+        if not (state.takes_orders and self._writer.may_order(now)) or self.awaits_an_answer(now):
+            return
+        if plugging:
+            is_due = self._writer.sheet.offers(plugging, "NODE") and self._charging.attempts.take(now)
+        else:
+            is_free = not (state.charging or isinstance(self._aim, Lift) or state.instant_action_states)
+            is_due = self._polling.is_cluttered and is_free and self._orders.take(now)
+            if not self._polling.is_cluttered:
+                self._orders.begin_anew()
+        if is_due:
+            self._send(self._drive([cell], state, self._plugging(plugging, cell)), now)
+
+    def _set_off(self, aim: Lift | Cell, route: Route, cell: Cell, state: State, now: float) -> None:
+        is_readied = not state.charging and (
+            state.own_kind or not state.order_id
+        )  # or else a drive does that
+        if isinstance(aim, Lift) and cell == aim.cell and is_readied:
+            if self._lifts.may_order(aim, self._polling.read_up_to) and self._orders.take(now):
+                self._order_lift(aim, state, now)
+            return
+        goal = aim.cell if isinstance(aim, Lift) else aim
+        last = self.order if self.order and self.order.aim == goal and self._route == route else None
+        if last and last.ran_out:
+            if now < self._writer.ordered_at + _CROSSING_S:
+                return
+        elif not self._orders.take(now):
+            return
+        if last and not (last.is_taken or last.is_void) and last.begins_at(state):
+            if self._orders.count <= _PLAIN_ATTEMPTS:
+                self._send(last, now)
+                return
+            self._cancel()  # it may count something of an earlier order as still open
+            self._writer.names_edge_ends ^= any(
+                "validation" in one.error_type.lower() for one in state.errors
+            )
+        elif last and last.got_nowhere and self._orders.count > 1 and not (route or state.charging):
+            self._chart.avoid(last.next_stretch, now)
+        self._route = route
+        self._send(self._drive(self._way(cell, goal, route, now), state, self._unplugging(cell, state)), now)
+
+    def _order_lift(self, lift: Lift, state: State, now: float) -> None:
+        """An order that is sent again keeps its id, so the vehicle carries it out once."""
+        order, chart, writer = self.order, self._chart, self._writer
+        if not order or order.aim != lift or order.is_void or self._lifts.stage_of(lift) is not Stage.ORDERED:
+            order_id = writer.ids.new(Kind(lift.action), lift.id)
+            layouts = action_at(chart.floor, lift.cell, lift.action)
+            actions = [writer.lift(lift, order_id, chart.node(lift.cell), layouts)]
+            order = Order(
+                order_id, lift, [lift.cell], state, chart, writer, loaded=False, last_actions=actions
+            )
+        self._lifts.on_ordered(lift, order.id, state, now)
+        if self._polling.echoes:
+            self._polling.ask(lift.id, now)
+        self._send(order, now)
+        if self._polling.echoes:  # in version 2, the order has wiped the first
+            self._polling.ask(lift.id, now)
+
+    def _way(self, cell: Cell, goal: Cell, route: Route, now: float) -> list[Cell]:
+        return self._chart.joining(cell, route, now) if route else self._chart.way(cell, goal, now)
+
+    def _drive(self, cells: list[Cell], state: State, actions: list[Body]) -> Order:
+        order_id, goal = self._writer.ids.new(Kind.DRIVE, self._lifts.latest, cells[-1]), cells[-1]
+        loaded = self._lifts.was_a_pick if state.loads is None else bool(state.loads)
+        return Order(
+            order_id, goal, cells, state, self._chart, self._writer, loaded=loaded, first_actions=actions
+        )
+
+    def _unplugging(self, cell: Cell, state: State) -> list[Body]:
+        sheet, stop = self._writer.sheet, Kind.STOP_CHARGING
+        is_needed = self._orders.count > _PLAIN_ATTEMPTS or not sheet.offers(stop, "INSTANT")
+        return (
+            self._plugging(stop, cell) if state.charging and is_needed and sheet.offers(stop, "NODE") else []
+        )
+
+    def _plugging(self, kind: Kind | None, cell: Cell) -> list[Body]:
+        return [self._writer.plugging(kind, action_at(self._chart.floor, cell, kind))] if kind else []
+
+    def _send(self, order: Order, now: float) -> None:
+        self.order = order
+        self._writer.send_order(order.message, now)

@@ -1,0 +1,200 @@
+"""Writes orders and instant actions as this vehicle takes them: in its version, and within its factsheet."""
+
+import math
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import Literal
+
+from msgspec import json
+
+from skerry.model.graph import Action, Edge, Node, Trajectory
+from skerry.runtime.config_files import Vda5050
+from skerry.runtime.drivers.vda5050.dialect import edge_in_version_3, parameter_key
+from skerry.runtime.drivers.vda5050.factsheet import ActionEntry, Factsheet
+from skerry.runtime.drivers.vda5050.ids import FEWEST_DIGITS, LIFTS, Ids, Kind
+from skerry.transfer.hardware import Lift
+
+Topic = Literal["order", "instantActions"]
+Body = Mapping[str, object]
+
+ON_A_NODE_M = 0.15
+FACING_RAD = 0.1
+_MOST_NODES = 64
+_HEADER_BYTES = 128  # without the manufacturer and the serial number
+_FILLED_IF_REQUIRED = (
+    *("nodePosition", "x", "y", "mapId", "theta", "allowedDeviationXY", "allowedDeviationTheta", "actions"),
+    *("actionParameters", "maxSpeed", "length", "orientation", "orientationType", "rotationAllowed"),
+    "trajectory",
+)
+
+
+class Writer:
+    def __init__(self, config: Vda5050, ids: Ids, publish: Callable[[Topic, Body], None]) -> None:
+        self.sheet = Factsheet()
+        self.ids = ids
+        self.left_out: set[str] = set()
+        """Fields that the site asks for, and that the factsheet doesn't allow."""
+        self.ordered_at = -math.inf
+        self.names_edge_ends = False
+        """Version 3 has dropped them, but some vehicles that have grown out of version 2 still insist."""
+        self._config = config
+        self._publish = publish
+        self._is_version_3 = config.version.startswith("3.")
+
+    def keep_to(self, sheet: Factsheet) -> None:
+        self.sheet, lengths = sheet, sheet.protocol_limits.max_string_lens
+        self.ids.keep_to(lengths.id_len, numerical=lengths.id_numerical_only)
+        self.left_out.clear()
+
+    @property
+    def speed_m_s(self) -> float:
+        return min(self._config.speed_m_s, self.sheet.physical_parameters.speed_max or math.inf)
+
+    @property
+    def most_nodes(self) -> int:
+        """In one message, and ahead of the vehicle."""
+        nodes = [self.sheet.most(array, _MOST_NODES) for array in ("order.nodes", "state.nodeStates")]
+        edges = [self.sheet.most(array, _MOST_NODES) for array in ("order.edges", "state.edgeStates")]
+        return min(*nodes, min(edges) + 1)
+
+    def obstacles(self) -> Iterator[str]:
+        """What in the factsheet rules out any work."""
+        if 0 < self.sheet.protocol_limits.max_string_lens.id_len < FEWEST_DIGITS:
+            yield f"ids need {FEWEST_DIGITS} characters"
+        if self.most_nodes < 2:
+            yield "an order needs two nodes"
+        yield from (f"it has no {kind} on a node" for kind in LIFTS if not self.sheet.offers(kind, "NODE"))
+
+    def shortfalls(self) -> Iterator[str]:
+        """Where orders fall short of the factsheet or of the site's wishes, and are sent all the same."""
+        filled = set(map(parameter_key, _FILLED_IF_REQUIRED))
+        yield from (f"it requires {name}" for key, name in self.sheet.required.items() if key not in filled)
+        yield from sorted(self.left_out)
+
+    def may_order(self, now: float) -> bool:
+        return now >= self.ordered_at + self.sheet.protocol_limits.timing.min_order_interval
+
+    def fits(self, order: Body) -> bool:
+        header_bytes = _HEADER_BYTES + len((self._config.manufacturer + self._config.serial_number).encode())
+        limit = self.sheet.protocol_limits.max_string_lens.msg_len
+        return not limit or header_bytes + len(json.encode(order)) <= limit
+
+    def send_order(self, order: Body, now: float) -> None:
+        self.ordered_at = now
+        self._publish("order", order)
+
+    def instant(self, kind: Kind, action_id: str = "", layouts: Action | None = None) -> Body:
+        """None of them blocks: a vehicle must answer `stateRequest` while it plugs in."""
+        action = _action(
+            kind, action_id or self.ids.new(kind), "NONE", dict(layouts.parameters if layouts else ())
+        )
+        return {"actions": [action]}
+
+    def send_instant(self, kind: Kind, lift: str = "", layouts: Action | None = None) -> str:
+        """Gives its id, or nothing if the vehicle lacks that action. Every vehicle has to take a cancel."""
+        if kind is not Kind.CANCEL and not self.sheet.offers(kind, "INSTANT"):
+            return ""
+        self._publish("instantActions", self.instant(kind, action_id := self.ids.new(kind, lift), layouts))
+        return action_id
+
+    def lift(self, lift: Lift, action_id: str, node: Node, layouts: Action | None) -> Body:
+        """`layouts` is what the layout says of that action there."""
+        config, entry = self._config, self.sheet.action(lift.action) or ActionEntry(lift.action)
+        name = lift.station if lift.station == "reject" else node.station or lift.station
+        usual: dict[str, object] = {"stationType": config.station_type, "loadType": config.load_type}
+        usual |= {"stationName": name} | ({"height": node.station_height_m} if node.station_height_m else {})
+        usual |= layouts.parameters if layouts else ()
+        if entry.action_parameters is not None:
+            listed = sorted(entry.action_parameters, key=lambda parameter: parameter.is_optional)
+            usual = {one.key: usual[one.key] for one in listed if one.key in usual}
+            for one in listed:
+                if not (one.is_optional or one.key in usual or one.key in config.action_parameters):
+                    self.left_out.add(f"its {lift.action} requires {one.key}: add that to action_parameters")
+        parameters = list({**config.action_parameters, **usual, **config.action_parameters}.items())
+        most = self.sheet.most("actions.actionsParameters", len(parameters))
+        return _action(lift.action, action_id, _strictest(entry), dict(parameters[:most]))
+
+    def plugging(self, kind: Kind, layouts: Action | None) -> Body:
+        blocking = _strictest(self.sheet.action(kind) or ActionEntry(kind))
+        return _action(kind, self.ids.new(kind), blocking, dict(layouts.parameters if layouts else ()))
+
+    def node(self, node: Node, sequence_id: int, travel_rad: float, actions: Sequence[Body] = ()) -> Body:
+        """`travel_rad` is the heading with which the vehicle would arrive."""
+        circle = {"a": ON_A_NODE_M, "b": ON_A_NODE_M, "theta": 0.0} if self._is_version_3 else ON_A_NODE_M
+        optional = self._optional(
+            {"theta": None if node.theta is None else math.remainder(node.theta, math.tau)},
+            {"theta": travel_rad, "allowedDeviationXY": circle, "allowedDeviationTheta": FACING_RAD},
+        )
+        return {
+            "nodeId": self._checked(node.id),
+            "sequenceId": sequence_id,
+            "released": True,
+            "nodePosition": {"x": node.x, "y": node.y, "mapId": node.map_id, **optional},
+            "actions": [*map(self._of_the_layout, node.actions), *actions],
+        }
+
+    def edge(self, edge: Edge, sequence_id: int, start: Node, end: Node, length_m: float) -> Body:
+        speed_m_s = min(self.speed_m_s, edge.max_speed_m_s or math.inf)
+        is_limited = speed_m_s < self.speed_m_s or self.sheet.supports("maxSpeed")
+        line = Trajectory(1, (0.0, 0.0, 1.0, 1.0), ((start.x, start.y, 1.0), (end.x, end.y, 1.0)))
+        wanted = {
+            "maxSpeed": speed_m_s if is_limited else None,
+            "orientation": edge.orientation and math.remainder(edge.orientation, math.tau),
+            "orientationType": edge.orientation_type,
+            "rotationAllowed": edge.rotation_allowed,
+            "maxRotationSpeed": edge.max_rotation_speed,
+            "minHeight": edge.min_height_m,
+            "maxHeight": edge.max_height_m,
+            "trajectory": edge.trajectory and _trajectory(edge.trajectory),
+        }
+        usual = {"length": length_m, "orientation": 0.0, "orientationType": "TANGENTIAL"}
+        written = {
+            "edgeId": self._checked(edge.id),
+            "sequenceId": sequence_id,
+            "released": True,
+            "startNodeId": start.id,
+            "endNodeId": end.id,
+            **self._optional(wanted, usual | {"rotationAllowed": True, "trajectory": _trajectory(line)}),
+            "actions": list(map(self._of_the_layout, edge.actions)),
+        }
+        return (
+            edge_in_version_3(written, names_its_ends=self.names_edge_ends) if self._is_version_3 else written
+        )
+
+    def _optional(self, wanted: Body, if_required: Body) -> Body:
+        fields = {
+            key: value for key, value in if_required.items() if parameter_key(key) in self.sheet.required
+        }
+        for key, value in wanted.items():
+            if value is not None and self.sheet.supports(key):
+                fields[key] = value
+            elif value is not None:
+                self.left_out.add(f"it takes no {key}, which the site asks for")
+        return fields
+
+    def _checked(self, own_id: str) -> str:
+        """A layout's ids can't be changed."""
+        lengths = self.sheet.protocol_limits.max_string_lens
+        if 0 < lengths.id_len < len(own_id) or (lengths.id_numerical_only and not own_id.isdigit()):
+            self.left_out.add("it doesn't take all of the layout's ids")
+        return own_id
+
+    def _of_the_layout(self, action: Action) -> Body:
+        return _action(
+            action.type, self.ids.new(Kind.LAYOUT_ACTION), action.blocking, dict(action.parameters)
+        )
+
+
+def _action(action_type: str, action_id: str, blocking: str, parameters: Body) -> Body:
+    action: dict[str, object] = {"actionType": action_type, "actionId": action_id, "blockingType": blocking}
+    if parameters:
+        action["actionParameters"] = [{"key": key, "value": value} for key, value in parameters.items()]
+    return action
+
+
+def _strictest(entry: ActionEntry) -> str:
+    return next((one for one in ("HARD", "SOFT", "SINGLE", "NONE") if one in entry.blocking_types), "HARD")
+
+
+def _trajectory(curve: Trajectory) -> Body:
+    points = [{"x": x, "y": y, "weight": weight} for x, y, weight in curve.points]
+    return {"degree": curve.degree, "knotVector": list(curve.knots), "controlPoints": points}

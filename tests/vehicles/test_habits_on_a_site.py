@@ -1,0 +1,102 @@
+"""Vehicles with habits carry parcels between real stations, on virtual time. Every answer is checked."""
+
+from random import Random
+
+import pytest
+
+from tests.vehicles import habits
+from tests.vehicles.habits import HABITS, having
+from tests.vehicles.rigs import AgvSite
+
+EACH_VERSION = pytest.mark.parametrize("version", [2, 3])
+# With both habits of such a pair, a vehicle would never tell what came of a lift.
+MUTE_PAIRS = (
+    (habits.NoSensor, habits.OmitsEmptyLoads),
+    (habits.IgnoresRequests, habits.OnlyAnswers),
+    (habits.ForgetsCancelledOrders, habits.WaitsForARetry),
+)
+FAULTS = (
+    AgvSite.kill_the_robot,
+    AgvSite.restart_the_vehicle,
+    AgvSite.cut_the_link,
+    AgvSite.take_it_in_hand,
+    AgvSite.restore_an_old_deck_file,
+)
+
+
+def site_with(monkeypatch, kind, parcels="PQ", **more):
+    site = AgvSite(monkeypatch, kind, **more)
+    for parcel in parcels:
+        site.submit(parcel)
+    return site
+
+
+@EACH_VERSION
+@pytest.mark.parametrize("habit", [*HABITS, habits.NeverSaysFinished])
+def test_a_vehicle_with_a_habit_delivers_through_a_kill_of_its_robot(monkeypatch, habit, version):
+    site = site_with(monkeypatch, having(habit, version=version))
+    site.run(200, lambda: site.agv.aboard and site.agv.at.real > 3)
+    assert site.places["P"] == 0
+    site.kill_the_robot()
+    assert site.follow("P", "Q") == ["delivered"] * 2
+    assert [kind for kind, station in site.agv.lifts if station != "reject"] == ["pick", "drop"] * 2
+
+
+@EACH_VERSION
+@pytest.mark.parametrize("habit", [habits.ForgetsCancelledOrders, habits.ForgetsEndedOrders])
+@pytest.mark.parametrize("finishes", [(), (habits.FinishesCancelledLifts,)])
+@pytest.mark.parametrize("lifts_before", [1, 2])
+def test_so_does_a_forgetful_one_whose_robot_is_killed_in_a_lift(
+    monkeypatch, habit, finishes, lifts_before, version
+):
+    site = site_with(monkeypatch, having(*finishes, habit, version=version))
+    site.run(200, lambda: site.agv.lift and len(site.agv.lifts) == lifts_before)
+    site.kill_the_robot()
+    assert site.follow("P", "Q") == ["delivered"] * 2
+
+
+@pytest.mark.parametrize(
+    "habit", [habits.ForgetsEndedOrders, habits.NeverSaysFinished, habits.DropsEndedActions]
+)
+@pytest.mark.parametrize("fault", [lambda site: None, *FAULTS[:-1]])
+def test_one_whose_loads_are_always_empty_picks_a_parcel_once_whatever_it_forgets(monkeypatch, habit, fault):
+    site = site_with(monkeypatch, having(habits.AlwaysEmpty, habit), "P")
+    site.run(20)
+    fault(site)
+    assert site.follow("P", for_s=100) != ["delivered"]
+    assert [kind for kind, _ in site.agv.lifts].count("pick") == 1
+
+
+def test_one_that_never_says_how_a_lift_ends_is_not_sent_to_the_reject_lane_for_ever(monkeypatch):
+    site = site_with(monkeypatch, having(habits.NoSensor, habits.NeverSaysFinished), "P")
+    site.follow("P", for_s=100)
+    assert (site.agv.lifts, site.wired.pilot.fault()) == ([("drop", "reject")] * 3, "lifts_untold")
+
+
+def story(monkeypatch, seed):
+    """Three habits and five faults, most of them near a lift."""
+    random = Random(seed)
+    chosen = sorted(random.sample(HABITS, 3), key=HABITS.index, reverse=True)
+    for one, other in MUTE_PAIRS:
+        if one in chosen and other in chosen:
+            chosen.remove(other)
+    kind = having(*chosen, version=random.choice([2, 3]))
+    site = site_with(monkeypatch, kind, "PQRS", delay_s=random.choice([0, 0, 0.3, 0.9]))
+    print(kind.__name__, kind.version, site.delay_s)
+    for _ in range(5):
+        site.run(random.choice([5, 60, 60]), lambda: site.agv.lift or site.vehicles[0].driver._file.deck.lift)
+        site.run(random.uniform(0, 3))
+        fault = random.choice(FAULTS)
+        print(f"{site.now:.1f} {fault.__name__}")
+        fault(site)
+        site.follow(*"PQRS", for_s=random.uniform(0, 8))
+    site.follow(*"PQRS", for_s=60)
+    site.submit("last")
+    assert site.follow("last", for_s=600) == ["delivered"], "it has not got going again"
+    site.follow(*"PQRS", for_s=1)
+    return site
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_no_mix_of_habits_and_faults_gives_a_wrong_answer_or_strands_the_vehicle(monkeypatch, seed):
+    story(monkeypatch, seed)
