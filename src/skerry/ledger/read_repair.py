@@ -34,7 +34,6 @@ class ReadRepair:
         self._generation: Generation | None = None  # of the round that is under way
         self._transfers: dict[NodeId, Transfer] = {}
         self._ask_all_at = inf
-        self._cached: tuple[object, Snapshot] | None = None
 
     def advance(self, generation: Generation, now: float) -> None:
         """Goes on with the round that is under way in this generation, or begins one."""
@@ -46,12 +45,13 @@ class ReadRepair:
         for peer in sorted(peers, key=env.detector.asked_at, reverse=True):
             enough = now < self._ask_all_at and can_read(generation, {env.me, *self._transfers})
             if not enough and peer not in self._transfers:
-                base = self._snapshot()
+                base = self._storage.snapshot()
                 self._transfers[peer] = Transfer(self._owner, generation.ballot, peer, base, initial=False)
         self._step(generation, now)
 
     def on_compare(self, sender: NodeId, message: Compare) -> None:
-        for page in self._snapshot().answer(message.fetch):
+        uncopied = Snapshot(self._storage.header, self._storage.table)
+        for page in list(uncopied.answer(message.fetch)):
             self._env.wire.send(sender, Compared(self._owner, message.round, page))
 
     def on_compared(self, generation: Generation, sender: NodeId, message: Compared, now: float) -> None:
@@ -70,13 +70,3 @@ class ReadRepair:
             if peer not in done and peer not in env.retired and now >= transfer.due:
                 env.detector.expect(peer, now)
                 env.wire.send(peer, Compare(self._owner, self.begun, transfer.request(now)))
-
-    def _snapshot(self) -> Snapshot:
-        """Its digests take a pass over all the rows, so it is kept until the disk is next written."""
-        storage = self._storage
-        if not storage.clean:
-            return storage.snapshot()
-        state = storage.metadata.version, storage.header
-        if self._cached is None or self._cached[0] != state:
-            self._cached = state, storage.snapshot()
-        return self._cached[1]

@@ -1,12 +1,12 @@
 """Finds a ledger's tasks by what a client knows of them: a barcode, and perhaps an attempt."""
 
 from bisect import bisect_left, insort
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from skerry.ledger.tombstones import PAGE_PREFIX, Located, Tombstones
 from skerry.model.ledger_rows import Row
-from skerry.model.task_id import ATTEMPT_MAX, NEWEST, parse_task
+from skerry.model.task_id import ATTEMPT_MAX, NEWEST, barcode_of, parse_task
 
 
 class _Use(NamedTuple):
@@ -25,6 +25,7 @@ class TaskIndex:
 
     def __init__(self) -> None:
         self._uses: dict[str, list[_Use]] = {}  # by barcode, oldest first
+        self._barcodes: list[str] = []  # in order
         self.pages: set[str] = set()  # the rows that are no tasks
         self.tombstones = Tombstones()
 
@@ -35,8 +36,10 @@ class TaskIndex:
             if row.task.startswith(PAGE_PREFIX):
                 self.tombstones.put(row.task, row.salt)
         elif parts := parse_task(row.task):
-            uses = self._uses.setdefault(parts.barcode, [])
-            if all(use.task != row.task for use in uses[_span(uses, parts.attempt)]):
+            if (uses := self._uses.get(parts.barcode)) is None:
+                self._uses[parts.barcode] = [_Use(parts.attempt, row.serial, row.task)]
+                insort(self._barcodes, parts.barcode)
+            elif all(use.task != row.task for use in uses[_span(uses, parts.attempt)]):
                 insort(uses, _Use(parts.attempt, row.serial, row.task))
 
     def discard(self, task: str) -> None:
@@ -48,13 +51,17 @@ class TaskIndex:
             span = _span(uses, parts.attempt)
             uses[span] = [use for use in uses[span] if use.task != task]
             if not uses:
-                del self._uses[parts.barcode]
+                del self._uses[parts.barcode], self._barcodes[bisect_left(self._barcodes, parts.barcode)]
 
-    def listed(self, after: str) -> Iterator[str]:
-        """Tasks in the order of their barcodes and attempts, from after a task's id or a whole barcode."""
+    def listed(self, after: str, among: Iterable[str] | None = None) -> Iterator[str]:
+        """Tasks in the order of their barcodes and attempts, from after a task's id or a whole barcode.
+
+        With `among`, it leaves out every barcode that none of those tasks has.
+        """
         parts = parse_task(after)
         start = (parts.barcode, parts.attempt) if parts else (after, ATTEMPT_MAX)
-        for barcode in sorted(barcode for barcode in self._uses if barcode >= start[0]):
+        barcodes = self._barcodes if among is None else sorted(set(map(barcode_of, among)))
+        for barcode in map(barcodes.__getitem__, range(bisect_left(barcodes, start[0]), len(barcodes))):
             attempts = self.attempts(barcode)
             yield from (task for attempt, task in attempts.items() if (barcode, attempt) > start)
 

@@ -6,6 +6,7 @@ from typing import TypeVar
 
 from msgspec import Struct
 
+from skerry.model.ledger_rows import OutcomeKind
 from skerry.model.node_names import NodeId
 from skerry.model.tasks import OUTCOMES, State, StatusCode, TaskResponse, TaskStatus
 
@@ -32,6 +33,14 @@ class Query(Struct, frozen=True, kw_only=True):
     open: bool | None = None  # True: it has no outcome yet
     after: str = ""  # the previous page's `next`
     limit: int = 100
+
+    def outcomes(self) -> set[OutcomeKind]:
+        """Those that a matching task can have."""
+        kinds = {OutcomeKind.OPEN} if self.open is not False and self.state not in OUTCOMES else set()
+        if not (self.open or self.overdue):
+            ended = (kind for kind in OutcomeKind if kind is not OutcomeKind.OPEN)
+            kinds.update(kind for kind in ended if self.state in (None, kind.state))
+        return kinds
 
     def matches(self, status: TaskStatus, carrier: NodeId) -> bool:
         """A parcel that is being lifted reads `waiting` with no robot, but it has its carrier already."""

@@ -11,6 +11,7 @@ owner has a handover and an intake. They all react to the ledger's changes, one 
 
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from itertools import chain
 from math import inf
 
 from msgspec.structs import replace
@@ -39,6 +40,7 @@ from skerry.model.task_id import TaskId, parse_task
 from skerry.model.tasks import State, TaskRequest, TaskStatus
 from skerry.net.wire.messages import Wire
 
+_SORTED_ANEW = 512  # tasks, which is quicker than to look for them among all
 _HEARTBEAT_S = 5.0
 _EXPECT_CARRIER_S = 3600.0  # it may come after its task has been pruned
 
@@ -148,14 +150,13 @@ class HeldLedger:
 
     def listed(self, query: Query) -> Iterator[TaskStatus]:
         """As this replica has them. A client is told only with the evidence that it does not lag."""
-        for task in self.ledger.index.listed(query.after):
-            row = self.ledger.committed.get(task)
-            # The console lists the open tasks every 2 s, and most rows have ended.
-            if (
-                row
-                and (row.open or not query.open)
-                and query.matches(status := self.status(task), row.carrier)
-            ):
+        commits, kinds = self.ledger.commits, query.outcomes()
+        groups = [commits.by_outcome[kind] for kind in kinds]
+        # The console lists the open tasks every 2 s, and most rows have ended.
+        among = chain(*groups) if sum(map(len, groups)) <= _SORTED_ANEW else None
+        for task in self.ledger.index.listed(query.after, among):
+            row = commits.rows.get(task)
+            if row and row.end.kind in kinds and query.matches(status := self.status(task), row.carrier):
                 yield status
 
     def outcomes(self, after: int, limit: int) -> tuple[NumberedOutcome, ...]:

@@ -129,7 +129,7 @@ class Evidence:
         if self._owed is None:
             if not ledger.read_repair(self._round, now):
                 return False
-            self._owed = [row for task, row in ledger.rows.items() if row != ledger.committed.get(task)]
+            self._owed = [ledger.rows[task] for task in ledger.commits.behind]
         self._owed = [row for row in self._owed if not self._is_committed(row)]
         return not self._owed
 

@@ -54,7 +54,9 @@ _SLOTS = (0, 4096)  # in blocks of their own, so that one torn write can't spoil
 _PROBE_EVERY_S = 5.0
 _SHARE_FOR_COUNTS = 0.05  # of the disk's time
 _ENTRIES_A_STATEMENT = 32
+# A commit writes about three pages to the log, and a row has under 200 bytes.
 _SETUP = """
+PRAGMA page_size = 1024;
 PRAGMA locking_mode = EXCLUSIVE;
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
