@@ -1,11 +1,15 @@
 """Stations that are short of processors answer late. That must not make the others ask them ever more."""
 
+from collections import Counter
+
+import pytest
+
 from skerry.auction import STRATEGY
+from skerry.net.authenticated_channel import Channel
 from skerry.site_plan import PlanAcceptor
 from skerry.site_plan.transfer import RequestBallots
 from skerry_testbed.history import MemoryWriter
 from skerry_testbed.sim import Failpoints, Simulation
-from tests.known_issues import expect, known_issue
 from tests.world.floors import fleet_setup_of
 
 
@@ -55,14 +59,37 @@ class SharedProcessor(Failpoints):
         return (int(self.free_at_ms - self.timeline.ms) + 1,)
 
 
-@known_issue(730, "the ledgers repeat their requests at a fixed rate, so late answers make more of them")
-def test_a_hall_whose_start_is_under_three_seconds_of_work_serves_within_ten():
+@pytest.mark.parametrize("packet_ms", [0.1, 0.3])
+def test_a_hall_whose_start_is_some_seconds_of_work_serves_within_ten(packet_ms):
     fleet_setup = fleet_setup_of(["E." * 40, "." * 80, "." * 80, "S" * 80], "fleet.robots = 1")
-    simulation = Simulation(fleet_setup, STRATEGY, MemoryWriter, None, processor := SharedProcessor(0.1))
+    simulation = Simulation(
+        fleet_setup, STRATEGY, MemoryWriter, None, processor := SharedProcessor(packet_ms)
+    )
     processor.timeline, serving = simulation.timeline, []
     simulation.start()
     simulation.run_until(10.0)
     for station in fleet_setup.inducts:
         simulation.hosts[station].call(lambda node, now: serving.append(node._readiness.serving))
     assert len(serving) == 40
-    expect(all(serving), f"{sum(serving)} stations serve")
+    assert all(serving), f"{sum(serving)} stations serve"
+
+
+def test_the_greetings_of_a_large_site_also_confirm_the_plan_and_read_the_drains(monkeypatch):
+    send, sent = Channel.send, Counter()
+
+    def counting(channel, to, message):
+        sent[type(message).__name__] += 1
+        send(channel, to, message)
+
+    monkeypatch.setattr(Channel, "send", counting)
+    fleet_setup = fleet_setup_of(["E." * 24, "." * 48, "." * 48, "S" * 48], "fleet.robots = 1")
+    simulation, ready = Simulation(fleet_setup, STRATEGY, MemoryWriter, None, SlowWire(1)), []
+    simulation.start()
+    simulation.run_until(1.0)
+    for station in fleet_setup.inducts:
+        simulation.hosts[station].call(
+            lambda node, now: ready.append(node.plan_confirmation.confirmed and node._drains.has_caught_up)
+        )
+    assert ready == [True] * 24
+    assert (sent["HelloReply"], sent["ShareServiceState"]) == (24 * 23, 0)
+    assert sent["Ping"] <= 3 * 48  # the eject stations ask to be vouched for

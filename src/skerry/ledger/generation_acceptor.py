@@ -41,7 +41,7 @@ class Acceptor:
         """Either side gives a proposal up after hearing nothing of the other for this long. It grows while
         proposals fail, or slow disks or a starved machine would make every one of them fail."""
         least_s = _PATIENCE_S[min(self._fruitless, len(_PATIENCE_S) - 1)]
-        return least_s + _ROUND_TRIPS * self._env.detector.round_trip_s
+        return least_s + _ROUND_TRIPS * self._env.wire.round_trips.longest_s
 
     def on_established(self) -> None:
         self._fruitless = 0
@@ -92,7 +92,7 @@ class Acceptor:
     def on_formed(self, ballot: Ballot, now: float) -> None:
         """If this replica is to install that generation, the offer comes at once. Or else it was left out."""
         if self._holds(ballot) and not self._installing:
-            self.busy_until = min(self.busy_until, now + _PATIENCE_S[0])
+            self.busy_until = min(self.busy_until, now + self._env.detector.silent_s)
 
     def on_refused(self, sender: NodeId, ballot: Ballot) -> None:
         """A proposer that refuses its own ballot has given it up."""
@@ -123,7 +123,7 @@ class Acceptor:
             self._ballot = NO_BALLOT
         elif self._installing and not (transfer := self._installing[1]).result:
             if now >= transfer.due:
-                self._send(transfer.source, transfer.request(now))
+                self._send(transfer.source, transfer.request(now, self._env.wire.round_trips))
             return transfer.due
         else:
             return self.busy_until

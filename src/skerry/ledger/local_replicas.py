@@ -34,9 +34,9 @@ from skerry.net.wire.replication import (
 )
 
 _GREETINGS_AT_ONCE = 32
-_GREET_AGAIN_S = 0.05
 _GREET_WHILE_WORKING_S = 0.5  # once its own ledger no longer waits for the answers
 _ASK_WHO_HAS_FOUNDED_S = 1.0
+_FEW_STATIONS = 16
 
 
 class LocalReplicas:
@@ -67,7 +67,11 @@ class LocalReplicas:
         for owner in sorted(owners_in(stored) | self._planned_here() | {context.me}):
             self._open(owner, stored)
         self.own = self._replicas[context.me]
-        self._told_by = {context.me}  # those that have passed on all their drains and retirements
+        self.told_by = {context.me}
+        """The stations that have passed on all their drains and retirements since this one started."""
+        self.told_by_founded = {context.me}
+        """Those of them that had a ledger of their own when they said so."""
+        self._answered_at: float | None = None  # when a greeting was last answered, or the first was sent
         self._has_caught_up = False
         self._begin_greeting()
 
@@ -90,6 +94,7 @@ class LocalReplicas:
         # Those that have not answered the greeting, the nearest in the ring first.
         self._roll_call = RollCall(self._env.me, _GREETINGS_AT_ONCE)
         self._awaited = dict.fromkeys(node for node in others if node not in self._env.retired)
+        self._greeted_at: dict[NodeId, float] = {}
         self._greeted_back: set[NodeId] = set()
         self._founded: set[NodeId] = set()  # those that have answered, and have ledgers of their own
         self._greet_at = self._ask_who_has_founded_at = -inf
@@ -116,6 +121,14 @@ class LocalReplicas:
         now = self._env.wire.now
         return now < self._env.plan_witnesses.listens_until(now)
 
+    def is_greeting_a_large_site(self) -> bool:
+        """Its first greetings are still being answered. Whoever else must hear many stations uses those
+        answers, and does not yet ask for itself, since each such exchange costs the square of the site."""
+        env = self._env
+        if len(self.placement.hosts) <= _FEW_STATIONS or not self._awaited or self._answered_at is None:
+            return False
+        return env.wire.now < self._answered_at + 2 * env.detector.silent_s
+
     @property
     def disk_failing(self) -> bool:
         return any(replica.disk_failing for replica in self._replicas.values())
@@ -126,7 +139,7 @@ class LocalReplicas:
         It takes a commit quorum of its own ledger, without which the station could not begin to serve anyway.
         """
         if not self._has_caught_up and self.own.recovered and self.own.generation:
-            self._has_caught_up = can_commit(self.own.generation, self._told_by)
+            self._has_caught_up = can_commit(self.own.generation, self.told_by)
         return self._has_caught_up
 
     def belongs_here(self, owner: NodeId) -> bool:
@@ -206,7 +219,10 @@ class LocalReplicas:
         elif isinstance(message, HelloReply):
             env.detector.clear(sender)
             if message.has_told_you_all:
-                self._told_by.add(sender)
+                self._answered_at = now if sender not in self.told_by else self._answered_at
+                self.told_by.add(sender)
+                if message.has_own_ledger:
+                    self.told_by_founded.add(sender)
             is_told = message.has_told_you_all or self.has_caught_up()
             if is_told and (self.own.generation or not message.knows_your_ledger):
                 self._awaited.pop(sender, None)
@@ -252,16 +268,29 @@ class LocalReplicas:
         wire.send(sender, HelloReply(knows_theirs, self._has_told_all(sender), bool(self.own.generation)))
         if sender in self._awaited and sender not in self._greeted_back:
             self._greeted_back.add(sender)  # it has only just started: no need to wait for the timer
-            wire.send(sender, Hello())
+            if not self.is_greeting_a_large_site():
+                self._greeted_at.pop(sender, None)
+            self._say_hello(sender)
+
+    def _say_hello(self, station: NodeId) -> None:
+        """Unless the answer to the last greeting may be on its way. With its challenges, that takes three
+        round trips."""
+        wire = self._env.wire
+        if wire.now >= self._greeted_at.get(station, -inf) + 3 * wire.round_trips.recent_s:
+            self._greeted_at[station] = wire.now
+            wire.send(station, Hello())
 
     def _greet(self, now: float) -> None:
         if self.awaited_to_start:
             self._env.plan_witnesses.ask()
+        if self._answered_at is None:
+            self._answered_at = now
         many = len(self._awaited) > _GREETINGS_AT_ONCE
         for station in self._roll_call.next_round(self._awaited):
-            self._env.wire.send(station, Hello())
+            self._say_hello(station)
             self._env.detector.expect(station, now)
-        self._greet_at = now + (_GREET_WHILE_WORKING_S if self.own.recovered and not many else _GREET_AGAIN_S)
+        least_s = _GREET_WHILE_WORKING_S if self.own.recovered and not many else 0.0
+        self._greet_at = now + max(least_s, self._env.wire.round_trips.repeat_s())
         if not self.own.generation and len(self._awaited) == 1 and now >= self._ask_who_has_founded_at:
             self._ask_who_has_founded_at = now + _ASK_WHO_HAS_FOUNDED_S
             self._ask_who_has_founded(*self._awaited)

@@ -17,7 +17,7 @@ from skerry.ledger.storage import LedgerStorage
 from skerry.model.node_names import NodeId
 from skerry.net.wire.replication import Compare, Compared, Generation
 
-_ASK_ALL_S = 0.1
+_ASK_ALL_REPEATS = 2  # after the time of so many, it asks every peer
 
 
 class ReadRepair:
@@ -39,7 +39,8 @@ class ReadRepair:
         """Goes on with the round that is under way in this generation, or begins one."""
         env = self._env
         if generation != self._generation:
-            self._generation, self._transfers, self._ask_all_at = generation, {}, now + _ASK_ALL_S
+            self._generation, self._transfers = generation, {}
+            self._ask_all_at = now + _ASK_ALL_REPEATS * env.wire.round_trips.repeat_s()
             self.begun += 1
         peers = [node for node in generation.members if node != env.me and node not in env.retired]
         for peer in sorted(peers, key=env.detector.asked_at, reverse=True):
@@ -69,4 +70,5 @@ class ReadRepair:
         for peer, transfer in self._transfers.items():
             if peer not in done and peer not in env.retired and now >= transfer.due:
                 env.detector.expect(peer, now)
-                env.wire.send(peer, Compare(self._owner, self.begun, transfer.request(now)))
+                request = transfer.request(now, env.wire.round_trips)
+                env.wire.send(peer, Compare(self._owner, self.begun, request))

@@ -5,9 +5,10 @@ from math import inf
 
 from skerry.ledger.state_transfer import Snapshot, Transfer
 from skerry.model.node_names import NodeId
+from skerry.net.round_trips import RoundTrips
 from skerry.net.wire.replication import Ballot, FetchRows, RowPage
 
-_BLOCKED_S = 0.45  # several requests have gone unanswered by then
+_BLOCKED_REPEATS = 9  # in the time of so many, mere loss would have let a page through
 
 
 class RowFetch:
@@ -17,7 +18,9 @@ class RowFetch:
         ballot: Ballot,
         sources: Sequence[NodeId],
         send: Callable[[NodeId, FetchRows], None],
+        round_trips: RoundTrips,
     ) -> None:
+        self._round_trips = round_trips
         self._about = owner, ballot
         self._unasked = list(sources)
         self._send = send
@@ -55,7 +58,8 @@ class RowFetch:
 
     def on_heard(self, source: NodeId, asked_at: float) -> None:
         """It has answered another request, of that time."""
-        if source in self.awaited and asked_at >= self._moved_at[source] + _BLOCKED_S:
+        blocked_s = _BLOCKED_REPEATS * self._round_trips.repeat_s()
+        if source in self.awaited and asked_at >= self._moved_at[source] + blocked_s:
             self.blocked.add(source)
 
     def step(self, now: float) -> float:
@@ -66,5 +70,5 @@ class RowFetch:
                 self.begin(self._merged, now, all_at_once=True)
         for source, transfer in self._transfers.items():
             if now >= transfer.due:
-                self._send(source, transfer.request(now))
+                self._send(source, transfer.request(now, self._round_trips))
         return min((transfer.due for transfer in self._transfers.values()), default=inf)

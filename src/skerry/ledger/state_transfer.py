@@ -14,12 +14,12 @@ from msgspec import msgpack
 from skerry.ledger.row_table import END, START, RowTable, place_of
 from skerry.model.ledger_rows import LedgerHeader, Row
 from skerry.model.node_names import NodeId
+from skerry.net.round_trips import RoundTrips
 from skerry.net.wire.replication import Ballot, FetchRows, Position, RowPage
 
 _ROW_BYTES_A_MESSAGE = 820
 _PAGES_AT_ONCE = 16
 _SMALL_RANGE = 32
-_RETRY_S = 0.05
 
 
 def in_batches(rows: Iterable[Row]) -> Iterator[tuple[Row, ...]]:
@@ -77,7 +77,7 @@ class Transfer:
         self, owner: NodeId, ballot: Ballot, source: NodeId, base: Snapshot, *, initial: bool
     ) -> None:
         self.source = source
-        self.due = -inf
+        self.due = self._first_asked_at = -inf
         self.result: Snapshot | None = None
         self._about = owner, ballot, initial
         self._base = base
@@ -91,8 +91,10 @@ class Transfer:
         """A page that leaves this as it was is no sign of life: a bad link may pass only the small ones."""
         return self._after, self._span
 
-    def request(self, now: float) -> FetchRows:
-        self.due = now + _RETRY_S
+    def request(self, now: float, round_trips: RoundTrips) -> FetchRows:
+        if self.due == -inf:
+            self._first_asked_at = now
+        self.due = now + round_trips.repeat_s(now - self._first_asked_at, self.source)
         upto = self._base.table.reach(self._after, self._span)
         narrow = self._base.table.count(self._after, upto) > _SMALL_RANGE
         return FetchRows(*self._about, self._after, upto, self._base.table.digest(self._after, upto), narrow)

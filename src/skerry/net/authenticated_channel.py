@@ -3,7 +3,7 @@
 A packet names its sender and addressee and ends in a keyed BLAKE2b tag. That stops forgery; tickets stop
 replay. The receiver gives each sender a random *ticket*, and accepts each of the sender's counters once
 under it. A packet with any other ticket only earns a *challenge* that offers a new one, upon which a
-living sender repeats the message, if it is under a second old. A receiver that restarts has forgotten its
+living sender repeats the message, if it is recent. A receiver that restarts has forgotten its
 tickets, so nothing recorded earlier is of use.
 
 Every start of a node is a new *incarnation*, a random number, and a ticket is bound to the incarnation that
@@ -18,6 +18,8 @@ induct station, of two eject stations, or of the only other station that the sit
 
 On a site each pair of nodes has a key of its own, so no node can speak as another. The key is also derived
 from the plan, so only nodes that hold the same one understand each other.
+
+A packet between two induct stations also measures their round trip (`round_trips.py`), if it has room.
 """
 
 import struct
@@ -34,11 +36,13 @@ from skerry.model.errors import MustStop
 from skerry.model.formats import FORMAT
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry.model.ports import WIRE_MTU, Link, NodeContext
+from skerry.net.round_trips import STAMPS, RoundTrips
 
 M = TypeVar("M")
 
 _HEADER = struct.Struct("<HHBBQQQ")  # sender, addressee, format, kind, incarnation, ticket, counter
 _MESSAGE, _CHALLENGE, _SUPERSEDED = range(3)  # the incarnation in the last two kinds is the addressee's
+_STAMPED = 0x80  # added to the kind: stamps follow the header
 _SUPERSEDED_KEPT = 4
 _TAG_BYTES = 16
 _WINDOW = 64  # how far a packet may be overtaken
@@ -80,6 +84,7 @@ class Channel(Generic[M]):
     def __init__(self, context: NodeContext, link: Link, name: str, decoder: Decoder[M], peers: int) -> None:
         self._context = context
         self._me = context.me
+        self._is_induct = kind_of(context.me) is Kind.INDUCT
         self._random = context.random
         self._recorder = context.recorder
         self._link = link
@@ -97,6 +102,7 @@ class Channel(Generic[M]):
         self._complain_at = -inf
         self.incarnation = self._fresh()
         self.now = 0.0
+        self.round_trips = RoundTrips()
 
     def __len__(self) -> int:
         return len(self._peers)
@@ -104,6 +110,8 @@ class Channel(Generic[M]):
     def advance(self, now: float) -> None:
         """Sets the time, as `receive` does. A node calls it before it sends of its own accord."""
         self.now = now
+        if self._is_induct:
+            self.round_trips.advance(now)
 
     def on_plan(self) -> None:
         """The keys change. Incarnations and tickets stay, so no peer takes this node for restarted."""
@@ -120,7 +128,7 @@ class Channel(Generic[M]):
 
     def receive(self, packet: bytes, now: float) -> Received[M] | None:
         """The message, if it is authentic, meant for this node, and has not been accepted before."""
-        self.now = now
+        self.advance(now)
         if len(packet) > WIRE_MTU:
             return self._drop("oversized")
         if len(packet) < _HEADER.size + _TAG_BYTES:
@@ -137,8 +145,10 @@ class Channel(Generic[M]):
             return self._drop("other_format")
         if not self._plan_port.has(sender):
             return self._drop("not_in_plan")
+        body_at = _HEADER.size + STAMPS.size * (kind >= _STAMPED)
+        kind, stamps = kind & ~_STAMPED, signed[_HEADER.size : body_at]
         if kind == _CHALLENGE:
-            return self._meet_challenge(sender, incarnation, ticket, counter)
+            return self._meet_challenge(sender, incarnation, ticket, counter, stamps)
         if kind == _SUPERSEDED:
             return self._stop_if_superseded(sender, incarnation)
         peer = self._peer(sender)
@@ -154,10 +164,16 @@ class Channel(Generic[M]):
             return self._drop("unticketed" if ticket == _NO_TICKET else "stale")
         if not _first_time(peer, counter):
             return self._drop("replayed")
+        if counter == peer.highest:
+            self._measure(sender, stamps)
         try:
-            return Received(sender, incarnation, self._decoder.decode(signed[_HEADER.size :]))
+            return Received(sender, incarnation, self._decoder.decode(signed[body_at:]))
         except (DecodeError, UnicodeDecodeError, RecursionError):
             return self._drop("malformed")
+
+    def _measure(self, sender: NodeId, stamps: bytes) -> None:
+        if len(stamps) == STAMPS.size and kind_of(sender) is Kind.INDUCT:
+            self.round_trips.on_stamps(sender, *STAMPS.unpack(stamps))
 
     def _unauthentic(self, packet: bytes, why: str) -> Received[M] | None:
         return None if self._plan_port.on_unauthentic(packet) else self._drop(why)
@@ -196,17 +212,18 @@ class Channel(Generic[M]):
         return any(station not in (self._me, other) for station in stations)
 
     def _meet_challenge(
-        self, sender: NodeId, incarnation: int, offer: int, counter: int
+        self, sender: NodeId, incarnation: int, offer: int, counter: int, stamps: bytes
     ) -> Received[M] | None:
         peer, sent = self._peer(sender), self._sent.get(counter)
         # A straggler from before the last change of ticket must not cause another, or they never end.
         is_news = incarnation == self.incarnation and peer.theirs_since < counter <= self._counter
         if is_news:  # also if the message has been forgotten, or a busy node could never reach a slow one
             peer.theirs, peer.theirs_since = offer, self._counter
+            self._measure(sender, stamps)
         if incarnation != self.incarnation or sent is None or sent.to != sender:
             return None if is_news else self._drop("stale")
         del self._sent[counter]
-        if self.now < sent.at + _REPEAT_S:
+        if self.now < sent.at + _REPEAT_S + self.round_trips.longest_s:
             self._transmit(sender, sent.body, sent.at)
         return None
 
@@ -220,6 +237,8 @@ class Channel(Generic[M]):
     def _emit(
         self, to: NodeId, kind: int, incarnation: int, ticket: int, counter: int, body: bytes = b""
     ) -> None:
+        if self._is_induct and kind_of(to) is Kind.INDUCT and len(body) + STAMPS.size <= BODY_BYTES:
+            kind, body = kind | _STAMPED, self.round_trips.stamps_for(to) + body
         signed = _HEADER.pack(self._me, to, FORMAT, kind, incarnation, ticket, counter) + body
         if tag := self._tag(to, signed):
             self._link.send(to, signed + tag)

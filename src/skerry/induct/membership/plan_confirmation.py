@@ -9,7 +9,7 @@ as many as a vote on a plan does (`site_plan/plan_vote.py`), and never fewer tha
 An eject station on a new disk is not heard until its plan has been vouched for (`ledger/witnesses.py`).
 """
 
-from collections.abc import Set
+from collections.abc import Callable, Set
 from math import inf
 
 from skerry.model.node_names import Kind, NodeId, in_words
@@ -25,7 +25,10 @@ _ASK_EVERY_S = 0.1
 class PlanConfirmation:
     """Once confirmed, a station stays so: a command that can't give it the next plan says so."""
 
-    def __init__(self, context: NodeContext, wire: Wire, retired: Set[NodeId]) -> None:
+    def __init__(
+        self, context: NodeContext, wire: Wire, retired: Set[NodeId], is_greeting: Callable[[], bool]
+    ) -> None:
+        self._is_greeting = is_greeting
         self._context = context
         self._wire = wire
         self._retired = retired
@@ -61,9 +64,12 @@ class PlanConfirmation:
             self._heard.add(station)
 
     def step(self, now: float) -> float:
-        """Pings the stations that have not been heard, in turn, and says when it will again."""
+        """Pings the stations that have not been heard, in turn, unless the answers to the station's greetings
+        are about to do as well. It says when it will look again."""
         if now >= self._ask_at and not self.confirmed:
-            self._ask_at = now + _ASK_EVERY_S
+            self._ask_at = now + max(_ASK_EVERY_S, self._wire.round_trips.repeat_s())
+            if self._is_greeting():
+                return self._ask_at
             kinds = self._other_inducts(), self._context.floor.eject_ids
             for roll_call, stations in zip(self._roll_calls, kinds, strict=True):
                 for station in roll_call.next_round(set(stations) - self._heard):

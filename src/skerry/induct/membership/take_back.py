@@ -156,7 +156,8 @@ class _ClosedVolume:
                 self._check_for_a_later_epoch(status)
                 continue
             if now >= transfer.due:
-                self._send(transfer.source, FetchClosed(self._ledger.owner, transfer.request(now)))
+                request = transfer.request(now, self._ledger.round_trips)
+                self._send(transfer.source, FetchClosed(self._ledger.owner, request))
             wake = min(wake, transfer.due)
         return wake
 

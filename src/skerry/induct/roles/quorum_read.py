@@ -118,7 +118,7 @@ class Evidence:
         ask = self._about.name if self._about else None
         on_probed = partial(self._on_probed, self._horizon)
         if not self._probed and now >= self._probe_at and self._ledger.probe(ask, on_probed):
-            self._probe_at = now + _PROBE_S
+            self._probe_at = now + max(_PROBE_S, self._ledger.round_trips.repeat_s())
         return self._probed
 
     def _on_probed(self, horizon: int) -> None:

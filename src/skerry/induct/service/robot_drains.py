@@ -13,7 +13,8 @@ Of two first posts that tie, at most one is settled (`ServiceState.join`).
 
 A station that starts may have missed drains, and so may its mirrors. Every other station tells it all states
 (`service_registry.py`), and answers its read about itself only once it has echoed them. So when that read
-ends, it knows every drain. Until then it saves tasks, but loads nobody.
+ends, it knows every drain. Until then it saves tasks, but loads nobody. The answer to a greeting says as
+much as the answer to that read, so the read is made only if too few of those have come.
 
 A robot follows the highest version that it has heard. If the stations have lost that version, it would never
 follow them again. So a station that it contradicts settles its state, and then *overrules* it.
@@ -74,7 +75,13 @@ class RobotDrains:
 
     def catch_up(self) -> bool:
         """Whether it has learned every drain from before its start. If not, call again in `ASK_AGAIN_S`."""
-        self.has_caught_up = next(self._catching_up, "done") is not None
+        if self.has_caught_up:
+            return True
+        ledgers, voters = self._ledgers, self.voters
+        if voters <= ledgers.told_by or len(voters & ledgers.told_by_founded) >= read_size(len(voters)):
+            self.has_caught_up, self._catching_up = True, iter(())
+        elif not ledgers.is_greeting_a_large_site():
+            self.has_caught_up = next(self._catching_up, "done") is not None
         return self.has_caught_up
 
     def is_in_service(self, robot: NodeId) -> bool:
@@ -144,7 +151,8 @@ class RobotDrains:
                     return
                 if states != asked or self._wire.now >= ask_at:
                     to_ask = lacking if states != asked else roll_call.next_round(lacking)
-                    asked, ask_at = states, self._wire.now + ASK_AGAIN_S
+                    again_s = max(ASK_AGAIN_S, self._wire.round_trips.repeat_s())
+                    asked, ask_at = states, self._wire.now + again_s
                     for voter in to_ask:
                         if voter != self._me:
                             self._wire.send(voter, ShareServiceState(False, nonce, states[0], states[1:]))
