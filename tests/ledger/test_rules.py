@@ -17,6 +17,7 @@ from skerry.model.ledger_rows import LedgerHeader, Row
 from skerry.model.node_names import Kind
 from skerry.model.task_routes import Terms
 from skerry.net.authenticated_channel import BODY_BYTES
+from skerry.net.round_trips import RoundTrips
 from skerry.net.wire.replication import BALLOTS_A_VOLUME, Ballot, DiskVersion, Purpose, Replicate
 from skerry_testbed.checker.evidence.quorums import DISKS_BORNE, TO_COMMIT, TO_RECOVER
 
@@ -79,7 +80,8 @@ def test_a_transfer_is_exact_whatever_is_lost_repeated_or_reordered(seed: int) -
     source, transfer = snapshot(), Transfer(1, Ballot(1, 1), 2, snapshot(), initial=True)
     on_the_way = []
     while transfer.result is None:
-        on_the_way += [page for page in source.answer(transfer.request(0)) for _ in range(rng.randint(0, 2))]
+        request = transfer.request(0, RoundTrips())
+        on_the_way += [page for page in source.answer(request) for _ in range(rng.randint(0, 2))]
         rng.shuffle(on_the_way)
         for _ in range(rng.randint(0, len(on_the_way))):
             transfer.on_page(on_the_way.pop())

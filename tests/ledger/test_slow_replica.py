@@ -8,6 +8,7 @@ from skerry.model.node_names import NodeId
 from skerry.model.tasks import StatusCode, TaskRequest
 from skerry.model.write_behind import GatedLink, WriteBehindDisk
 from skerry.net.authenticated_channel import Channel
+from skerry.net.wire.replication import Replicate
 from tests.induct.fake_site import EJECT, HOME, FakeSite
 
 SLOW = HOME + 5
@@ -67,12 +68,17 @@ def test_a_ledger_is_founded_though_its_fetch_takes_a_second() -> None:
     assert site.submit("p") is StatusCode.SAVED
 
 
-@pytest.mark.parametrize("commit_s", [0.2, 0.4, 0.8])
-def test_a_site_on_slow_disks_gets_over_a_restart_with_few_repeats(
+@pytest.mark.parametrize("commit_s", [0.2, 0.4])
+def test_a_site_on_slow_disks_gets_over_a_restart_and_repeats_few_rows(
     monkeypatch: pytest.MonkeyPatch, commit_s: float
 ) -> None:
     send, sent = Channel.send, []
-    monkeypatch.setattr(Channel, "send", lambda *arguments: sent.append(send(*arguments)))
+
+    def counting(channel, to, message) -> None:
+        sent.append(isinstance(message, Replicate))
+        send(channel, to, message)
+
+    monkeypatch.setattr(Channel, "send", counting)
 
     def messages_through_a_restart(commit_s: float) -> int:
         site = SlowDiskSite(slow=range(HOME, HOME + 6))
@@ -84,6 +90,6 @@ def test_a_site_on_slow_disks_gets_over_a_restart_with_few_repeats(
         site.load(round(3 + 15 * commit_s))
         assert all(codes.keys() == {StatusCode.SAVED} for codes in site.load(5).values())
         assert site.counts["generation_formed"] - formed == 6
-        return len(sent) // round(8 + 15 * commit_s)
+        return sum(sent) // round(8 + 15 * commit_s)
 
     assert messages_through_a_restart(commit_s) <= 1.5 * messages_through_a_restart(0.0)

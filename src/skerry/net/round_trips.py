@@ -28,10 +28,11 @@ _BACKLOG_S = 0.1  # after a pause, in which it reads the packets that have waite
 _FIRST_LEAP_S = 1.0  # a sample counts for this much, or for twice the last, so that a straggler does little
 _LONGEST_S = 4.0
 _REMEMBERED_S = 20.0
+_RECENT_KEPT = 0.75  # at each shorter sample
 _PEERS = 10  # so many share a ledger with a station
 
 _LEAST_REPEAT_S = 0.05
-_ROUND_TRIPS_A_REPEAT = 1.5
+_ROUND_TRIPS_A_REPEAT = 2  # a request that just misses a group commit waits for two
 _MERE_LOSS_S = (
     1.0  # until a request has gone unanswered for so long, backing off would only slow a lossy wire
 )
@@ -40,7 +41,7 @@ _BACKED_OFF_S = 0.5
 
 
 class _Estimate(NamedTuple):
-    recent_s: float  # halves with each shorter sample
+    recent_s: float  # fades with each shorter sample
     longest_s: float  # fades with time
     at: float
 
@@ -97,7 +98,10 @@ class RoundTrips:
         age_ms = (self._stamp() - echo + _WRAP_MS // 2) % _WRAP_MS - _WRAP_MS // 2
         before = self._estimates.pop(peer, _UNKNOWN)
         sample_s = min(age_ms / 1000, max(_FIRST_LEAP_S, 2 * before.recent_s), _LONGEST_S)
-        recent_s, longest_s = max(sample_s, before.recent_s / 2), max(sample_s, before.faded_s(now))
+        recent_s, longest_s = (
+            max(sample_s, _RECENT_KEPT * before.recent_s),
+            max(sample_s, before.faded_s(now)),
+        )
         self._estimates[peer], self._median = _Estimate(recent_s, longest_s, now), None
         if len(self._estimates) > _PEERS:
             del self._estimates[next(iter(self._estimates))]
