@@ -36,7 +36,7 @@ def test_a_round_trip_leaves_out_the_time_until_the_peer_next_sends(now):
     link = Link(now=now)
     link.exchange(0.1, 0.3, held_s=3.0)
     assert link.mine.longest_s == pytest.approx(0.4, abs=0.002)
-    assert link.mine.repeat_s() == pytest.approx(0.8, abs=0.004)
+    assert link.mine.repeat_s() == pytest.approx(0.6, abs=0.003)
 
 
 def test_repeats_are_soon_quick_again_while_timeouts_still_allow_for_a_sync():
@@ -70,7 +70,7 @@ def test_one_slow_peer_lengthens_only_the_repeats_that_go_to_it():
     quick.exchange(0.001, 0.001)
     Link(quick.mine, PEER + 1, quick.now).exchange(0.4, 0.4)
     assert quick.mine.longest_s < 0.01 and quick.mine.repeat_s(peer=PEER) == 0.05
-    assert quick.mine.repeat_s(peer=PEER + 1) == pytest.approx(1.6)
+    assert quick.mine.repeat_s(peer=PEER + 1) == pytest.approx(1.2)
 
 
 def test_a_request_backs_off_only_once_mere_loss_is_unlikely():

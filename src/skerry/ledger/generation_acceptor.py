@@ -4,6 +4,7 @@ from collections.abc import Callable
 from math import inf
 
 from skerry.ledger.environment import ReplicaEnvironment
+from skerry.ledger.generation_proposer import ROUND_TRIPS_A_ROUND
 from skerry.ledger.state_transfer import Snapshot, Transfer
 from skerry.ledger.storage import LedgerStorage
 from skerry.model.node_names import NOBODY, NodeId
@@ -11,7 +12,7 @@ from skerry.net.wire import replication as wired
 from skerry.net.wire.replication import NO_BALLOT, Ballot, Generation, ReplicaMessage
 
 _PATIENCE_S = (1.0, 1.0, 2.0, 4.0, 8.0)  # by the number of promises that have come to nothing
-_ROUND_TRIPS = 3  # the longest wait of a round, and the way of the next request
+_ROUND_TRIPS = ROUND_TRIPS_A_ROUND + 2  # the longest wait of a round, and the way of the next request
 LONGEST_PATIENCE_S = _PATIENCE_S[-1]
 
 

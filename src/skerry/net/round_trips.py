@@ -32,7 +32,7 @@ _RECENT_KEPT = 0.75  # at each shorter sample
 _PEERS = 10  # so many share a ledger with a station
 
 _LEAST_REPEAT_S = 0.05
-_ROUND_TRIPS_A_REPEAT = 2  # a request that just misses a group commit waits for two
+_ROUND_TRIPS_A_REPEAT = 1.5
 _MERE_LOSS_S = (
     1.0  # until a request has gone unanswered for so long, backing off would only slow a lossy wire
 )
