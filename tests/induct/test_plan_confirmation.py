@@ -12,7 +12,7 @@ def is_confirmed(inducts, heard_inducts, heard_ejects, retired=0):
     """The site has three eject stations."""
     induct_ids, eject_ids = range(Kind.INDUCT, Kind.INDUCT + inducts), range(Kind.EJECT, Kind.EJECT + 3)
     floor = SimpleNamespace(induct_ids=induct_ids, eject_ids=eject_ids)
-    context = SimpleNamespace(me=induct_ids[0], floor=floor)
+    context = SimpleNamespace(me=induct_ids[0], floor=floor, ledger_stations=induct_ids)
     confirmation = PlanConfirmation(context, None, set(induct_ids[inducts - retired :]), lambda: False)
     for station in (*induct_ids[1 : 1 + heard_inducts], *eject_ids[:heard_ejects]):
         confirmation.on_heard(station)

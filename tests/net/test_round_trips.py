@@ -1,4 +1,4 @@
-"""Two induct stations whose clocks differ by days, and the waits that one derives from the other's answers."""
+"""Two induct stations whose clocks differ by days, and the waits that one derives from its answers."""
 
 import pytest
 
