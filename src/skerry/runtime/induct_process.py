@@ -1,6 +1,7 @@
 """An induct station as a process: its logic and the routes of its HTTP API in one thread."""
 
 import asyncio
+import gc
 from functools import partial
 from threading import RLock
 from typing import NoReturn
@@ -84,7 +85,10 @@ class InductProcess:
 
         async def main() -> None:
             offload = backend.runner.offload
+            gc.disable()  # full ledgers are a million objects, and none of them is garbage
             station, disk = self._assembly.induct(radio, dock, wire, conveyor, belt_file, offload)
+            gc.freeze()
+            gc.enable()
             station.requests.client_vouches = partial(client_vouches, wire_host)
             if plan_confirmed:
                 station.plan_confirmation.confirm()
