@@ -321,5 +321,6 @@ class LocalReplicas:
 
     def _open(self, owner: NodeId, stored: Mapping[str, bytes]) -> Replica:
         storage = self._storages[owner] = LedgerStorage(self._env.context.recorder, self._disk, stored, owner)
+        storage.neighbours = self._storages.values()
         replica = self._replicas[owner] = Replica(self._env, owner, storage)
         return replica

@@ -54,16 +54,20 @@ _SLOTS = (0, 4096)  # in blocks of their own, so that one torn write can't spoil
 _PROBE_EVERY_S = 5.0
 _SHARE_FOR_COUNTS = 0.05  # of the disk's time
 _ENTRIES_A_STATEMENT = 32
-# A commit writes about three pages to the log, and a row has under 200 bytes.
+# A commit writes whole pages to the log, and a row has under 200 bytes. A file keeps its page size.
 _SETUP = """
-PRAGMA page_size = 1024;
+PRAGMA page_size = 512;
 PRAGMA locking_mode = EXCLUSIVE;
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
 PRAGMA cache_size = -256;
-PRAGMA wal_autocheckpoint = 128;
+PRAGMA wal_autocheckpoint = 1024;
 PRAGMA journal_size_limit = 550000;
 """
+# Unlike REPLACE, it leaves the pages alone that hold the same bytes as before.
+_UPSERT = "INSERT INTO entries VALUES {} ON CONFLICT(key) DO UPDATE SET value=excluded.value,crc=excluded.crc"
+# Emptying the log takes three syncs, and a busy ledger would fill a short one in ten commits.
+_LONG_LOG = "PRAGMA wal_autocheckpoint = 8192; PRAGMA journal_size_limit = 4500000;"
 _TABLE = """entries (
     key TEXT PRIMARY KEY, value BLOB NOT NULL, crc INT NOT NULL
 ) WITHOUT ROWID"""
@@ -86,6 +90,8 @@ class SqliteDisk:
         try:
             path.parent.mkdir(parents=True, exist_ok=True)
             self._db = _open_or_replace(path)
+            if count_lags:
+                self._db.executescript(_LONG_LOG)
             self._commits = max(_commits_in(self._db), _read_count(path) or 0)
             with suppress(DiskError):
                 self._begin_counting()
@@ -192,7 +198,7 @@ def _statements(changes: Mapping[str, bytes | None]) -> Iterator[tuple[str, Sequ
         yield f"DELETE FROM entries WHERE key IN ({','.join('?' * len(keys))})", keys
     for at in range(0, len(kept), _ENTRIES_A_STATEMENT):
         rows = kept[at : at + _ENTRIES_A_STATEMENT]
-        yield f"REPLACE INTO entries VALUES {','.join(['(?,?,?)'] * len(rows))}", list(chain(*rows))
+        yield _UPSERT.format(",".join(["(?,?,?)"] * len(rows))), list(chain(*rows))
 
 
 def _open_or_replace(path: Path) -> sqlite3.Connection:
