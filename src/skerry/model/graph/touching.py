@@ -2,7 +2,7 @@
 
 On a grid, vehicles on different cells never meet. On a graph they would, where nodes lie close together,
 where edges join at a sharp angle, and where they cross without a node. Two cells also touch if vehicles on
-them could each go on only once the other had.
+them would each wait for the other: on a one-way step, or with no other way out.
 """
 
 from collections.abc import Callable, Iterator
@@ -29,7 +29,8 @@ def find_touching(
 
     def is_held_up(cell: Cell, by: Cell) -> bool:
         ways = ways_out(cell)
-        return bool(ways) and all(way == by or way in touching.get(by, ()) for way in ways)
+        barred = [way for way in ways if way == by or way in touching.get(by, ())]
+        return bool(barred) and (barred == ways or any(cell not in ways_out(way) for way in barred))
 
     def add(one: Cell, other: Cell) -> None:
         touching.setdefault(one, set()).add(other)

@@ -5,6 +5,7 @@ Each rule looks only at a cell's surroundings. So a closed aisle or an added sta
 nearby, and robots that still have the earlier plan agree with the others everywhere else.
 
     road       the cells to drive through: all but chargers and marked parking cells
+    overlaps   leaves out one of two tracks of a graph that lie on each other
     bays       takes a line, berths and exits for each induct station out of the road
     passages   finds what is only one cell wide
     lanes      gives the road its directions; on a graph, by `strokes`
@@ -30,6 +31,7 @@ from skerry.model.layout.blocks import find_blocks
 from skerry.model.layout.costs import price_moves
 from skerry.model.layout.lanes import Lanes
 from skerry.model.layout.loops import take_loops
+from skerry.model.layout.overlaps import drop_overlaps
 from skerry.model.layout.parking import find_parking
 from skerry.model.layout.queues import Queues
 from skerry.model.layout.records import (
@@ -76,6 +78,7 @@ def derive_layout(floor: Floor, berths: int = 1, line: int = 8) -> TrafficLayout
     Raises `BadInput`, with the place named, if solid robots could block this floor for good.
     """
     road = Road(floor)
+    drop_overlaps(road)
     sidings = take_sidings(road, berths, line) if road.is_grid else {}
     lanes = Lanes(road)
     if not road.is_grid:

@@ -6,7 +6,6 @@ before the station is its line, since a robot that has entered it can't leave it
 
 from skerry.model.layout.bays import Siding
 from skerry.model.layout.lanes import Lanes
-from skerry.model.layout.passages import Way
 from skerry.model.layout.road import Road, Spot
 
 _LONGEST = 40  # cells. A longer passage is a road in its own right
@@ -22,20 +21,10 @@ def take_loops(road: Road, lanes: Lanes) -> dict[Spot, Siding]:
         has_stands = any(road.stands.intersection(road.around(spot)) for spot in inside)
         if len(stations) != 1 or stations[0] == inside[0] or len(inside) > _LONGEST or has_stands:
             continue
-        if _has_a_bypass(road, lanes, way):
+        if road.has_a_bypass(way, _BYPASS_SLACK, lanes.leads):
             at = way.index(stations[0])
             sidings[way[at]] = Siding((way[at],), way[at - 1 : 0 : -1], (way[at + 1 :],), way[0])
             lanes.one_way_passages.remove(way)
             for spot in inside:
                 road.has[spot] = False
     return sidings
-
-
-def _has_a_bypass(road: Road, lanes: Lanes, way: Way) -> bool:
-    seen, ring = set(way[1:-1]), {way[0]}
-    for _ in range(len(way) + _BYPASS_SLACK):
-        ring = {other for spot in ring for other in lanes.after(spot) if road.has[other]} - seen
-        seen |= ring
-        if way[-1] in ring or (ring and way[0] == way[-1]):
-            return True
-    return False

@@ -39,9 +39,7 @@ def by_a_wide_aisle(road: Road) -> Mask:
 
 
 def _out_of_the_way(road: Road, spots: list[Spot]) -> list[Spot]:
-    """Without those on which a robot would keep others from a junction."""
-    touching = road.ground.touching
-    return [spot for spot in spots if all(len(road.around(other)) <= 2 for other in touching.get(spot, ()))]
+    return [spot for spot in spots if not road.is_in_the_way(spot)] if road.ground.touching else spots
 
 
 def _is_at_the_side_of_a_mesh(road: Road, spot: Spot) -> bool:

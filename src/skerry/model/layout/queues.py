@@ -101,7 +101,9 @@ class Queues:
         )
 
     def _is_vacant(self, spot: Spot) -> bool:
-        return spot not in self._taken and spot not in self._crossings
+        if spot in self._taken or spot in self._crossings or self._road.is_crossed(spot):
+            return False
+        return self._two_way.isdisjoint(self._road.ground.touching.get(spot, ()))
 
     def _line(self, head: Spot, ahead: Spot, length: int, exits: list[Spot]) -> Way:
         """It bends only where its lane does, and never away from a wall."""

@@ -5,7 +5,7 @@ number in it. A spot is *wide* if it is part of a square of two by two road spot
 A graph needs no rim, so its spots are its cells. The methods about squares are only for grids.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 import numpy as np
@@ -49,6 +49,11 @@ class Road:
         for cell in floor.chargers:
             if self.spot(cell) not in self.stands:
                 raise _in_the_way(floor, cell, self.unrimmed(mask(self.has)))
+            if self.is_in_the_way(self.spot(cell)):
+                raise BadInput(
+                    f"{floor.places()[cell]} at {floor.place(cell)} is so close to another track that a "
+                    "robot on it would block that. Move it away, or lower cell_m if the vehicles are smaller"
+                )
         self._drop_empty_dead_ends()
 
     def spot(self, cell: Cell) -> Spot:
@@ -82,6 +87,33 @@ class Road:
         if not self.is_grid:
             return sum(free[other] for other in self.around(spot)) < len(STEPS)
         return not (free[spot - 1] and free[spot + 1] and free[spot - width] and free[spot + width])
+
+    def is_crossed(self, spot: Spot) -> bool:
+        """Whether a robot on it blocks another track of a graph, and not just the next spots of its own."""
+        others = {other for other in self.ground.touching.get(spot, ()) if self.has[other]}
+        in_file = [spot]
+        for one in in_file:
+            if len(around := self.around(one)) <= 2:
+                in_file += others.intersection(around)
+                others.difference_update(around)
+        return bool(others)
+
+    def is_in_the_way(self, stand: Spot) -> bool:
+        """Whether a robot on it is too close to a junction of a graph, or to another track."""
+        touched = self.ground.touching.get(stand, ())
+        return any(len(self.around(other)) > 2 for other in touched) or self.is_crossed(stand)
+
+    def has_a_bypass(self, way: Sequence[Spot], slack: int, leads: Callable[[Spot, Spot], bool]) -> bool:
+        """Whether other road leads from its start to its end, in at most `slack` more steps."""
+        seen, ring = set(way[1:-1]), {way[0]}
+        for _ in range(len(way) + slack):
+            ring = {
+                to for spot in ring for to in self.around(spot) if self.has[to] and leads(spot, to)
+            } - seen
+            seen |= ring
+            if way[-1] in ring or (ring and way[0] == way[-1]):
+                return True
+        return False
 
     def is_square(self, corner: Spot) -> bool:
         """Whether the square that has this top left corner is all road."""
@@ -191,4 +223,6 @@ def _in_the_way(floor: Floor, place: Cell, through: Mask) -> BadInput:
     return BadInput(
         f"{names.get(culprit, 'the parking cell')} at {floor.place(culprit)} stands in the only way between "
         f"{names[home]} and {names[place]} at {floor.place(place)}. Move it, or open a way round it"
+        + ", or give it the role none"
+        * bool(floor.tracks)
     )

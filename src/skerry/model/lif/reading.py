@@ -15,6 +15,7 @@ from skerry.model.graph import Tracks
 from skerry.model.graph.changes import listed
 from skerry.model.graph.network import network_of
 from skerry.model.graph.numbering import numbered
+from skerry.model.graph.touching import BODY
 from skerry.model.grid import Letters
 from skerry.model.ground import FORBIDDEN_TURN
 from skerry.model.lif.document import parse
@@ -119,6 +120,13 @@ class LifFile:
         ):
             if names:
                 yield f"{self._path}: {text}: {listed(names)}."
+        junctions = (steps.onward >= 0).sum(axis=1) > 2
+        between = steps.length[junctions[:, None] & junctions[steps.onward] & network.drivable]
+        if (between < BODY).sum() > junctions.sum():
+            yield (
+                f"{self._path}: Solid robots can't stand on neighbouring junctions, since each is "
+                f"taken to be {BODY * self.tracks.cell_m:g} m across. If yours are smaller, lower cell_m."
+            )
 
     def _tracks(self, closed: set[str], cell_m: float, speed_m_s: float, earlier: Tracks | None) -> Tracks:
         nodes, edges, document = self._selection.nodes, self._selection.edges, self._document
