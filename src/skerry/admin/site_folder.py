@@ -14,6 +14,7 @@ import json
 import os
 import re
 import secrets
+from codecs import BOM_UTF8
 from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 
@@ -125,7 +126,7 @@ class SiteFolder:
 
     def _draft_bytes(self) -> bytes:
         with as_bad_input(f"{self.draft_file}: can't read it", OSError, briefly=True):
-            return self.draft_file.read_bytes() if self.draft_file.exists() else b""
+            return self.draft_file.read_bytes().removeprefix(BOM_UTF8) if self.draft_file.exists() else b""
 
     def _endpoints_for(self, signed: SignedPlan) -> bytes:
         """Each station keeps its scheme. A new one gets https if any has it, so that no token goes bare."""

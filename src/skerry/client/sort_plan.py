@@ -30,6 +30,8 @@ _HEADINGS = {
 }
 _COLUMNS = {heading: column for column, headings in _HEADINGS.items() for heading in headings}
 _TELLTALES = {"overflow": "overflow", "require": "requires", "capabilit": "requires"}  # parts of headings
+_ORDINAL = re.compile(r"[\W_][A-Za-z]\W*$")
+_REMARKS = ("note", "comment", "old")  # columns whose headings begin so may hold anything
 
 Names = str | Sequence[str]
 """One name, or several."""
@@ -51,7 +53,7 @@ class SortPlan(Mapping[str, Destination]):
         with reading_csv(self.path, _MOST_MB) as table:
             columns = _columns(header := next(table.rows, []))
             for cells in table.rows:
-                _check_unheaded(header, cells)
+                _check_ignored(header, columns, cells)
                 self._add(_row(columns, cells))
         if not self._destinations:
             raise BadInput(f"{path}: has no destinations: expected at least one line below the header")
@@ -141,10 +143,10 @@ def _key(name: str) -> str:
 
 
 def _columns(header: Sequence[str]) -> list[str]:
-    """What each column holds, or nothing if it is ignored. Chutes may have several, such as "Chute 2"."""
+    """What each column holds, or nothing if it is ignored. Chutes may have several, such as "Chute B"."""
     if len(header) > _MOST_COLUMNS:
         raise BadInput(f"has {len(header)} columns: expected at most {_MOST_COLUMNS}")
-    headings = [letters_of(cell).rstrip("0123456789") for cell in header]
+    headings = [letters_of(_ORDINAL.sub("", cell)).rstrip("0123456789") for cell in header]
     columns = [_COLUMNS.get(heading, "") for heading in headings]
     if columns.count("destination") != 1 or "eject" not in columns:
         raise BadInput("expected a header with one column 'destination', and a column 'eject' or 'chute'")
@@ -156,11 +158,18 @@ def _columns(header: Sequence[str]) -> list[str]:
     return columns
 
 
-def _check_unheaded(header: Sequence[str], cells: Sequence[str]) -> None:
-    """A spreadsheet pads its header with empty cells, if further chutes were typed beside the first."""
-    for heading, cell in zip(header, cells, strict=False):
-        if not heading and _EJECT.match(cell.lower()):
+def _check_ignored(header: Sequence[str], columns: Sequence[str], cells: Sequence[str]) -> None:
+    """No chute is left out in silence. A spreadsheet pads its header with empty cells, if further chutes were
+    typed beside the first."""
+    for heading, column, cell in zip(header, columns, cells, strict=False):
+        if column or not _EJECT.match(cell.lower()) or letters_of(heading).startswith(_REMARKS):
+            continue
+        if not heading:
             raise BadInput(f"{cell[:80]!r} is in a column with no heading: expected one such as 'Chute 2'")
+        raise BadInput(
+            f"{cell[:80]!r} is in the unknown column {heading[:80]!r}: expected a heading such as 'Chute 2' "
+            "or 'Overflow', or 'Notes' if the column is to be ignored"
+        )
 
 
 def _row(columns: Sequence[str], cells: Sequence[str]) -> dict[str, str]:

@@ -11,6 +11,7 @@ retirement may be taken to another station, but only once the unanswered copy ha
 import re
 import ssl
 import time
+from codecs import BOM_UTF8
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -385,7 +386,7 @@ class Transport:
     def _read_endpoints(self) -> Endpoints:
         expected = f"{self._path}: expected the endpoints.json of `skerry up` or `init`"
         with as_bad_input(expected, OSError, msgspec.DecodeError):
-            endpoints = msgspec.json.decode(self._path.read_bytes(), type=Endpoints)
+            endpoints = msgspec.json.decode(self._path.read_bytes().removeprefix(BOM_UTF8), type=Endpoints)
         if not endpoints.inducts:
             raise BadInput(f"{self._path}: inducts: expected at least one station")
         _checked_token(endpoints.token, f"{self._path}: token")

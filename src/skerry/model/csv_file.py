@@ -22,11 +22,14 @@ class Table(NamedTuple):
 @contextmanager
 def reading_csv(path: Path, most_mb: int, errors: Literal["strict", "replace"] = "strict") -> Iterator[Table]:
     """A `csv.Error` or `BadInput` that is raised meanwhile is given the file's name and the current line."""
-    text = "\n".join(line.rstrip(" ") for line in read_text(path, most_mb, errors).split("\n"))
-    if stated := re.match(r"sep=([,;\t|])(?=\n)", text):  # a first line that Excel reads
+    text = read_text(path, most_mb, errors)
+    if stated := re.match(r"sep=([,;\t|]) *(?=\n)", text):  # a first line that Excel reads
         text, delimiter = text[stated.end() :], stated[1]
     else:
-        delimiter = max(_DELIMITERS, key=text.lstrip().partition("\n")[0].count)
+        header = text.lstrip(f"{_DELIMITERS} \n").partition("\n")[0].rstrip()
+        delimiter = max(_DELIMITERS, key=re.sub('"[^"]*"', "", header).count)
+    blanks = " \t".replace(delimiter, "")
+    text = "\n".join(line.rstrip(blanks) for line in text.split("\n"))
     reader = csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=True, strict=True)
     stripped = ([cell.strip() for cell in cells] for cells in reader)
     try:

@@ -351,6 +351,8 @@ def keep_stations(
             raise BadInput(
                 f"{source}: has no {key}: expected at least one {letter.decode()!r}. "
                 "Write E on the free cell of each induct station, and S on that of each eject station"
+                + ". MovingAI's S for swamp has to become ."
+                * bool((grid == EJECT).any())
             )
         if keep > cells.size:
             raise BadInput(f"{source}: {key} = {keep}, but the map has only {cells.size}")

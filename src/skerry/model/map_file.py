@@ -26,21 +26,19 @@ def read_map(path: Path) -> str:
 
 
 def map_rows(text: str, source: str) -> list[str]:
-    """The rows as they are written, checked against the header."""
+    """The rows as they are written, checked against the header. Empty lines count for nothing."""
     if text.lstrip().startswith("{"):
         raise BadInput(f"{source}: looks like JSON. If it is a LIF layout, give it a name that ends in .lif")
-    lines = [line.rstrip() for line in text.rstrip().splitlines()]
-    blank = next((number for number, line in enumerate(lines) if line), 0)
-    first = blank + _HEADER_LINES
-    header = {words[0]: words[1:] for words in map(str.split, lines[blank:first]) if words}
+    numbered = [(number, line.rstrip()) for number, line in enumerate(text.splitlines(), 1) if line.strip()]
+    header = {words[0]: words[1:] for _, line in numbered[:_HEADER_LINES] for words in [line.lower().split()]}
     try:
         height, width = int(header["height"][0]), int(header["width"][0])
     except (KeyError, IndexError, ValueError):
         raise BadInput(f"{source}:1: expected the lines 'type', 'height N', 'width N' and 'map'") from None
-    rows = lines[first:]
+    rows = [row for _, row in numbered[_HEADER_LINES:]]
     if len(rows) != height or not rows:
         raise BadInput(f"{source}: has {len(rows)} rows, expected {height} and at least one")
-    for line, row in enumerate(rows, first + 1):
+    for line, row in numbered[_HEADER_LINES:]:
         if odd := set(row) - {*_LETTERS, *_SYNONYMS}:
             column, expected = min(map(row.index, odd)), " ".join([*_LETTERS, *_SYNONYMS])
             raise BadInput(f"{source}:{line}:{column + 1}: {row[column]!r}: expected one of {expected}")

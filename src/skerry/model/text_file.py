@@ -1,4 +1,4 @@
-"""Reads a file that a person has saved: a map, a config file, a scenario or recorded arrivals."""
+"""Reads a file that a person has saved: a floor, a config file, a secret, a scenario or a table."""
 
 from pathlib import Path
 from typing import Literal
@@ -15,17 +15,26 @@ def read_toml(path: Path) -> str:
 def read_text(path: Path, most_mb: int, errors: Literal["strict", "replace"] = "strict") -> str:
     """It is UTF-8, with or without a byte-order mark. Every kind of line end comes back as a newline."""
     most = most_mb * 1_000_000
-    not_utf_8 = BadInput(f"{path}: expected text in UTF-8, not UTF-16, another encoding or binary")
     try:
         with (
             as_bad_input(f"{path}: can't read it", OSError, briefly=True),
             path.open(encoding="utf-8-sig", errors=errors) as file,
         ):
             text = file.read(most + 1)
-    except UnicodeDecodeError:
-        raise not_utf_8 from None
+    except UnicodeDecodeError as error:
+        raise _not_utf_8(path, error) from None
     if "\0" in text:
-        raise not_utf_8
+        raise _not_utf_8(path, None)
     if len(text) > most:
         raise BadInput(f"{path}: is too large: expected at most {most_mb} MB")
     return text
+
+
+def _not_utf_8(path: Path, error: UnicodeDecodeError | None) -> BadInput:
+    remedy = 'Save it as UTF-8, which a spreadsheet calls "CSV UTF-8"'
+    if error is None or b"\0" in error.object:
+        return BadInput(f"{path}: expected text in UTF-8, not UTF-16, another encoding or binary. {remedy}")
+    near = error.object[max(error.start - 20, 0) : error.start + 1].splitlines()[-1]
+    return BadInput(
+        f"{path}: expected text in UTF-8, but {repr(near)[1:]} is in Windows-1252 or the like. {remedy}"
+    )

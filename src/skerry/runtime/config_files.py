@@ -218,13 +218,13 @@ def address_of(text: HostPort) -> tuple[str, int]:
 
 def read_secret(path: Path) -> str:
     with as_bad_input(f"{path}: can't read the secret", OSError, UnicodeDecodeError):
-        return path.read_text(encoding="ascii").strip()
+        return path.read_text(encoding="utf-8-sig").strip()
 
 
 def read_keys(path: Path) -> list[bytes]:
     """One key a line, the newest last."""
     lines = read_secret(path).splitlines() or [""]
     for number, line in enumerate(lines, 1):
-        if not re.fullmatch("[0-9a-fA-F]{64}", line.strip()):
+        if (line.strip() or number == 1) and not re.fullmatch("[0-9a-fA-F]{64}", line.strip()):
             raise BadInput(f"{path}: expected a key of 64 hexadecimal digits on line {number}")
-    return list(map(bytes.fromhex, lines))
+    return [bytes.fromhex(line) for line in lines if line.strip()]

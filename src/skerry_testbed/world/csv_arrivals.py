@@ -77,16 +77,18 @@ def _read_rows(spec: ReplaySpec, floor: Floor) -> list[tuple[_Time, NodeId, Node
     rows: list[tuple[_Time, NodeId, NodeId, float, Sorting]] = []
     # Only columns that are ignored can hold more than ASCII.
     with reading_csv(Path(spec.csv), _MOST_MB, errors="replace") as (lines, delimiter):
-        header = _header(next(lines, []))
+        width = len(header := _header(next(lines, [])))
+        while not header[-1]:  # a delimiter may end some lines and not others
+            header.pop()
         if ignored := [] if set(_CUTOFFS) & set(header) else [c for c in header if c not in ("", *_KNOWN)]:
             message = "%s: no column is named 'cutoff', so each task gets %g s. Ignored: %s"
             log.warning(message, spec.csv, spec.cutoff_s, ", ".join(ignored))
         for cells in lines:
-            if len(cells) != len(header):
+            if len(cells) < len(header) or any(cells[width:]):
                 raise csv.Error(f"has {len(cells)} columns: expected {len(header)}, as in the header")
             if len(rows) >= MOST_TASKS:
                 raise csv.Error(f"expected at most {MOST_TASKS:,} arrivals")
-            row = dict(zip(header, cells, strict=True))
+            row = dict(zip(header, cells, strict=False))
             if delimiter != ",":
                 row |= {
                     column: _with_point(row, column, delimiter) for column in {"time", *_CUTOFFS} & row.keys()
@@ -159,10 +161,10 @@ def _chutes(row: Mapping[str, str], ejects: Mapping[str, NodeId]) -> tuple[NodeI
 
 
 def _station(column: str, name: str, stations: Mapping[str, NodeId]) -> NodeId:
-    if name not in stations:
+    if name.lower() not in stations:
         names = list(stations)
         raise _BadCell(column, name, f"one of the map's stations, {names[0]} to {names[-1]}")
-    return stations[name]
+    return stations[name.lower()]
 
 
 def _cutoff_s(row: Mapping[str, str], time: _Time, default_s: float) -> float:
