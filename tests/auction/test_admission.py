@@ -52,49 +52,73 @@ def test_a_trailer_at_one_door_is_allocated_within_a_second() -> None:
     assert len(rig.agreed()) == 48
 
 
-@pytest.mark.parametrize(("doors", "expected"), [(3, 3 * 30), (8, 8 * 16)])
-def test_trailers_at_three_doors_are_listed_at_once_but_a_flood_at_all_only_until_the_table_is_full(
-    doors: int, expected: int
-) -> None:
-    rig = Rig(
-        floor=parse_floor("type octile\nheight 1\nwidth 9\nmap\nEEEEEEEES"),
-        most_listed=100,
-        most_unclaimed=999,
-    )
+def doors(**tuning: object) -> Rig:
+    rig = Rig(floor=parse_floor("type octile\nheight 1\nwidth 10\nmap\nEEEEEEEE.S"), **tuning)
     for door in range(8):
         rig.station(INDUCT + door)
     rig.run(2)
-    for door in range(doors):
+    return rig
+
+
+def test_trailers_at_three_doors_are_listed_at_once() -> None:
+    rig = doors(most_listed=100, most_unclaimed=999)
+    for door in range(3):
         rig.offer(*(f"{task}@{door}" for task in FLOOD[:30]), at=INDUCT + door)
-    for seconds in (0.12, 2):
-        rig.run(seconds)
-        assert len(rig.tasks) == expected
+    rig.run(0.12)
+    assert len(rig.tasks) == 3 * 30
+
+
+def test_a_flood_at_all_doors_is_listed_at_a_fixed_rate_and_only_until_the_table_is_full() -> None:
+    rig = doors(most_listed=100, most_unclaimed=999)
+    for door in range(8):
+        rig.offer(*(f"{task}@{door}" for task in FLOOD[:30]), at=INDUCT + door)
+    rig.run(0.9)
+    assert not rig.tasks
+    rig.run(0.6)
+    assert 30 <= len(rig.tasks) <= 50
+    rig.run(12)
+    assert 100 <= len(rig.tasks) <= 108
+
+
+def test_a_station_that_saves_its_share_of_a_flood_first_does_not_take_it_for_a_trailer() -> None:
+    rig = doors(most_listed=100, most_unclaimed=999)
+    for door in range(8):
+        rig.members[INDUCT + door].participant.expect(30)
+    rig.run(0.35)
+    rig.members[INDUCT].participant.expect(0)
+    rig.offer(*FLOOD[:30])
+    rig.run(0.9)
+    assert not rig.tasks
+
+
+def test_a_flood_holds_no_parcel_back_at_a_door_that_has_no_share_in_it() -> None:
+    rig = doors(most_listed=100, most_unclaimed=999)
+    for door in range(1, 8):
+        rig.offer(*(f"{task}@{door}" for task in FLOOD[:30]), at=INDUCT + door)
+    rig.run(0.3)
+    rig.offer(*FLOOD[:3])
+    rig.run(0.02)
+    assert listed(rig) == FLOOD[:3]
+
+
+def test_a_trailer_is_listed_as_it_is_saved_however_slow_that_is() -> None:
+    rig = hall(*range(10, 70), halted=False)
+    rig.members[INDUCT].participant.expect(48)
+    for first in range(0, 48, 6):
+        rig.run(0.35)
+        rig.members[INDUCT].participant.expect(42 - first)
+        rig.offer(*FLOOD[first : first + 6])
+        rig.run(0.1)
+        assert len(listed(rig)) == first + 6
 
 
 def test_a_trailer_is_not_held_back_because_its_neighbours_got_a_good_share_of_a_burst() -> None:
-    rig = Rig(floor=parse_floor("type octile\nheight 1\nwidth 9\nmap\nEEEEEEEES"), most_unclaimed=999)
-    for door in range(8):
-        rig.station(INDUCT + door)
-    rig.run(2)
+    rig = doors(most_unclaimed=999)
     shares = [30, 20, 15, 8, 8, 4, 4, 4]
     for door, share in enumerate(shares):
         rig.offer(*(f"{task}@{door}" for task in FLOOD[:share]), at=INDUCT + door)
     rig.run(0.12)
     assert len(rig.tasks) == sum(shares)
-
-
-def test_nothing_is_listed_while_a_flood_is_being_saved_and_it_is_paced_afterwards() -> None:
-    rig = hall(*range(10, 70), halted=False)
-    station = rig.members[INDUCT].participant
-    station.expect(40)
-    rig.offer(*FLOOD[:6])
-    rig.run(0.4)
-    rig.offer(*FLOOD[6:46])
-    rig.run(1.0)
-    assert not rig.tasks
-    station.expect(0)
-    rig.run(1.2)
-    assert 3 <= len(listed(rig)) <= 5
 
 
 def test_a_station_adds_few_unclaimed_parcels_to_many_of_anothers() -> None:
@@ -141,11 +165,15 @@ def test_a_still_fleet_comes_to_rest_in_time_though_listings_were_held_back(
 ) -> None:
     """The hold lasts as long as it can, and the last parcel arrives at its start."""
     rig = hall(*range(10, 40))
+    rig.station(OTHER_INDUCT)
     rig.run(1)
     station = rig.members[INDUCT].participant
-    station.expect(40)
+    rig.members[OTHER_INDUCT].participant.expect(600)
+    rig.run(0.35)
     rig.offer(*FLOOD[:parcels])
-    rig.run(4)
+    for saving in range(32, 40):
+        station.expect(saving)
+        rig.run(0.5)
     assert not rig.tasks, "nothing was held back"
     station.expect(0 if is_saved else 40)
     rig.run(LEASE_S + 2 - 4)

@@ -235,7 +235,7 @@ def test_an_award_that_drags_on_is_told_to_all(listed: bool) -> None:
     rig.offer("a")
     rig.run(listed)
     station.participant.award([1], station.now)
-    rig.run(0.2)
+    rig.run(0.5)
     assert rig.agreed() == {"a": 1}
 
 

@@ -38,7 +38,8 @@ _UNLISTED = 1 << 56
 """Marks the task key of a parcel that is awarded before it is listed: only the station ever names it."""
 _LISTED_WAIT_MAX_S = 1800.0
 """No priority counts for more against another belt, which would give its parcels up after an hour."""
-_UNTOLD_AWARD_S = 0.05
+_UNTOLD_AWARD_S = 0.4
+"""Loading mostly begins within this time, even while the station is saving a burst."""
 _TICK_S = 0.001
 _READMIT_EVERY_S = 0.05
 _REORDER_EVERY_S = 0.2
@@ -114,9 +115,9 @@ class DefaultAuctioneer:
         """Makes everything that holds a logical time."""
         context = self._context
         self._table = ClaimTable(context.floor, context.recorder.view, context.me)
-        self._admission = Admission(context, self._table, self._config.bidding)
         self._adverts = Adverts(context.floor, context.random)
         self._gossip = Gossip(context, self._radio, self._config.gossip, self._table, self._adverts)
+        self._admission = Admission(context, self._table, self._gossip, self._config.bidding)
         self._take_plan()
 
     def _take_plan(self) -> None:
@@ -332,7 +333,7 @@ class DefaultAuctioneer:
                     self._bids.tie(listed, logical_now_s)
                 else:
                     self._name_winner(listed, parcel.awarded, logical_now_s)
-        if self._held_back and (wait_s := self._admission.waits_until_s(logical_now_s) - logical_now_s) > 0:
+        if self._held_back and (wait_s := self._admission.waits_until_s() - logical_now_s) > 0:
             self._list_at = min(self._list_at, now + wait_s + _TICK_S)
 
     def _admits(self, requires: int, logical_now_s: float) -> bool:

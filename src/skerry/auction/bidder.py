@@ -22,6 +22,9 @@ _LISTEN_S = 0.5
 """After a start, so that the first bids are made on what the neighbours know."""
 _REVIEW_S = 1.0
 """The mean time between reviews that nothing calls for. They wait for a step, and cause none."""
+_REVIEWS_TO_GO, _LONGEST_REVIEW_S = 8, 6.0
+"""What a loaded robot plans matters little until it is nearly free. So its reviews are an eighth of that time
+apart."""
 
 
 class DefaultBidder(BidderSteps):
@@ -126,7 +129,9 @@ class DefaultBidder(BidderSteps):
             self._bid_s = self._review_s = logical_now_s + _LISTEN_S / 4
             return
         self._bid_s = self._planner.review(self._availability, now - self._availability_at, logical_now_s)
-        self._review_s = logical_now_s + _REVIEW_S * (0.5 + self._context.random.random())
+        free_in_s = 0.0 if self._availability.halted else self._availability.free_in_s
+        gap_s = min(max(_REVIEW_S, free_in_s / _REVIEWS_TO_GO), _LONGEST_REVIEW_S)
+        self._review_s = logical_now_s + gap_s * (0.5 + self._context.random.random())
         self.goal, self.charger = self._planner.heading, self._planner.charger
         self._renew(now, logical_now_s)
 

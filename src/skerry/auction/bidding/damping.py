@@ -5,7 +5,8 @@ a claim is left alone when it is new, and all claims are during a *storm*, when 
 storm a robot that can drive also bids only for the first parcel of its bundle.
 
 A fleet under an emergency stop must come to rest altogether. So a halted robot trades claims only in the
-first seconds after a *calm* has ended, which is two seconds in which no claim changed hands.
+first seconds after a *calm* has ended, which is two seconds in which no claim changed hands. It lets the
+very first pass too, since what has ended the calm may be the edge of a storm.
 """
 
 import math
@@ -38,4 +39,4 @@ class Damping:
             halted and logical_now_s >= self._churn.calm_ended_s + _HALTED_TRADING_S
         ):
             return math.inf
-        return named_s + self.hold_down_s
+        return max(named_s, self._churn.calm_ended_s if halted else named_s) + self.hold_down_s

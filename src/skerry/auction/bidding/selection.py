@@ -98,20 +98,17 @@ class Selection:
                 return None
             if choice := self.choose_special(trips, is_barred):
                 return choice
-        listings, cost_of = self._table.listings, trips.cost_s
-        aging = 0.0 if self._halted else self._config.aging / TENTHS
-        scores = {
-            induct: cost_of(induct) + aging * listing.oldest_rank() for induct, listing in listings.items()
-        }
-        limit = inf if mine is None else scores[mine.induct] - self.margin_s(cost_of(mine.induct))
-        least_margin_s = self.margin_s(0)
-        for induct in sorted(scores, key=scores.__getitem__):
-            if scores[induct] >= limit:
+        listings, aging = self._table.listings, 0.0 if self._halted else self._config.aging / TENTHS
+
+        def score(induct: NodeId) -> float:
+            return trips.cost_s(induct) + aging * listings[induct].oldest_rank()
+
+        for induct in sorted(self._winnable(trips), key=score):
+            if mine and score(induct) >= score(mine.induct) - self.margin_s(trips.cost_s(mine.induct)):
                 break
-            cost_s, weakest_s = cost_of(induct), listings[induct].weakest_s()
-            can_outbid = self._trading and self._now_s + cost_s + least_margin_s < weakest_s
-            if not (can_outbid or weakest_s == inf) or is_barred(induct):
+            if is_barred(induct):
                 continue
+            cost_s = trips.cost_s(induct)
             if not self._is_believed(induct) or not (parcels := self.fitting(induct)):
                 continue
             if unclaimed := [claim for claim in parcels if claim.robot == NOBODY]:
@@ -150,6 +147,19 @@ class Selection:
         )
         return max(waits_s, default=0.0)
 
+    def _winnable(self, trips: Trips) -> list[NodeId]:
+        """The stations with a parcel that is unclaimed, or whose claim the robot may be able to beat."""
+        listings = self._table.listings.items()
+        if not self._trading:
+            return [induct for induct, listing in listings if listing.unclaimed]
+        least_s = trips.free_in_s + self.margin_s(0)
+        return [
+            induct
+            for induct, listing in listings
+            if (spare_s := listing.dearest_s(self._now_s, self._halted) - least_s) > 0
+            and spare_s > trips.drive_s(induct)
+        ]
+
     def _is_believed(self, induct: NodeId) -> bool:
         """Whether a station's listing is recent and genuine enough to bid on."""
         if induct != self._adverts.target_of(self._me) and not self._in_touch(induct):
@@ -177,6 +187,8 @@ class Selection:
             claim, wait_s = unclaimed[ahead], self.backoff_s(0.0)
         else:
             claim, wait_s = self._random.choice(unclaimed[ahead:]), self.backoff_s(cost_s)
+        if claim.round and self._damping.is_storm(self._now_s):  # word of its withdrawal is slow to spread
+            wait_s += self._damping.hold_down_s
         return Choice(claim, max(self._table.named_s(claim), self._lost_s) + wait_s)
 
     def _outbid(self, parcels: list[Claim], cost_s: float) -> Choice | None:

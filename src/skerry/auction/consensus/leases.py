@@ -32,6 +32,8 @@ _BLOCK_BYTES = RECORD_BYTES - _HEAD.size
 _BLOCK_ROBOTS = 8 * _BLOCK_BYTES
 _BLOCKS = int(Kind.INDUCT) // _BLOCK_ROBOTS + 1
 """Of each kind. Those of halted robots are numbered on from those of moving ones."""
+BITS = _BLOCKS * _BLOCK_ROBOTS
+"""The last few are no robot's."""
 
 
 def interval_at(logical_now_s: float) -> int:

@@ -3,6 +3,7 @@ cimport cython
 from skerry.auction.consensus.claim cimport bid_key_in, bid_s_of, eject_of, is_halted, rank_of, unpack
 
 cdef int NOBODY
+cdef double inf
 
 @cython.final
 cdef class Listing:
@@ -13,6 +14,6 @@ cdef class Listing:
     cpdef parcel(self, int slot)
     cpdef list in_order(self)
     cpdef long long oldest_rank(self)
-    cpdef double weakest_s(self)
+    cpdef double dearest_s(self, double logical_now_s, bint halted)
 
 cpdef bint has_parcel(bytes record)

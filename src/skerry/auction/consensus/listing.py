@@ -63,14 +63,19 @@ class Listing:
             self._oldest_rank = min([rank_of(record) for record in self.records if has_parcel(record)])
         return self._oldest_rank
 
-    def weakest_s(self) -> float:
-        """When the last of the claimants will arrive; never, if a parcel has none that can drive."""
+    def dearest_s(self, logical_now_s: float, halted: bool) -> float:
+        """The cost of the weakest claim, to a rival that is halted or not. Any that can drive beats any that
+        can't, and a parcel with no claim can be won at any cost."""
+        if self.unclaimed:
+            return inf
         if self._weakest_key < 0:
             self._weakest_key = UNBEATABLE
             for record in self.records:
                 if has_parcel(record):
                     self._weakest_key = min(self._weakest_key, bid_key_in(record))
-        return inf if is_halted(self._weakest_key) else bid_s_of(self._weakest_key)
+        if is_halted(self._weakest_key):
+            return bid_s_of(self._weakest_key) if halted else inf
+        return -inf if halted else bid_s_of(self._weakest_key) - logical_now_s
 
 
 def has_parcel(record: bytes) -> bool:
