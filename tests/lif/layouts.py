@@ -4,6 +4,7 @@ from pathlib import Path
 from random import Random
 
 from skerry.model.errors import BadInput
+from skerry.model.layout import derive_layout
 from skerry_testbed.fuzz.lif_cases import draw_sketch
 from skerry_testbed.fuzz.lif_sketch import Sketch
 
@@ -36,6 +37,7 @@ def random_floor(seed):
     while True:
         sketch = draw_sketch(rng, ["pick", "pick", "drop", "drop", "drop", "startCharging"])
         try:
-            return sketch.floor(), sketch
+            derive_layout(floor := sketch.floor())
+            return floor, sketch
         except BadInput:
             continue

@@ -165,3 +165,21 @@ def test_a_loop_beside_the_track_is_a_bay_a_dead_end_is_a_block_and_a_spare_one_
 def test_solid_robots_are_refused_a_charger_on_the_only_track():
     with pytest.raises(BadInput, match="charger-0 at node 'C' stands in the only way"):
         derive_layout(triangle().floor(roles={"C": "charger"}))
+
+
+def test_solid_robots_are_refused_a_charger_that_reaches_into_a_track_and_park_nowhere_like_it():
+    sketch = triangle()
+    sketch.track("B", sketch.node(11 + 0.3j, "BAY"), both_ways=True)
+    assert derive_layout(sketch.floor()).parking == ()
+    with pytest.raises(BadInput, match="charger-0 at node 'BAY' is so close to another track"):
+        derive_layout(sketch.floor(roles={"BAY": "charger"}))
+
+
+def test_a_long_edge_over_a_row_of_nodes_is_not_taken_for_a_second_lane():
+    sketch = triangle()
+    sketch.track("B", sketch.node(16 + 0j, "MID"), sketch.node(20 + 0j, "END"), both_ways=True)
+    sketch.track("B", "END", sketch.node(22 + 0j, "TIP"), both_ways=True)
+    sketch.station("TIP", "drop")
+    floor = sketch.floor()
+    (block,) = (block for block in derive_layout(floor).blocks if block.rule is Rule.ONE_ROBOT)
+    assert [mouth.cell for mouth in block.mouths] == cells(floor, "B")

@@ -1,11 +1,15 @@
 """Finds the cells of a graph that *touch*: while a vehicle holds one, no other may hold the other.
 
 On a grid, vehicles on different cells never meet. On a graph they would, where nodes lie close together,
-where edges join at a sharp angle, and where they cross without a node. Two cells also touch if vehicles on
-them would each wait for the other: on a one-way step, or with no other way out.
+where edges join at a sharp angle, and where they cross without a node.
+
+Two cells also touch if vehicles on them could each wait for the other, so a vehicle keeps out of a crossing
+that it might not get through. Only two that meet head on, on one two-way track, are left to the rules of
+traffic: keeping those apart would leave the whole track to one vehicle.
 """
 
 from collections.abc import Callable, Iterator
+from functools import cache
 from itertools import product
 
 import numpy as np
@@ -17,6 +21,8 @@ from skerry.model.ground import Cell
 BODY = 0.7
 """In cells: the middles of two vehicles stay at least so far apart."""
 
+_FURTHEST = 16  # steps between two that meet on one track
+
 _Numbers = NDArray[np.intp]
 
 
@@ -24,28 +30,58 @@ def find_touching(
     points: Points, levels: _Numbers, onward: NDArray[np.int32], ways_out: Callable[[Cell], list[Cell]]
 ) -> dict[Cell, tuple[Cell, ...]]:
     cells, moves = np.nonzero(onward > np.arange(len(points))[:, None])
-    touching: dict[Cell, set[Cell]] = {}
     pairs = sorted(set(_too_close(points, levels, np.stack([cells, onward[cells, moves]]))))
-
-    def is_held_up(cell: Cell, by: Cell) -> bool:
-        ways = ways_out(cell)
-        barred = [way for way in ways if way == by or way in touching.get(by, ())]
-        return bool(barred) and (barred == ways or any(cell not in ways_out(way) for way in barred))
-
-    def add(one: Cell, other: Cell) -> None:
-        touching.setdefault(one, set()).add(other)
-        touching.setdefault(other, set()).add(one)
-
+    standoffs = _Standoffs(points, onward, ways_out)
     for pair in pairs:
-        add(*pair)
+        standoffs.prevent(*pair)
     for pair in pairs:
         for ahead, other in (pair, pair[::-1]):
-            for one in onward[ahead].tolist():
-                is_new = 0 <= one != other and one not in touching[other]
-                if is_new and is_held_up(one, other) and is_held_up(other, one):
-                    add(one, other)
+            for one in standoffs.neighbours(ahead):
+                if standoffs.is_possible(one, other):
+                    standoffs.prevent(one, other)
                     pairs.append((one, other))
-    return {cell: tuple(sorted(others)) for cell, others in touching.items()}
+    return {cell: tuple(sorted(others)) for cell, others in standoffs.touching.items()}
+
+
+class _Standoffs:
+    def __init__(
+        self, points: Points, onward: NDArray[np.int32], ways_out: Callable[[Cell], list[Cell]]
+    ) -> None:
+        self.touching: dict[Cell, set[Cell]] = {}
+        self.neighbours = cache(lambda cell: [other for other in onward[cell].tolist() if other >= 0])
+        self._points: list[complex] = points.tolist()
+        self._ways_out = cache(ways_out)
+
+    def prevent(self, one: Cell, other: Cell) -> None:
+        self.touching.setdefault(one, set()).add(other)
+        self.touching.setdefault(other, set()).add(one)
+
+    def is_possible(self, one: Cell, other: Cell) -> bool:
+        if one == other or one in self.touching[other]:
+            return False
+        steps = product(self._barred(one, other), self._barred(other, one))
+        return not all(self._meet_on_one_track(one, mine, other, its) for mine, its in steps)
+
+    def _barred(self, cell: Cell, by: Cell) -> list[Cell]:
+        return [way for way in self._ways_out(cell) if way == by or way in self.touching.get(by, ())]
+
+    def _meet_on_one_track(self, one: Cell, mine: Cell, other: Cell, its: Cell) -> bool:
+        """Each wants to make a step that it could take back, towards the other. They are not merging."""
+        points = self._points
+        if one not in self._ways_out(mine) or other not in self._ways_out(its):
+            return False
+        steps = self._steps_between(one, other)
+        if max(self._steps_between(mine, other), self._steps_between(its, one)) >= steps:
+            return False
+        turn = (points[mine] - points[one]) * (points[its] - points[other]).conjugate()
+        return turn.real <= abs(turn) / 2
+
+    def _steps_between(self, one: Cell, other: Cell) -> int:
+        seen, ring, steps = {one}, {one}, 0
+        while other not in ring and steps < _FURTHEST:
+            ring = {near for cell in ring for near in self.neighbours(cell)} - seen
+            seen, steps = seen | ring, steps + 1
+        return steps
 
 
 def _too_close(points: Points, levels: _Numbers, steps: _Numbers) -> Iterator[tuple[Cell, Cell]]:

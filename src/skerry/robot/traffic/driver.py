@@ -127,7 +127,9 @@ class Driver:
         blocker = self.ahead(1) if self.stands and self.can_drive else None
         if blocker is not None and blocker not in state.sight:
             sees = state.stop_cell is not None  # any other vehicle finds its own way
-            blocker = blocker if sees and self.is_past(self._set_off_at + self._unseen_s) else None
+            blocker = (
+                blocker if sees and self.is_past(self._set_off_at + self._unseen_s + self._creep_s) else None
+            )
         if blocker != self.blocker:
             self.blocker, self.blocked_at = blocker, now
             self._plan_at = now + self._patience_s * self.random.uniform(0.5, 1.5)
@@ -173,6 +175,12 @@ class Driver:
     def nearest(self, count: int) -> list[Cell]:
         """So many cells, in the order of what it would cost to drive there."""
         return self.road_map.router.nearest(self.here, self._heading, self._tolls(), count)
+
+    @property
+    def _creep_s(self) -> float:
+        """By how much its last step takes longer than one of a grid. It may seem to stand for that long."""
+        length = self._along[self._at] - self._along[self._at - 1] if self._at else 1
+        return max(length - 1, 0) * self.road_map.floor.cell_m / self.state.speed_m_s
 
     def _keep_to_the_route(self) -> None:
         """The vehicle may have been towed or pushed, or have passed the cell at which a new route began."""
