@@ -249,6 +249,25 @@ def retirement(run: Run) -> None:
     run.finish()
 
 
+def evacuation(run: Run) -> None:
+    """The station is cut off and evacuated. It orders a loading all the same, and then the cut heals."""
+    site = run.site
+    site.crash(0)
+    site.run(2.0)
+    run.save()
+    site.back_up(HOME)
+    site.run(2.0)
+    site.parted = {frozenset((HOME, other)) for other in site.inducts[1:]}
+    site.start(0)
+    while (report := site.ask(FIRST, "evacuate", HOME)).code is not StatusCode.OK and site.now < 12.0:
+        site.run(0.25)
+    if report.code is StatusCode.OK:
+        (status,) = report.cancelled + report.in_doubt
+        run.hear(TaskResponse(StatusCode.OK, status))
+    site.parted.clear()
+    run.finish()
+
+
 def refusal(run: Run) -> None:
     """A task races others for the last place. If it gets a 429 in the end, it is never picked up."""
     site = run.site
@@ -322,6 +341,7 @@ STORIES: tuple[Story, ...] = (
 _INDUCTS: dict[Story, int] = {
     change_of_replicas: 7,
     retirement: 4,
+    evacuation: 4,
     write_off: 4,
 }  # three can't go on without one
 
@@ -365,7 +385,12 @@ def explore_in_parallel(story: Story, depth: int, jobs: int | None = None) -> Co
 
 
 if __name__ == "__main__":
-    for story in [globals()[name] for name in sys.argv[3:]] or (*STORIES, change_of_replicas, write_off):
+    for story in [globals()[name] for name in sys.argv[3:]] or (
+        *STORIES,
+        change_of_replicas,
+        write_off,
+        evacuation,
+    ):
         ends = explore_in_parallel(story, int(sys.argv[1]), int(sys.argv[2]) if sys.argv[2:] else None)
         points = len(next(explore(story, 0)).points)
         print(f"{story.__name__}: {points} points, {ends.total():,} runs, {dict(ends)}", flush=True)

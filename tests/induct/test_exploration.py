@@ -1,8 +1,8 @@
 """The protocol explored exhaustively, twice over, and each exploration shown to catch planted bugs.
 
-The real logic is run under every placing of a few faults (`explorer`). Two models are run under every
-interleaving, which needs spin and a C compiler: `ledger.pml` for a parcel, and `generations.pml` for the
-replicas.
+The real logic is run under every placing of a few faults (`explorer`). Three models are run under every
+interleaving, which needs spin and a C compiler: `ledger.pml` for a parcel, `generations.pml` for the
+replicas, and `evacuation.pml`.
 """
 
 import os
@@ -61,6 +61,16 @@ def test_no_fault_in_a_write_off_makes_two_answers_contradict() -> None:
     for number in range(0, len(run.points), 8):
         for fault in explorer.faults_at(run.points[number]):
             next(explore(explorer.write_off, 0, {number: fault}))
+
+
+@pytest.mark.full
+def test_no_fault_in_an_evacuation_lets_a_cancelled_parcel_be_picked_up() -> None:
+    """At every eighth point. `python -m tests.induct.explorer 1 4 evacuation` strikes them all."""
+    run = next(explore(explorer.evacuation, 0))
+    assert set(run.told) == {"cancelled"}
+    for number in range(0, len(run.points), 8):
+        for fault in explorer.faults_at(run.points[number]):
+            next(explore(explorer.evacuation, 0, {number: fault}))
 
 
 @pytest.mark.full
@@ -205,3 +215,20 @@ def test_no_generation_loses_a_committed_write_or_revives_a_dropped_one(size: st
 )
 def test_the_model_of_generations_catches_a_planted_bug(bug: str, tmp_path: Path) -> None:
     assert "pan:1: assertion violated" in spin(tmp_path, *bug.split(), model_file="generations.pml")
+
+
+@pytest.mark.full
+@pytest.mark.parametrize("size", ["BALLOTS=1 CRASHES=2", "BALLOTS=2 CRASHES=0", "REPLICAS=5 BALLOTS=1"])
+def test_no_parcel_that_an_evacuation_gives_to_staff_is_picked_up(size: str, tmp_path: Path) -> None:
+    report = spin(tmp_path, *size.split(), model_file="evacuation.pml")
+    assert "errors: 0" in report
+    assert not re.search("Search not completed|too small", report)
+
+
+@pytest.mark.full
+@pytest.mark.parametrize(
+    "bug",
+    ["NO_FENCE", "NO_NEW_EPOCH", "CANCEL_WHATEVER_IS_OPEN", "GO_BY_ONE_MIRROR", "LIFT_BEFORE_THE_COMMIT"],
+)
+def test_the_model_of_an_evacuation_catches_a_planted_bug(bug: str, tmp_path: Path) -> None:
+    assert "pan:1: assertion violated" in spin(tmp_path, bug, model_file="evacuation.pml")

@@ -34,10 +34,13 @@ class PendingRequests:
         """A request with no `give_up` is a node's, which asks again. Those leave half the room to clients."""
         if next(steps, _ENDED):
             return
-        if len(self._pending) < (PENDING_MAX if give_up else PENDING_MAX // 2):
+        if len(self._pending) < PENDING_MAX and (give_up or self._nodes_requests() < PENDING_MAX // 2):
             self._pending.append(_PendingRequest(steps, until, give_up))
         elif give_up:
             give_up()
+
+    def _nodes_requests(self) -> int:
+        return sum(request.give_up is None for request in self._pending)
 
     def give_up(self) -> None:
         pending, self._pending = self._pending, []

@@ -65,8 +65,9 @@ class TaskListing(Struct, frozen=True):
 
 
 class NumberedOutcome(Struct, frozen=True):
-    cursor: int
+    cursor: int  # the one to go on from
     status: TaskStatus
+    is_early: bool = False  # a mirror tells it before its turn, so it moves no cursor, and will come again
 
 
 class OutcomeListing(Struct, frozen=True):
@@ -78,7 +79,17 @@ class OutcomeListing(Struct, frozen=True):
     first_cursor: int = 0  # a stream from this has all that is retained, and skips nothing from now on
 
 
-AnyAnswer = TypeVar("AnyAnswer", TaskResponse, TaskListing, OutcomeListing)
+class EvacuationReport(Struct, frozen=True):
+    """Both lists are in the order in which their tasks were saved."""
+
+    code: StatusCode
+    cancelled: tuple[TaskStatus, ...] = ()
+    in_doubt: tuple[TaskStatus, ...] = ()  # all that are still open
+    detail: str = ""
+
+
+Answer = TaskResponse | TaskListing | OutcomeListing | EvacuationReport
+AnyAnswer = TypeVar("AnyAnswer", TaskResponse, TaskListing, OutcomeListing, EvacuationReport)
 
 
 class ChuteStatus(Struct, frozen=True, kw_only=True):

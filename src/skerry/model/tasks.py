@@ -24,6 +24,16 @@ that its client had before the first try. By that the station tells if it may ha
 CURSOR_HEADER = "Skerry-Cursor"
 """In a stream of outcomes: the cursor after which it begins, for a client that comes back with no event."""
 
+KEEP_ALIVE_HEADER = "Skerry-Keep-Alive"
+"""In a request for a stream: after how many idle seconds the station is to show that it is still there."""
+
+NO_WAIT = "wait=0"
+"""As a read's `Prefer` header (RFC 7240): a mirror is not to wait for the station's word on a 404."""
+
+BATCH_TASKS = 100
+BATCH_BYTES = 32_000
+"""A batch has at most so many tasks, and so long a body."""
+
 NO_STAMP = "none"
 """What a client sends until it has seen a stamp. It is always stale."""
 
@@ -46,8 +56,8 @@ MAY_BE_FORGOTTEN = (
 """The detail of the 503 for a submission whose position is behind the ledger's horizon."""
 
 WRITE_LIFE_S = 5.0
-"""A robot's drain or a retirement does nothing later than this after it was sent. So a client that has had no
-answer from one station waits so long before it asks another."""
+"""A drain, an evacuation or a retirement does nothing later than this after it was sent. So a client that has
+had no answer from one station waits so long before it asks another."""
 
 
 class State(StrEnum):

@@ -11,6 +11,7 @@ from skerry.strategies import DEFAULT
 from skerry_testbed.baselines.central import any_strategy
 from skerry_testbed.fuzz import CampaignTotals, campaign, run_trial
 from skerry_testbed.fuzz.chute_cases import with_chutes
+from skerry_testbed.fuzz.evacuation_operator import with_evacuations
 from skerry_testbed.fuzz.harsh_cases import with_harsh_cases
 from skerry_testbed.fuzz.one_way_floors import on_one_way_floors
 from skerry_testbed.fuzz.solid_cases import with_solid_cases
@@ -65,6 +66,7 @@ def fuzz(
     Those from 400,000,000 on write off stations that still run behind a cut, and one is run for every eight.
     Those from 500,000,000 on sort to chutes that fill, and change routes. One is run for every two.
     Those from 600,000,000 on have mirrors and zones, and one is run for every four.
+    Those from 700,000,000 on evacuate silent stations, and one is run for every eight.
     """
     chosen, tally = any_strategy(strategy), CampaignTotals()
     flag = " --fixed-site" * fixed_site + " --no-late-copies" * no_late_copies
@@ -77,6 +79,7 @@ def fuzz(
         chosen_seeds = with_write_offs(on_one_way_floors(chosen_seeds), range(first, first + seeds))
         chosen_seeds = with_solid_cases(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_zones(chosen_seeds, range(first, first + seeds))
+        chosen_seeds = with_evacuations(chosen_seeds, range(first, first + seeds))
         for trial in campaign(chosen_seeds, strategy, jobs, not fixed_site, not no_late_copies):
             tally.add(trial)
             if failures := trial.later_failures or trial.failures:

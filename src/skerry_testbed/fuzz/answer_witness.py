@@ -125,7 +125,7 @@ class AnswerWitness:
             ask(simulation, induct, lambda at, now, reply: deliver(submission, reply, at, now), on_repeat)
 
     def _follow(self, induct: NodeId, cursor: int, failures: int) -> None:
-        """As `/v1/outcomes` and its client do. A mirror serves the stream of a station that is retired."""
+        """As `/v1/outcomes` and its client do. From a mirror it goes back to the station."""
         simulation, sent_s = self._simulation, self._simulation.timeline.now
         sources = (induct, *simulation.fleet.mirrors[induct])
         source = failures % len(sources)
@@ -136,10 +136,14 @@ class AnswerWitness:
                 simulation.timeline.after(_RECONNECT_MS, partial(self._follow, induct, after, source + 1))
                 return
             statuses = [outcome.status for outcome in batch.outcomes]
-            self._shown("stream", sources[source], sent_s, statuses)
+            self.on_shown("stream", sources[source], sent_s, statuses)
             if not self._polls:
                 simulation.client.on_streamed(induct, statuses, sent_s, simulation.timeline.now)
-            wait(batch.outcomes[-1].cursor if batch.outcomes else cursor, _STREAM_LOOKS)
+            after = batch.outcomes[-1].cursor if batch.outcomes else cursor
+            if source:
+                simulation.timeline.after(_LOOK_MS, partial(self._follow, induct, after, 0))
+            else:
+                wait(after, _STREAM_LOOKS)
 
         def wait(cursor: int, looks: int) -> None:
             station = simulation.hosts[sources[source]].node
@@ -166,23 +170,17 @@ class AnswerWitness:
         )
 
         def on_batch(batch: OutcomeListing | None) -> None:
-            after, now = cursor, simulation.timeline.now
+            after = cursor
             if batch and batch.code is StatusCode.GONE:
                 self._counts["answer: a gap in the stream"] += 1
                 after = batch.first_cursor
-                accounted_for.update(task for task in list(self._open_s) if self._may_be_pruned(task, now))
+                accounted_for.update(self.perhaps_pruned())
             elif batch and batch.outcomes:
                 after, statuses = batch.outcomes[-1].cursor, [outcome.status for outcome in batch.outcomes]
-                self._shown("stream", source, sent_s, statuses)
-                accounted_for.update(map(_name_in, statuses))
+                self.on_shown("stream", source, sent_s, statuses)
+                accounted_for.update(map(name_in, statuses))
             elif batch and batch.code is StatusCode.OK:
-                self._counts["answer: a stream that has caught up"] += 1
-                for task, steps in self._told.items():
-                    has_ended = any(one.at_s < sent_s and one.status.state in OUTCOMES for one in steps)
-                    if task.induct == induct and has_ended and task not in accounted_for:
-                        self._complain(
-                            "skipped", task, f"the stream at {name_of(source)} has caught up without it"
-                        )
+                self.on_caught_up(source, induct, sent_s, accounted_for)
             away_ms = rng.choice(_AWAY_MS) if batch and batch.code is StatusCode.OK else _RECONNECT_MS
             simulation.timeline.after(away_ms, partial(self._lag, induct, after, accounted_for))
 
@@ -191,10 +189,22 @@ class AnswerWitness:
 
         ask(simulation, source, request, on_batch)
 
+    def perhaps_pruned(self) -> list[TaskId]:
+        return [
+            task for task in list(self._open_s) if self._may_be_pruned(task, self._simulation.timeline.now)
+        ]
+
+    def on_caught_up(self, by: NodeId, induct: NodeId, sent_s: float, accounted_for: set[TaskId]) -> None:
+        self._counts["answer: a stream that has caught up"] += 1
+        for task, steps in self._told.items():
+            has_ended = any(one.at_s < sent_s and one.status.state in OUTCOMES for one in steps)
+            if task.induct == induct and has_ended and task not in accounted_for:
+                self.complain("skipped", task, f"the stream at {name_of(by)} has caught up without it")
+
     def _on_list(self, by: NodeId, induct: NodeId, sent_s: float, listing: TaskListing | None) -> None:
         if listing and listing.code is StatusCode.OK:
             owed = [task for task in self._told if task.induct == induct]
-            self._shown("list", by, sent_s, listing.tasks, owed)
+            self.on_shown("list", by, sent_s, listing.tasks, owed)
 
     def _judge(self, verb: str, by: NodeId, task: TaskId, sent_s: float, answer: TaskResponse | None) -> None:
         if answer is None or not (answer.status or answer.code in (StatusCode.NOT_FOUND, StatusCode.GONE)):
@@ -205,7 +215,7 @@ class AnswerWitness:
         status = answer.status or outcome_in(answer)
         self._judge_forgetting(f"a {verb} at {name_of(by)}", task, sent_s, answer)
         if verb == "repeat" and answer.code is StatusCode.SAVED:
-            self._complain("saved again", task, "a repeat got 201")
+            self.complain("saved again", task, "a repeat got 201")
         if answer.gone:
             self._counts[f"answer: 410 to a {verb}{' at a mirror' * (by != task.induct)}"] += 1
         owed = [task]
@@ -213,7 +223,7 @@ class AnswerWitness:
             attempts = (one for one in self._told if (one.barcode, one.induct) == (task.barcode, task.induct))
             owed = [one for one in attempts if task.attempt == NEWEST or one.attempt <= task.attempt]
         self._counts["answer: with earlier attempts"] += bool(answer.earlier)
-        self._shown(verb, by, sent_s, [status, *answer.earlier] if status else [], owed)
+        self.on_shown(verb, by, sent_s, [status, *answer.earlier] if status else [], owed)
 
     def _judge_forgetting(self, what: str, asked: TaskId, sent_s: float, answer: TaskResponse) -> None:
         """The rules that hold however long ago a task has ended."""
@@ -226,16 +236,16 @@ class AnswerWitness:
         status = answer.status or pruned
         owed = newest if asked.attempt == NEWEST else asked.attempt if asked.attempt in known else 0
         if (status.task_request.attempt if status else 0) < owed:
-            self._complain("forgotten", asked, f"{what} said {_words(status)}, and not how attempt {owed} is")
-        if pruned and not self._may_be_pruned(_name_in(pruned), self._simulation.timeline.now):
-            self._complain("pruned early", asked, f"{what} got 410 within the retention time")
+            self.complain("forgotten", asked, f"{what} said {_words(status)}, and not how attempt {owed} is")
+        if pruned and not self._may_be_pruned(name_in(pruned), self._simulation.timeline.now):
+            self.complain("pruned early", asked, f"{what} got 410 within the retention time")
         if pruned and answer.gone and (answer.gone.next_attempt or 0) <= newest:
-            self._complain("attempt in use", asked, f"{what} offered attempt {answer.gone.next_attempt}")
+            self.complain("attempt in use", asked, f"{what} offered attempt {answer.gone.next_attempt}")
 
     def _may_be_pruned(self, task: TaskId, now: float) -> bool:
         return now >= self._open_s[task] + self._retained_s
 
-    def _shown(
+    def on_shown(
         self,
         verb: str,
         by: NodeId,
@@ -245,7 +255,7 @@ class AnswerWitness:
     ) -> None:
         """An answer has these tasks, and should have those that are `owed`."""
         now, answer = self._simulation.timeline.now, f"a {verb} at {name_of(by)}"
-        shown = {_name_in(status): status for status in statuses}
+        shown = {name_in(status): status for status in statuses}
         for task in dict.fromkeys((*shown, *owed)):
             status = shown.get(task)
             self._counts[f"answer: {verb}{' at a mirror' * (by != task.induct)}"] += 1
@@ -253,12 +263,12 @@ class AnswerWitness:
             if earlier and self._goes_back(task, earlier[-1].status, status):
                 told = earlier[-1]
                 before = f"{told.by} had said {_words(told.status)} at {told.at_s:.3f} s"
-                self._complain("goes back", task, f"{answer} said {_words(status)}, but {before}")
+                self.complain("goes back", task, f"{answer} said {_words(status)}, but {before}")
             if status is None:
                 continue
             self._routes.on_status(task, status, sent_s, answer)
             if task in self._denied:
-                self._complain("404 undone", task, f"{answer} said {_words(status)}, after a 404")
+                self.complain("404 undone", task, f"{answer} said {_words(status)}, after a 404")
             if _stage(status) < _UNCONFIRMED:
                 self._open_s[task] = max(self._open_s[task], sent_s)
             if task not in self._told or _stage(status) > _stage(self._told[task][-1].status):
@@ -273,12 +283,12 @@ class AnswerWitness:
             return _words(status) != _words(before)
         return _stage(status) < _stage(before)
 
-    def _complain(self, clause: str, task: TaskId, story: str) -> None:
+    def complain(self, clause: str, task: TaskId, story: str) -> None:
         now = self._simulation.timeline.now
         self._complaints.setdefault(clause, f"{clause} at {now:.3f} s: {task.name}: {story}")
 
 
-def _name_in(status: TaskStatus) -> TaskId:
+def name_in(status: TaskStatus) -> TaskId:
     return TaskId(status.task_request.barcode, status.task_request.attempt, status.induct)
 
 

@@ -14,6 +14,7 @@ from 300,000,000   promises 3, 4 and 5 are judged while the site is changed too.
 from 350,000,000   as those, and the operator's plans also change the radio's key
 from 500,000,000   parcels are sorted (see `chute_cases`), with any of the above up to 300,000,000
 from 600,000,000   sites have mirrors and zones (see `zone_cases`), and some are cross-examined
+from 700,000,000   stations are evacuated (see `evacuation_operator`), and every answer is cross-examined
 """
 
 import dataclasses
@@ -23,6 +24,7 @@ from random import Random
 from msgspec.structs import replace
 
 from skerry_testbed.fuzz.chute_cases import CHUTE_SEEDS, draw_chute_case
+from skerry_testbed.fuzz.evacuation_operator import EVACUATION_SEEDS, draw_evacuation_case
 from skerry_testbed.fuzz.lif_cases import LIF_SEEDS, on_a_lif_layout
 from skerry_testbed.fuzz.one_way_floors import FIRST_ONE_WAY_SEED
 from skerry_testbed.fuzz.random_scenario import SHORT_RETENTION_S, Case, draw_case, draw_floor
@@ -64,6 +66,9 @@ def draw_any_case(seed: int) -> Case:
     if seed in ZONE_SEEDS:
         case = draw_zone_case(seed)
         return _cross_examined(case, rng) if rng.random() < 0.3 else case
+    if seed in EVACUATION_SEEDS:
+        case = _cross_examined(draw_evacuation_case(seed), rng)
+        return _pruning(case, rng) if rng.random() < 0.2 else case
     case = draw_case(seed)
     if seed in LIF_SEEDS:
         return on_a_lif_layout(case, rng)

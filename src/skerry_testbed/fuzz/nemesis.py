@@ -17,6 +17,7 @@ from skerry.model.tasks import StatusCode, TaskResponse
 from skerry_testbed.fuzz.answer_witness import AnswerWitness
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.drain_operator import DrainOperator
+from skerry_testbed.fuzz.evacuation_operator import EvacuationOperator
 from skerry_testbed.fuzz.late_copies import LateCopies
 from skerry_testbed.fuzz.random_scenario import DISK_FATES, Case, outage_s
 from skerry_testbed.fuzz.write_off_witness import WriteOffWitness
@@ -70,6 +71,7 @@ class Nemesis(Failpoints):
         self.late_copies: LateCopies | None = None
         self.witness: AnswerWitness | WriteOffWitness | None = None
         self.drains: DrainOperator | None = None
+        self.evacuations: EvacuationOperator | None = None
         self.ages_s: Sequence[float] = ()
         self.belt_delay_ms = 0
         self._shaken_until_ms = 0
@@ -99,6 +101,8 @@ class Nemesis(Failpoints):
             after(rng.randrange(duration_ms), partial(self._fail_disk, -1 - number, node))
 
     def touch(self, node: NodeId, port: Port) -> None:
+        if self.evacuations and port == "belt":
+            self.evacuations.on_belt(node)
         for trap in self._traps.get(port, ()):
             if node in trap.nodes:
                 trap.touches -= 1

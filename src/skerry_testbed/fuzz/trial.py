@@ -20,6 +20,7 @@ from skerry_testbed.fuzz.backup_operator import BackupOperator, restores_backups
 from skerry_testbed.fuzz.barcode_reuse import BarcodeReuse
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.drain_operator import DrainOperator
+from skerry_testbed.fuzz.evacuation_operator import EVACUATION_SEEDS, EvacuationOperator
 from skerry_testbed.fuzz.full_ledgers import FullLedgers
 from skerry_testbed.fuzz.harsh_cases import draw_any_case
 from skerry_testbed.fuzz.late_copies import LateCopies
@@ -29,6 +30,7 @@ from skerry_testbed.fuzz.plan_confirmer import PlanConfirmer
 from skerry_testbed.fuzz.random_scenario import Case
 from skerry_testbed.fuzz.rerouter import Rerouter
 from skerry_testbed.fuzz.site_operator import SiteOperator, changes_the_site
+from skerry_testbed.fuzz.stream_witness import StreamWitness
 from skerry_testbed.fuzz.task_operator import TaskOperator
 from skerry_testbed.fuzz.transfer_nemesis import TransferNemesis
 from skerry_testbed.fuzz.write_off_operator import is_write_off
@@ -84,7 +86,7 @@ def run_trial(
     With `run_on`, or in a case that has no deadline, tasks have `RUN_ON_S` to end, and nothing excuses one
     that doesn't. `harsh_cases` says what the seeds from 100,000,000 on add.
     """
-    if is_write_off(seed):
+    if is_write_off(seed) and seed not in EVACUATION_SEEDS:
         return _run_write_off(seed, strategy, out)
     started_s = time.process_time()
     case = draw_any_case(seed)
@@ -103,8 +105,12 @@ def run_trial(
     late = LateCopies(simulation, operator, reuse, nemesis.counts, bare) if late_copies else None
     nemesis.late_copies, nemesis.ages_s = late, case.ages_s
     if case.cross_examined:
-        nemesis.witness = AnswerWitness(simulation, case, nemesis.counts)
-    if case.cross_examined and not (case.sorts and seed % 4):  # it makes a trial last minutes
+        nemesis.witness = witness = AnswerWitness(simulation, case, nemesis.counts)
+    if seed in EVACUATION_SEEDS:
+        nemesis.evacuations = EvacuationOperator(simulation, case, witness, nemesis.counts)
+        for induct in simulation.fleet_setup.inducts:
+            StreamWitness(simulation, induct, witness, case.scenario.rng(f"stream/{induct}"), nemesis.counts)
+    elif case.cross_examined and not (case.sorts and seed % 4):  # it makes a trial last minutes
         nemesis.drains = DrainOperator(simulation, case, nemesis.counts, late_copies)
     site_operator = None
     if not (restoring or (site_changes and changes_the_site(case))):

@@ -108,6 +108,11 @@ class LoadClient:
         return self._agenda[0][0] if self._agenda else math.inf
 
     @property
+    def arrivals(self) -> Sequence[Arrival]:
+        """The load's, and those that were added."""
+        return self._arrivals
+
+    @property
     def settled(self) -> bool:
         """Every task has been submitted, and every saved one has an outcome."""
         return not self._unsettled

@@ -3,7 +3,7 @@
 from collections.abc import Container
 
 from skerry.ledger.replica import Replica
-from skerry.model.ledger_rows import EPOCH_SHIFT
+from skerry.model.ledger_rows import EPOCH_SHIFT, OutcomeKind
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Belt, Recorder
 
@@ -26,6 +26,7 @@ def _ledger_knows_better(belt: Belt, ledger: Replica, task: str, robot: NodeId) 
     if (row := ledger.rows.get(task)) is None:
         return False
     is_to_be_resumed = row.open and not row.picked and belt.had_forgotten(task)
-    if not (is_to_be_resumed if row.carrier == robot else row.call_offs):
+    never_started = row.call_offs or row.end.kind is OutcomeKind.CANCELLED  # as by an evacuation
+    if not (is_to_be_resumed if row.carrier == robot else never_started):
         return False
     return bool(ledger.peers) and row.serial >> EPOCH_SHIFT > ledger.header.doubt_epoch

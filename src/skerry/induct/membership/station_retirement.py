@@ -43,7 +43,7 @@ from skerry.net.wire.messages import (
 )
 from skerry.net.wire.replication import NO_BALLOT, Ballot, DiskVersion, Generation, ReplicaStatus
 
-_PING_S = 0.1
+PING_S = 0.1
 _EJECTS_A_PING = 2
 _EMPTY_DISK = ReplicaStatus(None, NO_BALLOT, NO_BALLOT, False, DiskVersion(), {})
 
@@ -74,6 +74,9 @@ class LedgerCensus:
 
     def on_heard(self, station: NodeId, now: float) -> None:
         self.heard_at[station] = now
+
+    def heard_since(self, station: NodeId, since: float) -> bool:
+        return self.heard_at.get(station, -inf) > since
 
     def known_here(self, owners: Iterable[NodeId], most_disks: float = 1) -> KnownGenerations:
         """It stops once the message is full, and the asker then asks about the rest."""
@@ -191,16 +194,16 @@ class Retirement:
                 self._offer(self._grant, now)
             return TaskResponse(StatusCode.OK) if self._is_saved() else None
         repeat = induct in registry.retired
-        is_alive = induct == self._context.me or self._census.heard_at.get(induct, -inf) > self._asked_at
+        is_alive = induct == self._context.me or self._census.heard_since(induct, self._asked_at)
         if repeat or max(self._census.heard_at.values(), default=-inf) > self._asked_at:
             self._needs_witness = False
-        waited = now >= self._asked_at + RETIRE_S and self._pings >= RETIRE_S / _PING_S / 2
+        waited = now >= self._asked_at + RETIRE_S and self._pings >= RETIRE_S / PING_S / 2
         if is_alive and not repeat and (waited or not self._census.silent_about(induct, self._asked_at)):
             return self._refusal(f"{name_of(induct)} is alive: drain it instead")
         if waited or (repeat and self._census.complete(self._asked_at)):
             return self._decide(repeat=repeat)
         if now >= self._ping_at:
-            self._pings, self._ping_at = self._pings + 1, now + _PING_S
+            self._pings, self._ping_at = self._pings + 1, now + PING_S
             self._census.ask(self._asked_at, now)
             if not repeat:
                 self._wire.send(induct, Ping())
@@ -218,7 +221,7 @@ class Retirement:
         if not (heard if self._loss_is_accepted() else others):
             self._registry.learn(grant)
         elif now >= self._ping_at:
-            self._ping_at = now + _PING_S
+            self._ping_at = now + PING_S
             for station in heard:
                 self._wire.send(station, ServiceStates(False, (grant,)))
 

@@ -22,7 +22,7 @@ from skerry.induct.saving.intake import Intake
 from skerry.induct.service.robot_drains import RobotDrains
 from skerry.induct.service.service_registry import ServiceRegistry
 from skerry.ledger.local_replicas import LocalReplicas
-from skerry.model.node_names import NodeId
+from skerry.model.node_names import NodeId, name_of
 from skerry.model.ports import NodeContext
 from skerry.model.requests import AnyAnswer, Reply
 from skerry.model.tasks import StatusCode, TaskResponse
@@ -79,6 +79,12 @@ class Answering:
         """A waiting request must not keep this, since the station gets a new one after each recovery."""
         assert self._own.intake is not None, "`_ask_intake` resumes a request only while the station serves"
         return self._own.intake
+
+    def _held_for(self, owner: NodeId) -> HeldLedger | None:
+        return self._held[owner] if self._ledgers.belongs_here(owner) else None
+
+    def _no_mirror_of(self, induct: NodeId) -> str:
+        return f"{name_of(self._context.me)} is no mirror of {name_of(induct)}"
 
     def _ask(
         self, now: float, reply: Reply, answers: Answers, evidence: Evidence | None, for_s: float = 0.0

@@ -1,7 +1,10 @@
-"""An operator's requests: a station's health, drains, retirements, and accepting a loss or a plan."""
+"""An operator's requests: health, drains, evacuations, retirements, and accepting a loss or a plan."""
+
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from skerry.induct.membership.station_evacuation import Evacuation, is_alive
 from skerry.induct.membership.station_retirement import Retirement
 from skerry.induct.requests.answering import Answering, Answers
 from skerry.induct.requests.request_stamps import ACTS_WITHIN_S, stale
@@ -10,7 +13,7 @@ from skerry.induct.saving.intake import STALE
 from skerry.induct.service.robot_drains import quorum_size
 from skerry.model.ledger_rows import LedgerHeader
 from skerry.model.node_names import NodeId, name_of
-from skerry.model.requests import ChuteStatus, Health, Reply
+from skerry.model.requests import ChuteStatus, EvacuationReport, Health, Reply
 from skerry.model.tasks import StatusCode, TaskResponse
 
 _CHUTE_ANSWERS_S = 1.0
@@ -48,6 +51,22 @@ class OperatorRequests(Answering):
             self._ask(now, reply, self._polled(retirement.poll), None, ACTS_WITHIN_S)
         else:
             reply(TaskResponse(StatusCode.INVALID, detail=f"there is no induct station {name_of(induct)}"))
+
+    def evacuate(
+        self, induct: NodeId, now: float, reply: Callable[[EvacuationReport], None], stamp: str | None = None
+    ) -> None:
+        """Of a silent station that this one mirrors: 200 (a repeat too), 409 alive or retired, 422, 503."""
+        self._wake_up(now)
+        if induct == self._context.me:
+            reply(is_alive(name_of(induct)))
+        elif (held := self._held_for(induct)) is None:
+            reply(EvacuationReport(StatusCode.INVALID, detail=self._no_mirror_of(induct)))
+        elif not self.stamps.admit_unexpired(induct, stamp):
+            reply(EvacuationReport(stale(stamp).code, detail=stale(stamp).detail))
+        else:
+            request = Evacuation(self._wire, self._census, held, now, now + ACTS_WITHIN_S)
+            answers = self._polled(request.poll)
+            self._answer(now, reply, answers, request.evidence, EvacuationReport, ACTS_WITHIN_S)
 
     def accept_loss(self, now: float, reply: Reply, stamp: str | None = None) -> None:
         """After more disks were lost than a ledger can bear: it takes tasks again, and unknown ids are 404,

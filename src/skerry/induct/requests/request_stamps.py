@@ -10,15 +10,15 @@ fixed size, so now and then a write is taken for stale because of another subjec
 A stale write changes nothing, and gets 412. If its client is still there, it repeats the write with the stamp
 of that answer. Nobody repeats a late copy. No disk is involved.
 
-Any station takes a robot's drain or a retirement, and it can't know what another has answered meanwhile. So
-for those a stamp also *expires*, by the clock of the station that gave it, before its client may ask another.
+Several stations take a drain, an evacuation or a retirement, and none knows what another has answered. So for
+those a stamp also *expires*, by the clock of the station that gave it, before its client may ask another.
 
 A *bare* write has come over HTTP with no stamp. It is stale too, and gets 428, unless it is a submission or a
 cancel that can undo no answer (see `refusals`). A stamp of None is for callers in the station's own process.
 """
 
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Sequence
 from zlib import crc32
 
 from skerry.induct.saving.intake import STALE
@@ -67,7 +67,7 @@ class Stamps:
 
     def admit(self, subject: Subject, stamp: str | None) -> bool:
         """Whether a write may act now. If so, its subject is marked. One with no stamp is taken as new."""
-        if stamp is not None and self._count_in(stamp) < self._marked_at[_bucket(subject)]:
+        if stamp is not None and self._is_stale(subject, stamp):
             self._recorder.count("write_stale")
             return False
         self.mark(subject)
@@ -79,6 +79,12 @@ class Stamps:
         has_expired = given is not None and not -1 < self._clock() - int(given[1]) / 1000 < _EXPIRES_S
         return self.admit(subject, NO_STAMP if has_expired else stamp)
 
+    def for_batch(self, subjects: Sequence[Subject], stamp: str) -> Iterator[str]:
+        """A stamp for each write of a batch, to be taken as that write begins. Their subjects all differ, so
+        none is to make another stale by sharing its bucket. Nothing else may come between them."""
+        are_stale = [self._is_stale(subject, stamp) for subject in subjects]
+        return (stamp if is_stale else self.latest for is_stale in are_stale)
+
     def marking(self, subject: Subject, stamp: str | None, reply: Reply) -> Reply:
         """Marks the subject at any final answer, since a late copy could contradict even a 429."""
 
@@ -88,6 +94,9 @@ class Stamps:
             reply(stale(stamp) if answer is STALE else answer)
 
         return mark_and_reply
+
+    def _is_stale(self, subject: Subject, stamp: str) -> bool:
+        return self._count_in(stamp) < self._marked_at[_bucket(subject)]
 
     def _count_in(self, stamp: str) -> int:
         """-1 for a stamp that this incarnation has not given out."""

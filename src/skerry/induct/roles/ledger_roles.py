@@ -2,7 +2,7 @@
 
     Recovering --> Mirror <--> TakingOver --> Primary
         ^            |                           |
-        '------------'<--------------------------'   the ledger, its sequencer or its volume has changed
+        '------------'<--------------------------'   another sequencer, another volume, or an evacuation
 
 Every replica that has recovered permits unloadings and commits receipts. The generation's first replica is
 also the sequencer: it commits a new epoch, and is then the primary, which tracks overdue parcels. Only the
@@ -27,6 +27,7 @@ from skerry.induct.pending_requests import PendingRequests
 from skerry.induct.saving.intake import Intake
 from skerry.induct.saving.refusals import Refusals
 from skerry.ledger.generation_proposer import marked_damaged
+from skerry.ledger.mirrored_outcomes import MirroredOutcomes
 from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
 from skerry.model.errors import MustStop
@@ -103,6 +104,7 @@ class HeldLedger:
         self.delivery = Delivery(context, wire, ledger, pending, chutes, self._handover)
         self.routing = BeltRouting(context, ledger, chutes)
         self.role: Role = Recovering()
+        self._mirrored_outcomes: MirroredOutcomes | None = None
         self._heartbeat_at = -inf
         self._fresh_starts = ledger.fresh_starts
         self.expects_carrier_until = -inf
@@ -131,6 +133,11 @@ class HeldLedger:
     @property
     def refusals(self) -> Refusals | None:
         return self.role.refusals if isinstance(self.role, Primary) else None
+
+    @property
+    def mirrored_outcomes(self) -> MirroredOutcomes:
+        self._mirrored_outcomes = self._mirrored_outcomes or MirroredOutcomes(self.ledger)
+        return self._mirrored_outcomes
 
     @property
     def has_work(self) -> bool:
@@ -263,6 +270,8 @@ class HeldLedger:
 
     def _on_change(self, task: str, now: float) -> None:
         row, committed = self.ledger.rows.get(task), self.ledger.committed.get(task)
+        if self._mirrored_outcomes:
+            self._mirrored_outcomes.on_change(task)
         if committed and committed.needs_vote and self.ledger.is_member:
             self.ledger.write(committed.with_next_vote())
         if row and row.end.kind is OutcomeKind.UNCONFIRMED and not row.rejected:

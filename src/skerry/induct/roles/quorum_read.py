@@ -29,7 +29,7 @@ from skerry.induct.roles.ledger_roles import HeldLedger
 from skerry.ledger.tombstones import Located
 from skerry.model.ledger_rows import OutcomeKind, Row
 from skerry.model.node_names import NodeId
-from skerry.model.requests import OutcomeListing, TaskListing
+from skerry.model.requests import Answer, EvacuationReport, OutcomeListing, TaskListing
 from skerry.model.task_id import NEWEST, TaskId, parse_task
 from skerry.model.tasks import StatusCode, TaskResponse, TaskStatus
 
@@ -67,7 +67,7 @@ class Evidence:
         self._round = self._ledger.next_read_repair
         self._owed: list[Row] | None = None  # the rows that were not committed when that round had ended
 
-    def supports(self, answer: TaskResponse | TaskListing | OutcomeListing, now: float) -> bool:
+    def supports(self, answer: Answer, now: float) -> bool:
         """Whether the answer may be given now. If not, it asks for what is lacking."""
         tasks = [status.task for status in _statuses_in(answer)]
         self.is_out_of_date = any(map(self.held.is_out_of_date, tasks))
@@ -145,7 +145,9 @@ class Evidence:
         return False
 
 
-def _statuses_in(answer: TaskResponse | TaskListing | OutcomeListing) -> Iterable[TaskStatus]:
+def _statuses_in(answer: Answer) -> Iterable[TaskStatus]:
+    if isinstance(answer, EvacuationReport):
+        return *answer.cancelled, *answer.in_doubt
     if isinstance(answer, TaskResponse):
         return (answer.status, *answer.earlier) if answer.status else answer.earlier
     return answer.tasks if isinstance(answer, TaskListing) else (one.status for one in answer.outcomes)

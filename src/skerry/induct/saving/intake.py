@@ -187,7 +187,7 @@ class Intake:
         if not same and not (row.adopted and row.terms.eject in task_request.route.chutes):
             floor = self._context.floor
             unknown = [chute for chute in task_request.route.chutes if not floor.knows(chute)]
-            if fault := fault_in_chutes(unknown, floor):
+            if fault := fault_in_chutes(task_request.route, unknown, floor):
                 return TaskResponse(StatusCode.INVALID, detail=fault)
             detail = "this id was saved with other contents; a parcel that comes again needs a higher attempt"
             return TaskResponse(StatusCode.CONFLICT, self._status(task), detail)

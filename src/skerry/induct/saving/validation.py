@@ -17,7 +17,7 @@ from skerry.model.tasks import (
 )
 
 PRIORITIES = range(10)
-_NO_SUCH_CHUTE = "eject: the site's plan has no eject station {}"
+_NO_SUCH_CHUTE = "{}: the site's plan has no eject station {}"
 
 
 def fault_in(task_request: TaskRequest) -> str | None:
@@ -42,7 +42,7 @@ def fault_in_route(route: Redirect) -> str | None:
         return f"eject: expected 1 to {EJECTS_MAX} eject stations"
     for chute in route.chutes:
         if kind_of(chute) is not Kind.EJECT:
-            return _NO_SUCH_CHUTE.format(name_of(chute))
+            return _NO_SUCH_CHUTE.format(_field_of(chute, route), name_of(chute))
         if route.ejects.count(chute) > 1:
             return f"eject: {name_of(chute)} is listed twice"
     if not _is_text(route.destination, DESTINATION_BYTES):
@@ -55,16 +55,23 @@ def fault_in_route(route: Redirect) -> str | None:
 
 def fault_by_plan(route: Redirect, context: NodeContext) -> str | None:
     """Why no new parcel can be sent that way. A task that was saved earlier can still be repeated."""
-    return fault_in_chutes(route.chutes, context.floor) or context.capabilities.fault_in(route.requires or ())
+    return fault_in_chutes(route, route.chutes, context.floor) or context.capabilities.fault_in(
+        route.requires or ()
+    )
 
 
-def fault_in_chutes(chutes: Iterable[NodeId], floor: Floor) -> str | None:
+def fault_in_chutes(route: Redirect, chutes: Iterable[NodeId], floor: Floor) -> str | None:
+    """In these of the route's chutes."""
     for chute in chutes:
         if not floor.has(chute):
-            return _NO_SUCH_CHUTE.format(name_of(chute))
+            return _NO_SUCH_CHUTE.format(_field_of(chute, route), name_of(chute))
         if chute in floor.closed:
-            return f"eject: {name_of(chute)} is closed"
+            return f"{_field_of(chute, route)}: {name_of(chute)} is closed"
     return None
+
+
+def _field_of(chute: NodeId, route: Redirect) -> str:
+    return "eject" if chute in route.ejects else "overflow"
 
 
 def _is_text(text: str, most_bytes: int) -> bool:
