@@ -96,6 +96,25 @@ class TaskPage(_Record):
     next: Annotated[str | None, _doc("Pass it as `after` for the next page. Null on the last.")]
 
 
+class TaskAnswer(_Record):
+    """What a request about this task alone would have got."""
+
+    status: Annotated[int, _doc("That request's HTTP status, with the same meaning.")]
+    detail: Annotated[str, _doc("Why, if it is no success.")] = ""
+    task: Annotated[Task | None, _doc("With a 200 or a 201.")] = None
+    gone: Annotated[GoneTask | None, _doc("With a 410.")] = None
+
+
+class BatchAnswers(_Record):
+    answers: Annotated[list[TaskAnswer], _doc("One for each task of the request, in the same order.")]
+
+
+class Evacuation(_Record):
+    induct: str
+    cancelled: Annotated[list[Task], _doc("No robot will ever get these parcels, so they may be moved.")]
+    in_doubt: Annotated[list[Task], _doc("Still open: a robot has these parcels, or may have. Leave them.")]
+
+
 class Ledger(_Record):
     induct: Annotated[str, _doc("The station whose tasks it holds.")]
     replicas: Annotated[tuple[str, ...], _doc("Its own station comes first, until that is retired.")]

@@ -7,7 +7,7 @@ from itertools import islice
 
 import pytest
 
-from skerry.client import Client, Full, Refused, Unknown
+from skerry.client import Client, Full, Refused
 from skerry.model.errors import BadInput
 from tests.runtime.bench import FOUR_INDUCTS, ROOT, bench, eventually, skerry
 
@@ -77,8 +77,7 @@ def test_one_stream_resumes_across_a_restart_and_a_retirement(tmp_path):
         assert hub.task("stranded", "induct-0").uid == stranded.uid
         assert [task.uid for task in hub.tasks("induct-0", open=True)] == [stranded.uid]
         assert {task.uid for task in hub.find("same/.. ?").tasks} == first
-        with pytest.raises(Unknown, match="the outcomes of induct-0 can't be read"):
-            list(Client(site.folder, patience_s=0).outcomes(cursor, follow=False))
+        assert not list(hub.outcomes(cursor, follow=False))
         told = skerry("status", "--site", site.folder)
         assert re.search(r"What is wrong:\n  induct-0 is down", told.stdout), told.stdout + told.stderr
 

@@ -38,6 +38,7 @@ def test_the_next_station_is_asked_only_once_an_unanswered_drain_has_expired(
     monkeypatch.setattr(httpx.Client, "send", answer)
     clock = SimpleNamespace(sleep=sleep, monotonic=lambda: 100.0 + sum(slept))
     monkeypatch.setattr("skerry.client.transport.time", clock)
+    monkeypatch.setattr("skerry.client.connections.time", clock)
     with Client(tmp_path) as hub:
         hub.drain("robot-0")
     assert asked_after == [0, WRITE_LIFE_S * waits]

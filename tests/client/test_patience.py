@@ -27,7 +27,7 @@ def test_a_call_ends_soon_after_its_patience_though_forty_stations_are_silent(tm
 
 
 def test_a_repeated_call_goes_on_to_the_stations_for_which_there_was_no_time(tmp_path, monkeypatch):
-    urls = {f"induct-{number}": f"http://127.0.0.1:{number + 1}" for number in range(9)}
+    urls = {f"induct-{number}": f"http://127.0.0.1:{number + 1}" for number in range(16)}
     (tmp_path / "endpoints.json").write_text(json.dumps({"inducts": urls, "token": "t"}))
     waits_s = []
 

@@ -12,8 +12,8 @@ from click.testing import CliRunner
 from skerry.cli import skerry
 from skerry.cli.plan_change import SiteChange
 from skerry.client import Client, Refused, Unknown, outcome_stream
-from skerry.client.api import ANY_REMOVED
 from skerry.client.outcome_stream import ledger_outcomes
+from skerry.client.search import ANY_REMOVED
 from skerry.model.errors import BadInput
 from skerry.model.node_names import id_of
 from skerry.model.tasks import CAUGHT_UP, NOT_SAVED_SO_FAR, STAMP_HEADER
@@ -481,7 +481,7 @@ def test_a_command_names_the_uid_in_its_write_and_in_its_advice(hub, answers, tm
 
 def test_a_gateways_200_is_not_taken_for_a_drain_or_a_retirement(hub, answers, monkeypatch):
     """Bug 561."""
-    monkeypatch.setattr("skerry.client.transport.WRITE_LIFE_S", 0.0)
+    monkeypatch.setattr("skerry.client.connections.WRITE_LIFE_S", 0.0)
     answers["induct-0"] = FOREIGN
     with pytest.raises(Unknown):
         hub.drain("robot-0")

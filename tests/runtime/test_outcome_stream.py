@@ -1,6 +1,7 @@
 """How the stream of outcomes ends. Its route is given a station that answers from a script."""
 
 import asyncio
+from functools import partial
 from itertools import count
 from unittest.mock import AsyncMock, MagicMock, Mock
 
@@ -8,6 +9,7 @@ import httpx
 import pytest
 
 from skerry.client.outcome_stream import LedgerGap, ledger_outcomes
+from skerry.client.race import Race
 from skerry.model.node_names import id_of
 from skerry.model.requests import OutcomeListing
 from skerry.model.tasks import StatusCode
@@ -59,7 +61,7 @@ def test_a_follower_that_falls_behind_in_mid_stream_is_told_how_to_go_on(follow)
     asyncio.run(serve())
     assert backend.runner.ask_for.call_args.args[1].args[0] == 7
     body = b"".join(call.args[0].get("body", b"") for call in send.call_args_list)
-    transport = MagicMock(candidates=lambda *_: ["induct-0"])
+    transport = MagicMock(candidates=lambda *_: ["induct-0"], race=partial(Race, silent=()))
     transport.stream.return_value.__enter__.return_value = httpx.Response(
         200, content=body.split(b"\n\n")[-2] + b"\n\n"
     )

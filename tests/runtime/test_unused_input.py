@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.known_issues import expect, known_issue
 from tests.runtime.bench import bench
 from tests.runtime.test_api import assert_problem
 
@@ -38,11 +37,12 @@ def test_so_is_one_that_is_repeated_or_empty(site, path, words):
     assert_problem(site.insist("GET", path), 422, words)
 
 
-@known_issue(642, "the framework names the methods of only the first route that fits the path")
 def test_a_method_that_a_route_lacks_is_told_all_that_it_has(site):
     answer = site.ask("PUT", "/v1/tasks/P")
     assert_problem(answer, 405)
-    expect("PATCH" in answer.headers["allow"], answer.headers["allow"])
+    assert answer.headers["allow"] == "GET, PATCH"
+    assert site.ask("PUT", "/v1/tasks").headers["allow"] == "GET, POST"
+    assert site.ask("POST", "/v1/nodes/eject-0/drain").headers["allow"] == "DELETE, GET, PUT"
 
 
 def test_an_empty_after_is_the_first_page(site):

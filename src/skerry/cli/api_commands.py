@@ -18,7 +18,7 @@ import click
 from msgspec import to_builtins
 
 from skerry.cli.site_status import hub_in_words, read_hub
-from skerry.cli.task_words import all_gone_in_words, tasks_in_words
+from skerry.cli.task_words import all_gone_in_words, evacuation_in_words, tasks_in_words
 from skerry.client import Client, Found, Refused, Reply, SortPlan, Task, Unknown
 from skerry.client.api import Body
 from skerry.client.replies import NO_ANSWER
@@ -40,7 +40,9 @@ _only = click.option("--uid", help="Change no task but the one with this uid.")
 _ON_THE_BELT = (State.WAITING, State.CLAIMED)
 
 
-def _client_command(command: Callable[..., Reply]) -> click.Command:
+def site_command(command: Callable[..., int]) -> click.Command:
+    """Gives a function a `Client` and `as_json`, and exits with the status that it returns."""
+
     @click.command(context_settings={"show_default": True})
     @click.option(
         "--site",
@@ -56,22 +58,39 @@ def _client_command(command: Callable[..., Reply]) -> click.Command:
     @functools.wraps(command)
     def run(site: Path, ca: Path | None, patience: float, as_json: bool, **arguments: object) -> None:
         try:
-            reply = command(Client(site, ca, patience, os.environ.get("SKERRY_TOKEN")), **arguments)
+            sys.exit(
+                command(Client(site, ca, patience, os.environ.get("SKERRY_TOKEN")), as_json, **arguments)
+            )
         except Refused as refusal:
-            reply = Reply.problem(refusal.status, refusal.detail)
+            sys.exit(_print(Reply.problem(refusal.status, refusal.detail), as_json))
         except Unknown as doubt:
-            reply = Reply.problem(NO_ANSWER, str(doubt))
-        if as_json:
-            click.echo(json.dumps(reply.body))
-        elif reply.ok:
-            click.echo(_in_words(reply.body))
-        else:
-            click.echo(f"skerry: {reply.status or 'unknown'}: {reply.body['detail']}", err=True)
-        if reply.ok:
-            sys.exit(3 if reply.is_pending else 1 if reply.body.get("problems") else 0)
-        sys.exit(3 if reply.unknown else 2 if reply.status in _BAD_INPUT else 1)
+            sys.exit(_print(Reply.problem(NO_ANSWER, str(doubt)), as_json))
 
     return run
+
+
+def exit_status(reply: Reply) -> int:
+    if reply.ok:
+        return 3 if reply.is_pending else 1 if reply.body.get("problems") else 0
+    return 3 if reply.unknown else 2 if reply.status in _BAD_INPUT else 1
+
+
+def _print(reply: Reply, as_json: bool) -> int:
+    if as_json:
+        click.echo(json.dumps(reply.body))
+    elif reply.ok:
+        click.echo(_in_words(reply.body))
+    else:
+        click.echo(f"skerry: {reply.status or 'unknown'}: {reply.body['detail']}", err=True)
+    return exit_status(reply)
+
+
+def _client_command(command: Callable[..., Reply]) -> click.Command:
+    @functools.wraps(command)
+    def print_reply(client: Client, as_json: bool, **arguments: object) -> int:
+        return _print(command(client, **arguments), as_json)
+
+    return site_command(print_reply)
 
 
 def _route_options(command: Callable[..., Reply]) -> Callable[..., Reply]:
@@ -103,6 +122,8 @@ def _route_options(command: Callable[..., Reply]) -> Callable[..., Reply]:
 def _in_words(body: Any) -> str:
     if "stations" in body:
         return hub_in_words(body)
+    if "in_doubt" in body:
+        return evacuation_in_words(body)
     if "state" not in body:
         return str(body["detail"])
     return tasks_in_words(body)
@@ -212,6 +233,16 @@ def drain(client: Client, node: str, undo: bool) -> Reply:
 
 @_client_command
 @click.argument("station")
+def evacuate(client: Client, station: str) -> Reply:
+    """Cancel the tasks on the belt of an induct station that is down, so that its parcels may be moved.
+
+    Move only those that it lists as cancelled. The station may return, and nothing is retired.
+    """
+    return client.ask_to_evacuate(station)
+
+
+@_client_command
+@click.argument("station")
 # --accept-loss lets tasks end although too few of their replicas are left. The gain was not measured. It is
 # off because it can lose saved tasks, and a sealed ledger gives up its open ones. Use it only when those
 # stations are switched off for good. See journal/100-one-side-decides.md.
@@ -248,13 +279,12 @@ def find_tasks(client: Client, barcode: str, induct: str | None, attempt: int) -
 
 
 def show(found: Found) -> Reply:
-    """The first task's fields, with the `others`, those that are `gone`, and the `unanswered` stations."""
+    """The first task's fields, with the `others`, those that are `gone`, and the silent stations."""
     if not found.tasks:
         return _none(found)
     first, *others = to_builtins(found.tasks)
-    return Reply(
-        200, {**first, "others": others, "gone": to_builtins(found.gone), "unanswered": found.unanswered}
-    )
+    stations = {"unanswered": found.unanswered, "away": found.away}
+    return Reply(200, {**first, "others": others, "gone": to_builtins(found.gone), **stations})
 
 
 def the_one_meant(found: Found) -> Task | Reply:

@@ -2,13 +2,31 @@
 
 from typing import Any
 
-from skerry.model.tasks import OUTCOMES, WRITTEN_OFF
+from skerry.model.tasks import OUTCOMES, WRITTEN_OFF, State
 
 
 def tasks_in_words(body: Any) -> str:
     lines = [_task_in_words(task) for task in (body, *body.get("others", ()))]
     lines += all_gone_in_words(body.get("gone", ()))
     lines += [f"{name}: no answer, so it may have one too" for name in body.get("unanswered", ())]
+    if away := body.get("away"):
+        lines.append(f"{', '.join(away)}: no answer in time, but the mirrors have no such task so far")
+    return "\n".join(lines)
+
+
+def evacuation_in_words(body: Any) -> str:
+    carried = [task for task in body["in_doubt"] if task["state"] == State.PICKED_UP]
+    loading = [task for task in body["in_doubt"] if task["state"] != State.PICKED_UP]
+    groups = {
+        "Cancelled. Take these off the belt, and submit them at another station": body["cancelled"],
+        "In doubt, since their loading may have begun. Leave these where they are": loading,
+        "Picked up, and not yet delivered": carried,
+    }
+    lines = [
+        f"{body['induct']} is evacuated: {len(body['cancelled'])} cancelled, {len(body['in_doubt'])} in doubt"
+    ]
+    for heading, tasks in groups.items():
+        lines += [f"{heading}:"] * bool(tasks) + [f"  {_task_in_words(task)}" for task in tasks]
     return "\n".join(lines)
 
 
@@ -25,9 +43,12 @@ def _route_in_words(task: Any) -> str:
     is_open, eject = task["state"] not in OUTCOMES, task["eject"]
     others = [other for other in task.get("ejects", ()) if other != eject and is_open]
     overflow, destination, requires = (task.get(field) for field in ("overflow", "destination", "requires"))
+    has_overflowed = eject == overflow and eject not in task["ejects"]
+    in_place_of = f" in place of {' or '.join(others)}" if others else ""
+    chutes = f"its overflow {eject}{in_place_of}" if has_overflowed else " or ".join([eject, *others])
     parts = [
-        f"{task['induct']} to {' or '.join([eject, *others])}",
-        overflow and (is_open or overflow == eject) and f"overflow {overflow}",
+        f"{task['induct']} to {chutes}",
+        f"overflow {overflow}" if overflow and is_open and not has_overflowed else "",
         destination and f"for {destination}",
         requires and f"requires {' and '.join(requires)}",
     ]

@@ -2,15 +2,17 @@
 
 `transport` sends requests and repeats those whose result is unknown, as `replies` judges it. `api` has the
 typed calls, which return the records of `skerry.api_schema`. `outcome_stream` joins the stations' streams of
-outcomes into one. `sort_plan` reads which chutes serve each destination.
-`status_poller` joins what the stations have heard of robots and eject stations, and
-`site_problems` says what is wrong in that picture.
+outcomes into one. `search` finds a barcode, `batches` sends many writes at once, and `sort_plan` reads which
+chutes serve each destination. `status_poller` joins what the stations have heard of robots and eject
+stations, and `site_problems` says what is wrong in that picture.
 """
 
-from skerry.api_schema import FloorPlan, GoneTask, Place, Station, Task
-from skerry.client.api import Client, Found
+from skerry.api_schema import Evacuation, FloorPlan, GoneTask, Place, Station, Task
+from skerry.client.api import Client
+from skerry.client.batches import Redirection, Submission
 from skerry.client.outcome_stream import Outcome
 from skerry.client.replies import Full, Gap, Gone, Refused, Reply, Unknown
+from skerry.client.search import Found
 from skerry.client.site_problems import Eject, Problem, Robot
 from skerry.client.sort_plan import Destination, SortPlan
 from skerry.client.status_poller import HubStatus
@@ -19,6 +21,7 @@ __all__ = [
     "Client",
     "Destination",
     "Eject",
+    "Evacuation",
     "FloorPlan",
     "Found",
     "Full",
@@ -29,11 +32,13 @@ __all__ = [
     "Outcome",
     "Place",
     "Problem",
+    "Redirection",
     "Refused",
     "Reply",
     "Robot",
     "SortPlan",
     "Station",
+    "Submission",
     "Task",
     "Unknown",
 ]

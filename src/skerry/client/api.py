@@ -4,17 +4,19 @@ A call returns its record, or raises `Refused` (the station said no; `Full` and 
 or `Unknown`.
 """
 
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from datetime import datetime
 from functools import partial
 from http import HTTPStatus
 from pathlib import Path
-from typing import NamedTuple, Self
+from typing import Self
 from urllib.parse import urlencode
 
-from skerry.api_schema import Drain, FloorPlan, GoneTask, Task, TaskAndEarlier, TaskPage
+from skerry.api_schema import Drain, Evacuation, FloorPlan, Task, TaskPage
+from skerry.client.batches import Batches, Redirection, Submission, change_of
 from skerry.client.outcome_stream import Outcome, hub_outcomes
 from skerry.client.replies import NO_ANSWER, Refused, Reply, Unknown
+from skerry.client.search import Found, search
 from skerry.client.sort_plan import Names, SortPlan, route_fields
 from skerry.client.status_poller import HubStatus, StatusPoller
 from skerry.client.transport import Transport, task_path
@@ -27,9 +29,6 @@ _NOT_READ = range(0)  # a call ended before it had read which attempt was the ne
 
 _Call = tuple[str | int, ...]  # a change's arguments, but for its attempt
 
-ANY_REMOVED = "any station that was removed"
-"""Among those that are unanswered, if too few stations say which ledgers they hold."""
-
 Body = Callable[[Sequence[str]], Mapping[str, object] | None]
 """Gives a change's body for a task that has these requirements."""
 
@@ -37,17 +36,8 @@ Among = Sequence[str] | None
 """The only stations that are to be asked, for a caller who knows which are down."""
 
 
-class _Pair(NamedTuple):
-    tasks: list[Task]  # by station, and there the newest attempt first
-    unanswered: list[str]  # stations whose ledgers could not be read, and which may have the barcode too
-
-
-class Found(_Pair):
-    """It unpacks as `tasks, unanswered`."""
-
-    gone: Sequence[
-        GoneTask
-    ] = ()  # for each station that no longer keeps the newest attempt, what is left of it
+Result = Task | Refused | Unknown
+"""For one of many tasks: what a call about it alone would have returned, or raised."""
 
 
 class Client:
@@ -62,6 +52,7 @@ class Client:
         token: str | None = None,
     ) -> None:
         self.transport = Transport(site, ca_file, patience_s, token)
+        self.batches = Batches(self.transport)
         self._may_mean: dict[_Call, range] = {}  # the attempts, if a call that named none ended `Unknown`
         self._writes_in_doubt: dict[tuple[_Call, int], str] = {}  # by call and attempt, the task's uid
 
@@ -102,16 +93,28 @@ class Client:
         Give either `eject`, which may be a list, or a `destination` and the `sort_plan` that has it.
         `Gone` says that this attempt was saved long ago, and has ended.
         """
-        fields = route_fields(eject, overflow, destination, requires, sort_plan) | {"priority": priority}
-        times = {"cutoff": cutoff, "scanned_at": scanned_at}
-        when = {name: time.astimezone().isoformat() for name, time in times.items() if time}
-        return self.transport.submit(induct, barcode, attempt, fields | when).as_type(Task)
+        submission = Submission(
+            barcode, induct, eject, overflow=overflow, destination=destination, requires=requires,
+            sort_plan=sort_plan, cutoff=cutoff, priority=priority, attempt=attempt, scanned_at=scanned_at,
+        )  # fmt: skip
+        return self.transport.submit(induct, barcode, attempt, submission.write().fields).as_type(Task)
+
+    def submit_many(self, submissions: Iterable[Submission]) -> list[Result]:
+        """Any number, at any stations. The results are in the same order, and none is raised."""
+        return _results(self.batches.send("submit", [one.write() for one in submissions]))
+
+    def cancel_many(self, tasks: Iterable[Task]) -> list[Result]:
+        """Likewise, for tasks that another call has returned."""
+        return _results(self.batches.send("cancel", list(map(change_of, tasks))))
+
+    def redirect_many(self, redirections: Iterable[Redirection]) -> list[Result]:
+        return _results(self.batches.send("redirect", [one.write() for one in redirections]))
 
     def task(
         self, barcode: str, induct: str, attempt: int = NEWEST, among: Among = None, uid: str = ""
     ) -> Task:
         """One task as it is now. While its station is down, a replica answers."""
-        return self._read(induct, task_path(barcode, attempt, uid=uid), among).as_type(Task)
+        return self.transport.read_ledger(induct, task_path(barcode, attempt, uid=uid), among).as_type(Task)
 
     def find(
         self, barcode: str, inducts: Sequence[str] | None = None, among: Among = None, attempt: int = NEWEST
@@ -121,30 +124,7 @@ class Client:
         With `attempt`, only at stations that have that one, and none that came after it. A station that is
         away, and has saved no such task so far, counts as unanswered only if none is found elsewhere.
         """
-
-        def read(induct: str) -> Reply:
-            return self._read(induct, task_path(barcode, attempt), among, is_search=True)
-
-        replies = self.transport.each(read, self.inducts if inducts is None else inducts)
-        found = Found([], [])
-        if inducts is None:  # only now, since those reads have waited for stations that were starting
-            held = self.transport.held_ledgers(among)
-            replies |= self.transport.each(read, [name for name in held.inducts if name not in replies])
-            replies = {name: reply for name, reply in replies.items() if name not in held.never_started}
-            if not held.are_all:
-                found.unanswered.append(ANY_REMOVED)
-        is_found = any(reply.ok for reply in replies.values())
-        for induct, reply in replies.items():
-            if is_found and reply.is_not_saved_so_far:
-                continue
-            if reply.unknown:
-                found.unanswered.append(induct)
-            elif reply.status == HTTPStatus.GONE:
-                found.gone = (*found.gone, gone := reply.body_as(GoneTask))
-                found.tasks.extend(gone.earlier)
-            elif reply.status != HTTPStatus.NOT_FOUND:
-                found.tasks.extend([reply.as_type(Task), *reply.as_type(TaskAndEarlier).earlier])
-        return found
+        return search(self.transport, task_path(barcode, attempt), inducts, among)
 
     def tasks(self, induct: str, among: Among = None, **filters: str | bool) -> Iterator[Task]:
         """One station's tasks.
@@ -154,7 +134,7 @@ class Client:
         after: str | None = ""
         while after is not None:
             query = urlencode({**filters, "limit": _PAGE, "after": after})
-            page = self._read(induct, f"/v1/tasks?{query}", among).as_type(TaskPage)
+            page = self.transport.read_ledger(induct, f"/v1/tasks?{query}", among).as_type(TaskPage)
             yield from page.tasks
             after = page.next
 
@@ -207,6 +187,18 @@ class Client:
 
         return stored if (stored := self.transport.patiently(read)).ok else saved
 
+    def evacuate(self, induct: str) -> Evacuation:
+        """Cancels those tasks of a silent induct station that have no carrier, so that their parcels may be
+        moved to another belt. The station may return. `Refused` with 409: it answers, or is retired."""
+        return self.ask_to_evacuate(induct).as_type(Evacuation)
+
+    def ask_to_evacuate(self, induct: str) -> Reply:
+        """As `evacuate`, but it returns the stations' reply."""
+        self.transport.require_station(induct)
+        if self.transport.candidates(induct) == [induct]:
+            raise BadInput(f"{induct}: only a station that has mirrors can be evacuated")
+        return self.transport.evacuate(induct)
+
     def retire(self, induct: str, *, accept_loss: bool = False) -> None:
         """Gives the tasks of an induct station that will never return their outcomes. There is no undo.
 
@@ -242,7 +234,7 @@ class Client:
     def outcomes(self, cursor: str = "", follow: bool = True) -> Iterator[Outcome]:
         """The outcomes of all stations, from a stored cursor on, or else all that are still retained.
 
-        Some may come twice. Sooner than skip any, it raises `Gap`, which has a cursor to go on from. With
+        Each comes once. Sooner than skip any, it raises `Gap`, which has a cursor to go on from. With
         `follow=False` it ends once it has caught up, and then raises `Unknown` if some station's outcomes
         could not be read.
         """
@@ -308,6 +300,12 @@ class Client:
         if attempt in self._may_mean.get(call, ()):
             self._may_mean.pop(call, None)
 
-    def _read(self, induct: str, path: str, among: Among, *, is_search: bool = False) -> Reply:
-        ask = partial(self.transport.ask_ledger, induct, path, among, self.transport.stop_at())
-        return self.transport.patiently(ask, is_search=is_search)
+
+def _results(replies: Iterable[Reply]) -> list[Result]:
+    def result_of(reply: Reply) -> Result:
+        try:
+            return reply.as_type(Task)
+        except (Refused, Unknown) as error:
+            return error.with_traceback(None)
+
+    return list(map(result_of, replies))

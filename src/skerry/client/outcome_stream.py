@@ -1,20 +1,21 @@
 """One resumable stream of all the hub's outcomes.
 
 Each ledger numbers its own outcomes, so a position in the joined stream is one number for each ledger. A
-thread follows each ledger, at its station or, once that is retired, at whichever station has taken it over. A
-station that is down holds back only its own outcomes, which come when it is back.
+thread follows each ledger, at its station or, while that is silent, at a mirror. What a mirror sends early
+comes again from the station, and `hub_cursor.py` tells that repeat from news.
 
 Position 0 asks for whatever a ledger retains, which is right only as a new stream begins. So the stream then
 takes up the position at which each station says that it began, and can later be told of a gap.
 """
 
-import re
 import threading
 import time
-from collections.abc import Iterator, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Generator, Iterator, Sequence
+from contextlib import closing, suppress
 from dataclasses import dataclass, field
+from functools import partial
 from http import HTTPStatus
+from itertools import chain, islice
 from math import inf
 from queue import Empty, Full, Queue
 from typing import Annotated, NamedTuple
@@ -22,18 +23,19 @@ from typing import Annotated, NamedTuple
 import msgspec
 
 from skerry.api_schema import Task
+from skerry.client.connections import ATTEMPT_S
+from skerry.client.hub_cursor import HubCursor
 from skerry.client.replies import Gap, Refused, Reply, Unknown, reply_of
-from skerry.client.transport import ATTEMPT_S, HeldLedgers, Transport
-from skerry.model.errors import BadInput
+from skerry.client.transport import BRIEF_S, HeldLedgers, Transport
 from skerry.model.tasks import CAUGHT_UP, CURSOR_HEADER, GAP_EVENT
 
-_POSITION = re.compile(r"([0-9]{1,4}):([0-9]{1,19})")
 _BUFFERED = 1024
 _FIRST_RETRY_S = 0.5
 _LAST_RETRY_S = 5.0
 _RELOAD_S = 5.0
 _SURVEY_S = 30.0
-_SILENCE_S = 40.0  # a station writes to an idle stream every 15 s
+_SILENCE_S = 1.5  # a station is asked to write to an idle stream three times as often
+_AT_A_MIRROR_S = 10.0  # then the station is tried again, since its stream costs less
 _BEGIN_S = 2.0  # the first outcome waits so long for every ledger's position, which its cursor is to have
 _NEW_FOR_S = 60.0  # by default no outcome is pruned so young, so a station may be reached this late
 _BEFORE_ALL = 1  # the position before a ledger's first outcome
@@ -49,6 +51,11 @@ class _Event(NamedTuple):
     induct: str
     position: int
     task: Task
+    is_early: bool
+
+
+_Step = tuple[int, Task | None]
+_Steps = Generator[_Step, None, None]
 
 
 class LedgerGap(Refused):
@@ -68,10 +75,10 @@ class _GapProblem(msgspec.Struct):
 
 
 def _station_outcomes(
-    transport: Transport, station: str, induct: str, after: int, follow: bool
-) -> Iterator[tuple[int, Task | None]]:
+    transport: Transport, induct: str, after: int, follow: bool, silence_s: float, station: str
+) -> _Steps:
     path, is_caught_up = f"/v1/outcomes?induct={induct}&follow={'true' if follow else 'false'}", False
-    with transport.stream(station, path, after, _SILENCE_S if follow else ATTEMPT_S) as answer:
+    with transport.stream(station, path, after, silence_s) as answer:
         if not answer.is_success:
             if (problem := reply_of(answer)).status == HTTPStatus.GONE:
                 raise LedgerGap(induct, problem)
@@ -92,36 +99,69 @@ def _station_outcomes(
 
 
 def ledger_outcomes(
-    transport: Transport, induct: str, after: int, *, follow: bool, among: Sequence[str] | None = None
-) -> Iterator[tuple[int, Task | None]]:
+    transport: Transport,
+    induct: str,
+    after: int,
+    *,
+    follow: bool,
+    among: Sequence[str] | None = None,
+    silence_s: float = ATTEMPT_S,
+) -> Iterator[_Step]:
     """One connection's outcomes of one ledger, each with the position after it. At its start and at each
-    keep-alive there is a position with no outcome.
+    keep-alive there is a position with no outcome. An outcome that leaves the position as it was is early.
 
     It raises `Unknown` if no station streams this ledger now, and `Refused` if none ever will from there.
     """
-    failure: Refused | Unknown | None = None
-    for station in transport.candidates(induct, among):
-        connected = False
+    open_at = partial(_station_outcomes, transport, induct, after, follow, silence_s)
+    station, (first, steps) = _connect(transport, transport.candidates(induct, among), open_at)
+    transport.remember_replica(induct, station)
+    leave_at = time.monotonic() + _AT_A_MIRROR_S if follow and station != induct else inf
+    with closing(steps):
+        for step in chain(first, steps):
+            yield step
+            if time.monotonic() >= leave_at:
+                return
+
+
+class _Connection(NamedTuple):
+    first: list[_Step]
+    steps: _Steps  # the rest
+
+
+def _connect(
+    transport: Transport, stations: Sequence[str], open_at: Callable[[str], _Steps]
+) -> tuple[str, _Connection]:
+    def connect(station: str) -> _Connection | Refused | Unknown:
         try:
-            for event in _station_outcomes(transport, station, induct, after, follow):
-                connected = True
-                yield event
+            return _Connection(list(islice(steps := open_at(station), 1)), steps)
         except (Refused, Unknown) as error:
-            status = error.status if isinstance(error, Refused) else None
+            return error
+
+    def close(result: _Connection | Refused | Unknown) -> None:
+        if isinstance(result, _Connection):
+            result.steps.close()
+
+    failure: Refused | Unknown | None = None
+    race = transport.race(connect, stations)
+    try:
+        for station, result in race:
+            if isinstance(result, _Connection):
+                return station, result
+            status = result.status if isinstance(result, Refused) else None
             if status == HTTPStatus.UNAUTHORIZED and transport.token_is_accepted():
                 failure = Unknown(f"{station} does not know this token, and so may lack the newest plan")
-            elif connected or status not in (None, HTTPStatus.UNPROCESSABLE_ENTITY):
-                raise
+            elif status not in (None, HTTPStatus.UNPROCESSABLE_ENTITY):
+                raise result
             elif not isinstance(failure, Unknown):
-                failure = error
-        else:
-            transport.remember_replica(induct, station)
-            return
+                failure = result
+    finally:
+        race.discard_rest(close)
     raise failure or Unknown("no station answers")
 
 
 def hub_outcomes(transport: Transport, cursor: str, follow: bool) -> Iterator[Outcome]:
-    positions = _parse_cursor(cursor)
+    place = HubCursor(cursor)
+    positions = place.positions
     inbox: Queue[_Event | Exception | None] = Queue(_BUFFERED)
     stopped = threading.Event()
     followed: dict[str, _Follower] = {}
@@ -136,7 +176,7 @@ def hub_outcomes(transport: Transport, cursor: str, follow: bool) -> Iterator[Ou
             if not positions[induct] and begun_by < inf:
                 follower.has_tried.wait(max(begun_by - time.monotonic(), 0.0))
             positions[induct] = positions[induct] or follower.began_after
-        return _cursor_of(positions)
+        return str(place)
 
     try:
         while follow or running or is_surveying:
@@ -145,7 +185,8 @@ def hub_outcomes(transport: Transport, cursor: str, follow: bool) -> Iterator[Ou
                 transport.reload()
                 # A station can be added and removed between two copies of the file.
                 if not held.are_all or (follow and time.monotonic() >= survey_at):
-                    found, survey_at = transport.held_ledgers(), time.monotonic() + _SURVEY_S
+                    found, survey_at = transport.held_ledgers(None, BRIEF_S), time.monotonic() + _SURVEY_S
+                    found = found if found.are_all else transport.held_ledgers()
                     held = HeldLedgers(found.inducts, held.are_all or found.are_all)
                 is_surveying = not held.are_all and time.monotonic() < surveys_until
                 for induct in {*transport.inducts, *held.inducts, *positions} - followed.keys():
@@ -161,8 +202,9 @@ def hub_outcomes(transport: Transport, cursor: str, follow: bool) -> Iterator[Ou
                 continue
             if isinstance(event, _Event):
                 begun_by = min(begun_by, time.monotonic() + _BEGIN_S)
-                positions[event.induct] = event.position
-                yield Outcome(event.task, cursor_now())
+                induct, position, task, is_early = event
+                if place.advance(induct, position, task.uid, task.reason, is_early=is_early):
+                    yield Outcome(task, cursor_now())
                 continue
             if isinstance(event, LedgerGap):
                 positions[event.induct] = event.position
@@ -206,14 +248,18 @@ class _Follower:
 
     def _read(self, follow: bool) -> None:
         deadline, retry_s = time.monotonic() + self.transport.patience_s, _FIRST_RETRY_S
+        read = partial(ledger_outcomes, self.transport, self.induct, follow=follow)
+        is_slow = False  # the last try found no station that answered within `_SILENCE_S`
         while not self.stopped.is_set():
-            was_listed = self._is_listed
+            was_listed, began, has_connected = self._is_listed, time.monotonic(), False
             try:
                 after = self.position or (0 if time.monotonic() < self.new_until else _BEFORE_ALL)
-                for position, task in ledger_outcomes(self.transport, self.induct, after, follow=follow):
-                    retry_s = _FIRST_RETRY_S
+                for position, task in read(
+                    after, silence_s=ATTEMPT_S if is_slow or not follow else _SILENCE_S
+                ):
+                    retry_s, has_connected = _FIRST_RETRY_S, True
                     if task:
-                        self._put(_Event(self.induct, position, task))
+                        self._put(_Event(self.induct, position, task, is_early=position == self.position))
                     elif not self.position:
                         self.began_after = position
                     self.position = position
@@ -235,7 +281,9 @@ class _Follower:
                         return
                     raise Unknown(f"the outcomes of {self.induct} can't be read now: {error}") from None
             self.has_tried.set()
-            self.stopped.wait(retry_s)
+            has_lasted = time.monotonic() >= began + _SILENCE_S
+            is_slow = has_lasted and not has_connected
+            self.stopped.wait(0.0 if has_lasted and has_connected else retry_s)
             retry_s = min(2 * retry_s, _LAST_RETRY_S)
 
     def _put(self, event: _Event | Exception | None) -> None:
@@ -243,16 +291,3 @@ class _Follower:
             with suppress(Full):
                 self.inbox.put(event, timeout=1.0)
                 return
-
-
-def _cursor_of(positions: Mapping[str, int]) -> str:
-    return ",".join(f"{induct.removeprefix('induct-')}:{at}" for induct, at in sorted(positions.items()))
-
-
-def _parse_cursor(cursor: str) -> dict[str, int]:
-    positions = {}
-    for part in cursor.strip().split(",") if cursor.strip() else ():
-        if not (match := _POSITION.fullmatch(part)):
-            raise BadInput(f"cursor: {part!r}: expected the cursor of an earlier outcome, or an empty one")
-        positions[f"induct-{int(match[1])}"] = int(match[2])
-    return positions

@@ -7,7 +7,7 @@ from typing import Any, NamedTuple, TypeVar
 import httpx
 import msgspec
 
-from skerry.api_schema import GoneTask
+from skerry.api_schema import BatchAnswers, GoneTask
 from skerry.model.tasks import NOT_SAVED_SO_FAR, STAMP_HEADER
 
 T = TypeVar("T")
@@ -128,6 +128,42 @@ def reply_of(answer: httpx.Response) -> Reply:
     if reply.ok or (is_explained and (settles_nothing or STAMP_HEADER in answer.headers)):
         return reply
     return Reply.problem(NO_ANSWER, f"an answer with status {reply.status} is not a Skerry station's")
+
+
+def replies_in_batch(reply: Reply, count: int) -> list[Reply]:
+    """One for each task. If the batch as a whole had no success, that goes for all of them."""
+    if not reply.ok:
+        return [reply] * count
+    try:
+        if len(reply.body_as(BatchAnswers).answers) != count:
+            raise Unknown("the answer is not a Skerry station's: it is about other tasks")
+    except Unknown as doubt:
+        return [Reply.problem(NO_ANSWER, str(doubt))] * count
+    return [
+        Reply(
+            one["status"],
+            one["task"] or {"status": one["status"], "detail": one["detail"], **(one["gone"] or {})},
+        )
+        for one in reply.body["answers"]
+    ]
+
+
+def reply_to_change(last: Reply, *, is_cancel: bool, was_tried: bool) -> Reply:
+    """What the last try says of a write about a task that has been read. A 404 means that it was forgotten.
+
+    `was_tried`: an earlier try may have taken effect. A refusal says nothing of that, but for the 409 to a
+    cancel, which nothing can replace.
+    """
+    if last.status == HTTPStatus.NOT_FOUND:
+        return Reply.problem(NO_ANSWER, "it may have taken effect, and the task has since been forgotten")
+    is_too_late = is_cancel and last.status == HTTPStatus.CONFLICT
+    return after_a_doubt(last) if was_tried and not is_too_late else last
+
+
+def after_a_doubt(last: Reply) -> Reply:
+    if last.ok or last.unknown:
+        return last
+    return Reply.problem(NO_ANSWER, f"an earlier try may have taken effect, though {last.detail}")
 
 
 def no_answer(induct: str, error: Exception) -> Reply:

@@ -4,76 +4,56 @@ Every request names its station, and has the last stamp that this station gave (
 So it acts nowhere else, and a late copy changes nothing once that station has answered a repeat of it.
 
 Until then the write is *in doubt* at that station: it may have acted, or may yet. No other station's refusal
-is reported as final meanwhile, and neither is a mirror's "no such task". A robot's drain or a
-retirement may be taken to another station, but only once the unanswered copy has expired.
+is reported as final meanwhile, and neither is a mirror's "no such task". A drain, an evacuation or a
+retirement may be taken to another station, but only once the unanswered copy has expired. Only reads go to
+several stations at once (`race.py`).
 """
 
-import re
-import ssl
 import time
-from codecs import BOM_UTF8
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import suppress
+from functools import partial
 from http import HTTPStatus
 from math import inf
 from pathlib import Path
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple
 from urllib.parse import quote
 
-import httpx
-import msgspec
-
-from skerry.api_schema import Station, Task
+from skerry.api_schema import Station
+from skerry.client.connections import ATTEMPT_S, Connections, Sent
 from skerry.client.replies import (
     NO_ANSWER,
     TURNED_AWAY,
     Refused,
     Reply,
     Unknown,
+    after_a_doubt,
     most_telling,
-    no_answer,
     not_asked,
-    reply_of,
+    replies_in_batch,
+    reply_to_change,
 )
-from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.node_names import id_of, is_mirror
 from skerry.model.task_id import NEWEST
 from skerry.model.tasks import (
-    NO_STAMP,
-    STAMP_HEADER,
-    STATION_HEADER,
-    WRITE_LIFE_S,
+    NO_WAIT,
 )
 
-T = TypeVar("T")
-
-ATTEMPT_S = 5.0
+BRIEF_S = 0.3  # for a station whose answer others can do without
 _SURVEY_S = 2.0
 _PAUSE_S = 0.5
 _OVERTIME_S = 15.0  # once its patience has ended, a call goes on to further stations for so long
-_STALE_TRIES = 4  # a second try fails only if another write about the same thing has come between
-_AT_ONCE = 64
 _SURE_HOLDERS = 4  # of a ledger with more replicas, so many know of it
-_NETWORK_ERRORS = (httpx.HTTPError, httpx.InvalidURL, OSError, ValueError)
-_NEVER_SENT = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
-
-
-class Endpoints(msgspec.Struct, frozen=True):
-    """The file that `skerry up` and `skerry init` write."""
-
-    inducts: dict[str, str]
-    token: str
-    mirrors: dict[str, str] = {}
 
 
 class HeldLedgers(NamedTuple):
     inducts: list[str]  # whose ledgers the stations hold
     are_all: bool  # too few are silent, or catching up, to hold another among themselves
     never_started: Sequence[str] = ()  # retired stations that are known to have no ledger, and so no task
+    all_answer: bool = False
 
 
-class Transport:
+class Transport(Connections):
     """Sends requests to the stations of an endpoints.json. Its arguments are those of `Client`."""
 
     def __init__(
@@ -83,54 +63,20 @@ class Transport:
         patience_s: float = 10.0,
         token: str | None = None,
     ) -> None:
+        super().__init__(site, ca_file, token)
         self.patience_s = patience_s
-        self._path = Path(site) / "endpoints.json" if Path(site).is_dir() else Path(site)
-        self._given_token = None if token is None else _checked_token(token, "token")
-        self._endpoints = self._read_endpoints()
-        # It keeps those of removed stations, which a call may have listed.
-        self._addresses = self._endpoints.inducts | self._endpoints.mirrors
-        with as_bad_input(f"{ca_file}: can't read the certificate", OSError):
-            self._tls = ssl.create_default_context(cafile=ca_file)
-        self._pools: dict[str, httpx.Client] = {}
-        self._replica_that_answered: dict[str, str] = {}
-        self._stamps: dict[str, str] = {}
         self._in_doubt: set[tuple[str, str]] = set()  # stations, each with the `_subject` of a write
-        self._silent_at: dict[str, float] = {}  # these are asked last, so that others get their turn
-
-    def close(self) -> None:
-        for pool in list(self._pools.values()):
-            pool.close()
-
-    @property
-    def inducts(self) -> list[str]:
-        return list(self._endpoints.inducts)
-
-    @property
-    def stations(self) -> list[str]:
-        """All that can be asked: the induct stations, and then the mirrors, which have no belts."""
-        return [*self._endpoints.inducts, *self._endpoints.mirrors]
-
-    @property
-    def token(self) -> str:
-        return self._given_token or self._endpoints.token
-
-    def reload(self) -> None:
-        with suppress(BadInput):
-            endpoints = self._read_endpoints()
-            self._addresses = self._addresses | endpoints.inducts | endpoints.mirrors
-            self._endpoints = endpoints
+        self._ever_in_doubt: set[str] = set()  # the subjects of such writes about nodes, answered or not
 
     def change(
         self, induct: str, method: str, path: str, body: Mapping[str, object] | None, was_tried: bool = False
     ) -> Reply:
-        """Repeats a write about a task that has just been read. A 404 then means that it was forgotten.
+        """Repeats a write about a task that has just been read.
 
         The path names the task's `uid`, since its barcode may come again with the same attempt meanwhile.
-        A refusal says nothing of an earlier try, but for the 409 to a cancel, which has no body and which
-        nothing can replace. `was_tried` says that an earlier call has left one unanswered.
+        `was_tried` says that an earlier call has left a try unanswered.
         """
-        if induct not in self._endpoints.inducts:
-            raise self._no_such_station(induct)
+        self.require_station(induct)
 
         def send() -> Reply:
             nonlocal was_tried
@@ -138,18 +84,11 @@ class Transport:
             was_tried |= (induct, _subject(path)) in self._in_doubt
             return self.unless_in_doubt(reply, [induct], _subject(path))
 
-        reply = self.patiently(send)
-        if reply.status == HTTPStatus.NOT_FOUND:
-            return Reply.problem(NO_ANSWER, "it may have taken effect, and the task has since been forgotten")
-        is_too_late = reply.status == HTTPStatus.CONFLICT and not body
-        if was_tried and not (reply.ok or reply.unknown or is_too_late):
-            return Reply.problem(NO_ANSWER, f"an earlier try may have taken effect, though {reply.detail}")
-        return reply
+        return reply_to_change(self.patiently(send), is_cancel=not body, was_tried=was_tried)
 
     def submit(self, induct: str, barcode: str, attempt: int, fields: Mapping[str, object]) -> Reply:
         """Repeats it while its outcome is unknown."""
-        if induct not in self._endpoints.inducts:
-            raise self._no_such_station(induct)
+        self.require_station(induct)
         subject, body = _subject(task_path(barcode)), {"id": barcode, "attempt": attempt, **fields}
 
         def send() -> Reply:
@@ -165,7 +104,7 @@ class Transport:
 
         def attempt() -> Reply:
             replies, conflict = [], None
-            for induct in sorted(inducts, key=lambda induct: self._silent_at.get(induct, -inf)):
+            for induct in self._quickest_first(inducts, stop_at):
                 if time.monotonic() > stop_at:
                     replies.append(not_asked(induct))
                     break
@@ -177,6 +116,32 @@ class Transport:
             return self.unless_in_doubt(conflict or most_telling(replies), inducts, subject)
 
         return self.patiently(attempt)
+
+    def _quickest_first(self, stations: Sequence[str], stop_at: float) -> Iterator[str]:
+        """A write goes to one station at a time. So a read finds out first which of them answer at all."""
+        if len(stations) == 1:
+            yield from stations
+            return
+        silent = []
+        in_turn = sorted(stations, key=lambda station: self._silent_at.get(station, -inf))
+        probe = partial(self.ask, method="GET", path="/healthz", timeout_s=_SURVEY_S)
+        for station, reply in (race := self.race(probe, in_turn, stop_at)):
+            if reply.ok:
+                yield station
+            else:
+                silent.append(station)
+        yield from sorted((*silent, *race.unasked), key=in_turn.index)
+
+    def evacuate(self, induct: str) -> Reply:
+        """The station may be back by the time of a repeat, so a refusal says nothing of an earlier try."""
+        path, others = (
+            f"/v1/nodes/{induct}/evacuate",
+            [one for one in self.candidates(induct) if one != induct],
+        )
+        reply = self.insist_at_any(others, "POST", path)
+        if reply.ok:
+            self._ever_in_doubt.discard(path)
+        return after_a_doubt(reply) if path in self._ever_in_doubt else reply
 
     def retire(
         self, induct: str, others: Sequence[str], *, accept_loss: bool = False, preview: bool = False
@@ -243,52 +208,65 @@ class Transport:
 
         A request that is passed on for somebody else has their `stamp`, and only they may repeat it.
         """
-        pool, url = self._route(induct, path)
-        write, sent, expired_at = (induct, _subject(path, body)), True, 0.0
-        try:
-            for _ in range(_STALE_TRIES):
-                headers = self._headers(induct, token) | {STAMP_HEADER: stamp or self.last_stamp(induct)}
-                expired_at = time.monotonic() + WRITE_LIFE_S
-                answer = pool.request(method, url, headers=headers, json=body, timeout=timeout_s)
-                if STAMP_HEADER in answer.headers:  # the station itself has answered, and is done with it
-                    expired_at = 0.0
-                self._stamps[induct] = answer.headers.get(STAMP_HEADER, NO_STAMP)
-                if stamp or answer.status_code != HTTPStatus.PRECONDITION_FAILED:
-                    break
-            reply = reply_of(answer)
-            if reply.ok and method != "GET" and path.startswith("/v1/tasks"):
-                msgspec.convert(reply.body, Task)  # a gateway's own 200 raises, and so counts as no answer
-            elif reply.ok and method != "GET" and STAMP_HEADER not in answer.headers:
-                raise ValueError("a success with no stamp is not a Skerry station's")
-            self._silent_at.pop(induct, None)
-        except (*_NETWORK_ERRORS, msgspec.DecodeError) as error:
-            reply, sent = no_answer(induct, error), not isinstance(error, _NEVER_SENT)
-            self._silent_at[induct] = time.monotonic()
-        if method != "GET" and sent and reply.status not in (*TURNED_AWAY, HTTPStatus.PRECONDITION_FAILED):
-            (self._in_doubt.add if reply.unknown else self._in_doubt.discard)(write)
-            if path.startswith("/v1/nodes/"):
-                time.sleep(max(expired_at - time.monotonic(), 0.0))
-        return reply
+        sent = self._send(induct, method, path, body, timeout_s, stamp, self._headers(induct, token))
+        if (
+            method != "GET"
+            and self._note_doubt(induct, _subject(path, body), sent)
+            and path.startswith("/v1/nodes/")
+        ):
+            self._ever_in_doubt.add(_subject(path))
+            time.sleep(max(sent.expired_at - time.monotonic(), 0.0))
+        return sent.reply
 
-    @property
-    def not_silent(self) -> list[str]:
-        """The stations but those that left their last request without any answer."""
-        return [induct for induct in self.stations if induct not in self._silent_at]
+    def ask_batch(
+        self, induct: str, action: str, tasks: Sequence[Mapping[str, object]]
+    ) -> Iterator[tuple[Reply, bool]]:
+        """One attempt. For each task: its reply, and whether such a write was in doubt before, or is now."""
+        sent = self._send(induct, "POST", f"/v1/batch/{action}", {"tasks": tasks})
+        for task, reply in zip(tasks, replies_in_batch(sent.reply, len(tasks)), strict=True):
+            subject = _subject(task_path(str(task["id"]), action="" if action == "submit" else f"/{action}"))
+            was_in_doubt = (induct, subject) in self._in_doubt
+            was_in_doubt |= self._note_doubt(induct, subject, sent._replace(reply=reply))
+            yield self.unless_in_doubt(reply, [induct], subject), was_in_doubt
 
-    def last_stamp(self, induct: str) -> str:
-        return self._stamps.get(induct, NO_STAMP)
+    def _note_doubt(self, induct: str, subject: str, write: Sent) -> bool:
+        """Whether this try has left the write in doubt."""
+        if not write.has_left or write.reply.status in (*TURNED_AWAY, HTTPStatus.PRECONDITION_FAILED):
+            return False
+        (self._in_doubt.add if write.reply.unknown else self._in_doubt.discard)((induct, subject))
+        return write.reply.unknown
 
-    def ask_ledger(
-        self, induct: str, path: str, among: Sequence[str] | None = None, stop_at: float = inf
+    def read_ledger(
+        self,
+        induct: str,
+        path: str,
+        among: Sequence[str] | None,
+        is_search: bool = False,
+        is_brief: bool = False,
     ) -> Reply:
-        """One attempt to read from a station's ledger: at the station, or else at one that has a replica."""
+        """Reads from a station's ledger: at the station, or at one that has a replica if that is quicker.
+
+        If it `is_brief`, a mirror's "no such task so far" is taken once the station has had `BRIEF_S`.
+        """
         path += f"{'&' if '?' in path else '?'}induct={induct}"
-        replies, subject = [], _subject(path)
-        for station in self.candidates(induct, among):
-            if time.monotonic() > stop_at:
-                replies.append(not_asked(station))
-                break
-            replies.append(reply := self.ask(station, "GET", path))
+        ask = partial(self._ask_ledger, induct, path, among, self.stop_at(), is_brief)
+        return self.patiently(ask, is_search=is_search)
+
+    def _ask_ledger(
+        self, induct: str, path: str, among: Sequence[str] | None, stop_at: float, is_brief: bool
+    ) -> Reply:
+        def ask(station: str) -> Reply:
+            return self._send(
+                station, "GET", path, more_headers={"Prefer": NO_WAIT} if is_brief else None
+            ).reply
+
+        replies, subject, began = [], _subject(path), time.monotonic()
+        race = self.race(ask, self.candidates(induct, among), stop_at)
+        for station, reply in race:
+            own = race.wait_for(induct, began + BRIEF_S) if reply.is_not_saved_so_far else None
+            if own and (own.ok or own.has_no_task):
+                station, reply = induct, own
+            replies.append(reply)
             if reply.is_not_saved_so_far and (induct, subject) not in self._in_doubt:
                 return reply
             if reply.is_not_saved_so_far:
@@ -300,12 +278,12 @@ class Transport:
             if reply.ok or reply.has_no_task:
                 self.remember_replica(induct, station)
                 return reply
-        return most_telling(replies)
+        return most_telling([*replies, *map(not_asked, race.unasked)])
 
-    def held_ledgers(self, among: Sequence[str] | None = None) -> HeldLedgers:
+    def held_ledgers(self, among: Sequence[str] | None = None, timeout_s: float = _SURVEY_S) -> HeldLedgers:
         """A station that was removed is no longer among `inducts`, but its tasks go on."""
         stations = []
-        for reply in self._survey(among).values():
+        for reply in self._survey(among, timeout_s).values():
             with suppress(Refused, Unknown):  # a gateway's own 200 is silence too
                 stations.append(reply.as_type(Station))
         retired = {name for station in stations for name in station.retired}
@@ -322,6 +300,7 @@ class Transport:
             sorted(name for name in inducts if not is_mirror(id_of(name))),
             are_all=bool(witnesses) and len(silent) < min(max(size, 1), _SURE_HOLDERS),
             never_started=sorted(retired - inducts) if size > 1 and is_whole else (),
+            all_answer=not silent,
         )
 
     def token_is_accepted(self) -> bool:
@@ -329,68 +308,13 @@ class Transport:
         statuses = [reply.status for reply in self._survey().values()]
         return statuses.count(HTTPStatus.OK) >= max(statuses.count(HTTPStatus.UNAUTHORIZED), 1)
 
-    def candidates(self, induct: str, among: Sequence[str] | None = None) -> list[str]:
-        """The stations that may hold a ledger, the likeliest first: replicas mostly follow their station."""
-        ring = self.stations
-        start = ring.index(induct) if induct in ring else 0
-        likeliest = [induct, self._replica_that_answered.get(induct, induct), *ring[start:], *ring[:start]]
-        allowed = set(ring if among is None else among)
-        return [station for station in dict.fromkeys(likeliest) if station in allowed]
-
-    def remember_replica(self, induct: str, station: str) -> None:
-        if station != induct:
-            self._replica_that_answered[induct] = station
-
-    @contextmanager
-    def stream(self, station: str, path: str, after: int, silence_s: float) -> Iterator[httpx.Response]:
-        """Opens a stream of server-sent events. It raises `Unknown` if that fails, or if it breaks off."""
-        pool, url = self._route(station, path)
-        headers = self._headers(station) | {"Last-Event-ID": str(after)}
-        try:
-            with pool.stream(
-                "GET", url, headers=headers, timeout=httpx.Timeout(ATTEMPT_S, read=silence_s)
-            ) as answer:
-                yield answer
-        except (*_NETWORK_ERRORS, msgspec.DecodeError) as error:
-            raise Unknown(no_answer(station, error).detail) from None
-
-    def each(self, call: Callable[[str], T], inducts: Iterable[str] | None = None) -> dict[str, T]:
-        """Calls a function for every station at the same time, so that silent ones delay it only once."""
-        names = self.stations if inducts is None else list(inducts)
-        with ThreadPoolExecutor(_AT_ONCE) as threads:
-            return dict(zip(names, threads.map(call, names), strict=True))
-
-    def _survey(self, among: Sequence[str] | None = None) -> dict[str, Reply]:
-        return self.each(lambda station: self.ask(station, "GET", "/v1/station", None, _SURVEY_S), among)
+    def _survey(self, among: Sequence[str] | None = None, timeout_s: float = _SURVEY_S) -> dict[str, Reply]:
+        return self.each(lambda station: self.ask(station, "GET", "/v1/station", None, timeout_s), among)
 
     def _is_retired(self, induct: str, mirror: str) -> bool:
         reply = self.ask(mirror, "GET", "/v1/station")
         ledgers = reply.as_type(Station).ledgers if reply.ok else ()
         return any(ledger.induct == induct and induct not in ledger.replicas for ledger in ledgers)
-
-    def _no_such_station(self, induct: str) -> BadInput:
-        return BadInput(f"{induct}: {self._path} has no such induct station")
-
-    def _route(self, induct: str, path: str) -> tuple[httpx.Client, str]:
-        if (address := self._addresses.get(induct)) is None:
-            raise self._no_such_station(induct)
-        if induct not in self._pools:
-            # Stations are on the site's own network, and a proxy has no business seeing the token.
-            self._pools.setdefault(induct, httpx.Client(verify=self._tls, trust_env=False))
-        return self._pools[induct], address + path
-
-    def _headers(self, induct: str, token: str | None = None) -> dict[str, str]:
-        shown = self.token if token is None else _checked_token(token, "token")
-        return {"Authorization": f"Bearer {shown}", STATION_HEADER: induct}
-
-    def _read_endpoints(self) -> Endpoints:
-        expected = f"{self._path}: expected the endpoints.json of `skerry up` or `init`"
-        with as_bad_input(expected, OSError, msgspec.DecodeError):
-            endpoints = msgspec.json.decode(self._path.read_bytes().removeprefix(BOM_UTF8), type=Endpoints)
-        if not endpoints.inducts:
-            raise BadInput(f"{self._path}: inducts: expected at least one station")
-        _checked_token(endpoints.token, f"{self._path}: token")
-        return endpoints
 
 
 def task_path(barcode: str, attempt: int = NEWEST, action: str = "", uid: str = "") -> str:
@@ -402,9 +326,3 @@ def task_path(barcode: str, attempt: int = NEWEST, action: str = "", uid: str = 
 def _subject(path: str, body: Mapping[str, object] | None = None) -> str:
     """What a request is about: its path without the query. That of a submission is its task's path."""
     return (task_path(str(body["id"])) if body and "id" in body else path).partition("?")[0]
-
-
-def _checked_token(token: str, source: str) -> str:
-    if not re.fullmatch("[!-~]+", token):
-        raise BadInput(f"{source}: expected printable ASCII characters, and no spaces")
-    return token

@@ -1,14 +1,15 @@
 """A FastAPI application whose errors are RFC 9457 problems."""
 
 import json
-from collections.abc import Mapping, Sequence
-from http import HTTPStatus
+from collections.abc import Iterable, Mapping, Sequence
+from http import HTTPMethod, HTTPStatus
 from typing import Any
 
 from fastapi import Depends, FastAPI, Request, Response
 from fastapi.exceptions import RequestValidationError
 from starlette.exceptions import HTTPException
 from starlette.requests import ClientDisconnect
+from starlette.routing import Match
 
 from skerry.http_server.unused_input import refuse_unused_query
 from skerry.model.errors import BadInput
@@ -64,13 +65,30 @@ async def read_body(request: Request) -> bytes:
     return body
 
 
-async def _as_problem(_: Request, error: Exception) -> Response:
+async def _as_problem(request: Request, error: Exception) -> Response:
     if isinstance(error, DetailedProblem):
         return problem(error.status_code, error.detail, **error.more)
+    if isinstance(error, HTTPException) and error.status_code == HTTPStatus.METHOD_NOT_ALLOWED:
+        return problem(error.status_code, error.detail, {"Allow": _allowed_methods(request)})
     if isinstance(error, HTTPException):
         # The framework calls a body that isn't UTF-8 a 400. To a client it is bad input like any other.
         return problem(422 if error.status_code == 400 else error.status_code, error.detail, error.headers)
     if isinstance(error, RequestValidationError):
-        faults = (f"{'.'.join(map(str, fault['loc']))}: {fault['msg']}" for fault in error.errors())
-        return problem(422, "; ".join(faults))
+        return problem(422, faults_in_words(error.errors()))
     return problem(422, str(error))
+
+
+def faults_in_words(faults: Iterable[Mapping[str, Any]]) -> str:
+    """Pydantic's errors."""
+    places = ((".".join(map(str, fault["loc"])), fault["msg"]) for fault in faults)
+    return "; ".join(f"{place}: {what}" if place else what for place, what in places)[:_DETAIL_CHARS]
+
+
+def _allowed_methods(request: Request) -> str:
+    """The framework names only those of the first route that fits the path."""
+
+    def is_allowed(method: str) -> bool:
+        scope = {**request.scope, "method": method}
+        return any(route.matches(scope)[0] is Match.FULL for route in request.app.routes)
+
+    return ", ".join(filter(is_allowed, HTTPMethod))

@@ -58,24 +58,25 @@ class AsyncStation:
         self._listen()
         self._step()
 
-    async def ask(self, call: Callable[[float, Reply], None]) -> TaskResponse:
-        """Makes one of the station's client calls, given the time and a reply, and waits for the reply."""
-        return await self.ask_for(TaskResponse, call)
+    def ask(self, call: Callable[[float, Reply], None]) -> asyncio.Future[TaskResponse]:
+        """Makes one of the station's client calls at once, given the time and a reply."""
+        return self.ask_for(TaskResponse, call)
 
-    async def ask_for(
+    def ask_for(
         self, kind: type[AnyAnswer], call: Callable[[float, Callable[[AnyAnswer], None]], None]
-    ) -> AnyAnswer:
-        if self.failure.done():
-            return kind(StatusCode.UNAVAILABLE, detail="the station is stopping")
+    ) -> asyncio.Future[AnyAnswer]:
         answer: asyncio.Future[AnyAnswer] = self._loop.create_future()
 
         def reply(given: AnyAnswer) -> None:
             if not answer.done():
                 answer.set_result(given)
 
-        self._guarded(call, self.clock(), self.station.gated(reply))
-        self._queue_step()
-        return await answer
+        if self.failure.done():
+            reply(kind(StatusCode.UNAVAILABLE, detail="the station is stopping"))
+        else:
+            self._guarded(call, self.clock(), self.station.gated(reply))
+            self._queue_step()
+        return answer
 
     def offload(self, wait_s: float, work: Callable[[], str], done: Callable[[str], None]) -> None:
         """An `Offload`, to a thread."""

@@ -86,7 +86,7 @@ def run_trial(
     With `run_on`, or in a case that has no deadline, tasks have `RUN_ON_S` to end, and nothing excuses one
     that doesn't. `harsh_cases` says what the seeds from 100,000,000 on add.
     """
-    if is_write_off(seed) and seed not in EVACUATION_SEEDS:
+    if is_write_off(seed):
         return _run_write_off(seed, strategy, out)
     started_s = time.process_time()
     case = draw_any_case(seed)

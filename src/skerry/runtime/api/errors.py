@@ -53,7 +53,11 @@ def problem_schemas() -> dict[str, Any]:
 def require(code: StatusCode, detail: str) -> None:
     """Turns the station's refusal into a problem."""
     if code >= HTTPStatus.BAD_REQUEST:
-        raise HTTPException(int(code), detail or _MEANINGS.get(code, ""))
+        raise HTTPException(int(code), explained(code, detail))
+
+
+def explained(code: StatusCode, detail: str) -> str:
+    return detail or _MEANINGS.get(code, "")
 
 
 def documented(*statuses: int) -> dict[int | str, dict[str, Any]]:

@@ -12,7 +12,7 @@ from pydantic import AfterValidator, AwareDatetime, BaseModel, BeforeValidator, 
 from skerry.model.capabilities import CAPABILITY_PATTERN
 from skerry.model.errors import BadInput
 from skerry.model.node_names import NodeId, id_of
-from skerry.model.task_id import ATTEMPT_MAX
+from skerry.model.task_id import ATTEMPT_MAX, ID_CHARS, NEWEST
 from skerry.model.tasks import (
     DESTINATION_BYTES,
     EJECTS_MAX,
@@ -124,6 +124,10 @@ class NewTask(NewRoute):
         " station's tombstones gets 410. It is no part of the task.",
     )
 
+    @property
+    def scanned_unix_s(self) -> float | None:
+        return None if self.scanned_at is None else self.scanned_at.timestamp()
+
     def task_request(self) -> TaskRequest:
         cutoff = None if self.cutoff is None else self.cutoff.timestamp()
         to = self.redirect()
@@ -135,3 +139,21 @@ class NewPriority(BaseModel):
     model_config = ConfigDict(extra="forbid")
 
     priority: Priority
+
+
+class NamedTask(BaseModel):
+    """In a batch: what a request about one task has in its path and its query."""
+
+    model_config = ConfigDict(extra="forbid")
+
+    id: TaskId = Field(description="The parcel's barcode.")
+    attempt: Annotated[int, Field(ge=0, le=ATTEMPT_MAX, strict=True)] = Field(
+        NEWEST, description="Which use of the barcode. 0: the newest."
+    )
+    uid: Annotated[str, Field(min_length=1, max_length=ID_CHARS)] | None = Field(
+        None, description="The task's `uid`. No other task is meant: 404."
+    )
+
+
+class RedirectedTask(NamedTask, NewRoute):
+    """A task, and its new chutes."""

@@ -1,4 +1,4 @@
-"""The operator's routes: health, metrics, draining, and retiring a station that is gone."""
+"""The operator's routes: health, metrics, draining, and evacuating or retiring a station."""
 
 from datetime import UTC, datetime
 from functools import partial
@@ -8,14 +8,15 @@ from fastapi import APIRouter, Request, Response
 from fastapi.responses import PlainTextResponse
 from msgspec.structs import asdict
 
-from skerry.api_schema import Done, Drain, Ledger, Station
+from skerry.api_schema import Done, Drain, Evacuation, Ledger, Station
 from skerry.model.node_names import Kind, id_of, is_mirror, kind_of, name_of
+from skerry.model.requests import EvacuationReport
 from skerry.model.tasks import BARE, StatusCode, TaskResponse
 from skerry.runtime.api.backend import Backend, GivenBackend
 from skerry.runtime.api.errors import documented, require
 from skerry.runtime.api.metrics import MEDIA_TYPE, Metrics
 from skerry.runtime.api.operations_metrics import OperationsMetrics
-from skerry.runtime.api.request_bodies import EjectName, HolderName, NodeName, Stamp
+from skerry.runtime.api.request_bodies import EjectName, HolderName, InductName, NodeName, Stamp
 
 router = APIRouter()
 probes = APIRouter()
@@ -115,6 +116,19 @@ async def read_drain(backend: GivenBackend, name: EjectName) -> Drain:
         require(StatusCode.UNAVAILABLE, health.detail)
     chute = backend.station.requests.chute(id_of(name), backend.now())
     return _drain(backend, name, drained=chute.drained, pending=chute.pending)
+
+
+@router.post("/nodes/{name}/evacuate", responses=documented(409, 412, 428))
+async def evacuate_station(backend: GivenBackend, name: InductName, stamp: Stamp = BARE) -> Evacuation:
+    """Of a silent station that this one mirrors. Its tasks that have no carrier are cancelled.
+
+    Until that station is back, a repeat lists the same cancellations. 409: it is alive, or retired.
+    """
+    evacuate = partial(backend.station.requests.evacuate, id_of(name), stamp=stamp)
+    report = await backend.runner.ask_for(EvacuationReport, evacuate)
+    require(report.code, report.detail)
+    cancelled, in_doubt = (list(map(backend.task_of, some)) for some in (report.cancelled, report.in_doubt))
+    return Evacuation(induct=name, cancelled=cancelled, in_doubt=in_doubt)
 
 
 @router.post("/nodes/{name}/retire", responses=documented(409, 412, 428))

@@ -18,7 +18,7 @@ from skerry.model import requests
 from skerry.model.node_names import NodeId, id_of, is_mirror, name_of
 from skerry.model.requests import PAGE_MAX
 from skerry.model.task_id import ATTEMPT_MAX, ID_CHARS, NEWEST
-from skerry.model.tasks import BARE, STAMP_HEADER, State, StatusCode, TaskResponse
+from skerry.model.tasks import BARE, NO_WAIT, STAMP_HEADER, State, StatusCode, TaskResponse
 from skerry.runtime.api.backend import Backend, GivenBackend
 from skerry.runtime.api.errors import documented, require
 from skerry.runtime.api.middleware import MAY_WRITE
@@ -58,7 +58,7 @@ async def _require_own(
         require(StatusCode.INVALID, f"query.induct: {me} changes only its own tasks; ask {induct}")
 
 
-_OWN_TASKS_ONLY = [Depends(_require_own)]
+OWN_TASKS_ONLY = [Depends(_require_own)]
 
 
 def _task_in(backend: Backend, answer: TaskResponse) -> Task:
@@ -72,7 +72,7 @@ def _task_in(backend: Backend, answer: TaskResponse) -> Task:
 
 @router.post(
     "/tasks",
-    dependencies=_OWN_TASKS_ONLY,
+    dependencies=OWN_TASKS_ONLY,
     status_code=201,
     response_description="Saved.",
     responses={200: {"model": Task, "description": "Saved earlier."}, **documented(409, 410, 412, 428, 429)},
@@ -82,8 +82,9 @@ async def submit_task(
 ) -> Task:
     """Saves a task. It is safe to repeat the request, and after a 503 or no answer you must."""
     submit = backend.station.requests.submit
-    scanned_at = None if task.scanned_at is None else task.scanned_at.timestamp()
-    call = partial(submit, task.task_request(), stamp=stamp, position=position, scanned_at=scanned_at)
+    call = partial(
+        submit, task.task_request(), stamp=stamp, position=position, scanned_at=task.scanned_unix_s
+    )
     answer = await backend.runner.ask(call)
     response.status_code = int(answer.code)
     which = f"?attempt={task.attempt}" if task.attempt > 1 else ""
@@ -144,7 +145,8 @@ async def read_task(
     With `uid`, `earlier` is empty, and a mirror that is cut off tells a final outcome of any age.
     """
     stamp, may_write = request.headers.get(STAMP_HEADER, BARE), request.scope.get(MAY_WRITE, False)
-    call = partial(backend.station.requests.read, attempt=attempt, stamp=stamp, uid=uid)
+    waits = NO_WAIT not in request.headers.get("Prefer", "").replace(" ", "").lower().split(",")
+    call = partial(backend.station.requests.read, attempt=attempt, stamp=stamp, uid=uid, waits=waits)
 
     def read(whose: NodeId, *, binds: bool = False) -> Awaitable[TaskResponse]:
         """A 404 that binds a station is committed in its ledger. Only the one that is meant is bound."""
@@ -166,7 +168,7 @@ async def read_task(
 @router.patch(
     "/tasks/{id:path}",
     responses=documented(404, 409, 410, 412, 428),
-    dependencies=_OWN_TASKS_ONLY,
+    dependencies=OWN_TASKS_ONLY,
 )
 async def prioritise_task(
     backend: GivenBackend,
@@ -186,7 +188,7 @@ async def prioritise_task(
 @router.post(
     "/tasks/{id:path}/cancel",
     responses=documented(404, 409, 410, 412, 428),
-    dependencies=_OWN_TASKS_ONLY,
+    dependencies=OWN_TASKS_ONLY,
 )
 async def cancel_task(
     backend: GivenBackend, id: TaskId, attempt: Attempt = NEWEST, uid: Uid = None, stamp: Stamp = BARE
@@ -199,7 +201,7 @@ async def cancel_task(
 @router.post(
     "/tasks/{id:path}/redirect",
     responses=documented(404, 409, 410, 412, 428),
-    dependencies=_OWN_TASKS_ONLY,
+    dependencies=OWN_TASKS_ONLY,
 )
 async def redirect_task(
     backend: GivenBackend,

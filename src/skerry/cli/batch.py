@@ -1,0 +1,159 @@
+"""`skerry batch` submits, cancels or redirects the tasks of a CSV file, and prints an answer for each.
+
+A fault in the file is refused before anything changes. The exit status is the highest of the tasks' own.
+"""
+
+import json
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
+from pathlib import Path
+from typing import Any, get_args
+
+import click
+
+from skerry.cli.api_commands import exit_status, site_command
+from skerry.cli.task_words import tasks_in_words
+from skerry.client import Client, Redirection, Reply, SortPlan, Submission, Task
+from skerry.client.batches import Action, Write, change_of
+from skerry.client.sort_plan import route_fields
+from skerry.client.transport import task_path
+from skerry.model.csv_file import letters_of, names_in, reading_csv
+from skerry.model.errors import BadInput
+from skerry.model.task_id import NEWEST
+
+_MOST_MB = 5
+_READS_AT_ONCE = 8
+
+_NAMING = ("barcode", "induct", "attempt")
+_ROUTE = ("eject", "overflow", "destination", "requires")
+_COLUMNS: dict[Action, tuple[str, ...]] = {
+    "submit": (*_NAMING, *_ROUTE, "priority", "cutoff", "scanned_at"),
+    "cancel": (*_NAMING, "uid"),
+    "redirect": (*_NAMING, "uid", *_ROUTE),
+}
+_SYNONYMS = {
+    "id": "barcode",
+    "chute": "eject",
+    "chutes": "eject",
+    "ejects": "eject",
+    "scannedat": "scanned_at",
+}
+_NUMBER, _TIME = (int, "a whole number"), (datetime.fromisoformat, "a time such as 2030-01-31T17:00:00Z")
+_TYPES: dict[str, tuple[Callable[[str], object], str]] = {
+    **dict.fromkeys(("attempt", "priority"), _NUMBER),
+    **dict.fromkeys(("cutoff", "scanned_at"), _TIME),
+    **dict.fromkeys(("eject", "requires"), (names_in, "names")),
+    **dict.fromkeys(("induct", "overflow"), (str.lower, "a name")),
+}
+
+_Line = dict[str, Any]
+"""The cells of one line that are not empty, by the names of the client's arguments."""
+
+
+@site_command
+@click.argument("action", type=click.Choice(get_args(Action)))
+@click.argument("csv", type=click.Path(path_type=Path))
+@click.option("--induct", metavar="NAME", help="The station, for lines that name none.")
+@click.option("--sort-plan", metavar="CSV", help="Take each destination's chutes from this file.")
+def batch(
+    client: Client, as_json: bool, action: Action, csv: Path, induct: str | None, sort_plan: str | None
+) -> int:
+    """Submit, cancel or redirect many tasks. CSV has a line for each.
+
+    Its header names the columns: barcode, and any options of the command for one task, such as induct,
+    attempt and eject.
+    """
+    plan = None if sort_plan is None else SortPlan(sort_plan)
+    lines = _read_lines(client, csv, action, induct, plan)
+    if action == "submit":
+        replies = client.batches.send(action, [Submission(**line, sort_plan=plan).write() for line in lines])
+    else:
+        replies = _change(client, action, lines, plan)
+    answers = [_answer(line, reply, as_json) for line, reply in zip(lines, replies, strict=True)]
+    click.echo("".join(f"{answer}\n" for answer in answers), nl=False)
+    return max(map(exit_status, replies), default=0)
+
+
+def _answer(line: _Line, reply: Reply, as_json: bool) -> str:
+    if as_json:
+        return json.dumps(
+            {"id": line["barcode"], "induct": line["induct"], "status": reply.status, **reply.body}
+        )
+    if reply.ok:
+        return tasks_in_words(reply.body)
+    return f"{line['barcode']} ({line['induct']}): {reply.status or 'unknown'}: {reply.detail}"
+
+
+def _change(client: Client, action: Action, lines: Sequence[_Line], plan: SortPlan | None) -> list[Reply]:
+    """Each task is read first, so that no repeat of its write can find a newer attempt."""
+
+    def write_for(line: _Line, task: Task) -> Write:
+        route = {name: line[name] for name in _ROUTE if name in line}
+        return change_of(task) if action == "cancel" else Redirection(task, **route, sort_plan=plan).write()
+
+    replies = _read_tasks(client, lines)
+    tasks = {place: reply.body_as(Task) for place, reply in enumerate(replies) if reply.ok}
+    writes = [write_for(lines[place], task) for place, task in tasks.items()]
+    for (place, task), reply in zip(tasks.items(), client.batches.send(action, writes), strict=True):
+        advice = (
+            f"{reply.detail}. Repeat it with the uid {task.uid}"  # the barcode may have come again by then
+        )
+        replies[place] = Reply.problem(reply.status, advice) if reply.unknown else reply
+    return replies
+
+
+def _read_tasks(client: Client, lines: Sequence[_Line]) -> list[Reply]:
+    failures: dict[str, Reply] = {}  # by station, since each further read would take as long to fail
+
+    def read(line: _Line) -> Reply:
+        path = task_path(line["barcode"], line.get("attempt", NEWEST), uid=line.get("uid", ""))
+        reply = failures.get(induct := line["induct"]) or client.transport.read_ledger(induct, path, [induct])
+        if reply.unknown:
+            failures[induct] = reply
+        return reply
+
+    with ThreadPoolExecutor(_READS_AT_ONCE) as threads:
+        return list(threads.map(read, lines))
+
+
+def _read_lines(
+    client: Client, path: Path, action: Action, induct: str | None, plan: SortPlan | None
+) -> list[_Line]:
+    lines = []
+    with reading_csv(path, _MOST_MB) as table:
+        columns = _columns(next(table.rows, []), action)
+        for cells in table.rows:
+            if any(cell for place, cell in enumerate(cells) if not any(columns[place : place + 1])):
+                raise BadInput("has a cell in a column with no heading. Put spaces between a task's chutes")
+            line: _Line = {
+                name: _value(name, cell) for name, cell in zip(columns, cells, strict=False) if cell
+            }
+            if "barcode" not in line or not line.setdefault("induct", induct):
+                raise BadInput("expected a barcode, and its station in a column 'induct' or in --induct")
+            client.transport.require_station(line["induct"])
+            if action != "cancel":
+                route_fields(line.get("eject", ()), None, line.get("destination"), None, plan)
+            lines.append(line)
+    return lines
+
+
+def _columns(header: Sequence[str], action: Action) -> list[str]:
+    """A column that would be ignored is refused, since its author means something by it."""
+    columns = [_SYNONYMS.get(letters, letters) for letters in map(letters_of, header)]
+    for place, (cell, column) in enumerate(zip(header, columns, strict=True)):
+        if cell and (column not in _COLUMNS[action] or column in columns[:place]):
+            raise BadInput(
+                f"{cell[:80]!r}: expected a header with some of {', '.join(_COLUMNS[action])}, each once"
+            )
+    if "barcode" not in columns:
+        raise BadInput("expected a header with a column 'barcode'")
+    return columns
+
+
+def _value(column: str, cell: str) -> object:
+    convert, expected = _TYPES.get(column, (str, "text"))
+    try:
+        return convert(cell)
+    except ValueError:
+        raise BadInput(f"{column}: {cell[:80]!r}: expected {expected}") from None

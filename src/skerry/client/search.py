@@ -1,0 +1,75 @@
+"""Looks for a barcode in every ledger of a hub.
+
+A mirror can say at once that its ledger lacks a task, but only the station can promise that it will not yet
+save one. While stations are down, that promise is waited for only if the barcode is found nowhere. So they
+delay no search for another's parcel.
+"""
+
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from http import HTTPStatus
+from typing import NamedTuple
+
+from skerry.api_schema import GoneTask, Task, TaskAndEarlier
+from skerry.client.replies import Reply
+from skerry.client.transport import BRIEF_S, HeldLedgers, Transport
+
+ANY_REMOVED = "any station that was removed"
+"""Among those that are unanswered, if too few stations say which ledgers they hold."""
+
+
+class _Pair(NamedTuple):
+    tasks: list[Task]  # by station, and there the newest attempt first
+    unanswered: list[str]  # stations whose ledgers could not be read, and which may have the barcode too
+
+
+class Found(_Pair):
+    """It unpacks as `tasks, unanswered`."""
+
+    gone: Sequence[GoneTask] = ()
+    """For each station that no longer keeps the newest attempt, what is left of it."""
+    away: Sequence[str] = ()
+    """Silent stations that have saved no such task so far, if one was found elsewhere."""
+
+
+def search(
+    transport: Transport, path: str, inducts: Sequence[str] | None, among: Sequence[str] | None
+) -> Found:
+    read = partial(transport.read_ledger, path=path, among=among, is_search=True)
+    read_briefly = partial(read, is_brief=True)
+    with ThreadPoolExecutor(1) as thread:
+        survey = thread.submit(transport.held_ledgers, among, BRIEF_S) if inducts is None else None
+        replies = transport.each(read_briefly, transport.inducts if inducts is None else inducts)
+    held = HeldLedgers([], are_all=True)
+    if survey:
+        held = survey.result()
+        if not (held.are_all and all(map(_is_read, replies.values()))):
+            held = transport.held_ledgers(among)  # those reads have waited for stations that were starting
+        replies |= transport.each(read_briefly, [name for name in held.inducts if name not in replies])
+        replies = {name: reply for name, reply in replies.items() if name not in held.never_started}
+    if held.all_answer or not any(reply.ok for reply in replies.values()):
+        replies |= transport.each(
+            read, [name for name, reply in replies.items() if reply.is_not_saved_so_far]
+        )
+    return _found_in(replies, are_all=held.are_all)
+
+
+def _is_read(reply: Reply) -> bool:
+    return reply.ok or reply.has_no_task or reply.is_not_saved_so_far
+
+
+def _found_in(replies: dict[str, Reply], *, are_all: bool) -> Found:
+    found = Found([], [] if are_all else [ANY_REMOVED])
+    is_found = any(reply.ok for reply in replies.values())
+    for induct, reply in replies.items():
+        if is_found and reply.is_not_saved_so_far:
+            found.away = (*found.away, induct)
+        elif reply.unknown:
+            found.unanswered.append(induct)
+        elif reply.status == HTTPStatus.GONE:
+            found.gone = (*found.gone, gone := reply.body_as(GoneTask))
+            found.tasks.extend(gone.earlier)
+        elif reply.status != HTTPStatus.NOT_FOUND:
+            found.tasks.extend([reply.as_type(Task), *reply.as_type(TaskAndEarlier).earlier])
+    return found

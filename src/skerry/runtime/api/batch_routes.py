@@ -1,0 +1,130 @@
+"""Submitting, cancelling and redirecting many of a station's tasks by one request.
+
+A batch is no transaction. Each task is a request of its own to the station's logic, and gets its own answer.
+But all begin before the station's next step, so their rows share a write to the disk and a commit.
+"""
+
+import asyncio
+from collections import Counter
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from functools import partial
+from typing import Annotated, TypeVar
+
+from fastapi import APIRouter
+from pydantic import (
+    BaseModel,
+    ConfigDict,
+    Field,
+    ValidationError,
+    ValidatorFunctionWrapHandler,
+    WrapValidator,
+)
+
+from skerry.api_schema import BatchAnswers, TaskAnswer
+from skerry.http_server import faults_in_words
+from skerry.model.requests import Reply
+from skerry.model.tasks import BARE, BATCH_TASKS, StatusCode, TaskResponse
+from skerry.runtime.api.backend import Backend, GivenBackend
+from skerry.runtime.api.errors import explained
+from skerry.runtime.api.request_bodies import NamedTask, NewTask, Position, RedirectedTask, Stamp
+from skerry.runtime.api.task_routes import OWN_TASKS_ONLY
+
+Item = TypeVar("Item", bound=NewTask | NamedTask)
+
+_TWICE = "id: the batch has it more than once, so none of those was acted on"
+
+router = APIRouter(prefix="/batch", dependencies=OWN_TASKS_ONLY)
+
+
+@dataclass(frozen=True)
+class _Faulty:
+    """Stands in a batch for a task that is wrong in itself, which is no reason to refuse the others."""
+
+    detail: str
+
+
+def _or_faulty(value: object, validate: ValidatorFunctionWrapHandler) -> object:
+    try:
+        return validate(value)
+    except ValidationError as error:
+        return _Faulty(faults_in_words(error.errors()))
+
+
+_Tasks = Annotated[list[Annotated[Item, WrapValidator(_or_faulty)]], Field(max_length=BATCH_TASKS)]
+
+
+class _Batch(BaseModel):
+    model_config = ConfigDict(extra="forbid")
+
+
+class Submissions(_Batch):
+    tasks: _Tasks[NewTask]
+
+
+class Cancellations(_Batch):
+    tasks: _Tasks[NamedTask]
+
+
+class Redirects(_Batch):
+    tasks: _Tasks[RedirectedTask]
+
+
+@router.post("/submit")
+async def submit_tasks(
+    backend: GivenBackend, batch: Submissions, stamp: Stamp = BARE, position: Position = None
+) -> BatchAnswers:
+    """As `POST /v1/tasks` for each. Those that come first get the free places on the belt."""
+
+    def submit(task: NewTask, stamp: str, now: float, reply: Reply) -> None:
+        backend.station.requests.submit(task.task_request(), now, reply, stamp, position, task.scanned_unix_s)
+
+    return await _answer_each(backend, batch.tasks, stamp, submit)
+
+
+@router.post("/cancel")
+async def cancel_tasks(backend: GivenBackend, batch: Cancellations, stamp: Stamp = BARE) -> BatchAnswers:
+    """As `POST /v1/tasks/{id}/cancel` for each."""
+
+    def cancel(task: NamedTask, stamp: str, now: float, reply: Reply) -> None:
+        backend.station.requests.cancel(task.id, now, reply, task.attempt, stamp, task.uid)
+
+    return await _answer_each(backend, batch.tasks, stamp, cancel)
+
+
+@router.post("/redirect")
+async def redirect_tasks(backend: GivenBackend, batch: Redirects, stamp: Stamp = BARE) -> BatchAnswers:
+    """As `POST /v1/tasks/{id}/redirect` for each."""
+
+    def redirect(task: RedirectedTask, stamp: str, now: float, reply: Reply) -> None:
+        backend.station.requests.redirect(task.id, task.redirect(), now, reply, task.attempt, stamp, task.uid)
+
+    return await _answer_each(backend, batch.tasks, stamp, redirect)
+
+
+async def _answer_each(
+    backend: Backend,
+    tasks: Sequence[Item | _Faulty],
+    stamp: str,
+    write: Callable[[Item, str, float, Reply], None],
+) -> BatchAnswers:
+    sound = [task for task in tasks if not isinstance(task, _Faulty)]
+    uses = Counter(task.id for task in sound)
+    acting = {task.id: task for task in sound if uses[task.id] == 1}
+    stamps = backend.station.requests.stamps.for_batch(list(acting), stamp)
+    asked = [backend.runner.ask(partial(write, task, next(stamps))) for task in acting.values()]
+    answers = dict(zip(acting, await asyncio.gather(*asked), strict=True))
+
+    def answer_to(task: Item | _Faulty) -> TaskResponse:
+        if isinstance(task, _Faulty):
+            return TaskResponse(StatusCode.INVALID, detail=task.detail)
+        return answers.get(task.id) or TaskResponse(StatusCode.INVALID, detail=_TWICE)
+
+    return BatchAnswers(answers=[_shown(backend, answer_to(task)) for task in tasks])
+
+
+def _shown(backend: Backend, answer: TaskResponse) -> TaskAnswer:
+    if answer.status and answer.code in (StatusCode.OK, StatusCode.SAVED):
+        return TaskAnswer(status=int(answer.code), task=backend.task_of(answer.status))
+    gone = backend.gone_task_of(answer.gone, answer.earlier) if answer.gone else None
+    return TaskAnswer(status=int(answer.code), detail=explained(answer.code, answer.detail), gone=gone)

@@ -1,0 +1,164 @@
+"""Batches through the API, the client and the command, on a real site whose robot is off."""
+
+import json
+from itertools import count
+
+import httpx
+import pytest
+
+from skerry.client import Client, Full, Redirection, Refused, Submission, Task, Unknown
+from skerry.model.errors import BadInput
+from skerry.model.tasks import BATCH_TASKS, STAMP_HEADER
+from skerry.runtime.api.middleware import role_for
+from tests.runtime.bench import bench, skerry
+
+QUEUE = 250
+_numbers = count()
+
+
+@pytest.fixture(scope="module")
+def site(tmp_path_factory):
+    with bench(tmp_path_factory.mktemp("batches"), inducts=2, ejects=2) as site:
+        with site.editing("site") as settings:
+            settings["induct"]["queue"] = QUEUE
+        site.start(*site.urls, "eject-0", "eject-1")
+        site.await_ready()
+        yield site
+
+
+@pytest.fixture
+def hub(site):
+    with Client(site.folder, patience_s=60) as hub:
+        yield hub
+    with Client(site.folder, patience_s=60) as cleaner:
+        cleaner.cancel_many(task for induct in cleaner.inducts for task in cleaner.tasks(induct, open=True))
+
+
+def new_ids(how_many):
+    return [f"P-{next(_numbers)}" for _ in range(how_many)]
+
+
+def post(site, action, tasks, stamp=None):
+    headers = {STAMP_HEADER: stamp} if stamp else {}
+    return site.ask("POST", f"/v1/batch/{action}", json={"tasks": tasks}, headers=headers)
+
+
+def statuses(answer):
+    return [one["status"] for one in answer.json()["answers"]]
+
+
+def stamp_of(site):
+    return site.ask("GET", "/healthz").headers[STAMP_HEADER]
+
+
+def test_each_task_has_its_own_answer_and_a_bad_one_stops_no_other(site, hub):
+    saved, other, new, twice, bad = new_ids(5)
+    hub.submit_many(Submission(barcode, "induct-0", "eject-0") for barcode in (saved, other))
+    tasks = [{"id": barcode, "eject": "eject-0"} for barcode in (saved, other, new, twice, twice, bad)]
+    tasks[1]["eject"], tasks[5]["overflow"] = "eject-1", "eject-9"
+    answer = post(site, "submit", [*tasks, {"id": "no chute"}, 7])
+    assert (answer.status_code, statuses(answer)) == (200, [200, 409, 201, 422, 422, 422, 422, 422])
+    answers = answer.json()["answers"]
+    assert answers[2]["task"]["uid"] == hub.task(new, "induct-0").uid
+    assert [one["detail"].split(":")[0] for one in answers[4:7]] == ["id", "overflow", "eject"]
+    assert not hub.find(twice).tasks
+
+
+def test_a_batch_beyond_its_bounds_changes_nothing(site, hub):
+    tasks = [{"id": barcode, "eject": "eject-0"} for barcode in new_ids(BATCH_TASKS + 1)]
+    too_many = post(site, "submit", tasks)
+    assert too_many.status_code == 422 and "at most 100" in too_many.json()["detail"]
+    assert post(site, "submit", [{"id": "x" * 32_000}]).status_code == 413
+    assert statuses(post(site, "cancel", [])) == [] == list(hub.tasks("induct-0", open=True))
+
+
+def test_a_batch_needs_the_role_of_its_single_request():
+    assert [role_for("POST", f"/v1/batch/{action}") for action in ("submit", "cancel", "redirect")] == [
+        role_for("POST", path) for path in ("/v1/tasks", "/v1/tasks/P/cancel", "/v1/tasks/P/redirect")
+    ]
+
+
+def test_one_stamp_serves_a_whole_batch_and_a_late_copy_undoes_nothing(site, hub):
+    barcodes = new_ids(BATCH_TASKS)
+    tasks = [{"id": barcode, "eject": "eject-0"} for barcode in barcodes]
+    assert statuses(post(site, "submit", tasks, stamp_of(site))) == [201] * BATCH_TASKS
+    late = stamp_of(site)
+    hub.redirect(barcodes[0], "induct-0", "eject-1")
+    assert statuses(post(site, "redirect", tasks[:1], late)) == [412]
+    assert statuses(post(site, "redirect", tasks[:1])) == [428]
+    assert statuses(post(site, "cancel", [{"id": barcodes[0]}], late)) == [412]
+    task = hub.task(barcodes[0], "induct-0")
+    assert (task.eject, task.state) == ("eject-1", "waiting")
+
+
+def test_the_client_takes_any_number_at_any_stations_and_keeps_their_order(site, hub):
+    long = {"destination": "é" * 32, "overflow": "eject-1"}
+    wanted = [Submission(one.ljust(64, "x"), "induct-0", "eject-0", **long) for one in new_ids(QUEUE + 20)]
+    wanted.insert(1, Submission(*new_ids(1), "induct-1", "eject-0"))
+    results = hub.submit_many(wanted)
+    tasks = results[: QUEUE + 1]
+    assert [(task.id, task.induct) for task in tasks] == [
+        (one.barcode, one.induct) for one in wanted[: QUEUE + 1]
+    ]
+    assert all(isinstance(result, Full) for result in results[QUEUE + 1 :])
+
+    moved = hub.redirect_many(Redirection(task, "eject-1") for task in tasks)
+    assert [(task.uid, task.eject) for task in moved] == [(task.uid, "eject-1") for task in tasks]
+    assert {task.state for task in hub.cancel_many([*tasks, tasks[-1]])} == {"cancelled"}
+    (too_late,) = hub.redirect_many([Redirection(tasks[0], "eject-0")])
+    assert isinstance(too_late, Refused) and too_late.status == 409
+    assert statuses(post(site, "submit", [{"id": wanted[-1].barcode, "eject": "eject-0"}])) == [428]
+
+
+def test_an_unknown_station_is_refused_before_anything_is_sent(hub):
+    with pytest.raises(BadInput, match="induct-9"):
+        hub.submit_many([Submission("first", "induct-0", "eject-0"), Submission("x", "induct-9", "eject-0")])
+    assert not hub.find("first").tasks and hub.submit_many([]) == []
+
+
+def test_a_refusal_after_a_lost_answer_stays_unknown(site, hub, monkeypatch):
+    (task,) = hub.submit_many([Submission(*new_ids(1), "induct-0", "eject-0")])
+    hasty, request = Client(site.folder, patience_s=0), httpx.Client.request
+
+    def lose_the_answer(*arguments, **more):
+        if (answer := request(*arguments, **more)).json()["answers"][0]["status"] == 412:
+            return answer
+        raise httpx.ReadTimeout("lost")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(httpx.Client, "request", lose_the_answer)
+        assert isinstance(*hasty.redirect_many([Redirection(task, "eject-1")]), Unknown)
+    assert isinstance(*hub.redirect_many([Redirection(task, "eject-0")]), Task)
+    hub.cancel_many([task])
+    for _ in range(2):
+        assert isinstance(*hasty.redirect_many([Redirection(task, "eject-1")]), Unknown)
+
+
+def test_the_command_reads_a_file_as_a_spreadsheet_saves_it(site, hub, tmp_path):
+    a, b, c = new_ids(3)
+
+    def batch(action, text, *options):
+        (tmp_path / "tasks.csv").write_bytes(b"\xef\xbb\xbf" + text.replace("\n", " \r\n").encode())
+        ran = skerry("batch", action, tmp_path / "tasks.csv", "--site", site.folder, *options)
+        return ran.returncode, (ran.stdout + ran.stderr).splitlines()
+
+    text = f"Barcode;Chute;Induct;Priority\n{a};eject-0 eject-1;;3\n{b};Eject-1;induct-1;\n\n"
+    status, lines = batch("submit", text, "--induct", "induct-0", "--json")
+    assert (status, [json.loads(line)["status"] for line in lines]) == (0, [201, 201])
+    assert hub.task(a, "induct-0").priority == 3
+    assert batch("redirect", f"id,eject,induct\n{b},eject-0,induct-1\n") == (
+        0,
+        [f"{b} (induct-1 to eject-0): waiting"],
+    )
+    assert batch("cancel", f"barcode\n{b}\n{c}\n", "--induct", "induct-1") == (
+        1,
+        [f"{b} (induct-1 to eject-0): cancelled", f"{c} (induct-1): 404: no such task"],
+    )
+    for text, words in (
+        (f"barcode,attempt\n{a},1\n{c},x\n", "tasks.csv:3: attempt: 'x': expected a whole number"),
+        (f"barcode,weight\n{a},1\n", "tasks.csv:1: 'weight': expected a header"),
+        (f"barcode\n{a},1\n", "tasks.csv:2: has a cell in a column with no heading"),
+    ):
+        status, lines = batch("cancel", text, "--induct", "induct-0")
+        assert status == 2 and words in lines[0]
+    assert hub.task(a, "induct-0").state == "waiting"
