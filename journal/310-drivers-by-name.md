@@ -30,6 +30,11 @@ A first version ended `unconfirmed` if the robot returned in the last second, wh
 
 The test bed's emulated belt has no such sensor, so the fuzzer doesn't reach this. `tests/drivers/test_sensors.py` does, on virtual time.
 
+## The first whole hall answered wrongly
+With virtual vehicles and kills, one parcel of 24 read `delivered` while it lay on its belt. Its robot had been killed in the pick, another loading had taken the belt's one place, and the first vehicle then lifted nothing.
+The chute could not refute that, since it or its controller had just restarted. That story is inferred from the controller's record, and both of its causes are mended.
+A Modbus belt presents one parcel at a time. And a belt that still sees a parcel 2 s after its vehicle says "moved" voids the task at once.
+
 ## Modbus
 There is no standard register map for sorters, so this one is ours. The heartbeat is there since a controller whose program has stopped goes on serving old registers.
 The station's number is there since two chutes with swapped units would confirm each other's parcels.

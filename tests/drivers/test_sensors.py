@@ -93,6 +93,14 @@ def test_one_that_returns_as_its_parcel_is_given_up_changes_no_outcome(monkeypat
     assert outcomes <= {"delivered", "no_robot", "carrier_lost"}
 
 
+def test_a_pick_of_nothing_is_not_delivered_though_the_chute_cannot_tell(monkeypatch):
+    lift_in_vain(monkeypatch, "pick")
+    site = SensingSite(monkeypatch, inducts=6)
+    site.threads[EJECT]._driver.has_passed = lambda task: None
+    site.submit("P")
+    assert (site.follow("P", for_s=30), site.diverted) == (["no_robot"], [("P", "stand")])
+
+
 def test_a_drop_counts_though_its_robot_never_speaks_again(monkeypatch):
     """Bug 511."""
     site = SensingSite(monkeypatch)

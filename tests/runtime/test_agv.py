@@ -17,12 +17,12 @@ STOPPED = ["cancel", "stands"]
 INDUCT_XY, EJECT_XY, CHARGER_XY = (10, 20), (18, 16), (13, 19)
 
 
-def start_broker(site, port, more=""):
-    config = site.folder / "mosquitto.conf"
+def start_broker(site, port, more="", name="broker"):
+    config = site.folder / f"{name}.conf"
     config.write_text(
         f"per_listener_settings true\nlistener {port} {site.host}\nallow_anonymous true\n{more}"
     )
-    site.spawn("broker", [shutil.which("mosquitto") or "/usr/sbin/mosquitto", "-c", str(config)])
+    site.spawn(name, [shutil.which("mosquitto") or "/usr/sbin/mosquitto", "-c", str(config)])
 
     def listens():
         with socket.socket() as probe:

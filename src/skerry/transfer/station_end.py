@@ -38,6 +38,7 @@ from skerry.transfer.states import ASK_TRANSITIONS, ORDER_TRANSITIONS, AskState,
 _ROUND_TRIP_S = 2.0  # a `Held` that is older may be of a hold that is about to end
 _REPEAT_S = 0.025
 _REMIND_S = 0.25  # a vehicle that lifts tells of the end by itself, and one that is silent may long stay so
+_SENSOR_LAG_S = 2.0
 _AFTER_REFUSAL_S = 0.05
 
 
@@ -61,6 +62,7 @@ class _Order:
     urgent_until: float = -inf  # the vehicle may be holding still for this `Go`
     expected_until: float = -inf  # it has lately said that it will come
     lifted_by: float = inf  # a lift that goes well is over by then
+    said_moved_at: float = inf
     calls_back: bool = True  # otherwise its `Go` has no ticket, and so renews no hold
     was_unsensed: bool = False  # since the order, the gate has said that the parcel had not passed
 
@@ -136,10 +138,13 @@ class StationEnd:
         return order.state is OrderState.CONFIRMED and self._monitor.is_ready_for(task)
 
     def is_unmoved(self, task: str) -> bool:
-        """No vehicle has spoken of a lift, and a sensor sees the parcel where it was."""
-        order = self.orders.get(task)
-        is_unbegun = order is not None and not order.go.begun and order.state is not OrderState.MOVED
-        return is_unbegun and self._monitor.is_waiting(task)
+        """No lift is under way, and a sensor sees the parcel where it was."""
+        if (order := self.orders.get(task)) is None:
+            return False
+        is_unbegun = not order.go.begun and order.state is not OrderState.MOVED
+        return (is_unbegun or self.now >= order.said_moved_at + _SENSOR_LAG_S) and self._monitor.is_waiting(
+            task
+        )
 
     def fault(self) -> str:
         return self._monitor.fault() or self._delays.fault(self.now)
@@ -156,6 +161,8 @@ class StationEnd:
             return Transfer.MOVED
         elif order.state is not OrderState.MOVED and self.now >= order.due:
             self._send_go(order)
+        elif order.state is OrderState.MOVED and self.is_unmoved(task):
+            return Transfer.REFUTED
         is_expected = order.go.deck is not None and order.calls_back and self.now < order.expected_until
         return Transfer.PUT_OFF if is_expected else Transfer.IN_DOUBT
 
@@ -226,6 +233,7 @@ class StationEnd:
                 order.due = self.now + _REMIND_S
             case Ended(moved=True):
                 order.note(Event.MOVED)
+                order.said_moved_at = min(order.said_moved_at, self.now)
             case Ended():
                 order.note(Event.NOT_MOVED)
                 # With a new nonce, a recording of this answer can't displace a later ticket.

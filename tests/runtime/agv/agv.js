@@ -9,7 +9,9 @@ class WatchedAgv extends AgvController {
     const { agvPosition, driving, batteryState } = this.currentState;
     const charge = batteryState?.batteryCharge;
     const say = (ev, more) => console.log(JSON.stringify({ ev, x: agvPosition?.x, y: agvPosition?.y, charge, ...more }));
-    if (changes.loads) say(changes.loads.length ? "picked" : "dropped");
+    const parameters = this.currentOrder?.nodes.flatMap((node) => node.actions).flatMap((action) => action.actionParameters ?? []);
+    const station = parameters?.find(({ key }) => key === "stationName")?.value;
+    if (changes.loads) say(changes.loads.length ? "picked" : "dropped", { station });
     if ("driving" in changes) say(driving ? "drives" : "stands");
     if (Boolean(batteryState?.charging) !== charging) say((charging = !charging) ? "charges" : "unplugged");
     if (changes.orderId) say("order", { id: changes.orderId });

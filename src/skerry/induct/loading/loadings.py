@@ -97,6 +97,8 @@ class Loadings:
         loading.is_put_off = result is Transfer.PUT_OFF
         if result is Transfer.MOVED:
             self._on(loading, Event.BELT_HAS_MOVED_IT)
+        elif result is Transfer.REFUTED:  # its robot must not get as far as a permit
+            loading.waited_s = inf
         else:
             self._count_doubt(loading, gap_s, is_put_off=is_excused or loading.is_put_off)
             self._allow_for_a_late_lift(loading)

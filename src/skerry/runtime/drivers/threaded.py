@@ -25,6 +25,7 @@ from skerry.transfer.hardware import Monitor
 log = logging.getLogger(__name__)
 
 STALE_S = 3.0
+_JUST_NOW_S = 1.5
 _IDLE_POLL_S = 0.2
 _ORDERS_S = 0.2  # between two readings
 
@@ -133,7 +134,9 @@ class ThreadedHardware(Monitor):
     # Questions.
 
     def is_clear(self) -> bool:
-        return self._reading.is_clear and self._is_recent()
+        with self._lock:
+            shows_each_open = all(watch.is_read for watch in self._watches.values())
+            return self._reading.is_clear and shows_each_open and self._is_recent()
 
     def is_full(self) -> bool:
         """A chute whose driver is stuck takes no parcel, so they had better go to another."""
@@ -166,7 +169,8 @@ class ThreadedHardware(Monitor):
             return watch is not None and watch.is_read and task not in self._ordered and self._is_recent()
 
     def is_waiting(self, task: str) -> bool:
-        return self.is_ready_for(task) and self._watches[task].is_waiting
+        is_fresh = self._clock() < self._reading.at + _JUST_NOW_S
+        return is_fresh and self.is_ready_for(task) and self._watches[task].is_waiting
 
     def backlog(self) -> int:
         return self._diversions

@@ -48,15 +48,22 @@ class ModbusBelt(controller.Controller):
     def __init__(self, settings: Settings, place: Place) -> None:
         super().__init__(settings, place)
         self._number = secrets.randbelow(_NUMBERS)  # the last start may have left a command unanswered
+        self._presented: set[str] = set()
+
+    def is_clear(self) -> bool:
+        """A controller can't tell vehicles apart, so one that came back late would take another's parcel."""
+        return super().is_clear() and not self._presented
 
     def admit(self, label: Label) -> None:
         self._command(Command.ADMIT, label.task)
 
     def open(self, task: str, robot: NodeId, token: str) -> None:
+        self._presented.add(task)
         self._command(Command.PRESENT, task)
 
     def close(self, task: str) -> None:
         self._command(Command.WITHDRAW, task)
+        self._presented.discard(task)
 
     def divert(self, task: str) -> None:
         self._command(Command.DIVERT, task)
