@@ -229,7 +229,6 @@ def test_no_robot_of_a_crowd_at_a_passage_is_held_until_its_parcel_would_be_give
     assert max(fleet.shuttle(900, [*fleet.floor.inducts, *fleet.floor.ejects])) < 285
 
 
-@known_issue(700, "a crowd at a passage that is used both ways is served only roughly in turn")
 def test_nor_is_one_of_a_larger_crowd_at_a_dead_end():
     for seed in range(5):
         fleet = Fleet(DEAD_END, CROWD, "[traffic]\nline = 3", seed)

@@ -93,6 +93,8 @@ def derive_layout(floor: Floor, berths: int = 1, line: int = 8) -> TrafficLayout
     busy = roles > Role.UNUSED
     busy[doorsteps] = True
     busy |= road.grown(np.isin(roles, (Role.BERTH, Role.BLOCK)) | _one_way_ends(road, lanes))
+    if floor.bars is not None:
+        busy[[road.spot(cell) for cell in np.flatnonzero(floor.bars.any(axis=0)).tolist()]] = True
     parking = find_parking(road, busy)
     roles[parking] = Role.PARKING
     leads = np.stack(list(map(mask, lanes.lead)))

@@ -25,8 +25,7 @@ from skerry.model.layout.passages import Passages, Way, joined_by
 from skerry.model.layout.road import Mask, Road, Spot, mask, spots_in
 from skerry.model.layout.strokes import components, directed
 
-_WIDE_WAY_BACK = 32
-_NARROW_WAY_BACK = 128
+_LONGEST_WAY_BACK = 128
 """In steps, beyond the passage's own length. A longer detour takes more time than waiting for one's turn."""
 _LARGEST_PITCH = 64
 _TURNING_ROUND = 8
@@ -53,14 +52,16 @@ class Lanes:
         self._loose: dict[Edge, int] = {}
         """The lanes that may yet be turned round, by the edge that each would then be, with the cost."""
         passages = Passages(road)
-        unsure = self._direct_wide_road(passages) if road.is_grid else []
+        on_wide_road = self._direct_wide_road(passages) if road.is_grid else []
         for way in passages.dead_ends:
             self._open_both_ways(way)
-        unsure += self._direct_passages(passages)
-        self._give_ways_back(unsure)
+        self._give_ways_back(on_wide_road + self._direct_passages(passages))
         ways = [way if self.leads(*way[:2]) else way[::-1] for way in passages.through + passages.dead_ends]
         self.one_way_passages = [way for way in ways if not self.leads(way[1], way[0])]
         self.two_way_passages = [way for way in ways if self.leads(way[1], way[0])]
+        self.two_way_passages += [
+            way for way, _ in on_wide_road if self.leads(*way) and self.leads(*way[::-1])
+        ]
 
     def leads(self, origin: Spot, goal: Spot) -> bool:
         return bool(self.lead[self._road.move(origin, goal)][origin])
@@ -101,7 +102,7 @@ class Lanes:
             for move, at in steps:
                 unsure[move] &= ~np.roll(starts, at)
         return [
-            _Unsure((spot, spot + road.strides[move]), _WIDE_WAY_BACK)
+            _Unsure((spot, spot + road.strides[move]), _LONGEST_WAY_BACK)
             for move in MOVES
             for spot in spots_in(unsure[move])
         ]
@@ -125,7 +126,7 @@ class Lanes:
         ways = [way if self._suits_its_neighbours(way, edges) else way[::-1] for way in ways]
         for way in ways:
             self.add(way)
-        return [_Unsure(way, _NARROW_WAY_BACK + len(way)) for way in ways]
+        return [_Unsure(way, _LONGEST_WAY_BACK + len(way)) for way in ways]
 
     def _direct_strokes(self, ways: list[Way], passages: Passages) -> list[_Unsure]:
         road, ways = self._road, directed(self._road, ways)

@@ -6,11 +6,12 @@ errands      what a job asks for: a charger, or any place in a block
 visit        lines and berths
 gate         the queue before a passage that is one cell wide
 blocks       who backs out of such a passage
+depths       how far each cramped cell is from open floor
 jams         when a robot gives up its place in a crowd
 driver       follows one route, notices when it is blocked, and finds a way round
 trail        since when a robot has got nowhere
 road_map     what all robots of a process derive from one floor
-tolls        what keeps routes off parking cells, and in single file before a passage
+tolls        what keeps routes in single file before a passage, and leads them out of a jam
 router       the search for the cheapest route
 """
 

@@ -1,6 +1,6 @@
 """Who backs out when two robots meet in a two-way block, where neither can pass.
 
-Each cell of a block has a *depth*: its steps to the nearest mouth. The robot on the lesser depth backs out,
+Each cell of a block has a *depth*: its steps to open floor. The robot on the lesser depth backs out,
 and the cells' numbers settle a tie. Both know that without a word. One that backs out is deeper than any
 that it meets on its way, so a whole row gives way in turn, in a door, a dead end or a maze alike.
 

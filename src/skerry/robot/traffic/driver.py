@@ -1,8 +1,8 @@
 """Follows one route, notices when another robot blocks it, and finds a way round.
 
 A robot sees only that a cell beside it is taken. It can't tell one that is about to drive on from one that is
-dead, except by waiting. So a cell on which it has seen a robot stand for t seconds costs a route 1 + 3t
-seconds, and more if it has itself got nowhere for long. It plans again and again while it is blocked. So it
+dead, except by waiting. So a cell on which it has seen a robot stand for t seconds costs a route 3 + 6t
+seconds, which fade once that cell is out of sight. It plans again and again while it is blocked. So it
 first waits, then changes lanes, and in the end backs out against a lane.
 Random waits and steps aside keep two robots from mirroring each other for ever.
 """
@@ -14,16 +14,18 @@ from random import Random
 
 from skerry.model.floor import Cell
 from skerry.model.ground import ANY_HEADING
-from skerry.model.layout import BARRED, STEP_COST
+from skerry.model.layout import BARRED, STEP_COST, Role
 from skerry.model.ports import Route, Vehicle, VehicleState
 from skerry.robot.traffic.road_map import RoadMap
 from skerry.robot.traffic.trail import Trail
 
-_PATIENCE = 0.37  # of the time that it takes to move up by one cell
+_PATIENCE = 0.2  # of the time that it takes to move up by one cell
 _UNSEEN_S = 1.0  # a vehicle that has turned and can't start for so long is blocked, even if it sees nothing
+_STANDING_S, _STANDING_FACTOR = 3.0, 6
 _REMEMBERED_S = 30.0
-_WRONG_WAY_S = 30.0  # the cost of a robot that it has met while driving against a lane
-_DEAREST_S = 120.0
+_PARKED_REMEMBERED_S = 200.0
+_WRONG_WAY_S = 60.0  # the cost of a robot that it has met while driving against a lane
+_DEAREST_S = 180.0
 _STEP_ASIDE_AFTER_S = 8.0
 _STEP_ASIDE_CHANCE = 0.3
 _LEAD = 2  # cells that a vehicle may have taken since its last report
@@ -48,7 +50,7 @@ class Driver:
         self.moved_at = self.blocked_at = -inf
         self.saw_life_at = -inf
         """When a robot last came or left beside it as it stood."""
-        self.trail = Trail(road_map.floor, state.cell, now)
+        self.trail = Trail(road_map.floor.apart_m, state.cell, now)
         self.due = inf
         self._vehicle = vehicle
         self._at = 0  # the place of `here` in the route
@@ -64,6 +66,8 @@ class Driver:
         self._shunned: dict[Cell, tuple[float, float]] = {}  # at a cost of so many seconds, and until when
         self._hurries_from: Cell | None = None
         self._salt = 0
+        self._minds_parking_until = -inf
+        self._router = road_map.router
         self._plan_at = inf
         self._seen: dict[Cell, tuple[float, float]] = {}  # when a robot was first and last seen there
 
@@ -97,6 +101,18 @@ class Driver:
         turns = len(self._corners) - bisect_right(self._corners, at)
         drive_s = (self._along[-1] - self._along[at]) * self.road_map.floor.cell_m / state.speed_m_s
         return drive_s + (turns + 0.5) * self.road_map.equipment.leg_overhead_s(state.speed_m_s)
+
+    def clears_at(self) -> float:
+        """When its route will have ended, or led clear of where it has lingered, if nobody blocks it."""
+        trail, pace, at, began = self.trail, self.road_map.pace, self.now, self._at
+        for place in range(self._at, len(self.route)):
+            is_clear = trail.since_on(self.route[place], self.now) > (2 * trail.since + self.now) / 3
+            if is_clear or place in self._corners or place == len(self.route) - 1:
+                at += pace.equipment.turn_s + pace.drive_s(self._along[place] - self._along[began])
+                began = place
+            if is_clear:
+                break
+        return at
 
     def will_pass(self, cell: Cell) -> bool:
         return cell in self.route[self._at :]
@@ -138,7 +154,12 @@ class Driver:
     def head_for(self, goal: Cell, line: Sequence[Cell] = (), barred: Cell | None = None) -> None:
         """Where the route first meets the `line`, it goes on along that. It avoids `barred` if it can."""
         self._goal, self._line, self._barred = goal, line, barred
-        self._salt = self.random.randrange(1, _SALTS)
+        self._router, self._salt = self.road_map.router, self.random.randrange(1, _SALTS)
+        self._plan(self._committed())
+
+    def escape_to(self, goal: Cell) -> None:
+        self._goal, self._line, self._barred = goal, (), None
+        self._router, self._salt = self.road_map.escape_router, 0
         self._plan(self._committed())
 
     def move_up(self, cells: Sequence[Cell]) -> None:
@@ -161,6 +182,8 @@ class Driver:
             return
         if not self.road_map.layout.lanes[self._heading, self.here]:  # whoever keeps to the lane goes first
             self.shun(self.blocker, _WRONG_WAY_S)
+        if self.road_map.roles[self.blocker] == Role.PARKING:
+            self._minds_parking_until = self.now + _PARKED_REMEMBERED_S
         if choose_goal:
             self._goal = choose_goal()
         self._plan_at = self.now + self._patience_s * self.random.uniform(0.7, 1.7)
@@ -172,9 +195,15 @@ class Driver:
         else:
             self._plan([self.here])
 
-    def nearest(self, count: int) -> list[Cell]:
-        """So many cells, in the order of what it would cost to drive there."""
-        return self.road_map.router.nearest(self.here, self._heading, self._tolls(), count)
+    def ways_out(self, count: int) -> dict[Cell, float]:
+        """So many cells, with the seconds that it would cost to escape to each, the cheapest first."""
+        costs = self.road_map.escape_router.nearest(self.here, self._heading, self._tolls(), count)
+        per_s = self._cost_per_s
+        return {cell: cost / per_s for cell, cost in costs.items()}
+
+    @property
+    def _cost_per_s(self) -> float:
+        return STEP_COST * self.state.speed_m_s / self.road_map.floor.cell_m
 
     @property
     def _creep_s(self) -> float:
@@ -213,11 +242,11 @@ class Driver:
             seen[one] = seen[one][0] if one in seen else now, now
 
     def _tolls(self) -> dict[Cell, int]:
-        per_s = STEP_COST * self.state.speed_m_s / self.road_map.floor.cell_m
+        per_s = self._cost_per_s
         costs_s = {cell: cost_s for cell, (cost_s, until) in self._shunned.items() if self.now < until}
-        stuck_s = max(0.0, self.now - self.trail.since - _STEP_ASIDE_AFTER_S)
         for cell, (first_at, last_at) in self._seen.items():
-            costs_s[cell] = costs_s.get(cell, 0.0) + 1 + 3 * (last_at - first_at) + stuck_s
+            cost_s = _STANDING_S + _STANDING_FACTOR * (last_at - first_at)
+            costs_s[cell] = costs_s.get(cell, 0.0) + cost_s * cost_s / (cost_s + self.now - last_at)
         return {
             cell: min(BARRED - 1, int(per_s * min(_DEAREST_S, cost_s))) for cell, cost_s in costs_s.items()
         }
@@ -251,7 +280,8 @@ class Driver:
 
     def _search(self, first: list[Cell], heading: int, tolls: Mapping[Cell, int]) -> list[Cell]:
         assert self._goal is not None
-        cells = self.road_map.router.route(first[-1], heading, self._goal, tolls, self._salt)
+        self._router.minds_parking = self.now < self._minds_parking_until
+        cells = self._router.route(first[-1], heading, self._goal, tolls, self._salt)
         return cells and first[:-1] + cells
 
     def _follow(self, route: Route) -> None:

@@ -20,6 +20,7 @@ from skerry.robot.traffic.manoeuvres import OVER, LeaveJam, Manoeuvre, Rest
 
 _SHOW_S = 1.5  # on the first place, so that the next robot sees it there
 _LONGEST_STAND_S = 53.0
+_SERVED_BY_S, _LEGS_TO_GO_IN = 66.0, 6  # which shortens that for a slow vehicle
 _STALE_S = 22.0  # if it has got nowhere for so long, it drives off before it queues
 _STREAM_S = 20.0  # for which robots may keep coming out of a door
 _SLACK_S = 0.5
@@ -27,9 +28,10 @@ _OVERSTAY_S = 8.0  # by which a robot that keeps its place is taken for dead
 _AT_THE_SIDE_S = 0.5
 _AT_THE_TAIL_S = 2.0
 _NEWCOMERS_PLACES = 2
-_TURNS_AWAY = (2.0, 0.7)  # after the first times that it has got no place
+_TURNS_AWAY, _LONGEST_AWAY_S = 6, 110.0  # after the first time that it has got no place
 _LEAST_AWAY_S = 6.0
 _MOST_REFUSALS = 12
+_GAP = (1.4, 1.8)  # in those that come out of a door, as a multiple of the time to move up by one cell
 
 
 def stay_s(driver: Driver, way_in: Sequence[Cell]) -> float:
@@ -100,14 +102,32 @@ class Gate(Manoeuvre):
 
     def _at_the_head(self) -> Manoeuvre | None:
         driver = self._driver
-        if driver.stands or not self._wait_s:
+        if not self._behind_s:
+            return self._before_a_door()
+        if driver.stands:
             self._first_at = min(self._first_at, driver.now)
-        if self._wait_s and not self._behind_s and self.mouth.cell in driver.state.sight:
-            self._first_at = inf  # it waits for a gap in those that come out
+        turn_at = min(self._ahead_at + self._behind_s, driver.trail.since + self._longest_stand_s)
+        return self._open() if driver.is_past(max(turn_at, self._first_at + self._wait_s)) else None
+
+    def _before_a_door(self) -> Manoeuvre | None:
+        """A robot that stands on the mouth comes out or can't get in, and more may come out after it."""
+        driver = self._driver
+        if not driver.stands:
+            return None if self._wait_s or self._ahead_at > -inf else self._open()
+        if self.mouth.cell in driver.state.sight:
+            self._wait_s = driver.random.uniform(*_GAP) * driver.road_map.pace.drive_s(1)
+            self._first_at, self._ahead_at = inf, -inf
             is_shut_in = driver.is_past(driver.first_saw(self.mouth.cell) + _OVERSTAY_S)
             return LeaveJam(driver) if is_shut_in else None
-        turn_at = min(self._ahead_at + self._behind_s, driver.trail.since + _LONGEST_STAND_S)
-        return self._open() if driver.is_past(max(turn_at, self._first_at + self._wait_s)) else None
+        self._first_at = min(self._first_at, driver.now)
+        follows = self._ahead_at > -inf
+        return self._open() if follows or driver.is_past(self._first_at + self._wait_s) else None
+
+    @property
+    def _longest_stand_s(self) -> float:
+        return min(
+            _LONGEST_STAND_S, max(_SERVED_BY_S - _LEGS_TO_GO_IN * self._driver.road_map.leg_s, _STALE_S)
+        )
 
     def _behind(self, robots: int) -> Manoeuvre | None:
         driver = self._driver
@@ -115,7 +135,9 @@ class Gate(Manoeuvre):
             return self._open()
         if driver.here not in self._way and driver.is_past(driver.moved_at + _OVERSTAY_S):
             return self._try_later()  # it may stand in the way out
-        leave_at = driver.trail.since + _LONGEST_STAND_S - robots * min(self._behind_s, _LONGEST_STAND_S / 2)
+        leave_at = (
+            driver.trail.since + self._longest_stand_s - robots * min(self._behind_s, _LONGEST_STAND_S / 2)
+        )
         if self._behind_s and robots >= _NEWCOMERS_PLACES and not self._refusals:
             leave_at = min(leave_at, driver.blocked_at + _AT_THE_TAIL_S)
         return (
@@ -123,11 +145,11 @@ class Gate(Manoeuvre):
         )
 
     def _try_later(self) -> Manoeuvre:
-        turns = _TURNS_AWAY[self._refusals] if self._refusals < len(_TURNS_AWAY) else 0
+        away_s = 0.0 if self._refusals else min(_TURNS_AWAY * self._behind_s, _LONGEST_AWAY_S)
         self._refusals += 1
         if self._refusals > _MOST_REFUSALS:  # the one on the last place may be dead
             return self._open()
-        away_s = max(turns * self._behind_s, _LEAST_AWAY_S) * self._driver.random.uniform(0.8, 1.2)
+        away_s = max(away_s, _LEAST_AWAY_S) * self._driver.random.uniform(0.8, 1.2)
         return Rest(self._driver, away_s, is_queueing=bool(self._behind_s))
 
     def _open(self) -> Manoeuvre:

@@ -19,6 +19,8 @@ _LONG_REST_S = 15.0
 _CHOICES = 4  # of the nearest parking cells, and so many more for each that it has found taken
 _MOST_TRIES = 8
 _IN_THE_WAY_S = 0.5
+_LEAST_GAIN = 0.8  # of the time for which it has got nowhere
+_OPEN = (Role.ROAD, Role.PARKING)
 
 
 class Manoeuvre:
@@ -88,22 +90,35 @@ class LeaveJam(Manoeuvre):
     def __init__(self, driver: Driver, *, is_queueing: bool = False) -> None:
         super().__init__(driver)
         self.is_queueing = is_queueing
-        self._jam = {driver.state.cell}  # and the cells on which it has tried to get out since
+        self._clear_since = inf
 
     def start(self) -> Manoeuvre | None:
-        self._driver.head_for(self._way_out())
+        self._driver.escape_to(self._way_out())
         return None
 
     def step(self) -> Manoeuvre | None:
         driver = self._driver
-        if driver.has_arrived or _is_clear(driver, driver.here, self._jam):
+        if driver.has_arrived or driver.trail.since_on(driver.here, driver.now) >= self._clear_since:
             return OVER
-        self._jam.add(driver.state.cell)
         driver.get_round(self._way_out)
         return None
 
     def _way_out(self) -> Cell:
-        return _clear_of(self._driver, self._jam)[0]
+        """The cell on which it will have got nowhere for the shortest time."""
+        driver, trail = self._driver, self._driver.trail
+        best, least_s, self._clear_since = driver.here, inf, inf
+        for cell, cost_s in _road_nearby(driver).items():
+            if cost_s >= least_s:
+                break
+            since = trail.since_on(cell, driver.now)
+            if (
+                since > trail.since + _LEAST_GAIN * (driver.now - trail.since)
+                and driver.now + cost_s - since < least_s
+            ):
+                best, least_s, self._clear_since = cell, driver.now + cost_s - since, since
+            elif least_s == inf:
+                best = cell
+        return best
 
 
 class Rest(Manoeuvre):
@@ -142,7 +157,7 @@ class Rest(Manoeuvre):
         self.is_settled, self._arrived_at, self._move_on_at = False, inf, inf
         cell = self._parking_cell()
         self._cell = self._road_cell() if cell is None else cell
-        self._driver.head_for(self._cell)
+        self._driver.escape_to(self._cell)
         return None
 
     def step(self) -> Manoeuvre | None:
@@ -173,24 +188,25 @@ class Rest(Manoeuvre):
             return driver.here
         is_long = driver.state.deck is None and self._until > driver.now + _LONG_REST_S
         for count in _FAR_SEARCHES[: 1 + is_long + (not self._has_an_errand)]:
-            cells = [cell for cell in driver.nearest(count) if road_map.roles[cell] == Role.PARKING]
+            cells = [cell for cell in driver.ways_out(count) if road_map.roles[cell] == Role.PARKING]
             if cells := [cell for cell in cells if not (cell in self._tried or driver.has_seen(cell))]:
                 return driver.random.choice(cells[: _CHOICES * (1 + len(self._tried)) ** 2])
         return None
 
     def _road_cell(self) -> Cell:
         driver = self._driver
-        cells = _clear_of(driver, {driver.here})
+        nearby = [cell for cell in _road_nearby(driver) if driver.road_map.roles[cell] == Role.ROAD]
+        cells = [cell for cell in nearby if driver.road_map.floor.apart_m(cell, driver.here) > ACROSS_M]
+        cells = cells or nearby[::-1] or [driver.here]
         wide = [cell for cell in cells if cell not in driver.road_map.narrow]
         return driver.random.choice((wide or cells)[: _NEARBY // 10])
 
 
-def _is_clear(driver: Driver, cell: Cell, spots: set[Cell]) -> bool:
-    return any(driver.road_map.apart_m(cell, spot) > ACROSS_M for spot in spots)
-
-
-def _clear_of(driver: Driver, spots: set[Cell]) -> list[Cell]:
-    """Cells of the road that are well away from one of these, the cheapest to reach first."""
-    cells = [cell for cell in driver.nearest(_NEARBY) if driver.road_map.roles[cell] == Role.ROAD]
-    cells = [cell for cell in cells if cell != driver.here and not driver.has_seen(cell)]
-    return [cell for cell in cells if _is_clear(driver, cell, spots)] or cells[::-1] or [driver.here]
+def _road_nearby(driver: Driver) -> dict[Cell, float]:
+    """Cells of the road that may be free, with the seconds that each costs, the cheapest first."""
+    roles = driver.road_map.roles
+    return {
+        cell: cost_s
+        for cell, cost_s in driver.ways_out(_NEARBY).items()
+        if roles[cell] in _OPEN and cell != driver.here and not driver.has_seen(cell)
+    }

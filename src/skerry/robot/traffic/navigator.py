@@ -25,6 +25,7 @@ from skerry.robot.traffic.visit import Visit
 
 _RETREAT_COST_S = 10.0  # of the cell that it has given up, for each time on this trip
 _JITTER = (0.9, 1.2)
+_AWAY_FROM_A_JAM_S = (12.0, 36.0)  # for an empty robot that has met it again, so that carriers get through
 _HELD_UP_AFTER_S = 5.0
 _SLOWED = 1.05  # by stops for others
 _LINGER_S = 3.0  # a robot that has just restarted is soon told where it is wanted
@@ -214,7 +215,7 @@ class TrafficNavigator:
         return None
 
     def _out_of_a_jam(self, driver: Driver) -> Manoeuvre | None:
-        if not driver.is_past(driver.trail.since + self._jitter * jams.patience_s(driver, self._stack[-1])):
+        if not driver.is_past(jams.leaves_at(driver, self._stack[-1], self._jitter)):
             return None
         if any(isinstance(one, LeaveJam) for one in self._stack):
             return None
@@ -224,4 +225,6 @@ class TrafficNavigator:
             driver.shun(driver.blocker, self._jams * _RETREAT_COST_S)
         if isinstance(errand := self._stack[0], Visit) and not errand.turns.awaited:
             self._stack[1:] = [errand.try_later(is_queueing=False)]
+        elif len(self._stack) == 1 and self._jams > 1 and not (driver.state.deck or self._retreats):
+            self._stack.append(Rest(driver, driver.random.uniform(*_AWAY_FROM_A_JAM_S)))
         return LeaveJam(driver)

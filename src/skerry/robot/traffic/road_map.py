@@ -15,12 +15,14 @@ from skerry.model.floor import Cell, Floor
 from skerry.model.layout import STEP_COST, Role, Rule, layout_of
 from skerry.model.layout.capacity import usual_pace
 from skerry.model.layout.guidance import Guidance, guidance_rounds
+from skerry.robot.traffic.depths import find_depths
 from skerry.robot.traffic.router import Router
-from skerry.robot.traffic.tolls import with_tolls
+from skerry.robot.traffic.tolls import for_escapes, with_tolls
 
 _BOTTLENECK_SHARE = 0.12
 """A cell is a bottleneck if robots pass it so often for each parcel, for then they have few other ways."""
 _NEAR_CELLS = 5
+_TURN_WEIGHT = 2  # a turn costs those behind a robot about as much as it costs that robot
 _LEAST_TURN_STEPS, _MOST_TURN_STEPS = 0.25, 5
 
 
@@ -42,7 +44,7 @@ class RoadMap:
             if ways and all(way in self.block_at and way not in self.mouths for way in ways):
                 self.block_at[cell] = self.block_at[ways[0]]
         self.inside = {cell: block for cell, block in self.block_at.items() if cell not in self.mouths}
-        self.depths = self._find_depths()
+        self.depths = find_depths(floor, self.block_at, self.mouths)
         self.narrow = {cell for block in layout.blocks for cell in block.cells}
         """Where a robot that stands can't be passed, or those behind it can't back out."""
         if floor.bars is not None:
@@ -53,10 +55,15 @@ class RoadMap:
             )
         self.gate_at = {cell: mouth for mouth in self.mouths.values() for cell in mouth.waiting}
         self.pace = usual_pace(equipment, floor.cell_m, 0.0)
+        self.leg_s = self.pace.drive_s(1) + equipment.turn_s
+        """For turning and moving by one cell."""
         speed_m_s = self.pace.speed_m_s
         turn_steps = equipment.leg_overhead_s(speed_m_s) * speed_m_s / floor.cell_m
         turn_cost = round(STEP_COST * min(max(turn_steps, _LEAST_TURN_STEPS), _MOST_TURN_STEPS))
-        self.router = Router(with_tolls(floor, layout, layout.costs), ground, turn_cost)
+        self.router = Router(with_tolls(floor, layout, layout.costs), ground, _TURN_WEIGHT * turn_cost)
+        self.router.set_parking(layout.parking)
+        self.escape_router = Router(for_escapes(floor, layout, self.depths), ground, turn_cost)
+        """For a robot that only wants to get away from where it is."""
         self.is_near_a_bottleneck = self._near(layout.roles == Role.BLOCK)
         self._rounds: Iterator[Guidance] | None = guidance_rounds(floor, layout)
         self._guidance: Guidance | None = None
@@ -83,10 +90,6 @@ class RoadMap:
         while not self.is_complete:
             self.work_on_guidance()
 
-    def apart_m(self, one: Cell, other: Cell) -> float:
-        """In a straight line."""
-        return self.floor.apart_m(one, other)
-
     def is_two_way(self, one: Cell, other: Cell) -> bool:
         """Whether the step between these cells is part of a two-way block."""
         if one not in self.block_at or other not in self.block_at:
@@ -95,15 +98,6 @@ class RoadMap:
             return True
         move, lanes = self.ground.move, self.layout.lanes
         return bool(lanes[move(one, other), one] and lanes[move(other, one), other])
-
-    def _find_depths(self) -> dict[Cell, int]:
-        depths, reached = dict.fromkeys(self.mouths, 0), list(self.mouths)
-        for cell in reached:
-            for onward in self.floor.ways_out(cell):
-                if onward not in depths and onward in self.block_at:
-                    depths[onward] = depths[cell] + 1
-                    reached.append(onward)
-        return depths
 
     def _near(self, cells: NDArray[np.bool_]) -> bytes:
         for move in _NEAR_CELLS * [*self.ground.moves]:

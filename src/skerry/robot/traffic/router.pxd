@@ -7,7 +7,8 @@ cdef class Router:
     cdef unsigned char[::1] _heading_after
     cdef int[::1] _onward, _xs, _ys, _turn_costs, _kinds, _tolls, _stamps, _paid
     cdef short[::1] _came_by
-    cdef unsigned short[::1] _costs, _turn_tolls
+    cdef unsigned short[::1] _costs, _turn_tolls, _parking_tolls
+    cdef public bint minds_parking
 
     @cython.locals(state=int)
     cpdef list route(self, int origin, int heading, int goal, tolls, int salt=*)

@@ -8,7 +8,7 @@ Each search adds a small toll of its own to each row and column, which its `salt
 robots would take the same one of several ways that cost nearly the same (journal/127-guidance.md).
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,6 +19,7 @@ from skerry.model.ground import FORBIDDEN_TURN, NOWHERE, Ground, Move
 from skerry.model.layout import BARRED, STEP_COST
 
 _TURNING_BACK = 135  # degrees, from which a turn costs half as much again
+_PARKING_TOLL = 3 * STEP_COST
 _FORBIDDEN_TURN_COST = 1000 * STEP_COST
 
 
@@ -44,7 +45,14 @@ class Router:
         pushes = int(((steps.onward >= 0).sum(axis=1) ** 2).sum()) + moves**2  # each way in, by each way out
         self._heap = np.zeros(pushes + moves + 2, np.longlong).data
         self._heaped = 0
+        self._parking_tolls = np.zeros(cells, np.uint16).data
+        self.minds_parking = False
         self.set_costs(costs, np.zeros(cells, np.uint16))
+
+    def set_parking(self, cells: Iterable[Cell]) -> None:
+        """They cost more while it `minds_parking`, since a robot sees a parked one only by stopping."""
+        for cell in cells:
+            self._parking_tolls[cell] = _PARKING_TOLL
 
     def set_costs(self, costs: NDArray[np.uint16], turn_tolls: NDArray[np.uint16]) -> None:
         self._costs = costs.T.flatten().data
@@ -63,11 +71,11 @@ class Router:
             state = self._moves * cells[-1] + self._came_by[state]
         return cells[::-1]
 
-    def nearest(self, origin: Cell, heading: Move, tolls: Mapping[Cell, int], count: int) -> list[Cell]:
-        """So many cells, in the order of what it costs to drive to them."""
-        reached: dict[Cell, None] = {}
+    def nearest(self, origin: Cell, heading: Move, tolls: Mapping[Cell, int], count: int) -> dict[Cell, int]:
+        """So many cells, with what it costs to drive to each, the cheapest first."""
+        reached: dict[Cell, int] = {}
         self._search_with(tolls, origin, heading, NOWHERE, 0, reached, count)
-        return list(reached)
+        return reached
 
     def _search_with(
         self,
@@ -76,7 +84,7 @@ class Router:
         heading: Move,
         goal: Cell,
         salt: int,
-        reached: dict[Cell, None],
+        reached: dict[Cell, int],
         most: int,
     ) -> int:
         for cell, toll in tolls.items():
@@ -87,7 +95,7 @@ class Router:
         return state
 
     def _search(
-        self, origin: Cell, heading: Move, goal: Cell, salt: int, reached: dict[Cell, None], most: int
+        self, origin: Cell, heading: Move, goal: Cell, salt: int, reached: dict[Cell, int], most: int
     ) -> int:
         """The state in which it reaches the goal, or -1. With no goal it fills `reached`, up to `most`."""
         self._stamp += 2  # one more marks a state that is settled
@@ -107,7 +115,7 @@ class Router:
             if cell == goal:
                 return state
             if goal < 0:
-                reached[cell] = None
+                reached.setdefault(cell, self._paid[state])
                 if len(reached) >= most:
                     break
             for move in range(moves):
@@ -120,13 +128,15 @@ class Router:
                 if self._tolls[onward] >= self._barred or self._stamps[after] == stamp + 1:
                     continue
                 cost += self._paid[state] + self._tolls[onward]
+                if self.minds_parking:
+                    cost += self._parking_tolls[onward]
                 if move != heading:
                     key = self._turn_costs[(self._kinds[cell] * moves + heading) * moves + move]
                     cost += key + self._turn_tolls[cell] if key else 0
                 x, y = self._xs[onward], self._ys[onward]
                 if salt:
                     key = 2 * y if y == self._ys[cell] else 2 * x + 1
-                    cost += ((key + salt) * (key + 7919) * 40503 >> 7) & 7
+                    cost += ((key + salt) * (key + 7919) * 40503 >> 7 & 0xFF) % 3
                 if self._stamps[after] != stamp or cost < self._paid[after]:
                     self._stamps[after], self._paid[after], self._came_by[after] = stamp, cost, heading
                     if goal >= 0:
@@ -138,7 +148,7 @@ class Router:
     def _least_to_go(self, x: int, y: int, move: Move, salt: int) -> int:
         """From so far beside and below the goal, after this move."""
         across, down = max(x, -x), max(y, -y)
-        # Counting the mean toll makes a route a little dearer at times, and the search short.
+        # Counting a usual toll makes a route a little dearer at times, and the search short.
         cost = self._step_cost + (3 if salt else 0)
         if not self._is_grid:
             return cost * max(across, down, (across + down) * 7 // 10)

@@ -30,6 +30,7 @@ _IDLE_TURN_S = (25.0, 35.0)
 _IDLE_IN_A_LANE_S = (8.0, 12.0)
 _LAP_AFTER_S = 20.0  # of giving way and coming straight back, which gets it nowhere
 _TRIES_PER_PASS = 3
+_STILL_IN_A_LANE_S = 20.0
 
 
 class Visit(Errand):
@@ -86,6 +87,8 @@ class Visit(Errand):
         if self.is_in_berth:
             return self._take_turns()
         if self.is_queueing:
+            if not self._bay.is_off_the_road and driver.is_past(driver.moved_at + _STILL_IN_A_LANE_S):
+                return self.try_later()  # the robot in the berth may have no other way out
             self._wait_in_line()
             return None
         if driver.blocker in self._bay.cells and self._passes_from is None:
@@ -109,8 +112,9 @@ class Visit(Errand):
                     driver.move_up((driver.here, *self._way[self._way.index(cell) :]))
                     return None
             if driver.is_past(driver.blocked_at + _AT_THE_SIDE_S):
-                self._entry = tail
-                driver.head_for(tail, self._way, barred=driver.blocker)
+                if driver.blocker not in self._berths or driver.blocker == self._entry:
+                    self._entry = tail
+                driver.head_for(self._entry, self._way, barred=driver.blocker)
             return None
         if not driver.is_past(driver.blocked_at + _AT_THE_TAIL_S):
             return None
@@ -146,7 +150,7 @@ class Visit(Errand):
         So does one for which no parcel comes, since the robot behind it may be boxed in and want to leave.
         """
         driver, state, turns = self._driver, self._driver.state, self.turns
-        if driver.route[-1:] != (driver.here,):
+        if driver.ahead(1) is not None:
             driver.move_up([driver.here])
         is_due = bool(state.deck or turns.parking or turns.asked)
         is_idle = not turns.awaited and self._idle_turn_s < inf
