@@ -92,6 +92,16 @@ def test_a_factsheet_that_the_broker_has_not_kept_is_asked_for():
     assert wired.pilot.speed_m_s == 0.5
 
 
+def test_a_restarted_pilot_waits_for_the_factsheet_that_explains_a_numerical_id():
+    wired = Wired(having(habits.HasATightFactsheet), AISLE)
+    assert wired.reach(PICK)
+    factsheet, wired.agv.__class__ = wired.agv.factsheet, Agv
+    wired.start()
+    wired.agv.factsheet = factsheet
+    wired.agv.say()
+    assert wired.reach(None) and not wired.pose.last_lift.startswith("unknown")
+
+
 def test_a_vehicle_that_charges_only_by_actions_on_nodes_gets_them_there():
     wired = with_factsheet(
         CHARGER,

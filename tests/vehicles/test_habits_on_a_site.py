@@ -67,6 +67,16 @@ def test_one_whose_loads_are_always_empty_picks_a_parcel_once_whatever_it_forget
     assert [kind for kind, _ in site.agv.lifts].count("pick") == 1
 
 
+@pytest.mark.parametrize("omits", [(), (habits.OmitsEmptyLoads,)])
+def test_a_forgetful_one_whose_sensor_lags_for_minutes_never_has_two_parcels_aboard(monkeypatch, omits):
+    site = site_with(monkeypatch, having(*omits, habits.SensorLags, habits.ForgetsEndedOrders, lag_s=100))
+    site.run(60, lambda: site.agv.aboard)
+    site.run(1)
+    site.kill_the_robot()
+    site.follow("P", "Q", for_s=150)
+    assert [station for _, station in site.agv.lifts[:2]] == ["induct-0", "reject"]
+
+
 def test_one_that_never_says_how_a_lift_ends_is_not_sent_to_the_reject_lane_for_ever(monkeypatch):
     site = site_with(monkeypatch, having(habits.NoSensor, habits.NeverSaysFinished), "P")
     site.follow("P", for_s=100)

@@ -108,8 +108,5 @@ def _edge_along(graph: Graph, cells: Sequence[Cell], loaded: bool) -> Edge:
     if edge.trajectory and len(cells) < len(edge.cells):
         first, count = edge.cells.index(cells[0]), _POINTS_A_STEP * (len(cells) - 1)
         shares = [(first + at / _POINTS_A_STEP) / (len(edge.cells) - 1) for at in range(count + 1)]
-        points = tuple((point.real, point.imag, 1.0) for point in network.line_of(edge).at(shares))
-        edge = replace(
-            edge, trajectory=Trajectory(1, (0.0, *(at / count for at in range(count + 1)), 1.0), points)
-        )
+        edge = replace(edge, trajectory=Trajectory.through(network.line_of(edge).at(shares)))
     return replace(edge, actions=_required(edge.actions))

@@ -44,8 +44,8 @@ def is_unaccounted(deck: Deck, pose: Pose) -> bool:
     if pose.loaded and picks and any(one.hex() in picks for one, begun in deck.holds if not begun):
         return True  # the vehicle has made a pick that it had reported as failed
     if deck.lift:
-        return pose.restarted or pose.handled_elsewhere
-    return pose.restarted or bool(pose.loaded and not deck.label)
+        return pose.handled_elsewhere
+    return bool(pose.loaded and not deck.label)
 
 
 def salvaged(deck: Deck, pose: Pose, *, knows_every_lift: bool) -> Deck:

@@ -214,7 +214,7 @@ class ChassisVehicle:
             self._tried, self._pursued_at, self._lifting_s = lift, now, 0.0
         if is_first and not self._bench and deck_checks.was_lost(deck, pose):
             self._distrust(pose, knows_every_lift=lift is not None and not deck_checks.is_behind(deck, pose))
-        elif not is_first and deck_checks.is_unaccounted(deck, pose):
+        elif pose.restarted or (not is_first and deck_checks.is_unaccounted(deck, pose)):
             self._distrust(pose, knows_every_lift=False)
         elif lift and self._inherits_lift:
             is_unread = pose.last_lift not in ("", lift.id) and now < self._first_heard_at + _LATE_ORDER_S

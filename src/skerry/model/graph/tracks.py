@@ -30,6 +30,12 @@ class Trajectory(_Record, frozen=True):
     knots: tuple[float, ...]  # from 0 to 1
     points: tuple[tuple[float, float, float], ...]  # x, y and weight
 
+    @classmethod
+    def through(cls, points: list[complex]) -> "Trajectory":
+        """Straight from each to the next."""
+        knots = (0.0, *(at / (len(points) - 1) for at in range(len(points))), 1.0)
+        return cls(1, knots, tuple((point.real, point.imag, 1.0) for point in points))
+
 
 class Node(_Record, frozen=True):
     id: str

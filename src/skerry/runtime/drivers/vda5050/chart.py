@@ -4,6 +4,7 @@ A vehicle that is in an aisle as that is closed has to be led out by the floor a
 which it was last routed are kept on the disk.
 """
 
+import cmath
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 
@@ -18,10 +19,12 @@ from skerry.model.waypoints import Waypoint, cell_near, node_at, waypoints
 from skerry.runtime.config_files import Vda5050
 from skerry.runtime.drivers.vda5050.ids import Ids, Kind
 from skerry.runtime.drivers.vda5050.state import State
+from skerry.runtime.drivers.vda5050.writer import ON_A_NODE_M
 
 _AISLES_KEY = "aisles"
 _STOPS_SHORT_M = 1.0  # a vehicle decides for itself when it has reached a node
 _INTO_A_STATION_M = 3.0  # as far as a fork may take it in a lift
+_ON_A_TRACK_M = 0.3
 _AVOIDED_S = 300.0
 _MOST_AVOIDED = 32
 
@@ -103,6 +106,20 @@ class Chart:
         nearest = min(chosen, key=lambda one: (one != cell, self.floor.apart_m(cell, one)))
         return [*self.way(cell, nearest, now), *chosen[chosen.index(nearest) + 1 :]]
 
+    def towards(self, cell: Cell, at_m: complex) -> Cell | None:
+        """If the vehicle stands on a layout's track between this cell and another, that other cell."""
+        middle = at_m_of(self.node(cell))
+        beside_m = {}
+        for other in self.floor.ground.neighbours(cell) if self.floor.tracks else ():
+            along_m = (at_m - middle) * cmath.rect(1, -cmath.phase(at_m_of(self.node(other)) - middle))
+            if (
+                along_m.real > ON_A_NODE_M
+                and abs(along_m.imag) < _ON_A_TRACK_M
+                and self._routed_on.reachable[other]
+            ):
+                beside_m[other] = abs(along_m.imag)
+        return min(beside_m, key=beside_m.__getitem__, default=None)
+
     def node(self, cell: Cell) -> Node:
         return self._placed(node_at(self.floor, cell))
 
@@ -115,7 +132,7 @@ class Chart:
         return found
 
     def _placed(self, node: Node) -> Node:
-        at_m = complex(node.x, node.y) + self._origin_m
+        at_m = at_m_of(node) + self._origin_m
         name = str(node.cell) if self._ids.digits and not self.floor.tracks else node.id
         return replace(node, id=name, x=at_m.real, y=at_m.imag, map_id=node.map_id or self._map_id)
 
@@ -130,7 +147,7 @@ class Chart:
 
     def _nearest(self, at_m: complex, cells: Sequence[Cell], within_m: float) -> Cell | None:
         nodes = (self.node(cell) for cell in cells if self.floor.reachable[cell])
-        apart = [(abs(complex(node.x, node.y) - at_m), node.cell) for node in nodes]
+        apart = [(abs(at_m_of(node) - at_m), node.cell) for node in nodes]
         return min(apart)[1] if apart and min(apart)[0] < within_m else None
 
     def _store_aisles(self) -> None:
@@ -139,6 +156,10 @@ class Chart:
             with suppress(DiskError):
                 self._memory.commit({_AISLES_KEY: aisles})
                 self._stored = aisles
+
+
+def at_m_of(node: Node) -> complex:
+    return complex(node.x, node.y)
 
 
 def _aisles_of(floor: Floor) -> bytes:

@@ -23,7 +23,7 @@ from math import inf
 from skerry.model.ports import Disk, DiskError
 from skerry.runtime.drivers.vda5050.ids import LIFTS, Kind, unknown_lift
 from skerry.runtime.drivers.vda5050.state import State
-from skerry.transfer.hardware import Lift
+from skerry.transfer.hardware import Aim, Lift
 
 _SENSOR_LAG_S = 3.0  # `loads` may show a lift this long after its action has ended, with no alarm
 _SETTLE_S = 1.0  # a vehicle may yet begin a lift that it has reported as cancelled, or has only just read
@@ -63,11 +63,14 @@ class _Attempt:
 
 
 class Lifts:
-    def __init__(self, memory: Disk, *, has_sensor: bool) -> None:
+    def __init__(self, memory: Disk, inherited: Lift | None, *, has_sensor: bool) -> None:
+        """`inherited` was under way when the robot last stopped."""
         self.latest = ""
         """The id of the latest lift that the vehicle has been given, once that has been looked for."""
         self.was_a_pick = False
         self._memory = memory
+        self._inherited = inherited
+        self._has_sensor = has_sensor
         self._stored_trust = memory.load().get(_SENSOR_KEY)
         self._trusts_sensor = has_sensor if self._stored_trust is None else self._stored_trust == b"\1"
         self._attempt: _Attempt | None = None
@@ -97,7 +100,7 @@ class Lifts:
         self._is_upset = True
 
     def on_ordered(self, lift: Lift, action_id: str, state: State, now: float) -> None:
-        self.latest, self.was_a_pick = lift.id, lift.action == "pick"
+        self.latest, self.was_a_pick, self._inherited = lift.id, lift.action == "pick", None
         self._attempt = _Attempt(lift.id, action_id, self.was_a_pick, Stage.ORDERED, now, state.order_id)
 
     def recall(self, state: State, now: float, *, echoes: bool) -> None:
@@ -137,14 +140,19 @@ class Lifts:
             if stage in (Stage.FINISHED, Stage.GONE) and not attempt.is_sensed:
                 self._sense(attempt, state, now, is_upset=is_upset)
 
-    def verdict(self, aim: object, state: State, now: float, *, is_first: bool) -> Verdict:
+    def verdict(self, aim: Aim, state: State, now: float) -> Verdict:
         """`state` may have the empty `loads` that a vehicle with a sensor means by leaving them out."""
         attempt = self._attempt
-        if self._is_meddled_with and not (is_first or state.is_lifting):
+        if self._is_meddled_with and not state.is_lifting:
             self._is_meddled_with, self.latest = False, unknown_lift()
             return Verdict.IN_DOUBT
         if attempt is None:
             return Verdict.CLEAR
+        if attempt.stage is Stage.UPSET and self._inherited and not isinstance(aim, Lift):
+            aim, self._inherited = (
+                self._inherited,
+                None if self.is_done(self._inherited, state) else self._inherited,
+            )
         is_late, is_wanted = (
             now >= attempt.since + _SENSOR_LAG_S,
             isinstance(aim, Lift) and aim.id == attempt.lift,
@@ -166,9 +174,12 @@ class Lifts:
         return Verdict.CLEAR
 
     def is_done(self, lift: Lift, state: State) -> bool:
-        if state.loads is not None:
-            return bool(state.loads) == (lift.action == "pick")
-        return self.stage_of(lift) is Stage.FINISHED
+        """After a doubt, a sensor that is not trusted doesn't spare the vehicle a drop."""
+        stage = self.stage_of(lift)
+        if state.loads is None:
+            return stage is Stage.FINISHED
+        is_untried = self._doubts > 0 and not self._trusts_sensor and stage in (None, Stage.ORDERED)
+        return bool(state.loads) if lift.action == "pick" else not (state.loads or is_untried)
 
     def stage_of(self, lift: Lift) -> Stage | None:
         return self._attempt.stage if self._attempt and self._attempt.lift == lift.id else None
@@ -191,14 +202,15 @@ class Lifts:
             self._cancelled, self._settled_at = failed, now + _SETTLE_S
         begun = (one for one in state.actions if one.action_type in LIFTS and one.action_status != "WAITING")
         others = {one.action_id for one in begun if one.own_kind is None}
-        self._is_meddled_with |= not others <= self._others
+        is_its_own = state.is_doing(*LIFTS) or (self._attempt and self._attempt.stage is Stage.UNDER_WAY)
+        self._is_meddled_with |= not (others <= self._others or is_its_own)
         self._others = others
 
     def _sense(self, attempt: _Attempt, state: State, now: float, *, is_upset: bool) -> None:
         """Compares `loads` with a lift that has ended. A restart of the vehicle ends a contradiction."""
         is_late, is_listed = now >= attempt.since + _SENSOR_LAG_S, state.order_id == attempt.action_id
-        if state.loads is not None:
-            attempt.is_sensed = _bears_out(state, attempt)
+        if state.loads is not None or self._has_sensor:
+            attempt.is_sensed = bool(state.loads) == attempt.picks
             self._trusts_sensor = attempt.is_sensed and not is_late and (attempt.picks or self._trusts_sensor)
             if (trust := bytes([self._trusts_sensor])) != self._stored_trust:
                 with suppress(DiskError):

@@ -75,7 +75,7 @@ class MqttChassis:
         client.on_connect_fail = lambda *_: self._on_connect_failed(sys.exception())
         client.on_connect = lambda _client, _data, _flags, answer, _more: self._on_answer(answer)
         client.on_subscribe = lambda _client, _data, _id, answers, _more: self._on_subscribed(answers)
-        client.on_disconnect = lambda *_: self._on_closed()
+        client.on_disconnect = lambda _client, _data, _flags, why, _more: self._on_closed(why)
         client.on_message = lambda _client, _data, message: self._hear(message)
         if config.username:
             password = read_secret(config.password_file) if config.password_file else None
@@ -203,7 +203,9 @@ class MqttChassis:
                 self._finding(VehicleFault.LOGIN, f"it doesn't let this user read {self._prefix}state")
             )
 
-    def _on_closed(self) -> None:
+    def _on_closed(self, why: ReasonCode) -> None:
+        if not why.is_failure:
+            return
         if self._answer is None and not self._config.ca_file:
             self._hear(self._finding(VehicleFault.TLS, _CLOSED_AT_ONCE))
         elif self._answer is None or not self._answer.is_failure:

@@ -15,9 +15,10 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from skerry.model.floor import Cell
-from skerry.model.graph import Edge, Node
+from skerry.model.graph import Edge, Node, Trajectory
+from skerry.model.graph.curves import Line
 from skerry.model.waypoints import Waypoint
-from skerry.runtime.drivers.vda5050.chart import Chart
+from skerry.runtime.drivers.vda5050.chart import Chart, at_m_of
 from skerry.runtime.drivers.vda5050.ids import Kind
 from skerry.runtime.drivers.vda5050.state import State
 from skerry.runtime.drivers.vda5050.writer import FACING_RAD, ON_A_NODE_M, Body, Writer
@@ -25,6 +26,7 @@ from skerry.transfer.hardware import Lift
 
 _LEAST_LEAD_M = 4.0
 _LEAD_S = 2.0
+_POINTS_OF_A_CURVE = 32
 _BASE_LEADS, _LONGEST_BASE_LEADS = 1.5, 3.0
 
 
@@ -56,7 +58,7 @@ class Order:
         self._lead_m = max(_LEAST_LEAD_M, _LEAD_S * writer.speed_m_s)  # the least that is kept released
         self._from_m = state.at_m
         self._last_actions = last_actions
-        self._at = 0  # the vehicle's place in `cells`
+        self._at = self._began_at = 0  # the vehicle's place in `cells`
         self._passed = 0  # that of the last node that it has reported
         self._update_id = -1
         self._released = 0  # the place in `_stops` at which the base ends
@@ -78,19 +80,26 @@ class Order:
 
     @property
     def got_nowhere(self) -> bool:
-        return self.is_taken and self._at == 0 and len(self.cells) > 1
+        return self.is_taken and self._at == self._began_at < len(self.cells) - 1
 
     @property
     def ran_out(self) -> bool:
         """Whether the vehicle has driven the whole base, and that was not the whole way."""
-        return 0 < self._at == self._places[self._released] < len(self.cells) - 1
+        return self._began_at < self._at == self._places[self._released] < len(self.cells) - 1
 
     @property
     def needs_more(self) -> bool:
         end = self._places[self._released]
         is_straight = not any(max(self._at - 1, self._passed) < corner < end for corner in self._corners)
         is_short = self._along_m[end] - self._along_m[self._at] <= self._lead_m
+        is_short |= (
+            self._places[max(self._released - 1, 0)] <= self._at
+        )  # its next report may be from the end
         return is_straight and is_short and self._released < len(self._stops) - 1 and self._room > 0
+
+    def begin_on(self, cell: Cell) -> None:
+        """It is the second, if the vehicle has nearly ended the first step."""
+        self._at = self._began_at = self.cells.index(cell)
 
     def begins_at(self, state: State) -> bool:
         return self._from_m is not None and abs(self._from_m - (state.at_m or 0)) <= ON_A_NODE_M
@@ -128,7 +137,7 @@ class Order:
             start, end, edge = self._stops[index - 1].node, self._stops[index].node, self._stops[index].edge
             assert edge is not None
             actions = self._last_actions if index == len(self._stops) - 1 else ()
-            line = _at_m(end) - _at_m(start)
+            line = at_m_of(end) - at_m_of(start)
             curve_m = self._along_m[self._places[index]] - self._along_m[self._places[index - 1]]
             nodes.append(writer.node(end, 2 * index, cmath.phase(line), actions))
             edges.append(
@@ -166,13 +175,15 @@ class Order:
         at_m, ids, node = state.at_m or 0j, self._writer.ids, stops[0].node
         here = replace(node, x=at_m.real, y=at_m.imag, theta=None, actions=())
         temporary = Waypoint(replace(here, id=ids.new(Kind.START_NODE)), None)
-        off_m = at_m - _at_m(node)
+        off_m = at_m - at_m_of(node)
         if edge := stops[1].edge if stops[1:] else None:
-            onward = _at_m(self._chart.node(self.cells[1])) - _at_m(node)
+            onward = at_m_of(self._chart.node(self.cells[1])) - at_m_of(node)
             ahead_m = off_m * cmath.rect(1, -cmath.phase(onward))
             is_under_way = edge.start != node.cell or ahead_m.real > ON_A_NODE_M >= abs(ahead_m.imag)
-            if is_under_way or abs(off_m) <= ON_A_NODE_M:
-                return [temporary if is_under_way else Waypoint(here, None), *stops[1:]]
+            if is_under_way or self._chart.towards(node.cell, at_m) is not None:
+                return [temporary, _from(here, node, stops[1]), *stops[2:]]
+            if abs(off_m) <= ON_A_NODE_M:
+                return [Waypoint(here, None), *stops[1:]]
             if ON_A_NODE_M < abs(ahead_m.imag) <= abs(onward) / 2 and not self._chart.floor.tracks:
                 # What has stopped it may keep it from the middle of its cell, so it turns where it is.
                 beside = replace(here, id=ids.new(Kind.START_NODE), cell=self.cells[1])
@@ -184,8 +195,14 @@ class Order:
         return [temporary, Waypoint(node, Edge(ids.new(Kind.EDGE), node.cell, node.cell)), *stops[1:]]
 
 
-def _at_m(node: Node) -> complex:
-    return complex(node.x, node.y)
+def _from(here: Node, start: Node, stop: Waypoint) -> Waypoint:
+    """With only that part of its edge's curve which the vehicle has yet to drive."""
+    if not (stop.edge and stop.edge.trajectory):
+        return stop
+    points = Line(start, stop.node, stop.edge.trajectory).divided(_POINTS_OF_A_CURVE)
+    nearest = min(range(_POINTS_OF_A_CURVE), key=lambda at: abs(points[at] - at_m_of(here)))
+    rest = Trajectory.through([at_m_of(here), *points[nearest + 1 :]])
+    return Waypoint(stop.node, replace(stop.edge, trajectory=rest))
 
 
 def _faces(state: State, node: Node) -> bool:

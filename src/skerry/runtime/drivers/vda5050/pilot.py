@@ -41,9 +41,10 @@ class Pilot:
         deck = read_deck(memory)
         lifts = [*(hold.hex() for hold, _ in deck.holds), deck.last_lift, deck.lift.id if deck.lift else ""]
         self._config = config
+        self._has_sensor = config.load_sensor and not config.ignore_loads
         self._writer = writer = Writer(config, Ids(filter(None, lifts)), publish)
         self._chart = Chart(floor, config, writer.ids, memory)
-        self._lifts = Lifts(memory, has_sensor=config.load_sensor)
+        self._lifts = Lifts(memory, deck.lift, has_sensor=self._has_sensor)
         self._lifts.was_a_pick = deck.label is not None
         self._polling = Polling(writer)
         self._charging = Charging(writer, config.empty_percent)
@@ -135,6 +136,9 @@ class Pilot:
         return pose
 
     def _on_state(self, state: State, now: float) -> None:
+        self._first_heard_at = min(self._first_heard_at, now)
+        if state.order_id.isdigit() and not self._has_factsheet and now < self._first_heard_at + _ECHO_S:
+            return  # only its factsheet can show that such an id is this robot's
         if self._config.ignore_loads:
             state.loads = None
         was_away = self._state is None or self._polling.is_silent(now)
@@ -143,7 +147,7 @@ class Pilot:
             self._lifts.begin_anew()
         if self._state is None:
             self._greetings.begin_anew()
-        self._state, self._first_heard_at = state, min(self._first_heard_at, now)
+        self._state = state
         self.unheard_why = Finding(VehicleFault.SILENT, _NO_STATE)
         self._polling.on_state(state, now)
         self._lifts.on_state(state, self._polling.read_up_to, now)
@@ -194,8 +198,8 @@ class Pilot:
         self, aim: Aim, route: Route, cell: Cell, state: State, now: float
     ) -> tuple[Pose | None, Finding | None]:
         # A vehicle that is starting may not know its load yet, and that must not pass for a delivery.
-        has_sensor = self._config.load_sensor and not self._config.ignore_loads
-        presumed_empty = has_sensor and state.loads is None and not (isinstance(aim, Lift) and aim.delivers)
+        delivers = isinstance(aim, Lift) and aim.delivers
+        presumed_empty = self._has_sensor and state.loads is None and not delivers
         state = replace(state, loads=()) if presumed_empty else state
         is_first, is_open = self._cell is None, self._chart.floor.reachable[cell]
         self._cell = cell if is_open else self._chart.way_out(cell)
@@ -204,7 +208,7 @@ class Pilot:
         )
         # A robot that chooses the route has to go on steering while another vehicle is in the way.
         halted = not state.takes_orders or (state.safety_state.field_violation and not route)
-        verdict = self._lifts.verdict(aim, state, now, is_first=is_first)
+        verdict = self._lifts.verdict(aim, state, now)
         if finding := self._what_stops_all_work(verdict):
             return self._unsettled(halted=True, stalled=True), finding
         pose = self._unsettled(halted=halted)

@@ -198,7 +198,12 @@ class Supervisor:
         elif last and last.got_nowhere and self._orders.count > 1 and not (route or state.charging):
             self._chart.avoid(last.next_stretch, now)
         self._route = route
-        self._send(self._drive(self._way(cell, goal, route, now), state, self._unplugging(cell, state)), now)
+        cells, other = self._way(cell, goal, route, now), self._chart.towards(cell, state.at_m or 0j)
+        if other is not None and other not in cells[1:2]:  # it first has to end the step that it is on
+            leads_here = self._chart.floor.may_move(other, cell)
+            cells = [other, *cells] if leads_here else [cell, *self._way(other, goal, route, now)]
+        self._send(order := self._drive(cells, state, self._unplugging(cell, state)), now)
+        order.begin_on(cell)
 
     def _order_lift(self, lift: Lift, state: State, now: float) -> None:
         """An order that is sent again keeps its id, so the vehicle carries it out once."""

@@ -135,7 +135,7 @@ class Writer:
     def edge(self, edge: Edge, sequence_id: int, start: Node, end: Node, length_m: float) -> Body:
         speed_m_s = min(self.speed_m_s, edge.max_speed_m_s or math.inf)
         is_limited = speed_m_s < self.speed_m_s or self.sheet.supports("maxSpeed")
-        line = Trajectory(1, (0.0, 0.0, 1.0, 1.0), ((start.x, start.y, 1.0), (end.x, end.y, 1.0)))
+        line = Trajectory.through([complex(start.x, start.y), complex(end.x, end.y)])
         wanted = {
             "maxSpeed": speed_m_s if is_limited else None,
             "orientation": edge.orientation and math.remainder(edge.orientation, math.tau),
