@@ -185,4 +185,6 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [115](115-one-way-to-build-a-node.md) One way to build a node, on a site and in the test bed.
 - [120](120-explicit-states-in-loading-and-robot.md) Explicit states in the handover and the robot.
 - [152](152-ci-side-by-side.md) CI side by side.
+- [290](290-one-supervisor.md) One supervisor for VDA 5050 vehicles, and routes that are released bit by bit.
+- [291](291-vehicles-that-forget.md) Lifts of vehicles that forget their orders.
 - [310](310-drivers-by-name.md) Drivers by name, and Modbus.

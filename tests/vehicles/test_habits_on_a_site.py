@@ -15,6 +15,12 @@ MUTE_PAIRS = (
     (habits.IgnoresRequests, habits.OnlyAnswers),
     (habits.ForgetsCancelledOrders, habits.WaitsForARetry),
 )
+OF_LIFTS = [
+    *(habits.NoSensor, habits.OmitsEmptyLoads, habits.SensorLags, habits.AlwaysEmpty),
+    *(habits.ForgetsEndedOrders, habits.NeverSaysFinished, habits.ForgetsCancelledOrders),
+    *(habits.DropsEndedActions, habits.IgnoresRequests, habits.OnlyAnswers, habits.LosesMessages),
+    *(habits.FinishesCancelledLifts, habits.FailsEveryOtherLift),
+]
 FAULTS = (
     AgvSite.kill_the_robot,
     AgvSite.restart_the_vehicle,
@@ -83,10 +89,10 @@ def test_one_that_never_says_how_a_lift_ends_is_not_sent_to_the_reject_lane_for_
     assert (site.agv.lifts, site.wired.pilot.fault()) == ([("drop", "reject")] * 3, "lifts_untold")
 
 
-def story(monkeypatch, seed):
+def story(monkeypatch, seed, among=HABITS):
     """Three habits and five faults, most of them near a lift."""
     random = Random(seed)
-    chosen = sorted(random.sample(HABITS, 3), key=HABITS.index, reverse=True)
+    chosen = sorted(random.sample(among, 3), key=among.index, reverse=True)
     for one, other in MUTE_PAIRS:
         if one in chosen and other in chosen:
             chosen.remove(other)
@@ -101,12 +107,28 @@ def story(monkeypatch, seed):
         fault(site)
         site.follow(*"PQRS", for_s=random.uniform(0, 8))
     site.follow(*"PQRS", for_s=60)
-    site.submit("last")
-    assert site.follow("last", for_s=600) == ["delivered"], "it has not got going again"
-    site.follow(*"PQRS", for_s=1)
     return site
 
 
 @pytest.mark.parametrize("seed", range(30))
 def test_no_mix_of_habits_and_faults_gives_a_wrong_answer_or_strands_the_vehicle(monkeypatch, seed):
-    story(monkeypatch, seed)
+    site = story(monkeypatch, seed)
+    site.submit("last")
+    assert site.follow("last", for_s=600) == ["delivered"], "it has not got going again"
+    site.follow(*"PQRS", for_s=1)
+
+
+@pytest.mark.parametrize("seed", [35, 41, 53, 79, 88, 97, 100, 109])
+def test_nor_does_a_load_sensor_that_is_slow_or_dead_give_one(monkeypatch, seed):
+    """With each of these seeds, a restarted robot believed such a sensor, and took a second parcel."""
+    story(monkeypatch, seed, OF_LIFTS)
+
+
+def test_a_dead_sensor_passes_for_a_sound_one_if_neither_robot_nor_vehicle_remembers_a_lift(monkeypatch):
+    """The vehicle then sends the states of a new one. Its parcel is never said to be delivered."""
+    site = site_with(monkeypatch, having(habits.AlwaysEmpty), "P")
+    site.run(20)
+    site.kill_the_robot()
+    site.vehicles[0].memory.table = {}
+    site.restart_the_vehicle()
+    assert site.follow("P", for_s=400) == ["unconfirmed"]

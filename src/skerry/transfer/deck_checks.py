@@ -56,7 +56,7 @@ def salvaged(deck: Deck, pose: Pose, *, knows_every_lift: bool) -> Deck:
     under_way = deck.lift and deck.lift.id
     others = ((one, begun) for one, begun in deck.holds if one.hex() != under_way)
     holds = tuple((one, begun) for one, begun in others if begun or knows_every_lift)
-    label = None if pose.loaded is False else pose.label or UNKNOWN_PARCEL
+    label = None if pose.loaded is False and not pose.may_hide_a_load else pose.label or UNKNOWN_PARCEL
     return Deck(label, None, deck.cell, deck.rejected, holds, dropped=deck.dropped)
 
 

@@ -137,6 +137,7 @@ class Pose(Struct, frozen=True):
     to_go_s: float | None = None  # likewise
     stop_cell: Cell | None = None  # of a solid vehicle, as in `VehicleState`
     sight: tuple[Cell, ...] = ()  # likewise
+    may_hide_a_load: bool = False  # its sensor has been slow, or has never shown one
 
 
 class Chassis(Protocol):

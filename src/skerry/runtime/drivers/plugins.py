@@ -47,7 +47,7 @@ class Place:
     context: NodeContext  # its id, its floor, `handling_s` and the rest; a new plan changes it in place
     plan_version: int
     wake: Callable[[], None] = lambda: None  # for a vehicle: any thread may call it to have `pursue` called
-    deck_file: Disk | None = None  # for a vehicle, and only to be read
+    deck_file: Disk | None = None  # for a vehicle, which may add entries but must leave "deck" alone
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,6 +1,7 @@
 """VDA 5050 (2.0, 2.1 and 3.0) as a chassis: each Skerry robot is the master control of its own vehicle.
 
-    mqtt         connects to the broker, and builds the driver
+    driver       what the kind `vda5050` names
+    mqtt         connects to the broker
     pilot        takes the vehicle's messages, and gives the chassis's pose
     headway      tells when it is blocked or stalled
     diagnosis    names what keeps the vehicle from working
@@ -20,5 +21,5 @@
     writer       orders and instant actions, as this vehicle takes them
     ids          the ids in those, which tell a restarted robot its vehicle's latest lift
 
-All but `mqtt` are given messages and the time, and never wait.
+All from `pilot` on are given messages and the time, and never wait.
 """

@@ -23,7 +23,8 @@ from math import inf
 from skerry.model.ports import Disk, DiskError
 from skerry.runtime.drivers.vda5050.ids import LIFTS, Kind, unknown_lift
 from skerry.runtime.drivers.vda5050.state import State
-from skerry.transfer.hardware import Aim, Lift
+from skerry.transfer.deck import Deck
+from skerry.transfer.hardware import UNKNOWN_LIFT, Aim, Lift
 
 _SENSOR_LAG_S = 3.0  # `loads` may show a lift this long after its action has ended, with no alarm
 _SETTLE_S = 1.0  # a vehicle may yet begin a lift that it has reported as cancelled, or has only just read
@@ -63,13 +64,13 @@ class _Attempt:
 
 
 class Lifts:
-    def __init__(self, memory: Disk, inherited: Lift | None, *, has_sensor: bool) -> None:
-        """`inherited` was under way when the robot last stopped."""
+    def __init__(self, memory: Disk, deck: Deck, *, has_sensor: bool) -> None:
+        """`deck` is as the robot has found it at its start."""
         self.latest = ""
         """The id of the latest lift that the vehicle has been given, once that has been looked for."""
-        self.was_a_pick = False
+        self.was_a_pick = deck.label is not None
         self._memory = memory
-        self._inherited = inherited
+        self._inherited, self._had_holds = deck.lift, bool(deck.holds)
         self._has_sensor = has_sensor
         self._stored_trust = memory.load().get(_SENSOR_KEY)
         self._trusts_sensor = has_sensor if self._stored_trust is None else self._stored_trust == b"\1"
@@ -92,6 +93,13 @@ class Lifts:
     def are_untold(self) -> bool:
         """If so it gets no more, or it would go on dropping at a reject lane for ever."""
         return self._doubts >= _MOST_IN_DOUBT
+
+    @property
+    def may_hide_a_load(self) -> bool:
+        """Whether its sensor may have missed a pick. One of which no lift is known is taken to be new."""
+        has_lifted = self._had_holds or not self.latest.startswith(UNKNOWN_LIFT)
+        has_failed = self._attempt is not None and self._attempt.picks and self._attempt.stage is Stage.FAILED
+        return has_lifted and not (self._trusts_sensor or has_failed)
 
     def begin_anew(self) -> None:
         self._doubts = 0
@@ -142,43 +150,29 @@ class Lifts:
 
     def verdict(self, aim: Aim, state: State, now: float) -> Verdict:
         """`state` may have the empty `loads` that a vehicle with a sensor means by leaving them out."""
-        attempt = self._attempt
         if self._is_meddled_with and not state.is_lifting:
             self._is_meddled_with, self.latest = False, unknown_lift()
             return Verdict.IN_DOUBT
-        if attempt is None:
+        if (attempt := self._attempt) is None:
             return Verdict.CLEAR
-        if attempt.stage is Stage.UPSET and self._inherited and not isinstance(aim, Lift):
-            aim, self._inherited = (
-                self._inherited,
-                None if self.is_done(self._inherited, state) else self._inherited,
-            )
-        is_late, is_wanted = (
-            now >= attempt.since + _SENSOR_LAG_S,
-            isinstance(aim, Lift) and aim.id == attempt.lift,
-        )
-        if attempt.stage in (Stage.FINISHED, Stage.GONE) and not (attempt.is_sensed or attempt.is_in_doubt):
-            if not _bears_out(state, attempt):
-                return Verdict.CONTRADICTED if is_late else Verdict.WAIT
-            attempt.is_sensed = True
-        is_shown = isinstance(aim, Lift) and is_wanted and self.is_done(aim, state)
-        if attempt.stage in (Stage.GONE, Stage.UPSET) and not (is_shown or is_late):
-            may_yet_show = attempt.stage is Stage.UPSET and state.loads is not None
-            return Verdict.WAIT if is_wanted or may_yet_show else Verdict.CLEAR
-        is_undone = attempt.stage is Stage.UPSET and state.loads is not None and self._trusts_sensor
-        is_over = attempt.stage in (Stage.FINISHED, Stage.GONE, Stage.UPSET) and not is_undone
-        if attempt.is_in_doubt or (is_wanted and not is_shown and (is_over or attempt.lift in self._closed)):
+        if self._inherited and (attempt.stage is not Stage.UPSET or self.is_done(self._inherited, state)):
+            self._inherited = self._inherited if attempt.stage is Stage.UNDER_WAY else None
+        lift = aim if isinstance(aim, Lift) else self._inherited
+        verdict = self._weigh(attempt, lift if lift and lift.id == attempt.lift else None, state, now)
+        if verdict is Verdict.IN_DOUBT:
             self._closed.append(attempt.lift)
             self._attempt, self._doubts = None, self._doubts + 1
-            return Verdict.IN_DOUBT
-        return Verdict.CLEAR
+        return verdict
 
     def is_done(self, lift: Lift, state: State) -> bool:
-        """After a doubt, a sensor that is not trusted doesn't spare the vehicle a drop."""
+        """A sensor that is not trusted doesn't spare the vehicle its drop at a reject lane."""
         stage = self.stage_of(lift)
         if state.loads is None:
             return stage is Stage.FINISHED
-        is_untried = self._doubts > 0 and not self._trusts_sensor and stage in (None, Stage.ORDERED)
+        has_ended = stage in (Stage.FINISHED, Stage.GONE) or (
+            stage is Stage.FAILED and not self._was_cancelled
+        )
+        is_untried = not (self._trusts_sensor or lift.delivers or has_ended)
         return bool(state.loads) if lift.action == "pick" else not (state.loads or is_untried)
 
     def stage_of(self, lift: Lift) -> Stage | None:
@@ -192,6 +186,32 @@ class Lifts:
         if attempt is None or attempt.stage is not Stage.ORDERED:
             return self.stage_of(lift) in (None, Stage.FAILED, Stage.UPSET)
         return read_up_to >= attempt.since + _SETTLE_S
+
+    @property
+    def _was_cancelled(self) -> bool:
+        return self._attempt is not None and self._attempt.action_id in self._cancelled
+
+    def _weigh(self, attempt: _Attempt, wanted: Lift | None, state: State, now: float) -> Verdict:
+        """`wanted` is the attempt's lift, if the robot still needs to know what came of it."""
+        stage, is_late = attempt.stage, now >= attempt.since + _SENSOR_LAG_S
+        if attempt.is_in_doubt:
+            return Verdict.IN_DOUBT
+        if stage in (Stage.FINISHED, Stage.GONE) and not attempt.is_sensed:
+            if state.loads is not None and bool(state.loads) != attempt.picks:
+                return Verdict.CONTRADICTED if is_late else Verdict.WAIT
+            attempt.is_sensed = True
+        if wanted is None:
+            may_yet_show = stage is Stage.UPSET and state.loads is not None and not is_late
+            return Verdict.WAIT if may_yet_show else Verdict.CLEAR
+        if stage is Stage.ORDERED and attempt.picks and state.loads:  # that load has come in some other way
+            return Verdict.IN_DOUBT if is_late and attempt.shown_before else Verdict.WAIT
+        if self.is_done(wanted, state):
+            return Verdict.CLEAR
+        if stage in (Stage.GONE, Stage.UPSET) and not is_late:
+            return Verdict.WAIT
+        is_undone = state.loads is not None and self._trusts_sensor
+        is_unknown = stage is Stage.GONE or (stage is Stage.UPSET and not is_undone)
+        return Verdict.IN_DOUBT if is_unknown or attempt.lift in self._closed else Verdict.CLEAR
 
     def _note_actions(self, state: State, now: float) -> None:
         own = state.own(*LIFTS)
@@ -212,6 +232,7 @@ class Lifts:
         if state.loads is not None or self._has_sensor:
             attempt.is_sensed = bool(state.loads) == attempt.picks
             self._trusts_sensor = attempt.is_sensed and not is_late and (attempt.picks or self._trusts_sensor)
+            self._doubts *= not self._trusts_sensor
             if (trust := bytes([self._trusts_sensor])) != self._stored_trust:
                 with suppress(DiskError):
                     self._memory.commit({_SENSOR_KEY: trust})
@@ -247,8 +268,3 @@ def _next_stage(attempt: _Attempt, state: State, now: float, *, is_upset: bool, 
     if has_the_order and (may_list_it_yet or not state.is_automatic):
         return Stage.UNDER_WAY
     return Stage.UPSET if is_upset else Stage.GONE
-
-
-def _bears_out(state: State, attempt: _Attempt) -> bool:
-    """Whether `loads` is as that lift leaves it, or can't tell."""
-    return state.loads is None or bool(state.loads) == attempt.picks

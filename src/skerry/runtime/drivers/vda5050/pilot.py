@@ -44,8 +44,7 @@ class Pilot:
         self._has_sensor = config.load_sensor and not config.ignore_loads
         self._writer = writer = Writer(config, Ids(filter(None, lifts)), publish)
         self._chart = Chart(floor, config, writer.ids, memory)
-        self._lifts = Lifts(memory, deck.lift, has_sensor=self._has_sensor)
-        self._lifts.was_a_pick = deck.label is not None
+        self._lifts = Lifts(memory, deck, has_sensor=self._has_sensor)
         self._polling = Polling(writer)
         self._charging = Charging(writer, config.empty_percent)
         self._supervisor = Supervisor(self._chart, writer, self._lifts, self._polling, self._charging)
@@ -241,6 +240,7 @@ class Pilot:
         return replace(
             pose,
             loaded=None if state.loads is None else bool(state.loads),
+            may_hide_a_load=self._lifts.may_hide_a_load,
             load_id="".join(sorted(load.load_id for load in state.loads or ())),
             drove_on=state.own_kind is Kind.DRIVE or (has_forgotten and UNKNOWN_LIFT not in pose.last_lift),
             handled_elsewhere=isinstance(aim, Lift) and self._was_handled_elsewhere(aim, pose.cell, state),
