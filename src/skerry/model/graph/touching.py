@@ -70,6 +70,8 @@ class _Standoffs:
         points = self._points
         if one not in self._ways_out(mine) or other not in self._ways_out(its):
             return False
+        if any(len(self.neighbours(cell)) > 2 for cell in {mine, its} - {one, other}):
+            return False
         steps = self._steps_between(one, other)
         if max(self._steps_between(mine, other), self._steps_between(its, one)) >= steps:
             return False

@@ -2,7 +2,8 @@
 
 A robot that has crashed, paused or run flat keeps its cells until it recovers or is towed. Those cells are
 *dead*. Another robot is *cut off* while every way from its cell to its goal leads through a dead one. Robots
-that run are no obstacle here, since they could make way.
+that run are no obstacle here, since they could make way. On a graph, the cells that touch a dead one
+can't be entered either.
 """
 
 import math
@@ -48,7 +49,7 @@ class Blockades:
         self._floor_use = floor_use
         self._errands = errands
         self._dead_cell, self._dead_from, self._dead_until = np.array(
-            [*_dead_cells(evidence, floor_use), (-1, math.inf, math.inf)]
+            [*_dead_cells(evidence, floor, floor_use), (-1, math.inf, math.inf)]
         ).T
         self._proofs: dict[tuple[Cell, frozenset[Cell]], list[_Proof]] = {}
 
@@ -97,13 +98,14 @@ class Blockades:
         return proof.is_open
 
 
-def _dead_cells(evidence: Evidence, floor_use: FloorUse) -> Iterator[tuple[Cell, float, float]]:
+def _dead_cells(evidence: Evidence, floor: Floor, floor_use: FloorUse) -> Iterator[tuple[Cell, float, float]]:
     for robot, trail in floor_use.trails.items():
         for start, end in immobile(evidence, robot):
             held = trail.between(start, end)
             for cell, taken_s, freed_s in zip(held.cell.tolist(), held.taken_s, held.freed_s, strict=True):
                 if max(start, taken_s) < min(end, freed_s):
-                    yield cell, max(start, taken_s), min(end, freed_s)
+                    for dead in (cell, *floor.ground.touching.get(cell, ())):
+                        yield dead, max(start, taken_s), min(end, freed_s)
 
 
 def _search(floor: Floor, here: Cell, goals: frozenset[Cell], closed: frozenset[Cell]) -> _Proof:
