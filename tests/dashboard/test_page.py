@@ -10,6 +10,7 @@ from playwright.sync_api import Page, expect
 
 from skerry_testbed.history import events, read_history
 from tests.console.browser import chromium_page
+from tests.lif.layouts import RACETRACK
 from tests.process.tiny_floor import PATIENCE_S, Command, eventually, scenario_in
 
 pytestmark = pytest.mark.full
@@ -96,5 +97,28 @@ def test_replay_with_the_time_slider(tmp_path: Path, page: Page) -> None:
             page.select_option("#speed", "16")
             page.click("#play")
             expect(page.locator("#delivered")).to_contain_text("3 delivered")
+        finally:
+            replay.terminate()
+
+
+def test_a_lif_layout_is_drawn_as_its_graph(tmp_path: Path, page: Page) -> None:
+    text = f'duration_s = 5\n[floor]\nmap = "{RACETRACK}"\n[fleet]\nrobots = 1\n[traffic]\n'
+    (tmp_path / "lif.toml").write_text(text)
+    with Command("sim", tmp_path / "lif.toml", tmp_path / "out") as sim:
+        assert sim.finish() == 0
+    command = [sys.executable, "-m", "skerry", "replay", str(sim.out)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as replay:
+        try:
+            assert replay.stdout
+            page.goto(replay.stdout.readline().split()[-1] + "#t=2")
+            eventually(lambda: 1 in islands(page))
+            box = page.locator("#floor").bounding_box()
+            assert box
+            # The layout is 67.8 by 31 cells, and its second belt is 4.5 east and 15 south of the middle.
+            scale = min((box["width"] - 52) / 67.8, (box["height"] - 52) / 31)
+            page.mouse.move(
+                box["x"] + box["width"] / 2 + 4.5 * scale, box["y"] + box["height"] / 2 + 15 * scale
+            )
+            expect(page.locator("#tip")).to_contain_text("induct-1")
         finally:
             replay.terminate()

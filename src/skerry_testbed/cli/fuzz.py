@@ -58,6 +58,7 @@ def fuzz(
     """Run random small floors, loads and faults on virtual time, and judge each against the promises.
 
     Seeds from 30,000,000 to 30,999,999 have solid robots on random floors, and one is run for every two.
+    Seeds from 35,000,000 to 35,999,999 have random LIF layouts.
     Seeds from 100,000,000 on aim their faults at transfers, on hardware that has sensors or not.
     For each odd seed below that, the seed 100,000,000 higher is run as well.
     Those from 200,000,000 on have harsher clients, floors and faults, and one is run for every four.

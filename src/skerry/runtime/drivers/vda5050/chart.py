@@ -170,6 +170,8 @@ def _aisles_of(floor: Floor) -> bytes:
 def _with_aisles(floor: Floor, aisles: bytes) -> Floor:
     """The floor with the ways open that were open when these aisles were stored."""
     bits = np.packbits(floor.free).size
+    if floor.tracks and aisles:  # a graph gains cells when it is edited
+        aisles = aisles.ljust(bits, b"\0")
     if aisles == _aisles_of(floor) or len(aisles) not in (bits, bits + floor.free.size):
         return floor
     marks = np.frombuffer(aisles[bits:] or b"." * floor.free.size, "S1").reshape(floor.free.shape)
