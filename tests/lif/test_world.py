@@ -12,7 +12,7 @@ from skerry.strategies import DEFAULT, STRATEGIES
 from skerry_testbed.checker.evidence.floor_use import FloorUse
 from skerry_testbed.fuzz.lif_cases import LIF_SEEDS
 from skerry_testbed.fuzz.trial import run_trial
-from skerry_testbed.history import MemoryWriter
+from skerry_testbed.history import MemoryWriter, events, read_history
 from skerry_testbed.history.hold_rows import Change, HoldLog
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.scenario import parse_scenario
@@ -125,3 +125,29 @@ def test_solid_robots_keep_every_promise_on_the_racetrack(tmp_path):
     done = skerry("sim", RACETRACK.with_suffix(".toml"), "--out", tmp_path)
     assert done.returncode == 0 and "No gridlock   kept" in done.stdout, done.stdout + done.stderr
     assert "Where time was lost" in (tmp_path / "report.html").read_text()
+
+
+@pytest.mark.parametrize("solid", [False, True])
+@pytest.mark.parametrize("is_restricted", [False, True])
+def test_a_carrier_that_waits_for_a_chute_charges_unless_the_way_is_for_empty_vehicles(
+    tmp_path, solid, is_restricted
+):
+    sketch, loads = triangle(), {"unloaded": True, "loaded": not is_restricted}
+    for start, at, action in (("C", 15 + 5j, "startCharging"), ("B", 14 + 0j, "parking")):
+        sketch.track(start, sketch.node(at, action), both_ways=True, loadRestriction=loads)
+        sketch.station(action, action)
+    (tmp_path / "a.lif").write_text(sketch.text())
+    (tmp_path / "a.toml").write_text(
+        'duration_s = 200\ndrain_s = 1500\n[floor]\nmap = "a.lif"\n[fleet]\nrobots = 1\n'
+        "[battery]\nrun_s = 400\nidle_share = 1\ncharge_s = 30\nstart = [0.2, 0.2]\n"
+        "[[burst]]\nat_s = 100\ntasks = 1\n"
+        '[[fault]]\nat_s = 104\nkind = "full"\ntarget = "eject"\nfor_s = 500\n' + "[traffic]\n" * solid
+    )
+    done = skerry("sim", tmp_path / "a.toml", "--out", tmp_path / "out")
+    assert done.returncode == 0, done.stdout + done.stderr
+    floor, positions = sketch.floor(), read_history(tmp_path / "out").of(events.Positions)
+    seen = {
+        (int(cell), bool(loaded)) for one in positions for cell, loaded in zip(*one.arrays()[1:], strict=True)
+    }
+    aside = {loaded for cell, loaded in seen if floor.xy(cell)[0] > 12}
+    assert aside == ({False} if is_restricted else {False, True}) and any(loaded for _, loaded in seen)

@@ -121,6 +121,10 @@ class Floor:
         """The cells that the map marks for parking, and that a robot can reach and leave."""
         return tuple(np.flatnonzero((self.marks == PARKING).ravel() & self.reachable).tolist())
 
+    @cached_property
+    def carriers_may_charge(self) -> bool:
+        return self.ground.only_for_empty.isdisjoint(self.chargers)
+
     @property
     def across_m(self) -> float:
         """From one corner to the opposite one, along the walls."""
@@ -240,6 +244,7 @@ class Floor:
         """A cell next to this one that a robot can leave again. If possible it has no station or charger,
         and a way straight back. It is this cell if there is no other."""
         cells = [other for other in self.ways_out(cell) if self.reachable[other] or not self.reachable[cell]]
+        cells = [other for other in cells if other not in self.ground.only_for_empty] or cells
 
         def drawbacks(other: Cell) -> tuple[bool, bool]:
             has_no_way_back = self.ground.has_one_way_steps and not self.may_move(other, cell)

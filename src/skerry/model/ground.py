@@ -47,6 +47,8 @@ class Ground(ABC):
     extent: tuple[int, int]
     """The columns and rows of a drawing that holds every cell."""
     has_one_way_steps: bool
+    only_for_empty: frozenset[Cell] = frozenset()
+    """The cells that a loaded vehicle may not enter. No shortest way between two others has any."""
 
     @property
     @abstractmethod

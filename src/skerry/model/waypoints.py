@@ -103,7 +103,8 @@ def _edge_along(graph: Graph, cells: Sequence[Cell], loaded: bool) -> Edge:
     network, start, second = graph.network, cells[0], cells[1]
     while start not in network.nodes:
         start, second = next(cell for cell in graph.neighbours(start) if cell != second), start
-    edge = network.edge_from(start, second, loaded=loaded)
+    # A vehicle that turns out to be loaded on a side track for empty ones still has to leave it.
+    edge = network.edge_from(start, second, loaded=loaded) or network.edge_from(start, second, loaded=False)
     assert edge is not None
     if edge.trajectory and len(cells) < len(edge.cells):
         first, count = edge.cells.index(cells[0]), _POINTS_A_STEP * (len(cells) - 1)

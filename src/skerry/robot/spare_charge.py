@@ -60,13 +60,15 @@ def affords_a_question(context: NodeContext, state: VehicleState, chute: NodeId)
 
 def must_top_up(context: NodeContext, state: VehicleState, chute: NodeId) -> bool:
     """A carrier has used up too much of its allowance to go on to that chute, or to wait for it."""
+    if not context.floor.carriers_may_charge:
+        return False
     return _allowances_at(context, state, chute) < _TOP_UP_BELOW and state.charge < _NEARLY_FULL
 
 
 def may_top_up(context: NodeContext, state: VehicleState) -> bool:
     """It could have to, if it were sent to some chute. None is farther than by way of an induct station."""
     floor, equipment, speed_m_s = context.floor, context.equipment, state.speed_m_s
-    if (battery := equipment.battery) is None:
+    if (battery := equipment.battery) is None or not floor.carriers_may_charge:
         return False
     induct = Kind.INDUCT + int(floor.to_inducts[state.cell].argmin())
     working_s = context.travel.to_induct_s(state.cell, induct, speed_m_s)

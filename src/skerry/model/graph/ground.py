@@ -32,6 +32,7 @@ class _Ways(NamedTuple):
 class Graph(Ground):
     def __init__(self, tracks: Tracks, free: NDArray[np.bool_], *, is_reversed: bool = False) -> None:
         self.network = network = network_of(tracks)
+        self.only_for_empty = network.only_for_empty
         self._tracks = tracks
         self._free = free
         self._steps = steps = network.steps
@@ -201,7 +202,10 @@ class Graph(Ground):
     @cached_property
     def _step_costs(self) -> NDArray[np.int64]:
         parts = np.maximum(np.rint(self.slowed_lengths * _PARTS), 1).astype(np.int64)
-        return np.where(self.open.T, parts << _STOP_BITS, -1)
+        # A side track is not even used to get round a forbidden turn, since the vehicle may be loaded.
+        is_aside = np.isin(np.arange(self.size), list(self.only_for_empty))
+        enters = is_aside[self._steps.onward] & ~is_aside[:, None]
+        return np.where(self.open.T, (parts << _STOP_BITS) + FORBIDDEN_COST * enters, -1)
 
     def _steps_of(self, route: Sequence[Cell]) -> tuple[NDArray[np.intp], NDArray[np.intp]]:
         cells = np.array(route, np.intp)

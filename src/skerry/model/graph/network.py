@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from skerry.model.errors import BadInput
 from skerry.model.graph.curves import Line
+from skerry.model.graph.side_tracks import side_tracks
 from skerry.model.graph.tracks import Edge, Tracks
 from skerry.model.ground import FORBIDDEN_TURN, NOWHERE, Cell, Steps
 
@@ -44,6 +45,15 @@ class Network:
         moves = 2 * max(1, *map(len, axes))
         rows = [_row_of(pairs, moves) for pairs in axes]
 
+        usable = [edge for edge in tracks.edges if edge.takes_empty]
+        self.only_for_empty = side_tracks(
+            [edge for edge in usable if self.edge_from(*edge.cells[:2], loaded=True)],
+            [
+                edge
+                for edge in usable
+                if not (edge.takes_loaded or self.edge_from(*edge.cells[:2], loaded=True))
+            ],
+        )
         shape = tracks.cells, moves
         after = [
             [moves - 1 - rows[to].index(cell) if to >= 0 else 0 for to in row]
@@ -52,10 +62,12 @@ class Network:
         length, limit = np.ones(shape), np.full(shape, np.inf)
         self.drivable = np.zeros(shape, np.bool_)
         """By cell and move. A robot may be sent anywhere, empty or loaded, so a step counts only
-        if it has an edge for each."""
+        if it has an edge for each, or leads along a side track."""
         for edge, edge_length in zip(tracks.edges, lengths, strict=True):
             cells = edge.cells
             empty, loaded = (self.edge_from(*cells[:2], loaded=loaded) for loaded in (False, True))
+            if not (loaded or self.only_for_empty.isdisjoint(cells)):
+                loaded = empty
             for cell, onward in pairwise(cells):
                 step = cell, rows[cell].index(onward)
                 length[step] = length[onward, rows[onward].index(cell)] = edge_length / (len(cells) - 1)

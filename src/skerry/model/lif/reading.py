@@ -99,7 +99,8 @@ class LifFile:
         one_sided = [
             edge.id
             for edge in self.tracks.edges
-            if not all(network.edge_from(*edge.cells[:2], loaded=loaded) for loaded in (False, True))
+            if not (edge.takes_empty and edge.takes_loaded)
+            if not network.drivable[edge.start, steps.onward[edge.start] == edge.cells[1]].any()
         ]
         strict = (steps.turns == FORBIDDEN_TURN).any(axis=(1, 2))[steps.kind]
         nodes = [node for node in self.tracks.nodes if not node.is_gone]
@@ -151,6 +152,12 @@ class LifFile:
         return numbered([nodes[place] for place in kept], edges, cell_m, speed_m_s, earlier)
 
     def _letters(self, roles: Mapping[Cell, Role]) -> Letters:
+        for cell in self._network.only_for_empty.intersection(roles):
+            if roles[cell] in ("induct", "eject"):
+                raise BadInput(
+                    f"{self._path}: node {self._network.nodes[cell].id!r} has an {roles[cell]} station, but "
+                    "the way to it has a loadRestriction: expected one for both empty and loaded vehicles"
+                )
         letters, tracks = np.full(self.tracks.cells, SHELVING), self.tracks
         letters[[cell for edge in tracks.edges if not edge.is_gone for cell in edge.cells]] = PLAIN
         letters[list(roles)] = [_LETTERS[role] for role in roles.values()]
@@ -167,7 +174,7 @@ class LifFile:
             if (own := used.get(edge.edge_id)) is None:
                 kind = self._selection.vehicle_type
                 yield f"Edge {edge.edge_id!r}, or one of its nodes, is not for the vehicle type {kind!r}"
-            elif not (own.takes_empty and own.takes_loaded):
+            elif not floor.may_move(*own.cells[:2]):
                 yield (
                     f"Edge {edge.edge_id!r} has a loadRestriction, but a robot may have to drive anywhere "
                     "both empty and loaded. Lift it, or add a parallel edge for the other case"

@@ -8,7 +8,7 @@ Random waits and steps aside keep two robots from mirroring each other for ever.
 """
 
 from bisect import bisect_right
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from math import inf
 from random import Random
 
@@ -247,9 +247,15 @@ class Driver:
         for cell, (first_at, last_at) in self._seen.items():
             cost_s = _STANDING_S + _STANDING_FACTOR * (last_at - first_at)
             costs_s[cell] = costs_s.get(cell, 0.0) + cost_s * cost_s / (cost_s + self.now - last_at)
-        return {
+        tolls = {
             cell: min(BARRED - 1, int(per_s * min(_DEAREST_S, cost_s))) for cell, cost_s in costs_s.items()
         }
+        return tolls | dict.fromkeys(self._forbidden, BARRED) if self._forbidden else tolls
+
+    @property
+    def _forbidden(self) -> Collection[Cell]:
+        cells = self.road_map.ground.only_for_empty
+        return cells if self.state.deck is not None and self.here not in cells else ()
 
     def _committed(self) -> list[Cell]:
         """The cells with which a new route has to begin."""
@@ -299,7 +305,7 @@ class Driver:
         costs = {
             cell: road_map.layout.costs.item(road_map.ground.move(self.here, cell), self.here)
             for cell in road_map.floor.ways_out(self.here)
-            if cell not in self._seen and cell not in road_map.inside
+            if cell not in self._seen and cell not in self._forbidden and cell not in road_map.inside
         }
         drawn = [(cost * self.random.uniform(1, 2), cell) for cell, cost in costs.items() if cost != BARRED]
         return min(drawn)[1] if drawn else None
