@@ -98,3 +98,14 @@ def test_a_robot_leaves_its_charger_for_a_parcel_that_those_at_the_dock_cannot_t
     offer_oversize(rig, "big")
     rig.run(3)
     assert (able.charger, able.goal, rig.agreed()) == (None, INDUCT, {"big": 0})
+
+
+def test_a_robot_leaves_a_dock_that_never_loads_it_but_only_for_other_work() -> None:
+    rig = mixed(0, able=set())
+    robot = rig.members[0].participant
+    rig.offer("behind a parcel that no working robot can take")
+    rig.run(130)
+    assert robot.goal == INDUCT
+    rig.offer("elsewhere", at=OTHER_INDUCT)
+    rig.run(5)
+    assert (rig.agreed(), robot.goal) == ({"elsewhere": 0}, OTHER_INDUCT)
