@@ -108,6 +108,7 @@ class Computer:
     key_path: Path = Path("node.key")
     unpack: Callable[[SignedPlan, UnpackedPlan | None, Path], UnpackedPlan] = unpack_alone
     defer_stop: DeferStop = never_defer
+    unused_holds: set[bytes] | None = None  # of a robot's process, for its `VehicleEnd`
 
 
 class Assembly:
@@ -157,7 +158,15 @@ class Assembly:
         """The caller wakes the vehicle when the chassis has news. On a `bench` nothing is really carried."""
         context, computer = self.context, self._computer
         self.exchange.use_radio(radio)
-        vehicle = ChassisVehicle(context, chassis, dock, deck_file, computer.defer_stop, bench=bench)
+        vehicle = ChassisVehicle(
+            context,
+            chassis,
+            dock,
+            deck_file,
+            computer.defer_stop,
+            bench=bench,
+            unused_holds=computer.unused_holds,
+        )
         self.on_plan.append(vehicle.on_plan)
         bidder = self.strategy.bidder(context, radio)
         node = RobotNode(context, bidder, vehicle, dock, computer.disk, self.robot_config, vehicle.fault)

@@ -40,6 +40,7 @@ class ChassisVehicle:
         defer_stop: DeferStop = never_defer,
         *,
         bench: bool = False,
+        unused_holds: set[bytes] | None = None,
     ) -> None:
         """On a `bench` the deck's file stands for the parcel."""
         self.due_at = -inf
@@ -50,7 +51,8 @@ class ChassisVehicle:
         self._fault_finder = chassis if isinstance(chassis, FaultFinder) else None
         self._bench = bench
         self._file = DeckFile(memory, context.recorder)
-        self.end = VehicleEnd(context, self._file, dock, defer_stop, bench=bench)
+        unused_holds = set() if unused_holds is None else unused_holds
+        self.end = VehicleEnd(context, self._file, dock, defer_stop, unused_holds, bench=bench)
         self._inherits_lift = self._file.deck.lift is not None
         self._first_heard_at = inf
         self._tried: Lift | None = None  # the lift of the last step

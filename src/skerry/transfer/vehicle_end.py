@@ -65,8 +65,17 @@ class VehicleEnd:
     """`ChassisVehicle` keeps `pose`, `has_goal` and `jammed` up to date, and makes the lifts begun here."""
 
     def __init__(
-        self, context: NodeContext, file: DeckFile, dock: Link, defer_stop: DeferStop, *, bench: bool
+        self,
+        context: NodeContext,
+        file: DeckFile,
+        dock: Link,
+        defer_stop: DeferStop,
+        unused_holds: set[bytes],
+        *,
+        bench: bool,
     ) -> None:
+        """`unused_holds` are those that this process has given, and not used. They outlast its restart for a
+        new plan."""
         self.pose: Pose | None = None
         self.has_goal = False
         self.jammed = False  # a lift has been given up, so a person has to look, and restart the robot
@@ -83,7 +92,8 @@ class VehicleEnd:
         self._bench = bench
         self._now = 0.0
         # An old disk may list as unused a hold that an earlier incarnation did use.
-        self._inherited = set(dict(deck.holds))
+        self._inherited = set(dict(deck.holds)) - unused_holds
+        self._unused_holds = unused_holds
         self._ticket, self._ticket_until = b"", -inf
         self._confirmed = b""  # the hold for whose `Confirm` the disk has been tried
         self._first_nonce = b""  # of the first `Ask` for an unproven parcel
@@ -153,6 +163,7 @@ class VehicleEnd:
     def begin(self, deck: Deck) -> None:
         """Starts the deck's lift, once that is on the disk. It ends the hold, whatever that was for."""
         parcel = deck.label or self._file.deck.label
+        self._unused_holds.difference_update(deck.used_holds)
         if deck.lift and self._file.write(deck):
             self._context.recorder.event(deck.lift.action, task=parcel and parcel.task, at=deck.lift.station)
             self.hold = None
@@ -183,6 +194,8 @@ class VehicleEnd:
         if not hold and not self._file.write(deck.with_hold(hold_id)):
             return Held(ask.nonce, None)
         self._inherited.discard(hold_id)  # a station asks only for what it has not yet ordered
+        self._unused_holds.intersection_update(dict(deck.holds))
+        self._unused_holds.add(hold_id)
         self._confirmed, self._is_hold_new = b"", not hold
         self.hold = Hold(
             hold_id, ask.nonce, ask.station, ask.task, self._now + HOLD_S, self._berth(ask.station)
