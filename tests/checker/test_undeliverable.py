@@ -343,6 +343,8 @@ class TestCannotSave:
         assert emptied(59, everybody, hosts="aabc") == NEEDLESS
         confirmations = (Note(station, "plan_confirmed", {"version": 1}, t=66) for station in everybody)
         assert emptied(59, everybody, *confirmations) == NEEDLESS
+        earlier = (Note(station, "plan_confirmed", {"version": 1}, t=40) for station in everybody)
+        assert not emptied(59, everybody, *earlier)  # a confirmation holds only until the next start
 
     def test_on_two_hosts_a_new_plan_renews_the_wait_only_of_stations_that_have_yet_to_recover(self) -> None:
         def new_plan_at(*times_s: float) -> Broken:

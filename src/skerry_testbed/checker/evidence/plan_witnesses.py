@@ -19,8 +19,6 @@ from skerry_testbed.checker.evidence.chances import (
 from skerry_testbed.checker.evidence.indexed_history import Evidence
 from skerry_testbed.checker.intervals import Span, union
 
-_VOUCHING_S = 1.0
-
 WithoutQuorum = Callable[[Callable[[NodeId], list[Span]]], list[Span]]
 """Given when each replica was away, when too few were left to recover a ledger."""
 
@@ -48,7 +46,7 @@ class PlanWaits:
 
     def _find_plan_checks(self, station: NodeId) -> list[Span]:
         """On one or two hosts, a station that starts waits until it has reached most of its plan's eject
-        stations, or an operator has confirmed that plan. A new plan meanwhile makes it ask again.
+        stations, or an operator has confirmed that plan since. A new plan meanwhile makes it ask again.
         Most of the eject stations of that plan, or of an earlier one, must also have been vouched for."""
         held = self._ejects_in_plan.get(station) or [(0.0, list(self._ejects))]
         starts = [held[0][0], *self._restarts(station)] if self._signed_plans else []
@@ -58,6 +56,7 @@ class PlanWaits:
             hosts = next((hosts for since, hosts in reversed(self._signed_plans) if since <= t), {})
             since, ejects = next((plan for plan in reversed(held) if plan[0] <= t), held[0])
             few_hosts = len({hosts[node] for node in hosts.keys() - self._granted(t)}) < HOSTS_KEPT_APART
+            since = max([since, *(start for start in starts if start <= t)])
             return ejects if few_hosts and not any(since <= at <= t for at in confirmations) else []
 
         def too_few_answer(t: float, silent: set[NodeId]) -> bool:
@@ -69,7 +68,7 @@ class PlanWaits:
             groups = [set(ejects), *({eject for eject in ejects if eject <= last} for last in lasts)]
             return bool(ejects) and all(2 * len(group & useless) >= len(group) for group in groups if group)
 
-        confirmations = [t for t in self._confirmations.get(station, []) if self._has_lasted(station, t)]
+        confirmations = self._confirmations.get(station, [])
         changes = [*(t for t, _ in (*held, *self._signed_plans)), *confirmations, *self._granted_s.values()]
         if not starts or not any(map(asked, (*starts, *changes))):
             return []
@@ -91,10 +90,6 @@ class PlanWaits:
             if (end := end_of_wait(start)) > start:
                 waits.append((start, end))
         return waits
-
-    def _has_lasted(self, station: NodeId, t: float) -> bool:
-        """A confirmation outlasts a crash only once the station has vouched for its eject stations."""
-        return all(outage.kind != "crash" for outage in self._outages.during(station, t, t + _VOUCHING_S))
 
     def _find_recoveries(self, station: NodeId) -> list[Span]:
         """From each restart until it could have its ledger back, if it did not wait for any eject station."""
