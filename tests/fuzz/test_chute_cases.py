@@ -22,7 +22,6 @@ from skerry_testbed.fuzz.chute_cases import CHUTE_SEEDS, with_chutes
 from skerry_testbed.fuzz.harsh_cases import draw_any_case
 from skerry_testbed.sim import Simulation
 from skerry_testbed.world.emulated_hardware import EmulatedConveyor
-from tests.known_issues import expect, known_issue
 
 MOST_SEEDS = 300
 DRAIN_S = 100  # with a bug, a task may never end
@@ -68,32 +67,25 @@ def test_a_fixed_sample_passes_and_reaches_the_rare_paths():
 @pytest.mark.parametrize("seed", [500_001_322, 560_020_088])
 def test_a_carrier_that_has_to_charge_on_its_way_to_another_chute_is_not_lost(seed):
     failures = run_trial(seed, STRATEGY, site_changes=True, late_copies=True).failures
-    assert {failure.clause for failure in failures} <= {"hasty", "given up"}
-    expect(not failures, failures)
+    assert not failures
 
 
 @pytest.mark.full
-@known_issue(840, "a deaf robot keeps an old claim while an idle one has the berth", strict=False)
 def test_the_only_capable_robot_finds_its_parcel_without_a_radio():
     failures = run_trial(500_012_012, STRATEGY, site_changes=True, late_copies=True).failures
-    assert {failure.clause for failure in failures} <= {"fetchable"}
-    expect(not failures, failures)
+    assert not failures
 
 
 @pytest.mark.full
-@known_issue(841, "a restarted chute's news can be lost several times in a row", strict=False)
 def test_no_parcel_is_loaded_for_a_full_chute_that_has_restarted_on_a_lossy_wire():
     failures = run_trial(500_014_127, STRATEGY, site_changes=True, late_copies=True).failures
-    assert {failure.clause for failure in failures} <= {"tied up"}
-    expect(not failures, failures)
+    assert not failures
 
 
 @pytest.mark.full
-@known_issue(842, "not traced: a parcel stays claimed on a site where a robot ran flat", strict=False)
 def test_a_claimed_parcel_is_fetched():
     failures = run_trial(560_020_121, STRATEGY, site_changes=True, late_copies=True).failures
-    assert {failure.clause for failure in failures} <= {"no outcome"}
-    expect(not failures, failures)
+    assert not failures
 
 
 def a_new_route_that_is_opened_while_a_chute_holds_a_permit(patch):

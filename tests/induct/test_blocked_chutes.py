@@ -21,6 +21,17 @@ def test_every_station_knows_within_a_second_though_the_first_messages_are_lost(
         assert [site.get(station, "chute", NEAR).full for station in site.inducts] == [full] * 6
 
 
+@pytest.mark.parametrize("lost_s", [2, 7])
+def test_the_news_is_repeated_until_each_station_has_it(lost_s):
+    site = ChuteSite()
+    until = site.now + lost_s
+    site.fate = lambda point: math.inf if point.to and site.now < until else 0.0
+    site.fill(NEAR)
+    site.restart(NEAR)
+    site.run(lost_s + 0.5)
+    assert all(site.get(station, "chute", NEAR).full for station in site.inducts)
+
+
 def test_a_chute_that_was_emptied_while_its_station_was_down_is_used_again():
     site = ChuteSite()
     site.fill(NEAR)

@@ -1,8 +1,8 @@
 """Whether this station's chute is full or drained, which is to be *blocked*, and the news of that.
 
-Each change is sent to every induct station three times within a second. While the chute is blocked or busy,
-its state is repeated every few seconds, and those who stop hearing it ask. So nothing is acknowledged,
-and a chute that is free and quiet sends nothing.
+Each change is sent to every induct station, and is repeated for a few seconds to any that don't answer.
+While the chute is blocked, that is done again every few seconds, for stations that have restarted. Those
+that stop hearing it ask. A chute that is free and quiet sends nothing.
 
 Its *load* is the rate of its parcels over what its berth can take. An induct station says when it chooses
 this chute among several, so the load rises a whole drive before the line would.
@@ -17,6 +17,7 @@ from contextlib import suppress
 from math import exp, inf
 
 from msgspec import DecodeError, msgpack
+from msgspec.structs import replace
 
 from skerry.eject.receipt_store import DRAIN_KEY
 from skerry.model.layout.capacity import chute_turn_s
@@ -33,7 +34,7 @@ from skerry.net.wire.messages import (
     chutes_a_read,
 )
 
-_REPEATS_S = (0.25, 0.5)  # the gaps after a change
+_REPEAT_S = 0.25
 _STORE_AGAIN_S = 0.25
 _FIRST_ASK_S = 2.0  # induct stations that started with it can't vote before they have their ledgers
 _ASK_AGAIN_S = 2.0
@@ -69,7 +70,9 @@ class ChuteCondition:
         self._is_stored = True
         self._told = False, ServiceState(context.me), True, False
         self._blocked_since = self._tell_at = inf
-        self._repeats_s: tuple[float, ...] = ()
+        self._unanswered: dict[NodeId, None] = {}  # the induct stations that may lack the news
+        self._news_number = 0  # of the first message that had it
+        self._repeat_at = self._repeat_until = inf
         self._number = self._asked = 0
         self._ask_at: float | None = None
         self._chosen, self._unloaded = _Rate(), _Rate()
@@ -89,10 +92,14 @@ class ChuteCondition:
         if service.node == self._context.me and service.service <= ServiceMode.DRAINED:
             self._service = self._service.join(service)
 
+    def on_heard(self, induct: NodeId, number: int) -> None:
+        if number >= self._news_number:
+            self._unanswered.pop(induct, None)
+
     def on_chosen(self, now: float) -> None:
         self._chosen.count(now)
         if self._load_by(now) >= _BUSY:
-            self._tell_at = min(self._tell_at, now + _REPEATS_S[0])
+            self._tell_at = min(self._tell_at, now + _REPEAT_S)
 
     def on_unloading(self, now: float) -> None:
         self._unloaded.count(now)
@@ -107,12 +114,14 @@ class ChuteCondition:
         if self._service != self._on_disk or not self._is_stored:
             self._is_stored = self._store() and not self._chute.may_yet_begin()
         if (news := (self._is_full, self._service, self._is_stored, bool(self._fault))) != self._told:
-            self._told, self._tell_at, self._repeats_s = news, now, _REPEATS_S
+            self._told = news
+            self._tell_all(now, wants_answer=True)
             drained = self._service.service is ServiceMode.DRAINED
             self._context.recorder.event("chute_state", full=self._is_full, drained=drained)
         if now >= self._tell_at:
-            self._tell_all(now)
-        return min(self._tell_at, inf if self._is_stored else now + _STORE_AGAIN_S, self._ask_drain(now))
+            self._tell_all(now, wants_answer=self.is_blocked)
+        store_at = inf if self._is_stored else now + _STORE_AGAIN_S
+        return min(self._tell_at, self._repeat(now), store_at, self._ask_drain(now))
 
     def _ask_drain(self, now: float) -> float:
         if self.knows_drain:
@@ -138,15 +147,24 @@ class ChuteCondition:
         self._on_disk = self._service
         return True
 
-    def _tell_all(self, now: float) -> None:
-        state = self._state(now)
-        for induct in self._context.ledger_stations:
+    def _tell_all(self, now: float, *, wants_answer: bool) -> None:
+        state, inducts = replace(self._state(now), wants_answer=wants_answer), self._context.ledger_stations
+        for induct in inducts:
             self._wire.send(induct, state)
-        if self._repeats_s:
-            self._tell_at, self._repeats_s = now + self._repeats_s[0], self._repeats_s[1:]
-        else:
-            is_unusual = self.is_blocked or state.load >= _BUSY or self._fault
-            self._tell_at = now + CHUTE_STATE_EVERY_S if is_unusual else inf
+        if wants_answer:
+            self._unanswered, self._news_number = dict.fromkeys(inducts), state.number
+            self._repeat_at, self._repeat_until = now + _REPEAT_S, now + CHUTE_STATE_EVERY_S
+        is_unusual = self.is_blocked or state.load >= _BUSY or self._fault
+        self._tell_at = now + CHUTE_STATE_EVERY_S if is_unusual else inf
+
+    def _repeat(self, now: float) -> float:
+        if not self._unanswered or now >= self._repeat_until:
+            return inf
+        if now >= self._repeat_at:
+            state, self._repeat_at = replace(self._state(now), wants_answer=True), now + _REPEAT_S
+            for induct in self._unanswered:
+                self._wire.send(induct, state)
+        return self._repeat_at
 
     def _state(self, now: float) -> ChuteState:
         self._number += 1

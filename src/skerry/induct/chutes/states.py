@@ -26,6 +26,7 @@ from skerry.net.wire.messages import (
     CHUTE_STATE_EVERY_S,
     ChuteChosen,
     ChuteDrain,
+    ChuteHeard,
     ChuteState,
     Wire,
     chutes_a_read,
@@ -214,6 +215,8 @@ class ChuteStates:
         if last_incarnation == incarnation and last_number > state.number:
             return False
         self._latest[chute] = incarnation, state.number
+        if state.wants_answer:
+            self._wire.send(chute, ChuteHeard(incarnation, state.number))
         before = self._standing(chute)
         self._late_at.pop(chute, None)
         self._late_at[chute] = now + _LATE_S
