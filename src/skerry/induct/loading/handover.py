@@ -187,12 +187,13 @@ class HandoverControl:
         if any(parcel.is_missing for parcel in self.parcels.values()):
             self._queue.scan_again(now)
         self._berths.forget_absent(now)
-        is_claimed = any(self._auctioneer.claimant(task) not in (None, NOBODY) for task in self.parcels)
+        claimants = [one for one in map(self._auctioneer.claimant, self.parcels) if one is not None]
         is_stopped = halted or self.hears_of_a_stop
-        is_put_off = is_stopped or is_claimed or bool(self.doubts)
+        is_put_off, meets = is_stopped or bool(self.doubts), self._context.capabilities.meets
         for parcel in (*self.parcels.values(), *(loading.parcel for loading in self.doubts.values())):
+            is_claimed = any(one != NOBODY and meets(one, parcel.requires) for one in claimants)
             parcel.count_waiting(
-                tick_s, is_put_off=is_put_off or self._is_kept(parcel), is_stopped=is_stopped
+                tick_s, is_put_off=is_put_off or is_claimed or self._is_kept(parcel), is_stopped=is_stopped
             )
         was_unwatched, self._counted_at = now > self._counted_at + _UNWATCHED_S, now
         head = self.parcels.get(self._head.task or "")
