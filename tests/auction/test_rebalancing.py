@@ -83,8 +83,8 @@ def test_robots_add_to_a_count_only_if_they_came_after_it(arrived_s_ago: float, 
     assert choice(adverts) == chosen
 
 
-@pytest.mark.parametrize(("age_s", "share"), [(1, pytest.approx(0.6, abs=0.1)), (12, 1)])
-def test_a_count_is_carried_with_those_still_to_come_and_in_a_partition_always(
+@pytest.mark.parametrize(("age_s", "share"), [(1, 0), (12, 1)])
+def test_a_count_is_carried_with_those_still_to_come_but_only_in_a_partition(
     age_s: float, share: float
 ) -> None:
     adverts = near_both()

@@ -26,6 +26,7 @@ from skerry.auction.consensus.leases import interval_at
 from skerry.auction.gossip.broadcast import Gossip
 from skerry.auction.gossip.dock_sync import read_dock_sync, write_dock_sync
 from skerry.auction.rebalancing.adverts import Adverts
+from skerry.auction.rebalancing.adviser import Adviser
 from skerry.auction.rebalancing.demand import DemandAdvertiser
 from skerry.auction.rebalancing.special_demand import OnBelt
 from skerry.auction.slots import Slots
@@ -125,6 +126,7 @@ class DefaultAuctioneer:
         context = self._context
         self._basis = basis_of_bids(context, self._radio)
         self._demand = DemandAdvertiser(context, self._adverts, self._gossip, self._config.rebalancing)
+        self._adviser = Adviser(context, self._table, self._adverts, self._gossip, self._config.rebalancing)
         self._bids = BidsAhead(context, self._table, self._adverts, self._gossip, self._config.bidding)
 
     def on_plan(self, now: float) -> None:
@@ -295,6 +297,8 @@ class DefaultAuctioneer:
             self._list(now, logical_now_s)
         if self._demand.is_due(logical_now_s):
             self._advertise(now, logical_now_s)
+        elif logical_now_s >= self._adviser.due_s:
+            self._adviser.advise(logical_now_s)
         if self._parcels and now >= self._reorder_at and self._bids.may_reorder(logical_now_s):
             self._reorder_at = now + _REORDER_EVERY_S
             self._bids.reorder(self._demand.inbound(logical_now_s), logical_now_s)

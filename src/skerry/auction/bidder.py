@@ -10,7 +10,7 @@ from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.gossip.broadcast import Gossip
 from skerry.auction.gossip.dock_sync import read_dock_sync, write_dock_sync
 from skerry.auction.planner import Planner
-from skerry.auction.rebalancing.adverts import Adverts
+from skerry.auction.rebalancing.adverts import Adverts, Unusable
 from skerry.auction.trip_times import basis_of_bids
 from skerry.model.floor import Cell
 from skerry.model.node_names import NOBODY, NodeId
@@ -45,7 +45,8 @@ class DefaultBidder(BidderSteps):
         context = self._context
         table = ClaimTable(context.floor, context.recorder.view, context.me)
         self._adverts = Adverts(context.floor, context.random)
-        self._step_with(Gossip(context, self._radio, self._config.gossip, table, self._adverts), table)
+        gossip = Gossip(context, self._radio, self._config.gossip, table, self._adverts)
+        self._step_with(gossip, table, self._adverts)
         self._take_plan()
 
     def _take_plan(self) -> None:
@@ -80,7 +81,7 @@ class DefaultBidder(BidderSteps):
         """On another floor it plans afresh, as after a start, but keeps its claims and drives on."""
         if self._basis != basis_of_bids(self._context, self._radio):
             floor = self._context.floor
-            self._adverts = Adverts(floor, self._context.random)
+            self._adverts = self._advert_table = Adverts(floor, self._context.random)
             self._gossip.on_plan(self._adverts)
             self._take_plan()
             self._bundle.take_up_all()
@@ -109,6 +110,14 @@ class DefaultBidder(BidderSteps):
 
     def on_silent_dock(self, induct: NodeId, now: float) -> None:
         self._planner.on_silent_dock(induct, now, self._gossip.clock.at(now))
+
+    def on_blocked_chute(self, chute: NodeId, now: float) -> None:
+        logical_now_s = self._gossip.clock.at(now)
+        advert = Unusable(chute, self._adverts.next_stamp_s(chute, logical_now_s))
+        self._gossip.advertise(advert.pack(), logical_now_s)
+
+    def hears_of_blocked_chute(self, chute: NodeId, now: float) -> bool:
+        return self._adverts.is_blocked(chute, self._gossip.clock.at(now))
 
     def dock_sync(self, now: float) -> bytes:
         me = self._context.me

@@ -5,11 +5,12 @@ from math import inf
 
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.gossip.broadcast import Gossip
+from skerry.auction.rebalancing.advert_table import AdvertTable
 
 
 class BidderSteps:
-    def _step_with(self, gossip: Gossip, table: ClaimTable) -> None:
-        self._gossip, self._table = gossip, table
+    def _step_with(self, gossip: Gossip, table: ClaimTable, adverts: AdvertTable) -> None:
+        self._gossip, self._table, self._advert_table = gossip, table, adverts
         self._review_s = self._renew_s = 0.0
         """These two wait for a step, and cause none."""
         self._bid_s = self._bundle_s = inf
@@ -17,6 +18,8 @@ class BidderSteps:
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         gossip = self._gossip
         logical_now_s = gossip.receive(frames, now)
+        if self._advert_table.is_called:
+            self._advert_table.is_called, self._review_s = False, 0.0
         due_s = min(self._review_s, self._renew_s, self._bid_s, self._bundle_s)
         if self._table.has_changes or logical_now_s >= due_s:
             self._think(now, logical_now_s)

@@ -85,7 +85,7 @@ class Unloading:
         if visit := self._arrived(robot, arrived.label, arrived.token, unproven_in, now):
             visit.echoed |= arrived.visit == visit.number
             visit.battery_low, visit.avoid = arrived.battery_low, arrived.avoid
-            visit.may_charge = arrived.may_charge
+            visit.may_charge, visit.bound_for = arrived.may_charge, arrived.bound_for
             visit.away_s = min(max(0.0, arrived.away_s), _AWAY_MAX_S)
         elif not arrived.battery_low:
             self._keep_waiting(robot, arrived.label, now)
@@ -102,7 +102,7 @@ class Unloading:
             return
         visit = self.visits[robot]
         if isinstance(answer, wired.SendOn):
-            self._send_on(robot, said.Directions(visit.label.task, answer.chute), now)
+            self._send_on(robot, said.Directions(visit.label.task, answer.chute, True, visit.is_blocked), now)
         elif not answer.granted:
             self._turn_away(robot, visit.label, "voided_token" if answer.void else "uncleared_parcel", now)
         elif self._condition.knows_drain and not visit.is_blocked:
@@ -216,7 +216,14 @@ class Unloading:
         avoid = (*visit.avoid, self._context.me) if visit.is_blocked else visit.avoid
         asks_drain = not (self._condition.knows_drain or visit.is_blocked)
         request = wired.UnloadRequest(
-            visit.label, robot, visit.token, visit.number, avoid, asks_drain, visit.may_charge
+            visit.label,
+            robot,
+            visit.token,
+            visit.number,
+            avoid,
+            asks_drain,
+            visit.may_charge,
+            visit.bound_for,
         )
         self._tell_replicas(visit.label, request, visit.backoff.tries)
         visit.ask_at = now + visit.backoff.count_try()

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from math import inf
 
-from skerry.model.node_names import NodeId
+from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import (
     Label,
 )
@@ -24,6 +24,7 @@ class Visit:
     unproven_in: int  # the robot's incarnation, if no permit from before that one counts; otherwise 0
     is_blocked: bool  # the chute is, so the request asks only where to send the robot
     avoid: tuple[NodeId, ...] = ()  # chutes that the robot has found silent
+    bound_for: NodeId = NOBODY  # its own chute, if it has come only to ask the way
     turn_at: float = inf  # when its turn came
     ask_at: float = -inf
     asked_at: float = inf  # when the request was first sent

@@ -84,6 +84,13 @@ class Bidder(Participant, Protocol):
     def on_silent_dock(self, induct: NodeId, now: float) -> None:
         """The robot has stood at this station for some seconds and it doesn't answer, or is drained."""
 
+    def on_blocked_chute(self, chute: NodeId, now: float) -> None:
+        """This chute has told the robot that it is full or drained. A strategy may tell other robots."""
+
+    def hears_of_blocked_chute(self, chute: NodeId, now: float) -> bool:
+        """Whether a robot has just said so. A carrier then asks the way before it gets there."""
+        return False
+
 
 class Auctioneer(Participant, Protocol):
     def open(self, epoch: int, now: float) -> None:

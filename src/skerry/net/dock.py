@@ -21,7 +21,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 from msgspec.msgpack import Decoder
 
-from skerry.model.node_names import NodeId
+from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Label, Link, NodeContext
 from skerry.net.authenticated_channel import Channel
 
@@ -82,6 +82,7 @@ class Arrived(_Message, frozen=True, tag=6):
     unproven: bool = False  # it may have rejected the parcel before its restart, so no earlier permit counts
     avoid: Annotated[tuple[NodeId, ...], Meta(max_length=AVOID_MAX)] = ()  # chutes that it has found silent
     may_charge: bool = False  # if it is sent on or told to wait, it may have to go to a charger first
+    bound_for: NodeId = NOBODY  # its own chute, if it has come only to ask the way
 
 
 class Hold(_Message, frozen=True, tag=7):
@@ -96,6 +97,7 @@ class Directions(_Message, frozen=True, tag=17):
     task: str
     chute: NodeId
     by_ledger: bool = True  # otherwise the sender is blocked, and has asked the ledger in vain
+    is_blocked: bool = False  # the sender is full or drained
 
 
 class TurnedAway(_Message, frozen=True, tag=8):

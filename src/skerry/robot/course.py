@@ -1,11 +1,12 @@
 """Which chute a carrier is bound for, which is the one on the label until a chute says otherwise.
 
-No robot is on the wire, so it learns of a full chute or a redirect only at a chute:
+No robot is on the wire, so only a chute can tell it where else to go:
 
     that chute                    the carrier
     names another                 drives there
     can't take it, nor can any    waits off the lanes, and comes back to ask again
     is silent, or is cut off      asks the way *next door*, at one of the nearest other chutes
+    is crowded, or reported full  asks the way at another chute, if robots are solid (`crowds.py`)
 
 Each of those may take more charge than the robot had in hand when it was loaded. So it then charges first,
 with the parcel aboard. No promise rests on any of this: a chute unloads only with the ledger's permit.
@@ -21,6 +22,7 @@ from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.ports import Label, NodeContext, VehicleState
 from skerry.net.dock import AVOID_MAX, Directions
 from skerry.robot import spare_charge
+from skerry.robot.crowds import Crowds
 from skerry.robot.dock_session import DockSession
 from skerry.robot.store import RobotStore
 
@@ -48,6 +50,7 @@ class Course:
         self._turn_back_at = self._unanswered_since = inf
         self._is_unanswered = False  # by the chute's last word, it can't reach the ledger
         self._avoid: tuple[NodeId, ...] = ()
+        self._crowds = Crowds(context)
         self._asks = 0  # about this chute
         self._asked_after_s = 0.0  # of its silence
 
@@ -147,14 +150,32 @@ class Course:
             self._waits_until = now + (context.random.uniform(*_COME_BACK_S) if has_lines else _ASK_AGAIN_S)
         self.needs_charge = self._left is None and spare_charge.must_top_up(context, state, self.chute)
 
-    def _ask_at(self, neighbour: NodeId, state: VehicleState, now: float) -> None:
+    def avoids_a_crowd(self, state: VehicleState, exact_cell: Cell, now: float, *, is_blocked: bool) -> bool:
+        """For a solid robot. True if it now sets off to ask the way. `is_blocked` is hearsay."""
         context = self._context
-        context.recorder.count("robot_asked_next_door")
-        drive_s = spare_charge.drive_s(context, state, state.cell, context.floor.cell_of(neighbour))
-        self.neighbour, self._asks = neighbour, self._asks + 1
-        self._turn_back_at = now + _DRIVE_MARGIN * drive_s + _LINE_S + NEXT_DOOR_STAY_S
+        has_a_choice = self._store.has_other_chutes(self.label.task) and context.floor.has(self.chute)
+        if self.is_held_up or state.handling or state.held or not has_a_choice:
+            return False
+        other = self._crowds.where_to_ask(self.chute, state, exact_cell, now, is_blocked=is_blocked)
+        if other is None or not spare_charge.affords_a_question(context, state, other):
+            return False
+        self._head_for(other, state, now)
+        return True
+
+    def _ask_at(self, neighbour: NodeId, state: VehicleState, now: float) -> None:
+        """Its own chute is silent."""
+        self._head_for(neighbour, state, now)
+        self._asks += 1
         self._avoid = (*self.avoid(self.chute, now), self.chute)[-AVOID_MAX:]
         self._avoids_until = self._turn_back_at + _AVOIDED_S
 
+    def _head_for(self, neighbour: NodeId, state: VehicleState, now: float) -> None:
+        context = self._context
+        context.recorder.count("robot_asked_next_door")
+        drive_s = spare_charge.drive_s(context, state, state.cell, context.floor.cell_of(neighbour))
+        self.neighbour = neighbour
+        self._turn_back_at = now + _DRIVE_MARGIN * drive_s + _LINE_S + NEXT_DOOR_STAY_S
+
     def _end_detour(self) -> None:
         self.neighbour, self._turn_back_at, self._waits_until = None, inf, -inf
+        self._crowds.set_off()

@@ -1,10 +1,11 @@
 """Adverts are short announcements of what stations expect, and of where robots are going.
 
-A node holds the newest from each source. There are three kinds:
+A node holds the newest from each source. There are four kinds:
 
     StationDemand       a station's rate of arrivals, and its surplus: robots at the dock less parcels waiting
     RobotIntent         the dock or charger that a robot is bound for, and when it will be there
-    Unusable            a robot found a station silent, or a charger held by a robot that says nothing
+    Advice              the robots that a station would send to other docks
+    Unusable            a robot found a station silent, a chute blocked, or a charger held by a dead robot
 
 Adverts are soft state. No promise covers them, they go only as far as they matter, and nobody asks for a lost
 one. An intent stays true while its robot drives, so it is sent when it changes and stands until the
@@ -32,13 +33,16 @@ SLIP_S = 3.0
 """A robot advertises again if its time of arrival is out by this, plus a tenth of the time to go."""
 UNHEARD_PERIODS = 3
 """A station is *unheard* once it has missed this many of its site-wide adverts."""
+ADVICE_LASTS_S = 3.0
 USUAL_RATE = 0.05
 """Parcels a second, for a station of which nothing is known."""
 
 HEAD = struct.Struct(">HI")  # the source, and the stamp in tenths of a second of logical time
-INTENT = struct.Struct(">HIHhBeBB")
+INTENT = struct.Struct(">HIHhBeBBI")
 DEMAND = struct.Struct(">HIBbBBbbBHBBBBB")
 UNUSABLE = struct.Struct(">HI?")
+MOVE = struct.Struct(">HH")  # a robot and a station; advice is a head and some of these
+MOST_MOVES = 8
 TENTHS = 10
 ETA_STEPS = 4
 HALTED, _RECHARGING, _QUEUEING, BID = 1, 2, 4, 8
@@ -62,6 +66,7 @@ class RobotIntent(NamedTuple):
     speed_m_s: float = 1.0  # which prices all of those but the first
     charge: float = 1.0  # once its deck is empty
     place: int = 0  # of a solid robot: 1 in a berth, 2 at the head of the line, and so on
+    cell: int = 0  # from which it will drive there
 
     def pack(self) -> bytes:
         steps = max(-0x7FFF, min(0x7FFF, round((self.arrival_s - self.stamp_s) * ETA_STEPS)))
@@ -69,16 +74,16 @@ class RobotIntent(NamedTuple):
         flags |= BID * min(_MOST_BIDS, self.bids)
         stamp, charge = round(self.stamp_s * TENTHS), _byte(self.charge * _SHARE_STEPS)
         return INTENT.pack(
-            self.robot, stamp, self.target, steps, flags, self.speed_m_s, charge, _byte(self.place)
+            self.robot, stamp, self.target, steps, flags, self.speed_m_s, charge, _byte(self.place), self.cell
         )
 
     @staticmethod
     def unpack(packed: bytes) -> "RobotIntent":
-        robot, stamp, target, steps, flags, speed_m_s, charge, place = INTENT.unpack(packed)
+        robot, stamp, target, steps, flags, speed_m_s, charge, place, cell = INTENT.unpack(packed)
         stamp_s, bids = stamp / TENTHS, flags // BID if 0 < speed_m_s < math.inf else 0
         state = flags & HALTED > 0, flags & _RECHARGING > 0, flags & _QUEUEING > 0
         fields = robot, stamp_s, target, stamp_s + steps / ETA_STEPS, *state, bids, speed_m_s
-        return tuple.__new__(RobotIntent, (*fields, charge / _SHARE_STEPS, place))
+        return tuple.__new__(RobotIntent, (*fields, charge / _SHARE_STEPS, place, cell))
 
     def remaining_s(self, logical_now_s: float) -> float:
         """Negative once the robot should be there."""
@@ -147,6 +152,21 @@ class StationDemand(NamedTuple):
             Special(requires, share / _SHARE_STEPS, *counts),
             stopped,
         )
+
+
+class Advice(NamedTuple):
+    source: Target  # the id of standing by the station, since its own is taken by its demand
+    stamp_s: float
+    goals: dict[NodeId, NodeId]  # by robot
+
+    def pack(self) -> bytes:
+        moves = (MOVE.pack(robot, induct) for robot, induct in self.goals.items())
+        return HEAD.pack(self.source, round(self.stamp_s * TENTHS)) + b"".join(moves)
+
+    @staticmethod
+    def unpack(packed: bytes) -> "Advice":
+        source, stamp = HEAD.unpack_from(packed)
+        return Advice(source, stamp / TENTHS, dict(MOVE.iter_unpack(packed[HEAD.size :])))
 
 
 class Unusable(NamedTuple):

@@ -5,8 +5,9 @@ from skerry.auction.rebalancing.bid_leases cimport BidLeases
 from skerry.model.flat cimport Dice, FlatTable, number_at
 
 cdef double _INTENT_LASTS_S, _CHARGER_INTENT_LASTS_S, _SILENT_DOCK_LASTS_S, _TAKEN_CHARGER_LASTS_S
-cdef double RENEWED_WITHIN_S, SLIP_S, TENTHS, ETA_STEPS, UNHEARD_PERIODS
-cdef long long BID, HALTED, FIRST_CHARGER, NOBODY, _FIRST_INDUCT, _INTENT_BYTES, _DEMAND_BYTES, _UNUSABLE_BYTES
+cdef double ADVICE_LASTS_S, RENEWED_WITHIN_S, SLIP_S, TENTHS, ETA_STEPS, UNHEARD_PERIODS
+cdef long long BID, HALTED, FIRST_CHARGER, NOBODY, _FIRST_INDUCT, _FIRST_EJECT, _INTENT_BYTES, _DEMAND_BYTES, _UNUSABLE_BYTES
+cdef Py_ssize_t _HEAD_BYTES, _MOVE_BYTES, _MOST_ADVICE_BYTES
 cdef Py_ssize_t _STAMP_AT, _TARGET_AT, _STEPS_AT, _FLAGS_AT, _WITHDRAWN_AT
 cdef Py_ssize_t _TARGET, _STAMP_S, _ARRIVAL_S, _FLAGS, _NEXT, _CHAINS
 
@@ -17,7 +18,10 @@ cdef class AdvertTable(AdvertStore):
     cdef readonly double site_wide_s, _first_heard_s, _carrying
     cdef readonly FlatTable _new_demands
     cdef readonly object _inducts, _chargers, _nearest
-    cdef Py_ssize_t _stations
+    cdef readonly tuple advice
+    cdef public long long reserve_of
+    cdef public bint is_called
+    cdef Py_ssize_t _stations, _chutes, _first_standby
     cdef bint _are_chains_whole
     cdef readonly bytearray _is_near
     cdef short[::1] _numbers
@@ -35,6 +39,8 @@ cdef class AdvertTable(AdvertStore):
     cdef bint _weigh_intent(self, bytes data, Py_ssize_t at, Py_ssize_t row, double logical_now_s)
     @cython.locals(former_period=cython.longlong, period=cython.longlong, revived=bint)
     cdef bint _weigh_demand(self, long long induct, bytes data, Py_ssize_t at, double logical_now_s)
+    cdef bint _weigh_advice(self, bytes data, Py_ssize_t at, Py_ssize_t end, double logical_now_s)
+    cdef bint _weigh_blocked_chute(self, bytes data, Py_ssize_t at, double logical_now_s)
     cdef bint _weigh_unusable(self, long long target, bytes data, Py_ssize_t at, double logical_now_s)
     cdef Py_ssize_t _hold(self, bytes data, Py_ssize_t at, Py_ssize_t size)
     cdef bint _matters(self, Py_ssize_t row, double logical_now_s)

@@ -10,12 +10,16 @@ from random import Random
 
 from skerry.auction.gossip.advert_store import AdvertStore
 from skerry.auction.rebalancing.advert_kinds import (
+    ADVICE_LASTS_S,
     BID,
     CHARGER_RENEW_S,
     DEMAND,
     ETA_STEPS,
     HALTED,
+    HEAD,
     INTENT,
+    MOST_MOVES,
+    MOVE,
     RENEWED_WITHIN_S,
     SLIP_S,
     TENTHS,
@@ -33,14 +37,14 @@ _INTENT_LASTS_S = 60.0
 _CHARGER_INTENT_LASTS_S = 1.4 * CHARGER_RENEW_S
 _SILENT_DOCK_LASTS_S = 60.0
 _TAKEN_CHARGER_LASTS_S = 600.0
+_BLOCKED_CHUTE_LASTS_S = 20.0
 _SITE_WIDE_S = 20.0
 _SITE_WIDE_ADVERTS_A_SECOND = 2.0
 _PARTITION_STATIONS = 12
-_LEAST_CARRYING = 0.6
-"""The chance of a refresher where all stations are heard. There they mend what a flood has missed."""
-_FIRST_INDUCT = int(Kind.INDUCT)
+_FIRST_INDUCT, _FIRST_EJECT = int(Kind.INDUCT), int(Kind.EJECT)
 
 _INTENT_BYTES, _DEMAND_BYTES, _UNUSABLE_BYTES = INTENT.size, DEMAND.size, UNUSABLE.size
+_HEAD_BYTES, _MOVE_BYTES, _MOST_ADVICE_BYTES = HEAD.size, MOVE.size, HEAD.size + MOST_MOVES * MOVE.size
 _STAMP_AT, _TARGET_AT, _STEPS_AT, _FLAGS_AT, _WITHDRAWN_AT = 2, 6, 8, 10, 6
 
 # An intent's row. `_NEXT` is the row of the next intent in a chain of those for a few targets.
@@ -52,7 +56,12 @@ class AdvertTable(AdvertStore):
     """A station's *number* is the N of its name, and -1 stands for none."""
 
     def __init__(self, floor: Floor, random: Random) -> None:
-        super().__init__(_NEXT + 1, max(_INTENT_BYTES, _DEMAND_BYTES))
+        super().__init__(_NEXT + 1, max(_INTENT_BYTES, _DEMAND_BYTES, _MOST_ADVICE_BYTES))
+        self.advice: tuple[NodeId, float] = NOBODY, 0.0
+        """The station to which this robot was last advised to go, and when."""
+        self.reserve_of = NOBODY
+        self.is_called = False
+        """The robot is to decide anew: it has been advised, or the station whose reserve it is has spoken."""
         self.unusable: dict[Target, float] = {}
         """Each with the time at which that was found."""
         self.site_wide_s = max(_SITE_WIDE_S, len(floor.induct_ids) / _SITE_WIDE_ADVERTS_A_SECOND)
@@ -61,9 +70,10 @@ class AdvertTable(AdvertStore):
         self._inducts = floor.induct_ids
         self._dice = Dice(random)
         self._chargers = chargers = chargers_of(floor)
-        self._stations = len(floor.inducts)
+        self._stations, self._chutes = len(floor.inducts), len(floor.ejects)
         targets = [*range(_FIRST_INDUCT, _FIRST_INDUCT + self._stations), *chargers.cells]
         targets += chargers.standby.values()
+        self._first_standby = FIRST_CHARGER + len(chargers.cells)
         stations = [chargers.station_of.get(target, _FIRST_INDUCT - 1) for target in targets]
         self._numbers = array("h", [station - _FIRST_INDUCT for station in stations])
         """For each dock, each charger and each place to stand by, its station's number."""
@@ -121,6 +131,11 @@ class AdvertTable(AdvertStore):
         """Whether a station that is near enough for all its adverts to come here has not been heard."""
         return self._is_about_near_station(induct) and self.heard_s(induct) < since_s
 
+    def is_blocked(self, chute: NodeId, logical_now_s: float) -> bool:
+        """Whether a robot has lately found that chute full or drained."""
+        packed = self.own(chute)
+        return packed is not None and logical_now_s < _stamp_s(packed, 0) + _BLOCKED_CHUTE_LASTS_S
+
     def unheard_since(self, since_s: float) -> list[NodeId]:
         return [induct for induct in self._inducts if self.heard_s(induct) <= since_s]
 
@@ -131,10 +146,10 @@ class AdvertTable(AdvertStore):
             self._is_near[induct - _FIRST_INDUCT] = True
         for induct in (nearest := inducts[:_PARTITION_STATIONS]):
             unheard += self.heard_s(induct) < logical_now_s - RENEWED_WITHIN_S
-        self._carrying = max(_LEAST_CARRYING, 2 * unheard / max(1, len(nearest)))
+        self._carrying = 2 * unheard / max(1, len(nearest))
 
     def refresher(self, logical_now_s: float) -> list[bytes]:
-        """All that is known of one station, most often a near one, or at times nothing."""
+        """All that is known of one station, most often a near one, if stations are out of radio reach."""
         if self._dice.roll() >= self._carrying:
             return []
         induct = self._nearest[int(len(self._nearest) * self._dice.roll() ** 2)]
@@ -162,6 +177,7 @@ class AdvertTable(AdvertStore):
     def forget(self, logical_now_s: float) -> None:
         super().forget(logical_now_s)
         self.unusable.clear()
+        self.advice = NOBODY, 0.0
         self.leases = BidLeases()
         self._are_chains_whole = False
         for number in range(self._stations):
@@ -175,10 +191,14 @@ class AdvertTable(AdvertStore):
             return False
         if source < _FIRST_INDUCT:
             return size == _INTENT_BYTES and self._weigh_intent(data, at, row, logical_now_s)
+        if 0 <= source - _FIRST_EJECT < self._chutes:
+            return size == _UNUSABLE_BYTES and self._weigh_blocked_chute(data, at, logical_now_s)
         if self._number_of(source) < 0:
             return False
         if size == _DEMAND_BYTES and source < FIRST_CHARGER:
             return self._weigh_demand(source, data, at, logical_now_s)
+        if _HEAD_BYTES < size <= _MOST_ADVICE_BYTES and (size - _HEAD_BYTES) % _MOVE_BYTES == 0:
+            return source >= self._first_standby and self._weigh_advice(data, at, end, logical_now_s)
         return size == _UNUSABLE_BYTES and self._weigh_unusable(source, data, at, logical_now_s)
 
     def _weigh_intent(self, data: bytes, at: int, row: int, logical_now_s: float) -> bool:
@@ -216,11 +236,33 @@ class AdvertTable(AdvertStore):
         self._hold(data, at, _DEMAND_BYTES)
         self._new_demands.put_string(self._new_demands.add(induct) + 1, data, at, at + _DEMAND_BYTES)
         self._demanded_s[induct - _FIRST_INDUCT] = stamp_s
+        self.is_called = self.is_called or induct == self.reserve_of
         revived = len(self.unusable) > 0 and self.unusable.pop(induct, None) is not None
         # Each station's periods begin at another time, so that they don't all go site-wide at once.
         period_s, phase = self.site_wide_s, induct * 0.618
         former_period, period = int(heard_s / period_s + phase), int(stamp_s / period_s + phase)
         return self._is_about_near_station(induct) or period != former_period or revived
+
+    def _weigh_advice(self, data: bytes, at: int, end: int, logical_now_s: float) -> bool:
+        stamp_s = _stamp_s(data, at)
+        if not stamp_s - 1 < logical_now_s < stamp_s + ADVICE_LASTS_S:
+            return False
+        self._hold(data, at, end - at)
+        move_at = at + _HEAD_BYTES
+        while move_at < end:
+            if number_at(data, move_at, 2) == self.leases.bidder and stamp_s >= self.advice[1]:
+                self.advice = number_at(data, move_at + 2, 2), stamp_s
+                self.is_called = True
+            move_at += _MOVE_BYTES
+        return self._is_about_near_station(number_at(data, at, 2))
+
+    def _weigh_blocked_chute(self, data: bytes, at: int, logical_now_s: float) -> bool:
+        """It goes only as far as it gets in a few seconds, which is about as far as a parcel is carried."""
+        found_s = _stamp_s(data, at)
+        if not found_s - 1 < logical_now_s < found_s + ADVICE_LASTS_S:
+            return False
+        self._hold(data, at, _UNUSABLE_BYTES)
+        return True
 
     def _weigh_unusable(self, target: Target, data: bytes, at: int, logical_now_s: float) -> bool:
         found_s = _stamp_s(data, at)

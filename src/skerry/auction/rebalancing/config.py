@@ -68,6 +68,19 @@ class RebalancingConfig:
     reach: int = 40
     """A node passes on adverts about this many of the nearest stations."""
 
+    # Advice.
+    advise_s: float = 4.0
+    advised_docks: int = 5
+    """So often a station weighs the robots that are bound for so many docks, its own and the nearest."""
+    advised_ahead_s: float = 40.0
+    """Loaded robots are among those once they will be free within this time."""
+    advice_margin: float = 0.5
+    """What a chain must gain, for each robot that it moves."""
+    advised_crowd: int = 6
+    """Robots get advice once so many are on their way to their station. Fewer do well enough alone."""
+    advised_look_chance: float = 0.1
+    """A robot that gets advice weighs other stations at only this share of its looks."""
+
     # Charging.
     charge_price: float = 0.2
     """What a second on a charger is worth with half a battery to spare, while the fleet has no deficit."""

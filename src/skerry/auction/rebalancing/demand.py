@@ -23,7 +23,7 @@ from skerry.auction.rebalancing.adverts import RENEW_S, USUAL_RATE, Adverts, Rob
 from skerry.auction.rebalancing.charge_price import ChargePrice
 from skerry.auction.rebalancing.config import RebalancingConfig
 from skerry.auction.rebalancing.special_demand import OnBelt, SpecialDemand
-from skerry.auction.rebalancing.supply import SupplyView
+from skerry.auction.rebalancing.supply import NOMINAL_SPEED_M_S, SupplyView
 from skerry.auction.trip_times import Trips, nearest
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext
@@ -35,6 +35,7 @@ _SPREAD = 0.55
 _BATCH = 3
 """More arrivals than this at once are a batch, which says little of the rate."""
 _COUNT_EVERY_S = 0.5
+_FEW = 2
 _WAITING_RENEW_S = 3.0
 """Robots bid for a station's older parcels only while they hear it, so with parcels it speaks more often."""
 _RENEWAL_TAKES_S = 1.2
@@ -45,8 +46,6 @@ _LEAST_REGION = 4.0
 """In stations. A lone station's own shortage is in its values already, and must not count twice."""
 _MOST_LOG_WEIGHT = 0.7
 """Or a deep belt, which no number of robots could shorten, would draw them all to its region."""
-_NOMINAL_SPEED_M_S = 1.5
-"""For the few seconds from a charger to the dock, and for how near other stations are."""
 
 
 class RateEstimator:
@@ -78,20 +77,22 @@ class DemandAdvertiser:
         self._estimator = RateEstimator(config.steady_s)
         self._config = config
         self._view = SupplyView(context, adverts, config)
-        trips = Trips(context, context.floor.cell_of(context.me), 0.0, _NOMINAL_SPEED_M_S)
+        trips = Trips(context, context.floor.cell_of(context.me), 0.0, NOMINAL_SPEED_M_S)
         self._nearness = {other: math.exp(-trips.drive_s(other) / config.region_s) for other in self._near}
         battery = context.equipment.battery
         self._price = ChargePrice(adverts, battery.used(config.charge_slack_s)) if battery else None
         self._special = SpecialDemand(config.steady_s)
         self._arrivals = self._special_said = 0
         self._last: StationDemand | None = None
-        self._count_s = 0.0
+        self._counted_s = -math.inf
+        self._is_urgent = False
         self._served_s: dict[NodeId, float] = {}
         """The robots that were loaded lately, and when. Their intents may not say so yet."""
 
     def on_arrival(self, requires: int) -> None:
         self._special.on_arrival(requires)
         self._arrivals += 1
+        self._is_urgent = True
 
     def on_served(self, robot: NodeId, logical_now_s: float) -> None:
         self._served_s = {r: at_s for r, at_s in self._served_s.items() if at_s > logical_now_s - 3 * RENEW_S}
@@ -103,11 +104,15 @@ class DemandAdvertiser:
         return [i for i in intents if i.arrival_s > self._served_s.get(i.robot, -math.inf) + RENEW_S]
 
     def is_due(self, logical_now_s: float) -> bool:
-        return logical_now_s >= self._count_s
+        """A parcel that takes one of the last robots at the dock is told at once, to call the reserve."""
+        last = self._last
+        if self._is_urgent and last and last.surplus <= _FEW:
+            return logical_now_s >= last.stamp_s + _COUNT_EVERY_S
+        return logical_now_s >= self._counted_s + _COUNT_EVERY_S
 
     def update(self, parcels: Sequence[OnBelt], logical_now_s: float) -> bool:
         """Counts, and advertises if robots could not have foreseen the count. Says whether it did."""
-        self._count_s = logical_now_s + _COUNT_EVERY_S
+        self._counted_s, self._is_urgent = logical_now_s, False
         adverts, last = self._adverts, self._last
         docked, stopped = self._roll_call(logical_now_s)
         special = sum(parcel.requires > 0 for parcel in parcels)
@@ -169,7 +174,7 @@ class DemandAdvertiser:
     def _stock(self, demand: StationDemand, logical_now_s: float) -> float:
         """The mean of the surplus to come, with a weight that fades."""
         ahead_s = self._config.stock_ahead_s
-        supply = self._view.outlook(demand, _NOMINAL_SPEED_M_S, logical_now_s).supply
+        supply = self._view.outlook(demand, NOMINAL_SPEED_M_S, logical_now_s).supply
         robots = sum(math.exp(-arrival_s / ahead_s) for arrival_s in supply.arrivals_s)
         return supply.surplus + robots - supply.rate * ahead_s
 

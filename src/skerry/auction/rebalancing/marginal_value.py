@@ -20,6 +20,7 @@ from typing import NamedTuple
 import numpy as np
 
 from skerry.auction.rebalancing.config import RebalancingConfig
+from skerry.model.travel_times import Seconds
 
 _LEAST_RATE = 0.008 / 1.1**24
 _RATE_RUNG = 1.1
@@ -53,11 +54,11 @@ class MarginalValueTable:
             harms.append(short @ chances + age_share @ chances * times_s / config.tail_s)
         harm = np.vstack(harms)
         self._sums = _from_then_on(harm * (np.exp(-times_s / config.horizon_s) + config.discount_floor))
+        self._rows = np.asarray(self._sums).reshape(-1, _END_S + 1)
 
     def value(self, supply: Supply, arrival_s: float) -> float:
         rate, surplus, waited_s, arrivals_s = supply
-        rung = min(_RUNGS - 1, round(math.log(max(rate / _LEAST_RATE, 1), _RATE_RUNG)))
-        sums, first_row = self._sums, 2 + rung * (_MOST_SPARE + 1)
+        sums, first_row = self._sums, _first_row(rate)
         ahead = bisect_right(arrivals_s, arrival_s)
         spare, start = surplus + ahead, int(max(0.0, arrival_s))
         value = 0.0
@@ -73,6 +74,23 @@ class MarginalValueTable:
                 start = end
             spare += 1
         return value
+
+    def turns(self, supply: Supply, count: int, arrivals_s: Seconds) -> Seconds:
+        """The value of a robot that arrives at each time (rows), if it is the first, the second and so on
+        (columns) after those of the surplus."""
+        rate, surplus, waited_s, _ = supply
+        spare = np.arange(surplus, surplus + count)
+        sums = self._rows[np.where(spare < 0, 1, _first_row(rate) + np.minimum(spare, _MOST_SPARE))]
+        if surplus < 0:
+            sums = sums + np.outer(np.minimum(spare, 0) * (waited_s / surplus / self._tail_s), self._rows[0])
+        share, second = np.modf(np.minimum(arrivals_s, _END_S - 1))
+        whole = second.astype(np.intp)
+        return np.transpose(sums[:, whole] * (1 - share) + sums[:, whole + 1] * share)
+
+
+def _first_row(rate: float) -> int:
+    rung = min(_RUNGS - 1, round(math.log(max(rate / _LEAST_RATE, 1), _RATE_RUNG)))
+    return 2 + rung * (_MOST_SPARE + 1)
 
 
 def _negative_binomial(means: np.ndarray, shape: float) -> np.ndarray:

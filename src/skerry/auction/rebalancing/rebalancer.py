@@ -9,6 +9,7 @@ station, where it is not loaded with the next ordinary one.
 
 News takes a second or two to spread, and in that time dozens of robots could answer one shortage. So a robot
 looks at only a few stations, needs a margin to change, and in a crowd takes a small gain only now and then.
+Where stations give advice (`adviser`), it mostly follows that, and seldom looks at other stations itself.
 """
 
 import math
@@ -16,7 +17,7 @@ from bisect import bisect_right
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
-from skerry.auction.rebalancing.advert_kinds import Special
+from skerry.auction.rebalancing.advert_kinds import ADVICE_LASTS_S, Special
 from skerry.auction.rebalancing.adverts import Adverts, StationDemand, Target
 from skerry.auction.rebalancing.bay_room import BayRoom
 from skerry.auction.rebalancing.chargers import STANDBY_S, chargers_of
@@ -32,6 +33,8 @@ NEGLECTED_S = 20.0
 """A station whose parcel has waited this long is weighed at every look, and an idle robot charges for it."""
 _CROWD = 10.0
 """So many robots bound for each of the nearest stations make a crowd."""
+_MOST_ADVISED_TURNS = 10
+"""On one drive, so that no station can keep a robot from arriving."""
 _MOST_FORGIVEN_S = 10.0
 _FRESH_S = 4.0
 _CLEAR_FOR_S = 15.0
@@ -69,6 +72,7 @@ class Rebalancer:
         self, context: NodeContext, adverts: Adverts, charging: Charging, config: RebalancingConfig
     ) -> None:
         self._context = context
+        self._adverts = adverts
         self._charging = charging
         self._config = config
         self._table = table_for(config)
@@ -76,8 +80,8 @@ class Rebalancer:
         self._beside = self._chargers.beside if context.equipment.battery else {}
         self._bays = BayRoom(context) if context.equipment.is_solid else None
         self._view = SupplyView(context, adverts, config)
-        self._turns = 0
-        """How often the robot has turned to another station on this drive."""
+        self._turns = self._advised_turns = 0
+        """How often the robot has turned to another station on this drive, by itself and on advice."""
 
     def choose(
         self,
@@ -94,21 +98,29 @@ class Rebalancer:
         if station is not None and is_barred(station):
             station = None
         if station is None or trips.free_in_s or not trips.drive_s(station):
-            self._turns = 0
+            self._turns = self._advised_turns = 0
+        if target == station and (advised := self._advised(station, trips, is_barred, logical_now_s)):
+            return advised
         if target == station and not looking:
             return target
         look = _Look(target, trips, self._charging.price(), logical_now_s)
-        held = None if station is None else self._best_at(self._view.demand(station), look)[0]
-        if station is not None and not looking:
-            return held.target if held else NOBODY
+        held, roll = None, random.random()
+        if station is not None:
+            held, outlook = self._best_at(self._view.demand(station), look)
+            is_content = held is not None and self._view.is_advised(outlook) and not outlook.special
+            if not looking or (is_content and roll >= config.advised_look_chance):
+                return held.target if held else NOBODY
+        count = config.far_choices if roll < config.far_chance else config.choices
         others = [
-            self._best_at(one, look) for one in self._weighed(trips, is_barred) if one.induct != station
+            self._best_at(one, look)
+            for one in self._weighed(trips, count, is_barred)
+            if one.induct != station
         ]
         best = max((option for option, _ in others if option), default=None)
         if best is None or held is None:
             return (best or held or _Option(0.0, NOBODY)).target
         near = others[: config.choices]
-        crowd = sum(inbound for _, inbound in near) / len(near) / _CROWD
+        crowd = sum(len(outlook.supply.arrivals_s) for _, outlook in near) / len(near) / _CROWD
         gain = best.net - held.net - config.least_gain
         inertia = crowd * (config.inertia_share * abs(held.net) + config.inertia)
         if gain <= 0 or random.random() * (gain + inertia) >= gain:
@@ -123,11 +135,31 @@ class Rebalancer:
         place = outlook.supply.surplus + bisect_right(outlook.bound_s, arrival_s) + 1
         return max(0.0, place / outlook.supply.rate - arrival_s)
 
-    def _weighed(self, trips: Trips, is_barred: Callable[[NodeId], bool]) -> list[StationDemand]:
+    def _advised(
+        self, station: NodeId, trips: Trips, is_barred: Callable[[NodeId], bool], logical_now_s: float
+    ) -> NodeId | None:
+        """Another dock to which the robot has just been advised to go, if it can."""
+        induct, given_s = self._adverts.advice
+        if (
+            induct == station
+            or logical_now_s > given_s + ADVICE_LASTS_S
+            or self._advised_turns >= _MOST_ADVISED_TURNS
+        ):
+            return None
+        if induct not in self._context.floor.induct_ids or is_barred(induct):
+            return None
+        look = _Look(station, trips, 0.0, logical_now_s)
+        outlook = self._view.outlook(demand := self._view.demand(induct), trips.speed_m_s, logical_now_s)
+        if all(place.target != induct for place in self._places(demand, outlook, look)):
+            return None
+        self._context.recorder.count("auction_advice_taken")
+        self._advised_turns += 1
+        return induct
+
+    def _weighed(self, trips: Trips, count: int, is_barred: Callable[[NodeId], bool]) -> list[StationDemand]:
         """The nearest stations. Of the farther ones, the most neglected, and those that wait for a robot with
         this one's capabilities."""
         config, context, view = self._config, self._context, self._view
-        count = config.far_choices if context.random.random() < config.far_chance else config.choices
         weighed: list[StationDemand] = []
         neglected, waited_s = [], NEGLECTED_S
         for demand in map(view.demand, nearest(context.floor, trips.cell, config.far_choices)):
@@ -137,8 +169,8 @@ class Rebalancer:
                 neglected, waited_s = [demand], demand.waited_s + 1
         return weighed + neglected
 
-    def _best_at(self, demand: StationDemand, look: _Look) -> tuple[_Option | None, int]:
-        """The best of a station's places, and how many other robots are bound for them."""
+    def _best_at(self, demand: StationDemand, look: _Look) -> tuple[_Option | None, Outlook]:
+        """The best of a station's places, and the outlook by which it was chosen."""
         config, value, (target, trips, price, logical_now_s) = self._config, self._table.value, look
         outlook = self._view.outlook(demand, trips.speed_m_s, logical_now_s)
         trust = math.exp(-max(0.0, outlook.lag_s - _FRESH_S) / config.trust_s)
@@ -163,7 +195,7 @@ class Rebalancer:
             net += config.region_worth * trust * demand.log_weight
             if best is None or net > best.net:
                 best = _Option(net, place.target)
-        return best, len(outlook.supply.arrivals_s)
+        return best, outlook
 
     def _places(self, demand: StationDemand, outlook: Outlook, look: _Look) -> Iterator[_Place]:
         """Those at one station that the robot may have."""

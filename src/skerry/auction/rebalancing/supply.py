@@ -12,6 +12,7 @@ depend on the reserve.
 import math
 from typing import NamedTuple
 
+from skerry.auction.rebalancing.advert_kinds import RENEWED_WITHIN_S
 from skerry.auction.rebalancing.adverts import USUAL_RATE, Adverts, StationDemand, Target
 from skerry.auction.rebalancing.chargers import STANDBY_S, chargers_of
 from skerry.auction.rebalancing.config import RebalancingConfig
@@ -20,6 +21,8 @@ from skerry.model.capabilities import covers
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
 
+NOMINAL_SPEED_M_S = 1.5
+"""A station assumes it for the few seconds from a charger to the dock, and for how near others are."""
 _OLDEST_S = 100.0
 _ROBOTS_AT_A_DOCK = 3
 
@@ -47,6 +50,14 @@ class SupplyView:
         return self._adverts.demands.get(induct) or StationDemand(
             induct, self._adverts.listening_since_s, USUAL_RATE, 0
         )
+
+    def is_fresh(self, demand: StationDemand, logical_now_s: float) -> bool:
+        return demand.induct in self._adverts.demands and logical_now_s < demand.stamp_s + RENEWED_WITHIN_S
+
+    def is_advised(self, outlook: Outlook) -> bool:
+        """Whether stations advise the robots that are bound for this one (`adviser`)."""
+        is_crowded = len(outlook.supply.arrivals_s) >= self._config.advised_crowd
+        return is_crowded and outlook.lag_s < RENEWED_WITHIN_S
 
     def is_capable(self, robot: NodeId, demand: StationDemand) -> bool:
         """Whether the station has special parcels, now or at times, and this robot could take them."""

@@ -81,7 +81,9 @@ class Delivery:
             if request.asks_drain:
                 self._chutes.read_drain(eject, incarnation)
             steps = partial(self._permit, incarnation, request)
-            self._start(request.label, steps, now, probe=probe, comes_from=request.avoid)
+            self._start(
+                request.label, steps, now, probe=probe, comes_from=(request.bound_for, *request.avoid)
+            )
 
     def on_account(self, account: Account, now: float) -> None:
         self._accounts = {label: old for label, old in self._accounts.items() if now < old.at + _SILENT_S}
@@ -209,7 +211,8 @@ class Delivery:
             yield from self._until_committed(row, lambda later: later.void)
             self._refuse(incarnation, request)
             return
-        origin = asker if chute != row.eject or chute not in request.avoid else row.origin
+        goes_back = chute == row.eject and chute in (request.bound_for, *request.avoid)
+        origin = row.origin if goes_back else asker
         sent = self._as_carried(row, request.robot).bound_for(chute, origin, may_charge=request.may_charge)
         if sent != row:
             self._recorder.count("chute_changed_on_the_way", chute != row.eject)

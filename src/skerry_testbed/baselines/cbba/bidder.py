@@ -57,6 +57,12 @@ class CbbaBidder:
     def report(self, packed: bytes, now: float) -> None:
         """This strategy carries no status reports."""
 
+    def on_blocked_chute(self, chute: NodeId, now: float) -> None:
+        """CBBA has no message for that."""
+
+    def hears_of_blocked_chute(self, chute: NodeId, now: float) -> bool:
+        return False
+
     def on_silent_dock(self, induct: NodeId, now: float) -> None:
         self._shunned_until[number_of(induct)] = now + _SHUN_S
         self._idle_at = None

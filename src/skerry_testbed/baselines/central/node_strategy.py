@@ -103,6 +103,12 @@ class CentralBidder(_NoDockSync):
     def report(self, packed: bytes, now: float) -> None:
         """This strategy carries no status reports."""
 
+    def on_blocked_chute(self, chute: NodeId, now: float) -> None:
+        """The dispatcher knows nothing of chutes."""
+
+    def hears_of_blocked_chute(self, chute: NodeId, now: float) -> bool:
+        return False
+
     def on_silent_dock(self, induct: NodeId, now: float) -> None:
         """The dispatcher hears the station's silence too, and decides how long to wait."""
 

@@ -1,0 +1,76 @@
+"""Stations advise robots of chains and swaps that no robot would begin by itself."""
+
+import itertools
+from random import Random
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+
+from skerry.auction.rebalancing.advert_kinds import HEAD, MOVE, Advice, RobotIntent, StationDemand
+from skerry.auction.rebalancing.adverts import Adverts
+from skerry.auction.rebalancing.adviser import Adviser
+from skerry.auction.rebalancing.assignment import cheapest_columns
+from skerry.auction.rebalancing.chargers import chargers_of
+from skerry.auction.rebalancing.config import RebalancingConfig
+from skerry.model.floor import parse_floor
+from tests.auction.rig import INDUCT, OTHER_INDUCT, Member, Rig
+from tests.auction.test_stories import hall
+
+
+@pytest.mark.parametrize("shape", [(1, 1), (3, 3), (4, 6), (5, 5)])
+def test_no_assignment_is_cheaper_than_the_solvers(shape) -> None:
+    rng, rows = np.random.default_rng(1), range(shape[0])
+    for _ in range(100):
+        costs = rng.integers(-5, 5, shape).astype(float)  # with many ties
+        columns = cheapest_columns(costs.ravel().data, *shape)
+        least = min(costs[rows, one].sum() for one in itertools.permutations(range(shape[1]), shape[0]))
+        assert (len(set(columns)), costs[rows, columns].sum()) == (shape[0], least)
+
+
+WALL = parse_floor("type octile\nheight 1\nwidth 101\nmap\n" + ("E" + "." * 29) * 3 + "." * 10 + "S")
+A, B, C = WALL.induct_ids
+NOW_S = 100.0
+
+
+def advice(*robots, surpluses=(0, 0, 0), age_s=0.0, **fields):
+    """What `B` advises. Each robot is a cell and a goal, and drives 1 m/s."""
+    adverts, publisher, context = Adverts(WALL, Random(1)), Mock(), Member(Rig(floor=WALL), B).context
+    for induct, surplus in zip(WALL.induct_ids, surpluses, strict=True):
+        adverts.merge(StationDemand(induct, NOW_S - age_s, 0.05, surplus).pack(), NOW_S)
+    for robot, (cell, goal) in enumerate(robots):
+        intent = RobotIntent(robot, NOW_S, goal, NOW_S + abs(cell - WALL.cell_of(goal)), bids=2, cell=cell)
+        adverts.merge(intent._replace(**fields).pack(), NOW_S)
+    adviser = Adviser(context, Mock(listings={}), adverts, publisher, RebalancingConfig(advised_crowd=0))
+    adviser.advise(NOW_S)
+    sent = publisher.advertise.call_args
+    return dict(MOVE.iter_unpack(sent.args[0][HEAD.size :])) if sent else {}
+
+
+def test_two_robots_that_would_pass_each_other_swap_their_goals() -> None:
+    assert advice((8, B), (22, A), surpluses=(0, 0, 3)) == {0: A, 1: B}
+    assert advice((8, A), (22, B), surpluses=(0, 0, 3)) == {}
+
+
+def test_a_shortage_two_docks_away_is_mended_by_a_chain() -> None:
+    assert advice((16, B), (46, C), surpluses=(0, 0, 3)) == {0: A, 1: B}
+
+
+@pytest.mark.parametrize("why", [{"bids": 0}, {"halted": True}, {"cell": 1 << 31}, {"age_s": 20.0}])
+def test_no_advice_is_given_to_robots_that_are_not_free_or_on_old_news(why) -> None:
+    assert advice((8, B), (22, A), **why) == {}
+
+
+@pytest.mark.parametrize(
+    ("has_a_claim", "age_s", "goal"), [(False, 0, OTHER_INDUCT), (True, 0, INDUCT), (False, 5, INDUCT)]
+)
+def test_a_robot_takes_fresh_advice_unless_it_has_a_parcel_to_fetch(has_a_claim, age_s, goal) -> None:
+    rig = hall(40, halted=False, review_s=1000.0)
+    rig.offer(*["a"] * has_a_claim)
+    rig.run(6)
+    station, robot = rig.members[INDUCT], rig.members[0].participant
+    now_s = station.participant._gossip.clock.at(station.now)
+    given = Advice(chargers_of(rig.floor).standby[INDUCT], now_s - age_s, {7: INDUCT, 0: OTHER_INDUCT})
+    station.participant._gossip.advertise(given.pack(), now_s)
+    rig.run(2.5)
+    assert robot.goal == goal
