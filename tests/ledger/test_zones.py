@@ -2,6 +2,7 @@
 
 from collections import Counter
 from random import Random
+from types import SimpleNamespace
 from unittest.mock import patch
 
 import pytest
@@ -10,6 +11,7 @@ from skerry.induct.membership.station_retirement import LedgerCensus
 from skerry.ledger.placement import REPLICAS, Placement
 from skerry.model.requests import Protection
 from skerry.model.tasks import StatusCode
+from skerry.robot.outcome_trip import stations_to_ask
 from tests.induct.fake_site import HOME, FakeSite
 from tests.induct.fakes import FakeAuctioneer
 from tests.ledger.test_changed_sites import is_refused_amid_silence, retire
@@ -86,6 +88,15 @@ def test_with_two_zones_a_ledger_keeps_a_quorum_in_its_own():
 def test_zones_move_nothing_on_up_to_six_hosts(hosts):
     zoned, plain = placement_of([int(host) % 2 for host in hosts], hosts), Placement(by_station(hosts))
     assert list(map(zoned.planned, zoned.hosts)) == list(map(plain.planned, plain.hosts))
+
+
+def test_a_carrier_that_goes_to_ask_about_its_task_tries_the_mirrors_first():
+    placement = placement_of(SIX_ZONES)
+    plan = SimpleNamespace(hosts=lambda: placement.hosts, zones=placement.zones)
+    context = SimpleNamespace(plan_port=plan, floor=SimpleNamespace(induct_ids=placement.hosts))
+    assert stations_to_ask(context, HOME + 3)[:REPLICAS] == sorted(
+        placement.planned(HOME + 3), key=lambda one: (one < HOME + 3, one)
+    )
 
 
 def give_zones(site, zones):

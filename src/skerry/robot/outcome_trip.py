@@ -12,6 +12,7 @@ so that a ledger that is back in touch does not take it for lost.
 
 from math import inf
 
+from skerry.ledger.placement import Placement
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Docking, Label, NodeContext, VehicleState
 from skerry.net.dock import REPEAT_S, AskOutcome, Dock, Outcome
@@ -22,6 +23,13 @@ _STAY_S = 20.0  # at the induct station
 _LINE_SHARE = 0.25  # of its patience: so long it stays where there may be a line for the berths
 _DOUBLINGS_MAX = 2  # of that stay, after trips on which it did not get to the head of the line
 _DRIVE_MARGIN = 1.5
+
+
+def stations_to_ask(context: NodeContext, owner: NodeId) -> list[NodeId]:
+    """The parcel's own station, and then its mirrors. Without zones, those are among the next by number."""
+    plan = context.plan_port
+    planned = Placement(plan.hosts(), plan.zones).planned(owner) if plan.zones else ()
+    return sorted(context.floor.induct_ids, key=lambda one: (one not in planned, one < owner, one))
 
 
 class OutcomeTrip:
@@ -44,8 +52,7 @@ class OutcomeTrip:
         self._held_since = min(self._held_since, now)
         if self.station is not None or state.held or now < self._held_since + patience_s:
             return
-        # Every other trip is to the parcel's own station. Its mirrors are among those that follow it.
-        inducts = sorted(self._context.floor.induct_ids, key=lambda one: (one < self.label.induct, one))
+        inducts = stations_to_ask(self._context, self.label.induct)  # every other trip is to the first
         station = inducts[(self._trips // 2 + 1) % len(inducts) if self._trips % 2 else 0]
         travel = self._context.travel
         drive_s = _DRIVE_MARGIN * travel.to_induct_s(state.cell, station, state.speed_m_s)

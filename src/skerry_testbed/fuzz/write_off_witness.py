@@ -78,7 +78,7 @@ class WriteOffWitness:
         for name, task in self._tasks.items():
             if task.shown_at_s is not None:
                 task.final_before = task.final
-                for induct in self._simulation.fleet_setup.inducts:
+                for induct in self._simulation.fleet_setup.ledger_stations:
                     self._read(name, induct, task.last_read)
 
     def judge(self, history: History, *, has_pruned: bool) -> list[tuple[str, str]]:

@@ -17,7 +17,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import cache, cached_property, partial
 from itertools import pairwise
 
-from skerry.model.node_names import NodeId, name_of
+from skerry.model.node_names import NodeId, is_mirror, name_of
 from skerry_testbed.checker.evidence.chances import (
     CATCH_UP_S,
     HOSTS_KEPT_APART,
@@ -201,7 +201,8 @@ class Quorums:
             were_shared = HOSTS_KEPT_APART <= len(set(old.values())) < len(old)
             left = {host for station, host in old.items() if station not in self._granted(t)}
             stays_large = len(left) >= _ENOUGH_REPLICAS and old.items() <= new.items()
-            if self._own in old and were_shared and old != new and not stays_large:
+            has_belt = not is_mirror(self._own)  # a mirror's own ledger has nothing to lose
+            if has_belt and self._own in old and were_shared and old != new and not stays_large:
                 return True
         first = next(hosts for hosts in plans if silent in hosts)
         founded = {owner for owner, moves in self._moves_of.items() if moves and moves[0][0] <= t}
