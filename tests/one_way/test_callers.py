@@ -27,6 +27,7 @@ from skerry_testbed.history.events import Setup
 from skerry_testbed.world.load import Load
 from skerry_testbed.world.physics import Physics
 from tests.checker.test_undeliverable import HASTY, carried, given_up, paused
+from tests.contexts import FixedPlan
 from tests.induct import fake_site
 from tests.one_way.rings import EJECT, INDUCT, ring, ring_rows
 from tests.world.floors import fleet_setup_of
@@ -42,7 +43,13 @@ LABEL = Mock(Label, induct=INDUCT, eject=EJECT)
 def context_on(floor, equipment=IDEAL):
     travel = TravelTimes(floor, equipment)
     return SimpleNamespace(
-        me=0, floor=floor, equipment=equipment, travel=travel, handling_s=0, recorder=Mock()
+        me=0,
+        floor=floor,
+        equipment=equipment,
+        travel=travel,
+        handling_s=0,
+        recorder=Mock(),
+        plan_port=FixedPlan(),
     )
 
 

@@ -43,6 +43,8 @@ def test_a_hub_with_one_belt_is_fully_protected_by_mirrors_which_can_be_replaced
         site.await_state("first", "delivered")
         refused = site.submit("misplaced", at="mirror-0")
         assert refused.status_code == 422 and "no belt" in refused.json()["detail"]
+        for path, status in (("tasks", 422), ("outcomes", 422), ("tasks/first", 200), ("tasks/other", 404)):
+            assert site.insist("GET", f"/v1/{path}", at="mirror-0").status_code == status
         assert "no belt" in command(site, "drain", "mirror-0", status=2)
         assert (
             'skerry_station_info{role="mirror",zone=""} 1' in site.ask("GET", "/metrics", at="mirror-0").text
@@ -92,6 +94,8 @@ def test_a_running_site_with_a_single_copy_grows_by_mirrors(tmp_path):
         assert "The growth is done" in apply(site)
         site.kill("induct-0")
         assert site.insist("GET", "/v1/tasks/early", at="mirror-2").json()["state"] == "waiting"
+        assert "early" in command(site, "evacuate", "induct-0")
+        assert "cancelled" in command(site, "status", "early")
 
 
 @pytest.mark.full

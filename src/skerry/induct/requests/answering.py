@@ -22,7 +22,7 @@ from skerry.induct.saving.intake import Intake
 from skerry.induct.service.robot_drains import RobotDrains
 from skerry.induct.service.service_registry import ServiceRegistry
 from skerry.ledger.local_replicas import LocalReplicas
-from skerry.model.node_names import NodeId, name_of
+from skerry.model.node_names import NodeId, is_mirror, name_of
 from skerry.model.ports import NodeContext
 from skerry.model.requests import AnyAnswer, Reply
 from skerry.model.tasks import StatusCode, TaskResponse
@@ -81,9 +81,12 @@ class Answering:
         return self._own.intake
 
     def _held_for(self, owner: NodeId) -> HeldLedger | None:
-        return self._held[owner] if self._ledgers.belongs_here(owner) else None
+        """A mirror's own ledger is empty, and no client's business."""
+        return self._held[owner] if self._ledgers.belongs_here(owner) and not is_mirror(owner) else None
 
-    def _no_mirror_of(self, induct: NodeId) -> str:
+    def _no_mirror_of(self, induct: NodeId | None) -> str:
+        if induct is None:
+            return f"{name_of(self._context.me)} has no belt: name an induct station with induct=NAME"
         return f"{name_of(self._context.me)} is no mirror of {name_of(induct)}"
 
     def _ask(

@@ -31,7 +31,7 @@ class OutcomeReads(Answering):
         410 if some of them have been pruned. A mirror leaves out the early ones that the reader was `told`.
         """
         if (held := self._held_for(self._context.me if induct is None else induct)) is None:
-            reply(OutcomeListing(StatusCode.INVALID, detail=self._no_mirror_of(induct or 0)))
+            reply(OutcomeListing(StatusCode.INVALID, detail=self._no_mirror_of(induct)))
             return
         ledger, limit, evidence = held.ledger, min(limit, PAGE_MAX), Evidence(held)
         # The evidence covers only what was committed before this moment.

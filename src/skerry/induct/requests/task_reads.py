@@ -64,7 +64,7 @@ class TaskReads(Answering):
     def page(self, query: Query, now: float, reply: Callable[[TaskListing], None]) -> None:
         """200, 422 (no mirror of that station) or 503."""
         if (held := self._held_for(self._context.me if query.induct is None else query.induct)) is None:
-            reply(TaskListing(StatusCode.INVALID, detail=self._no_mirror_of(query.induct or 0)))
+            reply(TaskListing(StatusCode.INVALID, detail=self._no_mirror_of(query.induct)))
             return
 
         evidence = Evidence(held)
@@ -88,4 +88,5 @@ class TaskReads(Answering):
 
     @property
     def mirrors_have_recovered(self) -> bool:
-        return all(self._held[owner].ledger.recovered for owner in self.mirrored())
+        others = filter(self._ledgers.belongs_here, self._held.keys() - {self._context.me})
+        return all(self._held[owner].ledger.recovered for owner in others)

@@ -152,10 +152,16 @@ async def read_task(
         """A 404 that binds a station is committed in its ledger. Only the one that is meant is bound."""
         return backend.runner.ask(partial(call, whose, id, may_write=binds))
 
-    answer = await (read(id_of(induct), binds=may_write) if induct else read(backend.context.me))
+    if induct:
+        answer = await read(id_of(induct), binds=may_write)
+    elif is_mirror(backend.context.me):
+        if (health := backend.health()).phase != "serving":  # it may not yet know whose tasks it holds
+            require(StatusCode.UNAVAILABLE, health.detail)
+        answer, may_write = TaskResponse(StatusCode.NOT_FOUND, detail="no such task"), False
+    else:
+        answer = await read(backend.context.me)
     if induct is None and answer.code is StatusCode.NOT_FOUND:
-        belts = [other for other in backend.station.requests.mirrored() if not is_mirror(other)]
-        for reading in asyncio.as_completed(list(map(read, belts))):
+        for reading in asyncio.as_completed([read(other) for other in backend.station.requests.mirrored()]):
             answer = max(answer, await reading, key=_rank)
             if answer.code is StatusCode.OK:
                 break
