@@ -188,3 +188,4 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [290](290-one-supervisor.md) One supervisor for VDA 5050 vehicles, and routes that are released bit by bit.
 - [291](291-vehicles-that-forget.md) Lifts of vehicles that forget their orders.
 - [310](310-drivers-by-name.md) Drivers by name, and Modbus.
+- [311](311-costs-that-grew-with-rows.md) Costs that grew with a ledger's rows, and the wear of a disk.
