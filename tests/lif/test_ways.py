@@ -2,7 +2,7 @@
 
 import cmath
 import math
-from itertools import pairwise
+from itertools import pairwise, product
 
 import numpy as np
 import pytest
@@ -157,7 +157,7 @@ def test_a_loop_beside_the_track_is_a_bay_a_dead_end_is_a_block_and_a_spare_one_
     sketch.station("END", "drop")
     layout = derive_layout(floor := sketch.floor())
     bay = layout.bays[floor.induct_ids[1]]
-    assert bay.is_off_the_road and len(bay.line) == 10 and cells(floor, "IN")[0] in bay.line
+    assert bay.is_a_loop and len(bay.line) == 10 and cells(floor, "IN")[0] in bay.line
     (block,) = (block for block in layout.blocks if block.rule is Rule.ONE_ROBOT)
     assert [block.mouths[0].cell, *layout.parking] == cells(floor, "C", "SPARE")
 
@@ -183,3 +183,17 @@ def test_a_long_edge_over_a_row_of_nodes_is_not_taken_for_a_second_lane():
     floor = sketch.floor()
     (block,) = (block for block in derive_layout(floor).blocks if block.rule is Rule.ONE_ROBOT)
     assert [mouth.cell for mouth in block.mouths] == cells(floor, "B")
+
+
+@pytest.mark.parametrize(("pitch_m", "steps"), [(0.6, (1, 1j)), (1.0, (1, 1j, 1 + 1j, 1 - 1j))])
+def test_on_a_dense_mesh_a_vehicle_keeps_others_only_from_the_cells_near_it(pitch_m, steps):
+    sketch = Sketch()
+    nodes = {complex(*xy): sketch.node(pitch_m * complex(*xy)) for xy in product(range(14), repeat=2)}
+    for at, step in product(nodes, steps):
+        if at + step in nodes:
+            sketch.track(nodes[at], nodes[at + step], both_ways=True)
+    floor = sketch.floor(roles={"N3": "induct", "N190": "eject"})
+    apart_m = [
+        floor.apart_m(cell, other) for cell, others in floor.ground.touching.items() for other in others
+    ]
+    assert 0 < max(apart_m) < 2

@@ -151,3 +151,14 @@ def test_a_carrier_that_waits_for_a_chute_charges_unless_the_way_is_for_empty_ve
     }
     aside = {loaded for cell, loaded in seen if floor.xy(cell)[0] > 12}
     assert aside == ({False} if is_restricted else {False, True}) and any(loaded for _, loaded in seen)
+
+
+def test_an_idle_robot_shuts_nobody_in_a_loop(tmp_path):
+    """Those behind it can't leave sideways when they are wanted elsewhere."""
+    text = RACETRACK.with_suffix(".toml").read_text().replace('"racetrack.lif"', f'"{RACETRACK}"')
+    (tmp_path / "a.toml").write_text(text.partition("[[fault]]")[0])
+    assert skerry("sim", tmp_path / "a.toml", "--out", tmp_path / "out", "--drain", 0).returncode == 0
+    history = read_history(tmp_path / "out")
+    lines = [cell for bay in history.of(events.Layout)[0].bays.values() for cell in bay.line]
+    stands = [span for trail in FloorUse(history, 300).trails.values() for span in trail.stands_on(lines)]
+    assert 1 < max(min(end, 300) - start for start, end in stands) < 20

@@ -74,6 +74,8 @@ def _remark(floor: Floor, layout: TrafficLayout, station: NodeId, berths: int, l
         return "in a passage that is used both ways: robots wait outside"
     if station in floor.eject_ids:
         return "" if bay.line else "no room for a line"
+    if bay.is_a_loop:
+        return "on a loop of its own"
     if not bay.is_off_the_road:
         return "no room for a bay: robots queue in a lane"
     return "no room for more" if len(bay.berths) < berths or len(bay.line) < line else ""

@@ -154,6 +154,9 @@ class Ground(ABC):
     def may_be_slower_than(self, earlier: "Ground") -> bool:
         """Whether some drive may have become longer."""
 
+    def in_sight(self, cell: Cell, radius: float) -> list[Cell]:
+        return self.within(cell, radius)
+
     def opposite(self, move: Move) -> Move:
         return len(self.moves) - 1 - move
 

@@ -377,7 +377,7 @@ class Holds:
 
     def _around(self, cell: Cell) -> tuple[Cell, ...]:
         if (cells := self._in_sight[cell]) is None:
-            cells = self._in_sight[cell] = tuple(self._ground.within(cell, self._sight_steps))
+            cells = self._in_sight[cell] = tuple(self._ground.in_sight(cell, self._sight_steps))
         return cells
 
     def _move(self, origin: Cell, goal: Cell) -> Move:

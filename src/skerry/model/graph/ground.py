@@ -69,7 +69,9 @@ class Graph(Ground):
     def touching(self) -> Mapping[Cell, tuple[Cell, ...]]:
         points = self._points[0] + 1j * self._points[1]
         onward = np.where((self.open | self.backwards(self.open)).T, self._steps.onward, -1)
-        return find_touching(points, np.where(self._free, self._levels, -1), onward, self.ways_out)
+        return find_touching(
+            points, np.where(self._free, self._levels, -1), onward, self.ways_out, self.place
+        )
 
     def node_of(self, cell: Cell) -> Node:
         """The node that is this cell, or else the nearer end of its edge."""
@@ -122,13 +124,16 @@ class Graph(Ground):
         near.update(*(touching.get(other, ()) for other in self.neighbours(cell)))
         return sorted(near - {cell})
 
-    def within(self, cell: Cell, radius: float) -> list[Cell]:
+    def in_sight(self, cell: Cell, radius: float) -> list[Cell]:
         """A radius of one cell takes in all that are `around` it, since a step may be somewhat longer."""
+        return sorted({*self.within(cell, radius), *(self.around(cell) if radius >= 1 else ())})
+
+    def within(self, cell: Cell, radius: float) -> list[Cell]:
         (x, y), (order, xs) = self.point(cell), self._from_the_west
         strip = order[xs.searchsorted(x - radius) : xs.searchsorted(x + radius, "right")]
         is_near = np.hypot(self._points[0, strip] - x, self._points[1, strip] - y) <= radius
         near = strip[is_near & (self._levels[strip] == self._levels[cell])].tolist()
-        return sorted({*near, *(self.around(cell) if radius >= 1 else ())} - {cell})
+        return sorted({*near} - {cell})
 
     def ways_out(self, cell: Cell) -> list[Cell]:
         ways = zip(self._steps.onward[cell].tolist(), self._drivable[cell].tolist(), strict=True)

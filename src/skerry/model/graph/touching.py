@@ -15,19 +15,25 @@ from itertools import product
 import numpy as np
 from numpy.typing import NDArray
 
+from skerry.model.errors import BadInput
 from skerry.model.graph.curves import Points
 from skerry.model.ground import Cell
 
 BODY = 0.7
 """In cells: the middles of two vehicles stay at least so far apart."""
 
+_MOST_TOUCHED = 400
 _FURTHEST = 16  # steps between two that meet on one track
 
 _Numbers = NDArray[np.intp]
 
 
 def find_touching(
-    points: Points, levels: _Numbers, onward: NDArray[np.int32], ways_out: Callable[[Cell], list[Cell]]
+    points: Points,
+    levels: _Numbers,
+    onward: NDArray[np.int32],
+    ways_out: Callable[[Cell], list[Cell]],
+    place: Callable[[Cell], str],
 ) -> dict[Cell, tuple[Cell, ...]]:
     cells, moves = np.nonzero(onward > np.arange(len(points))[:, None])
     pairs = sorted(set(_too_close(points, levels, np.stack([cells, onward[cells, moves]]))))
@@ -36,6 +42,11 @@ def find_touching(
         standoffs.prevent(*pair)
     for pair in pairs:
         for ahead, other in (pair, pair[::-1]):
+            if len(standoffs.touching[other]) > _MOST_TOUCHED:
+                raise BadInput(
+                    f"tracks lie so close together that a robot at {place(other)} would keep others off more "
+                    f"than {_MOST_TOUCHED} cells. Part them, or lower cell_m if the vehicles are smaller"
+                )
             for one in standoffs.neighbours(ahead):
                 if standoffs.is_possible(one, other):
                     standoffs.prevent(one, other)
@@ -63,7 +74,10 @@ class _Standoffs:
         return not all(self._meet_on_one_track(one, mine, other, its) for mine, its in steps)
 
     def _barred(self, cell: Cell, by: Cell) -> list[Cell]:
-        return [way for way in self._ways_out(cell) if way == by or way in self.touching.get(by, ())]
+        """The ways for which it may have to wait. It needn't, if two others are open."""
+        ways = self._ways_out(cell)
+        barred = [way for way in ways if way == by or way in self.touching.get(by, ())]
+        return barred if len(ways) - len(barred) < 2 else []
 
     def _meet_on_one_track(self, one: Cell, mine: Cell, other: Cell, its: Cell) -> bool:
         """Each wants to make a step that it could take back, towards the other. They are not merging."""

@@ -116,7 +116,10 @@ def _bays(road: Road, sidings: dict[Spot, Siding], queues: Queues, induct_line: 
     for node in sorted(spots, key=lambda node: (kind_of(node), road.turn(spots[node]))):
         if siding := sidings.get(spots[node]):
             exits = tuple(map(road.cells, siding.exits))
-            bays[node] = Bay(node, road.cells(siding.berths), road.cells(siding.line), exits, True)
+            berths, line = road.cells(siding.berths), road.cells(siding.line)
+            bays[node] = Bay(
+                node, berths, line, exits, is_off_the_road=road.is_grid, is_a_loop=not road.is_grid
+            )
         else:
             is_induct = kind_of(node) is Kind.INDUCT
             lengths = (induct_line, induct_line) if is_induct else (_CHUTE_LINE, _LONGEST_CHUTE_LINE)

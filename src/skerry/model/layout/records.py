@@ -45,6 +45,8 @@ class Bay(Struct, frozen=True):
     """For each berth, the cells that lead from it onto the road. None of them is in the line."""
     is_off_the_road: bool = False
     """No lane leads through it. Otherwise it lies in a lane, and others have to go round or wait."""
+    is_a_loop: bool = False
+    """It is a side track of a graph. That counts as a lane, since robots leave it only through the berth."""
 
     @property
     def cells(self) -> tuple[Cell, ...]:

@@ -47,6 +47,7 @@ class RoadMap:
         self.depths = find_depths(floor, self.block_at, self.mouths)
         self.narrow = {cell for block in layout.blocks for cell in block.cells}
         """Where a robot that stands can't be passed, or those behind it can't back out."""
+        self.narrow.update(cell for bay in layout.bays.values() if bay.is_a_loop for cell in bay.cells)
         if floor.bars is not None:
             self.narrow.update(np.flatnonzero(floor.bars.any(axis=0)).tolist())
         elif ground.has_one_way_steps:
