@@ -1,9 +1,14 @@
 """Who serves a new plan to whom, on a site of six induct stations and thirty eject stations."""
 
+import tomllib
 from collections import Counter
+from random import Random
 
 import pytest
+from msgspec.structs import replace
 
+from skerry.admin.site_edits import forget_robots
+from skerry.admin.site_folder import SiteFolder
 from skerry.model.errors import MustStop
 from skerry.model.floor import map_text
 from skerry.model.node_names import Kind, id_of, kind_of
@@ -75,3 +80,42 @@ def test_a_plan_that_was_voted_for_is_not_run_under_a_false_seal(site, monkeypat
     assert station.signed.version == 1
     station.hear(transfer.encode(piece), print)
     assert station.signed.version == 2
+
+
+def test_an_eject_station_asks_for_many_pieces_at_once_and_again_for_one_that_was_lost(site):
+    old, station = site.folder.plan(), site.stations[id_of("eject-0")]
+    padded = replace(site.folder.next_plan([old]), revoked=(Random(0).randbytes(50_000),))
+    signed, asked = site.folder.sign(padded, None), []
+
+    def round_trips(lost):
+        station.hear(
+            transfer.encode(transfer.stamp_of(signed, id_of("induct-0"), is_reply=True)), asked.append
+        )
+        sizes = []
+        while asked:
+            requests, asked[:] = list(map(transfer.decode, asked)), []
+            sizes.append(len(requests))
+            for request in (one for one in requests if one.index != lost):
+                station.hear(transfer.encode(transfer.piece_of(signed, request)), asked.append)
+        return sizes
+
+    sizes = round_trips(lost=20)
+    assert sizes[:4] == [1, 16, 16, 15] and len(sizes) == 5 and station.signed.version == 1
+    assert round_trips(lost=None) == [1, 1] and station.signed.version == 2
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        '# robot-1\n[nodes.robot-1]\ndock = "a"\n[nodes.robot-10] # kept\ndock = "b"\n[radio]\nmtu = 1\n',
+        '[nodes.robot-10] # kept\r\ndock = "b"\r\n[nodes."robot-1"]\r\ndock = "a"\r\n[radio]\r\nmtu = 1\r\n',
+        '[nodes]\nrobot-1 = {dock = "a"}\nrobot-10 = {dock = "b"} # kept\n[radio]\nmtu = 1\n',
+    ],
+)
+def test_a_revocation_takes_only_that_robot_out_of_the_file_however_it_is_written(tmp_path, text):
+    (tmp_path / "site.toml").write_bytes(text.encode())
+    assert forget_robots(SiteFolder(tmp_path), ["robot-1"])
+    left = (tmp_path / "site.toml").read_text()
+    assert (
+        tomllib.loads(left) == {"nodes": {"robot-10": {"dock": "b"}}, "radio": {"mtu": 1}} and "kept" in left
+    )

@@ -3,6 +3,7 @@
 import itertools
 import re
 import secrets
+import tomllib
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -112,12 +113,18 @@ def give_new_key(folder: SiteFolder, name: str, running: SitePlan, *, without_ol
 def forget_robots(folder: SiteFolder, names: Iterable[str]) -> bool:
     """For a revocation, which no mistake in `site.toml` may hold up. False if the file can't be edited."""
     try:
-        site: Any = tomlkit.parse(folder.draft_file.read_text(encoding="utf-8-sig"))
-        for name in names:
-            site["nodes"].pop(name, None)
+        tomllib.loads(text := folder.draft_file.read_text(encoding="utf-8-sig"))
+        parts = re.split(
+            r"(?m)^(?=\[nodes\.)", text
+        )  # tomlkit would take long over the whole of a large site
+        for name, index in itertools.product(names, range(len(parts))):
+            if re.search(rf"{name}\b", parts[index]):
+                part: Any = tomlkit.parse(parts[index])
+                part.get("nodes", {}).pop(name, None)
+                parts[index] = tomlkit.dumps(part)
     except (OSError, TOMLKitError, ValueError, LookupError, TypeError, AttributeError):
         return False
-    write_file(folder.draft_file, tomlkit.dumps(site).encode())
+    write_file(folder.draft_file, "".join(parts).encode())
     return True
 
 

@@ -16,6 +16,14 @@ _OFFERS = (0.0, 1), (0.25, 1), (0.5, 2), (0.5, 3), (1.0, 3), (2.0, 3)
 """Each comes so many seconds after the last, and goes to so many shares."""
 
 _SHARES = 3
+_WINDOW_MAX = 16
+_REQUESTS_MAX = 128  # that may wait in an induct station's socket
+
+
+def window_for(signed: SignedPlan) -> int:
+    """How many pieces an eject station asks for at once."""
+    inducts, ejects = (len(signed.plan.existing(kind)) for kind in (Kind.INDUCT, Kind.EJECT))
+    return max(1, min(_WINDOW_MAX, _REQUESTS_MAX * inducts // ejects))
 
 
 class PlanRelay:

@@ -85,7 +85,7 @@ def piece_at(data: bytes, index: int) -> tuple[int, bytes, bytes] | None:
     """The number of pieces, this one, and its path. What has no seal has no pieces."""
     if not is_sealed(data):
         return None
-    pieces, levels = _tree(data[SEAL_BYTES:], seal_of(data).room)
+    pieces, levels = _tree_of(data)
     if not 0 <= index < len(pieces):
         return None
     if index == 0:
@@ -103,6 +103,10 @@ def root_of(piece: bytes, index: int, count: int, path: bytes) -> bytes:
 
 
 @lru_cache(maxsize=4)
+def _tree_of(data: bytes) -> tuple[list[bytes], list[list[bytes]]]:
+    return _tree(data[SEAL_BYTES:], seal_of(data).room)
+
+
 def _tree(contents: bytes, room: int) -> tuple[list[bytes], list[list[bytes]]]:
     """The pieces, with an empty one in the seal's place, and the hashes of each level below the root."""
     for height in range(PIECES_MAX.bit_length()):
