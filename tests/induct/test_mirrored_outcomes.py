@@ -1,7 +1,10 @@
 """A mirror's stream of outcomes skips none, and shows none that could be undone."""
 
+import pytest
+
+from skerry.model.ledger_rows import OutcomeKind, RowOutcome
 from skerry.model.tasks import StatusCode
-from tests.induct.fake_site import FIRST, HOME, SECOND
+from tests.induct.fake_site import FIRST, HOME, SECOND, UNIX_S
 from tests.induct.test_evacuation import cut_from_the_mirrors, evacuate, with_parcels
 
 
@@ -107,3 +110,28 @@ def test_a_cursor_whose_outcome_was_corrected_repeats_nothing_and_a_foreign_one_
     for at in (HOME, FIRST):
         assert not stream(site, at, last.cursor + 1)
         assert words(stream(site, at, last.cursor + 100_000)) == ["a"]
+
+
+@pytest.mark.parametrize("owner_is_dead", [False, True])
+def test_a_receipt_that_only_adds_the_time_to_a_carriers_report_is_no_second_outcome(owner_is_dead):
+    site = with_parcels("p")
+    (task,) = site.hardware[HOME].parcels
+
+    def deliver(at, time):
+        ledger = site.nodes[at]._held[HOME].ledger
+        row = ledger.rows[task].with_end(RowOutcome(OutcomeKind.DELIVERED, at=time))
+        site.call(at, lambda *_: ledger.write(row))
+
+    site.cut.add(SECOND)
+    deliver(SECOND, UNIX_S)
+    deliver(HOME, 0.0)
+    site.run(3)
+    (told,) = stream(site, HOME)
+    if owner_is_dead:
+        site.crash(HOME)
+    site.cut.clear()
+    site.run(10)
+    assert stream(site, FIRST) == (told,)
+    site.restart(HOME)
+    site.run(3)
+    assert stream(site, HOME) == (told,)

@@ -23,15 +23,13 @@ from skerry.model.ports import NodeContext
 
 
 def evacuated(state: Snapshot, context: NodeContext, incarnation: int) -> Snapshot:
-    epoch, rows, wall = state.header.next_epoch, dict(state.rows), context.wall()
-    on_the_belt = (row for row in rows.values() if is_surely_on_the_belt(row, state.header))
+    epoch, table, wall = state.header.next_epoch, state.table.copy(), context.wall()
+    on_the_belt = (row for row in state.rows.values() if is_surely_on_the_belt(row, state.header))
     in_order = sorted(on_the_belt, key=attrgetter("serial"))
     for cursor, row in enumerate(in_order, first_number(epoch, context.random)):
-        rows[row.task] = replace(
-            row.with_end(RowOutcome(OutcomeKind.CANCELLED, cursor, wall)), renewed=cursor
-        )
+        table.put(replace(row.with_end(RowOutcome(OutcomeKind.CANCELLED, cursor, wall)), renewed=cursor))
     header = LedgerHeader(epoch=epoch, incarnation=incarnation, evacuated_epoch=epoch)
-    return Snapshot(state.header.join(header), rows)
+    return Snapshot(state.header.join(header), table)
 
 
 def is_surely_on_the_belt(row: Row, header: LedgerHeader) -> bool:

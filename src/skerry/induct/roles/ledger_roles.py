@@ -274,6 +274,8 @@ class HeldLedger:
             self._mirrored_outcomes.on_change(task)
         if committed and committed.needs_vote and self.ledger.is_member:
             self.ledger.write(committed.with_next_vote())
+        if row and committed and row.has_lost_the_cursor_of(committed):  # or it would be streamed again
+            self.ledger.write(replace(row, end=row.end._replace(cursor=committed.end.cursor)))
         if row and row.end.kind is OutcomeKind.UNCONFIRMED and not row.rejected:
             self.expects_carrier_until = now + _EXPECT_CARRIER_S
         if not isinstance(primary := self.role, Primary):
