@@ -210,3 +210,15 @@ def test_an_evacuation_whose_mirror_dies_takes_effect_wholly_or_not_at_all(after
         ("cancelled", "cancelled", 0),
         ("delivered", "delivered", 2),
     )
+
+
+def test_a_cancelled_parcel_that_the_belts_file_lacks_is_diverted_too(monkeypatch):
+    """Fuzz seed 700013539. It would stand at the head of a belt that has no scanner."""
+    site, diverted = with_parcels("p"), []
+    site.crash(HOME)
+    evacuate(site)
+    task, _ = site.hardware[HOME].parcels.popitem()
+    monkeypatch.setattr(site.hardware[HOME], "divert", diverted.append)
+    site.start(HOME)
+    site.run(3)
+    assert diverted == [task]

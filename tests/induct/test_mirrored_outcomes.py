@@ -135,3 +135,13 @@ def test_a_receipt_that_only_adds_the_time_to_a_carriers_report_is_no_second_out
     site.restart(HOME)
     site.run(3)
     assert stream(site, HOME) == (told,)
+
+
+def test_an_owner_that_has_yet_to_learn_of_its_evacuation_does_not_take_its_cursors_for_foreign():
+    """Fuzz seed 700013595."""
+    site = with_parcels("a", "b")
+    site.ask(HOME, "cancel", "a")
+    cut_from_the_mirrors(site)
+    evacuate(site)
+    last = stream(site, FIRST)[-1]
+    assert site.ask(HOME, "outcomes", last.cursor, 50).code is StatusCode.UNAVAILABLE

@@ -2,6 +2,7 @@
 
 from collections.abc import Container
 
+from skerry.ledger.evacuation import was_open_when_evacuated
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import EPOCH_SHIFT, OutcomeKind
 from skerry.model.node_names import NodeId
@@ -18,6 +19,17 @@ def correct_belt_list(belt: Belt, ledger: Replica, followed: Container[str], rec
     for label, robot in belt.in_doubt().items():
         if label.task not in followed and _ledger_knows_better(belt, ledger, label.task, robot):
             belt.call_off(label.task)
+    if ledger.header.evacuated_epoch >= max(ledger.header.horizon >> EPOCH_SHIFT, 1):
+        _divert_unlisted(belt, ledger)
+
+
+def _divert_unlisted(belt: Belt, ledger: Replica) -> None:
+    """The list may lack a parcel that an evacuation has cancelled, and no open row now puts it back."""
+    listed = {label.task for label in (*belt.scan(), *belt.in_doubt())}
+    for task, row in ledger.rows.items():
+        is_cancelled = not row.open and was_open_when_evacuated(row, ledger.header)
+        if is_cancelled and not (task in listed or belt.has_diverted(task)):
+            belt.divert(task)
 
 
 def _ledger_knows_better(belt: Belt, ledger: Replica, task: str, robot: NodeId) -> bool:

@@ -13,6 +13,7 @@ from skerry.model.node_names import NodeId
 from skerry.model.requests import PAGE_MAX, NumberedOutcome, OutcomeListing
 from skerry.model.tasks import StatusCode
 
+_NO_MORE = OutcomeListing(StatusCode.OK)  # it needs the most evidence
 _SKIPS = "outcomes after this cursor are no longer kept. To go on without them, ask with Last-Event-ID: {}"
 
 
@@ -40,12 +41,15 @@ class OutcomeReads(Answering):
         def poll(now: float) -> OutcomeListing | None:
             held.react(now)
             if isinstance(held.role, Mirror):
-                if not evidence.supports(OutcomeListing(StatusCode.OK), now):
+                if not evidence.supports(_NO_MORE, now):
                     return None
                 return _at_a_mirror(held, after, upto_in_volume.get(ledger.installed.volume, 0), limit, told)
             is_sequencer = ledger.generation and ledger.generation.replicas[0] == self._context.me
             if not (is_sequencer and isinstance(held.role, Primary)):
                 return OutcomeListing(StatusCode.UNAVAILABLE, detail=self._readiness.trouble(held))
+            # A cursor that it has not given out may be from an evacuation of which it has yet to learn.
+            if after >= held.role.sequencer.position and not evidence.supports(_NO_MORE, now):
+                return None
             if held.role.sequencer.would_skip(after):
                 return _gone(held)
             outcomes = held.outcomes(after, limit)
