@@ -92,3 +92,8 @@ def test_a_cursor_tells_the_repeat_of_an_early_outcome_from_its_correction():
         assert cursor.advance("induct-0", position, "P#1@0/ab", reason, is_early=is_early) is is_new
         text = str(cursor)
     assert text == "0:9"
+
+
+def test_a_station_with_a_head_start_is_the_only_one_that_is_asked():
+    race = Race(lambda _: threading.Event().wait(0.4), ["busy", "mirror"], (), head_start_s=60)
+    assert next(iter(race)) == ("busy", False) and list(race.unasked) == ["mirror"]

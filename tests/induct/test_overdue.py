@@ -647,3 +647,22 @@ class TestSplitWire:
         assert site.outcome("p") == "waiting"
         site.run(30)
         assert site.outcome("p") == "eject_down"
+
+
+@known_issue(920, "a write that a split has kept from being committed is never taken back")
+def test_a_parcel_is_not_given_up_for_a_chute_that_has_been_back_for_minutes() -> None:
+    site = FakeSite(5, late=[0])
+    site.run(2)
+    assert site.submit("p") is StatusCode.SAVED
+    site.crash(EJECT)
+    side = {HOME, FIRST, EJECT, None}
+    site.fate = lambda at: (
+        math.inf if site.counts["eject_down"] and (at.node in side) != (at.to in side) else 0.0
+    )
+    site.run(400, until=lambda: site.counts["eject_down"])
+    site.start(EJECT)
+    site.run(120)
+    assert site.counts["eject_down"] and site.outcome("p", SECOND) == "waiting"
+    site.fate = lambda at: 0.0
+    site.run(10)
+    expect(site.outcome("p") == "waiting", site.outcome("p"))

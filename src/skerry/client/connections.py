@@ -69,6 +69,7 @@ class Connections:
         self._pools: dict[str, httpx.Client] = {}
         self._replica_that_answered: dict[str, str] = {}
         self._stamps: dict[str, str] = {}
+        self._answered_at: dict[str, float] = {}
         self._silent_at: dict[str, float] = {}  # these are asked last, so that others get their turn
 
     def close(self) -> None:
@@ -125,6 +126,7 @@ class Connections:
             self._silent_at[induct] = time.monotonic()
             return Sent(no_answer(induct, error), not isinstance(error, _NEVER_SENT), expired_at)
         self._silent_at.pop(induct, None)
+        self._answered_at[induct] = time.monotonic()
         return Sent(reply, True, expired_at)
 
     @property
@@ -165,8 +167,14 @@ class Connections:
             self._silent_at[station] = time.monotonic()
             raise Unknown(no_answer(station, error).detail) from None
 
-    def race(self, read: Callable[[str], T], stations: Iterable[str], stop_at: float = inf) -> Race[T]:
-        return Race(read, stations, self._silent_at, stop_at)
+    def race(
+        self,
+        read: Callable[[str], T],
+        stations: Iterable[str],
+        stop_at: float = inf,
+        head_start_s: float = 0.0,
+    ) -> Race[T]:
+        return Race(read, stations, self._silent_at, stop_at, head_start_s)
 
     def each(self, call: Callable[[str], T], inducts: Iterable[str] | None = None) -> dict[str, T]:
         """Calls a function for every station at the same time, so that silent ones delay it only once."""

@@ -1,8 +1,8 @@
 """Asks one station after another for the same thing, without waiting for those that are slow.
 
 A computer that has lost its power answers nothing, so only time tells it from a slow one. While no answer
-comes, twice as many stations are therefore asked at each step. Only reads may race: a call that has lost goes
-on by itself, and nobody learns how it ended.
+comes, four times as many stations are therefore asked at each step. Only reads may race: a call that has
+lost goes on by itself, and nobody learns how it ended.
 """
 
 import threading
@@ -23,21 +23,27 @@ class Race(Generic[T]):
     """Yields each station with its call's result, as they come. Calls begin only while it is being read."""
 
     def __init__(
-        self, call: Callable[[str], T], stations: Iterable[str], silent: Container[str], stop_at: float = inf
+        self,
+        call: Callable[[str], T],
+        stations: Iterable[str],
+        silent: Container[str],
+        stop_at: float = inf,
+        head_start_s: float = 0.0,
     ) -> None:
-        """Those that were `silent` last time are asked in their turn, but not waited for."""
+        """Those that were `silent` last time are asked in their turn, but not waited for. The first station
+        has `head_start_s` more than the others."""
         self._call = call
         self._silent = silent
         self._stop_at = stop_at
+        self._head_start_s = head_start_s
         self._running: dict[str, Future[T]] = {}
         self.unasked = deque(stations)
 
     def __iter__(self) -> Iterator[tuple[str, T]]:
-        width = 1
+        width, wait_s = 1, _SLOW_S + self._head_start_s
         while self._begin(width):
-            wait_s = _SLOW_S if self.unasked else None
-            done = wait(self._running.values(), wait_s, FIRST_COMPLETED).done
-            width = len(done) or 2 * width
+            done = wait(self._running.values(), wait_s if self.unasked else None, FIRST_COMPLETED).done
+            width, wait_s = len(done) or 4 * width, _SLOW_S
             for station in [station for station, result in self._running.items() if result in done]:
                 yield station, self._running.pop(station).result()
 

@@ -41,6 +41,7 @@ from skerry.model.tasks import (
 
 BRIEF_S = 0.3  # for a station whose answer others can do without
 _SURVEY_S = 2.0
+_BUSY_S = 1.0
 _PAUSE_S = 0.5
 _OVERTIME_S = 15.0  # once its patience has ended, a call goes on to further stations for so long
 _SURE_HOLDERS = 4  # of a ledger with more replicas, so many know of it
@@ -261,7 +262,9 @@ class Transport(Connections):
             ).reply
 
         replies, subject, began = [], _subject(path), time.monotonic()
-        race = self.race(ask, self.candidates(induct, among), stop_at)
+        # One that has just answered is busy and not dead, and racing every read would add to the site's load.
+        is_busy = not is_brief and began < self._answered_at.get(induct, -inf) + _BUSY_S
+        race = self.race(ask, self.candidates(induct, among), stop_at, _BUSY_S * is_busy)
         for station, reply in race:
             own = race.wait_for(induct, began + BRIEF_S) if reply.is_not_saved_so_far else None
             if own and (own.ok or own.has_no_task):
