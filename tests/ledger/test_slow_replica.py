@@ -1,6 +1,7 @@
 """Bug 536: a station whose disk is slow served, but was long in getting back into its ledgers."""
 
 from collections import Counter
+from functools import partial
 
 import pytest
 
@@ -18,10 +19,10 @@ SYNCS_A_COMMIT = 2  # at most: the database and its count file
 class SlowDiskSite(FakeSite):
     """Its stations write behind, as on a site. The commits of those that are `slow` take time."""
 
-    def __init__(self, slow=(SLOW,)) -> None:
+    def __init__(self, slow=(SLOW,), inducts=6) -> None:
         self.sync_s, self._slow = 0.0, slow
         self._barcodes = map(str, range(10**6))
-        super().__init__(6, robots=0, queue=1000)
+        super().__init__(inducts, robots=0, queue=1000)
         self.run(2)
 
     def _gated(self, dock, wire, hardware):
@@ -60,6 +61,27 @@ def test_a_station_with_a_slow_disk_serves_again_soon_after_a_restart(restarted:
     slow = answers.pop(SLOW)
     assert all(codes.keys() == {StatusCode.SAVED} for codes in answers.values())
     assert slow.keys() == {StatusCode.SAVED}
+
+
+@pytest.mark.parametrize(("inducts", "least", "most"), [(1, 1, 2), (6, 2, 4)])
+def test_a_save_waits_for_the_commits_of_its_own_row_and_for_no_later_ones(inducts, least, most):
+    site, took_s = SlowDiskSite(range(HOME, HOME + 6), inducts), []
+    site.sync_s = 0.05
+
+    def note(asked_at, answer):
+        assert answer.code is StatusCode.SAVED
+        took_s.append(site.now - asked_at)
+
+    def submit(barcode, node, now):
+        node.requests.submit(TaskRequest(barcode, EJECT), now, node.gated(partial(note, site.now)))
+
+    for number in range(100):
+        site.call(HOME, partial(submit, str(number)))
+        site.run(0.013)
+    site.run(1)
+    commit_s = SYNCS_A_COMMIT * site.sync_s
+    assert len(took_s) == 100
+    assert least * commit_s - 1e-6 <= min(took_s) <= max(took_s) < most * commit_s + 0.02
 
 
 def test_a_ledger_is_founded_though_its_fetch_takes_a_second() -> None:

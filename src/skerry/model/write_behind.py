@@ -69,11 +69,16 @@ class WriteBehindDisk:
         else:
             self._hold(action, may_drop)
 
-    def answering(self, reply: Callable[[AnyAnswer], None]) -> Callable[[AnyAnswer], None]:
-        """The reply to give the logic. Whoever waits for the answer has to give it up in time."""
+    def answering(
+        self, reply: Callable[[AnyAnswer], None], is_synced: Callable[[AnyAnswer], bool] = lambda _: False
+    ) -> Callable[[AnyAnswer], None]:
+        """The reply to give the logic. Whoever waits for the answer has to give it up in time.
+
+        `is_synced` says that an answer rests on none of the changes that are still under way.
+        """
 
         def answer_when_synced(answer: AnyAnswer) -> None:
-            if answer.code in _RESTING_ON_NO_DISK:
+            if answer.code in _RESTING_ON_NO_DISK or is_synced(answer):
                 reply(answer)
             elif self._fault and (self._queued or self._writing):
                 reply(type(answer)(StatusCode.UNAVAILABLE, detail=DISK_FAILING))
