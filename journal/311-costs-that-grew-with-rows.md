@@ -27,9 +27,14 @@ These are bytes written to the device for one commit of one row.
 The floor is about 5 kB, since a sync writes at least one block of the file system. The table that is only appended to would have needed compaction and a migration, for 15%.
 
 The other half was the count of commits. A mirror stored `committed_upto` in a commit of its own. It now rides on the next commit of any ledger on that disk.
+That gave 306 kB a parcel. The count file, which was synced once a second, is now synced every five.
 
 Small pages had a cost that we had not foreseen. The log's limit is in pages, and a busy station filled it in ten commits. Emptying it takes three syncs, which
 cut the throughput on slow disks. So a station with mirrors has a log of 4.5 MB.
+
+## The third sync
+Under load an answer waited at the gate for other tasks' changes, so a save took up to six syncs' time: two at its station, two at the mirrors, and two more at its station.
+It now passes if its own row and the ledger's generation are synced. On virtual time, with commits of 0.1 s, the slowest of 100 saves went from 0.59 s to under 0.42.
 
 ## What was left
 A lone save takes two syncs in a row, the owner's and then its mirrors'. Sending before the owner's sync would save one, but a crash would then look like a restored disk,

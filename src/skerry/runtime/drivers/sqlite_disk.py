@@ -15,7 +15,7 @@ an older release has made, whose entries come with no number, so such a file tak
 A power cut can leave a count behind or torn. So the count file holds it twice, in two *slots*. Where a loss
 has to be noticed, one slot is synced before the other is written, and two bad slots are corruption too.
 That sync may *lag*, so that a commit takes only one. Damage then goes unnoticed only in the commits of the
-last moment before a power cut, and the file passes for an old one, which mirrors elsewhere make up for.
+last seconds before a power cut, and the file passes for an old one, which mirrors elsewhere make up for.
 """
 
 import glob
@@ -52,6 +52,7 @@ _COMMITS_KEY = "disk/commits"
 _COUNT_BYTES = 8
 _SLOTS = (0, 4096)  # in blocks of their own, so that one torn write can't spoil both
 _PROBE_EVERY_S = 5.0
+_COUNT_LAG_S = 5.0  # a sync of the count wears the disk as much as a commit
 _SHARE_FOR_COUNTS = 0.05  # of the disk's time
 _ENTRIES_A_STATEMENT = 32
 # A commit writes whole pages to the log, and a row has under 200 bytes. A file keeps its page size.
@@ -138,7 +139,7 @@ class SqliteDisk:
             self._write_count(sync=True)
         except OSError:
             self._failing = True
-        self._sync_count_at = began_at + (time.monotonic() - began_at) / _SHARE_FOR_COUNTS
+        self._sync_count_at = began_at + max(_COUNT_LAG_S, (time.monotonic() - began_at) / _SHARE_FOR_COUNTS)
 
     def close(self) -> None:
         self._db.close()
