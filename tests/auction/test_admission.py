@@ -101,6 +101,21 @@ def test_a_flood_holds_no_parcel_back_at_a_door_that_has_no_share_in_it() -> Non
     assert listed(rig) == FLOOD[:3]
 
 
+def test_stations_do_not_all_rush_into_the_room_that_a_merge_makes_in_a_full_table() -> None:
+    rig = doors(most_listed=100, most_unclaimed=999)
+    rig.offer(*FLOOD)
+    rig.run(10)
+    for first in range(0, 30, 10):
+        for door in range(1, 8):
+            rig.offer(*(f"{task}@{door}" for task in FLOOD[first : first + 10]), at=INDUCT + door)
+        rig.run(0.6)
+    assert len(rig.tasks) == len(FLOOD) + 7 * 8
+    for task in FLOOD:
+        rig.members[INDUCT].participant.close(task, rig.members[INDUCT].now)
+    rig.run(3)
+    assert 100 <= len(rig.tasks) - len(FLOOD) <= 107
+
+
 def test_a_trailer_is_listed_as_it_is_saved_however_slow_that_is() -> None:
     rig = hall(*range(10, 70), halted=False)
     rig.members[INDUCT].participant.expect(48)

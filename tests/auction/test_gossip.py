@@ -7,6 +7,7 @@ import pytest
 from skerry.auction.consensus.records import RecordStore
 from skerry.auction.gossip.anti_entropy import AntiEntropy
 from skerry.auction.gossip.config import GossipConfig
+from skerry.auction.gossip.message_format import QUIET
 from skerry.auction.gossip.naps import Naps
 from skerry.auction.gossip.neighbours import Neighbours
 from skerry.model.node_names import NOBODY
@@ -39,14 +40,14 @@ def test_a_station_that_is_late_because_it_is_busy_naps_no_longer() -> None:
     assert naps.take(99, quiet=False, weak=False) == nap_s(0.003)
 
 
-@pytest.mark.parametrize(("calm_delay_s", "overloaded"), [(0.003, True), (0.012, False)])
-def test_frames_are_late_only_beside_the_radios_own_delay(calm_delay_s: float, overloaded: bool) -> None:
+@pytest.mark.parametrize(("calm_delay_s", "are_late"), [(0.003, True), (0.012, False)])
+def test_frames_are_late_only_beside_the_radios_own_delay(calm_delay_s: float, are_late: bool) -> None:
     naps = Naps(CONFIG, Random(1))
     for tick in range(300):
         naps.on_news(1, tick - calm_delay_s, tick)
     for tick in range(300, 400):
         naps.on_news(10, tick - 0.013, tick)
-    assert naps.is_overloaded(399) == overloaded
+    assert (naps.round_trip_s > 4 * 0.013) == are_late
 
 
 def test_naps_grow_when_frames_are_late_but_not_without_end() -> None:
@@ -124,6 +125,43 @@ def test_questions_to_deaf_neighbours_do_not_put_off_the_one_that_can_answer() -
     deaf = {neighbour: bytes([1]) for neighbour in range(2, 12)}
     asked = questions({**deaf, 1: bytes([1, *deaf])}, seed=1)
     assert 1 in [peer for ms, peer in asked if ms < 300]
+
+
+def in_a_crowd(*, rush: bool = False) -> AntiEntropy:
+    random = Random(1)
+    neighbours, naps = Neighbours(0, CONFIG, 6000, random), Naps(CONFIG, random)
+    for other in range(1, 9):
+        hear(neighbours, other, bytes([1, *range(1, 9)]), other == 8, 100.0)
+    neighbours.hello(100, 100.0)
+    naps.on_news(20 * rush, 100.0, 100.0)
+    return AntiEntropy(RecordStore(), neighbours, naps, CONFIG, random)
+
+
+def test_a_robot_that_has_driven_out_of_a_crowd_asks_the_one_that_it_still_hears() -> None:
+    """It asked each of the others a dozen times first."""
+    anti_entropy, asked = in_a_crowd(), []
+    for gone in (1, 2):
+        anti_entropy.compare(gone, gone, 0, 100.0, to_me=False)
+    for ms in range(200):
+        if ms == 150:
+            anti_entropy.compare(8, 8, QUIET, 100.15, to_me=False)
+        asked.append(anti_entropy.question(100, 100 + ms / 1000)[0])
+    assert 8 in asked and {1, 2} <= set(asked[:100])
+
+
+@pytest.mark.parametrize("rush", [False, True])
+def test_in_a_rush_nobody_asks_a_quiet_neighbour_that_has_relays_of_its_own(rush: bool) -> None:
+    anti_entropy = in_a_crowd(rush=rush)
+    for relay in range(1, 8):
+        anti_entropy.compare(relay, 0, 0, 100.0, to_me=False)
+    anti_entropy.compare(8, 8, QUIET, 100.0, to_me=False)
+    assert anti_entropy.question(100, 100.099)[0] == (NOBODY if rush else 8)
+
+
+def test_naps_are_shorter_in_a_wave() -> None:
+    naps = Naps(CONFIG, Random(1))
+    naps.on_news(100, 98.997, 99)
+    assert naps.take(99, quiet=False, weak=False) == pytest.approx(nap_s(0.003) / 2)
 
 
 def test_a_node_with_few_neighbours_says_hello_in_every_frame_even_when_it_asks() -> None:

@@ -9,16 +9,16 @@ def without_same_stamps(frames: Sequence[bytes], plan_digest: bytes) -> Sequence
     """The strategy's frames, or None if the exchange of plans has to see any of the others."""
     stamps = 0
     for frame in frames:
-        if _begins_with(frame, MARK):
-            if not _begins_with(frame, MARK_BEFORE_DIGEST) or plan_digest not in frame:
+        if _begins_with(frame, len(frame), MARK):
+            if not _begins_with(frame, len(frame), MARK_BEFORE_DIGEST) or plan_digest not in frame:
                 return None
             stamps += 1
-    return [frame for frame in frames if not _begins_with(frame, MARK)] if stamps else frames
+    return [frame for frame in frames if not _begins_with(frame, len(frame), MARK)] if stamps else frames
 
 
-def _begins_with(frame: bytes, mark: bytes) -> bool:
+def _begins_with(frame: bytes, size: int, mark: bytes) -> bool:
     """Compiled, this is cheaper than the method."""
     at = 0
-    while at < len(mark) and at < len(frame) and frame[at] == mark[at]:
+    while at < len(mark) and at < size and frame[at] == mark[at]:
         at += 1
     return at == len(mark)

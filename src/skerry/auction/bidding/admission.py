@@ -5,16 +5,19 @@ many on the site are, a station lists hardly any more, unless it has a bid to ti
 then costs the fleet little more than the robots have room for in their bundles.
 
 When islands meet, every node has to learn all that the other side has listed. So once the table is large,
-a station lists only the head of its belt. But if every station gets dozens of parcels in one instant, none
-knows yet how large the table will be. `flood_tally` deals with that.
+a station lists only the head of its belt. All stations see at once when a full table has room again, as when
+a merge brings word of the other side's pickups. So they refill it at a fixed rate. If every station gets
+dozens of parcels in one instant, none knows yet how large the table will be. `flood_tally` deals with that.
 
 None of this delays a pickup: a robot in a berth is awarded a parcel whether that is listed or not.
 
 The views of a fleet that stands still must come to rest, so there listing ends soon after the last arrival.
 """
 
+from math import inf
+
 from skerry.auction.bidding.config import BiddingConfig
-from skerry.auction.bidding.flood_tally import FloodTally
+from skerry.auction.bidding.flood_tally import LISTINGS_A_SECOND, FloodTally
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.gossip import Publisher
 from skerry.model.node_names import NOBODY
@@ -23,6 +26,7 @@ from skerry.model.ports import NodeContext
 _HALTED_LISTING_S = 6.0
 _HEAD = 8
 """The parcels that a station may list however large the table is."""
+_REFILLING_S = 5.0
 _OWN_UNCLAIMED = 2
 """The unclaimed parcels that it may have however many the other stations have."""
 
@@ -32,10 +36,11 @@ class Admission:
         self, context: NodeContext, table: ClaimTable, publisher: Publisher, config: BiddingConfig
     ) -> None:
         self._induct = context.me
+        self._context = context
         self._table = table
         self._config = config
         self._tally = FloodTally(context.me, table.heartbeats, publisher, config.most_listed)
-        self.on_listed, self.waits_until_s = self._tally.on_listed, self._tally.held_until_s
+        self._listed_s = self._full_s = -inf
         self._waiting = 0
         self._belt_changed_s = 0.0
 
@@ -45,6 +50,13 @@ class Admission:
         if waiting != self._waiting:
             self._waiting, self._belt_changed_s = waiting, logical_now_s
 
+    def on_listed(self, logical_now_s: float) -> None:
+        self._listed_s = logical_now_s
+
+    def waits_until_s(self) -> float:
+        """Nothing is listed before this."""
+        return self._tally.held_until_s(self._listed_s)
+
     def allows(self, requires: int, logical_now_s: float, *, has_bid: bool = False) -> bool:
         """Whether the station may now list one more parcel with these requirements."""
         listing = self._table.listings.get(self._induct)
@@ -53,7 +65,7 @@ class Admission:
         if listing is None:
             return True
         alike = [claim for claim in listing.in_order() if claim.requires == requires]
-        if len(alike) >= _HEAD and self._is_table_full():
+        if len(alike) >= _HEAD and not self._has_room(logical_now_s):
             return False
         claims = (claim for claim in listing.in_order() if claim.robot != NOBODY)
         if logical_now_s > self._belt_changed_s + _HALTED_LISTING_S and all(claim.halted for claim in claims):
@@ -63,5 +75,9 @@ class Admission:
             return True
         return sum(listing.unclaimed for listing in self._table.listings.values()) < most_unclaimed
 
-    def _is_table_full(self) -> bool:
-        return sum(listing.count for listing in self._table.listings.values()) >= self._config.most_listed
+    def _has_room(self, logical_now_s: float) -> bool:
+        if sum(listing.count for listing in self._table.listings.values()) >= self._config.most_listed:
+            self._full_s = logical_now_s
+            return False
+        turn_s = len(self._context.floor.induct_ids) / LISTINGS_A_SECOND
+        return logical_now_s >= min(self._full_s + _REFILLING_S, self._listed_s + turn_s)

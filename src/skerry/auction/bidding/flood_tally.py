@@ -14,7 +14,7 @@ from math import inf, log
 from random import Random
 
 from skerry.auction.consensus.claim_table import JUMPED
-from skerry.auction.consensus.leases import BITS, INTERVAL_S, INTERVALS_KEPT, HeartbeatBitmap
+from skerry.auction.consensus.leases import BITS, HeartbeatBitmap
 from skerry.auction.gossip import Publisher
 from skerry.model.node_names import NodeId
 
@@ -26,7 +26,7 @@ _LISTEN_S = 0.08
 _FLOOD_SHARE = 0.8
 """It is a flood if the whole dozens would fill this much of the table."""
 _OTHERS_SAVE_S, _LONGEST_HOLD_S = 1.0, 5.0
-_LISTINGS_A_SECOND = 80.0
+LISTINGS_A_SECOND = 80.0
 
 
 class FloodTally:
@@ -38,20 +38,20 @@ class FloodTally:
         self._heartbeats = heartbeats
         self._publisher = publisher
         self._flood_dozens = _FLOOD_SHARE * most_listed / _DOZEN
-        self._last_s = self._told_s = self._began_s = self._listed_s = -inf
+        self._last_s = self._told_s = self._began_s = -inf
         self._saved = self._saving = 0
         self._dozens = 0
         """Of the longest run since this station's bits were last clear."""
 
     def observe(self, saved: int, saving: int, logical_now_s: float) -> None:
         """Takes how many parcels have come since the last call, and how many tasks are being saved."""
+        if self._dozens and not self._heartbeats.vouches_for(self._bits[0], halted=False):
+            self._dozens = 0
         has_grown, self._saving = saved or saving > self._saving, saving
         if not has_grown:
             return
         if logical_now_s > self._last_s + _RUN_GAP_S:
             self._saved = 0
-        if logical_now_s > self._told_s + INTERVALS_KEPT * INTERVAL_S:
-            self._dozens = 0
         self._last_s, self._saved = logical_now_s, self._saved + saved
         if dozens := (self._saved + saving) // _DOZEN:
             if not self._dozens:
@@ -60,10 +60,8 @@ class FloodTally:
             for bit in self._bits[:dozens]:
                 self._publisher.heartbeat(bit, logical_now_s, halted=False)
 
-    def on_listed(self, logical_now_s: float) -> None:
-        self._listed_s = logical_now_s
-
-    def held_until_s(self) -> float:
+    def held_until_s(self, listed_s: float) -> float:
+        """Takes the time of the station's last listing."""
         if not self._dozens:
             return -inf
         clear = sum(not self._heartbeats.vouches_for(bit, halted=False) for bit in _TALLY)
@@ -71,4 +69,4 @@ class FloodTally:
         if dozens < self._flood_dozens:
             return self._began_s + _LISTEN_S
         saved_s = min(self._told_s + _OTHERS_SAVE_S, self._began_s + _LONGEST_HOLD_S)
-        return max(saved_s, self._listed_s + dozens / self._dozens / _LISTINGS_A_SECOND)
+        return max(saved_s, listed_s + dozens / self._dozens / LISTINGS_A_SECOND)

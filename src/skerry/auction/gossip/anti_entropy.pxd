@@ -5,8 +5,8 @@ from skerry.auction.gossip.naps cimport Naps
 from skerry.auction.gossip.neighbours cimport Neighbours
 from skerry.model.flat cimport Dice, FlatTable
 
-cdef double inf, _LATELY_S, _JAMMED_AFTER_S, _AT_ONCE_S, _AGAIN_S, _HASTY_SHARE, _FORGOTTEN_AFTER_S
-cdef long long BUSY, REPLY, FEW, NOBODY, _DIGESTS_REMEMBERED, _FEW_SENDERS, _QUESTION_OVERHEAD_BYTES
+cdef double inf, _UNHEARD_S, _LATELY_S, _JAMMED_AFTER_S, _AT_ONCE_S, _AGAIN_S, _HASTY_SHARE, _FORGOTTEN_AFTER_S
+cdef long long BUSY, QUIET, REPLY, FEW, NOBODY, _DIGESTS_REMEMBERED, _FEW_SENDERS, _QUESTION_OVERHEAD_BYTES
 cdef Py_ssize_t _TRIES_IN_A_ROW, _DIGEST, _SENT_S, _ASK_S, _TRIES
 
 @cython.final
@@ -30,7 +30,7 @@ cdef class AntiEntropy:
     cdef Py_ssize_t _choose(self, double logical_now_s)
     cdef _put_off_strong_links(self, long long peer, double logical_now_s)
     cdef _note_sender(self, long long sender, double sent_s)
-    cdef bint _hears_few(self, double logical_now_s)
+    cdef bint hears_few(self, double logical_now_s)
     cdef double _last_heard_s(self)
     cdef bint _was_held(self, long long digest, double sent_s)
     cdef _pace(self, Py_ssize_t row, Py_ssize_t summary_bytes, double logical_now_s)

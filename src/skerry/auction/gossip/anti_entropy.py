@@ -8,10 +8,13 @@ with its own summary, which this node answers in turn. What either of them learn
 
 Only one neighbour is asked at a time, because when all answered, the answers took more air than the news.
 A summary or its reply is lost every other time on a bad link, so it is sent again after a round trip. A deaf
-neighbour never replies, so those that have been asked in vain the least go first. A node that hears few
-senders has no other way to get what it lacks, and on shared air it is seldom heard. So it asks at once, and
-again without waiting for a whole round trip. But if many neighbours differ and then none is heard at all, the
-air is jammed, and questions would keep it so. The node then waits until it hears of a difference again.
+neighbour never replies, nor does one that has driven out of range. So those go first that were heard last,
+and have been asked in vain the least.
+
+A node that hears few senders has no other way to get what it lacks, and on shared air it is seldom heard. So
+it asks at once, and again without waiting for a whole round trip. But if many neighbours differ and then none
+is heard at all, the air is jammed, and questions would keep it so. The node then waits until it hears of a
+difference again.
 """
 
 from math import inf
@@ -19,7 +22,7 @@ from random import Random
 
 from skerry.auction.consensus.records import SALTS, RecordStore
 from skerry.auction.gossip.config import GossipConfig
-from skerry.auction.gossip.message_format import BUSY, REPLY
+from skerry.auction.gossip.message_format import BUSY, QUIET, REPLY
 from skerry.auction.gossip.naps import Naps
 from skerry.auction.gossip.neighbours import FEW, Neighbours
 from skerry.model.flat import Dice, FlatTable, filled
@@ -36,6 +39,8 @@ _HASTY_SHARE = 0.25
 """On a jammed air a whole crowd hears few senders. All its questions get only this much of the air."""
 _QUESTION_OVERHEAD_BYTES = 100
 _TRIES_IN_A_ROW = 12
+_UNHEARD_S = 0.05
+"""A neighbour's silence for this long counts like a question to it that got no answer."""
 _FORGOTTEN_AFTER_S = 1.0
 
 # A difference's row. The neighbour had that digest at `_SENT_S`.
@@ -71,8 +76,12 @@ class AntiEntropy:
             differences.discard(sender)
             return
         row = differences.find(sender)
-        if self._hears_few(sent_s):
+        if self.hears_few(sent_s):
             ask_s = min(sent_s + _AT_ONCE_S, differences.floats[row + _ASK_S] if row else inf)
+        elif (
+            flags & QUIET and not to_me and self._naps.in_rush(sent_s) and self._neighbours.is_strong(sender)
+        ):
+            return  # it will have caught up before it next speaks, or else it will ask a relay
         elif not row or flags & BUSY or (to_me and flags & REPLY):
             # Over a strong link, what is missing is very likely still to come by another way.
             patience = self._patience if self._neighbours.is_strong(sender) else 1.0
@@ -94,7 +103,8 @@ class AntiEntropy:
         if chosen := self._choose(logical_now_s):
             peer, summary = differences.ints[chosen], self.summary(room_bytes)
             self._pace(chosen, len(summary), logical_now_s)
-            if not self._neighbours.is_deaf(peer):  # it would give no answer, and must keep nobody waiting
+            # A question that is unlikely to be answered must keep nobody waiting.
+            if not (self._neighbours.is_deaf(peer) or self.hears_few(logical_now_s)):
                 self._put_off_strong_links(peer, logical_now_s)
         ask_s, row = inf, 0
         while row := differences.after(row):
@@ -117,7 +127,7 @@ class AntiEntropy:
                 differences.remove(row)
             elif is_due:
                 doubt = float(tries + _TRIES_IN_A_ROW * neighbours.is_deaf(node) + neighbours.is_quiet(node))
-                doubt += self._dice.roll()
+                doubt += self._dice.roll() + (logical_now_s - differences.floats[row + _SENT_S]) / _UNHEARD_S
                 if doubt < least_doubt:
                     chosen, least_doubt = row, doubt
         return chosen
@@ -141,7 +151,7 @@ class AntiEntropy:
             place -= 1
         self._senders[0], self._heard_s[0] = sender, sent_s
 
-    def _hears_few(self, logical_now_s: float) -> bool:
+    def hears_few(self, logical_now_s: float) -> bool:
         earliest_s = inf
         for place in range(_FEW_SENDERS + 1):
             earliest_s = min(earliest_s, self._heard_s[place])
@@ -174,7 +184,7 @@ class AntiEntropy:
         # A large table is always changing somewhere, and asking about it must not crowd out the changes.
         share = 1.0 if self._neighbours.count <= FEW else self._summary_share
         self._rested_s = logical_now_s + max(round_trip_s, summary_bytes / (share * self._neighbours.bytes_s))
-        if may_try_again and self._hears_few(logical_now_s):
+        if may_try_again and self.hears_few(logical_now_s):
             turns_s = self._neighbours.turns_s(summary_bytes + _QUESTION_OVERHEAD_BYTES)
             again_s = max(_AGAIN_S, turns_s / _HASTY_SHARE)
             # At a fixed interval, two nodes that ask the same neighbour would collide every time.

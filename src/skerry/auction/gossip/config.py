@@ -15,8 +15,8 @@ class GossipConfig:
     repeats: int = 4
     """How many times a record is repeated while the far end of a weak link has not shown that it has it."""
     rides: int = 2
-    """Any other record goes out this many more times, in frames that are leaving anyway, unless the node
-    is overloaded."""
+    """Any other record goes out this many more times, in frames that are leaving anyway. In a rush it
+    does so only once."""
     rush_records: float = 8.0
     """A node that has learnt this many records in about the last seventh of a second is in a *rush*."""
     nap_s: float = 0.012

@@ -6,6 +6,9 @@ just before, it then naps. The naps grow if frames are late, since that means th
 are short, and more steps would only slow the flood down. A node beside a weak link otherwise hardly naps,
 because a whole part of the fleet may be waiting for it. A station's naps never grow: its frames are late
 while it saves tasks, which no nap would help.
+
+A burst or a merge comes as a *wave* of hundreds of records a second. It is soon over, and each step is then
+worth its cost, so naps are half as long.
 """
 
 from random import Random
@@ -16,6 +19,7 @@ from skerry.model.ports import RADIO_GAP_S
 
 _NEWS_HALF_LIFE_S = 0.1
 _NAP_RECORDS = 1.5
+_WAVE_RECORDS = 40.0
 _DELAY_GAIN = 0.1
 _CALM_DELAY_GAIN = 0.02
 _FAST_RADIO_S = 0.004
@@ -59,17 +63,13 @@ class Naps:
         least = self._rush_records
         return self._recent_news >= least and self._recent_news_at(logical_now_s) >= least
 
-    def is_overloaded(self, logical_now_s: float) -> bool:
-        """Whether it is a rush in which frames are late."""
-        return self._lateness_s > 0 and self.in_rush(logical_now_s)
-
     def take(self, logical_now_s: float, *, quiet: bool, weak: bool) -> float:
         """How long to nap after this step; 0 for not at all."""
         if self._news_s != logical_now_s or self._recent_news < _NAP_RECORDS:
             return 0.0
         nap_s = max(RADIO_GAP_S if weak else self._nap_s, self._late_naps * self._lateness_s)
         nap_s = min(self._longest_s, nap_s * self._quiet_naps if quiet else nap_s)
-        nap_s *= 0.5 + self._dice.roll()
+        nap_s *= (0.5 + self._dice.roll()) * (0.5 if self._recent_news >= _WAVE_RECORDS else 1.0)
         self.until_s = logical_now_s + nap_s + 0.001  # a driver may round a nap up to a whole millisecond
         return nap_s
 
