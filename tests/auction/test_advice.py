@@ -56,6 +56,13 @@ def test_a_shortage_two_docks_away_is_mended_by_a_chain() -> None:
     assert advice((16, B), (46, C), surpluses=(0, 0, 3)) == {0: A, 1: B}
 
 
+def test_the_problem_stays_small_however_many_robots_come(monkeypatch) -> None:
+    solver = Mock(side_effect=cheapest_columns)
+    monkeypatch.setattr("skerry.auction.rebalancing.adviser.cheapest_columns", solver)
+    advice(*((cell % 60, B) for cell in range(1000)), surpluses=(0, 16, 0))
+    assert solver.call_args.args[1] <= 18
+
+
 @pytest.mark.parametrize("why", [{"bids": 0}, {"halted": True}, {"cell": 1 << 31}, {"age_s": 20.0}])
 def test_no_advice_is_given_to_robots_that_are_not_free_or_on_old_news(why) -> None:
     assert advice((8, B), (22, A), **why) == {}

@@ -35,8 +35,11 @@ _TURNING_S = 2.0
 """A robot that changes its goal loses up to this long, by turning and by the error in its position."""
 _SPARE_TURNS = 4
 """A dock can gain this many robots at a time."""
+_MOST_ARRIVALS = 14
+"""Only so many of the robots on their way to a dock are weighed, which bounds the work."""
 _UNHEEDED_S = 8.0
 """A robot that has not taken its advice gets no other for this long, since a chain would break there."""
+_ROUNDING_S = 0.01
 _NO_ADVICE = -math.inf, NOBODY
 _FORBIDDEN = 1e6
 
@@ -106,34 +109,40 @@ class Adviser:
     def _dock(self, demand: StationDemand, goals: Collection[NodeId], logical_now_s: float) -> _Dock:
         outlook = self._view.outlook(demand, NOMINAL_SPEED_M_S, logical_now_s)
         arrivals_s, surplus, robots = list(outlook.supply.arrivals_s), outlook.supply.surplus, []
+        until_s = min(arrivals_s[_MOST_ARRIVALS:], default=math.inf) - _ROUNDING_S
         if self._view.is_advised(outlook):
             listing = self._claims.listings.get(demand.induct)
             claimants = {claim.robot for claim in listing.in_order()} if listing else ()
-            robots = list(self._free_robots(demand, claimants, logical_now_s))
+            robots = list(self._free_robots(demand, claimants, until_s - self._view.joining_s, logical_now_s))
         for robot in robots:
             if (arrival_s := robot.intent.arrival_s - demand.stamp_s) > 0:
                 arrival_s += self._view.joining_s
                 arrivals_s.remove(min(arrivals_s, key=lambda other_s: abs(other_s - arrival_s)))
             else:
                 surplus -= 1
-        from_now_s = [max(0.0, arrival_s - outlook.lag_s) for arrival_s in arrivals_s]
+        from_now_s = [max(0.0, arrival_s - outlook.lag_s) for arrival_s in arrivals_s if arrival_s < until_s]
         robots = [robot for robot in robots if robot.goal in goals]  # the rest are leaving the neighbourhood
         return _Dock(demand, robots, outlook.supply._replace(surplus=surplus, arrivals_s=from_now_s))
 
     def _free_robots(
-        self, demand: StationDemand, claimants: Collection[NodeId], logical_now_s: float
+        self, demand: StationDemand, claimants: Collection[NodeId], until_s: float, logical_now_s: float
     ) -> Iterator[_Robot]:
         """Of those at the dock, only the last to come, and only if it has some to spare. A solid one there
         may be boxed in."""
-        spare = 0 if self._context.equipment.is_solid else demand.surplus
+        spare = 0 if self._context.equipment.is_solid else min(demand.surplus, _SPARE_TURNS)
         for intent in sorted(self._adverts.inbound(demand.induct).values(), key=lambda one: -one.arrival_s):
             if intent.arrival_s <= demand.stamp_s and (spare := spare - 1) < 0:
                 return
+            if intent.arrival_s - demand.stamp_s >= until_s:
+                continue
             advised_s, goal = self._advised.get(intent.robot, _NO_ADVICE)
             is_pending = advised_s >= intent.stamp_s and goal != intent.target
             is_unheeding = is_pending and logical_now_s > advised_s + ADVICE_LASTS_S
             is_bound = intent.halted or not intent.bids or intent.robot in (*claimants, demand.stopped)
-            if not (is_bound or is_unheeding) and (robot := self._locate(intent, logical_now_s)):
+            if is_bound or is_unheeding:
+                continue
+            has_charge = self._view.has_charge_for_advice(intent.charge, demand.induct, intent.speed_m_s)
+            if has_charge and (robot := self._locate(intent, logical_now_s)):
                 yield robot._replace(goal=goal) if is_pending else robot
 
     def _locate(self, intent: RobotIntent, logical_now_s: float) -> _Robot | None:

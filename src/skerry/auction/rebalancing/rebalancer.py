@@ -108,6 +108,7 @@ class Rebalancer:
         if station is not None:
             held, outlook = self._best_at(self._view.demand(station), look)
             is_content = held is not None and self._view.is_advised(outlook) and not outlook.special
+            is_content &= self._view.has_charge_for_advice(self._charging.charge, station, trips.speed_m_s)
             if not looking or (is_content and roll >= config.advised_look_chance):
                 return held.target if held else NOBODY
         count = config.far_choices if roll < config.far_chance else config.choices
@@ -127,6 +128,12 @@ class Rebalancer:
             return held.target
         self._turns += 1
         return best.target
+
+    def standby_s(self, induct: NodeId) -> float:
+        """How far from this dock the robot stands by. One that only keeps the line clear stays well away."""
+        return (
+            STANDBY_S if self._view.is_capable(self._context.me, self._view.demand(induct)) else _CLEAR_FOR_S
+        )
 
     def standing_s(self, induct: NodeId, trips: Trips, logical_now_s: float) -> float:
         """For how long the robot can expect to stand at this dock before a parcel comes for it."""
@@ -213,7 +220,10 @@ class Rebalancer:
             )
         if (outlook.special or is_in_the_way) and (charging.held is None or target != charging.held):
             yield _Place(
-                self._chargers.standby[induct], drive_s, free_s + max(drive_s, STANDBY_S), config.dwell_s
+                self._chargers.standby[induct],
+                drive_s,
+                free_s + max(drive_s, STANDBY_S) + joining_s,
+                config.dwell_s,
             )
         for charger in self._beside.get(induct, ()):
             if charging.may_top_up_at(charger, logical_now_s, chosen=charger == target):

@@ -17,12 +17,14 @@ from skerry.auction.rebalancing.adverts import USUAL_RATE, Adverts, StationDeman
 from skerry.auction.rebalancing.chargers import STANDBY_S, chargers_of
 from skerry.auction.rebalancing.config import RebalancingConfig
 from skerry.auction.rebalancing.marginal_value import Supply
+from skerry.model import guard
 from skerry.model.capabilities import covers
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
 
 NOMINAL_SPEED_M_S = 1.5
 """A station assumes it for the few seconds from a charger to the dock, and for how near others are."""
+_GUARDS_FOR_ADVICE = 2.0
 _OLDEST_S = 100.0
 _ROBOTS_AT_A_DOCK = 3
 
@@ -58,6 +60,16 @@ class SupplyView:
         """Whether stations advise the robots that are bound for this one (`adviser`)."""
         is_crowded = len(outlook.supply.arrivals_s) >= self._config.advised_crowd
         return is_crowded and outlook.lag_s < RENEWED_WITHIN_S
+
+    def has_charge_for_advice(self, charge: float, induct: NodeId, speed_m_s: float) -> bool:
+        """A robot that is near the guard knows better than any station where it can still work."""
+        context = self._context
+        if (battery := context.equipment.battery) is None:
+            return True
+        errand_s = guard.longest_errand_s(
+            context.floor, context.equipment, context.handling_s, induct, speed_m_s
+        )
+        return charge >= _GUARDS_FOR_ADVICE * (battery.used(errand_s) + battery.allowance)
 
     def is_capable(self, robot: NodeId, demand: StationDemand) -> bool:
         """Whether the station has special parcels, now or at times, and this robot could take them."""
@@ -95,7 +107,8 @@ class SupplyView:
             waiting = max(0, waiting - max(0, docked - is_counted))
             fetching_s = [at_s for at_s, robot in bound if self.is_capable(robot, demand)][:waiting]
             reserve_s = [at_s for at_s, robot in reserve if self.is_capable(robot, demand)]
-            special = Supply(demand.rate * share, -waiting, waited_s, sorted(fetching_s + reserve_s))
+            capable_s = [at_s + self.joining_s for at_s in sorted(fetching_s + reserve_s)]
+            special = Supply(demand.rate * share, -waiting, waited_s, capable_s)
         elif waiting:  # those that no capable robot is coming for are no work for this one
             surplus += max(0, waiting - docked - sum(self.is_capable(robot, demand) for _, robot in bound))
         supply = Supply(demand.rate, surplus, demand.waited_s, arrivals_s)
