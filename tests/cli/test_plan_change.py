@@ -13,7 +13,7 @@ def find_task(answer):
     change = SiteChange(Mock())
     change._rollout, change.running = Mock(answering=list), Mock()
     change._transport = Mock(
-        inducts=[],
+        stations=[],
         held_ledgers=lambda _: HeldLedgers([], are_all=False),
         insist_at_any=lambda _, __, path: answer(parse_qs(urlsplit(path).query)),
     )
