@@ -1,4 +1,4 @@
-"""Who serves a new plan to whom, on a site of six induct stations and thirty eject stations."""
+"""Who serves a new plan to whom, on a site of sixteen induct stations and thirty eject stations."""
 
 import tomllib
 from collections import Counter
@@ -14,6 +14,7 @@ from skerry.model.floor import map_text
 from skerry.model.node_names import Kind, id_of, kind_of
 from skerry.runtime.config_files import read_keys
 from skerry.site_plan import NodeKeyring, transfer
+from skerry.site_plan.signed_plan import digest_of
 from tests.admin.test_commands import Site, wire_up
 
 
@@ -21,7 +22,7 @@ class LargeSite(Site):
     """It counts the pieces that the command sends, and steps the stations whenever the command waits."""
 
     def __init__(self, path):
-        (floor := path / "floor.map").write_text(map_text(["E" * 6 + "S" * 30, "." * 36]))
+        (floor := path / "floor.map").write_text(map_text(["E" * 16 + "S" * 30, "." * 46]))
         super().__init__(path / "site", floor, 0, 0)
         self.pieces, self.idle = Counter(), set()
 
@@ -45,16 +46,24 @@ def site(tmp_path, monkeypatch):
     return wire_up(LargeSite(tmp_path), monkeypatch)
 
 
-@pytest.mark.parametrize("idle", [[], ["induct-0", "induct-1", "induct-2"]])
+@pytest.mark.parametrize("idle", [[], [f"induct-{number}" for number in range(5)]])
 def test_the_command_gives_each_induct_station_only_the_seal_and_the_eject_stations_nothing(site, idle):
     site.idle = set(map(id_of, idle))
     status, said = site.revoke()
-    assert (status, "36 of 36 stations run it" in said, site.versions()) == (0, True, {2})
-    assert site.served() == [6, 0]
+    assert (status, "46 of 46 stations run it" in said, site.versions()) == (0, True, {2})
+    assert site.served() == [16, 0]
 
 
-def test_it_serves_the_eject_stations_itself_if_nobody_else_does(site):
-    site.idle = set(site.stations)
+def test_most_voters_get_the_ballot_from_the_first_few(site):
+    site.revoke()
+    ballot = site.stations[id_of("induct-15")].acceptor._disk.ballots[1]
+    count = transfer.cut(ballot, transfer.FetchPiece(digest_of(ballot), 0)).count
+    assert site.pieces[digest_of(ballot), Kind.INDUCT] == 4 * count
+
+
+def test_it_serves_every_station_itself_if_they_do_not_reach_each_other(site):
+    for station in site.stations.values():
+        station.send = lambda *_: None
     assert (site.revoke()[0], site.versions()) == (0, {2})
     assert site.served()[1] > 30
 

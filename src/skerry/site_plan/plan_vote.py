@@ -15,6 +15,7 @@ Ballots are signed with the site's key, so that nobody else can block a change w
 
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import lru_cache
 from math import inf
 from random import Random
 
@@ -33,6 +34,8 @@ from skerry.site_plan.transfer import Downloads, Vote
 
 _ASK_EVERY_S = 0.25
 _ASKED_AT_ONCE = 128
+
+_digest_of_held = lru_cache(maxsize=4)(digest_of)
 
 
 class PlanBallot(Struct, frozen=True, array_like=True, order=True):
@@ -113,7 +116,11 @@ class PlanAcceptor:
     def answer(self, message: transfer.Message, running: SignedPlan) -> transfer.Message | None:
         match message:
             case transfer.RequestVote() if message.digest != self._vote(running).promised:
-                return self._downloads.resume(message.digest)
+                fetch = self._downloads.resume(message.digest)
+                is_known = message.digest == self._vote(running).accepted  # or anybody could keep two busy
+                if is_known or message.holder not in running.plan.existing(Kind.INDUCT).keys() - {self._me}:
+                    return fetch
+                self.wire.send(message.holder, transfer.encode(fetch))
             case transfer.RequestVote():
                 return self._vote(running, message.number)
             case transfer.RequestBallots() if message.site == running.site:
@@ -125,7 +132,7 @@ class PlanAcceptor:
                         return self._downloads.resume(digest)
                 self._heard.add(message.node)
             case transfer.FetchPiece() if message.digest != running.digest:
-                held = (data for data in self._disk.ballots if digest_of(data) == message.digest)
+                held = (data for data in self._disk.ballots if _digest_of_held(data) == message.digest)
                 return transfer.cut(next(held, b""), message)
             case transfer.Piece():
                 if not isinstance(outcome := self._downloads.add(message), bytes):
@@ -161,6 +168,6 @@ class PlanAcceptor:
             self._disk.keep_ballots(*kept)
 
     def _vote(self, running: SignedPlan, number: int = 0) -> Vote:
-        promised, accepted = (data and digest_of(data) for data in self._disk.ballots)
+        promised, accepted = (data and _digest_of_held(data) for data in self._disk.ballots)
         caught_up_for = b"" if self.catching_up(running) else running.digest
         return Vote(self._me, promised, accepted, self._incarnation, number, caught_up_for)

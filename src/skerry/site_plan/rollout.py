@@ -6,13 +6,15 @@ It has no socket or clock. Each of its steps is a generator, which yields a `Rou
 Its driver sends them, passes the replies to `answer` for `REPEAT_S`, and resumes it. On a real wire
 both go through a `Challenger` (`challenge.py`), which keeps forged replies out.
 
-The operator's computer may be slow. So a round goes only to the stations whose answers are lacking, and the
-eject stations get a new plan from the induct stations (`relay.py`).
+The operator's computer may be slow. So a round goes only to the stations whose answers are lacking, most
+voters get a ballot from other voters, and eject stations get a plan from the induct stations (`relay.py`).
 """
 
 from collections.abc import Callable, Collection, Generator, Iterator, Mapping, Sequence
 from contextlib import suppress
-from math import ceil
+from functools import partial
+from itertools import cycle
+from math import ceil, isqrt
 from random import Random
 from typing import NamedTuple, TypeVar
 
@@ -29,8 +31,8 @@ from skerry.site_plan.transfer import Downloads, PlanStamp, Vote
 REPEAT_S = 0.2
 SURVEY_S = 2.0
 _BACKOFF_REPEATS_MAX = 6  # a command that meets a higher ballot waits up to this long, for the other to end
-_FEW_EJECTS = 8  # so many are offered a plan at once
-_RELAY_REPEATS = 5  # more are offered it once the induct stations have passed it on to none for so long
+_FEW_STATIONS = 8  # the command itself gives a plan to so many
+_RELAY_REPEATS = 5  # and to more, once the induct stations have passed it on to none for so long
 
 
 class Round(NamedTuple):
@@ -57,6 +59,24 @@ class _HeldVote(NamedTuple):
 
     first_request: int
     latest: Vote
+
+
+class _Sources:
+    """Where each voter is to fetch a ballot. If it is long and they are many, the command serves only a few,
+    and the others fetch it from those. It serves all once that has got nobody further for a while."""
+
+    def __init__(self, present: Collection[NodeId], ballot: PlanBallot) -> None:
+        is_much = bool(ballot.body) and len(present) > _FEW_STATIONS
+        first = set(sorted(present)[:: isqrt(len(present)) if is_much else 1])
+        self._later = set(present) - first
+        self._holders = self._in_vain = 0
+
+    def next_round(self, voters: Sequence[NodeId], holders: Collection[NodeId]) -> dict[NodeId, NodeId]:
+        """For each voter that is to be asked now, a holder, or NOBODY for the command."""
+        self._in_vain, self._holders = self._in_vain + 1 if len(holders) == self._holders else 0, len(holders)
+        self._later = self._later.difference(holders) if self._in_vain <= _RELAY_REPEATS else set()
+        direct = {voter: NOBODY for voter in voters if voter not in self._later}
+        return direct | dict(zip(sorted(self._later), cycle(holders)))
 
 
 class Agreement(NamedTuple):
@@ -136,26 +156,31 @@ class Rollout:
             """What its voters had accepted, once they are enough. None if it has lost, or time is up."""
             signed = SignedBallot.sign(ballot, key)
             self._ballots[signed.digest] = signed
+            held, sources = self._votes.setdefault(signed.digest, {}), _Sources(present, ballot)
 
             def enough() -> list[Vote] | None:
-                at_once = self._simultaneous_votes(signed.digest)
-                return next(
-                    (its for its in at_once if all(one.is_satisfied_by(its, heads) for one in electorates)),
-                    None,
-                )
+                for votes in self._simultaneous_votes(signed.digest):
+                    if all(electorate.is_satisfied_by(votes, heads) for electorate in electorates):
+                        return votes
+                return None
 
-            def is_over() -> bool:
-                """All have the ballot, and their votes count now or after one more request."""
-                held = self._votes.get(signed.digest, {})
+            def is_over(asked: Collection[NodeId]) -> bool:
+                """They all have the ballot, and either that is news or the votes are enough."""
                 is_new = any(vote.first_request > self._requests for vote in held.values())
-                return present <= held.keys() and (is_new or enough() is not None)
+                return present.intersection(asked) <= held.keys() and (is_new or enough() is not None)
 
             while not (released() or self._highest(own.version) > ballot):
                 if next(repeats, None) is None:
                     break
                 self._requests += 1
-                request = transfer.encode(transfer.RequestVote(signed.digest, self._requests))
-                yield Round(dict.fromkeys(voters, (stamp, request)), is_over)
+                datagrams = {
+                    voter: (
+                        stamp,
+                        transfer.encode(transfer.RequestVote(signed.digest, self._requests, holder)),
+                    )
+                    for voter, holder in sources.next_round(voters, held).items()
+                }
+                yield Round(datagrams, partial(is_over, datagrams))
                 if (votes := enough()) is not None:
                     return [self._ballots[vote.accepted] for vote in votes if vote.accepted]
             return None
@@ -189,7 +214,7 @@ class Rollout:
                 node for node in self._stations(Kind.INDUCT, Kind.EJECT) if not self.runs(node, signed)
             }
             in_vain, relayed = in_vain + 1 if relayed <= lacking else 0, relayed & lacking
-            if len(relayed) <= _FEW_EJECTS or in_vain > _RELAY_REPEATS:
+            if len(relayed) <= _FEW_STATIONS or in_vain > _RELAY_REPEATS:
                 relayed.clear()
             datagrams = {node: (self._question if node in relayed else offer,) for node in sorted(lacking)}
             yield Round(
