@@ -291,7 +291,8 @@ class Unloading:
             if self._chute.result(label.task) is not Transfer.MOVED:
                 if now < doubt.usual_until + LIFT_PATIENCE_S:  # its vehicle may still be in the berth
                     self._berth_queue.heard(now)
-                wake = min(wake, now + (TRANSFER_POLL_S if now < doubt.usual_until else LAST_RETRY_S))
+                gap_s = TRANSFER_POLL_S if now < doubt.usual_until else LAST_RETRY_S
+                wake = min(wake, max(now + gap_s, self._chute.quiet_until()))
                 continue
             if (visit := self.visits.get(doubt.robot)) and visit.label == label:
                 self.end_visit(doubt.robot, now)  # while the doubt keeps its permit from counting as unused

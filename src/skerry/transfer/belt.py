@@ -259,6 +259,9 @@ class InterlockedBelt:
     def fault(self) -> str:
         return self._end.fault()
 
+    def quiet_until(self) -> float:
+        return self._end.quiet_until()
+
     def result(self, task: str) -> Transfer:
         if (result := self._end.result(task)) is Transfer.MOVED:
             self._end_doubt(task)

@@ -72,6 +72,9 @@ class InterlockedChute:
     def fault(self) -> str:
         return self._end.fault()
 
+    def quiet_until(self) -> float:
+        return self._end.quiet_until()
+
     def result(self, task: str) -> Transfer:
         result = Transfer.IN_DOUBT if self._may_be_held(task) else self._end.result(task)
         if result is Transfer.MOVED:

@@ -166,6 +166,12 @@ class StationEnd:
         is_expected = order.go.deck is not None and order.calls_back and self.now < order.expected_until
         return Transfer.PUT_OFF if is_expected else Transfer.IN_DOUBT
 
+    def quiet_until(self) -> float:
+        """A lift that has begun needs nothing but its reminders, until it should be over."""
+        if any(order.state is not OrderState.LIFTING for order in self.orders.values()):
+            return -inf
+        return min((min(order.due, order.lifted_by) for order in self.orders.values()), default=-inf)
+
     def on_signal(self, robot: NodeId, answer: Signal) -> None:
         self._delays.on_answered(robot, answer.nonce, self.now)
         if (asking := self._asking.get(robot)) and asking.ask.nonce == answer.nonce:

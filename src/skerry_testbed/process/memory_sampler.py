@@ -1,4 +1,5 @@
-"""Once a minute each node records what it holds: every table's size, its heap, its memory and its disk.
+"""Each node records what it holds: every table's size, its heap, its memory and its disk. It does so once a
+minute, or less often in a large fleet.
 
 No table has to be declared, so none can be forgotten. The fork server's heap is frozen, so the garbage
 collector lists just the objects made since the fork; of those that are of our own classes, every container is
@@ -23,7 +24,7 @@ from skerry_testbed.history import Writer, events
 from skerry_testbed.process.resource_usage import memory_of
 
 EVERY_S = 60.0
-_SAMPLES_A_SECOND = 25  # on a machine, at most: each takes about 10 ms
+_SAMPLES_A_SECOND = 5  # on a machine, at most: each takes about 10 ms
 
 _OURS = ("skerry.", "skerry_testbed.")
 _CONTAINERS = frozenset(

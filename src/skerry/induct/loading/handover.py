@@ -170,7 +170,7 @@ class HandoverControl:
         wake = self._head.watch(now, is_awaited=is_awaited, is_stopped=halted or self.hears_of_a_stop)
         wake = wake if self.is_held else min(wake, self._start_loading(now, halted=halted))
         if self.doubts:
-            return min(wake, now + TRANSFER_POLL_S)
+            return min(wake, max(now + TRANSFER_POLL_S, self._belt.quiet_until()))
         return wake if knows_drains else now + ASK_AGAIN_S
 
     def suspend(self, now: float) -> None:

@@ -19,6 +19,7 @@ from skerry.net.wire.messages import Ping, Wire
 from skerry.site_plan.plan_vote import majority, needed_to_catch_up
 
 _PINGS_AT_ONCE = 64
+_FEW_LACKING = 5  # while more are, the eject stations are not asked, since all of them make only one witness
 _ASK_EVERY_S = 0.1
 
 
@@ -40,11 +41,15 @@ class PlanConfirmation:
     @property
     def confirmed(self) -> bool:
         if not self._confirmed:
-            inducts, ejects = self._other_inducts(), self._context.floor.eject_ids
+            ejects = self._context.floor.eject_ids
             ejects_agree = len(self._heard.intersection(ejects)) >= majority(len(ejects))
-            needed = max(needed_to_catch_up(len(inducts) + 1), 2 if inducts else 1)
-            self._confirmed = len(self._heard.intersection(inducts)) + ejects_agree >= needed
+            self._confirmed = self._inducts_lacking() <= ejects_agree
         return self._confirmed
+
+    def _inducts_lacking(self) -> int:
+        inducts = self._other_inducts()
+        needed = max(needed_to_catch_up(len(inducts) + 1), 2 if inducts else 1)
+        return needed - len(self._heard.intersection(inducts))
 
     def confirm(self) -> None:
         """On an operator's word, in place of the witnesses'."""
@@ -70,7 +75,8 @@ class PlanConfirmation:
             self._ask_at = now + max(_ASK_EVERY_S, self._wire.round_trips.repeat_s())
             if self._is_greeting():
                 return self._ask_at
-            kinds = self._other_inducts(), self._context.floor.eject_ids
+            ejects = self._context.floor.eject_ids if self._inducts_lacking() <= _FEW_LACKING else ()
+            kinds = self._other_inducts(), ejects
             for roll_call, stations in zip(self._roll_calls, kinds, strict=True):
                 for station in roll_call.next_round(set(stations) - self._heard):
                     self._wire.send(station, Ping())
