@@ -5,9 +5,11 @@ from contextlib import suppress
 
 from skerry.model.node_names import NodeId
 from skerry_testbed.baselines.central import Dispatcher
-from skerry_testbed.link_emulator.node_radio import SENT, Datagram, Downlink, send_all, socket_number
+from skerry_testbed.link_emulator.downlink import Downlink, Frames, socket_number
+from skerry_testbed.link_emulator.node_radio import SENT
 from skerry_testbed.machine.child_process import await_data
 from skerry_testbed.machine.run_context import RunContext
+from skerry_testbed.machine.system_calls import send_on_loopback
 
 _GATHER_S = 0.002
 _DRAIN_LIMIT = 4096
@@ -20,9 +22,11 @@ class _Downlink:
         self._sock = run_context.emulator_socket
 
     def send(self, to: NodeId, message: bytes) -> None:
-        datagrams: list[Datagram] = []
-        self._downlink.pack(socket_number(self._place[to], waking=True), [message], datagrams)
-        send_all(self._sock, datagrams)
+        frames = Frames()
+        frames.add(message)
+        self._downlink.begin()
+        self._downlink.pack(socket_number(self._place[to], waking=True), frames)
+        send_on_loopback(self._sock.fileno(), self._downlink.batch, self._downlink.size)
 
 
 def dispatch(run_context: RunContext) -> None:

@@ -13,22 +13,21 @@ from itertools import cycle
 
 import msgspec
 
-from skerry_testbed.link_emulator.node_radio import Datagram, send_all
+from skerry_testbed.link_emulator.downlink import Downlink
 from skerry_testbed.link_emulator.traffic_stats import LOST_MS, LagHistogram, TrafficStats
 from skerry_testbed.machine.child_process import Orphaned, await_data
 from skerry_testbed.machine.run_context import RunContext
+from skerry_testbed.machine.system_calls import send_on_loopback
 
 _OWN_DATAGRAMS = 48  # these take half a tick. A shard that has several senders is busier, and sends fewer
 _LENGTH = struct.Struct("<I")
 
 
-class Batch(msgspec.Struct, array_like=True, gc=False):
-    datagrams: list[Datagram]
-    due: list[tuple[float, int]]  # times at which frames should have gone, each with their number
-
+Due = list[tuple[float, int]]
+"""The times at which frames should have gone, each with their number."""
 
 _encode = msgspec.msgpack.Encoder().encode
-_decode = msgspec.msgpack.Decoder(Batch).decode
+_decode = msgspec.msgpack.Decoder(tuple[bytes, Due]).decode
 
 
 class RadioEgress:
@@ -43,16 +42,19 @@ class RadioEgress:
         self._most_own = _OWN_DATAGRAMS // max(len(senders) - 1, 1)
         self._senders = cycle(senders) if senders else None
 
-    def send(self, batch: Batch) -> None:
-        if self._senders and len(batch.datagrams) > self._most_own:
-            body, sender = _encode(batch), next(self._senders)
+    def send(self, downlink: Downlink, due: Due) -> None:
+        if self._senders and downlink.datagrams > self._most_own:
+            body, sender = _encode((memoryview(downlink.batch)[: downlink.size], due)), next(self._senders)
             sender.sendall(_LENGTH.pack(len(body)) + body)
-        elif batch.due:
-            if refused := send_all(self._sock, batch.datagrams):
-                self.lags.add(LOST_MS, refused)
-            now = self._now()
-            for due_s, frames in batch.due:
-                self.lags.add(1000 * (now - due_s), frames)
+        elif due:
+            self._send_here(downlink.batch, downlink.size, due)
+
+    def _send_here(self, batch: bytes | bytearray, size: int, due: Due) -> None:
+        if refused := send_on_loopback(self._sock.fileno(), batch, size):
+            self.lags.add(LOST_MS, refused)
+        now = self._now()
+        for due_s, frames in due:
+            self.lags.add(1000 * (now - due_s), frames)
 
     def serve(self, shard: socket.socket) -> None:
         """As a sender process."""
@@ -60,7 +62,8 @@ class RadioEgress:
         while True:
             if await_data(shard.fileno(), 1.0):
                 (length,) = _LENGTH.unpack(_read(shard, _LENGTH.size))
-                self.send(_decode(_read(shard, length)))
+                batch, due = _decode(_read(shard, length))
+                self._send_here(batch, len(batch), due)
             if stats.due_after_s(self._now()) and (lag := self.lags.take()).counts:
                 stats.record(lag)
 

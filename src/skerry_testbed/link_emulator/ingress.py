@@ -16,7 +16,8 @@ from contextlib import suppress
 
 from skerry.runtime.drivers.udp_link import Address
 from skerry_testbed.history import events
-from skerry_testbed.link_emulator.node_radio import DATAGRAM_BYTES, SENT
+from skerry_testbed.link_emulator.downlink import DATAGRAM_BYTES
+from skerry_testbed.link_emulator.node_radio import SENT
 from skerry_testbed.link_emulator.radio_forwarding import RadioForwarder
 from skerry_testbed.link_emulator.shard import GC_THRESHOLD, TICK_S, RadioShard
 from skerry_testbed.link_emulator.traffic_stats import Overflows, TrafficStats

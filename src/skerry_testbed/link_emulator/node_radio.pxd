@@ -1,11 +1,10 @@
 cimport cython
 
+from skerry_testbed.link_emulator.downlink cimport socket_number, unpack
 from skerry_testbed.machine.system_calls cimport receive_datagram, send_datagram
 
-cdef object _pack_sent, _decode
+cdef object _pack_sent
 cdef int DRAIN_LIMIT
-
-cpdef int socket_number(int place, bint waking)
 
 cdef class _Receiver:
     cdef public object sock
@@ -13,7 +12,7 @@ cdef class _Receiver:
     cdef unsigned long long[::1] _latest
     cdef unsigned long long _serial
 
-    @cython.locals(_=int, frames=list, more=list)
+    @cython.locals(_=int, frames=list, serial=cython.longlong)
     cdef list drain(self)
     cdef bint has_unread(self)
 
@@ -28,11 +27,3 @@ cdef class EmulatedRadio:
 
     @cython.locals(number=cython.longlong, byte=cython.uchar)
     cpdef sleep_through(self, bytes digest)
-
-cdef class Downlink:
-    cdef unsigned short[::1] _ports
-    cdef unsigned long long[::1] _serials
-    cdef int _most
-
-    @cython.locals(serial=cython.ulonglong)
-    cpdef pack(self, int number, list frames, list into)

@@ -1,4 +1,4 @@
-"""A node's radio in a run, and the format of what it exchanges with the link emulator.
+"""A node's radio in a run.
 
 Frames go to the emulator one to a datagram, and come back several to a datagram, on one of two sockets. The
 node's loop waits on the *waking* socket, and reads the *quiet* one before each step. The driver tells the
@@ -13,29 +13,16 @@ no exception on learning that a socket is empty.
 import socket
 import struct
 
-import msgspec
-
 from skerry.model.node_names import NodeId
 from skerry.runtime.drivers.udp_link import DRAIN_LIMIT, RECEIVE_BUFFER_BYTES, bind_udp
+from skerry_testbed.link_emulator.downlink import socket_number, unpack
 from skerry_testbed.machine.run_context import LOOPBACK, RunContext
 from skerry_testbed.machine.system_calls import receive_datagram, send_datagram
 
 SENT = struct.Struct("<HHd")
 """Comes before each frame: its sender's place, its length, and when it was sent."""
 
-DATAGRAM_BYTES = 65_000
-
-Datagram = tuple[int, bytes]
-"""A port on loopback, and what is to be sent there."""
-
 _pack_sent = SENT.pack
-_encode = msgspec.msgpack.Encoder().encode
-_decode = msgspec.msgpack.Decoder(tuple[int, list[bytes]]).decode
-
-
-def socket_number(place: int, *, waking: bool) -> int:
-    """The index of one of a radio's two sockets in the shared memory's `radio_port` and `radio_serial`."""
-    return 2 * place + waking
 
 
 class _Receiver:
@@ -51,13 +38,9 @@ class _Receiver:
     def drain(self) -> list[bytes]:
         frames: list[bytes] = []
         for _ in range(DRAIN_LIMIT):
-            if not (datagram := receive_datagram(self._fd)):
+            if (serial := unpack(receive_datagram(self._fd), frames)) < 0:
                 break
-            try:
-                self._serial, more = _decode(datagram)
-            except msgspec.DecodeError:
-                break
-            frames = frames + more if frames else more
+            self._serial = serial
             if not self.has_unread():
                 break
         return frames
@@ -115,34 +98,3 @@ class EmulatedRadio:
             return self._waking.drain()
         frames = self._quiet.drain()
         return frames + self._waking.drain() if self._waking.has_unread() else frames
-
-
-class Downlink:
-    """The emulator's end: it packs frames for the radios' sockets. Only one process may do so for a radio."""
-
-    def __init__(self, run_context: RunContext) -> None:
-        self._ports, self._serials = (
-            run_context.shared_memory.radio_port,
-            run_context.shared_memory.radio_serial,
-        )
-        self._most = (DATAGRAM_BYTES - 16) // (run_context.fleet_setup.scenario.radio.mtu + 3)
-
-    def pack(self, number: int, frames: list[bytes], into: list[Datagram]) -> None:
-        """`number` is from `socket_number`."""
-        if len(frames) > self._most:
-            for first in range(0, len(frames), self._most):
-                self.pack(number, frames[first : first + self._most], into)
-        elif port := self._ports[number]:
-            self._serials[number] = serial = self._serials[number] + 1
-            into.append((port, _encode((serial, frames))))
-
-
-def send_all(sock: socket.socket, datagrams: list[Datagram]) -> int:
-    """Says how many of them the kernel refused."""
-    send, host, refused = sock.sendto, LOOPBACK[0], 0
-    for port, payload in datagrams:
-        try:
-            send(payload, (host, port))
-        except OSError:
-            refused += 1
-    return refused

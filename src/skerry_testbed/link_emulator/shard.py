@@ -26,22 +26,17 @@ import math
 import pickle
 import socket
 import time
+from array import array
 from collections.abc import Sequence
 from random import Random
-from typing import Any
 
 import numpy as np
 
 from skerry.model.ports import RADIO_GAP_S
 from skerry_testbed.history import events
-from skerry_testbed.link_emulator.egress import Batch, RadioEgress
-from skerry_testbed.link_emulator.node_radio import (
-    DATAGRAM_BYTES,
-    SENT,
-    Datagram,
-    Downlink,
-    socket_number,
-)
+from skerry_testbed.link_emulator.downlink import DATAGRAM_BYTES, Downlink, Frames, socket_number
+from skerry_testbed.link_emulator.egress import RadioEgress
+from skerry_testbed.link_emulator.node_radio import SENT
 from skerry_testbed.link_emulator.traffic_stats import Overflows, TrafficStats
 from skerry_testbed.machine.child_process import await_data
 from skerry_testbed.machine.run_context import RunContext
@@ -52,7 +47,7 @@ from skerry_testbed.world.radio_model import Hearers, RadioModel
 
 TICK_S = 0.001
 QUIET_HOLD_S = 0.300
-GC_THRESHOLD = 200_000  # the wheel is full of short-lived lists, and there are no cycles to find
+GC_THRESHOLD = 200_000  # its objects are short-lived, and there are no cycles to find
 
 _SLOTS_A_SECOND = 1 / TICK_S
 _GAP_SLOTS = round(RADIO_GAP_S / TICK_S)
@@ -61,32 +56,47 @@ _LEAD_SLOTS = 2  # quiet frames leave this long before a timed step
 _RECHECK_SLOTS = 10  # a node may move its timer at any step
 _READ_FOR_S = 0.002  # then what is due goes out, however much more has come
 _NEVER = 1 << 62
+_NEXT_FRAME = -1
+_RECENT_SLOTS = 256
 _HEAD_BYTES = SENT.size
 _unpack_head = SENT.unpack_from
 
 
-class _Queue:
+class _Queue(Frames):
     """The frames that have reached one radio and wait to be released. Its times are numbers of slots."""
 
-    __slots__ = ("check_at", "frames", "gap_ends_at", "queued_at", "receiver", "waking_at")
-
     def __init__(self, receiver: int) -> None:
+        super().__init__()
         self.receiver = receiver
-        self.frames: list[bytes] = []
         self.queued_at = 0  # when its first frame was due
         self.waking_at = _NEVER  # when its first frame that wakes the node was due
         self.gap_ends_at = -_NEVER
         self.check_at = _NEVER  # when to see next whether it may be released
 
 
-class _Slot:
-    """What happens in one millisecond."""
-
-    __slots__ = ("checks", "due")
+class _Numbers:
+    """A list of integers that keeps its room when it is emptied."""
 
     def __init__(self) -> None:
-        self.due: list[Any] = []  # by turns a receiver's queue, and a frame for it
-        self.checks: list[_Queue] = []
+        self.count = 0
+        self.numbers = array("i", [0]) * 16
+
+    def add(self, number: int) -> None:
+        if self.count == len(self.numbers):
+            self.numbers = array("i", bytes(self.numbers)) * 2
+        self.numbers[self.count] = number
+        self.count += 1
+
+
+class _Slot:
+    """What happens in one millisecond. It is used again for a later one."""
+
+    def __init__(self) -> None:
+        self.number = _NEVER
+        self.frames: list[bytes] = []
+        self.last_frame = 0  # its count among all that were filed
+        self.due = _Numbers()  # for each frame, `_NEXT_FRAME` and then its receivers
+        self.checks = _Numbers()  # receivers
 
 
 class RadioShard:
@@ -118,6 +128,10 @@ class RadioShard:
         self._naps_until_s = run_context.shared_memory.radio_nap_until_s
         self._next_steps_s = run_context.shared_memory.radio_next_step_s
         self._wheel: dict[int, _Slot] = {}
+        self._recent_slots = [_Slot()] * _RECENT_SLOTS  # by the low bits of their numbers
+        self._spare_slots: list[_Slot] = []
+        self._checks = _Numbers()
+        self._filed = 0
         self._queues = [_Queue(receiver) for receiver in range(radios)]
         self._frames_heard = 0
         self._rng = np.random.default_rng()
@@ -196,14 +210,22 @@ class RadioShard:
     def _file(self, frame: bytes, sent_s: float, hearers: Hearers) -> None:
         delay_s = self._delay_s
         first = math.ceil((sent_s + delay_s) * _SLOTS_A_SECOND) - delay_s * _SLOTS_A_SECOND + 1e-6
+        self._filed += 1
         for place in range(hearers.count):
-            due = self._slot(int(first + hearers.delays_s[place] * _SLOTS_A_SECOND)).due
-            due.append(self._queues[hearers.receivers[place]])
-            due.append(frame)
+            slot = self._slot(int(first + hearers.delays_s[place] * _SLOTS_A_SECOND))
+            if slot.last_frame != self._filed:
+                slot.last_frame = self._filed
+                slot.frames.append(frame)
+                slot.due.add(_NEXT_FRAME)
+            slot.due.add(hearers.receivers[place])
 
     def _slot(self, number: int) -> _Slot:
-        if (slot := self._wheel.get(number)) is None:
-            slot = self._wheel[number] = _Slot()
+        slot = self._recent_slots[number & _RECENT_SLOTS - 1]
+        if slot.number != number:
+            if number not in self._wheel:
+                self._wheel[number] = self._spare_slots.pop() if self._spare_slots else _Slot()
+            slot = self._recent_slots[number & _RECENT_SLOTS - 1] = self._wheel[number]
+            slot.number = number
         return slot
 
     def deliver(self) -> None:
@@ -212,45 +234,58 @@ class RadioShard:
             return
         if notice := self._news_of_links():
             self.tune(notice)
-        checks: list[_Queue] = []
+        self._checks.count = 0
         for number in numbers:
             slot = self._wheel.pop(number)
-            checks += slot.checks
-            for at in range(0, len(slot.due), 2):
-                queue, frame = slot.due[at], slot.due[at + 1]
-                digest = digest_in(frame, 0, len(frame))
-                wakes = queue.waking_at == _NEVER and digest != self._digests[queue.receiver]
-                if wakes:
-                    queue.waking_at = number
-                if not queue.frames:
-                    queue.queued_at = number
-                if wakes or not queue.frames:
-                    queue.check_at = number
-                    checks.append(queue)
-                queue.frames.append(frame)
-        self._egress.send(self._release(checks, current))
+            self._enqueue(slot)
+            slot.number, slot.due.count, slot.checks.count, slot.frames = _NEVER, 0, 0, []
+            self._spare_slots.append(slot)
+        self._release(current)
 
-    def _release(self, checks: list[_Queue], current: int) -> Batch:
+    def _enqueue(self, slot: _Slot) -> None:
+        """Gives the frames that are due to their receivers' queues, and notes which queues to check."""
+        for at in range(slot.checks.count):
+            self._checks.add(slot.checks.numbers[at])
+        frame, digest, frames = b"", 0, 0
+        for at in range(slot.due.count):
+            receiver = slot.due.numbers[at]
+            if receiver == _NEXT_FRAME:
+                frame, frames = slot.frames[frames], frames + 1
+                digest = digest_in(frame, 0, len(frame))
+                continue
+            queue = self._queues[receiver]
+            wakes = queue.waking_at == _NEVER and digest != self._digests[receiver]
+            if wakes:
+                queue.waking_at = slot.number
+            if not queue.count:
+                queue.queued_at = slot.number
+            if wakes or not queue.count:
+                queue.check_at = slot.number
+                self._checks.add(receiver)
+            queue.add(frame)
+
+    def _release(self, current: int) -> None:
         """Releases those of the queues whose time has come, and sets a time to check each of the others."""
-        datagrams: list[Datagram] = []
+        self._downlink.begin()
         released: dict[int, int] = {}  # how many frames, by the slot in which they should have left
-        for queue in checks:
+        for place in range(self._checks.count):
+            queue = self._queues[self._checks.numbers[place]]
             if queue.check_at > current:  # it has been checked since
                 continue
             waking, at = queue.waking_at != _NEVER, self._release_at(queue)
             if at > current:
                 queue.check_at = at if waking else min(at, current + _RECHECK_SLOTS)
-                self._slot(queue.check_at).checks.append(queue)
+                self._slot(queue.check_at).checks.add(queue.receiver)
                 continue
             if waking:
                 queue.gap_ends_at = current + _GAP_SLOTS
             at = max(at, queue.check_at)
-            released[at] = released.get(at, 0) + len(queue.frames)
-            self._frames_heard += len(queue.frames)
-            self._downlink.pack(socket_number(queue.receiver, waking=waking), queue.frames, datagrams)
-            queue.frames, queue.waking_at, queue.check_at = [], _NEVER, _NEVER
+            released[at] = released.get(at, 0) + queue.count
+            self._frames_heard += queue.count
+            self._downlink.pack(socket_number(queue.receiver, waking=waking), queue)
+            queue.waking_at, queue.check_at = _NEVER, _NEVER
         due = [(min(at * TICK_S, self._links_due_s) - self._grid_lag_s, released[at]) for at in released]
-        return Batch(datagrams, due)
+        self._egress.send(self._downlink, due)
 
     def _release_at(self, queue: _Queue) -> int:
         if queue.waking_at != _NEVER:

@@ -1,6 +1,8 @@
-"""The system calls that every step of an emulated node makes. Its sockets never block."""
+"""The calls to the system that every step of an emulated node or of the link emulator makes."""
 
 import os
+import socket
+import struct
 import time
 from contextlib import suppress
 
@@ -23,3 +25,22 @@ def send_datagram(fd: int, head: bytes, rest: bytes) -> None:
     """One datagram. If the kernel refuses it, that is a loss like any other."""
     with suppress(OSError):
         os.writev(fd, (head, rest))
+
+
+def copy_bytes(into: bytearray, at: int, source: bytes | bytearray, size: int) -> None:
+    """The first bytes of `source`. Both must be long enough."""
+    memoryview(into)[at : at + size] = source[:size]
+
+
+def send_on_loopback(fd: int, batch: bytes | bytearray, end: int) -> int:
+    """Each datagram in `batch[:end]` follows its port and its length. Says how many the kernel refused."""
+    at = refused = 0
+    with socket.fromfd(fd, socket.AF_INET, socket.SOCK_DGRAM) as sock:
+        while at < end:
+            port, size = struct.unpack_from("<HH", batch, at)
+            at += 4 + size
+            try:
+                sock.sendto(batch[at - size : at], ("127.0.0.1", port))
+            except OSError:
+                refused += 1
+    return refused
