@@ -23,6 +23,7 @@ from skerry_testbed.link_emulator.shard import RadioShard
 from skerry_testbed.machine.child_process import fork
 from skerry_testbed.machine.peer_transport import with_large_buffers
 from skerry_testbed.machine.run_context import LOOPBACK
+from skerry_testbed.machine.shared_memory import SharedMemory
 from skerry_testbed.world.radio_links import Links, Mesh, Unlinked
 from tests.process.tiny_floor import eventually, run_context_in
 
@@ -41,7 +42,7 @@ class Bench:
     ) -> None:
         """`apart`: the shard gets its frames over a socket, as if it were a process of its own."""
         self.now = 0.0
-        patch.setattr(time, "monotonic", lambda: self.now)
+        patch.setattr(SharedMemory, "true_clock", lambda _: lambda: self.now)
         run_context = run_context_in(folder, f"[radio]\n{radio}")
         run_context.shared_memory.origin[0], run_context.shared_memory.serving[0] = 0.0, True
         sock = with_large_buffers(bind_udp(LOOPBACK))
