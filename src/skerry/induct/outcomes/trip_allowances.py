@@ -6,6 +6,7 @@ from skerry.induct.config import InductConfig
 from skerry.induct.outcomes.carrier_timer import ASK_AHEAD_S, CarrierTimer
 from skerry.ledger.replica import Replica
 from skerry.model import guard
+from skerry.model.layout.capacity import usual_pace
 from skerry.model.ledger_rows import Row
 from skerry.model.next_door import ASK_NEXT_DOOR_S, NEXT_DOOR_STAY_S, next_door
 from skerry.model.node_names import NOBODY, NodeId
@@ -20,6 +21,7 @@ _FASTEST_M_S = 10.0
 _DETOUR_SHARE = 0.25
 _QUEUE_S = 15.0
 _BLOCKED_S = 270.0
+_BLOCKED_LEGS = 125  # slow vehicles take longer to get through a crowd
 
 
 class TripAllowances:
@@ -102,6 +104,8 @@ class TripAllowances:
         blocked_s = 0.0
         if self._context.equipment.is_solid:
             trip_s, blocked_s = trip_s + _DETOUR_SHARE * drive_s + _QUEUE_S, _BLOCKED_S
+            pace = usual_pace(self._context.equipment, self._context.floor.cell_m, 0.0)
+            blocked_s = max(blocked_s, _BLOCKED_LEGS * pace.leg_s)
         overdue_s = trip_s + config.overdue_s
         late_s = max(trip_s + max(config.grace_s, trip_s / 4), overdue_s + ASK_AHEAD_S) + blocked_s
         return CarrierTimer(now + overdue_s, now + late_s, now + config.give_up_s)

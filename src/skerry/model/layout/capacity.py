@@ -21,6 +21,11 @@ class Pace(Struct, frozen=True, kw_only=True):
     handling_s: float
     sense_s: float  # from asking for a cell until holding it
 
+    @property
+    def leg_s(self) -> float:
+        """For turning and moving by one cell, which is how a robot gets through a crowd."""
+        return self.equipment.turn_s + self.drive_s(1)
+
     def drive_s(self, cells: float) -> float:
         """Straight on, from a stand to a stand."""
         metres, speed, accel = cells * self.cell_m, self.speed_m_s, self.equipment.accel_m_s2 or math.inf

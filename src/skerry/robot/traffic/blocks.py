@@ -14,7 +14,7 @@ from skerry.model.floor import Cell
 from skerry.model.layout import Block, Mouth
 from skerry.robot.traffic.driver import Driver
 
-_YIELDING_S = 0.2
+_YIELDING_S = 0.1
 _COMING_OUT = 5  # it waits for so many robots to turn round and drive off, and then takes the first for dead
 
 
@@ -27,7 +27,7 @@ def block_ahead(driver: Driver) -> Block | None:
     return block if other is not None and driver.road_map.is_two_way(blocker, other) else None
 
 
-def is_coming_out(driver: Driver) -> bool:
+def _is_coming_out(driver: Driver) -> bool:
     depths, here, blocker = driver.road_map.depths, driver.here, driver.blocker
     assert blocker is not None
     return (depths.get(here, -1), here) > (depths.get(blocker, inf), blocker)
@@ -35,9 +35,9 @@ def is_coming_out(driver: Driver) -> bool:
 
 def patience_s(driver: Driver, *, is_backing_out: bool) -> float:
     road_map = driver.road_map
-    if is_backing_out or is_coming_out(driver):
+    if is_backing_out or _is_coming_out(driver):
         return _COMING_OUT * (2 * road_map.equipment.turn_s + road_map.pace.drive_s(1))
-    return _YIELDING_S + road_map.equipment.turn_s  # the robot ahead may have stopped only to turn
+    return _YIELDING_S + road_map.equipment.turn_s / 2  # the robot ahead may have stopped only to turn
 
 
 def way_back(driver: Driver, block: Block) -> Mouth | None:

@@ -1,10 +1,10 @@
 """Follows one route, notices when another robot blocks it, and finds a way round.
 
 A robot sees only that a cell beside it is taken. It can't tell one that is about to drive on from one that is
-dead, except by waiting. So a cell on which it has seen a robot stand for t seconds costs a route 3 + 6t
+dead, except by waiting. So a cell on which it has seen a robot stand for t seconds costs a route 3 + 5t
 seconds, which fade once that cell is out of sight. It plans again and again while it is blocked. So it
 first waits, then changes lanes, and in the end backs out against a lane.
-Random waits and steps aside keep two robots from mirroring each other for ever.
+Random waits keep two robots from mirroring each other for ever.
 """
 
 from bisect import bisect_right
@@ -21,13 +21,11 @@ from skerry.robot.traffic.trail import Trail
 
 _PATIENCE = 0.2  # of the time that it takes to move up by one cell
 _UNSEEN_S = 1.0  # a vehicle that has turned and can't start for so long is blocked, even if it sees nothing
-_STANDING_S, _STANDING_FACTOR = 3.0, 6
+_STANDING_S, _STANDING_FACTOR = 3.0, 5
 _REMEMBERED_S = 30.0
 _PARKED_REMEMBERED_S = 200.0
 _WRONG_WAY_S = 60.0  # the cost of a robot that it has met while driving against a lane
 _DEAREST_S = 180.0
-_STEP_ASIDE_AFTER_S = 8.0
-_STEP_ASIDE_CHANCE = 0.3
 _LEAD = 2  # cells that a vehicle may have taken since its last report
 _OPEN_COST = 4 * STEP_COST
 _MOST_HELD = 4
@@ -69,6 +67,7 @@ class Driver:
         self._minds_parking_until = -inf
         self._router = road_map.router
         self._plan_at = inf
+        self._stopped_at: dict[Cell, float] = {}  # by the cell of the robot that was in its way
         self._seen: dict[Cell, tuple[float, float]] = {}  # when a robot was first and last seen there
 
     @property
@@ -87,6 +86,11 @@ class Driver:
     @property
     def has_a_neighbour(self) -> bool:
         return any(cell in self.road_map.ground.around(self.here) for cell in self.state.sight)
+
+    @property
+    def hold_ups(self) -> int:
+        """On how many cells robots have been in its way, since it last got anywhere."""
+        return sum(at >= self.trail.since for at in self._stopped_at.values())
 
     def ahead(self, steps: int) -> Cell | None:
         return self.route[self._at + steps] if self._at + steps < len(self.route) else None
@@ -138,7 +142,7 @@ class Driver:
             self.moved_at = self._set_off_at = now
         if self.here != before:
             self._hurries_from = None
-        self.trail.extend(state.cell, now)
+        self.trail.extend(self.here, now)
         self._keep_to_the_route()
         blocker = self.ahead(1) if self.stands and self.can_drive else None
         if blocker is not None and blocker not in state.sight:
@@ -148,6 +152,11 @@ class Driver:
             )
         if blocker != self.blocker:
             self.blocker, self.blocked_at = blocker, now
+            if blocker is not None:
+                self._stopped_at = {
+                    cell: at for cell, at in self._stopped_at.items() if at >= self.trail.since
+                }
+                self._stopped_at[blocker] = now
             self._plan_at = now + self._patience_s * self.random.uniform(0.5, 1.5)
         self._remember(state.sight if blocker is None else (*state.sight, blocker))
 
@@ -188,12 +197,7 @@ class Driver:
             self._goal = choose_goal()
         self._plan_at = self.now + self._patience_s * self.random.uniform(0.7, 1.7)
         self.is_past(self._plan_at)
-        is_stuck = self.now >= self.moved_at + _STEP_ASIDE_AFTER_S
-        if is_stuck and self.random.random() < _STEP_ASIDE_CHANCE and (aside := self._aside()) is not None:
-            self._plan_at += self._unseen_s
-            self._plan([self.here, aside])
-        else:
-            self._plan([self.here])
+        self._plan([self.here])
 
     def ways_out(self, count: int) -> dict[Cell, float]:
         """So many cells, with the seconds that it would cost to escape to each, the cheapest first."""
@@ -298,14 +302,3 @@ class Driver:
             self._corners = self.road_map.ground.corners(route)
             self._along = self.road_map.ground.along(route, self.state.speed_m_s / self.road_map.floor.cell_m)
             self._vehicle.follow(route)
-
-    def _aside(self) -> Cell | None:
-        """A cell beside it that seems free, and more likely one to which a lane leads."""
-        road_map = self.road_map
-        costs = {
-            cell: road_map.layout.costs.item(road_map.ground.move(self.here, cell), self.here)
-            for cell in road_map.floor.ways_out(self.here)
-            if cell not in self._seen and cell not in self._forbidden and cell not in road_map.inside
-        }
-        drawn = [(cost * self.random.uniform(1, 2), cell) for cell, cost in costs.items() if cost != BARRED]
-        return min(drawn)[1] if drawn else None

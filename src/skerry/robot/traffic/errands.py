@@ -14,6 +14,7 @@ _GOING_IN_S = 4.0
 _GAP_S = (1.5, 2.0)  # for which nobody may come out of a door, before one that has backed out tries it again
 _RETRY_S = (5.5, 9.0)
 _AWAITED_RETRY_FACTOR, _MOST_RETRY_FACTOR = 2, 8
+_AT_A_BOTTLENECK = 1  # is added to that factor
 _AT_A_CHARGER_S = (6.0, 12.0)
 
 
@@ -63,6 +64,7 @@ class Errand(Manoeuvre):
         self.refusals += 1
         most = _AWAITED_RETRY_FACTOR if self.turns.awaited else _MOST_RETRY_FACTOR
         factor = min(self.refusals**2, most)
+        factor += _AT_A_BOTTLENECK * self._driver.road_map.is_near_a_bottleneck[self._driver.here]
         return Rest(self._driver, factor * self._driver.random.uniform(*_RETRY_S), is_queueing=is_queueing)
 
 
@@ -70,6 +72,10 @@ class Charge(Errand):
     """Onto a charger. It doesn't wait beside a taken one for long, since it may stand in the only way out."""
 
     _patience_s = 0.0
+
+    @property
+    def is_at_its_queue(self) -> bool:
+        return self._driver.blocker == self._goal
 
     def start(self) -> Manoeuvre | None:
         self.is_settled = self.is_queueing = False

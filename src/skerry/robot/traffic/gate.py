@@ -1,11 +1,11 @@
 """The queue before a two-way block, on the places that leave the block's exit free.
 
 Nobody can see into a block. But a robot that has queued behind another knows when that one went in. If their
-goal lies in the block, it waits for as long as the other needs to come out. Otherwise it follows at once.
+goal lies in the block, it waits for as long as the other needs to come out. Otherwise it follows that one,
+unless it has had to stop on the mouth.
 
-A robot takes a place only if its turn will come before it has stood for a minute. If not, it rests and tries
-again. The more often it has tried, the sooner it is back, so robots get in roughly in the order in which they
-came.
+A robot takes a place only if its turn will come before it has stood for a minute. If not, it parks for some
+turns, and then tries again and again. So only those that have waited long compete for the last place.
 """
 
 from collections.abc import Sequence
@@ -28,7 +28,7 @@ _OVERSTAY_S = 8.0  # by which a robot that keeps its place is taken for dead
 _AT_THE_SIDE_S = 0.5
 _AT_THE_TAIL_S = 2.0
 _NEWCOMERS_PLACES = 2
-_TURNS_AWAY, _LONGEST_AWAY_S = 6, 110.0  # after the first time that it has got no place
+_TURNS_AWAY, _LONGEST_AWAY_S = 3.5, 90.0  # after the first time that it has got no place
 _LEAST_AWAY_S = 6.0
 _MOST_REFUSALS = 12
 _GAP = (1.4, 1.8)  # in those that come out of a door, as a multiple of the time to move up by one cell
@@ -78,7 +78,8 @@ class Gate(Manoeuvre):
         ):
             self._has_been_away = True  # a short dead end and its queue may all lie near one spot
             return LeaveJam(self._driver)
-        self._driver.head_for(self._way[-1], self._way, barred=self.mouth.cell)
+        expects_a_queue = self._behind_s and self._refusals
+        self._driver.head_for(self._way[0 if expects_a_queue else -1], self._way, barred=self.mouth.cell)
         return None
 
     def step(self) -> Manoeuvre | None:
@@ -104,6 +105,8 @@ class Gate(Manoeuvre):
         driver = self._driver
         if not self._behind_s:
             return self._before_a_door()
+        if self._refusals and self._ahead_at == -inf:  # the block is busy, so one may just have gone in
+            self._ahead_at = driver.now - driver.road_map.pace.leg_s
         if driver.stands:
             self._first_at = min(self._first_at, driver.now)
         turn_at = min(self._ahead_at + self._behind_s, driver.trail.since + self._longest_stand_s)
@@ -126,7 +129,7 @@ class Gate(Manoeuvre):
     @property
     def _longest_stand_s(self) -> float:
         return min(
-            _LONGEST_STAND_S, max(_SERVED_BY_S - _LEGS_TO_GO_IN * self._driver.road_map.leg_s, _STALE_S)
+            _LONGEST_STAND_S, max(_SERVED_BY_S - _LEGS_TO_GO_IN * self._driver.road_map.pace.leg_s, _STALE_S)
         )
 
     def _behind(self, robots: int) -> Manoeuvre | None:
@@ -138,7 +141,7 @@ class Gate(Manoeuvre):
         leave_at = (
             driver.trail.since + self._longest_stand_s - robots * min(self._behind_s, _LONGEST_STAND_S / 2)
         )
-        if self._behind_s and robots >= _NEWCOMERS_PLACES and not self._refusals:
+        if self._behind_s and robots >= _NEWCOMERS_PLACES + self._refusals:
             leave_at = min(leave_at, driver.blocked_at + _AT_THE_TAIL_S)
         return (
             self._try_later() if driver.is_past(max(leave_at, driver.blocked_at + _AT_THE_SIDE_S)) else None

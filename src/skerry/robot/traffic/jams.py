@@ -7,41 +7,57 @@ enough to be well away before it has got nowhere for a minute, so a slow vehicle
 
 from math import inf
 
-from skerry.robot.traffic.blocks import block_ahead, is_coming_out
+from skerry.model.layout import Role
+from skerry.robot.traffic.blocks import block_ahead
 from skerry.robot.traffic.driver import Driver
 from skerry.robot.traffic.gate import Gate
 from skerry.robot.traffic.manoeuvres import DriveOff, Manoeuvre, Rest
 
-_AT_A_BOTTLENECK_S = 6.0
+_IN_A_CROWD_S, _AT_A_BOTTLENECK_S = 6.0, 13.0
 _ELSEWHERE_S = 22.0
-_CLEAR_BY_S = 42.0
-_TURN_TO_LOSE_S = 8.0  # more, in the queue for a door
+_CLEAR_BY_S = 36.0
+_UNHINDERED_BY_S = (46.0, 54.0)  # while nobody is in its way; the second, if leaving would be no quicker
+_CLEAR_OF_A_DOOR_BY_S = 48.0  # it has a turn to lose there
 _LEGS_TO_LEAVE = 6
 
 
 def leaves_at(driver: Driver, manoeuvre: Manoeuvre, jitter: float) -> float:
-    road_map, since = driver.road_map, driver.trail.since
-    if manoeuvre.is_settled or manoeuvre.has_a_turn:
+    has_parked = driver.has_arrived and driver.road_map.roles[driver.here] == Role.PARKING
+    if manoeuvre.is_settled or manoeuvre.has_a_turn or has_parked:
         return inf
-    latest_s = max(_CLEAR_BY_S - _LEGS_TO_LEAVE * road_map.leg_s, _CLEAR_BY_S / 2)
-    waits = driver.has_arrived and isinstance(manoeuvre, Gate | Rest)
+    since, leg_s = driver.trail.since, driver.road_map.pace.leg_s
+    latest = since + max(_CLEAR_BY_S - _LEGS_TO_LEAVE * leg_s, _CLEAR_BY_S / 2)
     if block_ahead(driver):
-        return inf if is_coming_out(driver) else since + latest_s
+        return inf  # it goes on or backs out, as the depths say
     if isinstance(manoeuvre, Gate) and manoeuvre.is_at_its_queue:
-        return since + latest_s + _TURN_TO_LOSE_S
-    if driver.now >= since + latest_s and driver.clears_at() > since + _CLEAR_BY_S + _TURN_TO_LOSE_S * (
-        driver.blocker is None
-    ):
-        return inf if driver.blocker is None and driver.here in road_map.narrow else driver.now
-    if driver.blocker is None and not waits:
+        return max(latest, since + _CLEAR_OF_A_DOOR_BY_S - _LEGS_TO_LEAVE * leg_s)
+    if driver.now >= latest and not _gets_clear_in_time(driver):
+        return driver.now
+    if driver.blocker is None and not (driver.has_arrived and isinstance(manoeuvre, Gate | Rest)):
         return inf
-    is_in_a_crowd = driver.saw_life_at >= since  # and not among dead robots
-    is_in_a_crowd &= not (waits or manoeuvre.is_at_its_queue or isinstance(manoeuvre, DriveOff))
-    is_near = road_map.is_near_a_bottleneck[driver.here] or isinstance(manoeuvre, Rest)
-    patience_s = jitter * (_AT_A_BOTTLENECK_S if is_in_a_crowd and is_near else _ELSEWHERE_S)
-    return max(
-        since + min(patience_s, latest_s), driver.moved_at + road_map.leg_s * isinstance(manoeuvre, Gate)
-    )
+    at = min(since + jitter * _patience_s(driver, manoeuvre), latest)
+    return max(at, driver.moved_at + leg_s) if isinstance(manoeuvre, Gate) else at
+
+
+def _gets_clear_in_time(driver: Driver) -> bool:
+    """By the route that it has."""
+    since = driver.trail.since
+    if driver.blocker is not None:
+        return driver.clears_at() <= since + _CLEAR_BY_S
+    if driver.here in driver.road_map.narrow:
+        return True  # turning round would be no quicker
+    by_leaving = driver.now + _LEGS_TO_LEAVE * driver.road_map.pace.leg_s
+    usually_by, at_last_by = (since + one for one in _UNHINDERED_BY_S)
+    return driver.clears_at() <= max(usually_by, min(by_leaving, at_last_by))
+
+
+def _patience_s(driver: Driver, manoeuvre: Manoeuvre) -> float:
+    if not (driver.road_map.is_near_a_bottleneck[driver.here] or isinstance(manoeuvre, Rest)):
+        return _ELSEWHERE_S
+    if driver.blocker is None or manoeuvre.is_at_its_queue or isinstance(manoeuvre, DriveOff):
+        return _AT_A_BOTTLENECK_S
+    is_among_the_dead = driver.saw_life_at < driver.trail.since
+    return _AT_A_BOTTLENECK_S if is_among_the_dead else _IN_A_CROWD_S
 
 
 def dithers(driver: Driver, manoeuvre: Manoeuvre) -> bool:

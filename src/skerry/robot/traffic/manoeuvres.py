@@ -19,7 +19,8 @@ _LONG_REST_S = 15.0
 _CHOICES = 4  # of the nearest parking cells, and so many more for each that it has found taken
 _MOST_TRIES = 8
 _IN_THE_WAY_S = 0.5
-_LEAST_GAIN = 0.8  # of the time for which it has got nowhere
+_WELL_AWAY_M, _NEARER_S_PER_M = 10.0, 1.2
+_LEAST_GAIN = 0.99  # of the time for which it has got nowhere
 _OPEN = (Role.ROAD, Role.PARKING)
 
 
@@ -104,18 +105,15 @@ class LeaveJam(Manoeuvre):
         return None
 
     def _way_out(self) -> Cell:
-        """The cell on which it will have got nowhere for the shortest time."""
-        driver, trail = self._driver, self._driver.trail
-        best, least_s, self._clear_since = driver.here, inf, inf
+        """The cheapest cell that is well away, or if there is none, the dearest."""
+        driver, trail, apart_m = self._driver, self._driver.trail, self._driver.road_map.floor.apart_m
+        best, least_s, self._clear_since = driver.here, inf, driver.now
         for cell, cost_s in _road_nearby(driver).items():
             if cost_s >= least_s:
                 break
-            since = trail.since_on(cell, driver.now)
-            if (
-                since > trail.since + _LEAST_GAIN * (driver.now - trail.since)
-                and driver.now + cost_s - since < least_s
-            ):
-                best, least_s, self._clear_since = cell, driver.now + cost_s - since, since
+            nearness_s = _NEARER_S_PER_M * max(0.0, _WELL_AWAY_M - apart_m(cell, driver.here))
+            if trail.since_on(cell, driver.now) == driver.now and cost_s + nearness_s < least_s:
+                best, least_s = cell, cost_s + nearness_s
             elif least_s == inf:
                 best = cell
         return best

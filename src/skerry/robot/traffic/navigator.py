@@ -23,9 +23,9 @@ from skerry.robot.traffic.manoeuvres import LEAST_STAY_S, OVER, DriveOff, LeaveJ
 from skerry.robot.traffic.road_map import road_map_of
 from skerry.robot.traffic.visit import Visit
 
-_RETREAT_COST_S = 10.0  # of the cell that it has given up, for each time on this trip
+_RETREAT_COST_S = 15.0  # of the cell that it has given up, for each time on this trip
 _JITTER = (0.9, 1.2)
-_AWAY_FROM_A_JAM_S = (12.0, 36.0)  # for an empty robot that has met it again, so that carriers get through
+_AWAY_FROM_A_JAM_S = (6.0, 18.0)
 _HELD_UP_AFTER_S = 5.0
 _SLOWED = 1.05  # by stops for others
 _LINGER_S = 3.0  # a robot that has just restarted is soon told where it is wanted
@@ -190,10 +190,11 @@ class TrafficNavigator:
     def _out_of_a_block(self, driver: Driver) -> Manoeuvre | None:
         if (block := blocks.block_ahead(driver)) is None:
             return None
+        if (mouth := blocks.way_back(driver, block)) is None:
+            driver.get_round()  # a way may lead across a charger
+            return None
         patience_s = blocks.patience_s(driver, is_backing_out=isinstance(self._stack[-1], DriveOff))
         if not driver.is_past(driver.blocked_at + self._jitter * patience_s):
-            return None
-        if (mouth := blocks.way_back(driver, block)) is None:
             return None
         assert driver.blocker is not None
         self._context.recorder.count("robot_backed_out")
@@ -225,6 +226,13 @@ class TrafficNavigator:
             driver.shun(driver.blocker, self._jams * _RETREAT_COST_S)
         if isinstance(errand := self._stack[0], Visit) and not errand.turns.awaited:
             self._stack[1:] = [errand.try_later(is_queueing=False)]
-        elif len(self._stack) == 1 and self._jams > 1 and not (driver.state.deck or self._retreats):
+        elif self._stays_away(driver):
             self._stack.append(Rest(driver, driver.random.uniform(*_AWAY_FROM_A_JAM_S)))
         return LeaveJam(driver)
+
+    def _stays_away(self, driver: Driver) -> bool:
+        """Only fewer robots help at a bottleneck. So that no parcel is kept back for long, a carrier stays
+        away only once, and no robot does after it has lost a turn at a block."""
+        if len(self._stack) > 1 or self._retreats or (driver.state.deck and self._jams != 2):
+            return False
+        return driver.hold_ups > 1 and bool(self._road_map.is_near_a_bottleneck[driver.here])

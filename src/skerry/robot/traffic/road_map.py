@@ -56,12 +56,12 @@ class RoadMap:
             )
         self.gate_at = {cell: mouth for mouth in self.mouths.values() for cell in mouth.waiting}
         self.pace = usual_pace(equipment, floor.cell_m, 0.0)
-        self.leg_s = self.pace.drive_s(1) + equipment.turn_s
-        """For turning and moving by one cell."""
         speed_m_s = self.pace.speed_m_s
         turn_steps = equipment.leg_overhead_s(speed_m_s) * speed_m_s / floor.cell_m
-        turn_cost = round(STEP_COST * min(max(turn_steps, _LEAST_TURN_STEPS), _MOST_TURN_STEPS))
-        self.router = Router(with_tolls(floor, layout, layout.costs), ground, _TURN_WEIGHT * turn_cost)
+        turn_cost = _TURN_WEIGHT * round(
+            STEP_COST * min(max(turn_steps, _LEAST_TURN_STEPS), _MOST_TURN_STEPS)
+        )
+        self.router = Router(with_tolls(floor, layout, layout.costs), ground, turn_cost)
         self.router.set_parking(layout.parking)
         self.escape_router = Router(for_escapes(floor, layout, self.depths), ground, turn_cost)
         """For a robot that only wants to get away from where it is."""

@@ -11,11 +11,11 @@ from skerry.model.layout import BARRED, STEP_COST, Role, Rule, TrafficLayout
 
 _A_PLACE_TO_WAIT = STEP_COST
 _IN_BY_THE_EXIT = 30 * STEP_COST  # of a one-way passage
-_OUT_OF_FILE = 12 * STEP_COST
+_OUT_OF_FILE, _OUT_OF_FILE_AT_A_DEAD_END = 12 * STEP_COST, 19 * STEP_COST
 """Robots come to a two-way block in single file, along its places to wait, and so leave its exit free. They
 leave a door by that exit, which mostly takes a turn, and so show themselves to the first that waits."""
 _DEEPER = 100 * STEP_COST
-_ACROSS_OPEN_FLOOR = 4 * STEP_COST  # at most, for a robot that leaves a jam
+_ACROSS_OPEN_FLOOR = 7 * STEP_COST  # at most, for a robot that leaves a jam
 
 
 def with_tolls(floor: Floor, layout: TrafficLayout, costs: NDArray[np.uint16]) -> NDArray[np.uint16]:
@@ -37,7 +37,9 @@ def with_tolls(floor: Floor, layout: TrafficLayout, costs: NDArray[np.uint16]) -
                 sides = set(floor.ways_out(mouth.cell)) - {mouth.exit, *block.cells}
                 steps += [(mouth.cell, side) for side in sides]
             for origin, goal in steps:
-                tolls[ground.move(origin, goal), origin] += _OUT_OF_FILE
+                tolls[ground.move(origin, goal), origin] += (
+                    _OUT_OF_FILE if len(block.mouths) > 1 else _OUT_OF_FILE_AT_A_DEAD_END
+                )
     total: NDArray[np.uint16] = np.minimum(costs + tolls, BARRED).astype(np.uint16)
     return total
 
