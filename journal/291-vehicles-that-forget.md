@@ -14,6 +14,7 @@ And a vehicle that forgets a finished order looks like one that never got it, so
 | the ids of `stateRequest`s | Chosen. The vehicle lists them until its next order or a clear, and loses them with its power. |
 
 They count only if all agree, and if the vehicle lists a new request too, since a full list may lack the latest. One is sent just before each lift's order and one just after it, because in version 2 the order wipes the first. With only the first, 6 of 16 stories of a kill in a lift lost their parcel.
+In version 3 the earlier ones are cleared along with the order. That was first left to the next state, and a kill 0.4 s into a drop then sent a parcel of the real peer to the reject lane.
 
 ## When a lift is ordered again
 `runtime/drivers/vda5050/lifts.py` has the table. Every state is read, and not only the latest, so a `FINISHED` that is said once counts. An action that is gone without a word counts as finished, and never as failed.

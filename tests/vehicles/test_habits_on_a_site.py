@@ -73,6 +73,16 @@ def test_one_whose_loads_are_always_empty_picks_a_parcel_once_whatever_it_forget
     assert [kind for kind, _ in site.agv.lifts].count("pick") == 1
 
 
+@pytest.mark.parametrize("delay_s", [0.0, 0.3])
+def test_so_does_one_whose_robot_is_killed_before_the_vehicle_has_answered_its_drop(monkeypatch, delay_s):
+    site = site_with(monkeypatch, having(habits.ForgetsCancelledOrders, version=3), "P", delay_s=delay_s)
+    site.run(200, lambda: site.agv.aboard and site.agv.at.real > 3)
+    site.run(200, lambda: site.vehicles[0].driver._file.deck.lift)
+    site.run(0.01)
+    site.kill_the_robot()
+    assert site.follow("P") == ["delivered"]
+
+
 @pytest.mark.parametrize("omits", [(), (habits.OmitsEmptyLoads,)])
 def test_a_forgetful_one_whose_sensor_lags_for_minutes_never_has_two_parcels_aboard(monkeypatch, omits):
     site = site_with(monkeypatch, having(*omits, habits.SensorLags, habits.ForgetsEndedOrders, lag_s=100))

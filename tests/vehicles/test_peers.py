@@ -161,3 +161,22 @@ def test_what_keeps_each_vehicle_from_working_is_named_in_its_log_and_in_the_sta
             )
 
         eventually(is_named)
+
+
+def test_the_last_will_has_a_numerical_id_once_the_factsheet_asks_for_one(tmp_path, request):
+    with bench(tmp_path, inducts=1) as site:
+        start_broker(site, port := own_address()[1])
+        tap = Tap(site, port)
+        request.addfinalizer(tap.client.loop_stop)
+        factsheet = {"protocolLimits": {"maxStringLens": {"idNumericalOnly": True}}}
+        tap.client.publish("uagv/v2/virtual/agv-1/factsheet", json.dumps(factsheet), retain=True)
+        use_a_vehicle(site, port)
+        site.start("robot-0")
+        eventually(lambda: site.log("robot-0").count("broker_answered") == 2)
+        site.kill("robot-0")
+
+        def cancels():
+            actions = (message["actions"][0] for message in tap.of("instantActions"))
+            return [action["actionId"] for action in actions if action["actionType"] == "cancelOrder"]
+
+        assert [one.isdigit() for one in eventually(cancels)] == [True]

@@ -79,6 +79,12 @@ class Polling:
         if now >= max(since + wait_s, self._asked_at + least_s) and self._unanswered.take(now):
             self.ask(last_lift, now)
 
+    def announce(self, lift: str, state: State, now: float) -> None:
+        """Has the vehicle list this lift in place of the last."""
+        if self.echoes:
+            self._clear(state, lift, now)
+            self.ask(lift, now)
+
     def ask(self, last_lift: str, now: float) -> None:
         self._asked_at = now
         if request := self._writer.send_instant(Kind.STATE_REQUEST, last_lift):
@@ -97,6 +103,7 @@ class Polling:
 
     def _clear(self, state: State, last_lift: str, now: float) -> None:
         """Requests that name an earlier lift go too, since a restarted robot needs all to agree."""
+        self._clearing.want(last_lift)
         ended = [action for action in state.instant_action_states if not action.is_open]
         if len(ended) < max(self._few, 3) and all(action.own_lift in ("", last_lift) for action in ended):
             self._clearing.begin_anew()

@@ -216,11 +216,9 @@ class Supervisor:
                 order_id, lift, [lift.cell], state, chart, writer, loaded=False, last_actions=actions
             )
         self._lifts.on_ordered(lift, order.id, state, now)
-        if self._polling.echoes:
-            self._polling.ask(lift.id, now)
+        self._polling.announce(lift.id, state, now)
         self._send(order, now)
-        if self._polling.echoes:  # in version 2, the order has wiped the first
-            self._polling.ask(lift.id, now)
+        self._polling.announce(lift.id, state, now)  # in version 2, the order has wiped the first
 
     def _way(self, cell: Cell, goal: Cell, route: Route, now: float) -> list[Cell]:
         return self._chart.joining(cell, route, now) if route else self._chart.way(cell, goal, now)
