@@ -43,4 +43,6 @@ I had guessed that sight was too slow. The larger fault was older: each new orde
 - Two official schemas can't be used as tagged. That of 2.0.0 for instant actions asks for `actionName`, against its own text, and that of 3.0.0 for orders is not valid JSON. The test takes the branch `release/2.0.0` and the tag 3.0.1.
 
 ## What was run
-RESULTS
+- Each peer carried two parcels through a kill of its robot, as real processes: vda-5050-lib 1.7.2 (2.0 and 3.0), vda5050-sdk 0.2.0 (2.1) and gpue/vda5050-sim at aa60a88 (3.0). Every message from the robot was valid against the standard's own schemas.
+- Each also carried four parcels through six kills, most of them in a lift. The simulator lost one to the reject lane at first ([291](291-vehicles-that-forget.md)). vda-5050-lib carried two through six kills on racetrack.lif, with solid robots.
+- 300 fresh mixes of three habits and five faults gave no wrong answer. In 4, the last parcel was not delivered. Each had a vehicle that forgets ended orders and loses every second one, so that a lost pick can't be told from a forgotten one.

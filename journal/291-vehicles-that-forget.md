@@ -30,5 +30,6 @@ Random mixes of three habits and five faults then found more of that kind. With 
 Such a vehicle now visits the reject lane. And a load that appears before the pick has been taken up no longer counts as that pick.
 
 ## What is left
-A vehicle that always says `loads: []`, and lacks `ignore_loads`, passes for new and empty if it is restarted with its parcel aboard and its robot's disk is lost too. Only sending every new vehicle to a reject lane would tell.
+Bug 930: a vehicle with a slow or dead sensor, and no `ignore_loads`, passes for new and empty if it forgets its pick and its robot's disk goes back too. Of 300 further mixes, 13 gave a second load, each with such a sensor and a restored disk.
+Sending every new vehicle to a reject lane would mend it, but would strand those that can't drop nothing. One more mix repeated a drop, since a lag that fell into a broken link had passed for promptness. That is mended.
 A sensor that has always been prompt, and is slow for the first time in just the lift that the vehicle forgets, is believed. So is `FAILED` for a pick that has moved the parcel.

@@ -4,6 +4,7 @@ from random import Random
 
 import pytest
 
+from tests.known_issues import expect, known_issue
 from tests.vehicles import habits
 from tests.vehicles.habits import HABITS, having
 from tests.vehicles.rigs import AgvSite
@@ -99,6 +100,16 @@ def test_one_that_never_says_how_a_lift_ends_is_not_sent_to_the_reject_lane_for_
     assert (site.agv.lifts, site.wired.pilot.fault()) == ([("drop", "reject")] * 3, "lifts_untold")
 
 
+def test_a_forgetful_one_that_ignores_its_picks_leaves_only_three_parcels_in_doubt(monkeypatch):
+    def objection_to(agv, order):
+        return "orderError" * order["orderId"].startswith("pick")
+
+    site = site_with(monkeypatch, having(habits.ForgetsEndedOrders, objection_to=objection_to), "PQRST")
+    site.follow(*"PQRST", for_s=150)
+    picks = {order["orderId"] for order in site.agv.orders if order["orderId"].startswith("pick")}
+    assert (len(picks), site.wired.pilot.fault()) == (3, "lifts_untold")
+
+
 def story(monkeypatch, seed, among=HABITS):
     """Three habits and five faults, most of them near a lift."""
     random = Random(seed)
@@ -128,17 +139,20 @@ def test_no_mix_of_habits_and_faults_gives_a_wrong_answer_or_strands_the_vehicle
     site.follow(*"PQRS", for_s=1)
 
 
-@pytest.mark.parametrize("seed", [35, 41, 53, 79, 88, 97, 100, 109])
+@pytest.mark.parametrize("seed", [35, 41, 53, 79, 88, 97, 100, 109, 484])
 def test_nor_does_a_load_sensor_that_is_slow_or_dead_give_one(monkeypatch, seed):
-    """With each of these seeds, a restarted robot believed such a sensor, and took a second parcel."""
+    """With each of these seeds, a restarted robot believed such a sensor, and lifted a second time."""
     story(monkeypatch, seed, OF_LIFTS)
 
 
-def test_a_dead_sensor_passes_for_a_sound_one_if_neither_robot_nor_vehicle_remembers_a_lift(monkeypatch):
-    """The vehicle then sends the states of a new one. Its parcel is never said to be delivered."""
+@known_issue(930, "a slow or dead load sensor is believed if nothing remembers a lift")
+def test_nor_does_one_if_neither_robot_nor_vehicle_remembers_a_lift(monkeypatch):
     site = site_with(monkeypatch, having(habits.AlwaysEmpty), "P")
     site.run(20)
     site.kill_the_robot()
     site.vehicles[0].memory.table = {}
     site.restart_the_vehicle()
-    assert site.follow("P", for_s=400) == ["unconfirmed"]
+    site.agv.on_lift = lambda kind, station: None
+    site.submit("Q")
+    site.run(60)
+    expect(site.agv.aboard <= 1, "it has two parcels aboard")

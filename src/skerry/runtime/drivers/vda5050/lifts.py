@@ -28,7 +28,7 @@ from skerry.transfer.hardware import UNKNOWN_LIFT, Aim, Lift
 
 _SENSOR_LAG_S = 3.0  # `loads` may show a lift this long after its action has ended, with no alarm
 _SETTLE_S = 1.0  # a vehicle may yet begin a lift that it has reported as cancelled, or has only just read
-_MOST_IN_DOUBT = 3  # in a row
+_MOST_IN_DOUBT = 3  # with no good pick in between
 _FINISHED_KEPT = 64
 _SENSOR_KEY = "sensor_is_trusted"
 
@@ -60,6 +60,7 @@ class _Attempt:
     since: float
     shown_before: str = ""  # the id of the order that the vehicle had
     is_sensed: bool = False  # `loads` has borne it out, or can't tell
+    is_timed: bool = True  # no upset hides when it ended, and so how long the sensor took
     is_in_doubt: bool = False
 
 
@@ -144,7 +145,7 @@ class Lifts:
             )
             if stage is not attempt.stage:
                 attempt.stage, attempt.since = stage, now
-                self._doubts *= stage not in (Stage.FINISHED, Stage.FAILED)
+                self._doubts *= not (attempt.picks and stage is Stage.FINISHED)
             if stage in (Stage.FINISHED, Stage.GONE) and not attempt.is_sensed:
                 self._sense(attempt, state, now, is_upset=is_upset)
 
@@ -231,8 +232,10 @@ class Lifts:
         is_late, is_listed = now >= attempt.since + _SENSOR_LAG_S, state.order_id == attempt.action_id
         if state.loads is not None or self._has_sensor:
             attempt.is_sensed = bool(state.loads) == attempt.picks
-            self._trusts_sensor = attempt.is_sensed and not is_late and (attempt.picks or self._trusts_sensor)
-            self._doubts *= not self._trusts_sensor
+            attempt.is_timed &= not is_upset
+            is_proven = self._trusts_sensor or (attempt.picks and attempt.is_timed)
+            self._trusts_sensor = attempt.is_sensed and not is_late and is_proven
+            self._doubts *= not (attempt.picks and attempt.is_sensed)
             if (trust := bytes([self._trusts_sensor])) != self._stored_trust:
                 with suppress(DiskError):
                     self._memory.commit({_SENSOR_KEY: trust})
