@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from skerry.eject import unloading
 from skerry.model.tasks import StatusCode, TaskRequest
-from skerry.runtime.drivers.vda5050.pilot import unknown_lift
+from skerry.runtime.drivers.vda5050.ids import unknown_lift
 from skerry.transfer.deck import Deck
 from skerry.transfer.interlock import HOLD_S, Ended, Go, unseal
 from skerry.transfer.station_end import StationEnd
