@@ -9,10 +9,11 @@ import pytest
 
 from skerry.auction.rebalancing.advert_kinds import HEAD, MOVE, Advice, RobotIntent, StationDemand
 from skerry.auction.rebalancing.adverts import Adverts
-from skerry.auction.rebalancing.adviser import Adviser
+from skerry.auction.rebalancing.adviser import Adviser, slots_of
 from skerry.auction.rebalancing.assignment import cheapest_columns
 from skerry.auction.rebalancing.chargers import chargers_of
 from skerry.auction.rebalancing.config import RebalancingConfig
+from skerry.auction.trip_times import nearest
 from skerry.model.floor import parse_floor
 from tests.auction.rig import INDUCT, OTHER_INDUCT, Member, Rig
 from tests.auction.test_stories import hall
@@ -54,6 +55,15 @@ def test_two_robots_that_would_pass_each_other_swap_their_goals() -> None:
 
 def test_a_shortage_two_docks_away_is_mended_by_a_chain() -> None:
     assert advice((16, B), (46, C), surpluses=(0, 0, 3)) == {0: A, 1: B}
+
+
+def test_stations_that_weigh_the_same_dock_never_share_a_slot() -> None:
+    wall = parse_floor("type octile\nheight 1\nwidth 61\nmap\n" + "E.." * 20 + "S")
+    slots = slots_of(wall, 5)
+    docks = {induct: set(nearest(wall, wall.cell_of(induct), 5)) for induct in wall.induct_ids}
+    assert not [
+        (a, b) for a, b in itertools.combinations(docks, 2) if slots[a] == slots[b] and docks[a] & docks[b]
+    ]
 
 
 def test_the_problem_stays_small_however_many_robots_come(monkeypatch) -> None:

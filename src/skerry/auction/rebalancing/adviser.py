@@ -4,13 +4,15 @@ A robot can judge only its own move. But a shortage is often best mended by a ch
 the place of another that moves on, or by a swap, and no single step of those pays. So every few seconds each
 station solves a small assignment problem, of the robots that are bound for its nearest docks to the *turns*
 there. A dock's k-th turn loads its k-th parcel, which may have yet to come. The station advertises the
-changes that are worth a margin. Neighbourhoods overlap, so chains run on from one to the next.
+changes that are worth a margin. Neighbourhoods overlap, so chains run on from one to the next. Stations whose
+neighbourhoods overlap have different *slots* of logical time, or two would mend one shortage twice.
 
 Advice is only a hint. A robot takes it if it is free to, and one that hears no station chooses for itself.
 """
 
 import math
 from collections.abc import Collection, Iterator, Sequence
+from functools import lru_cache
 from itertools import islice
 from typing import NamedTuple
 
@@ -26,13 +28,14 @@ from skerry.auction.rebalancing.config import RebalancingConfig
 from skerry.auction.rebalancing.marginal_value import Supply, table_for
 from skerry.auction.rebalancing.supply import NOMINAL_SPEED_M_S, SupplyView
 from skerry.auction.trip_times import nearest
-from skerry.model.floor import Cell
+from skerry.model.floor import Cell, Floor
 from skerry.model.node_names import NOBODY, NodeId, number_of
 from skerry.model.ports import NodeContext
 from skerry.model.routes import route
 
-_TURNING_S = 2.0
-"""A robot that changes its goal loses up to this long, by turning and by the error in its position."""
+_TURNING_S, _SOLID_TURNING_S = 1.0, 2.0
+"""A robot that changes its goal loses about this long."""
+_MOST_SLOTS = 8
 _SPARE_TURNS = 4
 """A dock can gain this many robots at a time."""
 _MOST_ARRIVALS = 14
@@ -59,6 +62,22 @@ class _Dock(NamedTuple):
     others: Supply  # what it has without those, with times that run from now
 
 
+@lru_cache(maxsize=2)
+def slots_of(floor: Floor, docks: int) -> dict[NodeId, int]:
+    """A greedy colouring. It goes from each station to the nearest, so that a chain runs on along a wall."""
+    slots: dict[NodeId, int] = {}
+    taken_at: dict[NodeId, set[int]] = {induct: set() for induct in floor.induct_ids}
+    station: NodeId | None = floor.induct_ids[0]
+    while station is not None:
+        near = nearest(floor, floor.cell_of(station), len(floor.induct_ids))
+        taken = set().union(*(taken_at[dock] for dock in near[:docks]))
+        slots[station] = min(set(range(_MOST_SLOTS)) - taken, default=len(slots) % _MOST_SLOTS)
+        for dock in near[:docks]:
+            taken_at[dock].add(slots[station])
+        station = next((other for other in near if other not in slots), None)
+    return slots
+
+
 class Adviser:
     def __init__(
         self,
@@ -74,6 +93,10 @@ class Adviser:
         self._adverts = adverts
         self._publisher = publisher
         self._config = config
+        self._turning_s = _SOLID_TURNING_S if context.equipment.is_solid else _TURNING_S
+        slots = slots_of(context.floor, config.advised_docks)
+        self._slot_s = config.advice_slot_s * slots[context.me]
+        self._period_s = config.advice_slot_s * max(config.advised_docks, 1 + max(slots.values()))
         self._view = SupplyView(context, adverts, config)
         self._near = nearest(context.floor, context.floor.cell_of(context.me), config.advised_docks)
         standby = chargers_of(context.floor).standby
@@ -86,7 +109,8 @@ class Adviser:
 
     def advise(self, logical_now_s: float) -> None:
         context, adverts = self._context, self._adverts
-        self.due_s = logical_now_s + self._config.advise_s * context.random.uniform(0.75, 1.25)
+        periods = (logical_now_s + _ROUNDING_S - self._slot_s) // self._period_s
+        self.due_s = (periods + 1) * self._period_s + self._slot_s
         self._former_routes, self._routes = self._routes, {}
         self._recall_advice(logical_now_s)
         demands = (self._view.demand(induct) for induct in self._near if induct not in adverts.unusable)
@@ -184,7 +208,7 @@ class Adviser:
             drive_s = np.where(
                 targets == demand.induct, to_go_s - free_in_s, drives_s[:, number_of(demand.induct)]
             )
-            ready_s = free_in_s + drive_s + _TURNING_S * is_move + self._view.joining_s
+            ready_s = free_in_s + drive_s + self._turning_s * is_move + self._view.joining_s
             worth = table.turns(others, turns, np.concatenate([ready_s, others.arrivals_s]))
             worth = math.exp(demand.log_weight) * worth + config.region_worth * demand.log_weight
             trouble = config.empty_travel_cost * drive_s + config.advice_margin * is_move

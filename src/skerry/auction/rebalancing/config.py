@@ -69,12 +69,13 @@ class RebalancingConfig:
     """A node passes on adverts about this many of the nearest stations."""
 
     # Advice.
-    advise_s: float = 4.0
     advised_docks: int = 5
-    """So often a station weighs the robots that are bound for so many docks, its own and the nearest."""
-    advised_ahead_s: float = 40.0
+    """A station weighs the robots that are bound for so many docks, its own and the nearest."""
+    advice_slot_s: float = 0.8
+    """Stations that share a dock give their advice this far apart, so that each has heard the last."""
+    advised_ahead_s: float = 30.0
     """Loaded robots are among those once they will be free within this time."""
-    advice_margin: float = 0.5
+    advice_margin: float = 0.3
     """What a chain must gain, for each robot that it moves."""
     advised_crowd: int = 6
     """Robots get advice once so many are on their way to their station. Fewer do well enough alone."""
@@ -88,7 +89,7 @@ class RebalancingConfig:
     """The price grows by e as the fleet's mean charge falls by what this much work takes."""
     dwell_s: float = 8.0
     """A charger is weighed against the dock as a stay of this much longer."""
-    recall_s: float = 7.0
+    recall_s: float = 5.0
     """Others count on a robot of the reserve to set off for the dock in this time."""
     first_stay_s: float = 2.5
     """A free charger is worth this much more, since a stay that has begun can be prolonged."""
