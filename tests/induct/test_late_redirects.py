@@ -6,6 +6,7 @@ import pytest
 
 from skerry.model.ledger_rows import OutcomeKind
 from skerry.model.tasks import Redirect, StatusCode
+from skerry.net.wire.messages import CHUTE_STATE_EVERY_S
 from tests.induct.chute_site import ALL, FAR, MIDDLE, NEAR, ChuteSite
 from tests.induct.fake_site import FIRST, HOME
 from tests.induct.fakes import PowerCut
@@ -102,9 +103,11 @@ def test_a_carrier_is_let_go_if_a_crashed_chute_s_permit_keeps_both_routes_close
 def test_a_parcel_is_not_given_up_for_its_old_chute_while_a_redirect_is_being_committed():
     site = on_its_way(NEAR, chute_full_s=5)
     site.fill(NEAR)
-    site.run(5.5)
+    site.run(CHUTE_STATE_EVERY_S - 0.25)  # just before the chute says that it is out of service
+    assert not site.get(HOME, "chute", NEAR).out_of_service
     site.fate = lambda point: 1.3 if point.node == FIRST and point.to else 0.0
     site.ask(HOME, "redirect", "p", FAR)
+    assert site.nodes[HOME]._chutes.is_out_of_service(NEAR)
     site.heal()
     site.run(30)
     assert site.went_down("p") == FAR
