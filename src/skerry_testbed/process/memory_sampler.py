@@ -12,7 +12,7 @@ import os
 import signal
 import sys
 from collections import Counter, OrderedDict, defaultdict, deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Iterator
 from functools import cache
 from pathlib import Path
 from types import FunctionType, GetSetDescriptorType
@@ -25,6 +25,8 @@ from skerry_testbed.process.resource_usage import memory_of
 
 EVERY_S = 60.0
 _SAMPLES_A_SECOND = 5  # on a machine, at most: each takes about 10 ms
+_LOOK_S, _CALM_WAIT_S, _PATIENCE_A_NODE_S = 1.0, 0.003, 0.02
+_SCHEDSTAT = Path("/proc/self/schedstat")
 
 _OURS = ("skerry.", "skerry_testbed.")
 _CONTAINERS = frozenset(
@@ -38,15 +40,39 @@ def sample_memory_regularly(node: NodeId, writer: Writer, disk: Path, place: int
     every_s = max(EVERY_S, nodes / _SAMPLES_A_SECOND)
     inherited = sys.getallocatedblocks()
 
-    def sample_memory(*_: object) -> None:
+    def sample_memory() -> None:
         sizes, memory = tables(gc.get_objects()), memory_of(os.getpid())
         blocks = sys.getallocatedblocks() - inherited
         disk_bytes = sum(entry.stat().st_size for entry in os.scandir(disk))
         writer.write(events.MemorySample(node, sizes, blocks, memory.private_mb, memory.pss_mb, disk_bytes))
 
-    signal.signal(signal.SIGALRM, sample_memory)
+    pauses_s = when_calm(sample_memory, _scheduler_counts, every_s, nodes * _PATIENCE_A_NODE_S)
+    signal.signal(signal.SIGALRM, lambda *_: signal.setitimer(signal.ITIMER_REAL, next(pauses_s)))
     signal.siginterrupt(signal.SIGALRM, False)
-    signal.setitimer(signal.ITIMER_REAL, 1 + place / nodes * every_s, every_s)
+    signal.setitimer(signal.ITIMER_REAL, 1 + place / nodes * every_s)
+
+
+def when_calm(
+    sample: Callable[[], None], counts: Callable[[], tuple[float, int]], every_s: float, patience_s: float
+) -> Iterator[float]:
+    """Yields the pauses between its looks. While processors are short, the scheduler makes a node that has
+    taken a sample wait for up to a second, which a promise would be blamed for. So it puts the sample off."""
+    while True:
+        put_off_s = 0.0
+        while put_off_s + _LOOK_S <= patience_s:
+            before = counts()
+            yield _LOOK_S
+            put_off_s, (waited_s, turns) = put_off_s + _LOOK_S, counts()
+            if waited_s - before[0] <= _CALM_WAIT_S * (turns - before[1]):
+                break
+        sample()
+        yield every_s - put_off_s
+
+
+def _scheduler_counts() -> tuple[float, int]:
+    """How long this process has waited for a processor, and how often it has had one, where Linux says."""
+    waited_ns, turns = map(int, _SCHEDSTAT.read_bytes().split()[1:]) if _SCHEDSTAT.exists() else (0, 0)
+    return waited_ns / 1e9, turns
 
 
 def learn_classes(kind: type = object) -> None:

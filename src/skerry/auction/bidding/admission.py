@@ -9,6 +9,9 @@ a station lists only the head of its belt. All stations see at once when a full 
 a merge brings word of the other side's pickups. So they refill it at a fixed rate. If every station gets
 dozens of parcels in one instant, none knows yet how large the table will be. `flood_tally` deals with that.
 
+A station also keeps to its head once a storm has outlasted any burst, with many of its neighbours
+late. The fleet is then short of processors, and has to catch up before it is given more to agree on.
+
 None of this delays a pickup: a robot in a berth is awarded a parcel whether that is listed or not.
 
 The views of a fleet that stands still must come to rest, so there listing ends soon after the last arrival.
@@ -17,6 +20,7 @@ The views of a fleet that stands still must come to rest, so there listing ends 
 from math import inf
 
 from skerry.auction.bidding.config import BiddingConfig
+from skerry.auction.bidding.damping import Damping
 from skerry.auction.bidding.flood_tally import LISTINGS_A_SECOND, FloodTally
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.gossip import Publisher
@@ -27,6 +31,7 @@ _HALTED_LISTING_S = 6.0
 _HEAD = 8
 """The parcels that a station may list however large the table is."""
 _REFILLING_S = 5.0
+_LONGEST_BURST_S = 1.0
 _OWN_UNCLAIMED = 2
 """The unclaimed parcels that it may have however many the other stations have."""
 
@@ -40,13 +45,18 @@ class Admission:
         self._table = table
         self._config = config
         self._tally = FloodTally(context.me, table.heartbeats, publisher, config.most_listed)
+        self._damping = Damping(config, table.churn, publisher)
         self._listed_s = self._full_s = -inf
+        self._strain_s = self._observed_s = 0.0
         self._waiting = 0
         self._belt_changed_s = 0.0
 
     def observe(self, waiting: int, saving: int, logical_now_s: float) -> None:
         """Called at every step, with the numbers of parcels that are on the belt and that are being saved."""
         self._tally.observe(max(0, waiting - self._waiting), saving, logical_now_s)
+        passed_s, self._observed_s = logical_now_s - self._observed_s, logical_now_s
+        self._strain_s += passed_s if self._damping.is_strained(logical_now_s) else -passed_s
+        self._strain_s = min(max(self._strain_s, 0.0), 2 * _LONGEST_BURST_S)
         if waiting != self._waiting:
             self._waiting, self._belt_changed_s = waiting, logical_now_s
 
@@ -78,6 +88,8 @@ class Admission:
     def _has_room(self, logical_now_s: float) -> bool:
         if sum(listing.count for listing in self._table.listings.values()) >= self._config.most_listed:
             self._full_s = logical_now_s
+            return False
+        if self._strain_s > _LONGEST_BURST_S:
             return False
         turn_s = len(self._context.floor.induct_ids) / LISTINGS_A_SECOND
         return logical_now_s >= min(self._full_s + _REFILLING_S, self._listed_s + turn_s)
