@@ -61,6 +61,9 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [153](153-the-logic-never-waits-for-the-disk.md) The logic never waits for the disk.
 - [154](154-the-last-wrong-answers-of-write-offs.md) The last wrong answers of write-offs.
 - [226](226-a-quorum-on-a-lossy-wire.md) A quorum of closed copies on a lossy wire, and six traced seeds.
+- [280](280-evacuation.md) Evacuating a silent station.
+- [281](281-mirrors-stream.md) Mirrors stream a dead station's outcomes.
+- [282](282-races-and-batches.md) Racing reads, and batches.
 
 **Sorting to chutes**
 - [184](184-one-chute-holds-permits.md) Changing chutes and late redirects: one chute holds permits at a time.

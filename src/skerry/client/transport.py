@@ -250,11 +250,19 @@ class Transport(Connections):
         If it `is_brief`, a mirror's "no such task so far" is taken once the station has had `BRIEF_S`.
         """
         path += f"{'&' if '?' in path else '?'}induct={induct}"
-        ask = partial(self._ask_ledger, induct, path, among, self.stop_at(), is_brief)
+        # One that has just answered is busy and not dead, and racing every read would add to the site's load.
+        is_busy = not is_search and time.monotonic() < self._answered_at.get(induct, -inf) + _BUSY_S
+        ask = partial(self._ask_ledger, induct, path, among, self.stop_at(), is_brief, is_busy)
         return self.patiently(ask, is_search=is_search)
 
     def _ask_ledger(
-        self, induct: str, path: str, among: Sequence[str] | None, stop_at: float, is_brief: bool
+        self,
+        induct: str,
+        path: str,
+        among: Sequence[str] | None,
+        stop_at: float,
+        is_brief: bool,
+        is_busy: bool,
     ) -> Reply:
         def ask(station: str) -> Reply:
             return self._send(
@@ -262,8 +270,6 @@ class Transport(Connections):
             ).reply
 
         replies, subject, began = [], _subject(path), time.monotonic()
-        # One that has just answered is busy and not dead, and racing every read would add to the site's load.
-        is_busy = not is_brief and began < self._answered_at.get(induct, -inf) + _BUSY_S
         race = self.race(ask, self.candidates(induct, among), stop_at, _BUSY_S * is_busy)
         for station, reply in race:
             own = race.wait_for(induct, began + BRIEF_S) if reply.is_not_saved_so_far else None

@@ -91,6 +91,7 @@ class BeltQueue:
     def open(self, epoch: int, now: float) -> Sequence[Label]:
         """Takes in what the belt has at the start of an epoch, and returns it. Serials give the order."""
         self._epoch = epoch
+        self._withholding.forget_silences()
         labels = sorted(self._belt.scan(), key=lambda one: self._serial(one.task))
         tasks = [label.task for label in labels]
         tasks += (task for task, row in self._ledger.rows.items() if row.open and not row.picked)

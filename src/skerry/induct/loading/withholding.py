@@ -44,6 +44,10 @@ class Withholding:
         """For its silence."""
         self._silent = self._silent | {eject} if on else self._silent - {eject}
 
+    def forget_silences(self) -> None:
+        """A new epoch watches the eject stations afresh, and would never say that an old silence is over."""
+        self._silent = set()
+
     def set_deadlines(self, now: float, *, halted: bool) -> None:
         if self.is_pending:
             wait_s = 0.0 if self._is_urgent else _SWITCH_S
