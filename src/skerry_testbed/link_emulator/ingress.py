@@ -53,6 +53,7 @@ class RadioIngress:
         while True:
             collected = self.turn()
             now = self._now()
+            overflows.after_reading(now, more=collected == _FRAMES_A_TURN)
             if self._shared_memory.serving[0] and (over_s := stats.due_after_s(now)):
                 traffic, self._traffic = self._traffic, events.Traffic(0.0)
                 traffic.over_s = over_s

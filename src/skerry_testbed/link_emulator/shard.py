@@ -148,6 +148,7 @@ class RadioShard:
             more = self.receive()
             self.deliver()
             now = self._now()
+            overflows.after_reading(now, more=more)
             if over_s := stats.due_after_s(now):
                 stats.record(*self.stats(over_s), overflows.take())
             if not self._wheel:

@@ -8,8 +8,10 @@ from concurrent.futures import Future, ThreadPoolExecutor
 
 from skerry_testbed.history import FileWriter, events
 from skerry_testbed.machine.run_context import RunContext
+from skerry_testbed.machine.system_calls import receive_datagram
 
 TALLY_S = 5.0
+BACKLOG_S = 0.1
 LOST_MS = 60_000.0
 """How late a frame counts as being if the emulator had no room for it."""
 
@@ -31,18 +33,31 @@ class LagHistogram:
 
 
 class Overflows:
-    """Counts the datagrams that the kernel threw away because a socket's buffer was full."""
+    """Counts the datagrams for which a socket had no room, or its reader no time.
+
+    An emulator that stays behind has to lose frames. If it kept them all, they would soon come too late to be
+    believed, and the nodes would ask each other again for ever.
+    """
 
     def __init__(self, sock: socket.socket) -> None:
         self._sock = sock
-        self._counted = 0
+        self._counted = self._shed = 0
+        self._behind_since = math.inf
+
+    def after_reading(self, now: float, *, more: bool) -> None:
+        """Empties the socket if there has long been `more` in it after each turn."""
+        self._behind_since = min(self._behind_since, now) if more else math.inf
+        if now >= self._behind_since + BACKLOG_S:
+            self._behind_since = math.inf
+            while receive_datagram(self._sock.fileno()):
+                self._shed += 1
 
     def take(self) -> events.Lag:
         try:
             total = memoryview(self._sock.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, 36)).cast("I")[8]
         except (OSError, IndexError):
             total = self._counted
-        new, self._counted = total - self._counted, total
+        new, self._counted, self._shed = total - self._counted + self._shed, total, 0
         return events.Lag([LOST_MS], [new]) if new else events.Lag([], [])
 
 
