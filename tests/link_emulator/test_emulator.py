@@ -16,10 +16,12 @@ import pytest
 from skerry.model.ports import DIGEST_AT
 from skerry.runtime.drivers.udp_link import bind_udp
 from skerry_testbed.link_emulator import egress
+from skerry_testbed.link_emulator.downlink import unpack
 from skerry_testbed.link_emulator.ingress import RadioIngress
 from skerry_testbed.link_emulator.node_radio import EmulatedRadio
 from skerry_testbed.link_emulator.processes import emulator_processes
 from skerry_testbed.link_emulator.shard import RadioShard
+from skerry_testbed.link_emulator.traffic_stats import LOST_MS, TrafficStats
 from skerry_testbed.machine.child_process import fork
 from skerry_testbed.machine.peer_transport import with_large_buffers
 from skerry_testbed.machine.run_context import LOOPBACK
@@ -43,7 +45,7 @@ class Bench:
         """`apart`: the shard gets its frames over a socket, as if it were a process of its own."""
         self.now = 0.0
         patch.setattr(SharedMemory, "true_clock", lambda _: lambda: self.now)
-        run_context = run_context_in(folder, f"[radio]\n{radio}")
+        self.run_context = run_context = run_context_in(folder, f"[radio]\n{radio}")
         run_context.shared_memory.origin[0], run_context.shared_memory.serving[0] = 0.0, True
         sock = with_large_buffers(bind_udp(LOOPBACK))
         self.shard = RadioShard(run_context, sock, range(len(run_context.fleet_setup.radios)))
@@ -270,3 +272,36 @@ def test_every_frame_gets_through_shards_and_senders_that_are_processes(
             os.kill(pid, signal.SIGKILL)
             os.waitpid(pid, 0)
     assert heard == {bytes([number]) * 1200: len(hearers) for number in range(40)}
+
+
+class Stop(Exception):
+    pass
+
+
+@pytest.mark.parametrize("mac", ["cap", "csma"])
+def test_an_emulator_that_stays_behind_loses_frames_and_keeps_the_rest_fresh(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, mac: str
+) -> None:
+    """Each turn takes 50 ms, in which 288 frames are sent, of which it reads 256."""
+    bench, ages_s, recorded = Bench(tmp_path, monkeypatch, f'mac = "{mac}"'), [], []
+    monkeypatch.setattr(TrafficStats, "record", lambda _, *amounts: recorded.extend(amounts))
+
+    class SlowIngress(RadioIngress):
+        def turn(self) -> int:
+            ages_s.extend(bench.now - float(frame) for frame in bench.radios[1].drain())
+            if bench.now > 6:
+                raise Stop
+            for radio in (bench.radios[0], *[bench.radios[2]] * 287):
+                radio.send(b"%f" % bench.now)
+            bench.now += 0.05
+            return super().turn()
+
+    with pytest.raises(Stop):
+        SlowIngress(bench.run_context, bench.shard).serve()
+    assert len(ages_s) > 100 and max(ages_s) < 0.2
+    assert sum(sum(one.counts) for one in recorded if getattr(one, "ms", None) == [LOST_MS]) > 3000
+
+
+def test_a_stray_datagram_on_a_radio_s_port_gives_no_frame() -> None:
+    for stray in (b"", b"short", bytes(8) + b"\x09\x00cut", b"\xff" * 8):
+        assert (unpack(stray, frames := []), frames) == (-1, [])

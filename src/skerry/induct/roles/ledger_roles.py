@@ -205,7 +205,9 @@ class HeldLedger:
             self.ledger.watch_leader(now)
 
     def track_overdue(self, now: float, halted: bool) -> float:
-        return self.role.overdue_tracker.step(now, halted) if isinstance(self.role, Primary) else inf
+        if not isinstance(self.role, Primary):
+            return inf
+        return min(self.role.overdue_tracker.step(now, halted), self._heartbeat_at)
 
     def _role_is_out_of_date(self) -> bool:
         ledger, role = self.ledger, self.role
