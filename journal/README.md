@@ -122,6 +122,9 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [49](49-one-check-for-every-change.md) One check and one vote for every change of the plan.
 - [110](110-one-transfer-path.md) One transfer path for a site and the test bed, and what it costs.
 - [111](111-a-finished-lift-is-final.md) A finished lift is never ordered again.
+- [270](270-zones.md) Zones, and what spreading a ledger costs.
+- [271](271-mirrors-without-belts.md) Mirrors without belts.
+- [272](272-stations-pass-a-plan-on.md) Stations pass a plan on.
 
 **Real processes**
 - [50](50-emulator.md) The link emulator: a mast, shards, and plain Python.
