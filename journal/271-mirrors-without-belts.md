@@ -18,7 +18,7 @@ The plan counts belts and mirrors apart for "who was there before whom", and wra
 - The client was to work out which zone's loss would stop whom. It may not import the quorum sizes, and the station knows better which mirrors are in step, so each station says it of itself.
 
 **The fuzzer.** Seeds from 600,000,000 have mirrors and zones. The checker takes a mirror for any induct station, and got stricter in two places:
-three replicas needlessly in another zone excuse nothing, and a mirror gets no time for having been regrouped. @FUZZ
+three replicas needlessly in another zone excuse nothing, and a mirror gets no time for having been regrouped. Of 650 seeds, 649 pass.
 Four write-off seeds first failed because the witness's last reading asked only belts, all of which were written off. They pass now that it asks the mirrors too.
 Seed 600000073 fails as a needless wait, of the kind of bug 664. The site had shrunk to two hosts, and its only eject station lost its disk between the two stations' starts.
 The checker expects the first to vouch for it, which that can't before the second has started. The wait follows the documented rule and no answer was false. The checker was left as it is.

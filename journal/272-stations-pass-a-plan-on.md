@@ -26,7 +26,7 @@ Times are from the command's start until the last station has logged the plan.
 | the first six | 70 | 2.7, 2.8, 3.2 s | 3.4, 3.6, 4.3 s | 4.0, 4.2, 5.0 s | 0.8 to 1.0 s |
 | the first six | 180 | 3.0 to 3.3 s | 4.7 to 5.4 s | 5.4 to 6.2 s | 0.9 to 1.0 s |
 | all | 300 | 3.0 to 3.4 s | 5.6 to 6.4 s | 6.1 to 7.4 s | 0.7 to 0.9 s |
-@ROW
+
 One second is out of reach from a quarter of a core: starting Python and importing take 0.75 s of it.
 
 **A wrong guess.** The pieces looked like the whole cost. Once they were gone, imports and the editing of `site.toml` were more than all the rest.

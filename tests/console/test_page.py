@@ -10,7 +10,7 @@ from playwright.sync_api import expect
 
 from skerry.client import Client
 from tests.console.browser import chromium_page
-from tests.runtime.bench import FOUR_INDUCTS, SKERRY, bench, eventually
+from tests.runtime.bench import FOUR_INDUCTS, SKERRY, Bench, bench, eventually, running
 from tests.runtime.test_sorting_site import FOUR_CHUTES, ODD, Hub
 
 pytestmark = pytest.mark.full
@@ -114,3 +114,19 @@ def test_an_operator_drains_a_chute_sees_a_full_one_and_counts_deliveries(tmp_pa
         expect(page.locator("#by-chute li")).to_have_count(2)
         page.get_by_role("button", name="Put back in service").click()
         expect(page.locator("#chutes li")).to_have_text(["eject-1 full"])
+
+
+def test_a_mirror_has_a_button_and_a_card_though_it_is_not_on_the_floor(tmp_path):
+    with (
+        running(Bench(tmp_path / "site", 1, 1, 1, zones=["north", "south"])) as site,
+        chromium_page(90) as page,
+    ):
+        site.start(*site.names)
+        site.spawn("console", [*SKERRY, "console", str(site.folder), "--port", "0"])
+        page.goto(eventually(lambda: re.search(r"Console: (\S+)", site.log("console")))[1])
+        page.locator("#stations").get_by_role("button", name="mirror-0").click()
+        for fact in ("serving", "has no belt", "in zone south"):
+            expect(page.locator("#node-facts")).to_contain_text(fact)
+        expect(page.locator("#drain")).to_be_hidden()
+        site.kill("mirror-0")
+        expect(page.locator("#alerts")).to_contain_text("mirror-0 is down")
