@@ -1,10 +1,7 @@
 """What a station lists when more parcels wait than the fleet can answer."""
 
-from types import SimpleNamespace
-
 import pytest
 
-from skerry.auction.bidding.admission import Admission
 from skerry.auction.bidding.config import BiddingConfig
 from skerry.model.floor import parse_floor
 from skerry.model.ports import LEASE_S
@@ -78,7 +75,7 @@ def test_a_flood_at_all_doors_is_listed_at_a_fixed_rate_and_only_until_the_table
     rig.run(0.9)
     assert not rig.tasks
     rig.run(0.6)
-    assert 30 <= len(rig.tasks) <= 50
+    assert 8 <= len(rig.tasks) <= 24
     rig.run(12)
     assert 100 <= len(rig.tasks) <= 108
 
@@ -119,25 +116,18 @@ def test_stations_do_not_all_rush_into_the_room_that_a_merge_makes_in_a_full_tab
     assert 100 <= len(rig.tasks) - len(FLOOD) <= 107
 
 
-@pytest.mark.parametrize(("are_late", "last_s"), [(False, 2.9), (True, 1.0)])
-def test_a_lasting_storm_among_late_neighbours_stops_listing_until_it_is_over(
-    are_late: bool, last_s: float
-) -> None:
-    rig = hall()
-    rig.offer(*FLOOD[:8])
-    rig.run(1)
-    station = rig.members[INDUCT]
-    table, start_s = station.participant._table, station.participant._gossip.clock.at(station.now)
-    admission = Admission(station.context, table, SimpleNamespace(are_neighbours_late=are_late), CONFIG)
-
-    def allows(after_s: float, renamings: int) -> bool:
-        admission.observe(9, 0, start_s + after_s)
-        for _ in range(renamings):
-            table.churn.on_renaming(start_s + after_s)
-        return admission.allows(0, start_s + after_s)
-
-    assert max(tick / 10 for tick in range(30) if allows(tick / 10, 20)) == pytest.approx(last_s, abs=0.11)
-    assert allows(5.0, 0)
+def test_what_piles_up_while_a_large_fleet_starts_is_not_listed_in_one_wave() -> None:
+    rig = Rig(most_unclaimed=999)
+    rig.robots.update(range(600))
+    rig.station()
+    rig.run(5)
+    rig.offer(*FLOOD[:40])
+    while not rig.tasks:
+        rig.run(0.01)
+    rig.run(0.5)
+    assert len(rig.tasks) <= 14
+    rig.run(2)
+    assert listed(rig) == FLOOD[:40]
 
 
 def test_a_trailer_is_listed_as_it_is_saved_however_slow_that_is() -> None:

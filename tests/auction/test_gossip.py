@@ -11,7 +11,6 @@ from skerry.auction.gossip.message_format import QUIET
 from skerry.auction.gossip.naps import Naps
 from skerry.auction.gossip.neighbours import Neighbours
 from skerry.model.node_names import NOBODY
-from tests.auction.rig import INDUCT
 from tests.auction.test_radio_abuse import tape
 from tests.auction.test_stories import hall
 from tests.frames import decode, open_frame
@@ -48,7 +47,7 @@ def test_frames_are_late_only_beside_the_radios_own_delay(calm_delay_s: float, a
         naps.on_news(1, tick - calm_delay_s, tick)
     for tick in range(300, 400):
         naps.on_news(10, tick - 0.013, tick)
-    assert naps.is_late() == are_late
+    assert (naps.round_trip_s > 4 * 0.013) == are_late
 
 
 def test_naps_grow_when_frames_are_late_but_not_without_end() -> None:
@@ -157,17 +156,6 @@ def test_in_a_rush_nobody_asks_a_quiet_neighbour_that_has_relays_of_its_own(rush
         anti_entropy.compare(relay, 0, 0, 100.0, to_me=False)
     anti_entropy.compare(8, 8, QUIET, 100.0, to_me=False)
     assert anti_entropy.question(100, 100.099)[0] == (NOBODY if rush else 8)
-
-
-@pytest.mark.parametrize("late", [0, 1, 2])
-def test_hellos_tell_whether_many_neighbours_are_late_and_still_give_the_hops(late: int) -> None:
-    neighbours = Neighbours(0, CONFIG, 6000, Random(1))
-    for number in range(5):
-        station = Neighbours(INDUCT + number, CONFIG, 6000, Random(1))
-        station.is_late = number < late
-        hear(neighbours, INDUCT + number, station.hello(100, 0.0), False, 0.0)
-        assert neighbours.hello(100, 0.0)[0] == 1
-    assert neighbours.are_late == (late == 2)
 
 
 def test_naps_are_shorter_in_a_wave() -> None:

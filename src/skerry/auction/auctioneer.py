@@ -118,7 +118,8 @@ class DefaultAuctioneer:
         self._table = ClaimTable(context.floor, context.recorder.view, context.me)
         self._adverts = Adverts(context.floor, context.random)
         self._gossip = Gossip(context, self._radio, self._config.gossip, self._table, self._adverts)
-        self._admission = Admission(context, self._table, self._gossip, self._config.bidding)
+        starting_s = 2 * self._first_listing_s - FIRST_TIME_S
+        self._admission = Admission(context, self._table, self._gossip, self._config.bidding, starting_s)
         self._take_plan()
 
     def _take_plan(self) -> None:
@@ -332,11 +333,11 @@ class DefaultAuctioneer:
                 self._held_back.add(parcel.requires)
             elif (slot := next(free, None)) is not None:
                 listed = self._put_up(task, slot, now)
-                self._admission.on_listed(logical_now_s)
                 if parcel.awarded is None:
                     self._bids.tie(listed, logical_now_s)
                 else:
                     self._name_winner(listed, parcel.awarded, logical_now_s)
+                self._admission.on_listed(logical_now_s, is_tied=self.claimant(task) is not None)
         if self._held_back and (wait_s := self._admission.waits_until_s() - logical_now_s) > 0:
             self._list_at = min(self._list_at, now + wait_s + _TICK_S)
 

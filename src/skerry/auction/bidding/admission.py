@@ -5,12 +5,12 @@ many on the site are, a station lists hardly any more, unless it has a bid to ti
 then costs the fleet little more than the robots have room for in their bundles.
 
 When islands meet, every node has to learn all that the other side has listed. So once the table is large,
-a station lists only the head of its belt. All stations see at once when a full table has room again, as when
-a merge brings word of the other side's pickups. So they refill it at a fixed rate. If every station gets
-dozens of parcels in one instant, none knows yet how large the table will be. `flood_tally` deals with that.
+a station lists only the head of its belt. If every station gets dozens of parcels in one instant, none knows
+yet how large the table will be. `flood_tally` deals with that.
 
-A station also keeps to its head once a storm has outlasted any burst, with many of its neighbours
-late. The fleet is then short of processors, and has to catch up before it is given more to agree on.
+All stations may be ready to list a backlog at the same moment: after a flood, after a whole fleet's start, or
+when a merge brings word of the other side's pickups. So they then *take turns*, at a fixed rate for the site,
+and each goes on with that until it has caught up.
 
 None of this delays a pickup: a robot in a berth is awarded a parcel whether that is listed or not.
 
@@ -20,7 +20,6 @@ The views of a fleet that stands still must come to rest, so there listing ends 
 from math import inf
 
 from skerry.auction.bidding.config import BiddingConfig
-from skerry.auction.bidding.damping import Damping
 from skerry.auction.bidding.flood_tally import LISTINGS_A_SECOND, FloodTally
 from skerry.auction.consensus.claim_table import ClaimTable
 from skerry.auction.gossip import Publisher
@@ -30,47 +29,56 @@ from skerry.model.ports import NodeContext
 _HALTED_LISTING_S = 6.0
 _HEAD = 8
 """The parcels that a station may list however large the table is."""
-_REFILLING_S = 5.0
-_LONGEST_BURST_S = 1.0
+_CAUGHT_UP_S = 5.0
+_LONGEST_TURN_S = 0.5
+"""Or the stations of a very large site would list more slowly than they load."""
+_UNTIED_TURNS = 3
+"""A parcel that is listed without a claimant draws several bids, and every robot weighs it."""
 _OWN_UNCLAIMED = 2
 """The unclaimed parcels that it may have however many the other stations have."""
 
 
 class Admission:
     def __init__(
-        self, context: NodeContext, table: ClaimTable, publisher: Publisher, config: BiddingConfig
+        self,
+        context: NodeContext,
+        table: ClaimTable,
+        publisher: Publisher,
+        config: BiddingConfig,
+        starting_s: float,
     ) -> None:
+        """The fleet counts as just started until the logical time `starting_s`."""
+        self._starting_s = starting_s
         self._induct = context.me
         self._context = context
         self._table = table
         self._config = config
         self._tally = FloodTally(context.me, table.heartbeats, publisher, config.most_listed)
-        self._damping = Damping(config, table.churn, publisher)
-        self._listed_s = self._full_s = -inf
-        self._strain_s = self._observed_s = 0.0
+        self._listed_s = self._backlog_s = -inf
+        self._turns = 1
         self._waiting = 0
         self._belt_changed_s = 0.0
 
     def observe(self, waiting: int, saving: int, logical_now_s: float) -> None:
         """Called at every step, with the numbers of parcels that are on the belt and that are being saved."""
         self._tally.observe(max(0, waiting - self._waiting), saving, logical_now_s)
-        passed_s, self._observed_s = logical_now_s - self._observed_s, logical_now_s
-        self._strain_s += passed_s if self._damping.is_strained(logical_now_s) else -passed_s
-        self._strain_s = min(max(self._strain_s, 0.0), 2 * _LONGEST_BURST_S)
         if waiting != self._waiting:
             self._waiting, self._belt_changed_s = waiting, logical_now_s
 
-    def on_listed(self, logical_now_s: float) -> None:
-        self._listed_s = logical_now_s
+    def on_listed(self, logical_now_s: float, *, is_tied: bool) -> None:
+        self._listed_s, self._turns = logical_now_s, 1 if is_tied else _UNTIED_TURNS
 
     def waits_until_s(self) -> float:
-        """Nothing is listed before this."""
-        return self._tally.held_until_s(self._listed_s)
+        """When to try a parcel that was just held back again."""
+        return max(self._tally.listens_until_s, self._paced_until_s(), self._backlog_turn_s())
 
     def allows(self, requires: int, logical_now_s: float, *, has_bid: bool = False) -> bool:
         """Whether the station may now list one more parcel with these requirements."""
         listing = self._table.listings.get(self._induct)
-        if logical_now_s < self.waits_until_s():
+        if logical_now_s < self._paced_until_s():
+            self._backlog_s = logical_now_s
+            return False
+        if logical_now_s < self._tally.listens_until_s:
             return False
         if listing is None:
             return True
@@ -85,11 +93,21 @@ class Admission:
             return True
         return sum(listing.unclaimed for listing in self._table.listings.values()) < most_unclaimed
 
+    def _paced_until_s(self) -> float:
+        """For any parcel, in a flood or just after a fleet's start."""
+        flood_s = self._tally.held_until_s(self._listed_s, self._turns)
+        return max(flood_s, min(self._starting_s, self._turn_among_s(len(self._context.floor.induct_ids))))
+
     def _has_room(self, logical_now_s: float) -> bool:
-        if sum(listing.count for listing in self._table.listings.values()) >= self._config.most_listed:
-            self._full_s = logical_now_s
+        is_full = sum(listing.count for listing in self._table.listings.values()) >= self._config.most_listed
+        if is_full or logical_now_s < self._backlog_turn_s():
+            self._backlog_s = logical_now_s
             return False
-        if self._strain_s > _LONGEST_BURST_S:
-            return False
-        turn_s = len(self._context.floor.induct_ids) / LISTINGS_A_SECOND
-        return logical_now_s >= min(self._full_s + _REFILLING_S, self._listed_s + turn_s)
+        return True
+
+    def _backlog_turn_s(self) -> float:
+        deep = sum(listing.count >= _HEAD for listing in self._table.listings.values())
+        return min(self._backlog_s + _CAUGHT_UP_S, self._turn_among_s(deep))
+
+    def _turn_among_s(self, stations: int) -> float:
+        return self._listed_s + self._turns * min(stations / LISTINGS_A_SECOND, _LONGEST_TURN_S)

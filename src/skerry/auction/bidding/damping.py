@@ -33,10 +33,6 @@ class Damping:
     def is_storm(self, logical_now_s: float) -> bool:
         return self._churn.at(logical_now_s) > self._config.churn_limit
 
-    def is_strained(self, logical_now_s: float) -> bool:
-        """Whether it is a storm in which the neighbours are late, so that processors or the air are short."""
-        return self._publisher.are_neighbours_late and self.is_storm(logical_now_s)
-
     def tradable_from_s(self, named_s: float, logical_now_s: float, *, halted: bool) -> float:
         """From when a claim that was first heard at `named_s` may be traded; never, as things stand."""
         if self.is_storm(logical_now_s) or (

@@ -60,13 +60,17 @@ class FloodTally:
             for bit in self._bits[:dozens]:
                 self._publisher.heartbeat(bit, logical_now_s, halted=False)
 
-    def held_until_s(self, listed_s: float) -> float:
-        """Takes the time of the station's last listing."""
+    @property
+    def listens_until_s(self) -> float:
+        return self._began_s + _LISTEN_S
+
+    def held_until_s(self, listed_s: float, turns: int) -> float:
+        """Takes the time of the station's last listing, and for how many that counts."""
         if not self._dozens:
             return -inf
         clear = sum(not self._heartbeats.vouches_for(bit, halted=False) for bit in _TALLY)
         dozens = len(_TALLY) * log(len(_TALLY) / max(1, clear))  # this allows for bits that were set twice
         if dozens < self._flood_dozens:
-            return self._began_s + _LISTEN_S
+            return -inf
         saved_s = min(self._told_s + _OTHERS_SAVE_S, self._began_s + _LONGEST_HOLD_S)
-        return max(saved_s, listed_s + dozens / self._dozens / LISTINGS_A_SECOND)
+        return max(saved_s, listed_s + turns * dozens / self._dozens / LISTINGS_A_SECOND)

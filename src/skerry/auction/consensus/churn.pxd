@@ -6,5 +6,5 @@ cdef double _HALF_LIFE_S, _CALM_S
 cdef class Churn:
     cdef readonly double calm_ended_s, _count, _renamed_s
 
-    cpdef on_renaming(self, double logical_now_s)
+    cdef on_renaming(self, double logical_now_s)
     cpdef double at(self, double logical_now_s)

@@ -13,10 +13,6 @@ class Publisher(Protocol):
     def round_trip_s(self) -> float:
         """About how long a neighbour takes to answer, as things stand."""
 
-    @property
-    def are_neighbours_late(self) -> bool:
-        """Whether many of them say that frames reach them late."""
-
     def publish(self, claim: Claim, logical_now_s: float) -> None: ...
 
     def heartbeat(self, robot: NodeId, logical_now_s: float, *, halted: bool) -> None: ...

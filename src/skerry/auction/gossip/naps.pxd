@@ -14,6 +14,5 @@ cdef class Naps:
 
     cpdef on_news(self, int records, double sent_s, double logical_now_s)
     cpdef bint in_rush(self, double logical_now_s)
-    cpdef bint is_late(self)
     cpdef double take(self, double logical_now_s, bint quiet, bint weak)
     cdef double _recent_news_at(self, double logical_now_s)

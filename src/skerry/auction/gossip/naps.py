@@ -63,10 +63,6 @@ class Naps:
         least = self._rush_records
         return self._recent_news >= least and self._recent_news_at(logical_now_s) >= least
 
-    def is_late(self) -> bool:
-        """By so much that a hop takes about three times as long as it should."""
-        return self._lateness_s > self._calm_delay_s
-
     def take(self, logical_now_s: float, *, quiet: bool, weak: bool) -> float:
         """How long to nap after this step; 0 for not at all."""
         if self._news_s != logical_now_s or self._recent_news < _NAP_RECORDS:

@@ -3,16 +3,15 @@ cimport cython
 from skerry.model.flat cimport Dice, FlatTable, bits_in
 
 cdef double _REMEMBERED_S, _RESIGNING_CHANCE, _NEVER
-cdef Py_ssize_t _UNREACHABLE_HOPS, _FEW, _HIDDEN, _LATE, _WORDS
-cdef Py_ssize_t _HELLO_AT, _RELAYED_AT, _HOPS, _IS_LATE, _IS_QUIET, _IS_STRONG, _RELAYS, _BITMAP
+cdef Py_ssize_t _UNREACHABLE_HOPS, _FEW, _HIDDEN, _WORDS
+cdef Py_ssize_t _HELLO_AT, _RELAYED_AT, _HOPS, _IS_QUIET, _IS_STRONG, _RELAYS, _BITMAP
 
 @cython.final
 cdef class Neighbours:
     cdef Dice _dice
     cdef readonly long long count, hops
     cdef long long _shared_relays, _spare_relays, _least_relays
-    cdef readonly bint quiet, are_late, _is_station
-    cdef public bint is_late
+    cdef readonly bint quiet, _is_station
     cdef readonly FlatTable weak, _heard
     cdef readonly double _airtime_share, _airtime_bytes_s, bytes_s
     cdef long long[5] _relays, _reached
@@ -31,7 +30,6 @@ cdef class Neighbours:
     cdef Py_ssize_t _weigh_links(self)
     cdef bint _are_relays_connected(self)
 
-cpdef int hops_in(unsigned char first_byte)
 cdef unsigned char _tag_of(long long node)
 cdef Py_ssize_t _word_of(unsigned char tag)
 @cython.locals(one=cython.longlong)

@@ -2,8 +2,7 @@
 """Which nodes this one hears, and what follows from that for how much this node has to say.
 
 About twice a second a frame carries a *hello*: how many hops the sender is from an induct station, and one
-byte of the name of each *relay* that it hears. One bit says whether frames reach the sender late.
-From the hellos a node works out three things.
+byte of the name of each *relay* that it hears. From the hellos a node works out three things.
 
 - Which of its links are *weak*. A link whose ends have two relays in common is safe from loss, because
   whatever one end says, the other also hears from those two. Any other link may be the only way between two
@@ -35,21 +34,17 @@ _HIDDEN = 3
 _RESIGNING_CHANCE = 0.3
 """Of two relays that each make the other needless, only one should go quiet."""
 
-_LATE = 128
-"""A bit beside the hops, in a hello's first byte."""
 _TAGS, _WORDS = 256, 5
 """A relay's byte in a hello is its *tag*. A set of tags is a bitmap of so many words."""
 _NEVER = float("-inf")
 # A neighbour's row. The bitmap of the relays that it hears begins in the last of these columns.
-_HELLO_AT, _RELAYED_AT, _HOPS, _IS_LATE, _IS_QUIET, _IS_STRONG, _RELAYS, _BITMAP = range(1, 9)
+_HELLO_AT, _RELAYED_AT, _HOPS, _IS_QUIET, _IS_STRONG, _RELAYS, _BITMAP = range(1, 8)
 
 
 class Neighbours:
     def __init__(self, me: NodeId, config: GossipConfig, kbit_s: float, random: Random) -> None:
         self.count = 0
-        self.quiet = self.is_late = False
-        self.are_late = False
-        """Whether over a third of them are."""
+        self.quiet = False
         self.weak = FlatTable(1)
         """A neighbour whose link is neither weak nor strong is new."""
         self.hops = 0 if me >= Kind.INDUCT else UNREACHABLE_HOPS
@@ -85,8 +80,7 @@ class Neighbours:
             heard.floats[row + _RELAYED_AT] = now
         if at < end:
             heard.floats[row + _HELLO_AT] = now
-            heard.ints[row + _HOPS], heard.ints[row + _IS_QUIET] = hops_in(frame[at]), quiet
-            heard.ints[row + _IS_LATE] = frame[at] >= _LATE
+            heard.ints[row + _HOPS], heard.ints[row + _IS_QUIET] = frame[at], quiet
             heard.ints[row + _RELAYS] = end - at - 1
             for word in range(_WORDS):
                 heard.ints[row + _BITMAP + word] = 0
@@ -115,9 +109,8 @@ class Neighbours:
             self.count, strangers = heard.count - strangers, 0
         for word in range(_WORDS):
             self._relays[word] = 0
-        tags, late, hops, crowd, row = 0, 0, _UNREACHABLE_HOPS, _FEW, 0
+        tags, hops, crowd, row = 0, _UNREACHABLE_HOPS, _FEW, 0
         while row := heard.after(row):
-            late += heard.ints[row + _IS_LATE]
             if self._is_relay(row):
                 hops, crowd = min(hops, heard.ints[row + _HOPS] + 1), max(crowd, heard.ints[row + _RELAYS])
                 tag = _tag_of(heard.ints[row])
@@ -132,8 +125,7 @@ class Neighbours:
             needless = least_shared >= self._spare_relays and not self._is_station
             needless = needless and self._dice.roll() < _RESIGNING_CHANCE
         self.quiet = needless and self._are_relays_connected()
-        self.hops, self.are_late = 0 if self._is_station else hops, 3 * late > heard.count
-        self._hello[0] = self.hops | _LATE * self.is_late
+        self._hello[0] = self.hops = 0 if self._is_station else hops
         self.bytes_s = self._airtime_bytes_s / max(crowd, tags + _HIDDEN * strangers)
         return bytes(self._hello[: max(0, min(1 + tags, most_bytes))])
 
@@ -191,11 +183,6 @@ class Neighbours:
                         self._reached[word] |= heard.ints[row + _BITMAP + word]
                         has_grown = True
         return are_all_reached
-
-
-def hops_in(first_byte: int) -> int:
-    """Of a hello."""
-    return first_byte & ~_LATE
 
 
 def _tag_of(node: NodeId) -> int:
