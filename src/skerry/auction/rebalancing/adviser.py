@@ -31,7 +31,7 @@ from skerry.auction.trip_times import nearest
 from skerry.model.floor import Cell, Floor
 from skerry.model.node_names import NOBODY, NodeId, number_of
 from skerry.model.ports import NodeContext
-from skerry.model.routes import route
+from skerry.model.routes import cells_of, moves_near_the_line, route
 
 _TURNING_S, _SOLID_TURNING_S = 1.0, 2.0
 """A robot that changes its goal loses about this long."""
@@ -184,11 +184,18 @@ class Adviser:
                 else None
             )
         key = intent.cell, intent.target
-        cells = self._former_routes.get(key) or route(floor, intent.cell, floor.cell_of(intent.target))
+        cells = self._former_routes.get(key) or self._route(intent.cell, floor.cell_of(intent.target))
         self._routes[key] = cells
         return _Robot(
             intent, cells[math.ceil((1 - to_go_s / drive_s) * (len(cells) - 1))], 0.0, intent.target
         )
+
+    def _route(self, origin: Cell, dock: Cell) -> list[Cell]:
+        """Without a body turns don't count, and the floor has no table of them. It would be searched anew."""
+        floor = self._context.floor
+        if self._context.equipment.has_body:
+            return route(floor, origin, dock)
+        return cells_of(floor, origin, moves_near_the_line(floor, origin, dock))
 
     def _moves(self, docks: Sequence[_Dock], logical_now_s: float) -> Iterator[tuple[NodeId, NodeId]]:
         """The robots are the first rows. The others follow, and can have only their own dock's turns."""
