@@ -5,6 +5,7 @@ from collections import Counter
 import pytest
 
 from skerry.auction import STRATEGY
+from skerry.model.floor import Floor
 from skerry.net.authenticated_channel import Channel
 from skerry.site_plan import PlanAcceptor
 from skerry.site_plan.transfer import RequestBallots
@@ -93,3 +94,14 @@ def test_the_greetings_of_a_large_site_also_confirm_the_plan_and_read_the_drains
     assert ready == [True] * 24
     assert (sent["HelloReply"], sent["ShareServiceState"]) == (24 * 23, 0)
     assert sent["Ping"] <= 3 * 48  # the eject stations ask to be vouched for
+
+
+def test_no_station_searches_the_floor_to_place_a_robot(monkeypatch):
+    """Six halls' stations took two thirds of a machine for that."""
+    load = "fleet.robots = 30\nload = [{per_hour = 3000}]"
+    fleet_setup = fleet_setup_of(["E......." * 6, *["." * 48] * 20, "S" * 48], load)
+    simulation = Simulation(fleet_setup, STRATEGY, MemoryWriter, None, SlowWire(1))
+    monkeypatch.setattr(Floor, "legs_to", lambda *_: pytest.fail("the floor was searched"))
+    simulation.start()
+    simulation.run_until(20.0)
+    assert simulation.writer.counters["auction_advice_given"]
