@@ -12,7 +12,6 @@ list the stations that exist. A floor never changes: a new site plan gives a nod
 
 from collections.abc import Collection, Sequence
 from functools import cached_property, lru_cache
-from math import dist
 from pathlib import Path
 
 import numpy as np
@@ -194,7 +193,7 @@ class Floor:
 
     def apart_m(self, one: Cell, other: Cell) -> float:
         """In a straight line."""
-        return dist(self.ground.point(one), self.ground.point(other)) * self.cell_m
+        return self.ground.apart(one, other) * self.cell_m
 
     def steps_from(self, origin: Cell) -> Field:
         """For each cell, the steps from this origin to it."""

@@ -144,6 +144,10 @@ class Grid(Ground):
 
     xy = at = point
 
+    def apart(self, one: Cell, other: Cell) -> float:
+        width = self._width
+        return math.hypot(one % width - other % width, one // width - other // width)
+
     def cell_at(self, at: At) -> Cell:
         if isinstance(at, str) or not (0 <= at[0] < self._width and 0 <= at[1] < self._height):
             given = repr(at) if isinstance(at, str) else list(at)

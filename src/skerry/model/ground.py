@@ -11,6 +11,7 @@ the drive from there to one goal, or its *legs*, which are the stretches between
 
 from abc import ABC, abstractmethod
 from collections.abc import Mapping, Sequence
+from math import dist
 from typing import NamedTuple, TypeVar
 
 import numpy as np
@@ -156,6 +157,10 @@ class Ground(ABC):
 
     def in_sight(self, cell: Cell, radius: float) -> list[Cell]:
         return self.within(cell, radius)
+
+    def apart(self, one: Cell, other: Cell) -> float:
+        """In a straight line."""
+        return dist(self.point(one), self.point(other))
 
     def opposite(self, move: Move) -> Move:
         return len(self.moves) - 1 - move

@@ -25,7 +25,8 @@ cdef class Holds:
     cdef const int[::1] _kinds
     cdef double _turn_s, _sense_s, _sight_steps, _now
     cdef object _rng, _ground
-    cdef list _in_sight, _holders, _timers
+    cdef bytes _is_inland
+    cdef list _sight_offsets, _in_sight, _holders, _timers
     cdef dict _asking, _waiting, _touching
     cdef bint _frozen
 
@@ -54,6 +55,7 @@ cdef class Holds:
     cdef double _part(self, Vehicle vehicle, double now)
     @cython.locals(other=Vehicle)
     cdef _show_change(self, long long cell)
+    @cython.locals(offset=cython.longlong)
     cdef tuple _around(self, long long cell)
     @cython.locals(move=int)
     cdef int _move(self, long long origin, long long goal) except -1

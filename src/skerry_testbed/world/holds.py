@@ -30,6 +30,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skerry.model.floor import Cell
+from skerry.model.grid import Grid
 from skerry.model.ground import Ground, Move
 from skerry.model.node_names import NodeId
 from skerry_testbed.history.hold_rows import Change, HoldLog
@@ -112,6 +113,7 @@ class Holds:
         self._sense_s = sense_s
         self._rng = rng
         self._sight_steps = sight_steps
+        self._is_inland, self._sight_offsets = _usual_sight(ground, sight_steps)
         self._in_sight: list[tuple[Cell, ...] | None] = [None] * ground.size
         self.vehicles = [Vehicle(robot, cell, legs[robot]) for robot, cell in enumerate(cells)]
         self.log = HoldLog()
@@ -376,6 +378,8 @@ class Holds:
                 self.changed.add(other.robot)
 
     def _around(self, cell: Cell) -> tuple[Cell, ...]:
+        if self._is_inland[cell]:  # quicker than a look-up, which is seldom in the cache
+            return tuple([cell + offset for offset in self._sight_offsets])
         if (cells := self._in_sight[cell]) is None:
             cells = self._in_sight[cell] = tuple(self._ground.in_sight(cell, self._sight_steps))
         return cells
@@ -401,6 +405,14 @@ class Holds:
         if other is None or other is onlooker:
             return False
         return self._frozen or (other.stopping and other.last == cell)
+
+
+def _usual_sight(ground: Ground, radius: float) -> tuple[bytes, list[int]]:
+    """Which cells of a grid have none of its edges in sight, and what to add to one for those that it has."""
+    (x, y), (width, height), rim = ground.points, ground.extent, int(radius)
+    inland = (rim <= x) & (x < width - rim) & (rim <= y) & (y < height - rim) & isinstance(ground, Grid)
+    first = int(inland.argmax())
+    return inland.tobytes(), [cell - first for cell in ground.within(first, radius)]
 
 
 def _leave(lists: dict[Cell, list[Vehicle]], cell: Cell, vehicle: Vehicle) -> None:

@@ -1,7 +1,7 @@
 cimport cython
 
 cdef class Router:
-    cdef int _moves, _turn_cost, _barred, _step_cost, _stamp, _heaped
+    cdef int _moves, _width, _turn_cost, _barred, _step_cost, _stamp, _heaped
     cdef long long[::1] _heap
     cdef bint _is_grid
     cdef unsigned char[::1] _heading_after
@@ -10,13 +10,13 @@ cdef class Router:
     cdef unsigned short[::1] _costs, _turn_tolls, _parking_tolls
     cdef public bint minds_parking
 
-    @cython.locals(state=int)
+    @cython.locals(state=int, cell=int)
     cpdef list route(self, int origin, int heading, int goal, tolls, int salt=*)
     @cython.locals(cell=int)
     cdef int _search_with(self, tolls, int origin, int heading, int goal, int salt, dict reached, int most) except -2
     @cython.locals(
         stamp=int, moves=int, goal_x=int, goal_y=int, move=int, state=int, key="long long", cell=int, cost=int,
-        step=int, onward=int, after=int, x=int, y=int,
+        step=int, onward=int, after=int, x=int, y=int, here_x=int, here_y=int, kind=int,
     )
     cdef int _search(self, int origin, int heading, int goal, int salt, dict reached, int most) except -2
     @cython.locals(across=int, down=int, cost=int)

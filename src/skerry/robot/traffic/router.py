@@ -1,4 +1,4 @@
-# cython: cdivision=True, initializedcheck=False
+# cython: cdivision=True, initializedcheck=False, boundscheck=False, wraparound=False
 """The cheapest route over the layout's costs, by A*. A *state* is a cell and a heading, since turns cost too.
 
 It keeps no table for any goal. One for each station would take hundreds of megabytes in every robot, and a
@@ -9,6 +9,7 @@ robots would take the same one of several ways that cost nearly the same (journa
 """
 
 from collections.abc import Iterable, Mapping
+from itertools import chain
 
 import numpy as np
 from numpy.typing import NDArray
@@ -27,7 +28,7 @@ class Router:
     def __init__(self, costs: NDArray[np.uint16], ground: Ground, turn_cost: int) -> None:
         """`costs` are by move and cell."""
         (moves, cells), steps = costs.shape, ground.steps
-        self._moves = moves
+        self._moves, self._width = moves, ground.extent[0]
         self._is_grid = isinstance(ground, Grid)
         self._turn_cost = turn_cost
         self._barred, self._step_cost = BARRED, STEP_COST
@@ -67,9 +68,10 @@ class Router:
             return []
         cells = [goal]
         while self._came_by[state] >= 0:
-            cells.append(self._onward[state + self._moves - 1 - 2 * (state % self._moves)])
-            state = self._moves * cells[-1] + self._came_by[state]
-        return cells[::-1]
+            cells.append(cell := self._onward[state + self._moves - 1 - 2 * (state % self._moves)])
+            state = self._moves * cell + self._came_by[state]
+        cells.reverse()
+        return cells
 
     def nearest(self, origin: Cell, heading: Move, tolls: Mapping[Cell, int], count: int) -> dict[Cell, int]:
         """So many cells, with what it costs to drive to each, the cheapest first."""
@@ -87,6 +89,8 @@ class Router:
         reached: dict[Cell, int],
         most: int,
     ) -> int:
+        for cell in chain((origin, max(goal, 0)), tolls):  # the compiled search checks no index itself
+            assert 0 <= cell < len(self._tolls)
         for cell, toll in tolls.items():
             self._tolls[cell] = toll
         state = self._search(origin, heading, goal, salt, reached, most)
@@ -118,24 +122,33 @@ class Router:
                 reached.setdefault(cell, self._paid[state])
                 if len(reached) >= most:
                     break
+            if self._is_grid:
+                here_x, here_y, kind = cell % self._width, cell // self._width, 0
+            else:
+                here_x, here_y, kind = self._xs[cell], self._ys[cell], self._kinds[cell]
             for move in range(moves):
                 step = state - heading + move
                 cost = self._costs[step]
                 if cost == self._barred:
                     continue
-                onward = self._onward[step]
-                after = moves * onward + self._heading_after[step]
+                if self._is_grid:  # this is quicker than the tables, which are seldom in the cache
+                    x, y = here_x + (move == 2) - (move == 1), here_y + (move == 3) - (move == 0)
+                    onward = x + y * self._width
+                    after = moves * onward + move
+                else:
+                    onward = self._onward[step]
+                    x, y = self._xs[onward], self._ys[onward]
+                    after = moves * onward + self._heading_after[step]
                 if self._tolls[onward] >= self._barred or self._stamps[after] == stamp + 1:
                     continue
                 cost += self._paid[state] + self._tolls[onward]
                 if self.minds_parking:
                     cost += self._parking_tolls[onward]
                 if move != heading:
-                    key = self._turn_costs[(self._kinds[cell] * moves + heading) * moves + move]
+                    key = self._turn_costs[(kind * moves + heading) * moves + move]
                     cost += key + self._turn_tolls[cell] if key else 0
-                x, y = self._xs[onward], self._ys[onward]
                 if salt:
-                    key = 2 * y if y == self._ys[cell] else 2 * x + 1
+                    key = 2 * y if y == here_y else 2 * x + 1
                     cost += ((key + salt) * (key + 7919) * 40503 >> 7 & 0xFF) % 3
                 if self._stamps[after] != stamp or cost < self._paid[after]:
                     self._stamps[after], self._paid[after], self._came_by[after] = stamp, cost, heading
