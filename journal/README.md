@@ -86,6 +86,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [204](204-right-of-way-by-depth.md) Right of way by depth, and turns at a dead end.
 - [205](205-thinning-out-crowds.md) Crowds at bottlenecks have to thin out early.
 - [206](206-where-a-trip-loses-time.md) Where a solid robot's trip loses time.
+- [300](300-a-graph-of-cells.md) LIF layouts as a graph of cells.
 
 **The test world**
 - [20](20-links.md) Links that any shard can work out for itself.

@@ -70,14 +70,13 @@ class _Standoffs:
     def is_possible(self, one: Cell, other: Cell) -> bool:
         if one == other or one in self.touching[other]:
             return False
+        if min(len(self._ways_out(one)), len(self._ways_out(other))) > 2:
+            return False  # each can go round the other, as on a mesh
         steps = product(self._barred(one, other), self._barred(other, one))
         return not all(self._meet_on_one_track(one, mine, other, its) for mine, its in steps)
 
     def _barred(self, cell: Cell, by: Cell) -> list[Cell]:
-        """The ways for which it may have to wait. It needn't, if two others are open."""
-        ways = self._ways_out(cell)
-        barred = [way for way in ways if way == by or way in self.touching.get(by, ())]
-        return barred if len(ways) - len(barred) < 2 else []
+        return [way for way in self._ways_out(cell) if way == by or way in self.touching.get(by, ())]
 
     def _meet_on_one_track(self, one: Cell, mine: Cell, other: Cell, its: Cell) -> bool:
         """Each wants to make a step that it could take back, towards the other. They are not merging."""
