@@ -125,8 +125,8 @@ def test_what_piles_up_while_a_large_fleet_starts_is_not_listed_in_one_wave() ->
     while not rig.tasks:
         rig.run(0.01)
     rig.run(0.5)
-    assert len(rig.tasks) <= 14
-    rig.run(2)
+    assert len(rig.tasks) <= 8
+    rig.run(3)
     assert listed(rig) == FLOOD[:40]
 
 
