@@ -41,6 +41,7 @@ I had guessed that sight was too slow. The larger fault was older: each new orde
 - On 8 of 12 random layouts, a vehicle that was stopped beside a node was led to it on a made-up edge. It now ends the step that it is on.
 - vda-5050-lib in version 3 refuses edges without `startNodeId`, which that version has dropped. Adding them after any refusal gave them to sound vehicles too. It now takes a validation error.
 - Two official schemas can't be used as tagged. That of 2.0.0 for instant actions asks for `actionName`, against its own text, and that of 3.0.0 for orders is not valid JSON. The test takes the branch `release/2.0.0` and the tag 3.0.1.
+- The peers' test asks for an order update, but its trips of 12 m could fit one base, by where the kill fell. They now have 16 m.
 
 ## What was run
 - Each peer carried two parcels through a kill of its robot, as real processes: vda-5050-lib 1.7.2 (2.0 and 3.0), vda5050-sdk 0.2.0 (2.1) and gpue/vda5050-sim at aa60a88 (3.0). Every message from the robot was valid against the standard's own schemas.

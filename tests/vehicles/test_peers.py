@@ -20,6 +20,7 @@ import jsonschema_rs
 import pytest
 from paho.mqtt.client import CallbackAPIVersion, Client
 
+from skerry.model.floor import map_text
 from tests.runtime.bench import bench, eventually, own_address, skerry
 from tests.runtime.test_agv import AGV, start_broker
 
@@ -28,6 +29,8 @@ pytestmark = pytest.mark.full
 SPEC, SIM = os.environ.get("VDA5050_SPEC"), os.environ.get("VDA5050_SIM")
 # The tag 2.0.0 asks for `actionName`, against its own text, and the order schema of 3.0.0 is not valid JSON.
 SCHEMAS = {"2.0.0": "release/2.0.0", "2.1.0": "2.1.0", "3.0.0": "3.0.1"}
+# The way back from the far chute is too long for one base, so it needs an update wherever the kill falls.
+ROWS = ["E............", ".............", ".@@@@@@@@@@@.", ".............", "S...........S"]
 PEERS = Path(__file__).with_name("peers")
 
 
@@ -106,7 +109,8 @@ def place_in(state):
     ],
 )
 def test_a_peer_carries_parcels_through_a_kill_of_its_robot(tmp_path, request, start, version):
-    with bench(tmp_path, inducts=1, ejects=2) as site:
+    (floor := tmp_path / "floor.map").write_text(map_text(ROWS))
+    with bench(tmp_path, inducts=1, ejects=2, floor=floor) as site:
         with site.editing("site") as config:
             config["handling_s"], config["nodes"]["eject-1"]["heading_deg"] = 2.0, 90
         start_broker(site, port := own_address()[1])
@@ -124,9 +128,9 @@ def test_a_peer_carries_parcels_through_a_kill_of_its_robot(tmp_path, request, s
             "delivered"
         ] * 2
         eventually(lambda: len(tap.lifts()) >= 4)
-        assert tap.lifts() == [("pick", (0, 0)), ("drop", (8, -4)), ("pick", (0, 0)), ("drop", (0, -4))]
+        assert tap.lifts() == [("pick", (0, 0)), ("drop", (12, -4)), ("pick", (0, 0)), ("drop", (0, -4))]
         assert any(state["orderUpdateId"] for state in tap.of("state"))
-        assert not any(y == -2 and 2 <= x <= 6 for x, y in map(place_in, tap.of("state"))), "in the shelving"
+        assert not any(y == -2 and 1 <= x <= 11 for x, y in map(place_in, tap.of("state"))), "in the shelving"
         thetas = {node["nodePosition"].get("theta") for order in tap.of("order") for node in order["nodes"]}
         assert [*thetas - {None}] == [pytest.approx(1.5708, abs=1e-4)] * (
             start is not start_sim
