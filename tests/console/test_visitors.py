@@ -15,7 +15,7 @@ from skerry.console.server import page_application
 def visitors(ask):
     """No station answers the console's own token, which is "own"."""
     transport = SimpleNamespace(
-        inducts=["induct-0"], not_silent=[], token="own", ask=lambda *_, token: ask(token)
+        stations=["induct-0"], not_silent=[], token="own", ask=lambda *_, token: ask(token)
     )
     return site_server._Visitors(
         None, None, SimpleNamespace(transport=transport), SimpleNamespace(answering=[])
@@ -51,7 +51,7 @@ def test_an_outage_lets_a_revoked_token_in_only_while_no_station_can_say_so():
 def test_nor_do_two_dead_stations_pass_for_an_outage_once_the_console_s_own_token_is_revoked():
     door = visitors(lambda _: SimpleNamespace(unknown=False, ok=True))
     assert asyncio.run(door._may_look("visitor"))
-    door._transport.inducts, door._transport.not_silent = ["induct-0", "induct-1", "induct-2"], ["induct-2"]
+    door._transport.stations, door._transport.not_silent = ["induct-0", "induct-1", "induct-2"], ["induct-2"]
     door._transport.ask = lambda station, *_, token: SimpleNamespace(unknown=station != "induct-2", ok=False)
     assert not asyncio.run(door._may_look("visitor"))
 

@@ -13,7 +13,7 @@ MOST_SEEDS = 6
 
 
 def test_every_eighth_seed_brings_one_with_evacuations():
-    assert with_evacuations([7, 8], range(7, 9)) == [7, 8, EVACUATION_SEEDS[8]]
+    assert with_evacuations([7, 8], range(7, 9)) == [7, 8, EVACUATION_SEEDS[7]]
 
 
 @pytest.mark.full

@@ -1,13 +1,11 @@
 """An operator evacuates a silent station, which may be dead, paused, cut off, or about to return."""
 
-import math
-
 import pytest
 
 from skerry.model.equipment import Equipment
 from skerry.model.ledger_rows import LedgerHeader
 from skerry.model.tasks import BARE, NO_STAMP, StatusCode, TaskRequest
-from tests.induct.fake_site import EJECT, FIRST, HOME, SECOND, FakeSite, on_time
+from tests.induct.fake_site import EJECT, FIRST, HOME, SECOND, FakeSite
 
 SILENCES = {
     "crash": (lambda site: site.crash(HOME), lambda site: site.start(HOME)),
@@ -229,15 +227,11 @@ def test_a_cancelled_parcel_that_the_belts_file_lacks_is_diverted_too(monkeypatc
 def test_a_chute_that_was_silent_before_the_evacuation_gets_parcels_again():
     """Fuzz seed 700000118. The new epoch knows of no silence, so it would never note its end."""
     site = with_parcels("a")
-    site.crash(EJECT)
-    site.run(90)
     site.cut.add(HOME)
+    site.nodes[HOME]._handover.withhold(EJECT, True)
     evacuate(site)
-    site.start(EJECT)
-    site.fate = lambda point: math.inf if EJECT in (point.node, point.to) else 0.0
     site.cut.clear()
-    site.run(10, until=lambda: site.hardware[HOME].diverted)
-    site.fate = on_time
+    site.run(10)
     assert site.submit("b") is StatusCode.SAVED
     site.start(0)
     site.run(60)

@@ -36,7 +36,7 @@ _AIM_MS = 5000
 
 def with_evacuations(seeds: Sequence[int], among: range) -> list[int]:
     """These seeds, and one with evacuations for every eighth of `among` that is in the first range."""
-    chosen = (seed for seed in among if seed % 8 == 0 and 0 <= seed < len(EVACUATION_SEEDS))
+    chosen = (seed for seed in among if seed % 8 == 7 and 0 <= seed < len(EVACUATION_SEEDS))
     return [*seeds, *(EVACUATION_SEEDS[seed] for seed in chosen)]
 
 
