@@ -106,8 +106,8 @@ class Site:
                     self._stamps[name] = answer.headers.get("Skerry-Stamp", self._stamps[name])
                     if answer.ok:
                         return await (answer.json() if "json" in answer.content_type else answer.text())
-                    assert answer.status in (412, 428, 503), await answer.text()
-                    await asyncio.sleep(0.1 * (answer.status == 503))
+                    assert answer.status in (412, 428, 429, 503), await answer.text()
+                    await asyncio.sleep(0.1 * (answer.status >= 429))
             except aiohttp.ClientError:
                 await asyncio.sleep(0.1)
         raise TimeoutError(url)

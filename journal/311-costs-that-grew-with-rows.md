@@ -11,6 +11,9 @@ and Python visits only the rows that differ. Lists read from a sorted index.
 
 What was left was the collector, which walked the loaded rows again and again during a start. They are now frozen once they are loaded.
 
+The search for the rows that differ took a round trip for each narrowing. With syncs of 200 ms and only 200 rows, that was up to 5 s of a restart.
+A request now also has the digests without the last 6, 24 and 64 rows. The others' worst acknowledgement went from 6.2 s to 3.0 s, in one run each.
+
 A Merkle tree would take away the last linear step, which is a copy of a few hundred kB. That takes under a millisecond at `rows_max`, so it was not built.
 
 ## Wear

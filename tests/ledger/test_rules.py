@@ -88,6 +88,19 @@ def test_a_transfer_is_exact_whatever_is_lost_repeated_or_reordered(seed: int) -
     assert (transfer.result.header, transfer.result.rows) == (source.header, source.rows)
 
 
+@pytest.mark.parametrize(("changed", "lacking"), [(0, 3), (1, 0), (20, 5), (60, 0)])
+def test_a_transfer_takes_one_round_trip_if_only_the_newest_rows_differ(changed, lacking):
+    rows = {f"p{serial}": Row(f"p{serial}", Terms(Kind.EJECT), serial, b"") for serial in range(5000)}
+    held = dict(list(rows.items())[: len(rows) - lacking])
+    for row in list(held.values())[len(held) - changed :]:
+        held[row.task] = Row(row.task, row.terms, row.serial, b"old")
+    source = Snapshot(LedgerHeader(), rows)
+    transfer = Transfer(1, Ballot(1, 1), 2, Snapshot(LedgerHeader(), held), initial=True)
+    for page in source.answer(transfer.request(0, RoundTrips())):
+        transfer.on_page(page)
+    assert transfer.result.rows == rows
+
+
 def test_the_header_keeps_its_key_on_the_disk() -> None:
     stored = msgpack.encode({"format": 2, "head": LedgerHeader(epoch=7)})
     assert msgpack.decode(stored, type=Metadata).header.epoch == 7

@@ -2,7 +2,8 @@
 
 The rows are ordered by serial, so those that have changed lately are close together. The asker sends a digest
 of its own rows in a range. It widens the range after a match and narrows it after a mismatch, and once the
-range is small it is sent the rows.
+range is small it is sent the rows. Mostly only the newest rows differ. So it also sends the digests of the
+range without its last few rows, and then needs only one round trip.
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -20,6 +21,7 @@ from skerry.net.wire.replication import Ballot, FetchRows, Position, RowPage
 _ROW_BYTES_A_MESSAGE = 820
 _PAGES_AT_ONCE = 16
 _SMALL_RANGE = 32
+_LAST_ROWS = (6, 24, 64)
 
 
 def in_batches(rows: Iterable[Row]) -> Iterator[tuple[Row, ...]]:
@@ -58,12 +60,14 @@ class Snapshot:
     def answer(self, fetch: FetchRows) -> Iterator[RowPage]:
         about = fetch.owner, fetch.ballot, fetch.initial, self.header
         same = fetch.digest == self.table.digest(fetch.after, fetch.upto)
-        if same or fetch.narrow:
+        fitting = (end for end, digest in fetch.shorter if digest == self.table.digest(fetch.after, end))
+        after = fetch.after if same else next(fitting, fetch.after)
+        if after != fetch.after:
+            yield RowPage(*about, fetch.after, after, None, same=True, more=True)
+        elif same or fetch.narrow:
             yield RowPage(*about, fetch.after, fetch.upto, None, same)
             return
-        rows = self.table.between(fetch.after, fetch.upto)
-        batches = list(islice(in_batches(rows), _PAGES_AT_ONCE + 1)) or [()]
-        after = fetch.after
+        batches = list(islice(in_batches(self.table.between(after, fetch.upto)), _PAGES_AT_ONCE + 1)) or [()]
         for number, batch in enumerate(batches[:_PAGES_AT_ONCE], 1):
             upto = fetch.upto if number == len(batches) else place_of(batch[-1])
             yield RowPage(*about, after, upto, batch, more=number < min(len(batches), _PAGES_AT_ONCE))
@@ -95,9 +99,12 @@ class Transfer:
         if self.due == -inf:
             self._first_asked_at = now
         self.due = now + round_trips.repeat_s(now - self._first_asked_at, self.source)
-        upto = self._base.table.reach(self._after, self._span)
-        narrow = self._base.table.count(self._after, upto) > _SMALL_RANGE
-        return FetchRows(*self._about, self._after, upto, self._base.table.digest(self._after, upto), narrow)
+        table, after = self._base.table, self._after
+        upto = table.reach(after, self._span)
+        narrow = (count := table.count(after, upto)) > _SMALL_RANGE
+        ends = (table.reach(after, count - last) for last in _LAST_ROWS if narrow and last < count)
+        shorter = tuple((end, table.digest(after, end)) for end in ends if end < upto)
+        return FetchRows(*self._about, after, upto, table.digest(after, upto), narrow, shorter)
 
     def on_page(self, page: RowPage) -> None:
         if (page.owner, page.ballot, page.initial) != self._about or page.after < self._after:

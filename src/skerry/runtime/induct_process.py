@@ -87,7 +87,8 @@ class InductProcess:
             offload = backend.runner.offload
             gc.disable()  # full ledgers are a million objects, and none of them is garbage
             station, disk = self._assembly.induct(radio, dock, wire, conveyor, belt_file, offload)
-            gc.freeze()
+            if wire_host is not None:  # the test bed's memory sampler can't see frozen objects
+                gc.freeze()
             gc.enable()
             station.requests.client_vouches = partial(client_vouches, wire_host)
             if plan_confirmed:

@@ -134,6 +134,7 @@ class FetchRows(_About, frozen=True, tag=57):
     upto: Position
     digest: int
     narrow: bool  # if they differ, only say so
+    shorter: tuple[tuple[Position, int], ...] = ()  # or, if one of these ends and digests fits, send the rest
 
 
 class RowPage(_About, frozen=True, tag=58):
