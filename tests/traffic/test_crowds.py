@@ -103,3 +103,12 @@ def test_a_robot_drives_over_parking_cells_until_it_has_met_a_parked_one():
         assert fleet.run(60, lambda: robot.is_there)
         trips.append(len(set(robot.cells) & set(fleet.layout.parking)))
     assert trips[0] > 10 and trips[2] == 0
+
+
+def test_dead_ends_that_lie_too_close_for_a_place_to_wait_each_share_those():
+    teeth = ["@S" * 8, *["@." * 8] * 3]
+    rows = ["." * 12 + row for row in (*teeth, "." * 16, "." * 16, *reversed(teeth))]
+    rows[1] = ".E" + rows[1][2:]
+    fleet = Fleet(rows, [(x, 7) for x in range(2, 10, 2)], "[traffic]\nline = 3")
+    stops = [stop for chute in fleet.floor.ejects for stop in (*fleet.floor.inducts, chute)]
+    assert max(fleet.shuttle(900, stops)) < 150

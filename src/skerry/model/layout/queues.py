@@ -3,7 +3,7 @@
 Such a queue runs up a lane from where it leads, along a wall if it can, and no two share a spot.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from itertools import takewhile
 
 from skerry.model.ground import NOWHERE
@@ -55,12 +55,14 @@ class Queues:
         self._taken.update(exits.values())
         heads, room = {}, {}
         for mouth in exits:
-            if step := self._first_place(mouth):
+            if step := self._first_place(mouth, self._is_vacant):
                 heads[mouth] = step
                 self._taken.add(step[0])
             elif not self._road.is_grid:  # dead ends may branch off a track at every cell, and have to share
                 before = [spot for spot in self._lanes.before(mouth) if not self._is_in_a_block(spot, mouth)]
                 heads[mouth] = before[0], mouth
+            elif self._is_on_a_wide_aisle(mouth) and (step := self._first_place(mouth, self._may_be_shared)):
+                heads[mouth] = step
         for mouth, (head, ahead) in heads.items():
             places = self._line(head, ahead, length, [])
             while len(places) > 1 and not self._leads_away(exits[mouth], {mouth, *places}):
@@ -84,14 +86,14 @@ class Queues:
                 return True
         return False
 
-    def _first_place(self, mouth: Spot) -> tuple[Spot, Spot] | None:
-        """The nearest vacant spot up the lanes, and the one to which it leads on."""
+    def _first_place(self, mouth: Spot, suits: Callable[[Spot], bool]) -> tuple[Spot, Spot] | None:
+        """The nearest spot up the lanes that suits, and the one to which it leads on."""
         lanes, seen, ring = self._lanes, {mouth}, [(mouth, mouth)]
         for _ in range(_FARTHEST_WAIT):
             steps = ((spot, ahead) for ahead, _ in ring for spot in lanes.before(ahead) if spot not in seen)
             ring = list(dict(step for step in steps if not self._is_in_a_block(*step)).items())
             seen.update(spot for spot, _ in ring)
-            if vacant := [step for step in ring if self._is_vacant(step[0])]:
+            if vacant := [step for step in ring if suits(step[0])]:
                 return max(vacant, key=lambda step: self._road.is_by_a_wall(step[0]))
         return None
 
@@ -99,6 +101,21 @@ class Queues:
         return (
             {one, other} <= self._two_way and self._lanes.leads(one, other) and self._lanes.leads(other, one)
         )
+
+    def _is_on_a_wide_aisle(self, mouth: Spot) -> bool:
+        """The lanes of wide road lead well away from it."""
+        reached = [mouth] * self._road.is_wide(mouth)
+        for spot in reached:
+            reached += [
+                one for one in self._lanes.after(spot) if self._road.is_wide(one) and one not in reached
+            ]
+            if len(reached) > 2 * _FARTHEST_WAIT:
+                return True
+        return False
+
+    def _may_be_shared(self, spot: Spot) -> bool:
+        """With another mouth, whose exit or place to wait it is. Others can pass a robot on it."""
+        return self._road.is_wide(spot) and spot not in self._two_way and spot not in self._road.stations
 
     def _is_vacant(self, spot: Spot) -> bool:
         if spot in self._taken or spot in self._crossings or self._road.is_crossed(spot):
