@@ -97,7 +97,7 @@ class Robot:
 
 
 class Fleet:
-    def __init__(self, setup: FleetSetup, warmup_s: float) -> None:
+    def __init__(self, setup: FleetSetup, warmup_s: float, kind: type[Robot] = Robot) -> None:
         assert setup.layout
         self.setup, self.floor, self.now, self.warmup_s = setup, setup.floor, 0.0, warmup_s
         self.handling_s = setup.scenario.fleet.handling_s
@@ -114,7 +114,7 @@ class Fleet:
         self._inbound: list[list[tuple[float, int]]] = [[] for _ in self.belts]  # by expected arrival
         self._bound_for: Counter[int] = Counter()  # carriers, by their chutes
         self._timers: list[tuple[float, int]] = []
-        self.robots = [Robot(self, number) for number in setup.robots]
+        self.robots = [kind(self, number) for number in setup.robots]
         for robot in self.robots:
             self._send_to_a_belt(robot, setup.start_cells[robot.number])
             self.wake(robot, 0.0)

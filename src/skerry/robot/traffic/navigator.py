@@ -54,6 +54,10 @@ class TrafficNavigator:
         self._idle_at = inf
         self._guide_at = -inf
 
+    @property
+    def is_settled(self) -> bool:
+        return bool(self._stack) and self._stack[-1].is_settled
+
     def on_plan(self) -> None:
         road_map = road_map_of(self._context.floor, self._context.equipment)
         if road_map is not self._road_map:
@@ -103,8 +107,8 @@ class TrafficNavigator:
                 )
             if driver.can_drive and not blocks.block_ahead(driver):
                 self._change(self._stack[-1].step())
-            self._settled_at = min(self._settled_at, now) if self._stack[-1].is_settled else inf
-        is_blocked = driver.blocker is not None and not self._stack[-1].is_settled
+            self._settled_at = min(self._settled_at, now) if self.is_settled else inf
+        is_blocked = driver.blocker is not None and not self.is_settled
         self.due = min(driver.due, now + _LOOK_AGAIN_S if is_blocked else inf)
         return len(self._stack) == 1 and isinstance(visit := self._stack[0], Visit) and visit.is_in_berth
 
@@ -116,7 +120,7 @@ class TrafficNavigator:
 
     def _is_held_up(self, driver: Driver, turns: Turns) -> bool:
         """Not in a line that stands only because no parcel comes."""
-        if driver.blocker is None or (self._stack[-1].is_settled and not turns.awaited):
+        if driver.blocker is None or (self.is_settled and not turns.awaited):
             return False
         return self._retreats > 1 or driver.is_past(
             min(driver.moved_at, driver.trail.since) + _HELD_UP_AFTER_S
