@@ -8,6 +8,8 @@ from skerry.auction import STRATEGY
 from skerry.model.layout import Role
 from skerry.model.node_names import Kind
 from skerry.robot.navigator import DirectNavigator
+from skerry.transfer.interlock import Go
+from skerry.transfer.vehicle_end import VehicleEnd
 from skerry_testbed.checker import Evidence
 from skerry_testbed.checker.evidence.traffic import traffic_of
 from skerry_testbed.history import MemoryWriter, events
@@ -15,7 +17,7 @@ from skerry_testbed.history.json_lines import hold_lines
 from skerry_testbed.report import record_of
 from skerry_testbed.sim import Simulation
 from skerry_testbed.world.fleet_setup import FleetSetup
-from skerry_testbed.world.scenario import SCENARIOS, read_scenario
+from skerry_testbed.world.scenario import SCENARIOS, FaultSpec, read_scenario
 from tests.sim.sim_site import HOME, SimSite
 from tests.world.floors import fleet_setup_of
 
@@ -84,6 +86,25 @@ def test_a_carrier_whose_chute_a_dead_robot_blocks_reports_that_it_is_held_up():
     assert not sightings[1].report.held_up
     site.save("P1")
     assert site.run(60, lambda: sightings[1].report.held_up)
+
+
+def test_a_robot_that_is_called_back_for_its_loading_drives_round_another(monkeypatch):
+    """Found by the fuzzer: two that were called back took the shortest ways, and met head on for good."""
+    site = SimSite(fleet_setup_of(ROWS, "[traffic]\ntow_s = 900", [(5, 1), (11, 1)]))
+    site.crash(1)
+    answer, vehicle = VehicleEnd.answer, site.physics.holds.vehicles[0]
+
+    def lose_the_order(end, station, signal):
+        if not isinstance(signal, Go):
+            return answer(end, station, signal)
+        site.simulation.inject(FaultSpec(kind="pause", target="induct", for_s=50), [HOME])
+        return monkeypatch.undo()
+
+    monkeypatch.setattr(VehicleEnd, "answer", lose_the_order)
+    site.run(3)
+    site.save("P1")
+    assert site.run(48, lambda: vehicle.last == site.simulation.fleet_setup.floor.inducts[1])
+    assert site.run(90, lambda: site.physics.handling(0, site.now), step_s=0.5)
 
 
 def test_a_drained_robot_parks_and_comes_back_to_a_berth_now_and_then_to_ask():

@@ -176,10 +176,21 @@ class ChassisVehicle:
             stalled=pose.stalled,
             stop_cell=pose.stop_cell,
             sight=pose.sight,
+            recalled_to=self._recalled_to(pose),
         )
         if is_first and dropped:  # the robot may be the only witness, so it is shown the drop's end again
             return replace(state, deck=dropped, handling=True), state
         return (state,)
+
+    def _recalled_to(self, pose: Pose | None) -> Cell | None:
+        """A solid vehicle that took the shortest way back could get stuck, so its robot routes it."""
+        hold, context = self.end.hold, self._context
+        if (
+            not (hold and pose and context.equipment.is_solid)
+            or context.station_at(pose.cell) == hold.station
+        ):
+            return None
+        return context.floor.cell_of(hold.station)
 
     def _is_at_a_belt(self, cell: Cell) -> bool:
         return cell in self._floor.inducts or self._context.station_at(cell) in self._floor.induct_ids
@@ -203,8 +214,9 @@ class ChassisVehicle:
         # A lift from before a restart waits until the deck has been checked, and the robot has seen it once.
         is_first, lift = end.pose is None, deck.lift
         stops = lift is not None and (self._inherits_lift or end.jammed or self._has_lost_its_belt(lift))
-        goal = end.hold.berth if end.hold else self._goal
-        if self._follower and self._route and goal is not None and not (lift or end.hold):
+        hold = end.hold if self._recalled_to(end.pose) is None else None
+        goal = end.berth_for(hold) if hold else self._goal
+        if self._follower and self._route and goal is not None and not (lift or hold):
             end.pose = pose = self._follower.follow(self._route, now)
         else:
             end.pose = pose = self._chassis.pursue(None if stops else lift or goal, now)
@@ -231,7 +243,7 @@ class ChassisVehicle:
                 self._salvage(pose, knows_every_lift=True)
         elif lift:
             self._follow(lift, pose, min(now - self._pursued_at, _WATCH_LIFT_S))
-        elif pose.done and not end.hold:
+        elif pose.done and not hold:
             self._goal, end.has_goal = None, False
         self._pursued_at = now
         return pose

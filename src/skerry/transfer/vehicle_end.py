@@ -250,6 +250,10 @@ class VehicleEnd:
             return Ended(go.nonce, False, self._ticket, will_come)
         return Ended(go.nonce, False, will_come=will_come)
 
+    def berth_for(self, hold: Hold) -> Cell:
+        """A solid vehicle that comes back may get another berth than it had."""
+        return self._berth(hold.station) if self._context.equipment.is_solid else hold.berth
+
     def _berth(self, station: NodeId) -> Cell:
         """The one that the vehicle is on, or else the station's own cell."""
         pose, context = self.pose, self._context

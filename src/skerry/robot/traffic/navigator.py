@@ -90,6 +90,8 @@ class TrafficNavigator:
         )
         driver.observe(self._state, now)
         self._work_on_guidance(driver)
+        if self._state.recalled_to is not None:
+            target, turns = self._state.recalled_to, turns._replace(awaited=True)
         target = target if self.way_out is None else self.way_out
         if not self._lingers(driver, target):
             if target != self._target or not self._stack:
