@@ -23,8 +23,6 @@ _PATIENCE = 0.2  # of the time that it takes to move up by one cell
 _UNSEEN_S = 1.0  # a vehicle that has turned and can't start for so long is blocked, even if it sees nothing
 _STANDING_S, _STANDING_FACTOR = 3.0, 5
 _REMEMBERED_S = 30.0
-_DEAD_AFTER = 2.5  # times what it takes to turn and move up. One that has stood for longer costs double
-_SEEN_REMEMBERED_S = 60.0
 _PARKED_REMEMBERED_S = 200.0
 _WRONG_WAY_S = 60.0  # the cost of a robot that it has met while driving against a lane
 _DEAREST_S = 180.0
@@ -242,7 +240,7 @@ class Driver:
             for gone in [
                 one
                 for one, (_, last_at) in seen.items()
-                if one not in taken and (one in beside or now > last_at + _SEEN_REMEMBERED_S)
+                if one not in taken and (one in beside or now > last_at + _REMEMBERED_S)
             ]:
                 del seen[gone]
         for one in taken:
@@ -253,7 +251,6 @@ class Driver:
         costs_s = {cell: cost_s for cell, (cost_s, until) in self._shunned.items() if self.now < until}
         for cell, (first_at, last_at) in self._seen.items():
             cost_s = _STANDING_S + _STANDING_FACTOR * (last_at - first_at)
-            cost_s *= 2 if last_at - first_at > _DEAD_AFTER * self.road_map.pace.leg_s else 1
             costs_s[cell] = costs_s.get(cell, 0.0) + cost_s * cost_s / (cost_s + self.now - last_at)
         tolls = {
             cell: min(BARRED - 1, int(per_s * min(_DEAREST_S, cost_s))) for cell, cost_s in costs_s.items()

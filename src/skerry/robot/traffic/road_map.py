@@ -23,6 +23,7 @@ _BOTTLENECK_SHARE = 0.12
 """A cell is a bottleneck if robots pass it so often for each parcel, for then they have few other ways."""
 _NEAR_CELLS = 5
 _TURN_WEIGHT = 2  # a turn costs those behind a robot about as much as it costs that robot
+_TURN_WEIGHT_IN_A_JAM = 3
 _LEAST_TURN_STEPS, _MOST_TURN_STEPS = 0.25, 5
 
 
@@ -58,12 +59,12 @@ class RoadMap:
         self.pace = usual_pace(equipment, floor.cell_m, 0.0)
         speed_m_s = self.pace.speed_m_s
         turn_steps = equipment.leg_overhead_s(speed_m_s) * speed_m_s / floor.cell_m
-        turn_cost = _TURN_WEIGHT * round(
-            STEP_COST * min(max(turn_steps, _LEAST_TURN_STEPS), _MOST_TURN_STEPS)
-        )
-        self.router = Router(with_tolls(floor, layout, layout.costs), ground, turn_cost)
+        turn_cost = round(STEP_COST * min(max(turn_steps, _LEAST_TURN_STEPS), _MOST_TURN_STEPS))
+        self.router = Router(with_tolls(floor, layout, layout.costs), ground, _TURN_WEIGHT * turn_cost)
         self.router.set_parking(layout.parking)
-        self.escape_router = Router(for_escapes(floor, layout, self.depths), ground, turn_cost)
+        self.escape_router = Router(
+            for_escapes(floor, layout, self.depths), ground, _TURN_WEIGHT_IN_A_JAM * turn_cost
+        )
         """For a robot that only wants to get away from where it is."""
         self.is_near_a_bottleneck = self._near(layout.roles == Role.BLOCK)
         self._rounds: Iterator[Guidance] | None = guidance_rounds(floor, layout)

@@ -15,7 +15,7 @@ _OUT_OF_FILE, _OUT_OF_FILE_AT_A_DEAD_END = 12 * STEP_COST, 19 * STEP_COST
 """Robots come to a two-way block in single file, along its places to wait, and so leave its exit free. They
 leave a door by that exit, which mostly takes a turn, and so show themselves to the first that waits."""
 _DEEPER = 100 * STEP_COST
-_ACROSS_OPEN_FLOOR = 7 * STEP_COST  # at most, for a robot that leaves a jam
+_ACROSS_OPEN_FLOOR = 6 * STEP_COST  # at most, for a robot that leaves a jam
 
 
 def with_tolls(floor: Floor, layout: TrafficLayout, costs: NDArray[np.uint16]) -> NDArray[np.uint16]:
@@ -25,6 +25,7 @@ def with_tolls(floor: Floor, layout: TrafficLayout, costs: NDArray[np.uint16]) -
         if block.rule is Rule.ONE_WAY:
             before, last = block.cells[-2:]
             tolls[ground.move(last, before), last] += _IN_BY_THE_EXIT
+        out_of_file = _OUT_OF_FILE if len(block.mouths) > 1 else _OUT_OF_FILE_AT_A_DEAD_END
         for mouth in block.mouths:
             steps = [
                 (side, cell)
@@ -37,9 +38,7 @@ def with_tolls(floor: Floor, layout: TrafficLayout, costs: NDArray[np.uint16]) -
                 sides = set(floor.ways_out(mouth.cell)) - {mouth.exit, *block.cells}
                 steps += [(mouth.cell, side) for side in sides]
             for origin, goal in steps:
-                tolls[ground.move(origin, goal), origin] += (
-                    _OUT_OF_FILE if len(block.mouths) > 1 else _OUT_OF_FILE_AT_A_DEAD_END
-                )
+                tolls[ground.move(origin, goal), origin] += out_of_file
     total: NDArray[np.uint16] = np.minimum(costs + tolls, BARRED).astype(np.uint16)
     return total
 
