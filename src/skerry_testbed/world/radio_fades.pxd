@@ -9,6 +9,7 @@ cdef class Fades:
     cdef double _tick_s
 
     @cython.locals(
-        low_a=cython.ulonglong, low_b=cython.ulonglong, high=cython.ulonglong, tick=cython.ulonglong
+        low_a=cython.ulonglong, low_b=cython.ulonglong, high=cython.ulonglong, tick=cython.ulonglong,
+        place=cython.ulonglong,
     )
     cpdef bint clear(self, long long a, long long b, double fade_time_s)

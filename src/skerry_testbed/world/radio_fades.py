@@ -27,9 +27,10 @@ class Fades:
         self._shift = 32 - bits
         self._tick_s = TICK_S
         self._keys = (rng.integers(0, 1 << 63, radios, dtype=np.uint64) * np.uint64(2) + np.uint64(1)).data
-        self._clear = np.ones(1 << bits, np.bool_).data
+        tape = np.ones(1 << bits, np.bool_)
         if radio.fade_share:
-            self._clear = _tape(1 << bits, radio.fade_share, radio.fade_s / TICK_S, rng).data
+            tape = _tape(1 << bits, radio.fade_share, radio.fade_s / TICK_S, rng)
+        self._clear = np.packbits(tape, bitorder="little").data  # so that it fits a processor's cache
 
     def clear(self, a: int, b: int, fade_time_s: float) -> bool:
         """Whether a pair of radios, by their indices, is not faded."""
@@ -38,7 +39,8 @@ class Fades:
         low_a, low_b = self._keys[a] & _LOW_HALF, self._keys[b] & _LOW_HALF
         high = low_a * low_b >> 32
         high += (low_a * (self._keys[b] >> 32) & _LOW_HALF) + (low_b * (self._keys[a] >> 32) & _LOW_HALF)
-        return self._clear[((high & _LOW_HALF) >> self._shift) + tick & self._mask] != 0
+        place = ((high & _LOW_HALF) >> self._shift) + tick & self._mask
+        return self._clear[place >> 3] >> (place & 7) & 1 != 0
 
 
 def _tape(ticks: int, share: float, fade_ticks: float, rng: np.random.Generator) -> NDArray[np.bool_]:
