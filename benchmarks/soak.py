@@ -35,7 +35,7 @@ TOMBSTONE_PAGES = "ledger.Tombstones.pages"
 HANDED_OVER, MOST_HANDED_OVER = "transfer.InterlockedBelt.gone", 4096
 PRIVATE_MB = {Kind.ROBOT: 12.0, Kind.INDUCT: 32.0, Kind.EJECT: 8.0}
 ROBOT_PSS_MB = 12.0
-DISK_BYTES = {Kind.ROBOT: 1_200_000, Kind.INDUCT: 5_200_000, Kind.EJECT: 1_200_000}
+DISK_BYTES = 1_200_000  # no station of the test bed has the longer log of a site's mirrored stations
 ROW_MB, ROW_DISK_BYTES, ENTRY_BLOCKS = 0.002, 1000, 8
 COSTS = ("heap_blocks", "private_mb", "pss_mb", "disk_bytes")
 
@@ -105,7 +105,7 @@ class Soak:
             rows = kept[snapshot.node] = max(kept[snapshot.node], snapshot.tables.get(KEPT.get(kind, ""), 0))
             bounds = {table: self.most_entries(table, rows) for table in snapshot.tables}
             bounds["private_mb"] = PRIVATE_MB[kind] + rows * ROW_MB
-            bounds["disk_bytes"] = DISK_BYTES[kind] + rows * ROW_DISK_BYTES
+            bounds["disk_bytes"] = DISK_BYTES + rows * ROW_DISK_BYTES
             for figure, size in _figures(snapshot).items():
                 if size > bounds.get(figure, math.inf):
                     yield f"{figure} is beyond its bound", f"{_had(snapshot, size)}, of {bounds[figure]:,.0f}"

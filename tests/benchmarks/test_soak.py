@@ -135,6 +135,7 @@ def test_refusals_that_no_task_accounts_for_are_caught(
         ("private_mb", lambda t: 12.5, "robot: private_mb is beyond its bound"),
         ("pss_mb", lambda t: 12.5, "robot: pss_mb is beyond its bound"),
         ("disk_bytes", lambda t: 2_000_000, "eject: disk_bytes is beyond its bound"),
+        ("disk_bytes", lambda t: 4_000_000, "induct: disk_bytes is beyond its bound"),
         ("tables", lambda t: {"auction.Book.new": 1000}, "robot: auction.Book.new is beyond its bound"),
         ("tables", lambda t: {PAGES: t // 25}, f"induct: {PAGES} outgrows its causes"),
         ("tables", lambda t: {TOMBSTONE_PAGES: t // 25}, f"induct: {TOMBSTONE_PAGES} outgrows its causes"),
