@@ -87,7 +87,7 @@ def a_lease_that_never_ends(patch):
 def answering_from_an_old_disk(patch):
     """Whoever proposes a view takes its own disk for the initial state."""
     patch.setattr(Proposer, "_judged", lambda self, state: Snapshot(state.header, self._own_rows().rows))
-    patch.setattr(Commits, "all_in", lambda self, state: True)
+    patch.setattr(Commits, "all_in", lambda self, *_: True)
 
 
 def a_silent_drop_on_a_full_queue(patch):

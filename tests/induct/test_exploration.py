@@ -89,7 +89,7 @@ def settle_without_a_mirror(patch: pytest.MonkeyPatch) -> None:
 
 def trust_the_disk(patch: pytest.MonkeyPatch) -> None:
     patch.setattr(Proposer, "_judged", lambda self, state: Snapshot(state.header, self._own_rows().rows))
-    patch.setattr(Commits, "all_in", lambda self, state: True)
+    patch.setattr(Commits, "all_in", lambda self, *_: True)
 
 
 def trust_the_ledger_and_not_the_belt(patch: pytest.MonkeyPatch) -> None:
