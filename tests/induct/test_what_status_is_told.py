@@ -10,6 +10,7 @@ from skerry.client import HubStatus, Station
 from skerry.model.tasks import StatusCode
 from skerry.model.telemetry import Activity, unpack_report
 from skerry.runtime.api.metrics import Metrics
+from tests.contexts import FixedPlan
 from tests.induct.fake_site import EJECT, FIRST, HOME, FakeSite
 
 
@@ -58,7 +59,8 @@ def test_a_station_that_is_catching_up_does_not_say_that_its_belt_is_empty() -> 
     site.run(10)
     health = site.get(HOME, "health")
     assert (health.phase, health.waiting, health.carried) == ("catching_up", None, None)
-    assert b"skerry_tasks_waiting" not in Metrics(Mock(), site.config).page(health, {})
+    page = Metrics(Mock(me=HOME, plan_port=FixedPlan()), site.config).page(health, {})
+    assert b"skerry_tasks_waiting" not in page
     station = Station(name="induct-0", phase=health.phase, time=datetime.now(UTC), waiting=health.waiting)
     assert "waiting" not in hub_in_words(to_builtins(HubStatus([station], [], [], [])))
     site.start(FIRST)
