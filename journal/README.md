@@ -27,6 +27,8 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [162](162-places-in-a-line.md) Naming solid robots by their places in the line.
 - [168](168-gossip-on-flat-state.md) Gossip on flat state.
 - [169](169-the-last-two-percent.md) The last 2% of nodes, and which of gossip's waits pay.
+- [250](250-what-a-cold-step-costs.md) What a cold step costs.
+- [251](251-backlogs-take-turns.md) A tally of floods, backlogs that take turns, and the last robots of a burst.
 - [170](170-spreading-a-radio-key.md) A new radio key: both for a minute, or a clean break.
 
 **Rebalancing and charging**

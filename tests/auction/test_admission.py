@@ -5,6 +5,7 @@ import pytest
 from skerry.auction.bidding.config import BiddingConfig
 from skerry.model.floor import parse_floor
 from skerry.model.ports import LEASE_S
+from skerry.model.strategy import Availability
 from tests.auction.rig import INDUCT, OTHER_INDUCT, Rig
 from tests.auction.test_stories import hall
 
@@ -128,6 +129,24 @@ def test_what_piles_up_while_a_large_fleet_starts_is_not_listed_in_one_wave() ->
     assert len(rig.tasks) <= 8
     rig.run(3)
     assert listed(rig) == FLOOD[:40]
+
+
+@pytest.mark.parametrize("age_s", [0.0, 6.0])
+def test_in_a_storm_a_withdrawal_is_left_to_spread_unless_its_parcel_is_new(age_s: float) -> None:
+    rig = hall(*range(10, 70), halted=False)
+    rig.run(1)
+    rig.offer(FLOOD[0])
+    rig.run(age_s)
+    rig.offer(*FLOOD[1:48])
+    rig.run(0.15)
+    leaving = rig.members[rig.view(INDUCT)[FLOOD[0]]]
+    leaving.participant.on_availability(Availability(10, 1.0, 10, 0.0, False, False), leaving.now)
+    leaving.wake = 0.0
+    rig.run(0.3)
+    successor = rig.view(INDUCT).get(FLOOD[0])
+    assert successor != leaving.me and (successor is None) == bool(age_s)
+    rig.run(2)
+    assert FLOOD[0] in rig.agreed()
 
 
 def test_a_trailer_is_listed_as_it_is_saved_however_slow_that_is() -> None:

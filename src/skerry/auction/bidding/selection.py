@@ -187,7 +187,9 @@ class Selection:
             claim, wait_s = unclaimed[ahead], self.backoff_s(0.0)
         else:
             claim, wait_s = self._random.choice(unclaimed[ahead:]), self.backoff_s(cost_s)
-        if claim.round and self._damping.is_storm(self._now_s):  # word of its withdrawal is slow to spread
+        # In a storm a withdrawal is left to spread first, unless that would delay a new parcel's allocation.
+        is_new = self._now_s < claim.rank / TENTHS + self._config.stale_s
+        if claim.round and not is_new and self._damping.is_storm(self._now_s):
             wait_s += self._damping.hold_down_s
         return Choice(claim, max(self._table.named_s(claim), self._lost_s) + wait_s)
 
