@@ -1,0 +1,34 @@
+# 330. Checking that the checks are as strict as before, after zones, drivers and graphs came
+
+A reader who had written none of it went through the lines removed or changed since 9d1eaa76, in the tests, the checker, the fuzzer, the baselines, the scenarios and the benchmarks.
+Where reading left a doubt, a mend was taken out again, or an old commit was run.
+
+## Weaker, and now tightened
+
+| what had happened | what holds now |
+| --- | --- |
+| The soak allowed an induct station 5.2 MB of disk in place of 1.2, for the longer log. Only a site's stations have that log, and the soak measures the test bed's. | The bound is 1.2 MB again, and a test holds it there. |
+| Two planted bugs, which trust an old disk, raised a `TypeError` and so tested nothing. | Both apply, and are caught. |
+
+## Rightly changed, or as strict
+
+| change | why it stands |
+| --- | --- |
+| The checker lets a confirmation of a plan count only until the next start. | That is a wider excuse, but it is the runbook's rule. A confirmation after the start still ends the excuse. |
+| On a graph, cells that touch a dead robot count as dead. | The world lets nobody enter them, and a grid has none. Entering one is a new violation. The checker takes the list from the product. |
+| Replicas beyond two in another zone count as present. | It only takes excuses away. |
+| Promise 8, and the distance to a charger. | Only the source of coordinates changed. No limit did. |
+| `central`, CBBA and the scenarios. | The baselines gained two empty methods, and no existing scenario or map changed. On a grid, the rules of motion read as before. `central` passes on no news of full chutes, which the auction's robots now do, so a comparison with full chutes credits that to the auction. |
+| The emulator sheds frames when it stays behind. | Each counts as 60 s late in the report, and no promise is excused by lag. |
+| A memory sample waits for calm, and large fleets take fewer. | With 640 nodes it waits 12 s at most, and is then taken anyway. It is less likely to see a table at its fullest. |
+| A VDA 5050 order has 8 m, a refused one is repeated later, and a restarted robot cancels first. | Those follow the new driver. Stuck routes and faults now have to be noticed sooner. The peers' trip of 16 m has more shelving to hit, and always needs an order update. |
+| A dead station's outcomes no longer raise `Unknown`. | Its mirrors stream them. `test_dead_station.py` still asserts that `Unknown`. |
+| The test of a repeated call has 16 silent stations in place of 9. | It still needs a first call that runs out of time and a second that succeeds. |
+| An award has to be known within 0.5 s in place of 0.2, and a connected fleet carries no counts. | The product now waits 0.4 s in place of 0.05, and stations advise robots. The margin is smaller than it was. |
+| The tests of floods were replaced. | A tally now tells a flood from a trailer. The new tests bound the hold, the rate and the table, and the limit for coming to rest is unchanged. |
+| The redirect that meets a chute's news was timed anew. | It now asserts that the two meet. |
+| The marks of bugs 640 to 642, 765, 801, 803 and 840 to 842 went. | Each became a plain assertion. Bug 842's seed still failed after the first of its two mends, so it did test both. |
+| The console's and the commands' stand-ins. | They only follow new names. |
+
+Two older changes had not been checked. With `silent_s` in place of `proven_s` (bug 820), the test of a silence behind a split fails, as it should.
+The marker `alone` changes no limit, and `make test-full` runs its tests.
