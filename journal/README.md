@@ -40,6 +40,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [212](212-where-the-long-waits-come-from.md) Where the long waits at peak come from.
 - [213](213-holding-the-fleets-charge.md) Holding the fleet's charge, and a guard that counts the line.
 - [214](214-standing-by.md) Capable robots stand by.
+- [241](241-stations-advise.md) Stations advise robots of chains and swaps.
 
 **The stations**
 - [10](10-ledger.md) A ledger with no leader and no log.
@@ -76,6 +77,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [215](215-choosing-a-chute.md) Choosing a chute.
 - [221](221-breaking-the-new-work.md) Trying to break write-offs, write-behind disks and chutes.
 - [225](225-rounds-of-permits.md) Rounds of permits.
+- [240](240-carriers-that-are-kept.md) Carriers that charge, crowds at full chutes, and docks that load nothing.
 
 **The floor**
 - [125](125-a-directed-floor.md) One-way aisles, and distances that name their direction.
