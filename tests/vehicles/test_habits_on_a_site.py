@@ -1,13 +1,14 @@
 """Vehicles with habits carry parcels between real stations, on virtual time. Every answer is checked."""
 
+from itertools import dropwhile
 from random import Random
 
 import pytest
 
-from tests.known_issues import expect, known_issue
 from tests.vehicles import habits
 from tests.vehicles.habits import HABITS, having
 from tests.vehicles.rigs import AgvSite
+from tests.vehicles.virtual_agv import Agv
 
 EACH_VERSION = pytest.mark.parametrize("version", [2, 3])
 # With both habits of such a pair, a vehicle would never tell what came of a lift.
@@ -38,6 +39,11 @@ def site_with(monkeypatch, kind, parcels="PQ", **more):
     return site
 
 
+def since_the_first_pick(site):
+    """Its lifts, without a new vehicle's drop at the reject lane."""
+    return list(dropwhile(lambda lift: lift[0] != "pick", site.agv.lifts))
+
+
 @EACH_VERSION
 @pytest.mark.parametrize("habit", [*HABITS, habits.NeverSaysFinished])
 def test_a_vehicle_with_a_habit_delivers_through_a_kill_of_its_robot(monkeypatch, habit, version):
@@ -57,7 +63,7 @@ def test_so_does_a_forgetful_one_whose_robot_is_killed_in_a_lift(
     monkeypatch, habit, finishes, lifts_before, version
 ):
     site = site_with(monkeypatch, having(*finishes, habit, version=version))
-    site.run(200, lambda: site.agv.lift and len(site.agv.lifts) == lifts_before)
+    site.run(200, lambda: site.agv.lift and len(since_the_first_pick(site)) == lifts_before)
     site.kill_the_robot()
     assert site.follow("P", "Q") == ["delivered"] * 2
 
@@ -91,7 +97,7 @@ def test_a_forgetful_one_whose_sensor_lags_for_minutes_never_has_two_parcels_abo
     site.run(1)
     site.kill_the_robot()
     site.follow("P", "Q", for_s=150)
-    assert [station for _, station in site.agv.lifts[:2]] == ["induct-0", "reject"]
+    assert [station for _, station in since_the_first_pick(site)[:2]] == ["induct-0", "reject"]
 
 
 def test_one_that_never_says_how_a_lift_ends_is_not_sent_to_the_reject_lane_for_ever(monkeypatch):
@@ -145,14 +151,55 @@ def test_nor_does_a_load_sensor_that_is_slow_or_dead_give_one(monkeypatch, seed)
     story(monkeypatch, seed, OF_LIFTS)
 
 
-@known_issue(930, "a slow or dead load sensor is believed if nothing remembers a lift")
-def test_nor_does_one_if_neither_robot_nor_vehicle_remembers_a_lift(monkeypatch):
-    site = site_with(monkeypatch, having(habits.AlwaysEmpty), "P")
-    site.run(20)
+def forget_everything(site, *, keeps_the_file=False):
     site.kill_the_robot()
-    site.vehicles[0].memory.table = {}
+    if not keeps_the_file:
+        site.vehicles[0].memory.table = {}
     site.restart_the_vehicle()
-    site.agv.on_lift = lambda kind, station: None
+
+
+@pytest.mark.parametrize("kind", [having(habits.AlwaysEmpty), having(habits.SensorLags, lag_s=100)])
+@pytest.mark.parametrize("files_kept", [[False], [True, True], [True, False], [False, True]])
+def test_nor_does_one_if_neither_robot_nor_vehicle_remembers_a_lift(monkeypatch, kind, files_kept):
+    """Bug 930. Two power cuts did it too, with no file lost."""
+    site = site_with(monkeypatch, kind, "P")
+    site.run(20)
+    assert site.agv.aboard
+    for is_kept in files_kept:
+        forget_everything(site, keeps_the_file=is_kept)
+        site.run(4)
     site.submit("Q")
-    site.run(60)
-    expect(site.agv.aboard <= 1, "it has two parcels aboard")
+    site.follow("P", "Q", for_s=60)
+    assert site.agv.aboard <= 1 and site.places["P"] == "reject"
+
+
+def test_a_sensor_that_was_sound_and_dies_in_a_power_cut_hides_a_load_that_is_never_called_delivered(
+    monkeypatch,
+):
+    """It looks like a sound vehicle whose parcel a person has taken off."""
+    site = site_with(monkeypatch, having(), "P")
+    site.run(200, lambda: site.agv.aboard and site.agv.at.real > 3)
+    site.agv.loads = list
+    forget_everything(site, keeps_the_file=True)
+    assert (site.follow("P", for_s=400), site.agv.aboard) == (["carrier_lost"], 1)
+
+
+class CannotDropNothing(Agv):
+    how = ""
+
+    def objection_to(self, order):
+        is_refused = self.how == "refuses" and order["orderId"].startswith("drop") and not self.aboard
+        return "orderError" if is_refused else super().objection_to(order)
+
+    def end_lift(self, action):
+        if self.aboard or action["actionType"] == "pick":
+            super().end_lift(action)
+        elif self.how != "waits":
+            self.lift = None
+            self.mark(action, self.how)
+
+
+@pytest.mark.parametrize("how", ["FAILED", "RETRIABLE", "refuses", "waits"])
+def test_a_new_vehicle_that_cannot_drop_nothing_gets_past_the_reject_lane(monkeypatch, how):
+    site = site_with(monkeypatch, having(CannotDropNothing, how=how, version=3))
+    assert site.follow("P", "Q") == ["delivered"] * 2

@@ -255,7 +255,12 @@ class ChassisVehicle:
     def _follow(self, lift: Lift, pose: Pose, gap_s: float) -> None:
         """Ends a lift that is done, or gives up one that keeps failing. The sensor can overrule either."""
         end, deck, picks = self.end, self._file.deck, lift.action == "pick"
-        if pose.done and not end.jammed and pose.loaded in (None, picks):
+        patience_s = self._context.handling_s + LIFT_PATIENCE_S
+        # Some vehicles refuse a drop of nothing, or never end it.
+        has_none_to_reject = (
+            self._lifting_s > patience_s and lift.station == "reject" and pose.loaded is False
+        )
+        if (pose.done or has_none_to_reject) and not end.jammed and pose.loaded in (None, picks):
             label, dropped = (deck.label, None) if picks else (None, deck.label)
             self._file.note(replace(deck, label=label, lift=None, dropped=dropped, load_id=pose.load_id))
             end.on_lift_ended()
@@ -265,8 +270,7 @@ class ChassisVehicle:
                 end.jammed = False
         elif not pose.halted:
             self._lifting_s += gap_s
-            is_late = self._lifting_s > self._context.handling_s + LIFT_PATIENCE_S
-            end.jammed = is_late and pose.loaded != picks
+            end.jammed = self._lifting_s > patience_s and pose.loaded != picks
             if pose.done and end.jammed:  # it has come to rest
                 where = {"action": lift.action, "at": lift.station}
                 remedy = "mend the lift, and restart the robot"

@@ -24,7 +24,7 @@ from skerry.model.ports import Disk, DiskError
 from skerry.runtime.drivers.vda5050.ids import LIFTS, Kind, unknown_lift
 from skerry.runtime.drivers.vda5050.state import State
 from skerry.transfer.deck import Deck
-from skerry.transfer.hardware import UNKNOWN_LIFT, Aim, Lift
+from skerry.transfer.hardware import Aim, Lift
 
 _SENSOR_LAG_S = 3.0  # `loads` may show a lift this long after its action has ended, with no alarm
 _SETTLE_S = 1.0  # a vehicle may yet begin a lift that it has reported as cancelled, or has only just read
@@ -71,7 +71,7 @@ class Lifts:
         """The id of the latest lift that the vehicle has been given, once that has been looked for."""
         self.was_a_pick = deck.label is not None
         self._memory = memory
-        self._inherited, self._had_holds = deck.lift, bool(deck.holds)
+        self._inherited = deck.lift
         self._has_sensor = has_sensor
         self._stored_trust = memory.load().get(_SENSOR_KEY)
         self._trusts_sensor = has_sensor if self._stored_trust is None else self._stored_trust == b"\1"
@@ -97,10 +97,9 @@ class Lifts:
 
     @property
     def may_hide_a_load(self) -> bool:
-        """Whether its sensor may have missed a pick. One of which no lift is known is taken to be new."""
-        has_lifted = self._had_holds or not self.latest.startswith(UNKNOWN_LIFT)
+        """Whether its sensor may have missed a pick. One that looks new may only have forgotten it."""
         has_failed = self._attempt is not None and self._attempt.picks and self._attempt.stage is Stage.FAILED
-        return has_lifted and not (self._trusts_sensor or has_failed)
+        return not (self._trusts_sensor or has_failed)
 
     def begin_anew(self) -> None:
         self._doubts = 0
@@ -170,10 +169,7 @@ class Lifts:
         stage = self.stage_of(lift)
         if state.loads is None:
             return stage is Stage.FINISHED
-        has_ended = stage in (Stage.FINISHED, Stage.GONE) or (
-            stage is Stage.FAILED and not self._was_cancelled
-        )
-        is_untried = not (self._trusts_sensor or lift.delivers or has_ended)
+        is_untried = not (self._trusts_sensor or lift.delivers or stage in (Stage.FINISHED, Stage.GONE))
         return bool(state.loads) if lift.action == "pick" else not (state.loads or is_untried)
 
     def stage_of(self, lift: Lift) -> Stage | None:
@@ -187,10 +183,6 @@ class Lifts:
         if attempt is None or attempt.stage is not Stage.ORDERED:
             return self.stage_of(lift) in (None, Stage.FAILED, Stage.UPSET)
         return read_up_to >= attempt.since + _SETTLE_S
-
-    @property
-    def _was_cancelled(self) -> bool:
-        return self._attempt is not None and self._attempt.action_id in self._cancelled
 
     def _weigh(self, attempt: _Attempt, wanted: Lift | None, state: State, now: float) -> Verdict:
         """`wanted` is the attempt's lift, if the robot still needs to know what came of it."""

@@ -240,7 +240,7 @@ class Pilot:
         return replace(
             pose,
             loaded=None if state.loads is None else bool(state.loads),
-            may_hide_a_load=self._lifts.may_hide_a_load,
+            may_hide_a_load=state.loads is not None and self._lifts.may_hide_a_load,
             load_id="".join(sorted(load.load_id for load in state.loads or ())),
             drove_on=state.own_kind is Kind.DRIVE or (has_forgotten and UNKNOWN_LIFT not in pose.last_lift),
             handled_elsewhere=isinstance(aim, Lift) and self._was_handled_elsewhere(aim, pose.cell, state),
