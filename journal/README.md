@@ -204,3 +204,4 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [260](260-waits-follow-the-round-trip.md) The ledger's waits follow the round trip.
 - [261](261-an-emulator-that-falls-behind.md) Why season.toml broke promises 3 and 4.
 - [262](262-six-halls-on-one-machine.md) Six halls on one machine.
+- [325](325-breaking-drivers-and-sensors.md) Trying to break drivers, sensors and evacuation.

@@ -43,9 +43,9 @@ class Sensors:
 class SensingSite(Site):
     fails_until = hangs_until = 0.0
 
-    def __init__(self, monkeypatch, **more):
+    def __init__(self, monkeypatch, robots=1, **more):
         self.threads, self.diverted = {}, []
-        super().__init__(monkeypatch, sensor=False, robots=1, **more)
+        super().__init__(monkeypatch, sensor=False, robots=robots, **more)
         self.take_turns()
 
     def stand(self, station):
@@ -181,6 +181,11 @@ def test_orders_keep_their_turn_through_a_failure_and_scans_allow_for_them():
         ("late open-P reset", None),
         ("late open-P reset count", True),
         ("late open-Q reset close-Q open-P count", None),  # Q may still have been sliding
+        ("late open-R reset close-R open-Q count late close-Q open-P count", None),  # and so may R and Q
+        ("open-P hang", None),  # nobody knows when in that time the count came
+        ("late open-P late count", None),  # a person's, long after its robot has died
+        ("late open-P twice", None),
+        ("late count open-P zero", None),
     ],
 )
 def test_a_count_is_credited_only_to_the_one_parcel_that_can_have_caused_it(story, has_passed):
@@ -188,7 +193,8 @@ def test_a_count_is_credited_only_to_the_one_parcel_that_can_have_caused_it(stor
     counter = ParcelCounter(Place(Vehicles().context(EJECT), 1), lambda: now)
     counter.read(count, run)
     for word, _, task in (step.partition("-") for step in story.split()):
-        now, count, run = now + 100 * (word == "late"), count + (word == "count"), run + (word == "reset")
+        now, run = now + 100 * (word in ("late", "hang")), run + (word == "reset")
+        count += {"count": 1, "hang": 1, "twice": 2, "zero": -count}.get(word, 0)
         counter.read(count, run)
         if task:
             getattr(counter, word)(task)

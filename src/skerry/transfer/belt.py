@@ -21,6 +21,7 @@ from skerry.transfer.belt_order import BeltOrder
 from skerry.transfer.hardware import Conveyor, monitor_of
 from skerry.transfer.interlock import MARK, DeferStop, never_defer, unseal
 from skerry.transfer.roll_call import RollCaller
+from skerry.transfer.states import OrderState
 from skerry.transfer.station_end import StationEnd
 
 _REMEMBERED = 4096  # parcels handed over, and as many diverted, so that none is admitted again
@@ -139,7 +140,9 @@ class InterlockedBelt:
             self._end.follow(label.task, entry.robot, entry.hold or b"", label)
 
     def serial_of(self, task: str) -> int | None:
-        return None if self._has_scanner else self._serials.get(task)
+        """A scanner that has yet to be read shows all that the file lists, however old that is."""
+        serial = self._serials.get(task)
+        return None if self._has_scanner and not serial else serial
 
     def divert(self, task: str) -> None:
         place, is_fifo = self._line.places.get(task, 0), self._context.equipment.is_fifo
@@ -195,6 +198,8 @@ class InterlockedBelt:
             return False
         label = self._waiting.get(task)
         if label is None or (hold := self._end.hold(task, robot, loading=True)) is None:
+            return False
+        if not self._conveyor.is_clear():  # another loading may have begun since this vehicle was asked
             return False
         if label not in self.scan():  # somebody has taken it off the belt
             return False
@@ -255,6 +260,10 @@ class InterlockedBelt:
 
     def still_has(self, task: str) -> bool:
         return self._end.is_unmoved(task)
+
+    def may_be_picked_in_vain(self, task: str) -> bool:
+        order = self._end.orders.get(task)
+        return order is not None and order.state is not OrderState.MOVED and self._monitor.takes_back()
 
     def fault(self) -> str:
         return self._end.fault()

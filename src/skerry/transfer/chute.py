@@ -48,8 +48,9 @@ class InterlockedChute:
         return any(map(self._may_be_held, self._end.orders))
 
     def take(self, task: str, robot: NodeId) -> bool:
+        """A sensor that only counts could not tell two parcels apart, so one waits for the other."""
         end = self._end
-        if (hold := end.hold(task, robot, loading=False)) is None:
+        if end.awaits_the_sensor() or (hold := end.hold(task, robot, loading=False)) is None:
             return False
         self._gate.open(task, robot, "")
         end.take_berth()
@@ -67,7 +68,7 @@ class InterlockedChute:
         self._end.ask_afresh(robot)
 
     def lacks(self, task: str) -> bool:
-        return self._gate.has_passed(task) is False
+        return self._end.is_unseen(task)
 
     def fault(self) -> str:
         return self._end.fault()

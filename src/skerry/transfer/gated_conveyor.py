@@ -69,6 +69,9 @@ class GatedConveyor(Monitor):
     def is_waiting(self, task: str) -> bool:
         return self._monitor.is_waiting(task)
 
+    def takes_back(self) -> bool:
+        return self._monitor.takes_back()
+
     def fault(self) -> str:
         return self._monitor.fault()
 

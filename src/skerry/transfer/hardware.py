@@ -17,6 +17,9 @@ from skerry.model.node_names import NodeId
 from skerry.model.ports import Docking, Label, NodeContext, Route
 from skerry.model.vehicle_faults import VehicleFault
 
+SLIDE_S = 10.0
+"""A parcel takes at most so long from the end of its lift to a gate's sensor."""
+
 
 class Gate(Protocol):
     """Where a parcel passes between a station and a vehicle. It is all of an eject station's hardware."""
@@ -75,6 +78,10 @@ class Monitor:
 
     def is_waiting(self, task: str) -> bool:
         """Whether a sensor sees now that this parcel, for which it is open, is still on the belt."""
+        return False
+
+    def takes_back(self) -> bool:
+        """Whether a pick that is made after `close` or `divert` may find no parcel."""
         return False
 
     def backlog(self) -> int:

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Label, Link, NodeContext, Transfer
 from skerry.transfer.dock_delays import DockDelays
-from skerry.transfer.hardware import Gate, monitor_of
+from skerry.transfer.hardware import SLIDE_S, Gate, monitor_of
 from skerry.transfer.interlock import (
     ANSWER_S,
     HOLD_S,
@@ -65,6 +65,7 @@ class _Order:
     said_moved_at: float = inf
     calls_back: bool = True  # otherwise its `Go` has no ticket, and so renews no hold
     was_unsensed: bool = False  # since the order, the gate has said that the parcel had not passed
+    is_refuted: bool = False  # it still said so long after the vehicle's "moved", which no longer counts
 
     def note(self, event: Event) -> None:
         self.state = ORDER_TRANSITIONS[self.state].get(event, self.state)
@@ -146,6 +147,18 @@ class StationEnd:
             task
         )
 
+    def is_unseen(self, task: str) -> bool:
+        """Whether the gate's sensor has watched for this parcel in vain."""
+        sensed = self._gate.has_passed(task)
+        return task in self.orders and self.orders[task].is_refuted if sensed is None else not sensed
+
+    def awaits_the_sensor(self) -> bool:
+        """Whether a parcel has been moved, by its vehicle's word, and may be on its way to the sensor."""
+        return any(
+            order.state is OrderState.MOVED and not order.is_refuted and not self._has_moved(task, order)
+            for task, order in self.orders.items()
+        )
+
     def fault(self) -> str:
         return self._monitor.fault() or self._delays.fault(self.now)
 
@@ -209,7 +222,9 @@ class StationEnd:
         if not (by_its_word or (order.was_unsensed and self.now >= order.lifted_by)):
             return False
         sensed = self._gate.has_passed(task)
-        return by_its_word if sensed is None else sensed
+        if sensed is False and self.now >= order.said_moved_at + SLIDE_S and self._monitor.is_ready_for(task):
+            order.is_refuted = True
+        return by_its_word and not order.is_refuted if sensed is None else sensed
 
     def _on_ask_answered(self, asking: _Asking, answer: Signal) -> None:
         before = asking.state

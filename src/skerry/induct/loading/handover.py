@@ -74,6 +74,7 @@ class HandoverControl:
         self.doubts = loadings.in_doubt
         self.robots = berths.robots
         self.still_has, self.fault = belt.still_has, belt.fault
+        self.may_be_picked_in_vain = belt.may_be_picked_in_vain
         self.undecided = False  # a berth is free, with robots and parcels, but the auctioneer named no pair
         self.hears_of_a_stop = False  # from a robot that need not be at any dock
         self.on_the_wire = True  # some station has been heard lately

@@ -305,6 +305,8 @@ class OverdueTracker:
         is_intact = row.serial >> ledger_rows.EPOCH_SHIFT > self._ledger.header.doubt_epoch
         if not (self._handover and self._handover.still_has(row.task) and is_intact) or row.permits:
             self._recorder.event("loading_unconfirmed", task=row.task, robot=name_of(robot))
+            if self._handover and self._handover.may_be_picked_in_vain(row.task) and not row.void:
+                self._ledger.write(row := replace(row, void=True))  # or a drop of nothing would deliver it
             self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_loading")
         elif self._is_void(row.task):
             self._end(row, OutcomeKind.NO_ROBOT, "no_robot")

@@ -172,6 +172,9 @@ class ThreadedHardware(Monitor):
         is_fresh = self._clock() < self._reading.at + _JUST_NOW_S
         return is_fresh and self.is_ready_for(task) and self._watches[task].is_waiting
 
+    def takes_back(self) -> bool:
+        return hasattr(self._driver, "close") or hasattr(self._driver, "divert")
+
     def backlog(self) -> int:
         return self._diversions
 
