@@ -90,6 +90,8 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [204](204-right-of-way-by-depth.md) Right of way by depth, and turns at a dead end.
 - [205](205-thinning-out-crowds.md) Crowds at bottlenecks have to thin out early.
 - [206](206-where-a-trip-loses-time.md) Where a solid robot's trip loses time.
+- [230](230-leaving-jams-one-way.md) Robots leave a jam towards open floor.
+- [231](231-fewer-turns.md) A turn costs the robots behind as well.
 - [300](300-a-graph-of-cells.md) LIF layouts as a graph of cells.
 
 **The test world**
