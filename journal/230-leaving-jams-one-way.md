@@ -56,3 +56,6 @@ With the final rules the longest of 900 s is about 250 s on average, so some see
 
 ## What is left
 No rule shortened the longest trip of 12 robots at one door, which stays near 195 s. Slow vehicles (0.5 m/s²) need 30 to 40 s to get out of a crowd, and nearly all stands that remain are theirs.
+
+The full fuzzer gained far less than the hard set. Of about 520 fresh seeds from 30,020,000, four had a long stand (60 to 69 s), against three of 300 before (66 to 178 s). So the deadlocks went, but the rate hardly fell.
+Two earlier sets of rules, the second with longer rests and steps aside gone, had one failure in about 700 seeds, of which only the riskier ones were run. I could not tell whether that was luck.
