@@ -119,7 +119,8 @@ def test_a_peer_carries_parcels_through_a_kill_of_its_robot(tmp_path, request, s
         start(site, port, version)
         site.start(*site.names)
         assert site.submit("P", "eject-1").status_code == 201
-        eventually(lambda: tap.lifts() and place_in(tap.of("state")[-1]) != (0, 0))
+        at_the_reject_lane = [] if start is start_lib else [("drop", (0, -4))]  # spared by `load_sensor`
+        eventually(lambda: ("pick", (0, 0)) in tap.lifts() and place_in(tap.of("state")[-1]) != (0, 0))
         site.kill("robot-0")
         assert site.submit("Q", "eject-0").status_code == 201
         site.start("robot-0")
@@ -127,8 +128,9 @@ def test_a_peer_carries_parcels_through_a_kill_of_its_robot(tmp_path, request, s
         assert [site.await_state(one, "delivered", "undeliverable")["state"] for one in "PQ"] == [
             "delivered"
         ] * 2
-        eventually(lambda: len(tap.lifts()) >= 4)
-        assert tap.lifts() == [("pick", (0, 0)), ("drop", (12, -4)), ("pick", (0, 0)), ("drop", (0, -4))]
+        carried = [("pick", (0, 0)), ("drop", (12, -4)), ("pick", (0, 0)), ("drop", (0, -4))]
+        eventually(lambda: len(tap.lifts()) >= len(at_the_reject_lane + carried))
+        assert tap.lifts() == at_the_reject_lane + carried
         assert any(state["orderUpdateId"] for state in tap.of("state"))
         assert not any(y == -2 and 1 <= x <= 11 for x, y in map(place_in, tap.of("state"))), "in the shelving"
         thetas = {node["nodePosition"].get("theta") for order in tap.of("order") for node in order["nodes"]}
