@@ -32,3 +32,12 @@ Where reading left a doubt, a mend was taken out again, or an old commit was run
 
 Two older changes had not been checked. With `silent_s` in place of `proven_s` (bug 820), the test of a silence behind a split fails, as it should.
 The marker `alone` changes no limit, and `make test-full` runs its tests.
+
+## One excuse that this reader added
+
+Once histories had shifted, seed 114 of the backups' fixed sample failed: a station waited 17 s for witnesses "with no cause". The site had two induct stations.
+The first restarted while the second was down, and then an eject station lost its disk. The second waited for that one to be vouched for. Only the first could vouch, once it had recovered, for which it needed the second.
+That is the documented limit of small sites, which an operator's confirmation ends. The checker had taken the waiting station for a usable replica, and now doesn't.
+Its test also shows that the wait is still needless if the others had recovered in time, or the disk was kept. The seed stays in the sample.
+
+The product could instead let a station vouch as soon as it has heard most eject stations. That would end this wait, but a vouch also makes a witness for API tokens, so it needs its own proof.

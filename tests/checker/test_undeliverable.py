@@ -346,6 +346,16 @@ class TestCannotSave:
         earlier = (Note(station, "plan_confirmed", {"version": 1}, t=40) for station in everybody)
         assert not emptied(59, everybody, *earlier)  # a confirmation holds only until the next start
 
+    def test_a_station_that_needs_the_waiting_one_to_recover_cannot_vouch_for_it(self) -> None:
+        def others_restart_at(at: float, disk: str = "empty") -> Broken:
+            named = {name_of(INDUCT + number): host for number, host in enumerate("aabb")}
+            plan = Note(INDUCT, "plan_signed", {"hosts": named}, t=0)
+            restarts = (event for station in (*MIRRORS, STRANGER) for event in crashed(station, at, at + 1))
+            return refused(plan, *crashed(INDUCT, 40, 61), *restarts, *crashed(EJECT, 52, 53, disk))
+
+        assert not others_restart_at(45)
+        assert others_restart_at(30) == others_restart_at(45, "kept") == NEEDLESS
+
     def test_on_two_hosts_a_new_plan_renews_the_wait_only_of_stations_that_have_yet_to_recover(self) -> None:
         def new_plan_at(*times_s: float) -> Broken:
             named = {name_of(INDUCT + number): host for number, host in enumerate("aabb")}

@@ -91,12 +91,17 @@ class PlanWaits:
                 waits.append((start, end))
         return waits
 
-    def _find_recoveries(self, station: NodeId) -> list[Span]:
-        """From each restart until it could have its ledger back, if it did not wait for any eject station."""
+    def _find_recoveries(
+        self, station: NodeId, waiter: NodeId | None = None, waits: tuple[Span, ...] = ()
+    ) -> list[Span]:
+        """From each restart until it could have its ledger back, if it did not wait for any eject station.
+        The `waiter` is no use to it as a replica during its `waits`."""
         outages = self._outages
         if not (restarts := [outage.end for outage in outages.of(station) if outage.kind == "crash"]):
             return []
-        no_quorum = self._without_quorum(lambda node: outages.away(node, [station]))
+        no_quorum = self._without_quorum(
+            lambda node: [*outages.away(node, [station]), *(waits if node == waiter else ())]
+        )
         return [(start, first_gap([*outages.away(station), *no_quorum], start)) for start in restarts]
 
     def _restarts(self, station: NodeId) -> list[float]:
@@ -142,7 +147,8 @@ class PlanWaits:
         def chance(node: NodeId, since: float) -> float:
             starts = (start for start in self._restarts(node) if start > self._first_new_s(stations))
             waits = waiting if node == station else [(start, math.inf) for start in starts]
-            away = [*outages.away(eject, [node]), *outages.away(node), *self._recoveries(node)]
+            recoveries = self._recoveries(node, station, () if node == station else tuple(waiting))
+            away = [*outages.away(eject, [node]), *outages.away(node), *recoveries]
             return first_gap([*away, *waits, *self._behind(node, eject)], since)
 
         return [(t, min(chance(node, t) for node in stations)) for t in self._new_at(eject, [station])]
