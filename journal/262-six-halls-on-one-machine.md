@@ -29,3 +29,19 @@ Each is one run in real time, with its disks in memory. All ended with a report,
 | one hall, 35 s, two runs | 1 of 3 | 121 and 109 of 134, with 5 refused in each | none |
 
 On one core the stations need about 25 s to start, and a client gives up after 30.
+
+## In real time, on a real disk, it still fails
+A slowed run of 100 s, with its disks in memory, got about 22 cores beside other work. It saved all 2,000 tasks, broke promise 4 three times, and had an allocation p99 of 2.7 s from second 30 on.
+
+These are the first 40 s on 32 cores of their own, with the run's folder on a disk. Each was stopped after 130 s.
+
+| commit, seed | promises 3, 4, 5 and 6 broken | most processes that waited for the disk | seconds that the processors waited for their host |
+| --- | --- | --- | --- |
+| 4d6a35fa, 13330 and 13331 | no report by then | | 770 and 82 |
+| 4d6a35fa, 13332 | 248, 282, 0, 35 | 1,499 | 165 |
+| b2912dfb, 13330 | 467, 473, 4, 75 | 1,762 | 572 |
+| b2912dfb, 13331 | 134, 162, 1, 0 | 1,288 | 213 |
+| b2912dfb, 13332 | 0, 33, 0, 0 | 169 | 60 |
+
+Allocation p99 was infinite or missing in all of them. The last saved every task, and broke nothing before second 40. The host was short in each, and the processes used 26 to 31 cores.
+The disk is the next suspect: 5,640 processes sync to one file system, and also record their views in files that they have mapped. That is not traced. The next run should have its folder in memory, and the one after only its history.
