@@ -105,7 +105,7 @@ class HeldLedger:
         self.routing = BeltRouting(context, ledger, chutes)
         self.role: Role = Recovering()
         self._mirrored_outcomes: MirroredOutcomes | None = None
-        self._heartbeat_at = -inf
+        self.heartbeat_at = -inf
         self._fresh_starts = ledger.fresh_starts
         self.expects_carrier_until = -inf
         """A task has ended without its eject station, so its carrier may come to ask."""
@@ -197,17 +197,15 @@ class HeldLedger:
             if self._handover:
                 self._handover.on_the_wire = on_the_wire
             self.role.refusals.step(now)
-            if now >= self._heartbeat_at:  # or an idle ledger would not notice that it can't commit
-                self._heartbeat_at = now + _HEARTBEAT_S
+            if now >= self.heartbeat_at:  # or an idle ledger would not notice that it can't commit
+                self.heartbeat_at = now + _HEARTBEAT_S
                 self.ledger.heartbeat(now)
-        elif self.ledger.owner_is_retired and now >= self._heartbeat_at:  # nobody else replaces its sequencer
-            self._heartbeat_at = now + _HEARTBEAT_S
+        elif self.ledger.owner_is_retired and now >= self.heartbeat_at:  # nobody else replaces its sequencer
+            self.heartbeat_at = now + _HEARTBEAT_S
             self.ledger.watch_leader(now)
 
     def track_overdue(self, now: float, halted: bool) -> float:
-        if not isinstance(self.role, Primary):
-            return inf
-        return min(self.role.overdue_tracker.step(now, halted), self._heartbeat_at)
+        return self.role.overdue_tracker.step(now, halted) if isinstance(self.role, Primary) else inf
 
     def _role_is_out_of_date(self) -> bool:
         ledger, role = self.ledger, self.role
