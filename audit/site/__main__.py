@@ -10,6 +10,7 @@ deadlines were missed, each while a node was starved. That is no pass: run it ag
 """
 
 import argparse
+import compileall
 import os
 import shutil
 import signal
@@ -27,6 +28,11 @@ from audit.site.record import Record
 from audit.site.stories import STORIES, Stage
 
 SLOW_FIRST = (
+    "evacuations",
+    "evacuations-under-faults",
+    "mirrors-under-faults",
+    "zones-go-off",
+    "busy-slow-disks",
     "sorting-under-faults",
     "fifo-under-faults",
     "redirects-in-unloading",
@@ -121,6 +127,7 @@ def play_all(names: list[str], options: argparse.Namespace) -> list[Path]:
         if not shutil.which(tool):
             print(f"needs `{tool}`")
             sys.exit(2)
+    compileall.compile_dir("src", quiet=1)  # nodes write no bytecode, so each start would compile it all
     out = Path(tempfile.mkdtemp(prefix=f"site-audit-{options.seed}-"))
     print(f"records and logs: {out}", flush=True)
     isolate = [

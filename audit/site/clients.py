@@ -22,7 +22,7 @@ MARK = "PKG"  # in every barcode, so that a leak can be found
 
 
 def connect(site: Site, station: str, timeout: float) -> http.client.HTTPConnection:
-    url = urlparse(site.urls[station])
+    url = urlparse(site.urls.get(station) or site.mirror_urls[station])
     return http.client.HTTPConnection(
         str(url.hostname), url.port, timeout=timeout, source_address=(CLIENTS, 0)
     )

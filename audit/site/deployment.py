@@ -39,6 +39,7 @@ REAL_TIMERS = {"give_up_s": 270, "grace_s": 120, "overdue_s": 30, "withhold_s": 
 SHORT_TIMERS = {"give_up_s": 50, "grace_s": 25, "overdue_s": 10, "withhold_s": 20}
 
 SYNCS, WRITES = "fsync,fdatasync", "pwrite64"
+REPLICAS = ("induct", "mirror")  # the kinds of node that hold ledgers
 
 _FILTER = """
 table bridge audit {
@@ -98,6 +99,8 @@ class Site:
         release: Path | None = None,
         belt: str = "any",
         capabilities: dict[str, range] | None = None,
+        mirrors: int = 0,
+        zones: Sequence[list[str]] = (),
         **rules: Any,
     ) -> None:
         """`hosts` gives the machine of each induct station. Any other node has a machine to itself.
@@ -140,12 +143,17 @@ class Site:
         capabilities = capabilities or {}
         for name, numbers in capabilities.items():
             init += ["--capability", f"{name}={numbers[0]}-{numbers[-1]}"]
-        if inducts == 1 and not release:
+        if mirrors:
+            for kind, count in zip(REPLICAS, (inducts, mirrors), strict=True):
+                init += [f"--host={self.address(f'{kind}-{n}')}" for n in range(count)]
+        elif inducts == 1 and not release:
             self.command(*init[len(SKERRY) :], promise="O22", expect=[1, 2], undone="single-copy")
             init += ["--accept", "single-copy"]
         subprocess.run(init, check=True, capture_output=True, env=self._env())
         for node in self.nodes():
             self.give_address(node)
+        for number, zone in enumerate(zones):
+            self.command("plan", "zone", f"zone-{number}", *zone, quiet=True)
         self.edit(
             "queue = 16\n",
             "".join(f"{name} = {value}\n" for name, value in self.rules.items())
@@ -155,6 +163,7 @@ class Site:
         self.token = (self.folder / "api.token").read_text().strip()
         self.tokens = {role: self.new_token(role, role) for role in ("read", "submit")}
         self.urls: dict[str, str] = {}
+        self.mirror_urls: dict[str, str] = {}
         if self.apply("--accept", "site-stopped", change="setup")[0]:
             raise SetupFailed("the first plan was refused")
         record.add(
@@ -163,20 +172,24 @@ class Site:
             rules=self.rules,
             belt=belt,
             capabilities={name: [f"robot-{n}" for n in numbers] for name, numbers in capabilities.items()},
-            hosts=len({self.machine(node) for node in self.nodes("induct")}),
+            hosts=len({self.machine(node) for node in self.nodes(REPLICAS)}),
         )
 
     # The operator's folder and commands
 
-    def nodes(self, kind: str = "") -> list[str]:
+    def nodes(self, kind: str | tuple[str, ...] = "") -> list[str]:
         names = re.findall(r"\[nodes\.(.*)\]", (self.folder / "site.toml").read_text())
         return [name for name in names if name.startswith(kind)]
 
-    def running(self, kind: str = "") -> list[str]:
+    def running(self, kind: str | tuple[str, ...] = "") -> list[str]:
         return sorted(name for name in list(self.processes) if name.startswith(kind))
 
     def in_service(self) -> list[str]:
         return [name for name in sorted(self.urls) if name not in self.retired]
+
+    def replicas(self) -> list[str]:
+        """Every induct station that the site has had, and its mirrors without belts."""
+        return sorted(self.urls | self.mirror_urls)
 
     def edit(self, pattern: str, replacement: str, folder: Path | None = None) -> None:
         path = (folder or self.folder) / "site.toml"
@@ -217,7 +230,8 @@ class Site:
         result = self.command(
             "plan", "apply", "--yes", "--patience", 6, *arguments, folder=folder, change=change, **notes
         )
-        self.urls = self.urls | json.loads((self.folder / "endpoints.json").read_text())["inducts"]
+        endpoints = json.loads((self.folder / "endpoints.json").read_text())
+        self.urls, self.mirror_urls = self.urls | endpoints["inducts"], endpoints.get("mirrors", {})
         return result
 
     def grow(self, added: Sequence[str], *arguments: Any) -> None:
@@ -255,7 +269,7 @@ class Site:
 
     def address(self, node: str) -> str:
         kind, number = self.machine(node).split("-")
-        return f"10.77.{1 + ('induct', 'eject', 'robot').index(kind)}.{10 + int(number)}"
+        return f"10.77.{1 + ('induct', 'eject', 'robot', 'mirror').index(kind)}.{10 + int(number)}"
 
     def home(self, node: str) -> Path:
         return self.work / node
@@ -364,6 +378,8 @@ class Site:
             self.record.add("view", t=t, node=node, key=line["task_key"], claimant=line["claimant"])
         elif ev == "started":
             self.record.add("started", t=t, node=node, plan=line["plan_version"])
+        elif ev == "plan_changed":
+            self.record.add("adopted", t=t, node=node, plan=line["plan_version"])
         elif "traceback" in line:
             self.record.add("traceback", t=t, node=node, text=line["traceback"][-1500:])
         elif line["level"] in ("error", "critical"):

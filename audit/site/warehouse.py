@@ -208,7 +208,7 @@ class Warehouse:
         while not self.quiet.wait(0.12):
             if self.parcels:
                 parcel = dice.choice(self.parcels[-12:] if dice.random() < 0.7 else self.parcels)
-                stations = [dice.choice(sorted(self.site.urls)) for _ in range(2)]
+                stations = [dice.choice(self.site.replicas()) for _ in range(2)]
                 for station in (parcel.induct, *stations)[dice.randrange(2) :]:
                     if station in self.site.processes:
                         self.read(
@@ -229,7 +229,7 @@ class Warehouse:
 
     def _survey(self, dice: random.Random) -> None:
         while not self.quiet.wait(1):
-            owner, other = (dice.choice(sorted(self.site.urls)) for _ in range(2))
+            owner, other = dice.choice(sorted(self.site.urls)), dice.choice(self.site.replicas())
             if (station := dice.choice([owner, other, other])) in self.site.processes:
                 self.survey(owner, station)
 

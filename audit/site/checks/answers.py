@@ -74,7 +74,7 @@ def check_belts(judge: Judge) -> None:
             judge.case(
                 "C5", most >= queue, event["t"], f"429 with at most {most} on the belt", event["task"], event
             )
-            if not event.get("command"):
+            if not (event.get("command") or event.get("in_batch")):
                 judge.case(
                     "B8", event["retry_after"], event["t"], "429 with no Retry-After", event["task"], event
                 )
@@ -224,7 +224,7 @@ def check_answers(judge: Judge) -> None:
                 event,
             )
             continue
-        if status >= 400:
+        if status >= 400 and not event.get("in_batch"):
             judge.case(
                 "C22",
                 status != 500 and "problem+json" in (event["type"] or ""),

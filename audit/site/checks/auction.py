@@ -80,7 +80,7 @@ def check_views(judge: Judge) -> None:
             if event["claimant"] == NOBODY:
                 del views[node][event["key"]]
             note(t, event["key"])
-        elif ev in ("started", "kill", "exit", "pause", "resume") and node[0] != "e":
+        elif ev in ("started", "kill", "exit", "pause", "resume") and node.startswith(("induct", "robot")):
             if ev in ("pause", "resume"):
                 (paused.add if ev == "pause" else paused.discard)(node)
             else:

@@ -29,6 +29,7 @@ ABOUT_ANSWERS = ABOUT_PARCELS | {
     "P10",
     "P11",
     "P12",
+    "T1",
 }
 
 
@@ -57,6 +58,8 @@ def check_derived(judge: Judge) -> None:
         if not task.requests or judge.story["name"] == "lost-disks":
             continue
         follow("B10", task.name, ABOUT_ANSWERS)
+        if any(one.get("in_batch") for one in task.requests):
+            follow("T8", task.name, ABOUT_ANSWERS)
         if not task.saved:
             continue
         for promise in judge.story["about"]:

@@ -15,11 +15,11 @@ from audit.site.record import Event
 
 IDS = [
     f"{letter}{n}"
-    for letter, count in zip("BCOSRPD", (15, 34, 28, 6, 4, 16, 4), strict=True)
+    for letter, count in zip("BCOSRPDT", (15, 34, 28, 6, 4, 16, 5, 12), strict=True)
     for n in range(1, count + 1)
 ]
 # A starved machine can break these.
-TIMED = {"B5", "B6", "B7", "B9", "B13", "B15", "C25", "O9", "O11", "P6", "D3", "D4"}
+TIMED = {"B5", "B6", "B7", "B9", "B13", "B15", "C25", "O9", "O11", "P6", "D3", "D4", "T4", "T9", "T10", "T12"}
 ENDED = ("delivered", "undeliverable", "cancelled")
 UNCONFIRMED = ("undeliverable", "unconfirmed")
 ON_BELT = ("waiting", "claimed")
@@ -182,6 +182,7 @@ class Judge:
             for one in self.of["command"]
             if one.get("change") == "retire" and one["exit"] == 0
         }
+        self.evacuations = [one for one in self.http if one["op"] == "evacuate"]
         self._gather_tasks()
         self._gather_outages()
 
@@ -232,14 +233,15 @@ class Judge:
                         continue  # nothing falls from an empty deck
                     put_down.add((event["robot"], event["uid"]))
                 task(name_of(event["uid"])).lifts.append(event)
-            elif event["ev"] in ("http", "outcome"):
+            elif event["ev"] in ("http", "outcome", "mirrored", "printed"):
                 if event.get("task"):
                     task(event["task"]).requests.append(event)
                 answer = event["answer"]
                 if event.get("status") == 410 and answer.get("state"):
                     name = f"{answer['id']}#{answer['attempt']}@{answer['induct'].removeprefix('induct-')}"
                     task(name).tombstones.append(event)
-                for seen in (answer, *answer.get("earlier", ()), *answer.get("tasks", ())):
+                lists = ("cancelled", "in_doubt") if event.get("op") == "evacuate" else ("earlier", "tasks")
+                for seen in (answer, *(one for name in lists for one in answer.get(name, ()))):
                     if "uid" in seen:
                         task(name_of(seen["uid"])).sightings.append(Sighting(event, seen))
         for one in self.tasks.values():
@@ -365,7 +367,7 @@ class Judge:
         stations = {
             one["node"]
             for one in self.of["start"]
-            if one["node"].startswith("induct") and one["t"] < request["t"]
+            if one["node"].startswith(("induct", "mirror")) and one["t"] < request["t"]
         }
         first = self.of["site"][0]
         return len(stations) <= 6 and stations <= set(first["nodes"]) and first["hosts"] == len(stations)

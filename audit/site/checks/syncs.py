@@ -10,7 +10,7 @@ _BRISK_S = 0.1  # with slower syncs, an answer that waits for them may be given 
 
 def check_acknowledgements(judge: Judge) -> None:
     """A kill loses no write that merely lacks its sync. So an early answer is found by its time."""
-    stations = {one["node"] for one in judge.of["start"] if one["node"].startswith("induct")}
+    stations = {one["node"] for one in judge.of["start"] if one["node"].startswith(("induct", "mirror"))}
     for slow in judge.of["slow_disks"]:
         for task in judge.tasks.values():
             mirrors = stations - {task.induct}

@@ -4,6 +4,7 @@ from itertools import takewhile
 from math import inf
 from operator import itemgetter
 
+from audit.site.checks.evacuations import may_have_cancelled
 from audit.site.checks.evidence import (
     LIFT_S,
     ON_BELT,
@@ -185,6 +186,7 @@ def check_changes(judge: Judge, task: Task) -> None:
     cancels = [
         one for one in task.made("cancel") if acknowledged(one) or in_doubt(one) or one["status"] == 409
     ]
+    cancels += may_have_cancelled(judge, task)
     done = any(acknowledged(one) for one in cancels)
     if cancels or task.state == "cancelled":
         too_late = any(one["status"] == 409 and "given_up" not in one for one in cancels)

@@ -9,6 +9,7 @@ from audit.site.stories import (
     clocks,
     delays,
     disks,
+    evacuations,
     failing_hardware,
     held_transfers,
     late_copies,
@@ -30,6 +31,7 @@ from audit.site.stories import (
     transfers,
     turnover,
     write_offs,
+    zones,
 )
 from audit.site.stories.stage import STORIES, Stage
 
@@ -42,6 +44,7 @@ __all__ = [
     "clocks",
     "delays",
     "disks",
+    "evacuations",
     "failing_hardware",
     "held_transfers",
     "late_copies",
@@ -63,4 +66,5 @@ __all__ = [
     "transfers",
     "turnover",
     "write_offs",
+    "zones",
 ]

@@ -10,7 +10,7 @@ from contextlib import suppress
 from typing import Any
 
 from audit.site.clients import Writer, drain
-from audit.site.deployment import Backup
+from audit.site.deployment import REPLICAS, Backup
 from audit.site.stories.stage import Stage, story
 
 
@@ -19,7 +19,7 @@ class Nemesis:
 
     def __init__(self, stage: Stage) -> None:
         self.stage, self.site, self.dice, self.size = stage, stage.site, stage.dice, stage.size
-        hosts = len({self.site.machine(node) for node in self.site.nodes("induct")})  # one replica on each
+        hosts = len({self.site.machine(node) for node in self.site.nodes(REPLICAS)})  # one replica on each
         self.bound = 0 if hosts == 1 else 1 if hosts < 4 else 2
         self.backups: dict[str, list[Backup]] = {}
         self.lost: set[str] = set()
@@ -91,7 +91,8 @@ class Nemesis:
         self.drain_station(self.dice, only_undo=True)
 
     def _some(self, kind: str, most: int) -> list[str]:
-        nodes = [node for node in self.site.running(kind) if node not in self.site.retired]
+        running = self.site.running(REPLICAS if kind == "induct" else kind)
+        nodes = [node for node in running if node not in self.site.retired]
         return self.dice.sample(nodes, min(len(nodes), self.dice.randint(1, most)))
 
     def _bounce(self, nodes: list[str]) -> None:
@@ -99,7 +100,7 @@ class Nemesis:
         for node in nodes:
             backups = self.backups.setdefault(node, [])
             backups.append(self.site.backup(node))
-            is_station = node.startswith("induct")
+            is_station = node.startswith(REPLICAS)
             if self.dice.random() < 0.5 and (not is_station or len(self.lost | {node}) <= self.bound):
                 self.lost |= {node} if is_station else set()
                 kind = self.dice.choice(["old", "old", "empty", "empty", "corrupt"])

@@ -1,8 +1,10 @@
 """Induct stations whose logic goes on while their disks are slow, hang or are full."""
 
+import threading
 import time
 
 from audit.site.deployment import SYNCS, WRITES
+from audit.site.station_clients import StationClients
 from audit.site.stories.stage import Stage, story
 
 
@@ -46,5 +48,28 @@ def hanging_disks(stage: Stage) -> None:
         nodes = dice.choice([stations, stations, stations[1:] or stations, stations[:-2] or stations])
         with stage.episode("writes hang until a power cut", nodes):
             site.hang_disks(nodes, WRITES, dice.choice([0.5, 2, 4, 8]), then_kill=stations)
+            site.start(*stations)
+        stage.settle()
+
+
+@story("D5")
+def busy_slow_disks(stage: Stage) -> None:
+    """So many tasks are saved and cancelled that each meets others' commits. Queued writes are then lost."""
+    site, warehouse, _ = stage.open(6, robots=4)
+    StationClients(warehouse).start(batchers=4, pause_s=0.7, cancelled=0.97)
+    warehouse.start_load(writers=3, pause_s=4, extras=False)
+    dice, stations, end = stage.dice, site.in_service(), site.now() + stage.seconds
+    for nodes in (stations[:1], stations[1:]):
+        with stage.episode("syncs are slow", nodes, sync_s=0.2), site.slow_disks(nodes, 0.2):
+            time.sleep(8)
+    while site.now() < end:
+        nodes = dice.choice([stations, stations[:1], stations[1:]])
+        with stage.episode("writes are slow until a power cut", nodes):
+            with site.tampered(nodes, WRITES, f"delay_enter={dice.choice([5, 15, 30])}ms") as tracer:
+                time.sleep(dice.uniform(2, 5))
+                threading.Timer(1, tracer.kill).start()  # it would keep the dead from being reaped
+                site.kill(*stations)
+            if dice.random() < 0.5:
+                site.replace_disk("induct-0", "empty")
             site.start(*stations)
         stage.settle()
