@@ -17,12 +17,14 @@ All had their disks in memory, on a machine that was shared with other work, whi
 | 1602 | the nine new ones | 42,055 | 826 | B5; B9 six times; T4 once; T10 twice |
 | 1600 | those 11, and `crawling-fleet`, on a quieter machine | 71,437 | 460 | B5 six times, in `kills-in-changes` |
 | 1602 | all new ones but `mirrors-under-faults`, likewise | 39,343 | 192 | nothing |
+| 1600 | `kills-in-changes` alone | 4,258 | 0 | nothing |
+| 1603 | two old and two new ones, on later code | 16,012 | 16 | nothing |
 
-The last two runs were made to tell starvation from faults, and cancel none of the first three. Before the last, the outages were lengthened by 16 s, so that on a quick machine too they include the moment at which T10 had failed.
+Seeds were repeated to tell starvation from faults, which cancels no earlier run. Before 1602 was, the outages were lengthened by 16 s, so that on a quick machine too they include the moment at which T10 had failed.
 
 ## The traces
 - **Starvation was partly the audit's own.** Nodes run with `-B`, so after a change of the source every start compiled it again. The audit now compiles it first.
-- **B5, B6 and B9** each failed within 10 s of a starved second.
+- **B5, B6 and B9** each failed within 10 s of a starved second. In the two quieter runs, the longest of 3,593 disagreements that met no such second was 0.4 s.
 - **T4** took 10.1 and 10.6 s, while a command needed up to 13 s. The follower's own restart counts, and is the likely cause, but those records didn't note it. With processors to spare the worst of four outages was 0.7 s.
 - **T10** failed for three reads, 24 to 28 s after a zone was cut off, while its stations were being replaced as mirrors. Two were at a station that was still fetching that ledger. No submission failed.
 - **B15.** An idle robot crawls a cell in 100 s. Starvation made the robots start so late that one did so during the standstill, and then bid 300 s against 400. All 24 views agreed within 11 ms.
