@@ -30,7 +30,7 @@ Seeds were repeated to tell starvation from faults, which cancels no earlier run
 - **B15.** An idle robot crawls a cell in 100 s. Starvation made the robots start so late that one did so during the standstill, and then bid 300 s against 400. All 24 views agreed within 11 ms.
 - **`accept-loss`.** Four tasks were acknowledged 0.04 to 0.09 s before the cut, and four of six stations were then written off. The two survivors answered 410 `written_off` until the cut healed.
   That is [a known limit](../docs/known-issues.md#what-no-node-can-know): they can't know that such a task was committed. It did not come in two more runs of this code, nor in two of 9d1eaa76, which is too few to say whether it has become likelier.
-- **R3** allows an induct station's disk 1.2 MB. The [longer log](311-costs-that-grew-with-rows.md) has raised the bound in bounds.md to 5.2 MB, and the largest seen was 4.6 MB. The check still has the old limit, so it fails in every busy story.
+- **R3** allows an induct station's disk 1.2 MB. The [longer log](311-costs-that-grew-with-rows.md) has raised the bound in bounds.md to 5.2 MB, and the largest seen was 4.6 MB. In these runs the check had the old limit, so it failed in every busy story. It now has the documented one.
 
 ## Not judged
 Hardware; `skerry batch` and `find()`; sites of two zones; adding or removing a mirror; late copies of a batch or an evacuation; a plan for 340 stations; and a real loss of power.

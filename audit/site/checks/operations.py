@@ -265,8 +265,9 @@ def check_nodes(judge: Judge) -> None:
         judge.case("R3", grown < GROWTH_BYTES, sample["t"], f"grew by {grown >> 20} MB", sample["node"])
     for end in judge.of["end"]:
         for file, size in end["disk_bytes"].items():
+            logs = 5.2e6 if file.startswith(("induct", "mirror")) else 1.2e6  # as in bounds.md
             judge.case(
-                "R3", size < 1.2e6 + 1000 * len(judge.tasks) + 50_000, end["t"], f"{file} has {size} bytes"
+                "R3", size < logs + 1000 * len(judge.tasks) + 50_000, end["t"], f"{file} has {size} bytes"
             )
         for node, _, level, _, lines in end["log_lines"]:
             # The node's minutes begin at other times than the record's.
