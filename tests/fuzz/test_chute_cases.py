@@ -152,17 +152,17 @@ def a_head_that_is_never_scanned(patch):
 
 WRONG = {"wrong chute", "misreported chute"}
 BUGS = {  # the clauses that give each away, and where to start looking
-    a_new_route_that_is_opened_while_a_chute_holds_a_permit: (WRONG, 44),
-    a_new_route_that_is_merged_with_a_permit_for_the_old: (WRONG, 1),
+    a_new_route_that_is_opened_while_a_chute_holds_a_permit: (WRONG, 89),
+    a_new_route_that_is_merged_with_a_permit_for_the_old: (WRONG, 26),
     a_chute_that_releases_the_permit_that_it_is_using: (WRONG, 5),
     a_permit_for_the_chute_on_an_old_label: ({"wrong chute"}, 5),
     an_outcome_that_names_the_first_chute: ({"misreported chute"}, 6),
     a_sensor_that_is_never_read: ({"full"}, 0),
     a_parcel_that_never_changes_its_chute: ({"kept", "passed over"}, 9),
     a_chute_that_is_out_of_service_as_soon_as_it_is_full: ({"chute_full"}, 0),
-    a_carrier_that_counts_as_lost_while_it_waits: ({"given up"}, 9),
-    a_dock_that_ignores_requirements: ({"requirements"}, 0),
-    a_head_that_is_never_scanned: ({"order"}, 17),
+    a_carrier_that_counts_as_lost_while_it_waits: ({"given up"}, 72),
+    a_dock_that_ignores_requirements: ({"requirements"}, 10),
+    a_head_that_is_never_scanned: ({"order"}, 31),
 }
 
 

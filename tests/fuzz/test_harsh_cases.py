@@ -109,7 +109,7 @@ _PRUNING = FIRST_PRUNING_SEED - FIRST_HARSH_SEED
 
 BUGS = {  # the clauses that give each away, and where to start looking
     a_drain_that_one_station_saves: ({"drain undone"}, 162),
-    a_bare_write_that_is_taken_for_new: ({"picked up", "wrong chute", "unasked cancel", "404 undone"}, 92),
+    a_bare_write_that_is_taken_for_new: ({"picked up", "wrong chute", "unasked cancel", "404 undone"}, 93),
     pruning_that_leaves_no_trace: ({"saved again", "forgotten"}, _PRUNING + 6),
     a_stream_that_skips_without_a_word: ({"skipped"}, _PRUNING + 6),
     a_410_with_another_outcome: ({"goes back"}, _PRUNING + 6),

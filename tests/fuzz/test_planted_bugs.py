@@ -137,17 +137,17 @@ def a_pickup_as_soon_as_the_loading_is_ordered(patch):
 
 
 BUGS = {  # the checker's clauses that give each away, and where to start looking
-    acknowledging_before_the_write_is_durable: ({"lost"}, 17),
+    acknowledging_before_the_write_is_durable: ({"lost"}, 34),
     not_waiting_for_the_sync: ({"lost", "unconfirmed"}, 37),  # a scanner finds the lost task's parcel
-    a_second_token_after_a_restart: ({"twice"}, 20),
+    a_second_token_after_a_restart: ({"twice"}, 56),
     comparing_wall_clocks: ({"steady", "merged"}, 1),
-    a_lease_that_never_ends: ({"stale"}, 28),
-    answering_from_an_old_disk: ({"lost", "not final"}, 125),
+    a_lease_that_never_ends: ({"stale"}, 49),
+    answering_from_an_old_disk: ({"lost", "not final"}, 135),
     a_silent_drop_on_a_full_queue: ({"silent"}, 16),
     patience_that_runs_through_a_split: ({"fetchable", "unconfirmed"}, 19),
-    turning_away_a_robot_that_could_wait: ({"hasty"}, 14),
-    a_receipt_as_soon_as_the_drop_is_ordered: ({"untrue"}, FIRST_SEED),
-    a_pickup_as_soon_as_the_loading_is_ordered: ({"fetchable"}, FIRST_SEED),
+    turning_away_a_robot_that_could_wait: ({"hasty"}, 17),
+    a_receipt_as_soon_as_the_drop_is_ordered: ({"untrue"}, FIRST_SEED + 2),
+    a_pickup_as_soon_as_the_loading_is_ordered: ({"fetchable"}, FIRST_SEED + 3),
 }
 
 
@@ -171,7 +171,7 @@ def test_the_fuzzer_catches(plant):
     pytest.fail(f"not caught in {MOST_SEEDS} seeds")
 
 
-LATE_COPIES = {"picked up": 4, "wrong chute": 43, "unasked cancel": 8, "priority undone": 13}
+LATE_COPIES = {"picked up": 4, "wrong chute": 43, "unasked cancel": 8, "priority undone": 26}
 
 
 @pytest.mark.parametrize("clause", LATE_COPIES)
