@@ -38,7 +38,8 @@ def check(floor, layout, berths, line):
     check_blocks(floor, layout, lanes)
     check_costs(floor, layout)
     mouths = [mouth for block in layout.blocks for mouth in block.mouths]
-    stands = [*layout.chargers, *layout.parking, *(cell for mouth in mouths for cell in mouth.waiting)]
+    stands = [*layout.chargers, *layout.parking, *(cell for mouth in mouths for cell in mouth.waiting[1:])]
+    stands += {mouth.waiting[0] for mouth in mouths}  # mouths that lie close together may share these
     stands += [cell for bay in layout.bays.values() for cell in bay.cells]
     assert max(Counter(stands).values()) == 1, "two kinds of robot would stand on one cell"
     ways_out = {cell for bay in layout.bays.values() for way in bay.exits for cell in way}

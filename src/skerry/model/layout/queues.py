@@ -4,6 +4,7 @@ Such a queue runs up a lane from where it leads, along a wall if it can, and no 
 """
 
 from collections.abc import Callable, Iterable
+from functools import partial
 from itertools import takewhile
 
 from skerry.model.ground import NOWHERE
@@ -61,7 +62,9 @@ class Queues:
             elif not self._road.is_grid:  # dead ends may branch off a track at every cell, and have to share
                 before = [spot for spot in self._lanes.before(mouth) if not self._is_in_a_block(spot, mouth)]
                 heads[mouth] = before[0], mouth
-            elif self._is_on_a_wide_aisle(mouth) and (step := self._first_place(mouth, self._may_be_shared)):
+            elif self._is_on_a_wide_aisle(mouth) and (
+                step := self._first_place(mouth, partial(self._may_be_shared, exits[mouth]))
+            ):
                 heads[mouth] = step
         for mouth, (head, ahead) in heads.items():
             places = self._line(head, ahead, length, [])
@@ -113,9 +116,10 @@ class Queues:
                 return True
         return False
 
-    def _may_be_shared(self, spot: Spot) -> bool:
+    def _may_be_shared(self, own_exit: Spot, spot: Spot) -> bool:
         """With another mouth, whose exit or place to wait it is. Others can pass a robot on it."""
-        return self._road.is_wide(spot) and spot not in self._two_way and spot not in self._road.stations
+        is_kept_clear = spot == own_exit or spot in self._two_way or spot in self._road.stations
+        return self._road.is_wide(spot) and not is_kept_clear
 
     def _is_vacant(self, spot: Spot) -> bool:
         if spot in self._taken or spot in self._crossings or self._road.is_crossed(spot):
