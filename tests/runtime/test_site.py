@@ -6,9 +6,14 @@ import shlex
 import shutil
 import subprocess
 import time
+from contextlib import suppress
 
 import pytest
+from msgspec import msgpack
 
+from skerry.admin.disk_export import _entries_of
+from skerry.model.errors import BadInput
+from skerry.transfer.belt import _Entry
 from tests.runtime.bench import ENV, ROOT, SKERRY, bench, eventually, skerry
 
 
@@ -70,11 +75,19 @@ def test_the_integration_guide_and_the_runbook_are_true(tmp_path):
         site.await_state("P-4", "delivered")
 
 
+def has_a_diversion(belt_file):
+    with suppress(BadInput):  # it was copied in the middle of a write
+        entries = [value for task, value in _entries_of(belt_file).items() if task.startswith("A#")]
+        return any(msgpack.decode(value, type=_Entry).is_diverted for value in entries)
+    return False
+
+
 def test_a_lone_station_says_that_its_corrupt_file_has_lost_tasks(tmp_path):
     with bench(tmp_path, inducts=1) as site:
         site.start("induct-0", "eject-0")
         eventually(lambda: site.submit("A").is_success)
         assert site.insist("POST", "/v1/tasks/A/cancel").is_success
+        eventually(lambda: has_a_diversion(site.folder / "state/induct-0.belt"))  # or it is still on the belt
         site.kill("induct-0")
         (site.folder / "state/induct-0.db-wal").unlink()
         (site.folder / "state/induct-0.db").write_bytes(b"\xff" * 5000)
