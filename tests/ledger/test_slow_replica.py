@@ -102,7 +102,8 @@ def test_a_site_on_slow_disks_gets_over_a_restart_and_repeats_few_rows(
 
     monkeypatch.setattr(Channel, "send", counting)
 
-    def messages_through_a_restart(commit_s: float) -> int:
+    def messages_through_a_restart(commit_s: float) -> tuple[int, int]:
+        """A second: those with rows, and all."""
         site = SlowDiskSite(slow=range(HOME, HOME + 6))
         site.sync_s = commit_s / SYNCS_A_COMMIT
         site.load(5)
@@ -112,6 +113,8 @@ def test_a_site_on_slow_disks_gets_over_a_restart_and_repeats_few_rows(
         site.load(round(3 + 8 * 4 * commit_s))  # eight round trips, with up to two commits at each end
         assert all(codes.keys() == {StatusCode.SAVED} for codes in site.load(5).values())
         assert site.counts["generation_formed"] - formed == 6
-        return sum(sent) // round(8 + 8 * 4 * commit_s)
+        seconds = round(8 + 8 * 4 * commit_s)
+        return sum(sent) // seconds, len(sent) // seconds
 
-    assert messages_through_a_restart(commit_s) <= 1.5 * messages_through_a_restart(0.0)
+    for slow, quick in zip(messages_through_a_restart(commit_s), messages_through_a_restart(0), strict=True):
+        assert slow <= 1.5 * quick
