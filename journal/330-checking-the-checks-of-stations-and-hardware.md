@@ -9,6 +9,8 @@ Where reading left a doubt, a mend was taken out again, or an old commit was run
 | --- | --- |
 | The soak allowed an induct station 5.2 MB of disk in place of 1.2, for the longer log. Only a site's stations have that log, and the soak measures the test bed's. | The bound is 1.2 MB again, and a test holds it there. |
 | Two planted bugs, which trust an old disk, raised a `TypeError` and so tested nothing. | Both apply, and are caught. |
+| The new test of a restart on slow disks had come to count only messages with rows. | It bounds all messages again, and passes. |
+| Bug 840's mark went because its seed passed. With shifted histories it fails again: the mute robot now leaves its old claim after two minutes, but for the wrong dock. | That is bug 970, which is open. The seed is unchanged. |
 
 ## Rightly changed, or as strict
 
@@ -27,8 +29,13 @@ Where reading left a doubt, a mend was taken out again, or an old commit was run
 | An award has to be known within 0.5 s in place of 0.2, and a connected fleet carries no counts. | The product now waits 0.4 s in place of 0.05, and stations advise robots. The margin is smaller than it was. |
 | The tests of floods were replaced. | A tally now tells a flood from a trailer. The new tests bound the hold, the rate and the table, and the limit for coming to rest is unchanged. |
 | The redirect that meets a chute's news was timed anew. | It now asserts that the two meet. |
-| The marks of bugs 640 to 642, 765, 801, 803 and 840 to 842 went. | Each became a plain assertion. Bug 842's seed still failed after the first of its two mends, so it did test both. |
+| The marks of bugs 640 to 642, 765, 801, 803, 841 and 842 went. | Each became a plain assertion. Bug 842's seed still failed after the first of its two mends, so it did test both. |
 | The console's and the commands' stand-ins. | They only follow new names. |
+| The same test of slow disks allows 32 commits in place of 15, and has no case of 0.8 s. | It is looser than its first draft, which the product fails with one 503 in 23. But restarts are no slower than before (journal 260), and 32 follows from the protocol. At 0.8 s, 46 of 48 saves time out with no restart at all. |
+| The audit's R3 allows induct stations and mirrors 5.2 MB. | Those are a site's, which do have the longer log. It is loose only on one or two hosts. |
+| The audit's C9 takes an evacuation for a cancel. | Only one that lists the task, or got no answer while the task was open at that station. The parcel must still never be picked up. |
+| B8 and C22 skip the items of a batch. | They judge headers, which an item lacks. Single requests are judged as before. |
+| The vehicles' tests count lifts from the first pick. | A vehicle with an unproven sensor now visits a reject lane first. The peers' test asserts that visit exactly, and bug 930's test has eight cases in place of one. |
 
 Two older changes had not been checked. With `silent_s` in place of `proven_s` (bug 820), the test of a silence behind a split fails, as it should.
 The marker `alone` changes no limit, and `make test-full` runs its tests.
@@ -41,3 +48,11 @@ That is the documented limit of small sites, which an operator's confirmation en
 Its test also shows that the wait is still needless if the others had recovered in time, or the disk was kept. The seed stays in the sample.
 
 The product could instead let a station vouch as soon as it has heard most eject stations. That would end this wait, but a vouch also makes a witness for API tokens, so it needs its own proof.
+
+## Other failures, and their causes
+
+- **Random floors.** Passages that lie close together had begun to share places to wait, and one mouth was given its own exit as such a place. That is mended. The rule that no two stands share a cell now lets mouths share their first place, as the manual says, and nothing else.
+- **A lone station's corrupt file.** The test killed the station before its belt's file had a diversion. So the parcel was still on the belt, and with the only ledger destroyed it read `waiting`. The test now waits for that write, and asserts the same.
+- **A retirement got 409.** It was asked in the instant of the crash, and a last datagram arrived after it. That answer is safe. A change of the heartbeats moved it, and the test is unchanged.
+
+The fuzzer still catches every planted bug. The rarest, a waiting carrier that counts as lost, took 60 seeds.

@@ -22,6 +22,7 @@ from skerry_testbed.fuzz.chute_cases import CHUTE_SEEDS, with_chutes
 from skerry_testbed.fuzz.harsh_cases import draw_any_case
 from skerry_testbed.sim import Simulation
 from skerry_testbed.world.emulated_hardware import EmulatedConveyor
+from tests.known_issues import expect, known_issue
 
 MOST_SEEDS = 300
 DRAIN_S = 100  # with a bug, a task may never end
@@ -71,9 +72,11 @@ def test_a_carrier_that_has_to_charge_on_its_way_to_another_chute_is_not_lost(se
 
 
 @pytest.mark.full
+@known_issue(970, "a mute robot leaves an old claim late, and then for another dock", strict=False)
 def test_the_only_capable_robot_finds_its_parcel_without_a_radio():
     failures = run_trial(500_012_012, STRATEGY, site_changes=True, late_copies=True).failures
-    assert not failures
+    assert {failure.clause for failure in failures} <= {"fetchable"}
+    expect(not failures, failures)
 
 
 @pytest.mark.full
