@@ -204,6 +204,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [291](291-vehicles-that-forget.md) Lifts of vehicles that forget their orders.
 - [310](310-drivers-by-name.md) Drivers by name, and Modbus.
 - [311](311-costs-that-grew-with-rows.md) Costs that grew with a ledger's rows, and the wear of a disk.
+- [312](312-real-power-losses.md) What real power losses did to a site under load.
 - [260](260-waits-follow-the-round-trip.md) The ledger's waits follow the round trip.
 - [261](261-an-emulator-that-falls-behind.md) Why season.toml broke promises 3 and 4.
 - [262](262-six-halls-on-one-machine.md) Six halls on one machine.
