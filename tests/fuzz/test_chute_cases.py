@@ -80,6 +80,15 @@ def test_the_only_capable_robot_finds_its_parcel_without_a_radio():
 
 
 @pytest.mark.full
+@known_issue(980, "a parcel is given up, though a sound robot has it or could fetch it", strict=False)
+@pytest.mark.parametrize(("seed", "clause"), [(500_040_051, "hasty"), (500_040_090, "fetchable")])
+def test_no_parcel_is_given_up_needlessly(seed, clause):
+    failures = run_trial(seed, STRATEGY, site_changes=True, late_copies=True).failures
+    assert {failure.clause for failure in failures} <= {clause}
+    expect(not failures, failures)
+
+
+@pytest.mark.full
 def test_no_parcel_is_loaded_for_a_full_chute_that_has_restarted_on_a_lossy_wire():
     failures = run_trial(500_014_127, STRATEGY, site_changes=True, late_copies=True).failures
     assert not failures
