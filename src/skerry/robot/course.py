@@ -148,7 +148,9 @@ class Course:
             context.recorder.count("robot_waits_for_chute")
             has_lines = context.equipment.has_lines
             self._waits_until = now + (context.random.uniform(*_COME_BACK_S) if has_lines else _ASK_AGAIN_S)
-        self.needs_charge = self._left is None and spare_charge.must_top_up(context, state, self.chute)
+        self.needs_charge = self._left is None and spare_charge.must_top_up(
+            context, state, self.chute, is_waiting=self.is_waiting
+        )
 
     def avoids_a_crowd(self, state: VehicleState, exact_cell: Cell, now: float, *, is_blocked: bool) -> bool:
         """For a solid robot. True if it now sets off to ask the way. `is_blocked` is hearsay."""

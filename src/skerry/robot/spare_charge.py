@@ -15,6 +15,7 @@ from skerry.model.ports import Docking, NodeContext, VehicleState
 _LOW = 0.03  # of a battery, for the queues at the berth and at a charger
 _NEARLY_FULL = 0.98
 _TOP_UP_BELOW, _TOP_UP_TO = 0.75, 2.0  # times the allowance
+_WAITING_BELOW = 1.25  # a solid robot that only waits sets off sooner, since the charger may have a queue
 
 
 def is_low(context: NodeContext, state: VehicleState) -> bool:
@@ -58,11 +59,12 @@ def affords_a_question(context: NodeContext, state: VehicleState, chute: NodeId)
     return affords_round_trip(context, state, round_trip_s, NEXT_DOOR_STAY_S)
 
 
-def must_top_up(context: NodeContext, state: VehicleState, chute: NodeId) -> bool:
+def must_top_up(context: NodeContext, state: VehicleState, chute: NodeId, *, is_waiting: bool) -> bool:
     """A carrier has used up too much of its allowance to go on to that chute, or to wait for it."""
     if not context.floor.carriers_may_charge:
         return False
-    return _allowances_at(context, state, chute) < _TOP_UP_BELOW and state.charge < _NEARLY_FULL
+    least = _WAITING_BELOW if is_waiting and context.equipment.is_solid else _TOP_UP_BELOW
+    return _allowances_at(context, state, chute) < least and state.charge < _NEARLY_FULL
 
 
 def may_top_up(context: NodeContext, state: VehicleState) -> bool:
