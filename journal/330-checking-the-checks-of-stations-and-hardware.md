@@ -54,5 +54,7 @@ The product could instead let a station vouch as soon as it has heard most eject
 - **Random floors.** Passages that lie close together had begun to share places to wait, and one mouth was given its own exit as such a place. That is mended. The rule that no two stands share a cell now lets mouths share their first place, as the manual says, and nothing else.
 - **A lone station's corrupt file.** The test killed the station before its belt's file had a diversion. So the parcel was still on the belt, and with the only ledger destroyed it read `waiting`. The test now waits for that write, and asserts the same.
 - **A retirement got 409.** It was asked in the instant of the crash, and a last datagram arrived after it. That answer is safe. A change of the heartbeats moved it, and the test is unchanged.
+- **A solid carrier ran flat while it waited for a chute.** It set off with 50 s of charge, and two others had the only charger first. One that only waits now sets off at 1.25 allowances in place of 0.75. Of ten seeds, one failed before and none after, which is thin evidence.
+- **A crowd at a full chute took over 60 s to leave,** in five seeds of ten, so its test had passed by luck. The chute sends on one robot in 6 s. Letting a waiting carrier ask elsewhere again left three failures, one of them in the set-up, and was dropped. That is bug 971, which is open.
 
 The fuzzer still catches every planted bug. The rarest, a waiting carrier that counts as lost, took 60 seeds.

@@ -179,7 +179,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [99](99-auditing-the-bug-fixes.md) The audits of the bug fixes, and what the fixes cost.
 - [145](145-checking-the-changed-tests.md) Checking that the changed tests are as strict as before.
 - [224](224-checking-the-checks-of-chutes.md) The same after chutes came: five excuses that were too wide, and a bug behind one.
-- [330](330-checking-the-checks-of-stations-and-hardware.md) The same after zones, drivers and graphs came: two bounds that were too wide, and a bug that was not gone.
+- [330](330-checking-the-checks-of-stations-and-hardware.md) The same after zones, drivers and graphs came: two bounds that were too wide, and two bugs that were not gone.
 - [146](146-auditing-the-answers.md) Auditing what is new in 0.3.0.
 - [220](220-auditing-the-chutes.md) Auditing chutes, belts and write-behind disks.
 - [320](320-auditing-the-stations.md) Auditing evacuations, followers, batches and zones.
