@@ -56,5 +56,6 @@ The product could instead let a station vouch as soon as it has heard most eject
 - **A retirement got 409.** It was asked in the instant of the crash, and a last datagram arrived after it. That answer is safe. A change of the heartbeats moved it, and the test is unchanged.
 - **A solid carrier ran flat while it waited for a chute.** It set off with 50 s of charge, and two others had the only charger first. One that only waits now sets off at 1.25 allowances in place of 0.75. Of ten seeds, one failed before and none after, which is thin evidence.
 - **A crowd at a full chute took over 60 s to leave,** in five seeds of ten, so its test had passed by luck. The chute sends on one robot in 6 s. Letting a waiting carrier ask elsewhere again left three failures, one of them in the set-up, and was dropped. That is bug 971, which is open.
+- **A retired station's task ended 270 s late,** when three stations were retired at once. The sequencer's tests of its ledger can lie 1.5 s apart. One fell into a change of generation, the next came after 2.5 s, and all patience began anew. A test that can't begin is now repeated after 0.25 s.
 
 The fuzzer still catches every planted bug. The rarest, a waiting carrier that counts as lost, took 60 seeds.

@@ -5,6 +5,7 @@ from random import Random
 
 import pytest
 
+from skerry.ledger.replica import Replica
 from skerry.model.floor import Floor
 from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, SECOND, FakeSite
@@ -666,3 +667,23 @@ def test_a_parcel_is_not_given_up_for_a_chute_that_has_been_back_for_minutes() -
     site.fate = lambda at: 0.0
     site.run(10)
     expect(site.outcome("p") == "waiting", site.outcome("p"))
+
+
+@pytest.mark.parametrize("from_s", [0.9, 1.2, 1.5, 1.8])
+def test_a_moment_without_commits_does_not_renew_all_patience(monkeypatch, from_s) -> None:
+    """As in a change of replicas. The outcome came 270 s late if a test of the ledger fell into it."""
+    site = FakeSite(6, late=[0])
+    assert site.submit("p") is StatusCode.SAVED
+    site.crash(HOME)
+    assert site.ask(FIRST, "retire", HOME).code is StatusCode.OK
+    recommit, last_s = Replica.recommit_header, [math.inf]
+
+    def with_gaps(ledger) -> bool:
+        if from_s <= site.now - last_s[0] <= from_s + 0.35 or not recommit(ledger):
+            return False
+        last_s[0] = site.now
+        return True
+
+    monkeypatch.setattr(Replica, "recommit_header", with_gaps)
+    site.run(30)
+    assert site.outcome("p", FIRST) == "induct_retired"

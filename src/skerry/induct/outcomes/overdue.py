@@ -67,6 +67,7 @@ from skerry.net.wire.messages import (
 
 _TICK_S = 1.0
 _RECALL_S = 15.0  # for a void parcel's other chutes to release their permits
+_RETEST_S = 0.25  # or one test that falls into a change of generation would pass for a stall
 _STALL_S = 2.5  # a commit that takes longer is not merely held up by loss or by a change of generation
 _REVOKED_S = 15.0  # a robot that the plan lacks may be in a newer one, which takes this long to come
 _SUMMED_PATIENCES = 2  # after so many times `give_up_s` in all, a carrier's wait no longer begins anew
@@ -177,7 +178,8 @@ class OverdueTracker:
         self._test_ledger(now, needed=bool(urgent) or is_waiting or self.eject_monitor.is_counting_silence)
         for eject in silent:
             self._on_silence(eject, rows)
-        self._due = min(wake, now + _TICK_S)
+        is_untested = self._tested_at + _TICK_S <= now <= self._tested_at + _STALL_S
+        self._due = min(wake, now + (_RETEST_S if is_untested else _TICK_S))
         return self._due
 
     def on_plan(self) -> None:
