@@ -144,6 +144,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [57](57-idle-costs.md) What a run costs besides the radio.
 - [177](177-overload.md) Overload costs time: why stations stopped saving, and runs had no report.
 - [228](228-figures-with-chutes.md) Figures with chutes and bids ahead.
+- [331](331-season-and-stations-in-real-time.md) Peak season and the stations in real time.
 - [229](229-why-stations-stop-saving.md) Why stations stop saving when processors are short.
 
 **The yardsticks**
