@@ -34,3 +34,8 @@ Seeds were repeated to tell starvation from faults, which cancels no earlier run
 
 ## Not judged
 Hardware; `skerry batch` and `find()`; sites of two zones; adding or removing a mirror; late copies of a batch or an evacuation; a plan for 340 stations; and a real loss of power.
+
+## After the last fixes
+All 153 stories ran at 4df928d1 with seed 1604, in 11 minutes: 352,181 requests, 1,122 kills and 130 starved seconds. Ten promises failed, and nine of them only in the ways that [the audit's page](../audit/README.md#what-a-whole-run-finds) lists.
+The other is C32, once: in `slow-docks`, a request with a misspelt parameter got 503 in place of 422. That is not traced.
+`accept-loss` again had four tasks that read 410, so it may have become likelier. The mirrors' later writing of `committed_upto` ([311](311-costs-that-grew-with-rows.md)) is the first suspect.
