@@ -118,6 +118,9 @@ class Readiness:
     def health(self) -> Health:
         own, ledger = self._own, self._own.ledger
         protection, lacks = self._protection(ledger)
+        if protection is not Protection.DEGRADED and (unaware := self._ledgers.unaware_of_its_start):
+            why = f"it has yet to learn whether it is a mirror of {in_words(unaware)}"
+            protection, lacks = Protection.DEGRADED, "; ".join(filter(None, (why, lacks)))
         obstacle = self.obstacle() if self.serving else self.trouble(own)
         if not obstacle and ledger.must_grow:  # `lacks` names the eject stations
             obstacle = _MUST_GROW if ledger.awaited_to_move else _why_it_has_not_grown(ledger)
