@@ -11,6 +11,7 @@ from skerry.auction.gossip.message_format import QUIET
 from skerry.auction.gossip.naps import Naps
 from skerry.auction.gossip.neighbours import Neighbours
 from skerry.model.node_names import NOBODY
+from tests.auction.rig import Member
 from tests.auction.test_radio_abuse import tape
 from tests.auction.test_stories import hall
 from tests.frames import decode, open_frame
@@ -176,3 +177,15 @@ def test_a_node_with_few_neighbours_says_hello_in_every_frame_even_when_it_asks(
     ]
     messages = [decode(frame.payload) for frame in opened]
     assert any(message.summary for message in messages) and all(message.hello for message in messages)
+
+
+def test_a_robot_that_restarts_in_a_crowd_does_not_echo_the_table(monkeypatch: pytest.MonkeyPatch) -> None:
+    """That took its whole share of the air, so it could not ask for the rest."""
+    monkeypatch.setattr(Member, "mtu", 300)
+    rig = hall(*range(10, 50), beacon_s=0.02)  # as loud as a busy fleet
+    rig.offer(*map(str, range(80)))
+    rig.run(1)
+    rig.robot(40, 60)
+    own = [one for one in map(open_frame, tape(rig, 0.5)) if one.sender == 40 and not one.greeting]
+    assert len(rig.agreed()) >= 40
+    assert own and sum(len(decode(frame.payload).records) for frame in own) < 20
