@@ -16,6 +16,7 @@ from skerry.model.capabilities import Capabilities
 from skerry.model.equipment import Equipment
 from skerry.model.floor import parse_floor
 from tests.auction.rig import CORRIDOR, INDUCT, Member, Rig
+from tests.auction.test_stories import hall
 
 CONFIG = RebalancingConfig()
 NOW_S = 100.0
@@ -172,3 +173,10 @@ def test_an_idle_robot_keeps_out_of_the_line_while_only_a_parcel_that_it_cannot_
     station.close("small", rig.members[INDUCT].now)
     rig.run(90)  # no capable robot has come, so it is of no use to wait for one
     assert idle.goal == INDUCT
+
+
+@pytest.mark.parametrize(("halted", "surplus"), [(False, 1), (True, 0)])
+def test_a_robot_that_is_halted_at_the_dock_is_no_supply(halted, surplus):
+    rig = hall(0, halted=halted)
+    rig.run(6)
+    assert rig.members[0].participant._adverts.demands[INDUCT].surplus == surplus

@@ -72,19 +72,36 @@ def test_a_carrier_that_has_to_charge_on_its_way_to_another_chute_is_not_lost(se
 
 
 @pytest.mark.full
-@known_issue(970, "a mute robot leaves an old claim late, and then for another dock", strict=False)
 def test_the_only_capable_robot_finds_its_parcel_without_a_radio():
     failures = run_trial(500_012_012, STRATEGY, site_changes=True, late_copies=True).failures
-    assert {failure.clause for failure in failures} <= {"fetchable"}
+    assert not failures
+
+
+@pytest.mark.full
+def test_a_slow_carrier_does_not_leave_its_chute_to_ask_the_way_for_ever():
+    failures = run_trial(500_042_474, STRATEGY, site_changes=True, late_copies=True).failures
+    assert not failures
+
+
+@pytest.mark.full
+def test_the_only_capable_robot_gets_into_a_dead_end():
+    failures = run_trial(500_040_090, STRATEGY, site_changes=True, late_copies=True).failures
+    assert not failures
+
+
+@pytest.mark.full
+@known_issue(1060, "the outcome doesn't name the chute that has lost its disk", strict=False)
+def test_an_unconfirmed_task_names_the_chute_that_may_have_its_parcel():
+    failures = run_trial(500_043_441, STRATEGY, site_changes=True, late_copies=True).failures
+    assert {failure.clause for failure in failures} <= {"unconfirmed"}
     expect(not failures, failures)
 
 
 @pytest.mark.full
-@known_issue(980, "a parcel is given up, though a sound robot has it or could fetch it", strict=False)
-@pytest.mark.parametrize(("seed", "clause"), [(500_040_051, "hasty"), (500_040_090, "fetchable")])
-def test_no_parcel_is_given_up_needlessly(seed, clause):
-    failures = run_trial(seed, STRATEGY, site_changes=True, late_copies=True).failures
-    assert {failure.clause for failure in failures} <= {clause, "given up"}
+@known_issue(980, "a carrier is cut off just as it is to be sent to another chute", strict=False)
+def test_no_parcel_is_given_up_needlessly():
+    failures = run_trial(500_040_051, STRATEGY, site_changes=True, late_copies=True).failures
+    assert {failure.clause for failure in failures} <= {"hasty", "given up"}
     expect(not failures, failures)
 
 

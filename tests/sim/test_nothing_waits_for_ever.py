@@ -200,3 +200,15 @@ def test_the_highest_priority_at_one_belt_leaves_no_other_without_robots_for_an_
         fill_the_belt()
         site.run(30)
     assert site.ask(other, "read", other, "low").status.reason is None
+
+
+def test_the_only_capable_robot_has_no_radio_and_does_not_stay_behind_an_idle_one() -> None:
+    rows = ["E.....E.....E", "." * 13, "......S......"]
+    fleet_setup = fleet_setup_of(rows, "fleet = {robots = 5, oversize_share = 0.2}\nstations.swap_s = 1")
+    site, inducts = SimSite(fleet_setup), fleet_setup.inducts
+    site.run(30)
+    for kind in ("deaf", "mute"):
+        site.simulation.inject(FaultSpec(kind=kind), list(fleet_setup.capabilities))
+    for induct in inducts:
+        site.ask(induct, "submit", TaskRequest("big", EJECT, requires=("oversize",)))
+        assert site.run(600, lambda at=induct: site.has_ended("big", at), step_s=10)

@@ -18,6 +18,7 @@ class _Kept(Struct, frozen=True):
     drops: tuple[Label, ...] = ()
     has_other_chutes: bool = False  # that task has
     chute: NodeId | None = None  # to which it has been sent on
+    chutes: tuple[NodeId, ...] = ()  # all that the task had at its pickup
 
 
 class RobotStore:
@@ -56,8 +57,13 @@ class RobotStore:
     def token(self, task: str) -> str:
         return self._kept.token if self._kept.task == task else ""
 
-    def keep_token(self, task: str, token: str, has_other_chutes: bool = False) -> None:
-        self._keep(replace(self._about(task), token=token, has_other_chutes=has_other_chutes))
+    def keep_token(
+        self, task: str, token: str, has_other_chutes: bool = False, chutes: tuple[NodeId, ...] = ()
+    ) -> None:
+        self._keep(replace(self._about(task), token=token, has_other_chutes=has_other_chutes, chutes=chutes))
+
+    def chutes(self, task: str) -> tuple[NodeId, ...]:
+        return self._about(task).chutes
 
     def has_other_chutes(self, task: str) -> bool:
         return self._kept.task == task and self._kept.has_other_chutes
@@ -71,7 +77,7 @@ class RobotStore:
     def _about(self, task: str) -> _Kept:
         if self._kept.task == task:
             return self._kept
-        return replace(self._kept, task=task, token="", has_other_chutes=False, chute=None)
+        return replace(self._kept, task=task, token="", has_other_chutes=False, chute=None, chutes=())
 
     def keep_drop(self, label: Label) -> None:
         if label.task != self._committed:  # the station's message can overtake the vehicle's report

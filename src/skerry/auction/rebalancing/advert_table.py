@@ -32,6 +32,7 @@ from skerry.auction.rebalancing.chargers import FIRST_CHARGER, chargers_of
 from skerry.model.flat import Dice, FlatTable, cells_for, filled, number_at
 from skerry.model.floor import Floor
 from skerry.model.node_names import NOBODY, Kind, NodeId
+from skerry.model.strategy import ChuteNews
 
 _INTENT_LASTS_S = 60.0
 _CHARGER_INTENT_LASTS_S = 1.4 * CHARGER_RENEW_S
@@ -131,10 +132,12 @@ class AdvertTable(AdvertStore):
         """Whether a station that is near enough for all its adverts to come here has not been heard."""
         return self._is_about_near_station(induct) and self.heard_s(induct) < since_s
 
-    def is_blocked(self, chute: NodeId, logical_now_s: float) -> bool:
-        """Whether a robot has lately found that chute full or drained."""
+    def news_of(self, chute: NodeId, logical_now_s: float) -> ChuteNews | None:
+        """What a robot has lately found there."""
         packed = self.own(chute)
-        return packed is not None and logical_now_s < _stamp_s(packed, 0) + _BLOCKED_CHUTE_LASTS_S
+        if packed is None or logical_now_s >= _stamp_s(packed, 0) + _BLOCKED_CHUTE_LASTS_S:
+            return None
+        return ChuteNews.CROWDED if packed[_WITHDRAWN_AT] else ChuteNews.BLOCKED
 
     def unheard_since(self, since_s: float) -> list[NodeId]:
         return [induct for induct in self._inducts if self.heard_s(induct) <= since_s]

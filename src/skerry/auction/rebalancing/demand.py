@@ -136,7 +136,7 @@ class DemandAdvertiser:
         return True
 
     def _roll_call(self, logical_now_s: float) -> tuple[list[NodeId], NodeId]:
-        """The robots at the dock that still renew their bids, and the first on its way that has ceased to.
+        """The robots at the dock that could be loaded, and the first on its way that renews its bids no more.
 
         That one's intent would stand until it was due, and meanwhile nobody would come in its place.
         """
@@ -146,7 +146,7 @@ class DemandAdvertiser:
             heard_s = max(intent.stamp_s, self._adverts.leases.renewed_s(intent.robot))
             is_silent = intent.bids > 0 and not intent.halted and heard_s < due_s
             if (remaining_s := intent.remaining_s(logical_now_s)) <= 0:
-                docked += [] if is_silent else [intent.robot]
+                docked += [] if is_silent or intent.halted else [intent.robot]
             elif is_silent and remaining_s < _IN_EARSHOT_S and heard_s >= due_s - 3 * INTERVAL_S:
                 stopped.append(intent.robot)
         return docked, next(iter(stopped), NOBODY)

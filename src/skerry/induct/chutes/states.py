@@ -165,11 +165,15 @@ class ChuteStates:
     def is_blocked(self, chute: NodeId) -> bool:
         return chute in self._drained or (chute in self._heard and self._heard[chute].state.is_blocked)
 
+    def says_blocked(self, chute: NodeId) -> bool:
+        """By its own word, said lately. So it is running, and will be emptied or go out of service."""
+        return chute in self._late_at and self._heard[chute].state.is_blocked
+
     def is_out_of_service(self, chute: NodeId, since: float = -inf) -> bool:
         """Only by the chute's own word, said lately and after that time: it may have been emptied."""
-        if chute not in self._late_at or (heard := self._heard[chute]).at < since:
+        if not self.says_blocked(chute) or (heard := self._heard[chute]).at < since:
             return False
-        return heard.state.is_blocked and heard.state.blocked_s >= self._config.chute_full_s
+        return heard.state.blocked_s >= self._config.chute_full_s
 
     def confirm_blocked(self, row: Row) -> bool:
         """Whether its chute has just said that it is blocked, as has each other that isn't silent. It asks
