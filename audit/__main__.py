@@ -7,19 +7,22 @@ Exit status: 0 no finding, 1 a finding, 3 only deadlines were missed, and the ma
 import asyncio
 import subprocess
 import sys
-import tomllib
 from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 from statistics import fmean
 
 import click
 
 from audit.answers import check_answers
+from audit.chutes import check_chutes
 from audit.fault_plan import Plan, run_plan
-from audit.findings import CHECKS, Finding, Verdict
+from audit.findings import CHECKS, FLOOR_CHECKS, Finding, Verdict
 from audit.fleet import SKERRY, fleet_up
-from audit.ground_truth import Truth, read_truth
+from audit.ground_truth import read_truth
+from audit.hall import Hall
 from audit.record import Record
+from audit.traffic import check_holds, check_traffic
 from audit.views import check_views
 
 _STARVED_STALL_S = 0.5
@@ -41,29 +44,22 @@ def main(
     if only != "check":
         record = Record()
         out.mkdir(parents=True, exist_ok=True)
-        robots, ejects = _size(scenario)
+        plan = Plan(Hall.read(scenario), load_s, drain_s, seed, losses)
         try:
             with fleet_up(scenario, out / "fleet", seed) as endpoints:
-                asyncio.run(run_plan(endpoints, Plan(robots, ejects, load_s, drain_s, seed, losses), record))
+                asyncio.run(run_plan(endpoints, plan, record))
         finally:
             record.write(out / "record.json")
     if only != "drive":
-        sys.exit(_conclude(Record.read(out / "record.json"), _truth(out / "fleet")))
+        sys.exit(_conclude(Record.read(out / "record.json"), out / "fleet"))
 
 
-def _size(path: Path) -> tuple[int, int]:
-    """Robots and eject stations."""
-    scenario = tomllib.loads(path.read_text())
-    floor = scenario.get("floor", {})
-    across, down = floor.get("tile", [1, 1])
-    on_map = (path.parent / floor.get("map", "hallbrook.map")).read_text().count("S")
-    return scenario.get("fleet", {}).get("robots", 600), floor.get("ejects", on_map) * across * down
-
-
-def _truth(run: Path) -> Truth:
-    with subprocess.Popen([*SKERRY, "history", run], stdout=subprocess.PIPE) as printer:
+def _history(run: Path, *options: str) -> Iterator[bytes]:
+    with subprocess.Popen([*SKERRY, "history", run, *options], stdout=subprocess.PIPE) as printer:
         assert printer.stdout
-        return read_truth(printer.stdout)
+        yield from printer.stdout
+    if printer.returncode:
+        raise RuntimeError(f"`skerry history` exited with {printer.returncode}")
 
 
 def _starved(record: Record, finding: Finding) -> bool:
@@ -77,10 +73,13 @@ def _starved(record: Record, finding: Finding) -> bool:
     return stalled or fmean(sample.runnable for sample in near) > _STARVED_RUNNABLE
 
 
-def _conclude(record: Record, truth: Truth) -> int:
-    verdict = Verdict()
+def _conclude(record: Record, run: Path) -> int:
+    truth, verdict = read_truth(_history(run)), Verdict()
     check_answers(record, truth, verdict)
     check_views(truth, verdict)
+    check_chutes(record, truth, verdict)
+    check_traffic(record, truth, verdict)
+    check_holds(_history(run, "--holds"), verdict)
     print(f"{len(record.parcels):,} parcels in {truth.end_s:.0f} s; {len(record.exchanges):,} answers:")
     print(" ", dict(sorted(Counter(f"{one.purpose} {one.code}" for one in record.exchanges).items())))
     ends = {one.task: one.status for one in record.exchanges if one.status}
@@ -89,13 +88,16 @@ def _conclude(record: Record, truth: Truth) -> int:
         f"{node.split('-')[0]} {o.kind} {o.disk}" for node in truth.outages for o in truth.outages[node]
     )
     print(" ", dict(sorted(Counter(outages).items())))
+    print(
+        f"  chutes filled {sum(map(len, truth.full.values()))} times, and were drained {len(record.drains)}"
+    )
     loads = sorted(sample.load for sample in record.load_samples)
     stall_s = max(sample.stall_s for sample in record.load_samples)
     print(
         f"load a core: median {loads[len(loads) // 2]:.2f}, most {loads[-1]:.2f}; worst stall {stall_s:.2f} s"
     )
     print(f"\n{'check':40}{'judged':>8}{'broken':>8}{'starved':>8}")
-    for check in CHECKS:
+    for check in sorted(CHECKS + FLOOR_CHECKS):
         found = [finding for finding in verdict.findings if finding.check == check]
         broken = [finding for finding in found if not _starved(record, finding)]
         print(f"{check:40}{verdict.judged[check]:8,}{len(broken):8,}{len(found) - len(broken):8,}")

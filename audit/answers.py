@@ -113,9 +113,9 @@ class Case:
         """Where the parcel may be bound, for a question that was put at that time."""
         parcel = self._parcel
         if any(one.code == 200 and one.got_s < asked_s for one in self._redirects):
-            return {parcel.redirect_to}
+            return set(parcel.new_chutes)
         undecided = any(one.code in (0, 200, 503) for one in self._redirects)
-        return {parcel.eject, parcel.redirect_to} if undecided else {parcel.eject}
+        return {*parcel.chutes, *parcel.new_chutes} if undecided else set(parcel.chutes)
 
     def _check_end(self) -> None:
         last, status = [pair for pair in self._shown if pair[0].purpose != "stream"][-1]
@@ -155,10 +155,14 @@ class Case:
         by_s = exchange.got_s + self._error_s
         self._expect("api contents stay", status.eject in self._destinations(exchange.sent_s), exchange)
         if exchange.purpose == "redirect":
-            kept = all(move.at == parcel.redirect_to for move in self._deliveries)
+            kept = all(move.at in parcel.new_chutes for move in self._deliveries)
             self._expect("api a redirect holds", kept, exchange)
         eject_out = truth.out(status.eject, self._exchanges[0].sent_s, by_s)
-        eject_gone = any(min(o.to_s, by_s) - o.from_s >= _GONE_S for o in eject_out)
+
+        def is_gone(eject: str) -> bool:
+            outages = truth.out(eject, self._exchanges[0].sent_s, by_s)
+            return any(min(o.to_s, by_s) - o.from_s >= _GONE_S for o in outages)
+
         match status.state:
             case "claimed":
                 since_s = exchange.sent_s - truth.lease_s - 2
@@ -177,12 +181,13 @@ class Case:
                 self._expect("1 cancelled is true", asked and not self._handovers, exchange)
             case "undeliverable":
                 if status.reason == UNCONFIRMED:
-                    excused = eject_gone or any(o.disk != "kept" for o in eject_out)
+                    excused = is_gone(status.eject) or any(o.disk != "kept" for o in eject_out)
                     self._expect("1 unconfirmed only without evidence", excused, exchange)
                 else:
                     self._expect("1 undeliverable is true", status.reason and not self._deliveries, exchange)
                 if not self._handovers:
-                    self._expect("1 not given up while fetchable", eject_gone or self._retired, exchange)
+                    are_gone = all(map(is_gone, {status.eject, *status.ejects}))
+                    self._expect("1 not given up while fetchable", are_gone or self._retired, exchange)
 
     def _check_availability(self, exchange: Exchange) -> None:
         if exchange.purpose in ("stream", "list"):

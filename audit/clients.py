@@ -14,6 +14,7 @@ import aiohttp
 import msgspec
 
 from audit.fleet import ANSWER_S, Fleet
+from audit.hall import Hall
 from audit.record import OUTCOMES, Exchange, Parcel, Purpose, Status, reused_name
 
 _PATIENCE_S = 30.0
@@ -24,12 +25,13 @@ _REDIRECTED_SHARE = 0.1
 
 
 class Clients:
-    def __init__(self, fleet: Fleet, group: asyncio.TaskGroup, ejects: Sequence[str], rng: Random) -> None:
+    def __init__(self, fleet: Fleet, group: asyncio.TaskGroup, hall: Hall, rng: Random) -> None:
+        self._hall = hall
         self._fleet = fleet
         self._group = group
         self._rng = rng
         self.inducts = rng.sample(list(fleet.urls), len(fleet.urls))  # the busiest first
-        self.ejects = rng.sample(ejects, len(ejects))
+        self.ejects = [f"eject-{number}" for number in rng.sample(range(hall.ejects), hall.ejects)]
         self.open = 0
         self._reusable: list[Parcel] = []  # first uses of their barcodes that are known to be saved
 
@@ -60,7 +62,14 @@ class Clients:
         eject, redirect_to = self._zipf(self.ejects, 0.6), self._zipf(self.ejects, 0.6)
         if not fickle or redirect_to == eject or self._rng.random() > _REDIRECTED_SHARE:
             redirect_to = ""
-        parcels[task] = Parcel(task, induct, eject, cutoff.isoformat(), barcode, attempt, redirect_to)
+        hall = self._hall
+        is_oversize = bool(hall.oversize_share) and self._rng.random() < hall.oversize_share / 3
+        parcels[task] = Parcel(
+            *(task, induct, eject, cutoff.isoformat(), barcode, attempt, redirect_to),
+            others=hall.others(eject),
+            redirect_others=hall.others(redirect_to) if redirect_to else (),
+            requires=("oversize",) * is_oversize,
+        )
         self.open += 1
         self._group.create_task(self._follow(parcels[task], Random(self._rng.random()), fickle))
 
@@ -108,7 +117,7 @@ class Clients:
 
     async def _submit(self, parcel: Parcel) -> Exchange:
         until_s = self._fleet.now() + _PATIENCE_S
-        while (answer := await self._post("submit", parcel, parcel.eject)).code in (0, 503):
+        while (answer := await self._post("submit", parcel, parcel.chutes)).code in (0, 503):
             if self._fleet.now() > until_s:
                 break
             await asyncio.sleep(0.5)
@@ -116,14 +125,16 @@ class Clients:
 
     async def _meddle(self, parcel: Parcel, rng: Random) -> None:
         """With a task that is known to be saved."""
-        other = next(eject for eject in self.ejects if eject != parcel.eject)
-        tricks: list[tuple[Purpose, str]] = [("submit", parcel.eject), ("conflict", other)] * 3
-        tricks += [("no_token", parcel.eject), ("bad_input", "eject-9999")]
-        purpose, eject = rng.choice(tricks)
-        await self._post(purpose, parcel, eject)
+        other = next(eject for eject in self.ejects if eject not in parcel.chutes)
+        tricks: list[tuple[Purpose, Sequence[str]]] = [("submit", parcel.chutes), ("conflict", [other])] * 3
+        tricks += [("no_token", parcel.chutes), ("bad_input", ["eject-9999"])]
+        purpose, chutes = rng.choice(tricks)
+        await self._post(purpose, parcel, chutes)
 
-    async def _post(self, purpose: Purpose, parcel: Parcel, eject: str) -> Exchange:
+    async def _post(self, purpose: Purpose, parcel: Parcel, chutes: Sequence[str]) -> Exchange:
+        eject = chutes if len(chutes) > 1 else chutes[0]
         body = {"id": parcel.barcode, "attempt": parcel.attempt, "eject": eject, "cutoff": parcel.cutoff}
+        body |= {"requires": parcel.requires} if parcel.requires else {}
         return await self._fleet.ask(purpose, parcel.task, parcel.induct, "/v1/tasks", body)
 
     async def _cancel(self, parcel: Parcel, wait_s: float) -> None:

@@ -2,7 +2,7 @@
 
 Induct stations fail one after another, each in the middle of a surge at its own belt. A disk is taken
 only when every ledger is whole again, as the promises demand. Once, all of them lose their power, and one
-stays dead for long enough to be replaced as a mirror.
+stays dead for long enough to be replaced as a mirror. Busy chutes are filled and drained, some while paused.
 """
 
 import asyncio
@@ -15,12 +15,14 @@ import aiohttp
 from audit.answers import RESTART_S
 from audit.clients import Clients
 from audit.fleet import Endpoints, Fleet
-from audit.record import Record
+from audit.hall import Hall
+from audit.record import Drain, Purpose, Record
 
 _GIVEN_UP_S = 340.0  # by when a station has usually given up on a silent carrier
 _FREEZE_S = 60.0  # robots that stand at the docks go on loading for the first 20 s or so
 _DEAD_S = 35.0
 _POWER_CUT_S = 2.0
+_STAMP_EXPIRED_S = 5.0  # an operator waits so long before asking another station
 _MISHAPS = [
     ("crash", "old"),
     ("pause", "kept"),
@@ -32,8 +34,7 @@ _MISHAPS = [
 
 @dataclass(frozen=True)
 class Plan:
-    robots: int
-    ejects: int
+    hall: Hall
     load_s: float
     drain_s: float
     seed: int
@@ -64,8 +65,7 @@ class FaultPlanRunner:
         self._group = group
         self._plan = plan
         self._rng = Random(plan.seed)
-        ejects = [f"eject-{number}" for number in range(plan.ejects)]
-        self._clients = Clients(fleet, group, ejects, Random(self._rng.random()))
+        self._clients = Clients(fleet, group, plan.hall, Random(self._rng.random()))
         self._load_ends_s = fleet.now() + plan.load_s
         self._faults_end_s = 0.0
 
@@ -75,10 +75,11 @@ class FaultPlanRunner:
         for induct in clients.inducts:
             self._group.create_task(clients.listen(induct))
         await asyncio.gather(
-            clients.arrive(20 * plan.robots, plan.load_s),
+            clients.arrive(20 * plan.hall.robots, plan.load_s),
             self._disturb_robots(),
             self._disturb_inducts(),
             self._disturb_ejects(),
+            self._close_chutes(),
             self._split(),
             self._lose_for_good(),
         )
@@ -98,7 +99,7 @@ class FaultPlanRunner:
         return self._fleet.now() < self._load_ends_s - 5
 
     async def _disturb_robots(self) -> None:
-        count, disks = max(1, self._plan.robots // 150), cycle(["empty", "old", "kept"])
+        count, disks = max(1, self._plan.hall.robots // 150), cycle(["empty", "old", "kept"])
         faults = cycle(
             [
                 ("crash", "claiming", 20),
@@ -177,20 +178,52 @@ class FaultPlanRunner:
             else:
                 await self._inject("pause", for_s, nodes=[eject])
 
+    async def _close_chutes(self) -> None:
+        busy = self._clients.ejects[:30]
+        while await self._more_after(max(5, 200 / self._plan.hall.ejects)):
+            await self._inject("full", self._rng.choice([3, 20, 80]), nodes=[self._rng.choice(busy)])
+            eject, drains = self._rng.choice(busy), self._fleet.record.drains
+            if all(drain.ended_s for drain in drains if drain.eject == eject):
+                if self._rng.random() < 0.3:
+                    await self._inject("pause", 5, nodes=[eject])
+                    await asyncio.sleep(0.5)
+                drains.append(Drain(eject, self._fleet.now()))
+                self._group.create_task(self._drain(drains[-1], self._rng.choice([3, 20, 80])))
+
+    async def _drain(self, drain: Drain, for_s: float) -> None:
+        fleet, path = self._fleet, f"/v1/nodes/{drain.eject}/drain"
+
+        async def insist(purpose: Purpose) -> float:
+            while True:
+                station = self._rng.choice([name for name in fleet.urls if name not in fleet.retired])
+                answer = await fleet.ask(purpose, drain.eject, station, path)
+                is_pending = {200: False, 202: True}.get(answer.code)
+                while is_pending:
+                    await asyncio.sleep(0.2)
+                    is_pending = (await fleet.get(station, path)).get("pending")
+                if is_pending is False:
+                    return fleet.now()
+                await asyncio.sleep(_STAMP_EXPIRED_S)
+
+        drain.stored_s = await insist("drain")
+        await self._more_after(for_s)
+        drain.end_asked_s = fleet.now()
+        drain.ended_s = await insist("undrain")
+
     async def _split(self) -> None:
         for wait, share, length in [(0.15, 3, 0.375), (0.15, 2, 0.15)]:
             await asyncio.sleep(wait * self._plan.load_s)
-            await self._inject("split", length * self._plan.load_s, count=self._plan.robots // share)
+            await self._inject("split", length * self._plan.load_s, count=self._plan.hall.robots // share)
             await asyncio.sleep(length * self._plan.load_s)
 
     async def _lose_for_good(self) -> None:
         if self._plan.losses:
             await asyncio.sleep(self._plan.load_s / 8)
-            count = max(1, self._plan.robots // 200)
+            count = max(1, self._plan.hall.robots // 200)
             await self._inject("crash", None, count=count, when="carrying")
             await self._inject("pause", _GIVEN_UP_S, count=count, when="carrying")
             await self._inject("crash", None, nodes=[self._clients.ejects[-1]])
-            await self._inject("crash", None, nodes=[self._clients.ejects[12 % self._plan.ejects]])
+            await self._inject("crash", None, nodes=[self._clients.ejects[12 % self._plan.hall.ejects]])
 
     async def _freeze(self) -> None:
         """With parcels waiting at every belt, or there would be nothing to agree on."""

@@ -44,6 +44,18 @@ CHECKS = (
     "api the list misses none",
     "api the stream misses none",
 )
+FLOOR_CHECKS = (
+    "7 no long stand",
+    "7 no two hold one cell",
+    "7 not given up for traffic",
+    "8 a closed chute keeps no carrier",
+    "8 a drain is pending until stored",
+    "8 no unloading at a drained chute",
+    "8 no unloading at a full chute",
+    "8 requirements are met",
+    "8 the outcome names its one chute",
+)
+"""Most of these have something to judge only with solid robots, lists of chutes or capabilities."""
 
 
 @dataclass(frozen=True)
@@ -61,11 +73,11 @@ class Verdict:
 
     @property
     def idle(self) -> list[str]:
-        """The checks that had nothing to judge."""
+        """The checks of any scenario that had nothing to judge."""
         return [check for check in CHECKS if not self.judged[check]]
 
     def expect(self, check: str, kept: object, t: float, story: str, timed: bool = False) -> None:
-        assert check in CHECKS, check
+        assert check in FLOOR_CHECKS or check in CHECKS, check
         self.judged[check] += 1
         if not kept:
             self.findings.append(Finding(check, t, story, timed))

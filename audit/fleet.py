@@ -23,6 +23,7 @@ ANSWER_S = 5.0
 _BOOT_S = 180.0
 _SAMPLE_S = 0.1
 _STALE_TRIES = 20
+_METHODS = {"read": "GET", "drain": "PUT", "undrain": "DELETE"}
 
 
 class Endpoints(Struct):
@@ -110,7 +111,7 @@ class Fleet:
         meant = {"Skerry-Station": station, "Skerry-Stamp": self._stamps.get(station, "none")}
         try:
             async with self.session.request(
-                "GET" if purpose == "read" else "POST",
+                _METHODS.get(purpose, "POST"),
                 URL(self.urls[station] + path, encoded=True),
                 json=body,
                 headers={} if purpose == "no_token" else self.headers | meant,
@@ -121,7 +122,7 @@ class Fleet:
         except (aiohttp.ClientError, TimeoutError) as error:
             exchange = Exchange(purpose, task, station, sent_s, self.now(), 0, detail=type(error).__name__)
         else:
-            shows_task = response.ok and purpose != "retire"
+            shows_task = response.ok and path.startswith("/v1/tasks")
             exchange = Exchange(
                 purpose,
                 task,

@@ -8,6 +8,8 @@ from dataclasses import dataclass, field
 import msgspec
 from msgspec import Struct
 
+from audit.floor import Floor
+
 
 class Line(Struct):
     t: float
@@ -29,6 +31,14 @@ class Line(Struct):
     lift_s: float = 0.0
     lease_s: float = 0.0
     queue: int = 0
+    capabilities: dict[str, list[str]] = {}
+    eject: str | None = None
+    full: bool = False
+    rows: list[str] = []
+    cell_m: float = 1.0
+    cells: list[int] = []
+    bays: dict[str, dict[str, list[int]]] = {}
+    parking: list[int] = []
 
 
 @dataclass
@@ -53,12 +63,24 @@ class Truth:
     outages: defaultdict[str, list[Outage]] = field(default_factory=lambda: defaultdict(list))  # by node
     groups: list[tuple[float, list[list[str]]]] = field(default_factory=list)
     freezes: list[Outage] = field(default_factory=list)
+    full: dict[str, list[tuple[float, float]]] = field(default_factory=dict)  # by chute, from when to when
+    flat: dict[str, float] = field(default_factory=dict)  # when a robot's battery ran out
+    capabilities: dict[str, list[str]] = field(default_factory=dict)
+    floor: Floor = field(default_factory=Floor)
 
     def of(self, task: str, *kinds: str) -> list[Line]:
         return [move for move in self.moves.get(task, ()) if move.ev in kinds]
 
     def out(self, node: str, from_s: float, to_s: float) -> list[Outage]:
         return [o for o in self.outages.get(node, ()) if o.from_s <= to_s and o.to_s >= from_s]
+
+    def dropped_s(self, task: str) -> float:
+        return min((drop.t for drop in self.of(task, "drop")), default=self.end_s)
+
+    def is_halted(self, robot: str, from_s: float, to_s: float) -> bool:
+        """At some time between the two, it could not drive."""
+        is_frozen = any(one.from_s <= to_s and one.to_s >= from_s for one in self.freezes)
+        return is_frozen or bool(self.out(robot, from_s, to_s)) or self.flat.get(robot, math.inf) <= to_s
 
 
 def read_truth(lines: Iterable[bytes]) -> Truth:
@@ -72,6 +94,20 @@ def read_truth(lines: Iterable[bytes]) -> Truth:
                 (held[line.node].add if line.claimant else held[line.node].discard)(line.task)
             case "start":
                 truth.lease_s, truth.queue = line.lease_s, line.queue
+                truth.capabilities = line.capabilities
+            case "setup":
+                truth.floor.rows, truth.floor.cell_m = line.rows, line.cell_m
+            case "layout":
+                truth.floor.bays = {name: bay["berths"] + bay["line"] for name, bay in line.bays.items()}
+                truth.floor.parking = line.parking
+            case "positions":
+                truth.floor.samples.append((line.t, line.cells))
+            case "flat":
+                truth.flat[line.node] = line.t
+            case "chute" if line.full:
+                truth.full.setdefault(str(line.eject), []).append((line.t, math.inf))
+            case "chute" if spans := truth.full.get(str(line.eject)):
+                spans[-1] = spans[-1][0], line.t
             case "admit" | "divert" | "agreed" | "handover" | "settled" | "drop":
                 line.t += line.lift_after_s  # a parcel stays where it is until its lift
                 truth.moves[line.task].append(line)

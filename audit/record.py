@@ -6,9 +6,10 @@ from typing import Literal, Self
 import msgspec
 from msgspec import Struct
 
-Purpose = Literal[
-    "submit", "conflict", "cancel", "redirect", "read", "list", "stream", "retire", "no_token", "bad_input"
-]
+Purpose = (
+    Literal["submit", "conflict", "cancel", "redirect", "read", "list", "stream", "no_token", "bad_input"]
+    | Literal["retire", "drain", "undrain"]  # these are about a node
+)
 
 OUTCOMES = ("delivered", "undeliverable", "cancelled")
 UNCONFIRMED = "unconfirmed"
@@ -26,6 +27,7 @@ class Status(Struct, frozen=True):
     reason: str | None = None
     induct: str = ""
     attempt: int = 1
+    ejects: tuple[str, ...] = ()
 
 
 class Parcel(Struct, frozen=True):
@@ -36,6 +38,27 @@ class Parcel(Struct, frozen=True):
     barcode: str = ""
     attempt: int = 1
     redirect_to: str = ""  # its client will try to send it there instead
+    others: tuple[str, ...] = ()  # chutes that will do as well as `eject`
+    redirect_others: tuple[str, ...] = ()
+    requires: tuple[str, ...] = ()
+
+    @property
+    def chutes(self) -> tuple[str, ...]:
+        return self.eject, *self.others
+
+    @property
+    def new_chutes(self) -> tuple[str, ...]:
+        return self.redirect_to, *self.redirect_others
+
+
+class Drain(Struct):
+    """Of a chute. Each step has its time once it has been reached."""
+
+    eject: str
+    asked_s: float
+    stored_s: float | None = None  # a station said that it is no longer pending
+    end_asked_s: float | None = None
+    ended_s: float | None = None
 
 
 def reused_name(barcode: str, attempt: int, induct: str) -> str:
@@ -72,6 +95,7 @@ class Record(Struct):
     mirrors: dict[str, list[str]] = {}
     parcels: dict[str, Parcel] = {}
     exchanges: list[Exchange] = []
+    drains: list[Drain] = []
     load_samples: list[LoadSample] = []
     clock_error_s: float = 0.0
 

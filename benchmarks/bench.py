@@ -1,4 +1,4 @@
-"""The table and plots of docs/results.md: `make bench`, or `python benchmarks/bench.py --help`.
+"""A table and plots of the main scenarios: `make bench`, or `python benchmarks/bench.py --help`.
 
 Each scenario runs as real processes, one run after another, so the machine should be quiet. With three
 seeds at full size that takes about two hours on 32 cores. A run's folder is OUT/SCENARIO-STRATEGY-SEED.
@@ -246,7 +246,7 @@ _FOLDER = click.Path(file_okay=False, path_type=Path)
 @click.option("--out", type=_FOLDER, default="runs/bench", help="Where the runs go.")
 @click.option("--from", "earlier", type=_FOLDER, help="Run nothing: read the runs that are in this folder.")
 @click.option("--read", type=_FOLDER, default=ROOT / "scenarios", help="Where SCENARIO.toml is.")
-@click.option("--plots", "pictures", type=_FOLDER, default=ROOT / "docs", help="Where the plots go.")
+@click.option("--plots", "pictures", type=_FOLDER, default="runs/bench", help="Where the plots go.")
 def main(
     seeds: list[int],
     scenarios: list[str],

@@ -3,9 +3,10 @@
     python benchmarks/stations.py slow     # syncs that take 10, 50 and 200 ms; it needs a C compiler
     python benchmarks/stations.py rows     # lists and restarts, with 850 and 17,500 rows in each ledger
     python benchmarks/stations.py wear     # bytes written for a delivered parcel; $TMPDIR must be on a disk
+    python benchmarks/stations.py silent   # a search, and a follower, while stations answer nothing
 
-Each task is saved and then cancelled, so that no belt fills, but for `wear`. In the end every task that was
-acknowledged has to be listed, with its outcome.
+Each task is saved and then cancelled, so that no belt fills, unless there are robots. In the end every task
+that was acknowledged has to be listed, with its outcome.
 """
 
 import asyncio
@@ -14,10 +15,12 @@ import json
 import os
 import random
 import re
+import signal
 import subprocess
 import sys
 import tempfile
 from collections.abc import Awaitable
+from datetime import UTC, datetime
 from pathlib import Path
 from statistics import median
 from time import monotonic as now
@@ -27,8 +30,11 @@ from urllib.parse import quote
 import aiohttp
 import psutil
 
+from skerry.client import Client
+
 SKERRY = [sys.executable, "-m", "skerry"]
 INDUCTS = [f"induct-{number}" for number in range(6)]
+EJECTS_AND_ROBOTS = [*(f"eject-{n}" for n in range(3)), *(f"robot-{n}" for n in range(8))]
 MAP = "type octile\nheight 3\nwidth 12\nmap\nE.E.E.E.E.E.\n............\nS...S...S...\n"
 PEAK_PER_S = 1 / 12  # at each of Hallbrook's stations
 SLOW_SYNCS = """#define _GNU_SOURCE
@@ -87,6 +93,10 @@ class Site:
         for name in names:
             self.running[name].kill()
             self.running.pop(name).wait()
+
+    def send(self, number: signal.Signals, *names: str) -> None:
+        for name in names:
+            self.running[name].send_signal(number)
 
     async def restart_the_first(self) -> None:
         await asyncio.sleep(1)
@@ -185,9 +195,10 @@ async def rows(site: Site) -> None:
             "/v1/tasks?limit=100&induct=induct-1",
             "/metrics",
         )
-        print(count, "rows: ms for a list, open tasks, a mirror's list, metrics:", end=" ")
-        print(*[await timed_ms(INDUCTS[0], path) for path in paths])
-        worst = [await site.worst_of_the_others(3, site.restart_the_first()) for _ in range(2)]
+        for _ in range(3):
+            print(count, "rows: ms for a list, open tasks, a mirror's list, metrics:", end=" ")
+            print(*[await timed_ms(INDUCTS[0], path) for path in paths])
+        worst = [await site.worst_of_the_others(3, site.restart_the_first()) for _ in range(3)]
         print(count, "rows: worst in a restart", *(f"{one:.2f} s" for one in worst))
     await site.check("cancelled")
 
@@ -196,7 +207,7 @@ async def wear(site: Site) -> None:
     def written() -> int:
         return sum(psutil.Process(site.running[name].pid).io_counters().write_bytes for name in INDUCTS)
 
-    await site.start(*INDUCTS, *(f"eject-{n}" for n in range(3)), *(f"robot-{n}" for n in range(8)))
+    await site.start(*INDUCTS, *EJECTS_AND_ROBOTS)
     before = written()
     await site.worst_of_the_others(PEAK_PER_S, asyncio.sleep(180), cancel=False)
     for name in INDUCTS:
@@ -207,8 +218,42 @@ async def wear(site: Site) -> None:
     await site.check("delivered")
 
 
+async def silent(site: Site) -> None:
+    """A stopped process answers nothing, like a host without power."""
+
+    def seconds_to_status(barcode: str, status: int) -> str:
+        began_at = now()
+        ended = subprocess.run([*SKERRY, "status", barcode, "--site", site.folder], capture_output=True)
+        assert ended.returncode == status, ended
+        return f"{now() - began_at:.2f}"
+
+    def seconds_to_next_outcome() -> float:
+        task = next(outcomes).task
+        assert task.state == "delivered" and task.ended_at
+        return (datetime.now(UTC) - task.ended_at).total_seconds()
+
+    await site.start(*INDUCTS, *EJECTS_AND_ROBOTS)
+    outcomes = Client(site.folder).outcomes()
+    for name in INDUCTS[:3]:
+        following = asyncio.ensure_future(asyncio.to_thread(seconds_to_next_outcome))
+        await site.save(name, cancel=False)
+        while not (await site.ask(name, "/v1/tasks?state=picked_up"))["tasks"]:
+            await asyncio.sleep(0.1)
+        site.send(signal.SIGSTOP, name)
+        print(f"{name} is silent, and its outcome reaches a follower in {await following:.2f} s")
+        site.send(signal.SIGCONT, name)
+        await site.start()
+    site.send(signal.SIGSTOP, *INDUCTS[:3])
+    found = [seconds_to_status(min(site.saved[name]), 0) for name in INDUCTS[:3]]
+    print("three are silent: seconds to find a barcode of theirs:", *found)
+    print("to look for one that is nowhere:", *(seconds_to_status(f"N{n}", 3) for n in range(3)))
+    site.send(signal.SIGCONT, *INDUCTS[:3])
+    await site.check("delivered")
+
+
 async def main() -> None:
-    for story in [{"slow": slow, "rows": rows, "wear": wear}[word] for word in sys.argv[1:]]:
+    stories = {story.__name__: story for story in (slow, rows, wear, silent)}
+    for story in [stories[word] for word in sys.argv[1:]]:
         with tempfile.TemporaryDirectory() as folder:
             async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
                 site = Site(Path(folder), session)

@@ -9,6 +9,7 @@ mirrors have had the time to be replaced. Forty stations take about four minutes
 
 from collections.abc import Callable, Sequence
 from functools import partial
+from itertools import pairwise
 from math import ceil
 
 import click
@@ -63,7 +64,12 @@ def outages(stations: int) -> dict[str, tuple[Outage, slice]]:
     }
 
 
-def stopped_by(name: str, stations: int, zones: int) -> tuple[int, int]:
+def losses_of_a_zone(stations: int, zones: int) -> dict[str, tuple[Outage, slice]]:
+    edges = [ceil(zone * stations / zones) for zone in range(zones + 1)]
+    return {f"zone {zone} of {zones} off": (off, slice(*span)) for zone, span in enumerate(pairwise(edges))}
+
+
+def stopped_by(outage: Outage, victims: slice, stations: int, zones: int) -> tuple[int, int]:
     """How many running stations save nothing at first, and how many later."""
     floor = parse_floor(map_text(["E." * stations + "S"]))
     scenario = Scenario(
@@ -79,7 +85,6 @@ def stopped_by(name: str, stations: int, zones: int) -> tuple[int, int]:
     simulation.start()
     simulation.run_until(_START_S)
     assert not _stopped(simulation, "before"), "the site has not started"
-    outage, victims = outages(stations)[name]
     outage(simulation, list(floor.induct_ids[victims]))
     at_first = _stopped(simulation, "at first")
     simulation.run_until(simulation.timeline.now + _REPLACED_S - ANSWER_S)
@@ -101,11 +106,12 @@ def _submit(barcode: str, station: InductNode, now: float, reply: Reply) -> None
 @click.command(help=__doc__)
 @click.option("--stations", default=40, type=click.IntRange(12))
 @click.option("--zones", multiple=True, default=[0, 3, 6], help="How many; 0 for none. It may be repeated.")
-def main(stations: int, zones: Sequence[int]) -> None:
+@click.option("--each-of", default=0, help="Instead, each of so many zones loses its power in turn.")
+def main(stations: int, zones: Sequence[int], each_of: int) -> None:
     click.echo(f"| outage | {' | '.join(f'{count} zones' for count in zones)} |")
     click.echo("| --- " * (1 + len(zones)) + "|")
-    for name in outages(stations):
-        cells = ("{}, then {}".format(*stopped_by(name, stations, count)) for count in zones)
+    for name, outage in (losses_of_a_zone(stations, each_of) if each_of else outages(stations)).items():
+        cells = ("{}, then {}".format(*stopped_by(*outage, stations, count)) for count in zones)
         click.echo(f"| {name} | {' | '.join(cells)} |")
 
 

@@ -1,5 +1,5 @@
 # Example Prometheus alerts. Scrape /metrics of every induct station under the job name "skerry".
-# docs/runbook.md says what to do about each.
+# docs/console.md says what to do when one fires.
 groups:
   - name: skerry
     rules:

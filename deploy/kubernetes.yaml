@@ -1,4 +1,4 @@
-# An emulated fleet on four machines, with no load of its own: see docs/machines.md.
+# An emulated fleet on four machines, with no load of its own: see docs/testbed.md.
 #
 #   kubectl create secret generic skerry --from-literal=fleet.key="$(head -c 32 /dev/urandom | base64)"
 #

@@ -41,7 +41,7 @@ These are the failed cases of each promise that had one in the first three. The 
 | O15 | 2 | 0 | 0 | 1,087 |
 | S3 | 1 | 0 | 0 | 1,114 |
 
-The second run found bugs [96](bugs/96-a-change-that-was-read-is-refused.md) and [97](bugs/97-a-drain-given-up-a-moment-ago.md). All failures of the third are four tasks that show bug 108, which is [open](../README.md#known-issues).
+The second run found bugs [96](bugs/96-a-change-that-was-read-is-refused.md) and [97](bugs/97-a-drain-given-up-a-moment-ago.md). All failures of the third are four tasks that show bug 108, which is [open](../docs/known-issues.md).
 
 **A clean line is not a kept promise.** The README lists open bugs that no story shows, and some checks had few cases: O13 and R2 one each, C13 three and O3 four.
 The promises of agreement were judged on small fleets only. One check was loosened: a bad request could get 503 in place of its 4xx from a station that waits for its plan to be confirmed.
@@ -233,7 +233,7 @@ There was time for 86 of the 113 stories. Those left out are mostly about outage
 | C18 | 15 | 1,511 | the check's, in a record of `two-disks-of-three` from before its mend |
 | B10 | 19 | 4,045 | made up of those above |
 
-- **The heal of a fork ends a parcel that is on its way `unconfirmed`,** though carrier and chute are sound. It was corrected to `delivered` 3 s later, in both runs. [ledger.md](../docs/ledger.md#stations-that-were-written-off-and-return) says so, but bug 6 lists it only where a plan adds stations.
+- **The heal of a fork ends a parcel that is on its way `unconfirmed`,** though carrier and chute are sound. It was corrected to `delivered` 3 s later, in both runs. [ledger.md](427-fine-print-of-the-stations.md#stations-that-were-written-off-and-return) says so, but bug 6 lists it only where a plan adds stations.
 - **A `bench` robot whose disk fills up after `Held`, and which is restarted 5 s later, leaves the task `unconfirmed`.** It repeated with the same seed. Bug 382 lists only a round trip, but this lasts for as long as the disk is full.
 - **B9 had no failure in 158,572 cases,** not even in `slow-disks`.
 - **`kills-in-confirming` is new.** The round trip takes under a millisecond, so the robot has usually answered before it is stopped. In a run with a second tap, each of the three `unconfirmed` had had its `Confirmed`, and the one loading that had none was called off, so that its task could be cancelled.

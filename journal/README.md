@@ -41,6 +41,8 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [213](213-holding-the-fleets-charge.md) Holding the fleet's charge, and a guard that counts the line.
 - [214](214-standing-by.md) Capable robots stand by.
 - [241](241-stations-advise.md) Stations advise robots of chains and swaps.
+- [380](380-what-stations-believed.md) What stations believed, and what was true.
+- [381](381-halted-bidders-and-islands.md) Bidders that are halted at a dock, and advice among islands.
 
 **The stations**
 - [10](10-ledger.md) A ledger with no leader and no log.
@@ -78,6 +80,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [221](221-breaking-the-new-work.md) Trying to break write-offs, write-behind disks and chutes.
 - [225](225-rounds-of-permits.md) Rounds of permits.
 - [240](240-carriers-that-are-kept.md) Carriers that charge, crowds at full chutes, and docks that load nothing.
+- [370](370-crowds-at-full-chutes.md) Crowds at full chutes, which broke promise 8 in season.toml.
 
 **The floor**
 - [125](125-a-directed-floor.md) One-way aisles, and distances that name their direction.
@@ -159,6 +162,10 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [80](80-robot-status.md) Telling dead robots from quiet ones, in a few bytes a second.
 - [81](81-the-console.md) A console that is only a client, and one page for sites and runs.
 - [82](82-one-stream.md) One stream of outcomes from many ledgers, and metrics with no centre.
+- [340](340-the-archive.md) An archive that knows what it lacks.
+- [415](415-as-strict-after-operations.md) Whether the tests that operations changed are as strict as before.
+- [416](416-breaking-the-archive.md) Using the archive, drains and the console as staff would.
+- [417](417-a-trace-in-under-a-second.md) A trace in under a second.
 - [83](83-for-researchers.md) Installing, plugins, recorded arrivals and foreign maps.
 
 **Tasks and keys**
@@ -192,21 +199,46 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [135](135-one-migration.md) One migration, and the end of the first release's protocols.
 - [136](136-small-sites-are-safe-by-default.md) Small sites are safe by default.
 - [137](137-the-room-in-format-3.md) The room in format 3, and how a field is added.
+- [355](355-upgrades-without-a-stop.md) Upgrades without a stop, and the way back.
+- [410](410-breaking-commissioning-and-upgrades.md) Trying to break commissioning and upgrades.
 
 **The code**
 - [94](94-one-vocabulary.md) One vocabulary and two packages, with a table of old and new names.
+- [425](425-a-shorter-manual.md) A shorter manual, and what left it: [426](426-figures-from-the-manual.md) figures, and the fine print of [427](427-fine-print-of-the-stations.md) the stations, [428](428-fine-print-of-the-robots.md) the robots and [429](429-fine-print-of-the-checker.md) the checker.
 - [95](95-untangling-the-stations.md) Untangling the stations' logic, with the same histories.
 - [96](96-one-http-stack.md) One HTTP stack, one schema, and a small install.
 - [97](97-a-compiled-step.md) A compiled step, a filter in the kernel, and the emulator's stall.
 - [115](115-one-way-to-build-a-node.md) One way to build a node, on a site and in the test bed.
 - [120](120-explicit-states-in-loading-and-robot.md) Explicit states in the handover and the robot.
 - [152](152-ci-side-by-side.md) CI side by side.
+- [345](345-node-labels.md) The hub's own labels for its nodes.
+- [346](346-commissioning.md) An inventory, bundles, and one command to start a site.
 - [290](290-one-supervisor.md) One supervisor for VDA 5050 vehicles, and routes that are released bit by bit.
 - [291](291-vehicles-that-forget.md) Lifts of vehicles that forget their orders.
 - [310](310-drivers-by-name.md) Drivers by name, and Modbus.
 - [311](311-costs-that-grew-with-rows.md) Costs that grew with a ledger's rows, and the wear of a disk.
+- [350](350-drains-by-radio.md) Drains to an area, and calls by radio.
+- [351](351-one-alarm-a-fault.md) One alarm for each fault, the roles below `operate`, and closed aisles on the page.
+- [360](360-crowds-anywhere.md) A crowd is known by what a robot meets.
+- [361](361-catching-up-in-a-crowd.md) A restarted robot in a busy crowd.
 - [312](312-real-power-losses.md) What real power losses did to a site under load.
 - [260](260-waits-follow-the-round-trip.md) The ledger's waits follow the round trip.
 - [261](261-an-emulator-that-falls-behind.md) Why season.toml broke promises 3 and 4.
 - [262](262-six-halls-on-one-machine.md) Six halls on one machine.
+- [390](390-why-six-halls-collapsed.md) Why six halls collapsed on one machine.
 - [325](325-breaking-drivers-and-sensors.md) Trying to break drivers, sensors and evacuation.
+- [420](420-auditing-operations-and-solid-fleets.md) Auditing operations, hardware and solid fleets.
+- [421](421-which-failures-are-wrong-answers.md) Which of the audit's standing failures are wrong answers.
+- [422](422-the-last-audit.md) The audit after the last change.
+- [435](435-what-a-search-may-lack-and-repeated-commands.md) What a search of the archive may lack, and commands that the page repeats.
+- [436](436-the-causes-of-bug-664.md) The causes of bug 664.
+- [400](400-what-a-save-costs.md) What a save costs, and why its two syncs stay in a row.
+- [401](401-a-barcode-that-is-nowhere.md) A search for a barcode that is nowhere.
+- [437](437-are-the-changed-tests-as-strict.md) Are the changed tests as strict?
+- [438](438-a-split-replica-and-duplicates.md) Splitting the replica, and a search for duplicates.
+- [430](430-many-machines-again.md) Six and sixteen halls on many machines.
+- [445](445-pinned-seeds-and-a-permit-that-was-kept.md) Pinning seeds again, and a permit that was never released.
+- [440](440-final-figures-in-real-time.md) The final figures in real time.
+- [455](455-earlier-results.md) Figures that the results no longer have.
+- [456](456-final-goals.md) The goals on the final code.
+- [450](450-the-last-fuzz-campaign.md) The last fuzz campaign, and the cause of each failure.

@@ -28,6 +28,11 @@ from audit.site.record import Record
 from audit.site.stories import STORIES, Stage
 
 SLOW_FIRST = (
+    "upgraded-node-by-node",
+    "maintenance-under-faults",
+    "archives-under-faults",
+    "archive-away-too-long",
+    "controller-under-faults",
     "evacuations",
     "evacuations-under-faults",
     "mirrors-under-faults",

@@ -3,6 +3,7 @@
 import http.client
 import json
 import random
+import re
 import time
 from collections.abc import Callable
 from datetime import UTC, datetime, timedelta
@@ -28,6 +29,16 @@ def connect(site: Site, station: str, timeout: float) -> http.client.HTTPConnect
     )
 
 
+def with_labels(site: Site, text: str) -> str:
+    """Puts one of its labels in the place of each node's name, in either case."""
+
+    def label(name: re.Match[str]) -> str:
+        labels = site.labels.get(name[0])
+        return random.choice([*labels, *map(str.lower, labels)]) if labels else name[0]
+
+    return re.sub(r"\b(induct|eject|robot)-\d+\b", label, text)
+
+
 def send(
     site: Site,
     station: str,
@@ -43,18 +54,26 @@ def send(
 ) -> tuple[int, Any, str | None]:
     """Returns the status (0 if none came), the body and the stamp. It is recorded only if it has an `op`.
 
+    The record has the nodes' names, even if their labels were sent.
     It has a connection to itself, unless it goes `over` one that is to be kept open.
     """
     began, status = site.now(), 0
     answer: Any = {}
     heard: Any = {}
+    if token is None and op in site.roles:
+        token, notes["role"] = site.tokens[site.roles[op]], site.roles[op]
     auth = {} if token == "" else {"Authorization": f"Bearer {token or site.token}"}
     connection = over or connect(site, station, timeout)
     if connection.sock:
         notes["was_open"] = True
     try:
         payload = body if body is None or isinstance(body, str) else json.dumps(body)
-        connection.request(method, path, payload, auth | (headers or {}))
+        plain = path, payload or "", (headers or {}).get("Skerry-Station", "")
+        target, text, meant = labelled = tuple(with_labels(site, part) for part in plain)
+        if labelled != plain:
+            notes["labelled"] = True
+        named = {"Skerry-Station": meant} if meant else {}
+        connection.request(method, target, payload and text, auth | (headers or {}) | named)
         response = connection.getresponse()
         text = response.read().decode()
         status, heard = response.status, response.headers

@@ -38,6 +38,7 @@ _HUB_MAC = "02:00:00:00:00:01"
 REAL_TIMERS = {"give_up_s": 270, "grace_s": 120, "overdue_s": 30, "withhold_s": 60}
 SHORT_TIMERS = {"give_up_s": 50, "grace_s": 25, "overdue_s": 10, "withhold_s": 20}
 
+_NEXT_LEVEL = b"\xc1next"  # begins each value that the release of tests/upgrade/next_release.py stores
 SYNCS, WRITES = "fsync,fdatasync", "pwrite64"
 REPLICAS = ("induct", "mirror")  # the kinds of node that hold ledgers
 
@@ -101,13 +102,21 @@ class Site:
         capabilities: dict[str, range] | None = None,
         mirrors: int = 0,
         zones: Sequence[list[str]] = (),
+        layout: Path | None = None,
+        drivers: dict[str, str] | None = None,
         **rules: Any,
     ) -> None:
         """`hosts` gives the machine of each induct station. Any other node has a machine to itself.
 
         `release` is a folder with another Skerry than the installed one. `capabilities` has robots' numbers.
+        `layout` is a LIF file in place of the map, and `drivers` has further tables for nodes' files.
         """
         self.release = release
+        self.releases: dict[str | None, Path] = {}  # of single nodes; None stands for the operator
+        self.labels: dict[str, list[str]] = {}  # that clients send in place of a node's name
+        self.roles: dict[str | None, str] = {}  # whose token they use for each `op`, if not the operator's
+        self.on_move: Callable[[str, str, str], None] | None = None  # each lift's robot, action and station
+        self._drivers = drivers or {}
         self.record, self.now, self.work = record, record.now, Path(work)
         self.folder = self.work / "operator"
         self.rules = {"queue": 16, "retention_s": 3600, **rules}
@@ -138,7 +147,8 @@ class Site:
         (self.work / "m.map").write_text(
             f"type octile\nheight 5\nwidth {width}\nmap\n" + "\n".join(rows) + "\n"
         )
-        init = [*SKERRY, "init", str(self.work / "m.map"), "--out", str(self.folder), "--robots", str(robots)]
+        floor = layout or self.work / "m.map"
+        init = [*SKERRY, "init", str(floor), "--out", str(self.folder), "--robots", str(robots)]
         init += ["--belt", belt] * (belt != "any")
         capabilities = capabilities or {}
         for name, numbers in capabilities.items():
@@ -275,12 +285,12 @@ class Site:
         return self.work / node
 
     def install(self, node: str, plan: bool = True) -> None:
-        """Copies the node's files from the operator's folder, as docs/hardware.md says."""
+        """Copies the node's files from the operator's folder, as docs/install.md says."""
         home = self.home(node)
         home.mkdir(exist_ok=True)
         config = (self.folder / f"{node}.toml").read_text().replace("speed_m_s = 1.5", "speed_m_s = 3.0")
         config = re.sub(r'radio_interface = ".*"', f'radio_interface = "{self.address(node)}"', config)
-        (home / f"{node}.toml").write_text('log_level = "debug"\n' + config)
+        (home / f"{node}.toml").write_text('log_level = "debug"\n' + config + self._drivers.get(node, ""))
         for name in (f"{node}.key", "site.plan")[: 1 + plan]:
             shutil.copy(self.folder / name, home)
 
@@ -332,8 +342,8 @@ class Site:
                 self._pumps[node].start()
 
     def _env(self, node: str | None = None) -> dict[str, str]:
-        if self.release:
-            return {**os.environ, "PYTHONPATH": str(self.release)}
+        if release := self.releases.get(node, self.release):
+            return {**os.environ, "PYTHONPATH": str(release)}
         if not (node and self._false_clocks):
             return dict(os.environ)
         if not (link := self.home(node) / "clock").is_symlink():
@@ -372,6 +382,8 @@ class Site:
         if ev in ("pick", "drop"):
             self.carrying[node] = line["task"] if ev == "pick" else None
             self.record.add("lift", t=t, robot=node, action=ev, uid=line["task"], at=line["at"])
+            if self.on_move:
+                self.on_move(node, ev, line["at"])
             if self.on_lift:
                 self.on_lift(node, ev, line["task"])
         elif ev == "view":
@@ -407,7 +419,8 @@ class Site:
 
     def _deck(self, robot: str) -> Any:
         rows = {key: value for key, value, *_ in rows_of(self.home(robot) / f"state/{robot}.deck")}
-        return msgpack.decode(rows["deck"])
+        _, mark, backwards = rows["deck"].partition(_NEXT_LEVEL)
+        return msgpack.decode(backwards[::-1] if mark else rows["deck"])
 
     def _look_at_deck(self, robot: str, t: float) -> None:
         """A robot that is killed as a lift begins may not have logged it. Its deck's file has the truth."""
@@ -419,6 +432,8 @@ class Site:
                 uid = aboard or deck["label"]["task"]
                 self.carrying[robot] = None if aboard else uid
                 self.record.add("lift", t=t, robot=robot, action=lift["action"], uid=uid, at=lift["station"])
+                if self.on_move:
+                    self.on_move(robot, lift["action"], lift["station"])
             if lift and lift["action"] == "pick":
                 self.record.add("pick_interrupted", t=t, robot=robot, uid=deck["label"]["task"])
 

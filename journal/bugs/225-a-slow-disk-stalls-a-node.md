@@ -1,6 +1,6 @@
 # 225. A slow disk stalls the whole node
 
-This bug is narrower than it was, and still [open](../../README.md#known-issues).
+This bug is narrower than it was, and still [open](../../docs/known-issues.md).
 
 ## How it showed
 In the audit's story `slow-disks`, with 0.4 s a sync, a station answered none of 15 requests within 4.5 s, and views differed for up to 6 s. No answer was wrong.

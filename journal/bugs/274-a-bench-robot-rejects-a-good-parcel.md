@@ -34,7 +34,7 @@ The wait after a permit caused [368](368-a-dead-chute-holds-the-bench-fleet.md) 
 A bench robot at a dead chute is kept until the ledger has given the chute up, and for a trip to an induct station and back. If the parcel has had a permit, it is kept for up to `retention_s` longer. While no ledger answers, it keeps its parcel.
 `AskOutcome` has one more field, and the deck's file one less.
 
-The void is as safe as the ledger. A site's only induct station that is restored from a backup can forget it, as it forgets outcomes ([79](../../README.md#known-issues)).
+The void is as safe as the ledger. A site's only induct station that is restored from a backup can forget it, as it forgets outcomes ([79](../../docs/known-issues.md)).
 
 ## What was tried and failed
 At first the deck's file recorded that the vehicle had agreed to an unloading, in place of the ledger's permits. An older file lacks that, so the robot could reject the parcel, and then unload it from a newer file.

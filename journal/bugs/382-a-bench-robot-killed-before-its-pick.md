@@ -1,6 +1,6 @@
 # 382. A `bench` robot that is killed just before its pick leaves the task `unconfirmed`
 
-The case that was found is fixed. A narrower one is [open](../../README.md#known-issues).
+The case that was found is fixed. A narrower one is [open](../../docs/known-issues.md).
 
 ## How it showed
 It is the cost of [352](352-a-bench-vehicle-picked-a-parcel-twice.md). The site audit's story `killed-while-loading` delivered that parcel before, and then failed C14.

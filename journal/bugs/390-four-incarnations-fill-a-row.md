@@ -1,6 +1,6 @@
 # 390. Four incarnations with unused permits make a lost parcel `unconfirmed`
 
-This bug is [open](../../README.md#known-issues).
+This bug is [open](../../docs/known-issues.md).
 
 ## How it showed
 It is what is left of [363](363-a-request-that-was-never-answered.md), and was seen in the code while that was mended. On the fake site a carrier waits at a chute that takes nothing.

@@ -1,6 +1,6 @@
 # 510. A dock link whose round trip takes 2 s or more moves no parcel
 
-It is [open](../../README.md#known-issues).
+It is [open](../../docs/known-issues.md).
 
 ## How it showed
 It is what is left of [508](508-a-slow-dock-link.md).

@@ -1,6 +1,6 @@
 # 511. A drop that is cut short ends `unconfirmed` if the vehicle leaves `loads` out while it is empty
 
-It is [open](../../README.md#known-issues).
+It is [open](../../docs/known-issues.md).
 
 ## How it showed
 It is what is left of [506](506-a-drop-of-nothing-for-ever.md). The robot is killed after the parcel has left the deck, and before the action has finished. Before [448](448-a-starting-vehicle-passes-for-empty.md) that task read `delivered`.

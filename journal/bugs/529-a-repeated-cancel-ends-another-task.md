@@ -10,7 +10,7 @@ The client remembered only the attempt's number of a write that ended `Unknown`.
 It remembers the task's `uid` too. A repeat that finds another raises `Unknown`, and writes nothing.
 
 The client can compare only a `uid` that it has read, and a request still names its task by number. So this does not cover a first call that read nothing, a later command, or a task that is forgotten and replaced between a call's read and its write.
-[547](547-a-call-that-outlasts-its-task.md) has since let a request name the `uid`, and the rest is listed with [34](../../README.md#known-issues).
+[547](547-a-call-that-outlasts-its-task.md) has since let a request name the `uid`, and the rest is listed with [34](../../docs/known-issues.md).
 
 ## Test
 `test_a_repeat_leaves_alone_a_new_task_that_has_its_forgotten_tasks_number` in `tests/client/test_unknown_writes.py`, which was seen to fail without the fix.

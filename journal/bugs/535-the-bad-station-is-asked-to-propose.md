@@ -1,6 +1,6 @@
 # 535. A station with a bad link is asked to propose
 
-This bug is [open](../../README.md#known-issues). It is what the fix of [475](475-one-bad-link-stops-every-ledger.md) left.
+This bug is [open](../../docs/known-issues.md). It is what the fix of [475](475-one-bad-link-stops-every-ledger.md) left.
 
 ## How it showed
 A tester who attacked that fix found it on real processes. The link of the first of six stations began to drop large datagrams while it ran, and then a sound station restarted.

@@ -1,6 +1,6 @@
 # 536. A station with a slow disk doesn't get back after a restart
 
-This bug is [open](../../README.md#known-issues). It is older than the fix of [475](475-one-bad-link-stops-every-ledger.md).
+This bug is [open](../../docs/known-issues.md). It is older than the fix of [475](475-one-bad-link-stops-every-ledger.md).
 
 ## How it showed
 A tester found it on real processes: six stations with about a task a second at each, and one whose syncs took 0.2 s longer. That station served as long as nobody restarted.

@@ -10,7 +10,7 @@ It is what was left of 529. Within one call the write was sent again with no new
 A write may name the `uid`, and the station answers 404 if it has no such task. The client and the commands name the one that they have read, and take that 404 for "unknown". The console names the one on show.
 A command that ends "unknown" advises `--uid` for its repeat.
 
-A new client or command that names no `uid` can't be told from a request for the next task. That is listed with [34](../../README.md#known-issues).
+A new client or command that names no `uid` can't be told from a request for the next task. That is listed with [34](../../docs/known-issues.md).
 
 ## Test
 `test_a_call_that_outlasts_its_task_leaves_the_next_one_alone` in `tests/client/test_unknown_writes.py`, whose scripted station now heeds the `uid`, and the test after it.

@@ -11,7 +11,7 @@ Only `confirm` knew what such a hold means. A call-off for any other reason, or 
 The belt notes such a loading as past, as it does one from the roll call, even if its disk fails. The station never calls a past loading off. The special case in `confirm` is gone.
 A station with no mirror also stops showing the task as waiting, and asks the eject station for its receipt, as in 495.
 
-A station that never reads that `Held`, because it has turned to another robot, still knows nothing. That is [79](../../README.md#known-issues).
+A station that never reads that `Held`, because it has turned to another robot, still knows nothing. That is [79](../../docs/known-issues.md).
 
 ## Test
 `test_a_pickup_that_only_a_vehicles_held_has_shown_is_not_forgotten_again` in `tests/runtime/test_held_loadings.py`. Its three cases were seen to fail without the fix. The fourth shows what is left, and is expected to fail.

@@ -2,14 +2,13 @@
 
 The server generates its OpenAPI document from these records, and `skerry.client` returns them. A station
 always sends every field. The bodies of requests are in `runtime/api/request_bodies.py`.
+They speak to Pydantic through its hooks, since importing it would slow the start of every command.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from datetime import datetime
-from typing import Annotated, ClassVar, dataclass_transform
-
-from pydantic import ConfigDict, Field
-from pydantic.json_schema import SkipJsonSchema
+from typing import Annotated, ClassVar, NoReturn, dataclass_transform
 
 from skerry.model.requests import Protection
 from skerry.model.tasks import OUTCOMES, State
@@ -17,15 +16,32 @@ from skerry.model.telemetry import Activity
 from skerry.model.vehicle_faults import VehicleFault
 
 
-def _doc(description: str) -> object:
-    return Field(description=description)
+class _Description:
+    def __init__(self, text: str) -> None:
+        self._text = text
+
+    def __get_pydantic_json_schema__(
+        self, schema: object, handler: Callable[[object], dict[str, object]]
+    ) -> dict[str, object]:
+        return handler(schema) | {"description": self._text}
+
+
+class _NeverSent:
+    def __get_pydantic_json_schema__(self, schema: object, handler: object) -> NoReturn:
+        from pydantic_core import PydanticOmit
+
+        raise PydanticOmit
+
+
+_doc = _Description
+_NoneIfSilent = Annotated[None, _NeverSent()]  # only in a record that the client makes up
 
 
 @dataclass_transform(frozen_default=True, kw_only_default=True)
 class _Record:
     """Makes each subclass a frozen dataclass, which both Pydantic and msgspec can read and write."""
 
-    __pydantic_config__: ClassVar = ConfigDict(json_schema_serialization_defaults_required=True)
+    __pydantic_config__: ClassVar = {"json_schema_serialization_defaults_required": True}
 
     def __init_subclass__(cls) -> None:
         dataclass(frozen=True, kw_only=True)(cls)
@@ -33,6 +49,7 @@ class _Record:
 
 _Listening = Annotated[float, _doc("Seconds since this station started. It knows nothing older.")]
 _Pending = Annotated[bool, _doc("The chute has yet to store its last drain, or the undoing of it.")]
+_Reason = Annotated[str, _doc("Why it is drained, in the operator's words.")]
 _Deliveries = Annotated[dict[str, int], _doc("Of this station's parcels, since it started.")]
 _Time = datetime | None
 
@@ -120,6 +137,7 @@ class Ledger(_Record):
     replicas: Annotated[tuple[str, ...], _doc("Its own station comes first, until that is retired.")]
     protection: Protection = Protection.NONE
     has_gap: Annotated[bool, _doc("Tasks may be missing, and an operator has yet to accept that.")] = False
+    in_step: Annotated[tuple[str, ...], _doc("Only the first replica says, and not while it moves.")] = ()
 
 
 class Station(_Record):
@@ -130,10 +148,10 @@ class Station(_Record):
     ready: Annotated[bool, _doc("It can save a task now, if it has room.")] = False
     phase: str
     detail: Annotated[str, _doc("Why it isn't ready, and what protection it lacks.")] = ""
-    protection: Protection | SkipJsonSchema[None] = None
+    protection: Protection | _NoneIfSilent = None
     drained: bool = False
     time: Annotated[
-        datetime | SkipJsonSchema[None], _doc("By its own clock, which also gives its tasks their times.")
+        datetime | _NoneIfSilent, _doc("By its own clock, which also gives its tasks their times.")
     ] = None
     epoch: int = 0
     queue: Annotated[int, _doc("How many waiting parcels it holds before it refuses.")] = 0
@@ -149,6 +167,7 @@ class Station(_Record):
     retired: Annotated[tuple[str, ...], _doc("The induct stations that it knows to be retired.")] = ()
     written_off: Annotated[tuple[str, ...], _doc("Those of them whose loss was accepted.")] = ()
     zone: Annotated[str | None, _doc("The computers that it may fail together with.")] = None
+    waits_for: Annotated[tuple[str, ...], _doc("Stations whose silence keeps it from being ready.")] = ()
     needs_zones: Annotated[tuple[str, ...], _doc("Other zones whose loss would now stop its belt.")] = ()
 
     @property
@@ -185,6 +204,10 @@ class FloorPlan(_Record):
     )
     mirrors: Annotated[list[str], _doc("The stations that have no belt.")] = field(default_factory=list)
     zones: Annotated[dict[str, str], _doc("By induct station and mirror.")] = field(default_factory=dict)
+    labels: Annotated[dict[str, str], _doc("The hub's own, by node's name.")] = field(default_factory=dict)
+    former_labels: Annotated[dict[str, str], _doc("Names, by labels that their nodes have given up.")] = (
+        field(default_factory=dict)
+    )
     cells: Annotated[
         list[Place],
         _doc("Only a LIF layout has these. Its `rows` and `layout` are one row, with a letter each."),
@@ -193,6 +216,15 @@ class FloorPlan(_Record):
         list[tuple[int, int]],
         _doc("From which of `cells` robots drive to which, by their places in that list."),
     ] = field(default_factory=list)
+    closed_cells: Annotated[list[Place], _doc("Those of a map's closed aisles, which `rows` has as `@`.")] = (
+        field(default_factory=list)
+    )
+    closed_steps: Annotated[
+        list[tuple[int, int]], _doc("Like `steps`, along the edges that a plan has closed or removed.")
+    ] = field(default_factory=list)
+    areas: Annotated[dict[str, list[Place]], _doc("Where robots can be drained to: each one's spaces.")] = (
+        field(default_factory=dict)
+    )
 
 
 class RobotSighting(_Record):
@@ -206,12 +238,22 @@ class RobotSighting(_Record):
     incarnation: Annotated[int, _doc("Two stamps can be compared only if this is the same.")]
     held_up: Annotated[bool, _doc("Another robot has just stood in its way for seconds.")] = False
     fault: Annotated[VehicleFault | None, _doc("What keeps its vehicle from working.")] = None
+    highest_level: Annotated[int, _doc("The protocol level up to which its release reads.")] = 1
+
+
+class RobotDrain(_Record):
+    reason: _Reason = ""
+    to: Annotated[str | None, _doc("The area to which it was sent.")] = None
+    space: Annotated[Place | None, _doc("Where it is to park in that area.")] = None
 
 
 class RobotList(_Record):
     listening_s: _Listening
     silent_after_s: Annotated[float, _doc("A robot that no station has heard for so long is silent.")]
     floor_version: Annotated[str, _doc("The `version` of `/v1/floor`.")]
+    drains: Annotated[dict[str, RobotDrain], _doc("Those of `drained` that have a reason or an area.")] = (
+        field(default_factory=dict)
+    )
     robots: list[RobotSighting]
     drained: Annotated[list[str], _doc("All robots that an operator has drained, heard here or not.")]
 
@@ -230,6 +272,7 @@ class Chute(_Record):
     blocked_s: Annotated[float | None, _doc("For how long it has been full or drained, if it has said.")]
     out_of_service: Annotated[bool, _doc("That has lasted for `chute_full_s`.")]
     fault: Annotated[str, _doc("What is wrong with its driver or its dock link, if anything.")] = ""
+    reason: _Reason = ""
 
 
 class EjectList(_Record):

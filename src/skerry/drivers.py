@@ -1,4 +1,4 @@
-"""All that a driver in another package needs to import (docs/drivers.md)."""
+"""All that a driver in another package needs to import (docs/hardware.md)."""
 
 from skerry.model.ports import UNKNOWN_PARCEL, Label
 from skerry.runtime.config_files import Table as Settings

@@ -1,6 +1,6 @@
 """The strategies that a site can run, by name. The default is the auction.
 
-Another package adds one with an entry point in the group `skerry.strategies` (docs/research.md), as the test
+Another package adds one with an entry point in the group `skerry.strategies` (docs/testbed.md), as the test
 bed adds `cbba`. It is imported only when it is asked for, so a broken plugin harms no run without it.
 """
 

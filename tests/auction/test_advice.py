@@ -1,6 +1,7 @@
 """Stations advise robots of chains and swaps that no robot would begin by itself."""
 
 import itertools
+from dataclasses import replace
 from random import Random
 from unittest.mock import Mock
 
@@ -14,8 +15,12 @@ from skerry.auction.rebalancing.assignment import cheapest_columns
 from skerry.auction.rebalancing.chargers import chargers_of
 from skerry.auction.rebalancing.config import RebalancingConfig
 from skerry.auction.trip_times import nearest
+from skerry.model.equipment import BatteryModel, Equipment
 from skerry.model.floor import parse_floor
+from skerry.model.ports import Docking
 from tests.auction.rig import INDUCT, OTHER_INDUCT, Member, Rig
+from tests.auction.test_bids_ahead import NOW_S, block_of, hear
+from tests.auction.test_charging import robot as robot_with_a_battery
 from tests.auction.test_stories import hall
 
 
@@ -31,17 +36,18 @@ def test_no_assignment_is_cheaper_than_the_solvers(shape) -> None:
 
 WALL = parse_floor("type octile\nheight 1\nwidth 101\nmap\n" + ("E" + "." * 29) * 3 + "." * 10 + "S")
 A, B, C = WALL.induct_ids
-NOW_S = 100.0
 
 
-def advice(*robots, surpluses=(0, 0, 0), age_s=0.0, **fields):
-    """What `B` advises. Each robot is a cell and a goal, and drives 1 m/s."""
+def advice(*robots, surpluses=(0, 0, 0), age_s=0.0, leased=(), **fields):
+    """What `B` advises. Each robot is a cell and a goal, and drives 1 m/s. `leased` have just renewed."""
     adverts, publisher, context = Adverts(WALL, Random(1)), Mock(), Member(Rig(floor=WALL), B).context
     for induct, surplus in zip(WALL.induct_ids, surpluses, strict=True):
         adverts.merge(StationDemand(induct, NOW_S - age_s, 0.05, surplus).pack(), NOW_S)
     for robot, (cell, goal) in enumerate(robots):
         intent = RobotIntent(robot, NOW_S, goal, NOW_S + abs(cell - WALL.cell_of(goal)), bids=2, cell=cell)
         adverts.merge(intent._replace(**fields).pack(), NOW_S)
+    for robot in leased:
+        hear(adverts.leases, block_of(robot), NOW_S)
     adviser = Adviser(context, Mock(listings={}), adverts, publisher, RebalancingConfig(advised_crowd=0))
     adviser.advise(NOW_S)
     sent = publisher.advertise.call_args
@@ -79,6 +85,13 @@ def test_no_advice_is_given_to_robots_that_are_not_free_or_on_old_news(why) -> N
 
 
 @pytest.mark.parametrize(
+    ("intent_age_s", "leased", "goals"), [(1, [], {0: A}), (7, [], {}), (7, [0], {0: A}), (7, [1], {})]
+)
+def test_only_a_robot_that_was_heard_lately_gets_advice(intent_age_s, leased, goals) -> None:
+    assert advice((8, B), surpluses=(-1, 3, 3), stamp_s=NOW_S - intent_age_s, leased=leased) == goals
+
+
+@pytest.mark.parametrize(
     ("has_a_claim", "age_s", "goal"), [(False, 0, OTHER_INDUCT), (True, 0, INDUCT), (False, 5, INDUCT)]
 )
 def test_a_robot_takes_fresh_advice_unless_it_has_a_parcel_to_fetch(has_a_claim, age_s, goal) -> None:
@@ -91,3 +104,35 @@ def test_a_robot_takes_fresh_advice_unless_it_has_a_parcel_to_fetch(has_a_claim,
     station.participant._gossip.advertise(given.pack(), now_s)
     rig.run(2.5)
     assert robot.goal == goal
+
+
+CHARGER_WALL = parse_floor("type octile\nheight 1\nwidth 31\nmap\nE" + "." * 11 + "C...E" + "." * 13 + "S")
+(CHARGER,) = chargers_of(CHARGER_WALL).cells
+
+
+@pytest.mark.parametrize(
+    ("surplus", "log_price", "recharging", "goals"),
+    [(-2, 0.0, False, {0: A}), (3, 0.0, False, {}), (-2, 6.0, False, {}), (-2, 0.0, True, {})],
+)
+def test_a_robot_is_called_off_a_charger_if_a_neighbour_needs_it_more(surplus, log_price, recharging, goals):
+    adverts, publisher = Adverts(CHARGER_WALL, Random(1)), Mock()
+    context = replace(Member(Rig(floor=CHARGER_WALL), B).context, equipment=Equipment(battery=BatteryModel()))
+    adverts.merge(StationDemand(A, NOW_S, 0.05, surplus).pack(), NOW_S)
+    adverts.merge(StationDemand(B, NOW_S, 0.05, 3, log_price=log_price).pack(), NOW_S)
+    adverts.merge(RobotIntent(0, NOW_S, CHARGER, NOW_S, recharging=recharging, charge=0.6).pack(), NOW_S)
+    Adviser(context, Mock(listings={}), adverts, publisher, RebalancingConfig(advised_crowd=0)).advise(NOW_S)
+    sent = publisher.advertise.call_args
+    assert (Advice.unpack(sent.args[0]).goals if sent else {}) == goals
+
+
+def test_a_robot_on_a_charger_takes_advice() -> None:
+    rig = Rig(floor=CHARGER_WALL, charge_price=1000.0, review_s=1000.0)
+    rig.station()
+    robot = robot_with_a_battery(rig, 0, 12, 0.6, Docking.ON_CHARGER)
+    rig.run(3)
+    assert robot.charger == 12
+    gossip = rig.members[INDUCT].participant._gossip
+    now_s = gossip.clock.at(rig.members[INDUCT].now)
+    gossip.advertise(Advice(chargers_of(rig.floor).standby[A], now_s, {0: A}).pack(), now_s)
+    rig.run(1)
+    assert robot.goal == A

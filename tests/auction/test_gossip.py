@@ -4,13 +4,20 @@ from random import Random
 
 import pytest
 
+from skerry.auction.consensus.claim import Claim
+from skerry.auction.consensus.claim_table import ClaimTable
+from skerry.auction.consensus.leases import first_lease
 from skerry.auction.consensus.records import RecordStore
 from skerry.auction.gossip.anti_entropy import AntiEntropy
+from skerry.auction.gossip.broadcast import Gossip
 from skerry.auction.gossip.config import GossipConfig
 from skerry.auction.gossip.message_format import QUIET
 from skerry.auction.gossip.naps import Naps
 from skerry.auction.gossip.neighbours import Neighbours
+from skerry.auction.rebalancing.adverts import Adverts
+from skerry.model.floor import parse_floor
 from skerry.model.node_names import NOBODY
+from tests.auction.rig import EJECT, INDUCT, Member, Rig
 from tests.auction.test_radio_abuse import tape
 from tests.auction.test_stories import hall
 from tests.frames import decode, open_frame
@@ -127,14 +134,14 @@ def test_questions_to_deaf_neighbours_do_not_put_off_the_one_that_can_answer() -
     assert 1 in [peer for ms, peer in asked if ms < 300]
 
 
-def in_a_crowd(*, rush: bool = False) -> AntiEntropy:
+def in_a_crowd(*, rush: bool = False, stations: int = 40) -> AntiEntropy:
     random = Random(1)
     neighbours, naps = Neighbours(0, CONFIG, 6000, random), Naps(CONFIG, random)
     for other in range(1, 9):
         hear(neighbours, other, bytes([1, *range(1, 9)]), other == 8, 100.0)
     neighbours.hello(100, 100.0)
     naps.on_news(20 * rush, 100.0, 100.0)
-    return AntiEntropy(RecordStore(), neighbours, naps, CONFIG, random)
+    return AntiEntropy(RecordStore(), neighbours, naps, CONFIG, random, stations)
 
 
 def test_a_robot_that_has_driven_out_of_a_crowd_asks_the_one_that_it_still_hears() -> None:
@@ -158,6 +165,27 @@ def test_in_a_rush_nobody_asks_a_quiet_neighbour_that_has_relays_of_its_own(rush
     assert anti_entropy.question(100, 100.099)[0] == (NOBODY if rush else 8)
 
 
+def test_on_a_large_site_nobody_asks_such_a_neighbour_outside_a_rush_either() -> None:
+    anti_entropy = in_a_crowd(stations=240)
+    for relay in range(1, 8):
+        anti_entropy.compare(relay, 0, 0, 100.0, to_me=False)
+    anti_entropy.compare(8, 8, QUIET, 100.0, to_me=False)
+    assert anti_entropy.question(100, 100.099)[0] == NOBODY
+
+
+@pytest.mark.parametrize(("stations", "hurries"), [(40, [True, True]), (100, [True, False])])
+def test_a_large_site_hurries_only_for_a_lone_claim(stations: int, hurries: list[bool]) -> None:
+    floor = parse_floor(f"type octile\nheight 1\nwidth {2 * stations + 1}\nmap\nS" + ".E" * stations)
+    member, table = Member(Rig(floor=floor), 0), ClaimTable(floor, lambda *_: None, 0)
+    gossip, hurried = Gossip(member.context, member, CONFIG, table, Adverts(floor, Random(1))), []
+    for slot, now in enumerate([100.0, 100.3]):
+        logical_now_s = gossip.advance(now)
+        expiry = first_lease(logical_now_s, halted=False)
+        gossip.publish(Claim(INDUCT, slot, 1, 1, 0, 1, 5, expiry, EJECT), logical_now_s)
+        hurried.append(gossip.send(now, logical_now_s) < now + CONFIG.beacon_s / 2)
+    assert hurried == hurries
+
+
 def test_naps_are_shorter_in_a_wave() -> None:
     naps = Naps(CONFIG, Random(1))
     naps.on_news(100, 98.997, 99)
@@ -176,3 +204,36 @@ def test_a_node_with_few_neighbours_says_hello_in_every_frame_even_when_it_asks(
     ]
     messages = [decode(frame.payload) for frame in opened]
     assert any(message.summary for message in messages) and all(message.hello for message in messages)
+
+
+def test_a_robot_that_restarts_in_a_crowd_does_not_echo_the_table(monkeypatch: pytest.MonkeyPatch) -> None:
+    """That took its whole share of the air, so it could not ask for the rest."""
+    monkeypatch.setattr(Member, "mtu", 300)
+    rig = hall(*range(10, 50), beacon_s=0.02)  # as loud as a busy fleet
+    rig.offer(*map(str, range(80)))
+    rig.run(1)
+    rig.robot(40, 60)
+    own = [one for one in map(open_frame, tape(rig, 0.5)) if one.sender == 40 and not one.greeting]
+    assert len(rig.agreed()) >= 40
+    assert own and sum(len(decode(frame.payload).records) for frame in own) < 20
+
+
+def questions_in_a_second(stations: int, *, rush: bool) -> int:
+    random, asked = Random(1), 0
+    neighbours, naps = Neighbours(0, CONFIG, 6000, random), Naps(CONFIG, random)
+    for other in range(1, 9):
+        hear(neighbours, other, bytes([1, 99]), False, 100.0)
+    neighbours.hello(100, 100.0)
+    anti_entropy = AntiEntropy(RecordStore(), neighbours, naps, CONFIG, random, stations)
+    for ms in range(1000):
+        now_s = 100 + ms / 1000
+        naps.on_news(int(rush), now_s, now_s)
+        anti_entropy.compare(1 + ms % 8, 7, 0, now_s, to_me=False)
+        asked += anti_entropy.question(100, now_s)[0] != NOBODY
+    return asked
+
+
+@pytest.mark.parametrize("rush", [False, True])
+def test_only_a_node_of_a_large_site_asks_less_often(rush: bool) -> None:
+    assert questions_in_a_second(80, rush=rush) == questions_in_a_second(40, rush=rush)
+    assert 0 < questions_in_a_second(640, rush=rush) < questions_in_a_second(40, rush=rush) / 4

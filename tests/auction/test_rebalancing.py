@@ -73,6 +73,20 @@ def test_a_surplus_that_was_counted_long_ago_has_probably_been_used() -> None:
         assert choice(adverts) == stale
 
 
+@pytest.mark.parametrize(("unheard_s", "chosen"), [(0, INDUCT), (15, OTHER_INDUCT)])
+def test_a_robot_in_a_crowd_waits_for_advice_unless_the_fleet_is_in_islands(unheard_s, chosen) -> None:
+    adverts, context = near_both(), Member(Rig(), 0).context
+    count(adverts, INDUCT, surplus=6, age_s=0)
+    count(adverts, OTHER_INDUCT, surplus=-3, age_s=unheard_s)
+    for robot in range(1, 1 + CONFIG.advised_crowd):
+        send(adverts, robot, INDUCT, NOW_S + 5, age_s=0)
+    adverts.move_near([INDUCT, OTHER_INDUCT], NOW_S)
+    assert adverts.is_partitioned == bool(unheard_s)
+    config, trips = RebalancingConfig(advised_look_chance=0.0), Trips(context, MIDDLE, 0.0, 10.0)
+    rebalancer = Rebalancer(context, adverts, Charging(context, adverts, None, config), config)
+    assert rebalancer.choose(INDUCT, trips, lambda _: False, NOW_S, looking=True) == chosen
+
+
 @pytest.mark.parametrize(("arrived_s_ago", "chosen"), [(12, INDUCT), (8, OTHER_INDUCT)])
 def test_robots_add_to_a_count_only_if_they_came_after_it(arrived_s_ago: float, chosen: NodeId) -> None:
     adverts = near_both()

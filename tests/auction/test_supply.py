@@ -5,6 +5,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from skerry.auction.consensus.leases import INTERVAL_S
 from skerry.auction.rebalancing.advert_kinds import RobotIntent, Special, StationDemand
 from skerry.auction.rebalancing.adverts import Adverts
 from skerry.auction.rebalancing.charge_price import ChargePrice
@@ -15,7 +16,9 @@ from skerry.auction.rebalancing.supply import SupplyView
 from skerry.model.capabilities import Capabilities
 from skerry.model.equipment import Equipment
 from skerry.model.floor import parse_floor
+from skerry.model.node_names import NOBODY
 from tests.auction.rig import CORRIDOR, INDUCT, Member, Rig
+from tests.auction.test_stories import hall
 
 CONFIG = RebalancingConfig()
 NOW_S = 100.0
@@ -54,6 +57,54 @@ def test_nobody_counts_on_a_robot_within_five_seconds_of_its_crash_near_the_dock
     rig.members[0].running = False
     rig.run(5)
     assert (supply().surplus, supply().arrivals_s) == (0, [])
+
+
+def test_a_parcel_that_is_being_loaded_is_no_shortage():
+    rig = hall(0, halted=False)
+    station = rig.members[INDUCT]
+    rig.offer("a")
+    assert station.participant.award([0], station.now) == ("a", 0)
+    rig.run(0.3)
+    assert rig.members[0].participant._adverts.demands[INDUCT].surplus == 0
+
+
+@pytest.mark.parametrize(("halted", "surplus"), [(False, 1), (True, 0)])
+def test_a_robot_that_is_halted_at_the_dock_is_no_supply(halted, surplus):
+    rig = hall(0, halted=halted)
+    rig.run(6)
+    assert rig.members[0].participant._adverts.demands[INDUCT].surplus == surplus
+
+
+def test_a_station_learns_what_a_far_robot_said_while_it_was_cut_off():
+    rig = hall(40, halted=False)
+    rig.run(4)
+    station, robot = (rig.members[node].participant._adverts for node in (INDUCT, 0))
+    rig.split([0])
+    rig.place(0, 90, halted=False)
+    rig.run(2.5)
+    assert station.own(0) != robot.own(0)
+    rig.split([])
+    rig.run(2)
+    assert station.own(0) == robot.own(0)
+
+
+@pytest.mark.parametrize(("to_go_s", "stopped"), [(2, 0), (18, NOBODY)])
+def test_a_far_robots_renewal_is_given_longer_to_arrive(to_go_s, stopped):
+    adverts, publisher, now_s = Adverts(CORRIDOR, Random(1)), Mock(), 33 * INTERVAL_S + 2
+    adverts.merge(RobotIntent(0, now_s - 3, INDUCT, now_s + to_go_s, bids=2).pack(), now_s)
+    DemandAdvertiser(Member(Rig(), INDUCT).context, adverts, publisher, CONFIG).update([], now_s)
+    assert StationDemand.unpack(publisher.advertise.call_args.args[0]).stopped == stopped
+
+
+@pytest.mark.parametrize("running_s", [2, 3, 4])
+def test_a_claimant_that_stops_at_the_dock_is_replaced_by_the_next_within_five_seconds(running_s):
+    rig = hall(0, 4, halted=False)
+    rig.offer("a")
+    rig.run(running_s)
+    assert rig.agreed() == {"a": 0}
+    rig.members[0].running = False
+    rig.run(5)
+    assert rig.agreed() == {"a": 1}
 
 
 def log_price_after(*counts):

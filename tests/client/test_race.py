@@ -34,12 +34,14 @@ def hub(tmp_path, monkeypatch, end_of_test):
     endpoints = {"inducts": {name: f"http://{name}.invalid" for name in STATIONS}, "token": "t"}
     (tmp_path / "endpoints.json").write_text(json.dumps(endpoints))
     hub = Client(tmp_path)
-    hub.writes = []
+    hub.writes, hub.waits = [], set()
 
     def request(_, method, url, **more):
         url = httpx.URL(url)
         station, status, body = url.host.removesuffix(".invalid"), 200, {"detail": "done"}
         hub.writes += [station] * (method != "GET")
+        if url.path.startswith("/v1/tasks"):
+            hub.waits.add(more["headers"].get("Prefer"))
         if station in STATIONS[:3]:
             assert url.path == "/v1/station" or end_of_test.wait(60)
             raise httpx.ConnectTimeout("dark")
@@ -49,7 +51,7 @@ def hub(tmp_path, monkeypatch, end_of_test):
                 "phase": "serving",
                 "ledgers": [{"induct": station, "replicas": STATIONS[:6]}],
             }
-        elif (whose := url.params.get("induct")) == "induct-0":
+        elif (whose := url.params.get("induct")) == "induct-0" and url.path.endswith("/P"):
             body = TASK
         elif whose:
             status, body = (503, {"detail": NOT_SAVED_SO_FAR}) if whose in STATIONS[:3] else (404, body)
@@ -63,6 +65,11 @@ def test_a_search_waits_for_no_dark_station_and_names_those_that_it_did_without(
     found = hub.find("P")
     assert ([task.uid for task in found.tasks], found.unanswered) == ([TASK["uid"]], [])
     assert found.away == ("induct-1", "induct-2")
+
+
+def test_a_search_that_finds_nothing_has_mirrors_wait_only_briefly_for_dark_stations(hub):
+    assert tuple(hub.find("nowhere")) == ([], STATIONS[:3])
+    assert hub.waits == {"wait=0", "wait=1"}
 
 
 def test_a_write_goes_to_one_station_that_has_shown_that_it_answers(hub):
@@ -95,5 +102,5 @@ def test_a_cursor_tells_the_repeat_of_an_early_outcome_from_its_correction():
 
 
 def test_a_station_with_a_head_start_is_the_only_one_that_is_asked():
-    race = Race(lambda _: threading.Event().wait(0.4), ["busy", "mirror"], (), head_start_s=60)
+    race = Race(lambda _: threading.Event().wait(0.4), ["busy", "mirror"], (), is_patient=lambda: True)
     assert next(iter(race)) == ("busy", False) and list(race.unasked) == ["mirror"]

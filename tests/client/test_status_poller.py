@@ -110,7 +110,10 @@ def test_a_poller_that_is_cut_off_blames_the_stations_and_remembers_the_robots()
     hub = Hub()
     hub.at(100, ALL)
     hub.down = {"induct-0", "induct-1"}
-    assert hub.at(400) == [("station_down", "induct-0"), ("station_down", "induct-1")]
+    assert hub.at(400) == [("station_down", "induct-0")]
+    (alarm,) = hub.poller.status().problems
+    assert [(one.kind, one.node) for one in alarm.also] == [("station_down", "induct-1")]
+    assert "this computer's own link" in alarm.remedy
     assert [robot.age_s for robot in hub.poller.status().robots] == [300, 300]
 
 

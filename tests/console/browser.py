@@ -15,12 +15,12 @@ _OFFLINE = [
 
 
 @contextmanager
-def chromium_page(patience_s: float) -> Iterator[Page]:
+def chromium_page(patience_s: float, **screen) -> Iterator[Page]:
     chromium = shutil.which("chromium") or shutil.which("chromium-browser")
     assert chromium, "these tests need chromium on PATH"
     expect.set_options(timeout=1000 * patience_s)
     with sync_playwright() as playwright:
-        page = playwright.chromium.launch(executable_path=chromium, args=_OFFLINE).new_page()
+        page = playwright.chromium.launch(executable_path=chromium, args=_OFFLINE).new_page(**screen)
         errors: list[object] = []
         page.on("pageerror", lambda error: errors.append(error))
         page.on("request", lambda request: "//127.0.0.1:" in request.url or errors.append(request.url))

@@ -1,4 +1,4 @@
-"""A hall's belts and chutes behind pymodbus's server, written from the register map in docs/drivers.md.
+"""A hall's belts and chutes behind pymodbus's server, written from the register map in docs/hardware.md.
 
 Usage: python plc.py FOLDER. It reads `hall.json` there, and keeps its memory and the truth in `plc.json`.
 Vehicles move its parcels, by the `picked` and `dropped` lines of their logs. What they do while it is off

@@ -72,19 +72,36 @@ def test_a_carrier_that_has_to_charge_on_its_way_to_another_chute_is_not_lost(se
 
 
 @pytest.mark.full
-@known_issue(970, "a mute robot leaves an old claim late, and then for another dock", strict=False)
 def test_the_only_capable_robot_finds_its_parcel_without_a_radio():
     failures = run_trial(500_012_012, STRATEGY, site_changes=True, late_copies=True).failures
-    assert {failure.clause for failure in failures} <= {"fetchable"}
+    assert not failures
+
+
+@pytest.mark.full
+def test_a_slow_carrier_does_not_leave_its_chute_to_ask_the_way_for_ever():
+    failures = run_trial(500_042_474, STRATEGY, site_changes=True, late_copies=True).failures
+    assert not failures
+
+
+@pytest.mark.full
+def test_the_only_capable_robot_gets_into_a_dead_end():
+    failures = run_trial(500_040_090, STRATEGY, site_changes=True, late_copies=True).failures
+    assert not failures
+
+
+@pytest.mark.full
+@known_issue(1060, "the outcome doesn't name the chute that has lost its disk", strict=False)
+def test_an_unconfirmed_task_names_the_chute_that_may_have_its_parcel():
+    failures = run_trial(500_043_441, STRATEGY, site_changes=True, late_copies=True).failures
+    assert {failure.clause for failure in failures} <= {"unconfirmed"}
     expect(not failures, failures)
 
 
 @pytest.mark.full
-@known_issue(980, "a parcel is given up, though a sound robot has it or could fetch it", strict=False)
-@pytest.mark.parametrize(("seed", "clause"), [(500_040_051, "hasty"), (500_040_090, "fetchable")])
-def test_no_parcel_is_given_up_needlessly(seed, clause):
-    failures = run_trial(seed, STRATEGY, site_changes=True, late_copies=True).failures
-    assert {failure.clause for failure in failures} <= {clause, "given up"}
+@known_issue(980, "a carrier is cut off just as it is to be sent to another chute", strict=False)
+def test_no_parcel_is_given_up_needlessly():
+    failures = run_trial(500_040_051, STRATEGY, site_changes=True, late_copies=True).failures
+    assert {failure.clause for failure in failures} <= {"hasty", "given up"}
     expect(not failures, failures)
 
 
@@ -167,12 +184,12 @@ BUGS = {  # the clauses that give each away, and where to start looking
     a_new_route_that_is_opened_while_a_chute_holds_a_permit: (WRONG, 89),
     a_new_route_that_is_merged_with_a_permit_for_the_old: (WRONG, 26),
     a_chute_that_releases_the_permit_that_it_is_using: (WRONG, 5),
-    a_permit_for_the_chute_on_an_old_label: ({"wrong chute"}, 5),
+    a_permit_for_the_chute_on_an_old_label: ({"wrong chute"}, 6),
     an_outcome_that_names_the_first_chute: ({"misreported chute"}, 6),
     a_sensor_that_is_never_read: ({"full"}, 0),
     a_parcel_that_never_changes_its_chute: ({"kept", "passed over"}, 9),
     a_chute_that_is_out_of_service_as_soon_as_it_is_full: ({"chute_full"}, 0),
-    a_carrier_that_counts_as_lost_while_it_waits: ({"given up"}, 72),
+    a_carrier_that_counts_as_lost_while_it_waits: ({"given up"}, 80),
     a_dock_that_ignores_requirements: ({"requirements"}, 10),
     a_head_that_is_never_scanned: ({"order"}, 31),
 }

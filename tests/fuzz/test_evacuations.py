@@ -40,7 +40,7 @@ def a_cursor_that_forgets_early_outcomes(patch):
 
 BUGS = {  # the clauses that give each away, and where to start looking
     an_evacuation_that_ignores_carriers: ({"untrue"}, 5),
-    a_mirror_that_streams_only_what_is_numbered: ({"skipped"}, 0),
+    a_mirror_that_streams_only_what_is_numbered: ({"skipped"}, 1),
     a_cursor_that_forgets_early_outcomes: ({"streamed twice"}, 0),
 }
 

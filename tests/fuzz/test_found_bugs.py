@@ -229,9 +229,25 @@ def test_a_new_priority_is_listed_only_once_the_fleet_stirs():
 
 
 @pytest.mark.full
-@known_issue(664, "not traced, so these are still seeds", strict=False)
+@known_issue(664, "the checker misses a lost witness, or a lap after a push", strict=False)
 @pytest.mark.parametrize("seed", [82_700_096, 82_700_162, 82_700_360])
 def test_no_station_waits_or_gives_up_without_a_cause(seed):
     failures = run_trial(seed, STRATEGY, site_changes=True, late_copies=True).failures
     assert {failure.clause for failure in failures} <= {"needless wait", "needless 503", "hasty"}
+    expect(not failures, failures)
+
+
+@pytest.mark.full
+@known_issue(664, "a robot that is pushed away from its loading never tells the station", strict=False)
+@pytest.mark.parametrize("seed", [790_086, 22_700_418])
+def test_no_loading_is_unconfirmed_while_its_parcel_is_on_its_way(seed):
+    failures = run_trial(seed, STRATEGY, site_changes=True, late_copies=True).failures
+    assert {failure.clause for failure in failures} <= {"unconfirmed"}
+    expect(not failures, failures)
+
+
+@known_issue(1221, "a parcel that goes from one docked robot to the next is not announced", strict=False)
+def test_the_fleet_agrees_on_a_parcel_whose_station_can_not_write():
+    failures = run_trial(800_669, STRATEGY, site_changes=True, late_copies=True).failures
+    assert {failure.clause for failure in failures} <= {"steady"}
     expect(not failures, failures)

@@ -114,7 +114,7 @@ BUGS = {  # the clauses that give each away, and where to start looking
     a_stream_that_skips_without_a_word: ({"skipped"}, _PRUNING + 6),
     a_410_with_another_outcome: ({"goes back"}, _PRUNING + 6),
     a_list_that_asks_no_quorum: ({"goes back"}, 3),
-    a_repeat_that_asks_no_quorum: ({"goes back"}, 261),
+    a_repeat_that_asks_no_quorum: ({"goes back"}, 246),
     a_mirror_that_asks_no_quorum: ({"goes back"}, 3),
     earlier_attempts_for_which_no_quorum_is_asked: ({"goes back"}, 25),
 }

@@ -142,7 +142,7 @@ BUGS = {  # the checker's clauses that give each away, and where to start lookin
     a_second_token_after_a_restart: ({"twice"}, 56),
     comparing_wall_clocks: ({"steady", "merged"}, 1),
     a_lease_that_never_ends: ({"stale"}, 49),
-    answering_from_an_old_disk: ({"lost", "not final"}, 135),
+    answering_from_an_old_disk: ({"lost", "not final"}, 169),
     a_silent_drop_on_a_full_queue: ({"silent"}, 16),
     patience_that_runs_through_a_split: ({"fetchable", "unconfirmed"}, 19),
     turning_away_a_robot_that_could_wait: ({"hasty"}, 17),
@@ -171,7 +171,7 @@ def test_the_fuzzer_catches(plant):
     pytest.fail(f"not caught in {MOST_SEEDS} seeds")
 
 
-LATE_COPIES = {"picked up": 4, "wrong chute": 43, "unasked cancel": 8, "priority undone": 26}
+LATE_COPIES = {"picked up": 4, "wrong chute": 43, "unasked cancel": 8, "priority undone": 44}
 
 
 @pytest.mark.parametrize("clause", LATE_COPIES)

@@ -135,6 +135,16 @@ class FakeSite:
             act()
         self.now = self.now if until() else end
 
+    def run_through_next_visit(self, robot: NodeId) -> None:
+        """With no radio, a drained robot has news only when it comes to ask. It gets one second for that."""
+
+        def is_at_a_station() -> bool:
+            state = self.nodes[robot]._state
+            return state.goal is None and state.cell in self.floor.inducts
+
+        self.run(32, until=is_at_a_station)
+        self.run(1)
+
     def call(self, node: NodeId, action: Callable[[Any, float], object] | None = None) -> None:
         if node in self._paused:
             self._paused[node] += [action] if action else []

@@ -222,6 +222,19 @@ def test_a_mirrors_404_stays_true_though_a_datagram_is_lost() -> None:
     assert bare(site, "submit", P) is StatusCode.NEEDS_STAMP
 
 
+def test_a_read_that_prefers_a_short_wait_gets_the_stations_word_or_a_prompt_503() -> None:
+    site = FakeSite(6, robots=0)
+    assert site.ask(FIRST, "read", HOME, "p", stamp=BARE, wait_s=1).code is StatusCode.NOT_FOUND
+    for station in site.inducts[:3]:
+        site.crash(station)
+    mirror, asked_at = site.inducts[3], site.now
+    assert site.ask(mirror, "read", HOME, "q", stamp=BARE, wait_s=0).detail == NOT_SAVED_SO_FAR
+    assert site.now - asked_at < 0.4, "one repeat finds the two peers that are left"
+    asked_at = site.now
+    assert site.ask(mirror, "read", HOME, "q", stamp=BARE, wait_s=1).detail == NOT_SAVED_SO_FAR
+    assert 0.5 <= site.now - asked_at < 0.75
+
+
 def test_a_mirror_does_not_deny_a_task_that_its_station_is_saving() -> None:
     site = FakeSite(6, robots=0)
     site.hardware[HOME].failing = "unwritten"

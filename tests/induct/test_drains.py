@@ -68,7 +68,7 @@ def test_a_robot_agrees_unasked_with_a_lone_station_that_has_lost_its_disk() -> 
     site = FakeSite(1)
     assert acknowledges(site, HOME, drained=True) and site.nodes[ROBOT].drained
     site.restart(HOME, "empty")
-    site.run(10)
+    site.run_through_next_visit(ROBOT)
     assert (held_drained(site), site.nodes[ROBOT].drained) == ([False], False)
 
 

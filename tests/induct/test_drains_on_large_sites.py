@@ -79,3 +79,9 @@ def test_the_largest_shared_read_fits_a_message():
     state = ServiceState(0xEFFF, 2**32).followed_by(ServiceMode.DRAINED, 0x9FFF)
     message = ShareServiceState(True, 2**62, state, (state,) * chutes_a_read(INDUCTS))
     assert len(msgpack.encode(message)) <= BODY_BYTES
+
+
+def test_however_many_chutes_there_are_they_have_all_asked_before_the_first_parcels_come():
+    site = FakeSite(INDUCTS, trip_m=INDUCTS + 2, chutes="S" * 600)
+    site.run(25, until=lambda: len(knowing(site)) == 600)
+    assert len(knowing(site)) == 600

@@ -208,7 +208,7 @@ def test_a_robot_is_drained_and_put_back_from_any_station() -> None:
         [],
     )
     site.ask(HOME + 4, "drain_robot", 0, False)
-    site.run(3)
+    site.run_through_next_visit(0)
     assert site.handovers
 
 

@@ -20,6 +20,7 @@ def test_no_two_answers_contradict_each_other_and_a_return_loses_nothing(model):
         (Model(6, 1, bug="HALF_CONTINUE"), "denied and shown"),
         (Model(4, 1, 2, "COPY_UNCOMMITTED"), "denied and shown"),
         (Model(4, 0, bug="DROP_UNCOMMITTED"), "task is lost"),
+        (Model(6, 0, bug="SEND_BEFORE_THE_SYNC"), "task is lost"),
         (Model(4, 0, bug="SAY_404"), "denied and shown"),
         (Model(4, 0, bug="PERMIT_WHILE_SEALED"), "is delivered"),
         (Model(4, 1, 2, "TAKE_ALL_FROM_ANY"), "denied and shown"),

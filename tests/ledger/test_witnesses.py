@@ -47,6 +47,21 @@ def test_a_mirror_that_has_greeted_is_not_in_step_until_it_holds_the_ledger(
     assert site.outcome("p") == "cancelled"
 
 
+def test_a_site_is_not_fully_protected_while_the_greetings_of_an_empty_mirror_are_lost() -> None:
+    site, mirror = FakeSite(11, robots=0), HOME + 5  # its own mirrors are the five after it
+    site.run(1)
+    site.parted.update(frozenset((owner, mirror)) for owner in site.inducts[:5])
+    site.crash(mirror, "empty", 0.1)
+    site.run(0.8)
+    health = site.get(mirror, "health")
+    assert health.ready and HOME not in (ledger.induct for ledger in health.ledgers)
+    assert site.get(HOME, "health").protection is Protection.FULL, "it can't know"
+    assert health.protection is Protection.DEGRADED and "mirror of induct-0" in health.detail
+    site.parted.clear()
+    site.run(3)
+    assert set(protections(site)) == {Protection.FULL}
+
+
 @pytest.mark.parametrize("first_station", ["off", "restored"])
 def test_former_mirrors_with_new_disks_do_not_vouch_for_the_generation_that_they_were_in(
     first_station: str,

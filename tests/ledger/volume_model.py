@@ -103,6 +103,9 @@ def old_volume(state, model):
                 f"owner writes {NAMES[row]}",
                 changed(state, [0], lambda one, row=row: one._replace(row=row)),
             )
+        if model.bug == "SEND_BEFORE_THE_SYNC" and owner.row == NONE:
+            sent = changed(state, active[1:], lambda one: one._replace(row=SAVED))
+            yield "owner sends, and crashes", changed(sent, [0], lambda one: one._replace(running=False))
         for group in groups(state, active[1:], [1]):
             yield "a mirror copies", changed(state, group, lambda one: owner)
         # An acknowledgement may arrive after its sender has restarted or closed the volume.

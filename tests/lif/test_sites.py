@@ -4,6 +4,7 @@ import pytest
 
 from skerry.admin.site_edits import write_draft
 from skerry.admin.site_folder import SiteFolder
+from skerry.client import Client, Place
 from skerry.model.errors import BadInput
 from skerry.site_plan.succession import check_succession, describe
 from tests.lif.layouts import RACETRACK, own, triangle
@@ -114,3 +115,27 @@ def test_a_running_site_delivers_and_takes_a_new_track_with_a_new_chute(tmp_path
         eventually(lambda: site.submit("P2", "eject-1").is_success)
         site.await_state("P2", "delivered")
         assert site.insist("GET", "/v1/floor").json()["ejects"]["eject-1"] == {"x": 15.5, "y": -2}
+
+
+def test_a_robot_is_drained_to_a_node_and_a_closed_edge_is_shown(tmp_path):
+    sketch = two_belts()
+    sketch.track("C", sketch.node(-9 + 9j, "SPARE"), "A")
+    (tmp_path / "hub.lif").write_text(sketch.text())
+    with (
+        bench(tmp_path, inducts=2, floor=tmp_path / "hub.lif") as site,
+        Client(site.folder, patience_s=90) as hub,
+    ):
+        succeeds("plan", "area", "bay", "--node", "D", "--site", site.folder)
+        succeeds("plan", "close", "--track", "SPARE", "--site", site.folder)
+        with site.editing("site"):
+            pass  # signs the plan
+        site.start(*site.names)
+        floor = hub.floor()
+        assert Place(-9, 9) in {floor.cells[start] for start, _ in floor.closed_steps}
+        assert not {*floor.closed_steps} & {*floor.steps}
+        hub.drain("robot-0", to="bay")
+        eventually(
+            lambda: (one := hub.status().robots[0]).activity == "drained" and one.place == Place(6, -3)
+        )
+        write_draft(folder := SiteFolder(site.folder), folder.plan())
+        assert next_plan(folder).layout.areas == folder.plan().plan.layout.areas

@@ -66,7 +66,14 @@ rows = st.builds(
     permit_round=st.integers(0, 4),
 ).map(lambda row: replace(row, proposed=row.join(row).proposed))
 headers = st.builds(LedgerHeader, *[small] * len(LedgerHeader.__struct_fields__))
-service_states = st.builds(ServiceState, st.just(1), small, st.sampled_from(ServiceMode))
+service_states = st.builds(
+    ServiceState,
+    st.just(1),
+    small | st.sampled_from([1 << 16 | 1, 1 << 16 | 2, 2 << 16 | 1]),
+    st.sampled_from(ServiceMode),
+    st.sampled_from(["", "a"]),
+    st.none() | small,
+)
 
 
 @given(st.one_of(*(st.tuples(entries, entries, entries) for entries in (rows, headers, service_states))))

@@ -29,6 +29,12 @@ def test_a_vehicles_fault_takes_one_byte_more() -> None:
         assert fault.in_words
 
 
+def test_a_later_release_adds_its_level_and_what_it_adds_after_that_is_passed_over() -> None:
+    for fault in (None, *VehicleFault):
+        report = RobotReport(7, 1, 2, None, 3, False, Activity.IDLE, fault=fault, highest_level=2)
+        assert unpack_report(report.pack()) == unpack_report(report.pack() + b"more") == report
+
+
 @given(st.binary(max_size=12))
 def test_any_bytes_are_a_robot_s_report_or_none(packed: bytes) -> None:
     report = unpack_report(packed)

@@ -75,6 +75,15 @@ def test_the_integration_guide_and_the_runbook_are_true(tmp_path):
         site.await_state("P-4", "delivered")
 
 
+def test_the_integration_guide_names_the_address_of_the_site_that_it_makes(tmp_path):
+    page = (ROOT / "docs" / "integration.md").read_text()
+    arguments = re.search(r"^skerry (init .*)", page, re.MULTILINE)[1].split()
+    arguments[arguments.index("--out") + 1] = tmp_path
+    assert skerry(*arguments).returncode == 0
+    endpoints = json.loads((tmp_path / "endpoints.json").read_text())
+    assert f" URL={endpoints['inducts']['induct-0']} " in page
+
+
 def has_a_diversion(belt_file):
     with suppress(BadInput):  # it was copied in the middle of a write
         entries = [value for task, value in _entries_of(belt_file).items() if task.startswith("A#")]

@@ -76,6 +76,39 @@ def test_a_request_does_not_wait_for_a_slow_step_at_each_turn_of_the_event_loop(
     asyncio.run(asyncio.wait_for(main(), 60))
 
 
+def test_while_a_client_waits_the_radio_comes_last_and_a_turn_comes_before_each_sync(monkeypatch):
+    (radio, _air), timers = link(), []
+    runner, station = AsyncStation(lambda: 0.0), Mock(awaits_its_disk=True, gated=lambda reply: reply)
+    station.step.return_value = float("inf")
+
+    async def calls():
+        for _ in range(5):
+            await asyncio.sleep(0)
+        made = [name for name, _, _ in station.mock_calls]
+        station.reset_mock()
+        return made
+
+    async def main():
+        loop, synced = asyncio.get_running_loop(), asyncio.Event()
+        runner.start(station, radio, [])
+        monkeypatch.setattr(loop, "call_later", lambda _, *call: timers.append(partial(*call)) or Mock())
+        assert await calls() == ["step"]
+        runner.ask(station.submit)
+        assert await calls() == ["submit"]
+        station.next_sync.side_effect = lambda _: synced.set()
+        runner.offload(0.0, str, station.next_sync)
+        await synced.wait()
+        assert await calls() == ["turn", "next_sync"]
+        station.awaits_its_disk = False
+        runner.ask(station.submit)
+        assert await calls() == ["submit", "turn"]
+        (rest_of_step,) = timers
+        rest_of_step()
+        assert await calls() == ["step"]
+
+    asyncio.run(asyncio.wait_for(main(), 60))
+
+
 def test_a_slow_commit_is_not_followed_by_a_probe(tmp_path, monkeypatch):
     clock, syncs = Mock(), []
     clock.monotonic = lambda: 10.0 * len(syncs)

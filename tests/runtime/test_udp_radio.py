@@ -41,6 +41,13 @@ def test_the_kernel_wakes_a_node_only_for_another_digest_and_keeps_every_frame(c
     assert wakes(b"\xffabc") and not wakes(b"\xffabd")
 
 
+def test_the_interface_may_be_given_by_its_host_s_name():
+    channel = "239.255.83.75", own_address()[1]
+    sender, hearer = (UdpRadio(channel, "localhost", 1200, 6000) for _ in range(2))
+    sender.send(b"hello")
+    assert eventually(hearer.drain, 10) == [b"hello"]
+
+
 def test_an_interface_that_is_not_this_machines_is_named():
     """It may be there at the next start, so that is no bad input."""
     with pytest.raises(RunFailed, match=r"192\.0\.2\.77"):

@@ -57,3 +57,26 @@ def test_only_a_fifo_belt_keeps_the_order_of_parcels_that_are_tied_in_the_auctio
     simulation.run()
     left = [handover.task for handover in simulation.writer.history().of(events.Handover)]
     assert sorted(left) == sorted(tasks) and (left == tasks) == (belt == "fifo")
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_a_robot_that_makes_way_in_a_dead_end_lets_the_capable_one_in(seed):
+    rows = [
+        ".v@@>>>>>>>>>>>>^>>>>>>.@..@",
+        "S>@@>>>>>>>>>>>>^>>>>>>>@>@@",
+        "..@@............^..S....@v.@",
+        "..@@......S.....^.......@v@@",
+        ".S.............S^.......@v.@",
+        "..@@.....S......^.......@v.@",
+        "................^.......@v.@",
+        "@@..@@@@@@.@....@@@@@@@@@@@@",
+        "@@@..@@@@@@@@.@@@@@@SE.@@@@@",
+        "................^.......@.@.",
+    ]
+    fleet = "fleet = {robots = 2, oversize_share = 0.5, speed_m_s = [2, 2]}"
+    simulation = site(rows, f"seed = {seed}\ndrain_s = 400\n{fleet}\n[traffic]")
+    for number in range(6):
+        requires = () if number % 3 == 2 else ("oversize",)
+        simulation.client.add(Arrival(30.0 + number, f"p{number}", INDUCT, EJECT, 1800.0, requires=requires))
+    assert simulation.run()
+    assert len(simulation.writer.history().of(events.Drop)) == 6

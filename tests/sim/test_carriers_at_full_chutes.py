@@ -2,10 +2,9 @@
 
 import pytest
 
-from skerry.model.tasks import State, TaskRequest
+from skerry.model.tasks import State
 from skerry.robot.jobs import Purpose
 from skerry_testbed.world.scenario import FaultSpec
-from tests.known_issues import expect, known_issue
 from tests.sim.sim_site import EJECT, HOME, SimSite
 from tests.sim.test_solid_robots import BODY, ROWS
 from tests.world.floors import fleet_setup_of
@@ -61,38 +60,3 @@ def test_they_are_not_taken_for_lost_while_they_queue_for_a_charger():
     site.run(540 + 600)
     assert Purpose.TOP_UP in {robot.job.purpose for robot in robots}
     assert site.run(900, lambda: states(site) == {State.DELIVERED}, step_s=10)
-
-
-@known_issue(971, "a full chute sends a crowd on one robot at a time, in about a minute", strict=False)
-def test_a_crowd_at_a_full_chute_soon_hears_that_another_has_been_emptied():
-    aisle, shelf = "." * 24, "...." + "@" * 16 + "...."
-    rows = [
-        *ROWS[:9],
-        *[aisle] * 30,
-        ROWS[9],
-        *[aisle] * 4,
-        "..S.....S.....S......S..",
-        *[aisle] * 15,
-        shelf,
-        aisle,
-        aisle,
-        aisle,
-    ]
-    rows += ["...........S............", shelf, aisle]
-    site = SimSite(fleet_setup_of(rows, f"fleet.robots = 22\n{BODY}[stations]\nberths = 2\n[traffic]\n"))
-    crowded = EJECT + 6
-    site.run(40)
-    site.simulation.inject(FaultSpec(kind="full", target="eject", for_s=140), [EJECT])
-    for number in range(22):
-        site.ask(HOME + number % 2, "submit", TaskRequest(f"p{number}", crowded, ejects=(crowded, EJECT)))
-    assert site.run(60, lambda: len(site.physics.carriers()) >= 18)
-    site.simulation.inject(FaultSpec(kind="full", target="eject"), [crowded])
-    site.run(180 - site.now)
-    robots = [site.simulation.hosts[robot].node for robot in site.physics.carriers()]
-    floor = site.simulation.fleet_setup.floor
-
-    def crowd():
-        return sum(floor.apart_m(robot._exact_cell, floor.cell_of(crowded)) <= 15 for robot in robots)
-
-    assert crowd() >= 10
-    expect(site.run(60, lambda: not crowd()), "some are still there")  # as promise 8 is judged

@@ -116,7 +116,8 @@ def test_a_drained_robot_hears_its_undoing_though_the_station_at_which_it_parked
     site.run(1)
     assert site.ask(HOME, "drain_robot", 0, True).code is StatusCode.OK
     site.run(60)
-    assert site.physics.docked(0, HOME, site.now) and site.simulation.hosts[0].node.drained
+    assert site.run(35, lambda: site.physics.docked(0, HOME, site.now), step_s=0.2)  # it comes to ask
+    assert site.simulation.hosts[0].node.drained
     site.crash(HOME)
     assert site.ask(other, "retire", HOME).code is StatusCode.OK
     site.run(10)
@@ -200,3 +201,15 @@ def test_the_highest_priority_at_one_belt_leaves_no_other_without_robots_for_an_
         fill_the_belt()
         site.run(30)
     assert site.ask(other, "read", other, "low").status.reason is None
+
+
+def test_the_only_capable_robot_has_no_radio_and_does_not_stay_behind_an_idle_one() -> None:
+    rows = ["E.....E.....E", "." * 13, "......S......"]
+    fleet_setup = fleet_setup_of(rows, "fleet = {robots = 5, oversize_share = 0.2}\nstations.swap_s = 1")
+    site, inducts = SimSite(fleet_setup), fleet_setup.inducts
+    site.run(30)
+    for kind in ("deaf", "mute"):
+        site.simulation.inject(FaultSpec(kind=kind), list(fleet_setup.capabilities))
+    for induct in inducts:
+        site.ask(induct, "submit", TaskRequest("big", EJECT, requires=("oversize",)))
+        assert site.run(600, lambda at=induct: site.has_ended("big", at), step_s=10)

@@ -2,6 +2,8 @@
 
 import pytest
 
+from skerry.robot.traffic import road_map_of
+from skerry.robot.traffic.trail import Trail
 from tests.traffic.drivers import Fleet
 from tests.traffic.test_navigator import HALL, TWO_BERTHS, bay_of
 
@@ -112,3 +114,27 @@ def test_dead_ends_that_lie_too_close_for_a_place_to_wait_each_share_those():
     fleet = Fleet(rows, [(x, 7) for x in range(2, 10, 2)], "[traffic]\nline = 3")
     stops = [stop for chute in fleet.floor.ejects for stop in (*fleet.floor.inducts, chute)]
     assert max(fleet.shuttle(900, stops)) < 150
+
+
+def test_a_herd_of_spare_robots_thins_out_at_a_bay_that_the_map_does_not_show_to_be_busy(monkeypatch):
+    """On a floor with many belts no bay is a bottleneck, though the last backlog draws a whole fleet."""
+    rows = [*["." * 40] * 10, "." * 38 + "E.", *["." * 40] * 16, "S" + "." * 39]
+    fleet = Fleet(rows, [(x, y) for x in range(2, 26, 4) for y in range(1, 26, 3)], TWO_BERTHS)
+    road_map = road_map_of(fleet.floor, fleet.setup.equipment)
+    monkeypatch.setattr(road_map, "is_near_a_bottleneck", bytes(fleet.floor.ground.size))
+    trails, held = {}, set()
+    for robot, cell in zip(fleet.robots, fleet.setup.start_cells, strict=True):
+        robot.turns, trails[robot] = robot.turns._replace(awaited=False), Trail(fleet.floor.apart_m, cell, 0)
+        robot.go(fleet.floor.inducts[0])
+    may_stand = {*fleet.layout.parking, *road_map.bay_at[fleet.floor.inducts[0]].cells}
+
+    def watch():
+        for robot, trail in trails.items():
+            trail.extend(robot.cells[-1], fleet.now)
+            if robot.cells[-1] in may_stand:
+                trail.since = fleet.now
+            if fleet.now > trail.since + 30:
+                held.add(robot)
+
+    fleet.run(100, watch)
+    assert len(held) <= 5

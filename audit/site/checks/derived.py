@@ -60,6 +60,8 @@ def check_derived(judge: Judge) -> None:
         follow("B10", task.name, ABOUT_ANSWERS)
         if any(one.get("in_batch") for one in task.requests):
             follow("T8", task.name, ABOUT_ANSWERS)
+        if any(one.get("labelled") for one in task.requests):
+            follow("A6", task.name, ABOUT_ANSWERS)
         if not task.saved:
             continue
         for promise in judge.story["about"]:

@@ -101,9 +101,9 @@ def check_commands(judge: Judge) -> None:
     changes = [one for one in judge.of["command"] if one.get("change") not in (None, "retire", "rival")]
 
     def versions(survey: Event) -> dict[str, int]:
-        return {
-            node: int(version) for node, version in re.findall(r"^(\S+): version (\d+)", survey["text"], re.M)
-        }
+        """A node that has a label is shown as `LABEL (name)`."""
+        found = re.findall(r"^(?:\S+ \()?([\w-]+)\)?: version (\d+)", survey["text"], re.M)
+        return {node: int(version) for node, version in found}
 
     for survey in surveys:
         newest = int(re.findall(r"is version (\d+)", survey["text"])[0])

@@ -4,6 +4,7 @@ A story only acts. What it shows is for the checks to say, from the record.
 """
 
 from audit.site.stories import (
+    archives,
     captures,
     chutes,
     clocks,
@@ -11,8 +12,10 @@ from audit.site.stories import (
     disks,
     evacuations,
     failing_hardware,
+    hardware,
     held_transfers,
     late_copies,
+    maintenance,
     operations,
     other_sites,
     outages,
@@ -39,6 +42,7 @@ from audit.site.stories.stage import STORIES, Stage
 __all__ = [
     "STORIES",
     "Stage",
+    "archives",
     "captures",
     "chutes",
     "clocks",
@@ -46,8 +50,10 @@ __all__ = [
     "disks",
     "evacuations",
     "failing_hardware",
+    "hardware",
     "held_transfers",
     "late_copies",
+    "maintenance",
     "operations",
     "other_sites",
     "outages",

@@ -96,7 +96,8 @@ def lost_carrier(stage: Stage) -> None:
 
 def _problems(stage: Stage, station: str) -> tuple[int | None, list[str]]:
     status, text = stage.site.command("status", "--json", quiet=True)
-    return status, [one["kind"] for one in json.loads(text)["problems"] if one["node"] == station]
+    problems = [one for alarm in json.loads(text)["problems"] for one in (alarm, *alarm["also"])]
+    return status, [one["kind"] for one in problems if one["node"] == station]
 
 
 @story()

@@ -1,5 +1,6 @@
 """What every story has at hand: a site, its clients, and ways to wait for it."""
 
+import json
 import random
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -146,3 +147,8 @@ def carried(stage: Stage, writer: Writer, station: str) -> Parcel:
     parcel = stage.save(writer, station)
     need(stage.warehouse.wait_for(parcel), "no delivery")
     return parcel
+
+
+def note_alarms(stage: Stage, why: str, **notes: Any) -> None:
+    status = json.loads(stage.site.command("status", "--json", quiet=True)[1])
+    stage.record.add("alarms", why=why, problems=status["problems"], **notes)

@@ -1,4 +1,4 @@
-"""Tries an open driver against its port's contract (docs/drivers.md).
+"""Tries an open driver against its port's contract (docs/hardware.md).
 
 Each port has a generator that says what it is about to try, and then tries it. It raises if the driver fails.
 Nothing moves unless `may_move`.

@@ -1,17 +1,22 @@
 """Reads the operator's `site.toml` and map into the draft of a plan. Nodes never act on these two files."""
 
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
+import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from skerry.admin.locations import check_zone
 from skerry.admin.site_floor import site_floor
 from skerry.model.api_tokens import ApiToken
 from skerry.model.capabilities import check_capability
 from skerry.model.errors import BadInput
-from skerry.model.floor import Floor
+from skerry.model.floor import Cell, Floor
+from skerry.model.node_labels import check_label
 from skerry.model.node_names import NodeId, id_of, name_of, prefix_of
+from skerry.model.parking_areas import AREA_CELLS_MAX, check_area_name
 from skerry.runtime.config_files import NodeTable, Positive, SiteFile, address_of, blaming, convert, read_file
 from skerry.site_plan import Draft, Member, MemberStatus, Settings
 from skerry.site_plan.link_keys import is_public_key
@@ -49,6 +54,11 @@ def read_draft(path: Path) -> Draft:
         _check_every_letter_is_named(nodes, floor, site.floor.map)
     with blaming(path, "floor.closed"):
         layout = _layout(floor, [aisle for aisle in site.floor.closed if not isinstance(aisle, str)])
+    areas = []
+    for name, parts in sorted(site.floor.areas.items()):
+        with blaming(path, f"floor.areas.{name}"):
+            areas.append((check_area_name(name), cells_of_area(floor, parts)))
+    layout = replace(layout, areas=tuple(areas))
     return Draft(layout, nodes, _settings(site, path), _tokens(site, path), edited_from=site.edited_from)
 
 
@@ -70,7 +80,7 @@ def _tokens(site: SiteFile, path: Path) -> dict[str, ApiToken]:
 
 def _member(kind: str, table: NodeTable, floor: Floor) -> Member:
     needed = (*LINKS[kind], *(("at",) if kind in LETTERS else ()))
-    for key in (key for key in NodeTable.__struct_fields__ if key != "public_key"):
+    for key in (key for key in NodeTable.__struct_fields__ if key not in ("public_key", "label")):
         given = getattr(table, key) is not None
         if key in needed and not given:
             raise BadInput(f"missing required field `{key}`")
@@ -92,7 +102,9 @@ def _member(kind: str, table: NodeTable, floor: Floor) -> Member:
     member = Member(
         cell=cell, status=status, zone=zone, **{link: getattr(table, link) for link in LINKS[kind]}
     )
-    member = replace(member, heading_deg=table.heading_deg)
+    member = replace(
+        member, heading_deg=table.heading_deg, label=check_label(table.label) if table.label else ""
+    )
     return replace(member, capabilities=tuple(sorted(map(check_capability, set(table.capabilities or ())))))
 
 
@@ -118,12 +130,30 @@ def _check_every_letter_is_named(nodes: dict[NodeId, Member], floor: Floor, map_
             )
 
 
-def _layout(floor: Floor, closed: list[tuple[int, int, int, int]]) -> Layout:
-    free = floor.free.copy()
-    for x1, y1, x2, y2 in closed:
-        floor.cell_at(x1, y1), floor.cell_at(x2, y2)
-        free[min(y1, y2) : max(y1, y2) + 1, min(x1, x2) : max(x1, x2) + 1] = False
-    return replace(Layout.of(floor), free=Layout.pack(free))
+def _layout(floor: Floor, aisles: list[tuple[int, int, int, int]]) -> Layout:
+    closed = floor.free & _covered(floor, aisles)
+    cells = tuple(np.flatnonzero(closed).tolist())
+    return replace(Layout.of(floor), free=Layout.pack(floor.free & ~closed), closed_cells=cells)
+
+
+def cells_of_area(floor: Floor, parts: Iterable[tuple[int, int, int, int] | str]) -> tuple[Cell, ...]:
+    cells = np.flatnonzero(_covered(floor, parts))
+    if not 0 < cells.size <= AREA_CELLS_MAX:
+        raise BadInput(f"expected an area of 1 to {AREA_CELLS_MAX:,} cells, not {cells.size:,}")
+    return tuple(cells.tolist())
+
+
+def _covered(floor: Floor, parts: Iterable[tuple[int, int, int, int] | str]) -> NDArray[np.bool_]:
+    """Each part is two opposite corners on a map, or the id of a LIF layout's node."""
+    covered = np.zeros_like(floor.free)
+    for part in parts:
+        if isinstance(part, str):
+            covered.flat[floor.ground.cell_at(part)] = True
+        else:
+            x1, y1, x2, y2 = part
+            floor.cell_at(x1, y1), floor.cell_at(x2, y2)
+            covered[min(y1, y2) : max(y1, y2) + 1, min(x1, x2) : max(x1, x2) + 1] = True
+    return covered
 
 
 def _settings(site: SiteFile, path: Path) -> Settings:

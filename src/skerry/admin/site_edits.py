@@ -4,7 +4,7 @@ import itertools
 import re
 import secrets
 import tomllib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -18,7 +18,7 @@ from tomlkit.exceptions import TOMLKitError
 
 from skerry.admin.locations import check_zone
 from skerry.admin.new_site import draw_on_map
-from skerry.admin.plan_draft import LINKS, read_draft
+from skerry.admin.plan_draft import LINKS, cells_of_area, read_draft
 from skerry.admin.site_floor import FloorFile, lif_file_of, site_floor
 from skerry.admin.site_folder import SiteFolder, write_file, write_toml
 from skerry.model.api_tokens import ApiToken, Role
@@ -27,6 +27,7 @@ from skerry.model.errors import BadInput
 from skerry.model.floor import Floor, map_text, read_floor
 from skerry.model.lif import is_lif
 from skerry.model.node_names import Kind, id_of, kind_of, name_of, prefix_of
+from skerry.model.parking_areas import check_area_name
 from skerry.runtime.config_files import SiteFile, read_file
 from skerry.site_plan import MemberStatus, SignedPlan, SitePlan
 
@@ -71,6 +72,12 @@ def set_zone(folder: SiteFolder, zone: str, stations: Iterable[str]) -> None:
             _table(folder, site, name)["zone"] = zone
 
 
+def set_label(folder: SiteFolder, name: str, label: str) -> None:
+    folder.check_label_is_free(label, name)
+    with editing(folder) as site:
+        _table(folder, site, name)["label"] = label
+
+
 def set_aisle_closed(folder: SiteFolder, aisle: Aisle | str, closed: bool) -> None:
     """On a LIF layout, the aisle is the id of a node or an edge."""
     read = read_file(folder.draft_file, SiteFile)
@@ -84,6 +91,19 @@ def set_aisle_closed(folder: SiteFolder, aisle: Aisle | str, closed: bool) -> No
         if not closed and this not in aisles:
             raise BadInput(f"{folder.draft_file}: floor.closed: has no {this}, only {aisles}")
         site["floor"]["closed"] = [other for other in aisles if other != this] + [this] * closed
+
+
+def set_area(folder: SiteFolder, name: str, parts: Sequence[Aisle | str]) -> None:
+    """With no parts, it removes the area."""
+    read = read_file(folder.draft_file, SiteFile)
+    if parts:
+        cells_of_area(site_floor(folder.draft_file, read), parts)
+    elif name not in read.floor.areas:
+        raise BadInput(f"{folder.draft_file}: floor.areas: has no {name!r}")
+    areas = {**read.floor.areas, check_area_name(name): parts}
+    with editing(folder) as site:
+        site["floor"]["areas"] = table = tomlkit.inline_table()
+        table.update({one: list(its_parts) for one, its_parts in areas.items() if its_parts})
 
 
 def add_token(folder: SiteFolder, name: str, role: Role) -> str:
@@ -161,6 +181,8 @@ def write_draft(folder: SiteFolder, signed: SignedPlan) -> list[Path]:
             keys["closed"] = True
         if member.heading_deg is not None:
             keys["heading_deg"] = member.heading_deg
+        if member.label:
+            keys["label"] = member.label
         if member.zone:
             keys["zone"] = member.zone
         if member.capabilities:
@@ -168,7 +190,7 @@ def write_draft(folder: SiteFolder, signed: SignedPlan) -> list[Path]:
     map_name = table.map.name if table.map.parent == folder.path else str(table.map.absolute())
     document = _without_none(to_builtins(plan.settings)) | {
         "edited_from": plan.draft_id,
-        "floor": {"map": map_name, **file.table},
+        "floor": {"map": map_name, **file.table, **_areas_of(plan.floor())},
         "tokens": to_builtins(plan.tokens),
         "nodes": nodes,
     }
@@ -182,9 +204,10 @@ def write_draft(folder: SiteFolder, signed: SignedPlan) -> list[Path]:
 
 def _map_of(plan: SitePlan, old_map: Path) -> FloorFile:
     free = plan.layout.free_cells()
-    # A plan doesn't tell a closed aisle from shelving. What the old map has as floor counts as an aisle.
+    # An earlier release's plan names no closed cells. What the old map has as floor then counts as an aisle.
     old = read_floor(old_map).free
-    ground = free | old if old.shape == free.shape else free
+    ground = free | old if old.shape == free.shape and not plan.layout.closed_cells else free.copy()
+    ground.flat[list(plan.layout.closed_cells)] = True
     inducts, ejects = (
         [member.cell for member in plan.existing(kind).values() if member.cell is not None]
         for kind in (Kind.INDUCT, Kind.EJECT)
@@ -192,6 +215,17 @@ def _map_of(plan: SitePlan, old_map: Path) -> FloorFile:
     floor = Floor(ground, inducts, ejects, chargers=plan.layout.chargers, marks=plan.layout.marked_cells())
     table = {"cell_m": plan.layout.cell_m, "closed": _rectangles(ground & ~free)}
     return FloorFile(floor, map_text(floor.rows()).encode(), table)
+
+
+def _areas_of(floor: Floor) -> dict[str, object]:
+    """The key `areas` of the table [floor], if it has any."""
+    areas: dict[str, object] = {}
+    for name, cells in floor.areas.items():
+        covered = np.zeros_like(floor.free)
+        covered.flat[list(cells)] = True
+        nodes = (floor.ground.at(cell) for cell in cells if floor.free.flat[cell])
+        areas[name] = list(nodes) if floor.tracks else _rectangles(covered)
+    return {"areas": areas} if areas else {}
 
 
 def _keep_copy(path: Path, suffix: str) -> Path:

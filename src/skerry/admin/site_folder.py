@@ -7,7 +7,7 @@ NAME.toml               one node's own settings
 NAME.key                one node's own secret, which only its machine needs
 api.token               the operator's token for the HTTP API; no node needs it
 new-tokens.json         the API tokens that the last growth has made (`token_renewal.py`), for the clients
-endpoints.json          where clients find the induct stations and the mirrors
+endpoints.json          where clients find the induct stations and the mirrors, and the nodes' labels
 """
 
 import json
@@ -17,19 +17,23 @@ import secrets
 from codecs import BOM_UTF8
 from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
+from typing import Any
 
 import tomlkit
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
 
 from skerry.admin import token_renewal
 from skerry.admin.plan_draft import read_draft
 from skerry.admin.token_renewal import Renewal
 from skerry.model.api_tokens import token_hash
 from skerry.model.errors import BadInput, as_bad_input
+from skerry.model.formats import FORMAT
 from skerry.model.ground import At
+from skerry.model.node_labels import NO_LABELS, NodeLabels, check_label, could_be_label
 from skerry.model.node_names import Kind, NodeId, name_of, prefix_of
-from skerry.runtime.config_files import blaming, read_keys, read_plan
-from skerry.site_plan import Draft, SignedPlan, SitePlan, successor
+from skerry.runtime.config_files import SiteFile, blaming, read_file, read_keys, read_plan
+from skerry.site_plan import Draft, SignedPlan, SitePlan, describe, successor
 from skerry.site_plan.link_keys import KEY_BYTES, public_key_of, with_radio_key
 from skerry.site_plan.seal import site_of
 
@@ -53,11 +57,36 @@ class SiteFolder:
     def plan(self) -> SignedPlan:
         return read_plan(self.plan_file)
 
+    def name_of(self, text: str) -> str:
+        """The name of the node with this name or label, which may be one that is not yet applied."""
+        labels = self.plan().plan.labels if could_be_label(text) else NO_LABELS
+        if could_be_label(labels.name(text)) and self.draft_file.exists():
+            text = self._draft_labels().name(text)
+        return name_of(labels.node(text))
+
+    def check_label_is_free(self, label: str, name: str) -> None:
+        if (other := self._draft_labels().name(check_label(label))) not in (label, name):
+            raise BadInput(f"{other} has the label {label}: give it another first")
+
+    def _draft_labels(self) -> NodeLabels:
+        tables = read_file(self.draft_file, SiteFile).nodes
+        return NodeLabels({name: str(table["label"]) for name, table in tables.items() if "label" in table})
+
     def next_plan(self, earlier: Sequence[SignedPlan]) -> SitePlan:
         """What `site.toml` and the map ask for, as the successor of these plans."""
         draft = read_draft(self.draft_file)
         with blaming(self.draft_file):
             return successor(draft, [signed.plan for signed in earlier])
+
+    def unapplied_edit(self, signed: SignedPlan) -> str:
+        """One way in which `site.toml` or its map differs from this plan, or nothing."""
+        try:
+            as_if_signed_now = replace(signed.plan, format=FORMAT)
+            changes = describe(as_if_signed_now, self.next_plan([signed])) if self.draft_file.exists() else []
+        except BadInput as error:
+            changes = [str(error)]
+        differs = f"{self.draft_file} or its map differs from plan version {signed.version}"
+        return f"{differs}: {changes[0]}" if changes else ""
 
     def edited_from(self) -> str:
         """The `draft_id` of the plan that `site.toml` last agreed with."""
@@ -142,6 +171,8 @@ class SiteFolder:
         for node, own in signed.plan.existing(Kind.INDUCT).items():
             url = f"{schemes.get(name_of(node), default)}://{own.http}"
             endpoints.setdefault(f"{prefix_of(node)}s", {})[name_of(node)] = url
+        labels = {"labels": signed.plan.labels.current, "former_labels": signed.plan.labels.former}
+        endpoints = {key: value for key, value in (endpoints | labels).items() if value or key not in labels}
         return json.dumps(endpoints, indent=2).encode()
 
     def has_key_in_use(self, node: NodeId, plan: SitePlan) -> bool:
@@ -157,17 +188,20 @@ class SiteFolder:
         write_file(path, "".join(f"{key.hex()}\n" for key in keys).encode(), secret=True)
         return public_key_of(secret).hex()
 
-    def write_node_file(self, node: NodeId, site: str, host: str, start: At | None) -> Path:
-        """`start` is where a robot's bench vehicle first stands."""
-        name = name_of(node)
+    def write_node_file(
+        self, node: NodeId, site: str, host: str, start: At | None, own: Mapping[str, Any] | None = None
+    ) -> Path:
+        """`start` is where a robot's bench vehicle first stands. `own` has keys that replace the defaults."""
+        name, own = name_of(node), dict(own or {})
         keys: dict[str, object] = {"name": name, "site_id": site, "plan": self.plan_file.name}
         keys |= {"key_file": f"{name}.key", "disk": f"state/{name}.db"}
         if prefix_of(node) == "induct":
             keys |= {"belt_memory": f"state/{name}.belt", "radio_interface": host}
         elif prefix_of(node) == "robot":
             keys |= {"deck_memory": f"state/{name}.deck", "radio_interface": host}
-            keys |= {"vehicle": {"kind": "bench", "start": start, "speed_m_s": 1.5}}
-        write_toml(path := self.path / f"{name}.toml", keys)
+            if (vehicle := own.get("vehicle", {})).get("kind", "bench") == "bench":
+                own["vehicle"] = {"kind": "bench", "start": start, "speed_m_s": 1.5} | vehicle
+        write_toml(path := self.path / f"{name}.toml", keys | own)
         return path
 
 

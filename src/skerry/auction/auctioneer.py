@@ -302,7 +302,7 @@ class DefaultAuctioneer:
             self._adviser.advise(logical_now_s)
         if self._parcels and now >= self._reorder_at and self._bids.may_reorder(logical_now_s):
             self._reorder_at = now + _REORDER_EVERY_S
-            self._bids.reorder(self._demand.inbound(logical_now_s), logical_now_s)
+            self._bids.reorder(self._demand.running(logical_now_s), logical_now_s)
 
     def _has_room_again(self, now: float, logical_now_s: float) -> bool:
         if not self._held_back or now < self._readmit_at:
@@ -361,7 +361,9 @@ class DefaultAuctioneer:
         return listed
 
     def _advertise(self, now: float, logical_now_s: float) -> None:
-        parcels = [OnBelt(now - parcel.rank_s, parcel.requires) for parcel in self._parcels.values()]
+        """A parcel that has been awarded is left out, as its robot is."""
+        waiting = (parcel for parcel in self._parcels.values() if parcel.awarded is None)
+        parcels = [OnBelt(now - parcel.rank_s, parcel.requires) for parcel in waiting]
         advertised = self._demand.update(parcels, logical_now_s)
         if advertised and not self._gossip.neighbours.count:
             # If it is deaf, it is heard, so nobody comes to look, but it can't hear what they lack.

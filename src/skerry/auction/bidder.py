@@ -15,7 +15,7 @@ from skerry.auction.trip_times import basis_of_bids
 from skerry.model.floor import Cell
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext, Radio
-from skerry.model.strategy import Availability
+from skerry.model.strategy import Availability, ChuteNews
 from skerry.net.radio.logical_clock import LAST_TIME_S
 
 _LISTEN_S = 0.5
@@ -111,13 +111,13 @@ class DefaultBidder(BidderSteps):
     def on_silent_dock(self, induct: NodeId, now: float) -> None:
         self._planner.on_silent_dock(induct, now, self._gossip.clock.at(now))
 
-    def on_blocked_chute(self, chute: NodeId, now: float) -> None:
+    def report_chute(self, chute: NodeId, news: ChuteNews, now: float) -> None:
         logical_now_s = self._gossip.clock.at(now)
-        advert = Unusable(chute, self._adverts.next_stamp_s(chute, logical_now_s))
+        advert = Unusable(chute, self._adverts.next_stamp_s(chute, logical_now_s), news is ChuteNews.CROWDED)
         self._gossip.advertise(advert.pack(), logical_now_s)
 
-    def hears_of_blocked_chute(self, chute: NodeId, now: float) -> bool:
-        return self._adverts.is_blocked(chute, self._gossip.clock.at(now))
+    def news_of(self, chute: NodeId, now: float) -> ChuteNews | None:
+        return self._adverts.news_of(chute, self._gossip.clock.at(now))
 
     def dock_sync(self, now: float) -> bytes:
         me = self._context.me

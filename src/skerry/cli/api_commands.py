@@ -17,6 +17,8 @@ from typing import Any
 import click
 from msgspec import to_builtins
 
+from skerry.cli.node_status import node_in_words, read_node
+from skerry.cli.site_options import ca_option, site_option_with
 from skerry.cli.site_status import hub_in_words, read_hub
 from skerry.cli.task_words import all_gone_in_words, evacuation_in_words, tasks_in_words
 from skerry.client import Client, Found, Refused, Reply, SortPlan, Task, Unknown
@@ -25,6 +27,8 @@ from skerry.client.replies import NO_ANSWER
 from skerry.client.sort_plan import route_fields
 from skerry.client.transport import task_path
 from skerry.model.csv_file import names_in
+from skerry.model.errors import BadInput
+from skerry.model.node_labels import NO_LABELS, NodeLabels, looks_like_a_name
 from skerry.model.node_names import name_of
 from skerry.model.task_id import NEWEST, parse_task
 from skerry.model.tasks import State
@@ -44,15 +48,8 @@ def site_command(command: Callable[..., int]) -> click.Command:
     """Gives a function a `Client` and `as_json`, and exits with the status that it returns."""
 
     @click.command(context_settings={"show_default": True})
-    @click.option(
-        "--site",
-        type=click.Path(path_type=Path),
-        default=".",
-        envvar="SKERRY_SITE",
-        show_envvar=True,
-        help="An endpoints.json, or its folder.",
-    )
-    @click.option("--ca", type=click.Path(path_type=Path), help="Trust this certificate, for TLS.")
+    @site_option_with()
+    @ca_option
     @click.option("--patience", default=10.0, help="Seconds for which to repeat a request with no answer.")
     @click.option("--json", "as_json", is_flag=True, help="Print the answer as JSON.")
     @functools.wraps(command)
@@ -62,9 +59,9 @@ def site_command(command: Callable[..., int]) -> click.Command:
                 command(Client(site, ca, patience, os.environ.get("SKERRY_TOKEN")), as_json, **arguments)
             )
         except Refused as refusal:
-            sys.exit(_print(Reply.problem(refusal.status, refusal.detail), as_json))
+            sys.exit(print_reply(Reply.problem(refusal.status, refusal.detail), as_json))
         except Unknown as doubt:
-            sys.exit(_print(Reply.problem(NO_ANSWER, str(doubt)), as_json))
+            sys.exit(print_reply(Reply.problem(NO_ANSWER, str(doubt)), as_json))
 
     return run
 
@@ -75,22 +72,22 @@ def exit_status(reply: Reply) -> int:
     return 3 if reply.unknown else 2 if reply.status in _BAD_INPUT else 1
 
 
-def _print(reply: Reply, as_json: bool) -> int:
+def print_reply(reply: Reply, as_json: bool, labels: NodeLabels = NO_LABELS) -> int:
     if as_json:
         click.echo(json.dumps(reply.body))
     elif reply.ok:
-        click.echo(_in_words(reply.body))
+        click.echo(_in_words(reply.body, labels))
     else:
-        click.echo(f"skerry: {reply.status or 'unknown'}: {reply.body['detail']}", err=True)
+        click.echo(f"skerry: {reply.status or 'unknown'}: {labels.in_text(reply.detail)}", err=True)
     return exit_status(reply)
 
 
 def _client_command(command: Callable[..., Reply]) -> click.Command:
     @functools.wraps(command)
-    def print_reply(client: Client, as_json: bool, **arguments: object) -> int:
-        return _print(command(client, **arguments), as_json)
+    def run(client: Client, as_json: bool, **arguments: object) -> int:
+        return print_reply(command(client, **arguments), as_json, client.labels)
 
-    return site_command(print_reply)
+    return site_command(run)
 
 
 def _route_options(command: Callable[..., Reply]) -> Callable[..., Reply]:
@@ -111,7 +108,7 @@ def _route_options(command: Callable[..., Reply]) -> Callable[..., Reply]:
         **arguments: object,
     ) -> Reply:
         required = names_in(*requires) if requires else None
-        plan = None if sort_plan is None else SortPlan(sort_plan)
+        plan = None if sort_plan is None else SortPlan(sort_plan, client.labels)
         route = functools.partial(route_fields, names_in(*eject), overflow, destination, required, plan)
         route(())
         return command(client, route=route, **arguments)
@@ -119,14 +116,16 @@ def _route_options(command: Callable[..., Reply]) -> Callable[..., Reply]:
     return with_route
 
 
-def _in_words(body: Any) -> str:
+def _in_words(body: Any, labels: NodeLabels) -> str:
     if "stations" in body:
-        return hub_in_words(body)
+        return hub_in_words(body, labels)
+    if "node" in body:
+        return node_in_words(body, labels)
     if "in_doubt" in body:
-        return evacuation_in_words(body)
+        return evacuation_in_words(body, labels)
     if "state" not in body:
-        return str(body["detail"])
-    return tasks_in_words(body)
+        return labels.in_text(str(body["detail"]))
+    return tasks_in_words(body, labels)
 
 
 def _change(
@@ -178,14 +177,25 @@ def submit(client: Client, task: str, induct: str, attempt: int, route: Body, **
 
 
 @_client_command
-@click.argument("task", required=False)
+@click.argument("task", required=False, metavar="[BARCODE|NODE]")
 @_whose
 @_which
-def status(client: Client, task: str | None, induct: str | None, attempt: int) -> Reply:
-    """Show every task with a barcode, or with none, the stations, the fleet and what is wrong."""
-    if task is not None:
+@click.option("--node", metavar="NAME", help="Show this node, even if a parcel's barcode reads the same.")
+def status(client: Client, task: str | None, induct: str | None, attempt: int, node: str | None) -> Reply:
+    """Show a barcode's tasks, or one node, or else the stations, the fleet and what is wrong."""
+    if node is not None and (task or induct or attempt):
+        raise BadInput("--node goes with no barcode, --induct or --attempt")
+    if task is None:
+        return (
+            read_hub(client, induct and client.labels.name(induct))
+            if node is None
+            else read_node(client, client.name_of(node))
+        )
+    if induct or attempt or not looks_like_a_name(name := client.labels.name(task)):
         return show(find_tasks(client, task, induct, attempt))
-    return read_hub(client, induct)
+    client.transport.patience_s = 0.0  # a dead station is not waited for, since a node is far likelier meant
+    found = find_tasks(client, task, None, NEWEST)
+    return show(found) if found.tasks or found.gone else read_node(client, name.lower())
 
 
 @_client_command
@@ -216,19 +226,11 @@ def redirect(
 @click.argument("csv")
 def sort_plan(client: Client, csv: str) -> Reply:
     """Check that the site can serve every destination of a sort plan."""
-    plan = SortPlan(csv)
+    plan = SortPlan(csv, client.labels)
     if faults := list(plan.faults_on(client.floor())):
         more = [f"and {len(faults) - _FAULTS_LISTED:,} more"] * (len(faults) > _FAULTS_LISTED)
         return Reply.problem(422, "\n  ".join([f"{csv}:", *faults[:_FAULTS_LISTED], *more]))
     return Reply(200, {"detail": f"{csv}: the site can serve all of its destinations ({len(plan):,})"})
-
-
-@_client_command
-@click.argument("node")
-@click.option("--undo", is_flag=True, help="Put it back in service.")
-def drain(client: Client, node: str, undo: bool) -> Reply:
-    """Take a robot, an induct station or a chute out of service. It finishes what it has."""
-    return client.ask_to_drain(node, not undo)
 
 
 @_client_command

@@ -6,19 +6,25 @@ from pathlib import Path
 
 import click
 
+from skerry.cli.site_options import ca_option
 from skerry.console.server import run
 from skerry.console.site_server import site_application
 from skerry.model.errors import as_bad_input
+
+CONSOLE_PORT = 7380
 
 
 @click.command(context_settings={"show_default": True})
 @click.argument("site", type=click.Path(path_type=Path), default=".", envvar="SKERRY_SITE")
 @click.option("--listen", metavar="ADDRESS", default="127.0.0.1", help="Other machines need a token to look.")
-@click.option("--port", type=click.IntRange(0, 65535), default=7380, help="0: any that is free.")
-@click.option("--ca", type=click.Path(path_type=Path), help="Trust this certificate, for the stations' TLS.")
-def console(site: Path, listen: str, port: int, ca: Path | None) -> None:
+@click.option("--port", type=click.IntRange(0, 65535), default=CONSOLE_PORT, help="0: any that is free.")
+@ca_option
+@click.option(
+    "--archive", type=click.Path(path_type=Path), help="The file to search. Default: as `skerry trace`."
+)
+def console(site: Path, listen: str, port: int, ca: Path | None, archive: Path | None) -> None:
     """Show a running site in a browser, until interrupted. SITE is an endpoints.json, or its folder."""
-    app = site_application(site, ca, os.environ.get("SKERRY_TOKEN"))
+    app = site_application(site, ca, os.environ.get("SKERRY_TOKEN"), archive)
     run(app, listen_and_announce("Console", listen, port))
 
 

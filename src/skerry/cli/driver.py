@@ -11,10 +11,7 @@ import click
 from skerry.admin import driver_check
 from skerry.model.errors import BadInput
 from skerry.runtime.config_files import (
-    EjectFile,
-    InductFile,
-    MirrorFile,
-    NodeFile,
+    NODE_FILES,
     RobotFile,
     kind_in_file,
     read_file,
@@ -22,12 +19,6 @@ from skerry.runtime.config_files import (
 from skerry.runtime.drivers.plugins import Chosen, Place, Port
 from skerry.runtime.launch import NodeProcess
 
-_FILES: dict[str, type[NodeFile]] = {
-    "robot": RobotFile,
-    "induct": InductFile,
-    "eject": EjectFile,
-    "mirror": MirrorFile,
-}
 _CHECKS = {
     Port.BELT: driver_check.check_belt,
     Port.CHUTE: driver_check.check_chute,
@@ -43,6 +34,8 @@ def driver() -> None:
 
 @driver.command()
 @click.argument("config", type=click.Path(path_type=Path))
+# --move also tests that the hardware obeys orders. There is no gain to measure. It is off because hardware
+# that moves unexpectedly can hurt somebody. Use it at commissioning. See journal/310-drivers-by-name.md.
 @click.option("--move", is_flag=True, help="Also give orders, which moves the hardware. Stand by it.")
 def check(config: Path, move: bool) -> None:
     """Try each driver that a node's file names against its port's contract. Stop the node first.
@@ -50,7 +43,7 @@ def check(config: Path, move: bool) -> None:
     The exit status is 1 if a driver fails.
     """
     kind = kind_in_file(config)
-    node = read_file(config, _FILES[kind])
+    node = read_file(config, NODE_FILES[kind])
     process = NodeProcess(config, node, kind, None)  # its disks open only while the node is stopped
     if not process.drivers:
         raise BadInput(f"{config} names no driver: add a table such as [chute], with a `kind`")

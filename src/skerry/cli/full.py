@@ -4,6 +4,8 @@ from pathlib import Path
 
 import click
 
+from skerry.admin.site_folder import SiteFolder
+from skerry.cli.site_options import site_option_with
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.node_names import Kind, id_of, kind_of
 from skerry.runtime.config_files import EjectFile, read_file
@@ -13,16 +15,10 @@ from skerry.runtime.drivers.chute_button import ChuteWithButton
 @click.command()
 @click.argument("eject")
 @click.option("--undo", is_flag=True, help="It has been emptied.")
-@click.option(
-    "--site",
-    type=click.Path(path_type=Path),
-    default=".",
-    envvar="SKERRY_SITE",
-    show_envvar=True,
-    help="The folder that has the eject station's own file.",
-)
+@site_option_with(help="The folder that has the eject station's own file.")
 def full(eject: str, undo: bool, site: Path) -> None:
     """Report a chute as full. Run it on its eject station's machine."""
+    eject = SiteFolder(site).name_of(eject)
     if kind_of(id_of(eject)) is not Kind.EJECT:
         raise BadInput(f"{eject}: expected an eject station")
     node = read_file((site.parent if site.is_file() else site) / f"{eject}.toml", EjectFile)

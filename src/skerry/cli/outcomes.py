@@ -31,7 +31,9 @@ def outcomes(client: Client, as_json: bool, follow: bool, after: str | None, cur
         _store(cursor_file, after := read_text(cursor_file, _MOST_MB) if cursor_file.exists() else "")
     for task, cursor in client.outcomes(after or "", follow):
         fields = to_builtins(task)
-        click.echo(json.dumps({**fields, "cursor": cursor}) if as_json else tasks_in_words(fields))
+        click.echo(
+            json.dumps({**fields, "cursor": cursor}) if as_json else tasks_in_words(fields, client.labels)
+        )
         if cursor_file:
             _store(cursor_file, cursor)
     return 0

@@ -37,14 +37,17 @@ from skerry.admin.plan_review import (
 from skerry.admin.protection import protection_in_words
 from skerry.admin.site_folder import SiteFolder
 from skerry.admin.wire_client import over_the_wire
+from skerry.cli.site_options import ca_option, site_option_with
 from skerry.ledger.witnesses import ejects_by_plan
 from skerry.model.errors import BadInput
+from skerry.model.node_labels import could_be_label
 from skerry.model.node_names import Kind, NodeId, id_of, name_of
 from skerry.runtime.config_files import blaming
 from skerry.site_plan import Draft, SignedPlan, SitePlan, describe
 from skerry.site_plan.plan_vote import majority
 from skerry.site_plan.rollout import Rollout
 from skerry.site_plan.succession import descends_from
+from skerry.site_plan.transfer import PlanStamp
 
 if TYPE_CHECKING:  # most changes need no HTTP, whose libraries are slow to import
     from skerry.api_schema import Station
@@ -60,13 +63,8 @@ _WHY_NEW_TOKENS = (
     f"ever restored to before the growth, they then refuse it. `--accept {OLD_TOKENS}` keeps the tokens."
 )
 
-site_option = click.option(
-    "--site",
+site_option = site_option_with(
     "folder",
-    type=click.Path(path_type=Path),
-    default=".",
-    envvar="SKERRY_SITE",
-    show_envvar=True,
     callback=lambda _context, _option, path: SiteFolder(path),
     help="The folder that `skerry init` wrote.",
 )
@@ -80,12 +78,12 @@ def change_options(command: Callable[..., None]) -> Callable[..., None]:
     """Gives a command the options that all changes share, and a `SiteChange` as its first argument."""
 
     @site_option
-    @click.option("--ca", type=click.Path(path_type=Path), help="Trust this certificate, for TLS.")
+    @ca_option
     @click.option("--patience", default=20.0, show_default=True, help="Seconds to wait for stations.")
     @click.option("--accept", multiple=True, metavar="RISK", help="Accept one risk, as a refusal named it.")
     @wraps(command)
     def run(folder: SiteFolder, ca: Path | None, patience: float, accept: Sequence[str], **rest: Any) -> None:
-        change = SiteChange(folder, ca, patience, accept)
+        change = SiteChange(folder, ca, patience, [_by_name(risk, folder) for risk in accept])
         try:
             command(change, **rest)
         except BadInput as error:
@@ -94,6 +92,14 @@ def change_options(command: Callable[..., None]) -> Callable[..., None]:
             _fail(UNFINISHED, f"{error}. The change may yet take effect: mend that, and repeat the command")
 
     return run
+
+
+def _by_name(risk: str, folder: SiteFolder) -> str:
+    """A risk about a node may be given with its label."""
+    kind, _, node = risk.partition(":")
+    if kind == "relabel" or not could_be_label(node):
+        return risk
+    return f"{kind}:{folder.plan().plan.labels.name(node)}"
 
 
 @dataclass
@@ -117,11 +123,27 @@ class SiteChange:
         """No station answered the survey, so they may have a newer plan than `running`."""
         return not self._rollout.answering() and not looks_new(self.folder)
 
+    @property
+    def stamps(self) -> dict[NodeId, PlanStamp]:
+        """What each station that answered the survey said of itself."""
+        return {node: self._rollout.stamps[node] for node in self._rollout.answering()}
+
+    def survey_again(self) -> None:
+        for cached in ("_rollout", "running"):
+            vars(self).pop(cached, None)
+
     def check(self, draft: Draft) -> Review:
         """Prints the changes, and ends the command if any objection to them stands."""
         running, found = self.running, self._review(draft)
         if found.proposed:
-            click.echo("\n  ".join([f"Version {found.proposed.version} would:", *found.changes]))
+            click.echo(
+                "\n  ".join(
+                    [
+                        f"Version {found.proposed.version} would:",
+                        *map(running.plan.labels.in_text, found.changes),
+                    ]
+                )
+            )
             if found.proposed.grown_at == found.proposed.version and OLD_TOKENS not in self.accepted:
                 click.echo(_WHY_NEW_TOKENS)
             if found.proposed.hosts_since == found.proposed.version:
@@ -129,7 +151,7 @@ class SiteChange:
                     click.echo(line)
         elif not found.objections:
             click.echo(f"No change: {self.folder.draft_file} and its map are plan version {running.version}.")
-        _refuse_if_any(found.objections)
+        self.refuse_if_any(found.objections)
         return found
 
     def decide(self, draft: Draft, question: str | None) -> SignedPlan:
@@ -142,7 +164,7 @@ class SiteChange:
             click.confirm(question, abort=True)
             del self._rollout  # the operator may have taken minutes, so the stations are surveyed again
             confirmed, found = found, self._review(draft)
-            _refuse_if_any(found.objections)
+            self.refuse_if_any(found.objections)
             if found.proposed != confirmed.proposed:
                 _fail(REFUSED, "another command came first. Your change was not made: repeat it")
         self.folder.check_can_save(own)
@@ -251,6 +273,15 @@ class SiteChange:
                 found = reviewed(draft, accepted=self.accepted)
         return found
 
+    def refuse_if_any(self, objections: Sequence[Objection], status: int = REFUSED) -> None:
+        for why, risk in objections:
+            click.echo(
+                f"Unsafe: {self.running.plan.labels.in_text(why)}"
+                + (f" (or `--accept {risk}`)" if risk else "")
+            )
+        if objections:
+            _fail(status, "nothing was changed" if status == REFUSED else "the change may yet take effect")
+
     def _stations(self) -> list["Station"]:
         """Those that say how they are."""
         from skerry.client import Refused, Station, Unknown
@@ -268,7 +299,7 @@ class SiteChange:
             click.echo(
                 "\n  ".join(["Another command's unfinished plan must come first. It would:", *changes])
             )
-            _refuse_if_any(objections, UNFINISHED if own_was_proposed else REFUSED)
+            self.refuse_if_any(objections, UNFINISHED if own_was_proposed else REFUSED)
 
     def _find_task(self, inducts: Collection[NodeId], states: Sequence[str], only: Mapping[str, str]) -> str:
         held = self._transport.held_ledgers(self._answering())
@@ -314,13 +345,6 @@ def _could_allow_what_was_revoked(plan: SitePlan, lacking: Sequence[str]) -> lis
         len(group.intersection(map(id_of, lacking))) >= majority(len(group)) for group in groups
     )
     return [name for name in lacking if name in inducts or ejects_count]
-
-
-def _refuse_if_any(objections: Sequence[Objection], status: int = REFUSED) -> None:
-    for why, risk in objections:
-        click.echo(f"Unsafe: {why}" + (f" (or `--accept {risk}`)" if risk else ""))
-    if objections:
-        _fail(status, "nothing was changed" if status == REFUSED else "the change may yet take effect")
 
 
 def _fail(status: int, why: str) -> NoReturn:

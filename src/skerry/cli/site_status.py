@@ -1,15 +1,16 @@
 """What `skerry status` says of a whole hub: each induct station, the fleet in one line, and what is wrong."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import groupby
 from typing import Any
 
 import msgspec
 
-from skerry.client import Client, HubStatus, Reply, Station
+from skerry.client import Client, Eject, HubStatus, Problem, Reply, Robot, Station
 from skerry.ledger.zones import zone_losses_in_words
 from skerry.model.errors import BadInput
+from skerry.model.node_labels import NO_LABELS, NodeLabels
 from skerry.model.node_names import id_of, is_mirror
 
 _LISTED = 10  # problems of one kind, and chutes or destinations
@@ -21,20 +22,51 @@ def read_hub(client: Client, induct: str | None) -> Reply:
     status = client.status(wait=induct is None)
     if induct is not None:
         stations = [station for station in status.stations if station.name == induct]
-        status = HubStatus(stations, [], [], [one for one in status.problems if one.node == induct])
+        status = HubStatus(stations, [], [], [one for one in status.problems if one.concerns(induct)])
     if all(station.down for station in status.stations):
         return Reply.problem(0, status.stations[0].detail)
     return Reply(200, msgspec.to_builtins(status))
 
 
-def hub_in_words(body: Any) -> str:
-    return "\n".join(_lines(msgspec.convert(body, HubStatus)))
+def hub_in_words(body: Any, labels: NodeLabels = NO_LABELS) -> str:
+    """A reason is the operator's own text, so no label is put into it."""
+    status = msgspec.convert(body, HubStatus)
+    lines = [*map(labels.in_text, _lines(status)), *_drains_in_words(status, labels)]
+    return "\n".join([*lines, *problems_in_words(status.problems, labels, "Nothing is wrong.")])
+
+
+def problems_in_words(problems: Sequence[Problem], labels: NodeLabels, all_clear: str) -> Iterator[str]:
+    yield "\nWhat is wrong:" if problems else f"\n{all_clear}"
+    for kind, group in groupby(problems, lambda problem: problem.kind):
+        of_a_kind = list(group)
+        for remedy, alike in groupby(of_a_kind[:_LISTED], lambda problem: problem.remedy):
+            for problem in alike:
+                yield labels.in_text(f"  {problem.node} {problem.text}")
+                yield from (labels.in_text(f"    Also: {line}") for line in problem.also_in_words())
+            yield labels.in_text(f"    To do: {remedy}")
+        if len(of_a_kind) > _LISTED:
+            yield f"  and {len(of_a_kind) - _LISTED} more of this kind ({kind}); --json lists them all"
+
+
+def drain_in_words(node: Robot | Eject) -> str:
+    area = f" to {node.area}" if isinstance(node, Robot) and node.area else ""
+    return f"drained{area}: {node.reason}" if node.reason else f"drained{area}"
+
+
+def _drains_in_words(status: HubStatus, labels: NodeLabels) -> Iterator[str]:
+    """The chutes that are drained for no given reason have been listed already."""
+    nodes: list[Robot | Eject] = [robot for robot in status.robots if robot.drained]
+    alike: dict[str, list[str]] = {}
+    for node in nodes + [eject for eject in status.ejects if eject.reason]:
+        alike.setdefault(drain_in_words(node), []).append(labels.both(node.name))
+    for words, names in alike.items():
+        yield f"{', '.join(names)} {'is' if len(names) == 1 else 'are'} {words}"
 
 
 def _lines(status: HubStatus) -> Iterator[str]:
     details = [station.detail for station in status.stations if station.answers]
     shared = details[0] if len(set(details)) == 1 < len(details) else ""
-    yield from (_station_in_words(station, shared) for station in status.stations)
+    yield from (station_in_words(station, shared) for station in status.stations)
     if shared:
         yield f"each {'of them' if len(details) == len(status.stations) else 'that answers'}: {shared}"
     if (stopped := status.stopped_by_zone) is not None:
@@ -56,12 +88,6 @@ def _lines(status: HubStatus) -> Iterator[str]:
         )  # fmt: skip
         yield f"eject stations: {_counted(states)}"
         yield from _chutes_in_words(status)
-    yield "\nWhat is wrong:" if status.problems else "\nNothing is wrong."
-    for kind, group in groupby(status.problems, lambda problem: problem.kind):
-        problems = list(group)
-        yield from (f"  {problem.node} {problem.text}" for problem in problems[:_LISTED])
-        if len(problems) > _LISTED:
-            yield f"  and {len(problems) - _LISTED} more of this kind ({kind}); --json lists them all"
 
 
 def _chutes_in_words(status: HubStatus) -> Iterator[str]:
@@ -75,7 +101,7 @@ def _chutes_in_words(status: HubStatus) -> Iterator[str]:
             yield f"deliveries by {what}: {most}{more}"
 
 
-def _station_in_words(station: Station, shared: str) -> str:
+def station_in_words(station: Station, shared: str = "") -> str:
     if not station.answers:
         return f"{station.name}: {station.phase}; {station.detail}"
     line = f"{station.name}: {station.phase}"

@@ -4,16 +4,18 @@
 typed calls, which return the records of `skerry.api_schema`. `outcome_stream` joins the stations' streams of
 outcomes into one. `search` finds a barcode, `batches` sends many writes at once, and `sort_plan` reads which
 chutes serve each destination. `status_poller` joins what the stations have heard of robots and eject
-stations, and `site_problems` says what is wrong in that picture.
+stations (`seen_nodes`). `site_problems` says what is wrong in that picture, and `causes` makes one of the
+`alarms` of each fault.
 """
 
 from skerry.api_schema import Evacuation, FloorPlan, GoneTask, Place, Station, Task
+from skerry.client.alarms import Problem
 from skerry.client.api import Client
 from skerry.client.batches import Redirection, Submission
 from skerry.client.outcome_stream import Outcome
 from skerry.client.replies import Full, Gap, Gone, Refused, Reply, Unknown
 from skerry.client.search import Found
-from skerry.client.site_problems import Eject, Problem, Robot
+from skerry.client.seen_nodes import Eject, Robot
 from skerry.client.sort_plan import Destination, SortPlan
 from skerry.client.status_poller import HubStatus
 

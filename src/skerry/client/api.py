@@ -5,6 +5,7 @@ or `Unknown`.
 """
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from datetime import datetime
 from functools import partial
 from http import HTTPStatus
@@ -20,8 +21,10 @@ from skerry.client.search import Found, search
 from skerry.client.sort_plan import Names, SortPlan, route_fields
 from skerry.client.status_poller import HubStatus, StatusPoller
 from skerry.client.transport import Transport, task_path
-from skerry.model.errors import BadInput
-from skerry.model.node_names import Kind, id_of, is_mirror, kind_of
+from skerry.model.drain_reasons import check_reason
+from skerry.model.errors import BadInput, as_bad_input
+from skerry.model.node_labels import NodeLabels, could_be_label
+from skerry.model.node_names import Kind, id_of, is_mirror, kind_of, name_of
 from skerry.model.task_id import NEWEST
 
 _PAGE = 500
@@ -68,6 +71,19 @@ class Client:
     @property
     def inducts(self) -> list[str]:
         return self.transport.inducts
+
+    @property
+    def labels(self) -> NodeLabels:
+        """The nodes' labels, as endpoints.json has them. Every call takes one in place of a name."""
+        return self.transport.labels
+
+    def name_of(self, node: str) -> str:
+        """The name of the node with this name or label. The stations are asked about one that is unknown."""
+        if could_be_label(self.labels.name(node)):
+            with suppress(Refused, Unknown):
+                floor = self.floor()
+                self.transport.labels = NodeLabels(floor.labels, floor.former_labels)
+        return name_of(self.labels.node(node))
 
     def reload(self) -> None:
         """Takes up stations and a token that a new plan has written to the file. A bad file is ignored."""
@@ -124,6 +140,7 @@ class Client:
         With `attempt`, only at stations that have that one, and none that came after it. A station that is
         away, and has saved no such task so far, counts as unanswered only if none is found elsewhere.
         """
+        inducts = inducts and list(map(self.labels.name, inducts))
         return search(self.transport, task_path(barcode, attempt), inducts, among)
 
     def tasks(self, induct: str, among: Among = None, **filters: str | bool) -> Iterator[Task]:
@@ -161,22 +178,22 @@ class Client:
     def prioritise(self, barcode: str, induct: str, priority: int, attempt: int = NEWEST) -> Task:
         return self._change(barcode, induct, attempt, "PATCH", "", lambda _: {"priority": priority})
 
-    def drain(self, node: str, on: bool = True) -> None:
+    def drain(self, node: str, on: bool = True, *, to: str | None = None, reason: str = "") -> None:
         """Takes a robot, an induct station or a chute out of service, or puts it back.
 
+        A robot can be sent `to` an area of the site's plan. A robot or a chute can be given a `reason`.
         It raises `Unknown` if a chute has not stored that in time. It is saved, and the chute will follow.
         """
-        if (reply := self.ask_to_drain(node, on)).is_pending:
+        if (reply := self.ask_to_drain(node, on, to=to, reason=reason)).is_pending:
             raise Unknown(reply.detail)
         reply.as_type(object)
 
-    def ask_to_drain(self, node: str, on: bool) -> Reply:
+    def ask_to_drain(self, node: str, on: bool, *, to: str | None = None, reason: str = "") -> Reply:
         """As `drain`, but it returns the stations' reply."""
-        if is_mirror(id_of(node)):
-            raise BadInput(f"{node} has no belt to drain")
+        body = drain_body(node := self.name_of(node), on, to, reason)
         stations = [node] if kind_of(id_of(node)) is Kind.INDUCT else self.transport.stations
         path = f"/v1/nodes/{node}/drain"
-        saved = self.transport.insist_at_any(stations, "PUT" if on else "DELETE", path)
+        saved = self.transport.insist_at_any(stations, "PUT" if on else "DELETE", path, body)
         if not saved.is_pending:
             return saved
 
@@ -194,7 +211,7 @@ class Client:
 
     def ask_to_evacuate(self, induct: str) -> Reply:
         """As `evacuate`, but it returns the stations' reply."""
-        self.transport.require_station(induct)
+        self.transport.require_station(induct := self.labels.name(induct))
         if self.transport.candidates(induct) == [induct]:
             raise BadInput(f"{induct}: only a station that has mirrors can be evacuated")
         return self.transport.evacuate(induct)
@@ -209,6 +226,7 @@ class Client:
 
     def ask_to_retire(self, induct: str, *, accept_loss: bool = False, preview: bool = False) -> Reply:
         """As `retire`, but it returns the stations' reply. A `preview` only says what would be sealed."""
+        induct = self.labels.name(induct)
         others = [name for name in self.transport.stations if name != induct]
         if kind_of(id_of(induct)) is not Kind.INDUCT or not others:
             raise BadInput(f"{induct}: expected an induct station of a site that has another")
@@ -246,6 +264,7 @@ class Client:
         The task is read first even if its attempt is given, since only that tells a task that never was from
         one that an earlier try has changed and the station has since forgotten.
         """
+        induct = self.labels.name(induct)
         call = (barcode, induct, action, repr(body(())))
         task = self._task_meant(call, barcode, induct, attempt)
         meant = attempt or task.attempt
@@ -299,6 +318,22 @@ class Client:
         """An answer about any other attempt says nothing of the one that an unanswered call meant."""
         if attempt in self._may_mean.get(call, ()):
             self._may_mean.pop(call, None)
+
+
+def drain_body(node: str, on: bool, to: str | None, reason: str) -> dict[str, object] | None:
+    """It refuses what no station would take."""
+    if is_mirror(id_of(node)):
+        raise BadInput(f"{node} has no belt to drain")
+    if to is None and not reason:
+        return None
+    if not on:
+        raise BadInput("a node that is put back in service takes neither an area nor a reason")
+    if to is not None and kind_of(id_of(node)) is not Kind.ROBOT:
+        raise BadInput(f"{node}: only a robot can be sent to an area")
+    if kind_of(id_of(node)) is Kind.INDUCT:
+        raise BadInput(f"{node}: only the drain of a robot or a chute keeps a reason")
+    with as_bad_input("reason", ValueError):
+        return {"to": to, "reason": check_reason(reason)}
 
 
 def _results(replies: Iterable[Reply]) -> list[Result]:

@@ -81,6 +81,7 @@ class Batches:
         self._tried: set[tuple[Action, object]] = set()  # changes that may have taken effect, by their `uid`
 
     def send(self, action: Action, writes: Sequence[Write]) -> list[Reply]:
+        writes = [Write(self._transport.labels.name(induct), fields) for induct, fields in writes]
         by_station: dict[str, list[Mapping[str, object]]] = {}
         for induct, fields in writes:
             self._transport.require_station(induct)

@@ -4,6 +4,7 @@ import re
 import ssl
 import time
 from codecs import BOM_UTF8
+from collections import ChainMap
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -24,6 +25,7 @@ from skerry.client.replies import (
     reply_of,
 )
 from skerry.model.errors import BadInput, as_bad_input
+from skerry.model.node_labels import NodeLabels
 from skerry.model.tasks import (
     KEEP_ALIVE_HEADER,
     NO_STAMP,
@@ -47,6 +49,8 @@ class Endpoints(msgspec.Struct, frozen=True):
     inducts: dict[str, str]
     token: str
     mirrors: dict[str, str] = {}
+    labels: dict[str, str] = {}
+    former_labels: dict[str, str] = {}
 
 
 class Sent(NamedTuple):
@@ -62,6 +66,7 @@ class Connections:
         self._path = Path(site) / "endpoints.json" if Path(site).is_dir() else Path(site)
         self._given_token = None if token is None else _checked_token(token, "token")
         self._endpoints = self._read_endpoints()
+        self.labels = NodeLabels(self._endpoints.labels, self._endpoints.former_labels)
         # It keeps those of removed stations, which a call may have listed.
         self._addresses = self._endpoints.inducts | self._endpoints.mirrors
         with as_bad_input(f"{ca_file}: can't read the certificate", OSError):
@@ -93,7 +98,7 @@ class Connections:
         with suppress(BadInput):
             endpoints = self._read_endpoints()
             self._addresses = self._addresses | endpoints.inducts | endpoints.mirrors
-            self._endpoints = endpoints
+            self._endpoints, self.labels = endpoints, NodeLabels(endpoints.labels, endpoints.former_labels)
 
     def _send(
         self,
@@ -172,9 +177,11 @@ class Connections:
         read: Callable[[str], T],
         stations: Iterable[str],
         stop_at: float = inf,
-        head_start_s: float = 0.0,
+        is_patient: Callable[[], bool] = bool,
+        late: str = "",
     ) -> Race[T]:
-        return Race(read, stations, self._silent_at, stop_at, head_start_s)
+        """A station that is `late` is asked in its turn, but not waited for, like those that were silent."""
+        return Race(read, stations, ChainMap(self._silent_at, {late: inf}), stop_at, is_patient)
 
     def each(self, call: Callable[[str], T], inducts: Iterable[str] | None = None) -> dict[str, T]:
         """Calls a function for every station at the same time, so that silent ones delay it only once."""
@@ -187,7 +194,7 @@ class Connections:
             raise self._no_such_station(induct)
 
     def _no_such_station(self, induct: str) -> BadInput:
-        return BadInput(f"{induct}: {self._path} has no such induct station")
+        return BadInput(f"{self.labels.both(induct)}: {self._path} has no such induct station")
 
     def _route(self, induct: str, path: str) -> tuple[httpx.Client, str]:
         if (address := self._addresses.get(induct)) is None:

@@ -39,12 +39,27 @@ _AT_A_MIRROR_S = 10.0  # then the station is tried again, since its stream costs
 _BEGIN_S = 2.0  # the first outcome waits so long for every ledger's position, which its cursor is to have
 _NEW_FOR_S = 60.0  # by default no outcome is pruned so young, so a station may be reached this late
 _BEFORE_ALL = 1  # the position before a ledger's first outcome
+_UNSURE = "too few stations say whether one has been removed or added. Is endpoints.json up to date?"
 
 
 class Outcome(NamedTuple):
     task: Task
     cursor: str
     """Store it once the task is dealt with. A stream that is given it goes on after this outcome."""
+
+
+class LedgerEnd(NamedTuple):
+    """A stream that does not follow has given all that this ledger had when the stream began."""
+
+    induct: str
+    is_kept: bool  # false if its station was removed, and no other holds it any more
+    cursor: str = ""
+
+
+class Survey(NamedTuple):
+    """The stations have been asked which ledgers they hold, and the stream now follows those."""
+
+    knows_all: bool  # false if too many are silent, or are missing from an endpoints.json that is old
 
 
 class _Event(NamedTuple):
@@ -113,7 +128,8 @@ def ledger_outcomes(
     It raises `Unknown` if no station streams this ledger now, and `Refused` if none ever will from there.
     """
     open_at = partial(_station_outcomes, transport, induct, after, follow, silence_s)
-    station, (first, steps) = _connect(transport, transport.candidates(induct, among), open_at)
+    is_patient = bool if follow else transport.patience_with(induct)
+    station, (first, steps) = _connect(transport, transport.candidates(induct, among), open_at, is_patient)
     transport.remember_replica(induct, station)
     leave_at = time.monotonic() + _AT_A_MIRROR_S if follow and station != induct else inf
     with closing(steps):
@@ -129,7 +145,10 @@ class _Connection(NamedTuple):
 
 
 def _connect(
-    transport: Transport, stations: Sequence[str], open_at: Callable[[str], _Steps]
+    transport: Transport,
+    stations: Sequence[str],
+    open_at: Callable[[str], _Steps],
+    is_patient: Callable[[], bool],
 ) -> tuple[str, _Connection]:
     def connect(station: str) -> _Connection | Refused | Unknown:
         try:
@@ -142,7 +161,7 @@ def _connect(
             result.steps.close()
 
     failure: Refused | Unknown | None = None
-    race = transport.race(connect, stations)
+    race = transport.race(connect, stations, is_patient=is_patient)
     try:
         for station, result in race:
             if isinstance(result, _Connection):
@@ -160,9 +179,21 @@ def _connect(
 
 
 def hub_outcomes(transport: Transport, cursor: str, follow: bool) -> Iterator[Outcome]:
+    with closing(hub_events(transport, cursor, follow)) as events:
+        for event in events:
+            if isinstance(event, Gap):
+                raise event
+            if isinstance(event, Outcome):
+                yield event
+
+
+def hub_events(
+    transport: Transport, cursor: str, follow: bool
+) -> Generator[Outcome | LedgerEnd | Gap | Survey, None, None]:
+    """The outcomes, and how each ledger's part ends. After one ledger's gap, the others go on."""
     place = HubCursor(cursor)
     positions = place.positions
-    inbox: Queue[_Event | Exception | None] = Queue(_BUFFERED)
+    inbox: Queue[_Event | LedgerEnd | Exception] = Queue(_BUFFERED)
     stopped = threading.Event()
     followed: dict[str, _Follower] = {}
     new_until = -inf if positions else time.monotonic() + _NEW_FOR_S
@@ -196,6 +227,7 @@ def hub_outcomes(transport: Transport, cursor: str, follow: bool) -> Iterator[Ou
                     )
                     threading.Thread(target=follower.run, args=(follow,), daemon=True).start()
                     running += 1
+                yield Survey(held.are_all)
             try:
                 event = inbox.get(timeout=_RELOAD_S)
             except Empty:
@@ -206,29 +238,31 @@ def hub_outcomes(transport: Transport, cursor: str, follow: bool) -> Iterator[Ou
                 if place.advance(induct, position, task.uid, task.reason, is_early=is_early):
                     yield Outcome(task, cursor_now())
                 continue
-            if isinstance(event, LedgerGap):
-                positions[event.induct] = event.position
-                raise Gap(event.induct, cursor_now())
             running -= 1
-            if isinstance(event, Unknown):
+            if isinstance(event, LedgerEnd):
+                yield event._replace(cursor=cursor_now())
+            elif isinstance(event, LedgerGap):
+                positions[event.induct] = event.position
+                yield Gap(event.induct, cursor_now())
+            elif isinstance(event, Unknown):
                 missed.append(str(event))
-            elif event is not None:
+            else:
                 raise event
         if missed or not held.are_all:
-            raise Unknown("; ".join(sorted(missed)) or "too few stations say whether one has been removed")
+            raise Unknown("; ".join(sorted(missed)) or _UNSURE)
     finally:
         stopped.set()
 
 
 @dataclass
 class _Follower:
-    """Puts one ledger's outcomes into the inbox, and last of all None, or the error that ended it."""
+    """Puts one ledger's outcomes into the inbox, and last of all its end, or the error that ended it."""
 
     transport: Transport
     induct: str
     position: int
     new_until: float  # until then, position 0 asks for whatever is retained
-    inbox: "Queue[_Event | Exception | None]"
+    inbox: "Queue[_Event | LedgerEnd | Exception]"
     stopped: threading.Event
     began_after: int = 0  # the position before its first outcome, if it had none
     has_tried: threading.Event = field(default_factory=threading.Event)
@@ -239,14 +273,15 @@ class _Follower:
 
     def run(self, follow: bool) -> None:
         try:
-            self._read(follow)
+            is_kept = self._read(follow)
         except Exception as error:  # the stream's reader raises it
             self._put(error)
         else:
-            self._put(None)
+            self._put(LedgerEnd(self.induct, is_kept))
         self.has_tried.set()
 
-    def _read(self, follow: bool) -> None:
+    def _read(self, follow: bool) -> bool:
+        """False if no station keeps the ledger."""
         deadline, retry_s = time.monotonic() + self.transport.patience_s, _FIRST_RETRY_S
         read = partial(ledger_outcomes, self.transport, self.induct, follow=follow)
         is_slow = False  # the last try found no station that answered within `_SILENCE_S`
@@ -265,28 +300,29 @@ class _Follower:
                     self.position = position
                     self.has_tried.set()
                     if self.stopped.is_set():
-                        return
+                        return True
                 if not follow:
-                    return
+                    return True
             except Refused as refusal:
                 if (was_listed and self._is_listed) or refusal.status != HTTPStatus.UNPROCESSABLE_ENTITY:
                     raise
                 # No station of the file keeps its ledger. It has been removed, or else the file is old.
                 while not self._is_listed:
                     if not follow or self.stopped.wait(_RELOAD_S):
-                        return
+                        return False
             except Unknown as error:
                 if not follow and time.monotonic() >= deadline:
                     if self.induct in self.transport.held_ledgers().never_started:
-                        return
+                        return True
                     raise Unknown(f"the outcomes of {self.induct} can't be read now: {error}") from None
             self.has_tried.set()
             has_lasted = time.monotonic() >= began + _SILENCE_S
             is_slow = has_lasted and not has_connected
             self.stopped.wait(0.0 if has_lasted and has_connected else retry_s)
             retry_s = min(2 * retry_s, _LAST_RETRY_S)
+        return True
 
-    def _put(self, event: _Event | Exception | None) -> None:
+    def _put(self, event: _Event | LedgerEnd | Exception) -> None:
         while not self.stopped.is_set():
             with suppress(Full):
                 self.inbox.put(event, timeout=1.0)

@@ -1,5 +1,8 @@
 """What a station's answer says of a request: it was done, it was refused, or its result is unknown."""
 
+import errno
+import os
+import re
 from collections.abc import Sequence
 from http import HTTPStatus
 from typing import Any, NamedTuple, TypeVar
@@ -167,7 +170,11 @@ def after_a_doubt(last: Reply) -> Reply:
 
 
 def no_answer(induct: str, error: Exception) -> Reply:
-    why = str(error) or type(error).__name__
+    why = re.sub(r"^\[Errno -?\d+\] ", "", str(error)) or type(error).__name__
+    if isinstance(error, httpx.TimeoutException):
+        why = "the request timed out"
+    elif why == os.strerror(errno.ECONNREFUSED):
+        why = "nothing listens at its address"
     return Reply.problem(NO_ANSWER, f"no answer from {induct}: {why}")
 
 

@@ -1,116 +1,51 @@
-"""What is wrong with a site's stations and robots, in words. `skerry status` and the console both show it.
+"""What is wrong with a site's stations and robots, in words. `skerry status` and the console both show it."""
 
-A `Robot` or an `Eject` is put together from what all the induct stations have heard of it.
-"""
-
-from collections.abc import Container, Iterator, Sequence
-from enum import StrEnum
+from collections.abc import Container, Iterator, Mapping, Sequence
 from math import hypot
 
-from msgspec import Struct
-
-from skerry.api_schema import Place, Station
+from skerry.api_schema import Station
+from skerry.client.alarms import Problem, Trouble, problem, some_of
+from skerry.client.causes import Diagnosis, outage_of
+from skerry.client.seen_nodes import Eject, Robot
+from skerry.model.node_names import id_of, is_mirror
 from skerry.model.requests import DRAINED
-from skerry.model.telemetry import LOW_CHARGE, Activity
-from skerry.model.vehicle_faults import VehicleFault
+from skerry.model.telemetry import Activity
+
+REFUSES = "it refuses this client"
 
 _BLOCKING_CELLS = 15
 """A robot may have driven on since its last report, and those that it holds up back off and try again."""
-_NAMED = 3
-
-
-class Robot(Struct, frozen=True, kw_only=True):
-    """As last seen. For a robot that no running station has heard, `age_s` and what follows are None."""
-
-    name: str
-    silent: bool
-    drained: bool
-    age_s: float | None = None
-    place: Place | None = None
-    activity: Activity | None = None
-    loaded: bool = False
-    charge: float | None = None  # from 0 to 1; None without a battery
-    held_up: bool = False  # another robot had just stood in its way for seconds
-    fault: VehicleFault | None = None  # what keeps its vehicle from working
-
-    @property
-    def low(self) -> bool:
-        return self.charge is not None and self.charge < LOW_CHARGE and self.activity is not Activity.CHARGING
-
-
-class Eject(Struct, frozen=True, kw_only=True):
-    name: str
-    silent: bool
-    closed: bool
-    watched: bool  # False while none of the induct stations that it reports to answers
-    age_s: float | None = None  # since it was last heard
-    queue: int = 0  # robots that were waiting to unload
-    full: bool = False
-    drained: bool = False
-    pending: bool = False  # it has yet to store that drain, or the undoing of one
-    blocked_s: float | None = None  # for how long it has been full or drained
-    out_of_service: bool = False  # that has lasted so long that parcels with no other chute are given up
-    fault: str = ""  # of its driver or its dock link
-    delivered: int = 0  # as counted by the induct stations, each since its start
-
-    @property
-    def condition(self) -> str:
-        """In words. Empty if it is neither full, drained nor pending."""
-        pending = "drain pending" if self.drained else "return to service pending"
-        words = ["full" * self.full, pending if self.pending else "drained" * self.drained]
-        return ", ".join(filter(None, words))
-
-
-class Trouble(StrEnum):
-    """The kinds of problem, the worst first. docs/console.md says what to do about each."""
-
-    STATION_DOWN = "station_down"
-    STATION_NOT_READY = "station_not_ready"
-    HARDWARE_FAULT = "hardware_fault"
-    STATION_FULL = "station_full"
-    PARCELS_UNFETCHED = "parcels_unfetched"
-    EJECT_SILENT = "eject_silent"
-    CHUTE_OUT_OF_SERVICE = "chute_out_of_service"
-    ROBOT_BLOCKING = "robot_blocking"
-    ROBOT_FLAT = "robot_flat"
-    ROBOT_SILENT = "robot_silent"
-    VEHICLE_FAULT = "vehicle_fault"
-    CHUTE_FULL = "chute_full"
-    DRAIN_PENDING = "drain_pending"
-    PARCELS_BLOCKED = "parcels_blocked"
-    PARCELS_OVERDUE = "parcels_overdue"
-    ROBOT_ESTOPPED = "robot_estopped"
-    ROBOT_LOW = "robot_low"
-    REPLICA_BEHIND = "replica_behind"
-    NOT_HEARD_YET = "not_heard_yet"
-
-
-class Problem(Struct, frozen=True):
-    kind: Trouble
-    node: str
-    text: str  # goes on from the node's name
 
 
 def problems_of(
-    stations: Sequence[Station], robots: Sequence[Robot], ejects: Sequence[Eject], unasked: Sequence[str] = ()
+    stations: Sequence[Station],
+    robots: Sequence[Robot],
+    ejects: Sequence[Eject],
+    unasked: Sequence[str] = (),
+    zones: Mapping[str, str] | None = None,
 ) -> list[Problem]:
-    """What an operator has taken out of service is no problem: retired, drained or closed.
+    """One for each fault. What an operator has taken out of service is none: retired, drained or closed.
 
     `unasked` are the induct stations in service for which the client has no address.
     """
-    found = [problem for station in stations for problem in _of_station(station)]
-    unknown = "may be down: the site's plan has it, but this endpoints.json does not. Get the newest"
-    found += [Problem(Trouble.STATION_DOWN, name, unknown) for name in unasked]
+    zones = zones or {}
+    blocked = [eject.name for eject in ejects if eject.full or eject.drained]
+    found = [_of_dead(one, outage_of(one.name, stations, zones)) for one in stations if one.down]
+    found += [one for station in stations for one in _of_station(station, blocked)]
+    unknown = "may be down: the site's plan has it, but this endpoints.json does not"
+    found += [
+        problem(Trouble.STATION_DOWN, name, unknown, "Get the newest endpoints.json.") for name in unasked
+    ]
     found += _of_retired_ledgers(stations)
-    found += [problem for robot in robots if not robot.drained for problem in _of_robot(robot)]
+    found += [one for robot in robots if not robot.drained for one in _of_robot(robot)]
     found += _of_blockers(robots)
     silent = [eject for eject in ejects if eject.silent and not (eject.closed or eject.drained)]
-    found += [Problem(Trouble.EJECT_SILENT, eject.name, _silence(eject.age_s)) for eject in silent]
-    found += [problem for eject in ejects for problem in _of_chute(eject)]
-    if not any(problem.kind is Trouble.STATION_DOWN for problem in found):
+    found += [problem(Trouble.EJECT_SILENT, eject.name, _silence(eject.age_s)) for eject in silent]
+    found += [one for eject in ejects for one in _of_chute(eject)]
+    if not any(one.kind is Trouble.STATION_DOWN for one in found):
         found += _of_unwatched(stations, ejects)
-        found += _of_unheard(robots, ejects, {problem.node for problem in found})
-    return sorted(found, key=lambda problem: list(Trouble).index(problem.kind))
+        found += _of_unheard(robots, ejects, {one.node for one in found})
+    return Diagnosis(found, stations, robots, ejects, zones).alarms()
 
 
 def duration_in_words(seconds: float) -> str:
@@ -119,28 +54,38 @@ def duration_in_words(seconds: float) -> str:
     return f"{seconds / 60:.0f} min" if seconds < 7200 else f"{seconds / 3600:.0f} h"
 
 
-def _of_station(station: Station) -> Iterator[Problem]:
+def _of_dead(station: Station, remedy: str) -> Problem:
+    if station.detail.startswith(REFUSES):
+        remedy = "Get the newest endpoints.json, or use another token."
+    elif not remedy and is_mirror(id_of(station.name)):
+        remedy = "Check its power and its cable, and restart it. Stop no other station meanwhile."
+    why = station.detail.removeprefix(f"no answer from {station.name}: ")
+    return problem(Trouble.STATION_DOWN, station.name, f"is down: {why}", remedy)
+
+
+def _of_station(station: Station, blocked_chutes: Sequence[str]) -> Iterator[Problem]:
     name = station.name
-    if station.down:
-        yield Problem(Trouble.STATION_DOWN, name, f"is down: {station.detail.replace(f' from {name}', '')}")
     if station.down or station.phase == "retired":
         return
     if not station.ready and not station.detail.startswith(DRAINED):
-        yield Problem(Trouble.STATION_NOT_READY, name, f"takes no task: {station.detail}")
+        why = station.detail.partition("; ")[0] if station.waits_for else station.detail
+        yield problem(Trouble.STATION_NOT_READY, name, f"takes no task: {why}")
     elif station.mirrors_in_step < len(station.mirrors):
         text = f"has only {station.mirrors_in_step} of its {len(station.mirrors)} mirrors in step"
-        yield Problem(Trouble.REPLICA_BEHIND, name, text)
+        yield problem(Trouble.REPLICA_BEHIND, name, text)
     if station.fault:
-        yield Problem(Trouble.HARDWARE_FAULT, name, f"has a fault: {station.fault}")
+        yield problem(Trouble.HARDWARE_FAULT, name, f"has a fault: {station.fault}")
     if station.is_full:
-        yield Problem(Trouble.STATION_FULL, name, "is full, and turns parcels away")
+        yield problem(Trouble.STATION_FULL, name, "is full, and turns parcels away")
     if station.unfetched:
-        yield Problem(Trouble.PARCELS_UNFETCHED, name, f"{_has_parcels(station.unfetched)} no robot fetches")
+        yield problem(Trouble.PARCELS_UNFETCHED, name, f"{_has_parcels(station.unfetched)} no robot fetches")
     if station.blocked:
-        yield Problem(Trouble.PARCELS_BLOCKED, name, f"{_has_parcels(station.blocked)} no chute can take")
+        remedy = f"Empty {some_of(blocked_chutes)}, end any drain there, or redirect the parcels."
+        text = f"{_has_parcels(station.blocked)} no chute can take"
+        yield problem(Trouble.PARCELS_BLOCKED, name, text, remedy if blocked_chutes else "")
     if station.overdue:
         parcels = "1 overdue parcel" if station.overdue == 1 else f"{station.overdue} overdue parcels"
-        yield Problem(Trouble.PARCELS_OVERDUE, name, f"has {parcels}")
+        yield problem(Trouble.PARCELS_OVERDUE, name, f"has {parcels}")
 
 
 def _has_parcels(count: int) -> str:
@@ -149,16 +94,16 @@ def _has_parcels(count: int) -> str:
 
 def _of_chute(eject: Eject) -> Iterator[Problem]:
     if eject.fault and not eject.drained:
-        yield Problem(Trouble.HARDWARE_FAULT, eject.name, f"has a fault: {eject.fault}")
+        yield problem(Trouble.HARDWARE_FAULT, eject.name, f"has a fault: {eject.fault}")
     if eject.pending:
         what = "its drain, and may still unload" if eject.drained else "its return to service"
-        yield Problem(Trouble.DRAIN_PENDING, eject.name, f"has yet to store {what}")
+        yield problem(Trouble.DRAIN_PENDING, eject.name, f"has yet to store {what}")
     if eject.full and not eject.drained:
         kind, verb = Trouble.CHUTE_FULL, "counted as" if eject.fault else "been"
         text = f"has {verb} full for {duration_in_words(eject.blocked_s or 0.0)}"
         if eject.out_of_service:
             kind, text = Trouble.CHUTE_OUT_OF_SERVICE, f"{text}, so parcels with no other chute are given up"
-        yield Problem(kind, eject.name, text)
+        yield problem(kind, eject.name, text)
 
 
 def _of_retired_ledgers(stations: Sequence[Station]) -> Iterator[Problem]:
@@ -173,16 +118,19 @@ def _of_retired_ledgers(stations: Sequence[Station]) -> Iterator[Problem]:
     for name, holder in holders.items():
         remedy = f"check them, then accept the loss at {holder} (POST /v1/station/accept-loss)"
         text = f"is retired, and some of its tasks may be missing: {remedy}"
-        yield Problem(Trouble.STATION_NOT_READY, name, text)
+        yield problem(
+            Trouble.STATION_NOT_READY, name, text, "Compare its tasks with the warehouse system's first."
+        )
 
 
 def _of_unwatched(stations: Sequence[Station], ejects: Sequence[Eject]) -> Iterator[Problem]:
     """An eject station goes on reporting to retired stations for as long as the plan has them."""
-    text = "may be down: no station that it reports to answers. Remove the retired ones from the plan"
+    text = "may be down: no station that it reports to answers"
+    remedy = "Remove the retired stations from the plan, and it reports to others."
     if any(station.retired or station.phase == "retired" for station in stations):
         for eject in ejects:
             if not (eject.watched or eject.silent or eject.closed):
-                yield Problem(Trouble.EJECT_SILENT, eject.name, text)
+                yield problem(Trouble.EJECT_SILENT, eject.name, text, remedy)
 
 
 def _of_unheard(robots: Sequence[Robot], ejects: Sequence[Eject], listed: Container[str]) -> list[Problem]:
@@ -190,28 +138,28 @@ def _of_unheard(robots: Sequence[Robot], ejects: Sequence[Eject], listed: Contai
     unheard = [robot.name for robot in robots if robot.age_s is None and not robot.drained]
     unheard += [eject.name for eject in ejects if eject.age_s is None and not (eject.closed or eject.drained)]
     text = "has not been heard yet; it may be off, or about to report"
-    return [Problem(Trouble.NOT_HEARD_YET, name, text) for name in unheard if name not in listed]
+    return [problem(Trouble.NOT_HEARD_YET, name, text) for name in unheard if name not in listed]
 
 
 def _of_robot(robot: Robot) -> Iterator[Problem]:
     where = "" if robot.place is None else f"at x={robot.place.x}, y={robot.place.y}"
     where += ", with a parcel" if robot.loaded else ""
     if robot.activity is Activity.FLAT:
-        yield Problem(Trouble.ROBOT_FLAT, robot.name, f"has a flat battery, {where}")
+        yield problem(Trouble.ROBOT_FLAT, robot.name, f"has a flat battery, {where}")
     elif robot.silent:
         since = (
             "since the stations started" if robot.age_s is None else f"for {duration_in_words(robot.age_s)}"
         )
         text = f"has not been heard {since}" + (f"; last seen {where}" if where else "")
         text += "; it may be dead, or at work with no report getting through"
-        yield Problem(Trouble.ROBOT_SILENT, robot.name, text)
+        yield problem(Trouble.ROBOT_SILENT, robot.name, text)
     elif robot.fault:
         text = robot.fault.in_words + (f"; last seen {where}" if where else "")
-        yield Problem(Trouble.VEHICLE_FAULT, robot.name, text)
+        yield problem(Trouble.VEHICLE_FAULT, robot.name, text)
     elif robot.activity is Activity.ESTOPPED:
-        yield Problem(Trouble.ROBOT_ESTOPPED, robot.name, f"is under an emergency stop, {where}")
+        yield problem(Trouble.ROBOT_ESTOPPED, robot.name, f"is under an emergency stop, {where}")
     elif robot.low:
-        yield Problem(Trouble.ROBOT_LOW, robot.name, f"is down to {robot.charge:.0%} charge, {where}")
+        yield problem(Trouble.ROBOT_LOW, robot.name, f"is down to {robot.charge:.0%} charge, {where}")
 
 
 def _of_blockers(robots: Sequence[Robot]) -> Iterator[Problem]:
@@ -231,9 +179,8 @@ def _of_blockers(robots: Sequence[Robot]) -> Iterator[Problem]:
             if apart[nearest := min(apart, key=apart.__getitem__)] <= _BLOCKING_CELLS:
                 held_up.setdefault(nearest, []).append(robot.name)
     for robot, names in held_up.items():
-        whom = ", ".join(names[:_NAMED]) + f" and {len(names) - _NAMED} more" * (len(names) > _NAMED)
         where = f"{'near' if robot.silent else 'at'} x={stopped[robot].x}, y={stopped[robot].y}"
-        yield Problem(Trouble.ROBOT_BLOCKING, robot.name, f"seems to block {whom}, {where}")
+        yield problem(Trouble.ROBOT_BLOCKING, robot.name, f"seems to block {some_of(names)}, {where}")
 
 
 def _silence(age_s: float | None) -> str:

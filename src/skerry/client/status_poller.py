@@ -13,10 +13,13 @@ from math import inf
 from typing import NamedTuple
 
 from msgspec import Struct
+from msgspec.structs import replace
 
-from skerry.api_schema import Chute, EjectList, FloorPlan, Place, RobotList, Station
+from skerry.api_schema import Chute, EjectList, FloorPlan, Place, RobotDrain, RobotList, Station
+from skerry.client.alarms import Problem, Trouble
 from skerry.client.replies import Refused, Unknown
-from skerry.client.site_problems import Eject, Problem, Robot, Trouble, problems_of
+from skerry.client.seen_nodes import Eject, Robot
+from skerry.client.site_problems import REFUSES, problems_of
 from skerry.client.transport import Transport
 from skerry.model.node_names import id_of
 from skerry.model.telemetry import (
@@ -38,7 +41,7 @@ class HubStatus(Struct, frozen=True):
     stations: list[Station]
     robots: list[Robot]
     ejects: list[Eject]
-    problems: list[Problem]  # the worst first
+    problems: list[Problem]  # one for each fault, the worst first
     delivered_by_destination: dict[str, int] = {}  # like `Eject.delivered`; "" stands for all the rest
     stopped_by_zone: dict[str, list[str]] | None = (
         None  # the belts outside a zone that its loss would stop now
@@ -77,7 +80,7 @@ class StatusPoller:
         self._sightings: dict[str, Sighting] = {}
         self._expected_since: dict[str, float] = {}
         self._retired: set[str] = set()
-        self._drained: set[str] = set()
+        self._drains: dict[str, RobotDrain] = {}
         self._ejects: dict[str, _EjectWatch] = {}
         self._chutes: dict[str, list[Chute]] = {}  # what each station says of a full or drained one
         self._by_chute: Counter[str] = Counter()
@@ -111,7 +114,7 @@ class StatusPoller:
         self._expected_since = {name: self._expected_since.get(name, since) for name in self.floor.robots}
         # A retired station is told of no drain or undoing, and may not even know that it is retired.
         if in_service := [heard[name] for name in heard.keys() - self._retired - said_retired]:
-            self._drained = {robot for answer in in_service for robot in answer.robots.drained}
+            self._learn_drains([answer.robots for answer in in_service])
             self._learn_chutes([answer.ejects for answer in in_service])
         for name, answer in heard.items():
             self.answered_at[name] = answer.robots_at
@@ -142,7 +145,7 @@ class StatusPoller:
             unasked = sorted(
                 {*self.floor.inducts, *self.floor.mirrors} - self._stations.keys() - self._retired
             )
-        problems = problems_of(stations, robots, ejects, unasked)
+        problems = problems_of(stations, robots, ejects, unasked, self.floor.zones if self.floor else None)
         by_destination = dict(sorted(self._by_destination.items()))
         return HubStatus(stations, robots, ejects, problems, by_destination, self._stopped_by_zone())
 
@@ -169,7 +172,7 @@ class StatusPoller:
             ejects = ask(name, "GET", "/v1/ejects", None, _ANSWER_S).as_type(EjectList)
         except Refused as refusal:
             self.refusal = refusal
-            return Station(name=name, phase="down", detail=f"it refuses this client: {refusal}")
+            return Station(name=name, phase="down", detail=f"{REFUSES}: {refusal}")
         except Unknown as error:
             return Station(name=name, phase="down", detail=str(error))
         return _Answers(station, robots, robots_at, ejects, self._clock())
@@ -197,9 +200,14 @@ class StatusPoller:
         for seen in answer.robots.robots:
             cell = self._number_of(seen.place) if seen.place else 0
             state = seen.charge, cell, seen.loaded, seen.activity, seen.held_up, seen.fault, bool(seen.place)
-            report = RobotReport(id_of(seen.name), seen.stamp, seen.incarnation, *state)
+            report = RobotReport(id_of(seen.name), seen.stamp, seen.incarnation, *state, seen.highest_level)
             sighting, known = Sighting(report, answer.robots_at - seen.age_s), self._sightings.get(seen.name)
             self._sightings[seen.name] = sighting if known is None else latest(known, sighting)
+
+    def _learn_drains(self, lists: list[RobotList]) -> None:
+        """While the news spreads, stations differ. What most of them say of a drain is shown."""
+        told = Counter((robot, one.drains.get(robot, RobotDrain())) for one in lists for robot in one.drained)
+        self._drains = dict(sorted(told, key=told.__getitem__))
 
     def _learn_ejects(self, answer: _Answers) -> None:
         for seen in answer.ejects.ejects:
@@ -218,16 +226,17 @@ class StatusPoller:
                 self._chutes.setdefault(chute.name, []).append(chute)
 
     def _robot(self, name: str, now: float, checked_at: float) -> Robot:
-        sighting, drained = self._sightings.get(name), name in self._drained
+        sighting, drain = self._sightings.get(name), self._drains.get(name)
         quiet_since = self._expected_since[name] if sighting is None else sighting.made_by
         silent = checked_at - quiet_since > self._robots_silent_after_s
+        robot = Robot(name=name, silent=silent, drained=drain is not None)
+        if drain is not None:
+            robot = replace(robot, reason=drain.reason, area=drain.to, space=drain.space)
         if sighting is None:
-            return Robot(name=name, silent=silent, drained=drained)
+            return robot
         report = sighting.report
-        return Robot(
-            name=name,
-            silent=silent,
-            drained=drained,
+        return replace(
+            robot,
             age_s=round(now - sighting.made_by, 1),
             place=self._places[report.cell] if report.placed else None,
             activity=report.activity,
@@ -235,6 +244,7 @@ class StatusPoller:
             charge=report.charge,
             held_up=report.held_up,
             fault=report.fault,
+            highest_level=report.highest_level,
         )
 
     def _eject(self, name: str, now: float, closed: bool) -> Eject:
@@ -254,4 +264,5 @@ class StatusPoller:
             out_of_service=any(chute.out_of_service for chute in told),
             fault=max((chute.fault for chute in told), default=""),
             delivered=self._by_chute[name],
+            reason=max((chute.reason for chute in told), default=""),
         )

@@ -21,6 +21,7 @@ from urllib.parse import quote
 
 from skerry.api_schema import Station
 from skerry.client.connections import ATTEMPT_S, Connections, Sent
+from skerry.client.race import Race
 from skerry.client.replies import (
     NO_ANSWER,
     TURNED_AWAY,
@@ -89,7 +90,7 @@ class Transport(Connections):
 
     def submit(self, induct: str, barcode: str, attempt: int, fields: Mapping[str, object]) -> Reply:
         """Repeats it while its outcome is unknown."""
-        self.require_station(induct)
+        self.require_station(induct := self.labels.name(induct))
         subject, body = _subject(task_path(barcode)), {"id": barcode, "attempt": attempt, **fields}
 
         def send() -> Reply:
@@ -243,40 +244,48 @@ class Transport(Connections):
         path: str,
         among: Sequence[str] | None,
         is_search: bool = False,
-        is_brief: bool = False,
+        wait: str = "",
+        is_patient: Callable[[], bool] | None = None,
     ) -> Reply:
         """Reads from a station's ledger: at the station, or at one that has a replica if that is quicker.
 
-        If it `is_brief`, a mirror's "no such task so far" is taken once the station has had `BRIEF_S`.
+        `wait` is a preference for how soon a mirror says "no such task so far". That is taken once the
+        station has had `BRIEF_S`.
         """
+        induct = self.labels.name(induct)
         path += f"{'&' if '?' in path else '?'}induct={induct}"
-        # One that has just answered is busy and not dead, and racing every read would add to the site's load.
-        is_busy = not is_search and time.monotonic() < self._answered_at.get(induct, -inf) + _BUSY_S
-        ask = partial(self._ask_ledger, induct, path, among, self.stop_at(), is_brief, is_busy)
+        is_patient = is_patient or self.patience_with(induct)
+        late = induct if is_search and wait != NO_WAIT else ""  # a mirror has just answered in its place
+        race = partial(self.race, stop_at=self.stop_at(), is_patient=is_patient, late=late)
+        ask = partial(self._ask_ledger, induct, path, among, race, wait)
         return self.patiently(ask, is_search=is_search)
+
+    def patience_with(self, induct: str) -> Callable[[], bool]:
+        """One that has just answered is busy and not dead, and racing every read would add to the load."""
+        now = time.monotonic()
+        until = now + _BUSY_S if now < self._answered_at.get(induct, -inf) + _BUSY_S else -inf
+        return lambda: time.monotonic() < until
 
     def _ask_ledger(
         self,
         induct: str,
         path: str,
         among: Sequence[str] | None,
-        stop_at: float,
-        is_brief: bool,
-        is_busy: bool,
+        begin_race: Callable[[Callable[[str], Reply], Sequence[str]], Race[Reply]],
+        wait: str,
     ) -> Reply:
         def ask(station: str) -> Reply:
-            return self._send(
-                station, "GET", path, more_headers={"Prefer": NO_WAIT} if is_brief else None
-            ).reply
+            return self._send(station, "GET", path, more_headers={"Prefer": wait} if wait else None).reply
 
         replies, subject, began = [], _subject(path), time.monotonic()
-        race = self.race(ask, self.candidates(induct, among), stop_at, _BUSY_S * is_busy)
+        race = begin_race(ask, self.candidates(induct, among))
         for station, reply in race:
             own = race.wait_for(induct, began + BRIEF_S) if reply.is_not_saved_so_far else None
             if own and (own.ok or own.has_no_task):
                 station, reply = induct, own
             replies.append(reply)
             if reply.is_not_saved_so_far and (induct, subject) not in self._in_doubt:
+                self.remember_replica(induct, station)
                 return reply
             if reply.is_not_saved_so_far:
                 return Reply.problem(NO_ANSWER, f"an earlier try at {induct} may still take effect")

@@ -41,6 +41,10 @@ class FloorView(Struct, frozen=True, kw_only=True):
     cells: list[Place] = []  # where each cell of a LIF layout lies, in metres
     steps: list[tuple[Cell, Cell]] = []  # along which robots drive on it
     cell_m: float = 1.0
+    labels: dict[str, str] = {}  # the hub's own, by node
+    closed_cells: list[Cell] = []  # of a map's closed aisles
+    closed_steps: list[tuple[Cell, Cell]] = []  # of a LIF layout's closed edges
+    areas: dict[str, list[Cell]] = {}  # the spaces to which robots can be drained
     window_s: float  # each point of a trend covers this much ...
     trend_s: float  # ... and the points go back this far
 
@@ -49,6 +53,8 @@ class Alert(Struct, frozen=True):
     node: str
     text: str  # goes on from the node's name
     severe: bool
+    remedy: str = ""
+    also: list[str] = []  # what else the same fault explains
 
 
 class StationState(Struct, frozen=True):
@@ -61,6 +67,13 @@ class ChuteView(Struct, frozen=True):
     state: str  # in a word or two
     full: bool = False
     drained: bool = False
+    closed: bool = False
+
+
+class DrainView(Struct, frozen=True):
+    reason: str
+    area: str | None = None
+    space: Cell = UNKNOWN
 
 
 class Frame(Struct, frozen=True, kw_only=True):
@@ -89,6 +102,8 @@ class Frame(Struct, frozen=True, kw_only=True):
     out_of_service: list[str] = []  # drained or closed
     chutes: dict[str, ChuteView] = {}  # those that are full, drained, pending or closed
     eject_ages_s: list[int] = []
+    eject_queues: dict[str, int] = {}  # where robots wait to unload
+    drains: dict[str, DrainView] = {}  # those with a reason or an area
     alerts: list[Alert]
     news_age_s: float | None = None  # since any station of a site last answered
 
@@ -139,6 +154,9 @@ class PageStatus(Struct, frozen=True, kw_only=True):
     # A site's deliveries in the last hour, the greatest count first.
     by_chute: list[tuple[str, int]] = []
     by_destination: list[tuple[str, int]] = []
+    bound_for: dict[str, int] = {}  # a site's open tasks, by chute
+    archive: str = ""  # why the search can't reach a site's archive, if it can't
+    archive_warning: str = ""  # why what the search found may not be all
 
 
 class PageSource(Protocol):

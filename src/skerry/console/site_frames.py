@@ -1,17 +1,26 @@
 """Turns what the stations said into what the page shows."""
 
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from math import inf
 
 import numpy as np
 
-from skerry.client import Eject, FloorPlan, HubStatus, Place, Station
-from skerry.client.site_problems import Trouble
-from skerry.console.page_model import UNKNOWN, Alert, ChuteView, FloorView, Frame, StationState, Step
+from skerry.client import Eject, FloorPlan, HubStatus, Place, Problem, Station
+from skerry.console.page_model import (
+    UNKNOWN,
+    Alert,
+    ChuteView,
+    DrainView,
+    FloorView,
+    Frame,
+    StationState,
+    Step,
+)
 from skerry.console.task_poller import TaskEntry
 from skerry.console.trends import trends
 from skerry.model.floor import Cell
+from skerry.model.node_labels import NodeLabels
 from skerry.model.tasks import State
 from skerry.model.telemetry import Activity
 
@@ -19,16 +28,6 @@ WINDOW_S = 300.0
 TREND_S = 3600.0
 
 _ALERTS = 200
-_MILD = (
-    Trouble.CHUTE_FULL,
-    Trouble.DRAIN_PENDING,
-    Trouble.PARCELS_BLOCKED,
-    Trouble.PARCELS_OVERDUE,
-    Trouble.ROBOT_ESTOPPED,
-    Trouble.ROBOT_LOW,
-    Trouble.REPLICA_BEHIND,
-    Trouble.NOT_HEARD_YET,
-)
 
 
 def layout_of(name: str, floor: FloorPlan) -> FloorView:
@@ -54,6 +53,10 @@ def layout_of(name: str, floor: FloorPlan) -> FloorView:
         cells=floor.cells,
         steps=floor.steps,
         cell_m=floor.cell_m,
+        labels=floor.labels,
+        closed_cells=list(map(cell_of, floor.closed_cells)),
+        closed_steps=floor.closed_steps,
+        areas={name: list(map(cell_of, spaces)) for name, spaces in floor.areas.items()},
         window_s=WINDOW_S,
         trend_s=TREND_S,
     )
@@ -69,6 +72,12 @@ def frame_of(
     figures = trends(saved, picked_up, delivered, t, WINDOW_S, TREND_S)
     robots, ejects = status.robots, status.ejects
     cell_of = _cell_finder(floor)
+    labels = NodeLabels(floor.labels)
+    drains = {
+        one.name: DrainView(one.reason, one.area, cell_of(one.space))
+        for one in robots
+        if one.reason or one.area
+    }
     return Frame(
         t=t,
         first=t,
@@ -86,7 +95,9 @@ def frame_of(
         out_of_service=_out_of_service(stations, status),
         chutes={eject.name: _view_of(eject) for eject in ejects if eject.condition or eject.closed},
         eject_ages_s=[_whole(eject.age_s) for eject in ejects],
-        alerts=[Alert(one.node, one.text, one.kind not in _MILD) for one in status.problems[:_ALERTS]],
+        eject_queues={eject.name: eject.queue for eject in ejects if eject.queue},
+        drains=drains | {eject.name: DrainView(eject.reason) for eject in ejects if eject.reason},
+        alerts=[_alert_of(one, labels) for one in status.problems[:_ALERTS]],
         news_age_s=age_s,
         longest_wait_s=max([0.0, *(t - entry.saved for entry in on_belts)]),
         wait_p50_s=figures.wait_p50_s,
@@ -96,15 +107,21 @@ def frame_of(
     )
 
 
-def steps_of(entry: TaskEntry) -> Iterator[Step]:
+def _alert_of(alarm: Problem, labels: NodeLabels) -> Alert:
+    also = list(map(labels.in_text, alarm.also_in_words()))
+    return Alert(alarm.node, labels.in_text(alarm.text), alarm.is_severe, labels.in_text(alarm.remedy), also)
+
+
+def steps_of(entry: TaskEntry, labels: Mapping[str, str]) -> Iterator[Step]:
     task, saved, picked_up, ended = entry
+    induct, eject, robot = (labels.get(name or "", name) for name in (task.induct, task.eject, task.robot))
     if saved < inf:
-        yield Step(saved, f"saved at {task.induct}, for {task.destination or task.eject}")
+        yield Step(saved, f"saved at {induct}, for {task.destination or eject}")
     if picked_up < inf:
         waited = f" after {picked_up - saved:.1f} s" if saved < inf else ""
-        yield Step(picked_up, f"picked up by {task.robot}{waited}")
+        yield Step(picked_up, f"picked up by {robot}{waited}")
     if task.state is State.DELIVERED:
-        yield Step(ended, f"delivered at {task.eject}")
+        yield Step(ended, f"delivered at {eject}")
     elif task.ended:
         yield Step(ended, f"{task.state}: {task.reason.replace('_', ' ')}" if task.reason else task.state)
 
@@ -128,7 +145,7 @@ def _out_of_service(stations: Sequence[Station], status: HubStatus) -> list[str]
 
 def _view_of(eject: Eject) -> ChuteView:
     state = ", ".join(filter(None, ["closed" * eject.closed, eject.condition]))
-    return ChuteView(state, eject.full, eject.drained)
+    return ChuteView(state, eject.full, eject.drained, eject.closed)
 
 
 def _times(entry: TaskEntry) -> tuple[float, float, float]:

@@ -4,7 +4,7 @@ The console's own token is used only to read. A command goes to the stations wit
 they decide whether it is strong enough. To look, a visitor needs any token that the stations accept, unless
 the browser is on the console's own machine.
 
-The console passes the station's stamp to the page and back, and never repeats a command itself. So a command
+The console passes the station's stamp to the page and back, and only the page repeats a command. So one
 that was held up on either side of it is a late copy to the station (see `induct.requests.request_stamps`).
 """
 
@@ -22,7 +22,9 @@ from fastapi import Depends, FastAPI, HTTPException, Request, Response
 from msgspec import Meta, Struct
 
 from skerry.api_schema import Done
+from skerry.archive import archive_of
 from skerry.client import Client, Refused, Task, Unknown
+from skerry.client.api import drain_body
 from skerry.client.transport import task_path
 from skerry.console.server import as_json, page_application
 from skerry.console.site_view import SiteView
@@ -39,6 +41,8 @@ _TOKENS_KEPT = 256
 class _Drain(Struct, tag="drain", tag_field="command", forbid_unknown_fields=True):
     node: str
     on: bool
+    to: str | None = None
+    reason: str = ""
 
 
 class _AboutATask(Struct, tag_field="command", kw_only=True, forbid_unknown_fields=True):
@@ -53,20 +57,29 @@ class _Cancel(_AboutATask, tag="cancel"):
 
 class _Redirect(_Cancel, tag="redirect"):
     eject: str  # one name or several
+    destination: str | None = None
 
 
-def site_application(site: Path, ca_file: Path | None, token: str | None) -> FastAPI:
+def site_application(
+    site: Path, ca_file: Path | None, token: str | None, archive: Path | None = None
+) -> FastAPI:
     """It starts though no station answers, but not if they refuse its token."""
     client = Client(site, ca_file, patience_s=0.0, token=token)
-    view = SiteView((site if site.is_dir() else site.parent).resolve().name, client)
+    view = SiteView(
+        (site if site.is_dir() else site.parent).resolve().name, client, archive or archive_of(site)
+    )
     view.poll_status_once()
     if view.poller.floor is None and view.poller.refusal is not None:
         source = "SKERRY_TOKEN" if token else f"{site}: token"
         raise BadInput(f"{source}: the stations refuse it: {view.poller.refusal}")
     visitors = _Visitors(site, ca_file, client, view)
 
+    async def stranded(eject: str = "") -> Response:
+        return as_json({"found": view.with_no_other_chute(eject)})
+
     app = page_application(view, dependencies=[Depends(visitors.admit)])
     app.add_api_route("/api/commands", visitors.command, methods=["POST"])
+    app.add_api_route("/api/stranded", stranded)
     view.start()
     return app
 
@@ -101,7 +114,7 @@ class _Visitors:
         except Refused as refusal:
             return problem(refusal.status, refusal.detail)
         except Unknown as error:
-            return problem(503, f"It may or may not have been done, so try again: {error}")
+            return problem(503, f"It may or may not have been done, so try again: {error}", why=str(error))
 
     def _carry_out(self, command: _Drain | _Cancel, token: str, stamp: str | None) -> Response:
         station, method, path, body = self._request_for(command)
@@ -112,20 +125,22 @@ class _Visitors:
             fresh = {STAMP_HEADER: hub.transport.last_stamp(station)}
             return problem(int(StatusCode.STALE if stamp else StatusCode.NEEDS_STAMP), detail, fresh)
         if isinstance(command, _Drain):
-            return as_json({"detail": f"{reply.as_type(Done).detail}."})
+            return as_json({"detail": f"{self._transport.labels.in_text(reply.as_type(Done).detail)}."})
         task = reply.as_type(Task)
         self._view.tasks.add([task], task.induct)
-        fate = f"is {task.state}" if task.ended else f"now goes to {task.eject}"
+        fate = f"is {task.state}" if task.ended else f"now goes to {self._transport.labels.both(task.eject)}"
         return as_json({"detail": f"{task.id} {fate}."})
 
     def _request_for(self, command: _Drain | _Cancel) -> tuple[str, str, str, dict[str, object] | None]:
         """The station, and the method, path and body."""
         if isinstance(command, _Drain):
             station = command.node if kind_of(id_of(command.node)) is Kind.INDUCT else self._view.fittest
-            return station, "PUT" if command.on else "DELETE", f"/v1/nodes/{command.node}/drain", None
+            body = drain_body(command.node, command.on, command.to, command.reason)
+            return station, "PUT" if command.on else "DELETE", f"/v1/nodes/{command.node}/drain", body
         path = partial(task_path, command.barcode, command.attempt, uid=command.uid)
         if isinstance(command, _Redirect):
-            return command.induct, "POST", path("/redirect"), {"eject": names_in(command.eject)}
+            body = {"eject": names_in(command.eject), "destination": command.destination}
+            return command.induct, "POST", path("/redirect"), body
         return command.induct, "POST", path("/cancel"), None
 
     async def _may_look(self, token: str) -> bool:

@@ -16,17 +16,21 @@ from collections import Counter
 from collections.abc import Callable
 from math import inf
 from operator import itemgetter
+from pathlib import Path
 
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from skerry.archive import ArchivedTask
 from skerry.client import Client, HubStatus, Place, Task
 from skerry.client.site_problems import duration_in_words
 from skerry.client.status_poller import StatusPoller
+from skerry.console.archive_search import ArchiveSearch
 from skerry.console.page_model import FloorView, Frame, NotYet, PageStatus, ParcelState, ParcelTrace
 from skerry.console.site_frames import TREND_S, WINDOW_S, frame_of, layout_of, steps_of
 from skerry.console.task_poller import TaskEntry, TaskPoller
 from skerry.console.trends import NEAR_CUTOFF_S
+from skerry.model.node_labels import NodeLabels
 from skerry.model.node_names import id_of, is_mirror
 from skerry.model.task_id import is_barcode
 from skerry.model.tasks import State
@@ -42,9 +46,10 @@ _LISTED = 200
 class SiteView:
     """Keeps the last hour of a site's frames and tasks, and answers the page from them."""
 
-    def __init__(self, name: str, client: Client) -> None:
+    def __init__(self, name: str, client: Client, archive: Path | None = None) -> None:
         self._name = name
         self._client = client
+        self._archive = ArchiveSearch(archive)
         # Unix time that never jumps, so that frames stay in order.
         self._origin = time.time() - time.monotonic()
         self.poller = StatusPoller(client.transport, self._now)
@@ -70,6 +75,10 @@ class SiteView:
         """The site's stations, and those that were removed but whose tasks the others still hold."""
         held = [ledger.induct for station in self._status.stations for ledger in station.ledgers]
         return [name for name in dict.fromkeys([*self._client.inducts, *held]) if not is_mirror(id_of(name))]
+
+    @property
+    def _labels(self) -> dict[str, str]:
+        return self._layout.labels if self._layout else {}
 
     def start(self) -> None:
         for round_of_reads in (self.poll_status_once, self.read_tasks_once):
@@ -137,16 +146,37 @@ class SiteView:
             silent=silent,
             by_chute=Counter(task.eject for task in delivered).most_common(),
             by_destination=by_destination.most_common(_LISTED),
+            bound_for=Counter(entry.task.eject for entry in unended),
+            archive=self._archive.trouble,
+            archive_warning=self._archive.warning,
         )
 
+    def with_no_other_chute(self, eject: str) -> list[ParcelState]:
+        """The open tasks that only this chute can take.
+
+        Those of stations that can't save come last, since the page stops at the first that fails.
+        """
+        fit = {station.name for station in self._status.stations if station.ready or station.drained}
+        unended = [entry for entry in self.tasks.table.entries() if not entry.task.ended]
+        unended.sort(key=lambda entry: entry.task.induct not in fit)
+        return [
+            self._state_of(entry)
+            for entry in unended
+            if {entry.task.eject, *entry.task.ejects, entry.task.overflow or eject} == {eject}
+        ]
+
     async def search(self, text: str, t: float, limit: int) -> list[ParcelState]:
-        """By part of a barcode, a node or a destination. An exact barcode comes first, then the newest."""
+        """By part of a barcode, a node or a destination. An exact barcode comes first, then the newest.
+
+        The archive is searched only for a whole barcode.
+        """
         await self._look_up(text)
-        wanted = text.lower()
+        archived = await asyncio.to_thread(self._archive.find, text)
+        wanted, node = text.lower(), NodeLabels(self._labels).name(text)
 
         def is_named(task: Task) -> bool:
             is_its_destination = task.destination is not None and task.destination.lower() == wanted
-            return text in (task.robot, task.induct, task.eject) or is_its_destination
+            return node in (task.robot, task.induct, task.eject) or is_its_destination
 
         def rank(entry: TaskEntry) -> tuple[bool, bool, float]:
             """Of a node's parcels, those that are still on a belt come first."""
@@ -155,12 +185,15 @@ class SiteView:
 
         entries = self.tasks.table.entries()
         matches = (entry for entry in entries if wanted in entry.task.id.lower() or is_named(entry.task))
-        found = heapq.nlargest(limit, matches, key=rank)
+        forgotten = [entry for entry in archived if self.tasks.table.get(entry.task.uid) is None]
+        found = heapq.nlargest(limit, [*matches, *forgotten], key=rank)
         return [self._state_of(entry) for entry in found]
 
     async def trace(self, task: str, t: float) -> ParcelTrace | None:
-        entry = self.tasks.table.get(task)
-        return None if entry is None else ParcelTrace(self._state_of(entry), list(steps_of(entry)))
+        entry = self.tasks.table.get(task) or await asyncio.to_thread(self._archive.get, task)
+        return (
+            None if entry is None else ParcelTrace(self._state_of(entry), list(steps_of(entry, self._labels)))
+        )
 
     async def _look_up(self, barcode: str) -> None:
         """A station that is down streams no outcomes, so the table may lack its tasks that have ended."""
@@ -193,6 +226,8 @@ class SiteView:
         )
 
     def _provenance(self, entry: TaskEntry) -> str:
+        if isinstance(entry.task, ArchivedTask):
+            return "From the archive."
         induct = entry.task.induct
         if not entry.task.ended and _STALE_S < (unread_s := self._unread_s(induct)) < inf:
             return f"No station answers for {induct}. This is {duration_in_words(unread_s)} old."

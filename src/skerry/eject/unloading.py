@@ -102,7 +102,8 @@ class Unloading:
             return
         visit = self.visits[robot]
         if isinstance(answer, wired.SendOn):
-            self._send_on(robot, said.Directions(visit.label.task, answer.chute, True, visit.is_blocked), now)
+            way = said.Directions(visit.label.task, answer.chute, True, visit.is_blocked, answer.must_wait)
+            self._send_on(robot, way, now)
         elif not answer.granted:
             self._turn_away(robot, visit.label, "voided_token" if answer.void else "uncleared_parcel", now)
         elif self._condition.knows_drain and not visit.is_blocked:
@@ -256,8 +257,7 @@ class Unloading:
             return
         if visit.withdrawn:
             visit.patience_s = 2 * (now - visit.asked_at)  # or a slow ledger would have nothing unloaded
-            self.requests += 1
-            visit.ask_anew(self.requests)
+            self._ask_anew(visit, now)
         else:
             visit.permitted = True
 

@@ -14,7 +14,6 @@ from skerry.http_server.application import (
 )
 from skerry.http_server.connection_limits import BoundedConnection, note_token
 from skerry.http_server.server import HttpServer
-from skerry.http_server.unused_input import refuse_unused_body
 
 __all__ = [
     "PROBLEM_HEADERS",
@@ -27,5 +26,4 @@ __all__ = [
     "note_token",
     "problem",
     "read_body",
-    "refuse_unused_body",
 ]

@@ -11,7 +11,7 @@ from starlette.exceptions import HTTPException
 from starlette.requests import ClientDisconnect
 from starlette.routing import Match
 
-from skerry.http_server.unused_input import refuse_unused_query
+from skerry.http_server.unused_input import refuse_unused_body_or_query, refuse_unused_query
 from skerry.model.errors import BadInput
 
 PROBLEM_MEDIA_TYPE = "application/problem+json"
@@ -40,17 +40,19 @@ class DetailedProblem(HTTPException):
         self.more = more
 
 
-def new_app(dependencies: Sequence[Any] = (), **options: Any) -> FastAPI:
+def new_app(dependencies: Sequence[Any] = (), *, checks_bodies: bool = False, **options: Any) -> FastAPI:
     """An application that turns an `HTTPException` or bad input into a problem. Its arguments are FastAPI's.
 
-    Each of its routes refuses a query parameter that it would ignore.
+    Each of its routes refuses a query parameter that it would ignore. If it `checks_bodies` likewise, its
+    routes have to declare theirs, and those have to be bounded.
     """
     errors = (HTTPException, RequestValidationError, BadInput, ClientDisconnect)
+    refuse_unused = refuse_unused_body_or_query if checks_bodies else refuse_unused_query
     return FastAPI(
         docs_url=None,  # both viewers of the OpenAPI document load from a CDN
         redoc_url=None,
         redirect_slashes=False,
-        dependencies=[*dependencies, Depends(refuse_unused_query)],
+        dependencies=[*dependencies, Depends(refuse_unused)],
         exception_handlers=dict.fromkeys(errors, _as_problem),
         **options,
     )

@@ -10,28 +10,30 @@ class InductConfig(Struct, kw_only=True, forbid_unknown_fields=True):
     replace_after_s: float = 20.0
     """A mirror that has left requests unanswered for this long is replaced, until it is back."""
     queue: int = 16
-    """Saved tasks that wait on the belt before the station refuses more."""
+    """How many saved tasks may wait on a belt before its station refuses more."""
     answer_s: float = 2.0
     """A client is answered within this time, with 503 if need be."""
     retention_s: float = 3600.0
-    """Finished tasks are kept this long ..."""
+    """A task is kept this long after its outcome, or until the ledger is nine tenths full."""
     rows_max: int = 20_000
-    """... or until the ledger is nine tenths of this size. A ledger of this size takes no new task."""
+    """A ledger with this many rows is full, and takes no new task."""
 
     overdue_s: float = 30.0
     """A parcel is overdue this long after its carrier should have arrived."""
     grace_s: float = 120.0
-    """Its token is voided this long after it should have arrived (or a quarter of the trip, if more) ..."""
+    """A parcel is given up this long after it should have arrived, or a quarter of the trip if that is
+    more."""
     give_up_s: float = 270.0
-    """... but no sooner than this after the carrier was last seen. An eject silent so long is gone."""
+    """A parcel is given up no sooner than this after its carrier was last seen. An eject station that is
+    silent for so long is gone."""
     standstill_max_s: float = 1800.0
-    """An emergency stop of the fleet is added to a trip, up to this much."""
+    """An emergency stop of the fleet adds to the time allowed for a trip, up to this much."""
     no_robot_s: float = 3600.0
     """A parcel is diverted once no robot has come for it, or for one ahead of it, for this long."""
     withhold_s: float = 60.0
     """Parcels stay on the belt while their eject station has been silent for longer than this."""
     chute_full_s: float = 600.0
-    """A chute that has been full or drained for this long is out of service. Parcels with no other end."""
+    """A parcel ends `chute_full` once all its chutes have been full or drained for this long."""
     blocked_head_s: float = 15.0
     """The head of a first-in, first-out belt is diverted once it has had nowhere to go for this long."""
     slow_m_s: float = 0.5
@@ -40,6 +42,6 @@ class InductConfig(Struct, kw_only=True, forbid_unknown_fields=True):
     priority_s: float = 600.0
     """Each level of priority counts as having waited this much longer."""
     urgent_s: float = 240.0
-    """A cutoff that is nearer than this counts as extra waiting ..."""
+    """A cutoff that is nearer than this counts as extra waiting."""
     urgency_max_s: float = 60.0
-    """... but never more than this, since the station's wall clock may be wrong."""
+    """A cutoff never counts as more waiting than this, since the station's clock may be wrong."""

@@ -74,6 +74,7 @@ class LocalReplicas:
         self._answered_at: float | None = None  # when a greeting was last answered, or the first was sent
         self._has_caught_up = False
         self._begin_greeting()
+        self._ungreeted = set(self._awaited)
 
     def on_plan(self, hosts: Hosts, replace_after_s: float) -> None:
         """It greets every station again, since the last plan may have lacked some that hold its ledgers."""
@@ -104,6 +105,11 @@ class LocalReplicas:
     def awaited(self) -> list[NodeId]:
         """Stations that have yet to say whether they hold this station's ledger."""
         return sorted(self._awaited)
+
+    @property
+    def unaware_of_its_start(self) -> set[NodeId]:
+        """Stations that may still count this one as a mirror that is in step. The silent may be off."""
+        return (self._ungreeted & self._awaited.keys()) - self._env.detector.silent
 
     @property
     def awaited_to_start(self) -> list[NodeId]:
@@ -218,6 +224,7 @@ class LocalReplicas:
             self._on_hello(sender)
         elif isinstance(message, HelloReply):
             env.detector.clear(sender)
+            self._ungreeted.discard(sender)
             if message.has_told_you_all:
                 self._answered_at = now if sender not in self.told_by else self._answered_at
                 self.told_by.add(sender)

@@ -52,7 +52,10 @@ def disks_borne(replicas: int) -> int:
 
 
 def can_commit(generation: Generation, voters: Collection[NodeId]) -> bool:
-    return all(_count(group, voters) >= commit_size(len(group)) for group in generation.groups)
+    new, old = generation.replicas, generation.previous  # every reply asks, so this is spelled out
+    if _count(new, voters) < commit_size(len(new)):
+        return False
+    return not old or _count(old, voters) >= commit_size(len(old))
 
 
 def can_read(generation: Generation, voters: Collection[NodeId]) -> bool:
@@ -116,4 +119,4 @@ def lost_disks(generation: Generation, statuses: Mapping[NodeId, ReplicaStatus])
 
 
 def _count(group: tuple[NodeId, ...], voters: Collection[NodeId]) -> int:
-    return sum(node in voters for node in group)
+    return sum(map(voters.__contains__, group))

@@ -30,7 +30,7 @@ class TaskIndex:
         self.tombstones = Tombstones()
 
     def add(self, row: Row) -> None:
-        """Call it with every row that is new to the ledger, or has changed."""
+        """Call it with every row that is new to the ledger, and every page that has changed."""
         if row.is_page:
             self.pages.add(row.task)
             if row.task.startswith(PAGE_PREFIX):
@@ -70,8 +70,10 @@ class TaskIndex:
         return {use.attempt: use.task for use in self._uses.get(barcode, ())}
 
     def find(self, barcode: str, attempt: int = NEWEST) -> str | None:
-        uses = reversed(self._uses.get(barcode, ()))
-        return next((use.task for use in uses if attempt in (NEWEST, use.attempt)), None)
+        for use in reversed(self._uses.get(barcode, ())):
+            if attempt in (NEWEST, use.attempt):
+                return use.task
+        return None
 
     def look_up(self, barcode: str, attempt: int = NEWEST) -> str | Located | None:
         """Like `find`, but a task that has no row may have a tombstone. The newest attempt may be either."""

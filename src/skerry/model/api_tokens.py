@@ -12,15 +12,22 @@ class Role(StrEnum):
 
     READ = "read"
     SUBMIT = "submit"  # and cancel, and change a priority
-    OPERATE = "operate"  # redirect, drain, retire and the rest
+    REDIRECT = "redirect"
+    MAINTAIN = "maintain"  # drain, and put back in service
+    OPERATE = "operate"  # evacuate, retire and the rest, for which there is no undo
 
     def covers(self, needed: "Role") -> bool:
-        return list(Role).index(self) >= list(Role).index(needed)
+        return _RANKS[self] >= _RANKS[needed]
+
+
+_RANKS = {role: rank for rank, role in enumerate(Role)}
 
 
 class ApiToken(Struct, frozen=True, forbid_unknown_fields=True):
     role: Role
+    """What the token may do."""
     sha256: Annotated[str, Meta(pattern="^[0-9a-f]{64}$")]
+    """The token's hash, which `skerry token add` writes."""
 
     @classmethod
     def of(cls, token: str, role: Role) -> Self:

@@ -3,7 +3,7 @@
 import csv
 import io
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -17,6 +17,7 @@ _DELIMITERS = ",;\t"
 class Table(NamedTuple):
     rows: Iterator[list[str]]  # those that are not blank, the header first, with their cells stripped
     delimiter: str
+    line: Callable[[], int]  # on which the latest row ends
 
 
 @contextmanager
@@ -31,9 +32,18 @@ def reading_csv(path: Path, most_mb: int, errors: Literal["strict", "replace"] =
     blanks = " \t".replace(delimiter, "")
     text = "\n".join(line.rstrip(blanks) for line in text.split("\n"))
     reader = csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=True, strict=True)
-    stripped = ([cell.strip() for cell in cells] for cells in reader)
+
+    def stripped() -> Iterator[list[str]]:
+        ended_on = 0
+        try:
+            for cells in reader:
+                ended_on = reader.line_num
+                yield [cell.strip() for cell in cells]
+        except csv.Error as error:  # a quote that is left open shows only many lines later
+            raise BadInput(f"{error}: check the quotes from line {ended_on + 1} on") from None
+
     try:
-        yield Table(filter(any, stripped), delimiter)
+        yield Table(filter(any, stripped()), delimiter, lambda: reader.line_num)
     except (csv.Error, BadInput) as error:
         raise BadInput(f"{path}:{max(reader.line_num, 1)}: {error}") from None
 

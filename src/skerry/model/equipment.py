@@ -26,10 +26,14 @@ _Positive = Annotated[float, Meta(gt=0, le=1e7)]
 class BatteryModel(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """A charge is a share of a full battery, from 0 to 1."""
 
-    run_s: _Positive = 5400  # a full battery lasts this long while driving, turning, loading or unloading
-    idle_share: Annotated[float, Meta(ge=0, le=1)] = 0.2  # a vehicle that stands uses this share of that
-    charge_s: _Positive = 600  # from empty to full, at an even rate
-    plug_s: _Amount = 10  # from arriving on a free charger until charging begins
+    run_s: _Positive = 5400
+    """How long a full battery lasts while driving, turning, loading or unloading."""
+    idle_share: Annotated[float, Meta(ge=0, le=1)] = 0.2
+    """The share of that power which a standing vehicle uses."""
+    charge_s: _Positive = 600
+    """The time to charge from empty to full, at an even rate."""
+    plug_s: _Amount = 10
+    """The time from arriving on a free charger until charging begins."""
 
     def used(self, working_s: float, standing_s: float = 0.0) -> float:
         """The charge that so much work and so much standing take."""
@@ -47,14 +51,19 @@ class BatteryModel(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
 
 
 class TrafficSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    line: Annotated[int, Meta(ge=0, le=1000)] = 8  # cells at an induct station, where the floor has room
+    line: Annotated[int, Meta(ge=0, le=1000)] = 8
+    """The cells of the waiting line at an induct station, where the floor has room."""
 
 
 class Equipment(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    accel_m_s2: _Amount = 0.0  # speeding up and braking; 0 means at once
-    turn_s: _Amount = 0.0  # for a quarter turn, standing
-    berths: Annotated[int, Meta(ge=1, le=64)] = 1  # of an induct station; an eject station has one
-    swap_s: _Amount = 0.0  # from one robot's leaving a berth until the next can stand in it
+    accel_m_s2: _Amount = 0.0
+    """How fast vehicles speed up and brake. 0 means at once."""
+    turn_s: _Amount = 0.0
+    """The time for a quarter turn, standing."""
+    berths: Annotated[int, Meta(ge=1, le=64)] = 1
+    """The loading places at an induct station. An eject station has one."""
+    swap_s: _Amount = 0.0
+    """The time from one robot's leaving a berth until the next can stand in it."""
     # With a battery model, robots charge. A vehicle with 8 m of range then delivered a parcel that needed 15
     # m, and without one it stopped on the way (journal/47-vehicle-battery.md). It is off because the figures
     # must come from the vehicles' data sheets. Turn it on for any vehicle that can run down.
@@ -63,8 +72,8 @@ class Equipment(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     # (journal/140-each-robot-routes-itself.md). It is off because it needs vehicles that follow a route and
     # report what stands beside them. Turn it on for those. Unset, it is left out of a plan's encoding.
     traffic: TrafficSettings | UnsetType = UNSET
-    # On a first-in, first-out belt only the parcel at the head can be loaded or diverted. Unset means "any".
     belt: Literal["any", "fifo"] | UnsetType = UNSET
+    """Whether a belt can present any of its parcels, which is the default, or only the foremost."""
 
     @property
     def is_fifo(self) -> bool:

@@ -10,7 +10,7 @@ of every station that has been removed, and an old task can still be described. 
 list the stations that exist. A floor never changes: a new site plan gives a node a new floor.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from functools import cached_property, lru_cache
 from pathlib import Path
 
@@ -46,6 +46,8 @@ class Floor:
         removed: Collection[NodeId] = (),
         closed: Collection[NodeId] = (),
         tracks: Tracks | None = None,
+        closed_cells: Sequence[Cell] = (),
+        areas: Mapping[str, Sequence[Cell]] | None = None,
     ) -> None:
         self.free = free
         self.height: int = free.shape[0]
@@ -65,6 +67,11 @@ class Floor:
         self.removed = frozenset(removed)
         self.closed = frozenset(closed)
         """Eject stations that exist and unload what is on its way, but for which no new task is taken."""
+        self.closed_cells = tuple(closed_cells)
+        """Those of a map's closed aisles. To robots they are shelving."""
+        self.areas = dict(areas or {})
+        """By name (see `parking_areas.py`)."""
+        self.area_at = {cell: name for name, cells in self.areas.items() for cell in cells}
         self.induct_ids = self._existing(Kind.INDUCT, self.inducts)
         self.eject_ids = self._existing(Kind.EJECT, self.ejects)
         self._stations = frozenset((*self.induct_ids, *self.eject_ids))

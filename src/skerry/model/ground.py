@@ -17,7 +17,8 @@ from typing import NamedTuple, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-Cell = int
+from skerry.model.cell import Cell as Cell
+
 Move = int
 Field = NDArray[np.uint16]
 At = tuple[int, int] | str

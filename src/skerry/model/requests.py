@@ -100,6 +100,7 @@ class ChuteStatus(Struct, frozen=True, kw_only=True):
     blocked_s: float | None = None  # for how long it has been full or drained, if it has lately said so
     out_of_service: bool = False  # that has reached `chute_full_s`
     fault: str = ""  # of its driver or its dock link
+    reason: str = ""  # for its drain
 
 
 class ChuteReport(Struct, frozen=True, kw_only=True):
@@ -122,6 +123,7 @@ class LedgerHealth(Struct, frozen=True):
     replicas: tuple[NodeId, ...]
     protection: Protection
     has_gap: bool  # tasks may be missing, and an operator has yet to accept that
+    in_step: tuple[NodeId, ...] = ()  # empty unless this station is its first replica, and it is not moving
 
 
 class Health(Struct, frozen=True, kw_only=True):
@@ -142,4 +144,5 @@ class Health(Struct, frozen=True, kw_only=True):
     ledgers: tuple[LedgerHealth, ...]  # all that this station holds
     retired: tuple[NodeId, ...]  # the induct stations that it knows to be
     written_off: tuple[NodeId, ...]  # some of those
+    waits_for: tuple[NodeId, ...] = ()  # the stations whose silence keeps it from being ready
     needs_zones: tuple[str, ...] = ()  # other zones whose loss would now stop its belt

@@ -4,12 +4,13 @@ A strategy is a `Bidder` in each robot and an `Auctioneer` in each induct statio
 node's view. Safety does not rest on them: whatever they decide, the station's ledger gives one token.
 
 A class that inherits from `Bidder` or `Auctioneer` may leave out the methods that return nothing, and
-`dock_sync`, `is_awaited`, `fleet_halted`, `take_reports` and `award_among`. docs/research.md has a worked
+`dock_sync`, `is_awaited`, `fleet_halted`, `take_reports` and `award_among`. docs/testbed.md has a worked
 example.
 """
 
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
+from enum import Enum, auto
 from typing import Protocol
 
 from msgspec import Struct
@@ -57,6 +58,11 @@ class Participant(Protocol):
         from the old floor is out of date, and a bidder's `goal` and `charger` must exist on the new one."""
 
 
+class ChuteNews(Enum):
+    BLOCKED = auto()  # it has said that it is full or drained
+    CROWDED = auto()  # there was no place in its line
+
+
 class Bidder(Participant, Protocol):
     @property
     def goal(self) -> NodeId | None:
@@ -84,12 +90,12 @@ class Bidder(Participant, Protocol):
     def on_silent_dock(self, induct: NodeId, now: float) -> None:
         """The robot has stood at this station for some seconds and it doesn't answer, or is drained."""
 
-    def on_blocked_chute(self, chute: NodeId, now: float) -> None:
-        """This chute has told the robot that it is full or drained. A strategy may tell other robots."""
+    def report_chute(self, chute: NodeId, news: ChuteNews, now: float) -> None:
+        """What this robot has found at a chute. A strategy may tell other robots."""
 
-    def hears_of_blocked_chute(self, chute: NodeId, now: float) -> bool:
-        """Whether a robot has just said so. A carrier then asks the way before it gets there."""
-        return False
+    def news_of(self, chute: NodeId, now: float) -> ChuteNews | None:
+        """What a robot has just reported. A carrier then asks the way before it gets there."""
+        return None
 
 
 class Auctioneer(Participant, Protocol):

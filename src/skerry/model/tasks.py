@@ -5,7 +5,7 @@ from enum import IntEnum, StrEnum
 from msgspec import Struct
 from msgspec.structs import force_setattr
 
-from skerry.model.floor import Cell
+from skerry.model.cell import Cell
 from skerry.model.node_names import NodeId
 
 STATION_HEADER = "Skerry-Station"
@@ -29,6 +29,8 @@ KEEP_ALIVE_HEADER = "Skerry-Keep-Alive"
 
 NO_WAIT = "wait=0"
 """As a read's `Prefer` header (RFC 7240): a mirror is not to wait for the station's word on a 404."""
+SHORT_WAIT = "wait=1"
+"""Likewise: it is to wait only for as long as a sound station would take."""
 
 BATCH_TASKS = 100
 BATCH_BYTES = 32_000

@@ -12,12 +12,14 @@ arrives. Without this, a report that arrived late would make a dead robot look a
 
 import struct
 from enum import StrEnum
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
-from skerry.model.floor import Cell, Floor
+from skerry.model.cell import Cell
 from skerry.model.node_names import Kind, NodeId, number_of
-from skerry.model.ports import Docking, NodeContext, VehicleState
 from skerry.model.vehicle_faults import VehicleFault
+
+if TYPE_CHECKING:  # a client does not pay for NumPy
+    from skerry.model.floor import Floor
 
 REPORT_EVERY_S = 6.0
 """A robot reports this often."""
@@ -40,7 +42,9 @@ TICKS = 1 << 16
 
 _LAYOUT = struct.Struct(">HHBBI")  # robot, stamp, incarnation, charge; held up, cell, loaded and activity
 _CELL_BITS = 27
-_UNPLACED = 0x80  # in the byte that follows if the vehicle has a fault
+_UNPLACED, _NO_FAULT = 0x80, 0x7F  # in the fault's byte
+_USUAL_TAIL = bytes([_NO_FAULT, 1])
+"""The fault and the highest level follow, a byte each. At a report's end, these values are left out."""
 _FULL_CHARGE = 200
 _NO_BATTERY = 255
 _LONGEST_DELAY_S = 600.0
@@ -74,19 +78,22 @@ class RobotReport(NamedTuple):
     held_up: bool = False  # another robot has just stood in its way for seconds
     fault: VehicleFault | None = None
     placed: bool = True  # False if that fault has kept it from ever knowing its cell
+    highest_level: int = 1  # the protocol level up to which its release reads
 
     def pack(self) -> bytes:
         charge = _NO_BATTERY if self.charge is None else round(_FULL_CHARGE * min(max(self.charge, 0), 1))
         place = self.held_up << _CELL_BITS | self.cell
         state = place << 4 | self.loaded << 3 | _ACTIVITIES.index(self.activity)
-        fault = [_FAULTS.index(self.fault) | _UNPLACED * (not self.placed)] if self.fault else []
-        return _LAYOUT.pack(self.robot, self.stamp, self.incarnation, charge, state) + bytes(fault)
+        fault = _FAULTS.index(self.fault) | _UNPLACED * (not self.placed) if self.fault else _NO_FAULT
+        tail = bytes([fault, self.highest_level])
+        while tail and tail[-1] == _USUAL_TAIL[len(tail) - 1]:
+            tail = tail[:-1]
+        return _LAYOUT.pack(self.robot, self.stamp, self.incarnation, charge, state) + tail
 
 
 def unpack_report(packed: bytes) -> RobotReport | None:
-    """None if these bytes are no robot's report."""
-    more = packed[_LAYOUT.size :]
-    if len(packed) - _LAYOUT.size not in (0, 1) or (more and more[0] & ~_UNPLACED >= len(_FAULTS)):
+    """None if these bytes are no robot's report. What a later release has added is passed over."""
+    if len(packed) < _LAYOUT.size:
         return None
     robot, stamp, incarnation, level, state = _LAYOUT.unpack_from(packed)
     if robot >= Kind.INDUCT:
@@ -94,9 +101,12 @@ def unpack_report(packed: bytes) -> RobotReport | None:
     charge = level / _FULL_CHARGE if level <= _FULL_CHARGE else None
     held_up, cell = divmod(state >> 4, 1 << _CELL_BITS)
     loaded, activity = bool(state & 8), _ACTIVITIES[state & 7]
-    fault, placed = (_FAULTS[more[0] & ~_UNPLACED], more[0] < _UNPLACED) if more else (None, True)
+    tail = packed[_LAYOUT.size :]
+    tail += _USUAL_TAIL[len(tail) :]
+    unplaced, number = divmod(tail[0], _UNPLACED)
+    fault = _FAULTS[number] if number < len(_FAULTS) else None
     return RobotReport(
-        robot, stamp, incarnation, charge, cell, loaded, activity, bool(held_up), fault, placed
+        robot, stamp, incarnation, charge, cell, loaded, activity, bool(held_up), fault, not unplaced, tail[1]
     )
 
 
@@ -121,58 +131,8 @@ def latest(one: Sighting, other: Sighting) -> Sighting:
     return newer if newer.made_by <= implied else Sighting(newer.report, implied)
 
 
-def collectors_of(eject: NodeId, floor: Floor) -> list[NodeId]:
+def collectors_of(eject: NodeId, floor: "Floor") -> list[NodeId]:
     """The induct stations that get its status. They are spread out, since neighbours may fail together."""
     inducts = floor.induct_ids
     count = min(_COLLECTORS, len(inducts))
     return [inducts[(number_of(eject) + n * len(inducts) // count) % len(inducts)] for n in range(count)]
-
-
-class Reporter:
-    """Makes one robot's reports from its vehicle's state."""
-
-    def __init__(self, context: NodeContext, incarnation: int) -> None:
-        self._context = context
-        # The incarnation is random. Starting the clock from it keeps two incarnations' stamps far apart.
-        self._first_tick, self._incarnation = divmod(incarnation, 256)
-
-    def unplaced(self, fault: VehicleFault, now: float) -> bytes:
-        """For a vehicle that has yet to give its first state."""
-        head = self._context.me, self._stamp(now), self._incarnation
-        return RobotReport(*head, None, 0, False, Activity.IDLE, fault=fault, placed=False).pack()
-
-    def packed(
-        self, state: VehicleState, drained: bool, now: float, held_up: bool, fault: VehicleFault | None
-    ) -> bytes:
-        return RobotReport(
-            robot=self._context.me,
-            stamp=self._stamp(now),
-            incarnation=self._incarnation,
-            charge=state.charge if self._context.equipment.battery else None,
-            cell=state.cell,
-            loaded=state.deck is not None,
-            activity=_activity(state, drained),
-            held_up=held_up,
-            fault=fault,
-        ).pack()
-
-    def _stamp(self, now: float) -> int:
-        return (self._first_tick + int(now / TICK_S)) % TICKS
-
-
-def _activity(state: VehicleState, drained: bool) -> Activity:
-    if state.charge <= 0:
-        return Activity.FLAT
-    if state.halted:
-        return Activity.ESTOPPED
-    if state.handling:
-        return Activity.HANDLING
-    if state.docking is Docking.ON_CHARGER:
-        return Activity.CHARGING
-    if state.docking in (Docking.WAITING_FOR_BERTH, Docking.WAITING_FOR_CHARGER):
-        return Activity.QUEUING
-    if state.goal is not None:
-        return Activity.DRIVING
-    if drained:
-        return Activity.DRAINED
-    return Activity.IDLE if state.deck is None else Activity.QUEUING

@@ -62,6 +62,10 @@ class WriteBehindDisk:
     def is_writable(self) -> bool:
         return not self._fault
 
+    @property
+    def is_syncing(self) -> bool:
+        return bool(self._writing)
+
     def then(self, action: Action, *, may_drop: bool = False) -> None:
         """Acts once all commits so far are synced."""
         if self._after:

@@ -34,6 +34,7 @@ PRESENT_S = 1.6
 UNLOADING_TURN_S = 5.0
 """A carrier gives up the berth after this. It is long enough to tell a silent station from a slow one."""
 
+_CHUTES_MAX = 16
 AVOID_MAX = 8
 
 
@@ -56,6 +57,7 @@ class Welcome(_Message, frozen=True, tag=2):
     drained: bool
     overrules: int = 0  # a version that the robot has named, and that a quorum of the stations doesn't have
     make_way: bool = False  # a robot may be in the line with `AskOutcome`, or for an interrupted loading
+    space: int | None = None  # the cell on which it is to park, if it is drained to an area
 
 
 class Leaving(_Message, frozen=True, tag=3):
@@ -70,6 +72,7 @@ class Grant(_Message, frozen=True, tag=5):
     task: str
     token: str
     has_other_chutes: bool = False  # than the one on the label
+    chutes: Annotated[tuple[NodeId, ...], Meta(max_length=_CHUTES_MAX)] = ()  # only to keep out of their way
 
 
 class Arrived(_Message, frozen=True, tag=6):
@@ -98,6 +101,7 @@ class Directions(_Message, frozen=True, tag=17):
     chute: NodeId
     by_ledger: bool = True  # otherwise the sender is blocked, and has asked the ledger in vain
     is_blocked: bool = False  # the sender is full or drained
+    must_wait: bool = False  # so is the chute that is named, and no other can take the parcel
 
 
 class TurnedAway(_Message, frozen=True, tag=8):

@@ -8,10 +8,14 @@ No robot is on the wire, so only a chute can tell it where else to go:
     is silent, or is cut off      asks the way *next door*, at one of the nearest other chutes
     is crowded, or reported full  asks the way at another chute, if robots are solid (`crowds.py`)
 
+A solid carrier whose task has several chutes does its waiting at a chute that is clear of its own, and asks
+there. So no crowd gathers while they are all blocked, and each carrier soon learns when one has been emptied.
+
 Each of those may take more charge than the robot had in hand when it was loaded. So it then charges first,
 with the parcel aboard. No promise rests on any of this: a chute unloads only with the ledger's permit.
 """
 
+from functools import partial
 from math import inf
 
 from msgspec.structs import replace
@@ -20,6 +24,7 @@ from skerry.model.floor import Cell
 from skerry.model.next_door import ASK_NEXT_DOOR_S, NEXT_DOOR_STAY_S, next_door
 from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.ports import Label, NodeContext, VehicleState
+from skerry.model.strategy import Bidder, ChuteNews
 from skerry.net.dock import AVOID_MAX, Directions
 from skerry.robot import spare_charge
 from skerry.robot.crowds import Crowds
@@ -37,20 +42,24 @@ _LINE_S = 30.0
 class Course:
     """For one parcel."""
 
-    def __init__(self, context: NodeContext, store: RobotStore, label: Label) -> None:
+    def __init__(self, context: NodeContext, store: RobotStore, bidder: Bidder, label: Label) -> None:
         self._context = context
         self._store = store
+        self._bidder = bidder
         self.label = label
         self.chute = store.chute(label)
         self.neighbour: NodeId | None = None
         """Where it is going to ask the way, or is asking."""
         self.needs_charge = False
+        self.crowded: frozenset[Cell] = frozenset()
+        """What its routes are to go round."""
         self._left: DockSession | None = None  # at its chute, to ask the way
-        self._waits_until = self._avoids_until = -inf
+        self._waits_until = self._avoids_until = self._stays_until = -inf
+        self._waits_at: NodeId | None = None  # where it is to ask again, while it keeps clear of its chute
         self._turn_back_at = self._unanswered_since = inf
         self._is_unanswered = False  # by the chute's last word, it can't reach the ledger
         self._avoid: tuple[NodeId, ...] = ()
-        self._crowds = Crowds(context)
+        self._crowds = Crowds(context, partial(store.chutes, label.task))
         self._asks = 0  # about this chute
         self._asked_after_s = 0.0  # of its silence
 
@@ -87,7 +96,10 @@ class Course:
         if self.needs_charge and spare_charge.has_topped_up(self._context, state, self.chute):
             self.needs_charge = False
         elif now >= self.due or (self.neighbour is not None and not floor.has(self.neighbour)):
+            self._waits_at = self._waits_at if self.is_waiting else None
             self._end_detour()
+            if self._waits_at != self.chute:
+                self._sets_off_for(self._waits_at, state, now)
         elif self.chute in floor.removed and not self._asks and self._store.has_other_chutes(self.label.task):
             self._ask_at(floor.eject_ids[0], state, now)
         else:
@@ -136,33 +148,72 @@ class Course:
 
     def on_directions(self, station: NodeId, directions: Directions, state: VehicleState, now: float) -> None:
         context = self._context
+        if directions.is_blocked and context.equipment.is_solid:
+            self._bidder.report_chute(station, ChuteNews.BLOCKED, now)
+        if directions.is_blocked and self._minds_crowds:
+            self._crowds.leave(station)
         self.on_hold(now, is_unanswered=not directions.by_ledger)
-        self._end_detour()
         if directions.by_ledger:
             self._unanswered_since = inf
+            self._crowds.heeds_a_block |= directions.must_wait or directions.chute != self.chute
         if directions.by_ledger and directions.chute != self.chute:
             context.recorder.count("robot_changed_chute")
             self.chute, self._left, self._asks, self._asked_after_s = directions.chute, None, 0, 0.0
             self._store.keep_chute(self.label.task, self.chute)
-        if self.chute == station:
+        self._end_detour()
+        keeps_clear = self._left is None and self._minds_crowds and self._has_to_keep_clear(directions, now)
+        self._waits_at = station if keeps_clear else None
+        if self.chute == station or self._waits_at is not None:
             context.recorder.count("robot_waits_for_chute")
             has_lines = context.equipment.has_lines
             self._waits_until = now + (context.random.uniform(*_COME_BACK_S) if has_lines else _ASK_AGAIN_S)
         self.needs_charge = self._left is None and spare_charge.must_top_up(
             context, state, self.chute, is_waiting=self.is_waiting
         )
+        if keeps_clear and directions.is_blocked and not self.needs_charge:
+            other = self._crowds.where_to_ask(self.chute, state.cell)
+            if other is not None and self._crowds.is_clear(other):
+                self._sets_off_for(other, state, now)
 
-    def avoids_a_crowd(self, state: VehicleState, exact_cell: Cell, now: float, *, is_blocked: bool) -> bool:
-        """For a solid robot. True if it now sets off to ask the way. `is_blocked` is hearsay."""
+    def avoids_a_crowd(self, state: VehicleState, exact_cell: Cell, now: float) -> bool:
+        """True if it now sets off to ask the way."""
+        is_busy = self.is_held_up or state.handling or state.held
+        if is_busy or now < self._stays_until or not self._minds_crowds:
+            return False
+        news = self._bidder.news_of(self.chute, now)
+        if not self._crowds.heeds(news, self.chute, state, exact_cell):
+            if not self._crowds.finds_no_place(self.chute, state, exact_cell, now):
+                return False
+            if news is None:
+                self._bidder.report_chute(self.chute, ChuteNews.CROWDED, now)
+        self._stays_until = now + _ASK_AGAIN_S
+        if news is not ChuteNews.BLOCKED and not self._crowds.gives_way(self.chute, now):
+            return False
+        self._crowds.leave(self.chute)
+        return self._sets_off_for(self._crowds.where_to_ask(self.chute, exact_cell), state, now)
+
+    def on_plan(self) -> None:
+        self._crowds.on_plan()
+        self.crowded = frozenset()
+
+    def _has_to_keep_clear(self, directions: Directions, now: float) -> bool:
+        is_crowded = self._bidder.news_of(self.chute, now) is ChuteNews.CROWDED and not directions.is_blocked
+        return directions.must_wait or (is_crowded and self._crowds.still_gives_way(self.chute, now))
+
+    @property
+    def _minds_crowds(self) -> bool:
         context = self._context
         has_a_choice = self._store.has_other_chutes(self.label.task) and context.floor.has(self.chute)
-        if self.is_held_up or state.handling or state.held or not has_a_choice:
+        return has_a_choice and context.equipment.is_solid
+
+    def _sets_off_for(self, other: NodeId | None, state: VehicleState, now: float) -> bool:
+        """To ask the way there, if it can."""
+        context = self._context
+        if other is None or not context.floor.has(other):
             return False
-        other = self._crowds.where_to_ask(self.chute, state, exact_cell, now, is_blocked=is_blocked)
-        if other is None or not spare_charge.affords_a_question(context, state, other):
-            return False
-        self._head_for(other, state, now)
-        return True
+        if can_go := spare_charge.affords_a_question(context, state, other):
+            self._head_for(other, state, now)
+        return can_go
 
     def _ask_at(self, neighbour: NodeId, state: VehicleState, now: float) -> None:
         """Its own chute is silent."""
@@ -175,9 +226,11 @@ class Course:
         context = self._context
         context.recorder.count("robot_asked_next_door")
         drive_s = spare_charge.drive_s(context, state, state.cell, context.floor.cell_of(neighbour))
-        self.neighbour = neighbour
+        self.neighbour, self._waits_until = neighbour, -inf
+        self.crowded = self._crowds.cells_to_avoid(neighbour)
         self._turn_back_at = now + _DRIVE_MARGIN * drive_s + _LINE_S + NEXT_DOOR_STAY_S
 
     def _end_detour(self) -> None:
         self.neighbour, self._turn_back_at, self._waits_until = None, inf, -inf
+        self.crowded = self._crowds.cells_to_avoid(self.chute)
         self._crowds.set_off()

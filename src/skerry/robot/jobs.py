@@ -26,8 +26,8 @@ class Purpose(Enum):
     AWAIT_RECEIPT = auto()  # it has been unloaded, and the eject station has yet to store that
     REPORT = auto()  # it is the only witness of a drop (`report_trip.py`)
     CHARGE = auto()  # its bidder has chosen a charger
-    STAND_CLEAR = auto()  # its vehicle can't lift
-    PARK = auto()  # it is drained, and waits where it can hear that it is wanted again
+    STAND_CLEAR = auto()  # its vehicle can't lift, and it is not drained to an area
+    PARK = auto()  # it is drained, and stands in its area or asks whether it is wanted (`parking.py`)
     FETCH = auto()  # its bidder has chosen an induct station
     IDLE = auto()
 
@@ -106,6 +106,9 @@ class JobChooser:
     def _when_free(self, state: VehicleState, wishes: Wishes, now: float) -> Job:
         if wishes.charger is not None:
             return Job(Purpose.CHARGE, wishes.charger)
+        if self._store.drained and (stay := self._parking.space(state, now)):
+            self.due = min(self.due, stay[1])
+            return Job(Purpose.PARK, stay[0])
         if not state.can_lift:
             return Job(Purpose.STAND_CLEAR)
         assert state.deck is None, "a robot that can unload its parcel does so first"

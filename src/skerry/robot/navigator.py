@@ -5,6 +5,7 @@ the vehicle straight there, and leaves the route to the vehicle. It sends it els
 way at a berth or a charger (`berth_yielding.py`), or to leave an aisle that a new plan closes.
 """
 
+from collections.abc import Collection
 from math import inf
 from typing import NamedTuple, Protocol
 
@@ -21,6 +22,8 @@ class Navigator(Protocol):
 
     way_out: Cell | None
     """From an aisle that is closed in a plan which the robot has yet to adopt."""
+    crowded: Collection[Cell]
+    """Cells that routes are to go round, where that is not much longer."""
     due: float
     """When `steer` is to be called again, if no vehicle report comes first."""
     held_up_until: float
@@ -57,6 +60,7 @@ class DirectNavigator:
         self._yielding = BerthYielding(floor)
         self._order: _Order | None = None  # the last one
         self.way_out: Cell | None = None
+        self.crowded: Collection[Cell] = ()
         self.due, self.held_up_until = inf, -inf
 
     def on_plan(self) -> None:

@@ -3,6 +3,7 @@
 from msgspec import DecodeError, Struct, field, msgpack
 from msgspec.structs import replace
 
+from skerry.model.floor import Cell
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Disk, DiskError, Label, Recorder
 
@@ -18,6 +19,8 @@ class _Kept(Struct, frozen=True):
     drops: tuple[Label, ...] = ()
     has_other_chutes: bool = False  # that task has
     chute: NodeId | None = None  # to which it has been sent on
+    space: Cell | None = None  # on which it is to park while it is drained
+    chutes: tuple[NodeId, ...] = ()  # all that the task had at its pickup
 
 
 class RobotStore:
@@ -43,21 +46,32 @@ class RobotStore:
     def service_version(self) -> int:
         return self._kept.service_version
 
+    @property
+    def space(self) -> Cell | None:
+        return self._kept.space
+
     def set_drained(self, on: bool) -> None:
         self._keep(replace(self._kept, drained=on))
 
-    def heed(self, service_version: int, drained: bool, overrules: int = 0) -> bool:
+    def heed(
+        self, service_version: int, drained: bool, overrules: int = 0, space: Cell | None = None
+    ) -> bool:
         """Takes the robot's service state from a station, if that is newer or overrules the one it has."""
         if service_version <= self.service_version and not 0 < overrules == self.service_version:
             return False
-        self._keep(replace(self._kept, service_version=service_version, drained=drained))
+        self._keep(replace(self._kept, service_version=service_version, drained=drained, space=space))
         return True
 
     def token(self, task: str) -> str:
         return self._kept.token if self._kept.task == task else ""
 
-    def keep_token(self, task: str, token: str, has_other_chutes: bool = False) -> None:
-        self._keep(replace(self._about(task), token=token, has_other_chutes=has_other_chutes))
+    def keep_token(
+        self, task: str, token: str, has_other_chutes: bool = False, chutes: tuple[NodeId, ...] = ()
+    ) -> None:
+        self._keep(replace(self._about(task), token=token, has_other_chutes=has_other_chutes, chutes=chutes))
+
+    def chutes(self, task: str) -> tuple[NodeId, ...]:
+        return self._about(task).chutes
 
     def has_other_chutes(self, task: str) -> bool:
         return self._kept.task == task and self._kept.has_other_chutes
@@ -71,7 +85,7 @@ class RobotStore:
     def _about(self, task: str) -> _Kept:
         if self._kept.task == task:
             return self._kept
-        return replace(self._kept, task=task, token="", has_other_chutes=False, chute=None)
+        return replace(self._kept, task=task, token="", has_other_chutes=False, chute=None, chutes=())
 
     def keep_drop(self, label: Label) -> None:
         if label.task != self._committed:  # the station's message can overtake the vehicle's report

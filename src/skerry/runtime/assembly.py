@@ -34,6 +34,7 @@ from skerry.model.ports import (
 )
 from skerry.model.strategy import Auctioneer, Strategy
 from skerry.model.write_behind import GatedLink, Offload, WriteBehindDisk
+from skerry.net.radio.calls import Calls
 from skerry.robot import RobotConfig, RobotNode
 from skerry.robot.traffic import road_map_of
 from skerry.runtime.config_files import blaming, convert
@@ -169,7 +170,9 @@ class Assembly:
         )
         self.on_plan.append(vehicle.on_plan)
         bidder = self.strategy.bidder(context, radio)
-        node = RobotNode(context, bidder, vehicle, dock, computer.disk, self.robot_config, vehicle.fault)
+        config, calls = self.robot_config, Calls(context, radio)
+        node = RobotNode(context, bidder, vehicle, dock, computer.disk, config, vehicle.fault, calls)
+        self.exchange.on_other_frame = node.on_call
         return node, vehicle
 
     def induct(
@@ -199,11 +202,14 @@ class Assembly:
         gated = GatedConveyor(conveyor, disk, file)
         belt = InterlockedBelt(context, gated, GatedLink(dock, file), file, defer_stop)
         auctioneer: Auctioneer = NoAuction()
+        calls = None
         if not is_mirror(context.me):
             self.exchange.use_radio(radio)
             auctioneer = self.strategy.auctioneer(context, radio)
+            calls = overhearer = Calls(context, radio)
+            self.exchange.on_other_frame = lambda frame, now: overhearer.opened(frame)
         links = GatedLink(dock, disk), GatedLink(wire, disk)
-        return InductNode(context, auctioneer, belt, *links, disk, self.induct_config), disk
+        return InductNode(context, auctioneer, belt, *links, disk, self.induct_config, calls), disk
 
     def eject(self, dock: Link, wire: Link, gate: Gate) -> EjectNode:
         context, computer = self.context, self._computer

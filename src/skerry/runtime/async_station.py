@@ -5,6 +5,10 @@ callbacks into something that a request can await. All that arrives in one turn 
 by one step, so twenty requests at once can share a write to the disk. A request takes several turns to be
 accepted, read and answered. So after a slow step the server has the loop to itself for that many.
 
+While a client waits, input is followed only by the station's *turn*, the part of a step that answers. The
+rest, with the radio, comes a moment later. Otherwise it would keep the interpreter from the threads that have
+a sync to begin or an answer to send.
+
 A station whose alarms keep ringing late is short of processor time. Its polls, retries and radio would use
 all that it gets, and every message and request would wait behind them. So it then leaves some *slack*: a gap
 between the steps that only an alarm or a frame causes.
@@ -17,6 +21,7 @@ import asyncio
 import math
 from collections import deque
 from collections.abc import Callable, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 
 from skerry.induct import InductNode
@@ -25,6 +30,7 @@ from skerry.model.tasks import StatusCode, TaskResponse
 from skerry.runtime.drivers.interfaces import Clock, RadioInbox
 from skerry.runtime.event_loop import LONGEST_WAIT_S, Feed, by_descriptor
 
+_AFTER_TURN_S = 0.005
 _SLOW_STEP_S = 0.25
 _SERVER_TURNS = 32
 _LATE_S = 0.004
@@ -41,6 +47,9 @@ class AsyncStation:
     def __init__(self, clock: Clock) -> None:
         self.clock = clock
         self._step_queued = False
+        self._clients_waiting = 0
+        self._rest_of_step: asyncio.TimerHandle | None = None
+        self._disk_threads = ThreadPoolExecutor(2, "disk")  # the station's file and the belt's
         self._server_turns = 0  # still to come before the next step
         self._alarm: asyncio.TimerHandle | None = None
         self._alarm_at = self._wake_at = math.inf
@@ -66,6 +75,8 @@ class AsyncStation:
         self, kind: type[AnyAnswer], call: Callable[[float, Callable[[AnyAnswer], None]], None]
     ) -> asyncio.Future[AnyAnswer]:
         answer: asyncio.Future[AnyAnswer] = self._loop.create_future()
+        self._clients_waiting += 1
+        answer.add_done_callback(self._on_answered)
 
         def reply(given: AnyAnswer) -> None:
             if not answer.done():
@@ -82,13 +93,17 @@ class AsyncStation:
         """An `Offload`, to a thread."""
         loop = asyncio.get_running_loop()
 
-        def finish(result: asyncio.Future[str]) -> None:
+        def finish(result: Future[str]) -> None:
+            if self._rest_of_step:  # all that has come meanwhile is to go into the next sync
+                self._turn()
             done(result.result())
 
         if wait_s:
             loop.call_later(wait_s, self._guarded, self.offload, 0.0, work, done)
         else:
-            loop.run_in_executor(None, work).add_done_callback(partial(self._guarded, finish))
+            loop.set_default_executor(self._disk_threads)  # so that the loop's end waits for them
+            tell = partial(loop.call_soon_threadsafe, self._guarded, finish)
+            self._disk_threads.submit(work).add_done_callback(tell)
 
     def every(self, period_s: float, action: Callable[[], None]) -> None:
         self._guarded(action)
@@ -115,17 +130,36 @@ class AsyncStation:
     def _queue_step(self) -> None:
         if not self._step_queued:
             self._step_queued = True
-            self._loop.call_soon(self._guarded, self._step)
+            self._loop.call_soon(self._guarded, self._after_input)
+
+    def _on_answered(self, _: object) -> None:
+        self._clients_waiting -= 1
+
+    def _after_input(self) -> None:
+        self._step_queued = False
+        if not (self._clients_waiting or self._rest_of_step):
+            self._step()
+            return
+        if not self._rest_of_step:
+            self._rest_of_step = self._loop.call_later(_AFTER_TURN_S, self._guarded, self._step)
+        if not self.station.awaits_its_disk:
+            self._turn()
+
+    def _turn(self) -> None:
+        if not self._server_turns:
+            self.station.turn(now := self.clock())
+            self._make_way_if_slow(now)
 
     def _step(self, woken: bool = False) -> None:
         if self._server_turns:
             return
-        self._step_queued = False
+        if self._rest_of_step:
+            self._rest_of_step.cancel()
+            self._rest_of_step = None
         frames = self._radio.drain()
         now = self.clock()  # a frame that was sent after `now` would push the fleet's logical clock ahead
         wake = self.station.step(now, frames)
-        if self.clock() - now >= _SLOW_STEP_S:
-            self._make_way(_SERVER_TURNS)
+        self._make_way_if_slow(now)
         if rest_s := max(self._radio.rest_s(woken, wake - now), self._slack_s if woken else 0.0):
             if self._rest:
                 self._rest.cancel()
@@ -142,6 +176,10 @@ class AsyncStation:
         self._alarm_at = self._wake_at
         wait_s = max(self._slack_s, min(self._wake_at - self.clock(), LONGEST_WAIT_S))
         self._alarm = self._loop.call_later(wait_s, self._guarded, self._ring)
+
+    def _make_way_if_slow(self, began_at: float) -> None:
+        if self.clock() - began_at >= _SLOW_STEP_S:
+            self._make_way(_SERVER_TURNS)
 
     def _make_way(self, turns: int) -> None:
         self._server_turns = turns

@@ -25,7 +25,7 @@ from skerry.site_plan import RadioSettings, SignedPlan
 _T = TypeVar("_T")
 
 Positive = Annotated[float, Meta(gt=0, le=1e9)]
-HostPort = str  # checked by `address_of`
+HostPort = Annotated[str, Meta(description="HOST:PORT")]  # checked by `address_of`
 
 _HOST_PORT = re.compile(r"([A-Za-z0-9._-]+):([0-9]{1,5})")
 
@@ -40,22 +40,40 @@ DriverTable = Mapping[str, Any]
 
 class FloorTable(Table, frozen=True, kw_only=True):
     map: Path
+    """The map or the LIF layout."""
     cell_m: Positive = 1.0
+    """The side of a cell, which is the room that one vehicle needs. It can't be changed later."""
     # A map's aisles, each as x and y of two opposite corners, or the ids of a LIF layout's nodes and edges.
     closed: tuple[tuple[int, int, int, int] | str, ...] = ()
+    """Closed aisles, each as x and y of two opposite corners, or the ids of a LIF layout's nodes and
+    edges."""
+    # Where drained robots can be sent, by name. Each is given as `closed` is, but has no edges.
+    areas: Mapping[str, tuple[tuple[int, int, int, int] | str, ...]] = field(default_factory=dict)
+    """Where drained robots can be sent, by name. Each is given as `closed` is, but has no edges."""
     lif: LifOptions = field(default_factory=LifOptions)
 
 
 class NodeTable(Table, frozen=True, kw_only=True):
-    dock: HostPort | None = None  # all but mirrors
-    wire: HostPort | None = None  # stations and mirrors
-    http: HostPort | None = None  # induct stations and mirrors
-    zone: str | None = None  # stations and mirrors
-    at: At | None = None  # stations: x and y of its letter on the map, or its node of a LIF layout
-    heading_deg: Annotated[float, Meta(ge=-360, le=360)] | None = None  # stations: of a vehicle in a berth
-    closed: bool | None = None  # eject stations
-    capabilities: tuple[str, ...] | None = None  # robots
+    dock: HostPort | None = None
+    """Its address on the dock link. A mirror has none."""
+    wire: HostPort | None = None
+    """A station's or mirror's address on the network between stations."""
+    http: HostPort | None = None
+    """The address of an induct station's or mirror's API."""
+    zone: str | None = None
+    """A station's or mirror's zone."""
+    at: At | None = None
+    """A station's x and y on the map, or its node of a LIF layout."""
+    heading_deg: Annotated[float, Meta(ge=-360, le=360)] | None = None
+    """The way that a vehicle must face at this station, anticlockwise from the x axis."""
+    closed: bool | None = None
+    """Whether an eject station is closed to new tasks."""
+    capabilities: tuple[str, ...] | None = None
+    """A robot's capabilities, such as `oversize`."""
     public_key: str | None = None
+    """Written by the commands."""
+    label: str | None = None
+    """The hub's own name for the node."""
 
 
 class SiteFile(Table, frozen=True, kw_only=True):
@@ -63,10 +81,13 @@ class SiteFile(Table, frozen=True, kw_only=True):
     radio: RadioSettings
     nodes: Mapping[str, Mapping[str, Any]]  # each is converted to a NodeTable, so that an error can name it
     tokens: Mapping[str, Mapping[str, Any]] = field(default_factory=dict)  # likewise, to ApiTokens
-    edited_from: str = ""  # written by the commands: which plan this file last agreed with
+    edited_from: str = ""
+    """Written by the commands: the plan with which this file last agreed."""
     handling_s: Positive = 3.0
+    """How long a vehicle takes to pick a parcel up, or to drop it."""
     equipment: Equipment = Equipment()
     strategy: str | None = None
+    """The name of a strategy to use in place of the auction."""
     # The fields of RobotConfig, InductConfig and EjectConfig, which check them.
     robot: Mapping[str, Any] = field(default_factory=dict)
     induct: Mapping[str, Any] = field(default_factory=dict)
@@ -74,47 +95,70 @@ class SiteFile(Table, frozen=True, kw_only=True):
 
 
 class Bench(Table, frozen=True, kw_only=True, tag="bench", tag_field="kind"):
-    start: At  # x and y on the map, or a node of a LIF layout, until it has moved
+    start: At
+    """Where the stand-in vehicle first stands: x and y, or a node of a LIF layout."""
     speed_m_s: Positive = 1.5
+    """Its speed."""
 
 
 class Vda5050(Table, frozen=True, kw_only=True, tag="vda5050", tag_field="kind"):
     broker: HostPort
+    """The MQTT broker, as HOST:PORT."""
     manufacturer: Annotated[str, Meta(pattern="^[^/+#]+$")]
+    """As in the vehicle's topics."""
     serial_number: Annotated[str, Meta(pattern="^[A-Za-z0-9_.:-]+$")]
-    map_id: str = ""  # needed unless the floor is a layout that names its maps
-    interface: Annotated[str, Meta(pattern="^[^/+#]+$")] | None = None  # uagv, or vda5050 from version 3
+    """As in the vehicle's topics."""
+    map_id: str = ""
+    """The `mapId` that the vehicle reports. Needed unless a LIF layout names its maps."""
+    interface: Annotated[str, Meta(pattern="^[^/+#]+$")] | None = None
+    """The first part of each topic, if that is not `uagv` (`vda5050` from version 3 on)."""
     version: Literal["2.0.0", "2.1.0", "3.0.0", "3.0.1"] = "2.1.0"
-    origin_m: tuple[float, float] = (0.0, 0.0)  # the middle of the map's top left cell, to the vehicle
+    """The vehicle's version of VDA 5050."""
+    origin_m: tuple[float, float] = (0.0, 0.0)
+    """The middle of the map's top left cell, or a layout's origin, in the vehicle's coordinates (y runs
+    up)."""
     speed_m_s: Positive = 1.5
+    """The vehicle's top speed."""
     station_type: str = "floor"
+    """The `stationType` of each pick and drop."""
     load_type: str = "EPAL"
-    action_parameters: Mapping[str, str | float | bool] = field(default_factory=dict)  # for pick and drop
-    empty_percent: Annotated[float, Meta(ge=0, le=90)] = 0.0  # the batteryCharge at which it stops driving
+    """The `loadType` of each pick and drop."""
+    action_parameters: Mapping[str, str | float | bool] = field(default_factory=dict)
+    """Further parameters of each pick and drop."""
+    empty_percent: Annotated[float, Meta(ge=0, le=90)] = 0.0
+    """The charge at which the vehicle refuses to drive, which Skerry counts as flat."""
     # On, it saves a trip to a reject lane each time that the vehicle is switched on. The time that saves was
     # not measured. It is off because Skerry can't check it, and a loaded vehicle would be taken for empty.
     # Turn it on if the vehicle has such a sensor. One that fails a drop of nothing, as vda-5050-lib's does,
     # needs it. See journal/bugs/234-a-vehicle-that-has-forgotten-its-orders.md.
-    load_sensor: bool = False  # it reports `loads` whenever it has one, also after a power cut
+    load_sensor: bool = False
+    """The vehicle shows any load in `loads` within 3 s, also after a power cut."""
     # On, a vehicle that always says `loads: []` can work at all. It is off because a sensor is what tells a
     # lift that has moved nothing. Turn it on only for a vehicle that has none, yet sends the key.
     # See journal/111-a-finished-lift-is-final.md.
     ignore_loads: bool = False
+    """The vehicle has no load sensor, but sends `loads` all the same."""
     # On, a parcel is still delivered after a power cut of both vehicle and robot, and not rejected. How many
     # that saves was not measured. It is off because a name that comes again makes one parcel pass for
     # another. Turn it on only if no name ever does. See journal/bugs/238-a-loads-name-comes-again.md.
-    unique_load_ids: bool = False  # no `loadId` ever comes again, as a tote's number or a barcode does
+    unique_load_ids: bool = False
+    """No `loadId` is ever used twice. That is not true of totes' numbers or barcodes."""
     username: str | None = None
+    """The user at the broker."""
     password_file: Path | None = None
+    """A file with that user's password."""
     # TLS keeps the network from reading or forging the vehicle's orders. Neither its gain nor its cost was
     # measured. It is off because it needs the broker's certificate. Turn it on if the broker is not on the
     # vehicle. journal/42-hardware.md is about this driver, and docs/threat-model.md has the risk.
-    ca_file: Path | None = None  # TLS to the broker
+    ca_file: Path | None = None
+    """The broker's certificate, which turns TLS on."""
 
 
 class Tls(Table, frozen=True, kw_only=True):
     certificate: Path
+    """The API's certificate."""
     private_key: Path
+    """That certificate's private key."""
 
 
 class _Named(Struct):
@@ -123,17 +167,27 @@ class _Named(Struct):
 
 class NodeFile(Table, frozen=True, kw_only=True):
     name: str
+    """The node's name, such as `robot-7`."""
     site_id: str
-    plan: Path  # the node runs on this or on its disk's, whichever is newer
-    key_file: Path  # this node's own secret; it is read again for each new plan
+    """Written by the commands."""
+    plan: Path
+    """The signed plan. The node runs on this or on the one on its disk, whichever is newer."""
+    key_file: Path
+    """The node's private key. It is read again for each new plan."""
     disk: Path
+    """The node's database."""
     log_level: Literal["debug", "info", "warning", "error"] = "info"
+    """The lowest level that is logged."""
 
 
 class EjectFile(NodeFile, frozen=True, kw_only=True):
     dock: DriverTable | None = None
+    """A driver for the dock link, in place of UDP."""
     chute: DriverTable | None = None
-    full_file: Path | None = None  # see `drivers/chute_button.py`
+    """An eject station's driver for its chute."""
+    full_file: Path | None = None
+    """An eject station's chute is full while this file exists and holds anything but `0`. By default it is
+    `NAME.full` beside the disk."""
 
     @property
     def button(self) -> Path:
@@ -148,19 +202,34 @@ class MirrorFile(NodeFile, frozen=True, kw_only=True):
 
 
 class InductFile(MirrorFile, frozen=True, kw_only=True):
-    radio_interface: str  # this machine's own address on the mesh
+    radio_interface: str
+    """A robot's or induct station's own address on the radio mesh."""
     belt_memory: Path
+    """The file in which an induct station lists the parcels on its belt."""
     dock: DriverTable | None = None
     belt: DriverTable | None = None
+    """An induct station's driver for its belt."""
     radio: DriverTable | None = None
+    """A driver for the radio, in place of UDP."""
 
 
 class RobotFile(NodeFile, frozen=True, kw_only=True):
     radio_interface: str
     deck_memory: Path
+    """The file in which a robot notes the parcel that it carries."""
     vehicle: DriverTable
+    """A robot's driver for its vehicle."""
     dock: DriverTable | None = None
     radio: DriverTable | None = None
+
+
+NODE_FILES: dict[str, type[NodeFile]] = {
+    "robot": RobotFile,
+    "induct": InductFile,
+    "eject": EjectFile,
+    "mirror": MirrorFile,
+}
+"""By the prefix of a node's name."""
 
 
 @contextmanager

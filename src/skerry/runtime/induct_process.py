@@ -24,6 +24,7 @@ from skerry.site_plan import LabelledDisk, PlanChanged
 from skerry.transfer.hardware import Conveyor
 
 _LAST_ANSWERS_S = 0.05
+_OBJECTS_A_COLLECTION = 10_000  # at Python's 700, a busy station spends 7% of its time on finding no garbage
 
 
 def client_vouches(wire_host: str | None) -> bool:
@@ -40,7 +41,9 @@ class InductProcess:
         context.recorder = metrics = Metrics(context, config)
         self._assembly = assembly
         self._metrics = metrics
-        self._backend = Backend(AsyncStation(clock), context, assembly.strategy, config)
+        self._backend = Backend(
+            AsyncStation(clock), context, assembly.strategy, config, lambda: assembly.signed.plan.labels
+        )
         self.app = build_app(self._backend, metrics, tokens)
         self._tokens, self._tokens_before = tokens, set(tokens.values())
         assembly.on_plan.append(self.on_plan)
@@ -89,6 +92,7 @@ class InductProcess:
             station, disk = self._assembly.induct(radio, dock, wire, conveyor, belt_file, offload)
             if wire_host is not None:  # the test bed's memory sampler can't see frozen objects
                 gc.freeze()
+            gc.set_threshold(_OBJECTS_A_COLLECTION)
             gc.enable()
             station.requests.client_vouches = partial(client_vouches, wire_host)
             if plan_confirmed:

@@ -59,6 +59,7 @@ class _Request:
     unread: Message | None = None
     task: asyncio.Task[None] | None = None
     _has_body: bool = False
+    _is_answered: bool = False
     _head: tuple[Message, ...] = ()
 
     async def run(self, app: ASGIApp) -> None:
@@ -77,11 +78,13 @@ class _Request:
             self._head = (message,)
             return
         sent, self._head = self._call(*self._head, message), ()
-        if not _is_last(message):
+        self._is_answered = _is_last(message)
+        if not self._is_answered:
             await asyncio.wrap_future(sent)
 
     def end(self, *_: object) -> None:
-        self.server_loop.call_soon_threadsafe(self.calls.put_nowait, None)
+        if not self._is_answered:
+            self.server_loop.call_soon_threadsafe(self.calls.put_nowait, None)
 
     def _call(self, *messages: Message) -> Future[Message]:
         call = _Call(messages, Future())

@@ -11,7 +11,6 @@ voters get a ballot from other voters, and eject stations get a plan from the in
 """
 
 from collections.abc import Callable, Collection, Generator, Iterator, Mapping, Sequence
-from contextlib import suppress
 from functools import partial
 from itertools import cycle
 from math import ceil, isqrt
@@ -21,6 +20,7 @@ from typing import NamedTuple, TypeVar
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from skerry.model.errors import BadInput
+from skerry.model.formats import ReleaseTooOld
 from skerry.model.node_names import NOBODY, Kind, NodeId
 from skerry.site_plan import transfer
 from skerry.site_plan.plan_vote import PlanBallot, SignedBallot
@@ -267,10 +267,17 @@ class Rollout:
                 if ballot := SignedBallot.read(outcome, self._site):
                     self._ballots[ballot.digest] = ballot
                 else:
-                    with suppress(BadInput):
-                        signed = SignedPlan.read(outcome, self._site)
-                        self.plans[signed.digest] = signed
+                    self._keep_plan(outcome)
         return None
+
+    def _keep_plan(self, data: bytes) -> None:
+        try:
+            signed = SignedPlan.read(data, self._site)
+        except ReleaseTooOld:  # or the stations would pass for silent, and the site for stopped
+            raise
+        except BadInput:
+            return
+        self.plans[signed.digest] = signed
 
     def _note(self, vote: Vote) -> None:
         votes = self._votes.setdefault(vote.promised, {})

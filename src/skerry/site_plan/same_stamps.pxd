@@ -1,6 +1,6 @@
 cimport cython
 
-cdef bytes MARK, MARK_BEFORE_DIGEST
+cdef bytes FROM_NOBODY, MARK, MARK_BEFORE_DIGEST
 
 @cython.locals(stamps=Py_ssize_t)
 cpdef without_same_stamps(frames, bytes plan_digest)

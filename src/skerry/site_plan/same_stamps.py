@@ -2,14 +2,14 @@
 
 from collections.abc import Sequence
 
-from skerry.site_plan.transfer import MARK, MARK_BEFORE_DIGEST
+from skerry.site_plan.transfer import FROM_NOBODY, MARK, MARK_BEFORE_DIGEST
 
 
 def without_same_stamps(frames: Sequence[bytes], plan_digest: bytes) -> Sequence[bytes] | None:
     """The strategy's frames, or None if the exchange of plans has to see any of the others."""
     stamps = 0
     for frame in frames:
-        if _begins_with(frame, len(frame), MARK):
+        if _begins_with(frame, len(frame), FROM_NOBODY):
             if not _begins_with(frame, len(frame), MARK_BEFORE_DIGEST) or plan_digest not in frame:
                 return None
             stamps += 1

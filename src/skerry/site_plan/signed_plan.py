@@ -24,11 +24,12 @@ from skerry.model.capabilities import Capabilities
 from skerry.model.equipment import Equipment
 from skerry.model.errors import BadInput
 from skerry.model.floor import Cell, Floor
-from skerry.model.formats import FORMAT, PROTOCOL_LEVEL
+from skerry.model.formats import FORMAT, check_level
 from skerry.model.graph import Tracks
 from skerry.model.grid import Letters
 from skerry.model.map_file import PLAIN
-from skerry.model.node_names import FIRST_MIRROR, Kind, NodeId, has_radio, is_mirror, kind_of
+from skerry.model.node_labels import NodeLabels
+from skerry.model.node_names import FIRST_MIRROR, Kind, NodeId, has_radio, is_mirror, kind_of, name_of
 from skerry.site_plan import seal
 from skerry.site_plan.seal import site_of
 
@@ -56,6 +57,8 @@ class Member(Struct, frozen=True, kw_only=True, omit_defaults=True):
     capabilities: tuple[str, ...] = ()  # a robot's, sorted
     heading_deg: float | None = None  # a station's: anticlockwise from the map's x axis
     zone: str = ""  # a station's (see `ledger/zones.py`)
+    label: str = ""  # see `model/node_labels.py`
+    former_labels: tuple[str, ...] = ()  # a draft has none: `successor` carries them on
 
     @property
     def removed(self) -> bool:
@@ -63,9 +66,12 @@ class Member(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
 
 class RadioSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    channel: str  # a multicast or broadcast address, as HOST:PORT
+    channel: str
+    """A multicast or broadcast address, as HOST:PORT."""
     mtu: Annotated[int, Meta(ge=256, le=1472)] = 1200
+    """The largest radio frame, in bytes."""
     kbit_s: Annotated[float, Meta(gt=0, le=1e9)] = 6000.0
+    """The bit rate of the channel, which nodes in range of each other share."""
 
     @property
     def piece_room(self) -> int:
@@ -94,6 +100,10 @@ class Layout(Struct, frozen=True, kw_only=True, omit_defaults=True):
     chargers: tuple[Cell, ...]
     marks: bytes = b""  # the map's letter for each cell that has an arrow or is for parking, if any has
     tracks: Tracks | None = None  # of a LIF layout, whose cells make one row
+    closed_cells: tuple[
+        Cell, ...
+    ] = ()  # of a map's closed aisles, so that people can tell them from shelving
+    areas: tuple[tuple[str, tuple[Cell, ...]], ...] = ()  # sorted (see `model/parking_areas.py`)
 
     @classmethod
     def of(cls, floor: Floor) -> "Layout":
@@ -107,6 +117,8 @@ class Layout(Struct, frozen=True, kw_only=True, omit_defaults=True):
             chargers=floor.chargers,
             marks=marks,
             tracks=floor.tracks,
+            closed_cells=floor.closed_cells,
+            areas=tuple(sorted((name, tuple(cells)) for name, cells in floor.areas.items())),
         )
 
     @staticmethod
@@ -191,6 +203,13 @@ class SitePlan(Struct, frozen=True, kw_only=True, dict=True):
     def mirrors_ever_named(self) -> tuple[NodeId, ...]:
         return tuple(filter(is_mirror, self.nodes))
 
+    @cached_property
+    def labels(self) -> NodeLabels:
+        return NodeLabels(
+            {name_of(node): member.label for node, member in self.nodes.items() if member.label},
+            {label: name_of(node) for node, member in self.nodes.items() for label in member.former_labels},
+        )
+
     def hosts(self) -> dict[NodeId, str]:
         """Each induct station's and mirror's, as written, since nodes may resolve a name differently."""
         return {node: member.wire.partition(":")[0] for node, member in self.existing(Kind.INDUCT).items()}
@@ -226,6 +245,8 @@ class SitePlan(Struct, frozen=True, kw_only=True, dict=True):
             chargers=self.layout.chargers,
             marks=self.layout.marked_cells(),
             tracks=self.layout.tracks,
+            closed_cells=self.layout.closed_cells,
+            areas=dict(self.layout.areas),
             removed=[node for node in stations if self.nodes[node].removed],
             closed=[node for node in stations if self.nodes[node].status is MemberStatus.CLOSED],
         )
@@ -273,8 +294,10 @@ class SignedPlan:
         key_at = len(seal.PLAN_MARK) + 1
         if not data.startswith(seal.PLAN_MARK) or len(data) < key_at + _KEY_BYTES + _SIGNATURE_BYTES:
             raise BadInput("not a site plan: expected the site.plan that `skerry init` wrote")
-        if not 1 <= data[key_at - 1] <= FORMAT:
-            raise _too_new("format", data[key_at - 1], FORMAT)
+        if not 1 <= (found := data[key_at - 1]) <= FORMAT:
+            raise BadInput(
+                f"has format {found}, and Skerry {__version__} reads up to {FORMAT}: upgrade Skerry"
+            )
         signer = data[key_at:][:_KEY_BYTES]
         if site not in (None, site_of(signer)):
             raise BadInput(f"is a plan of site {site_of(signer)}, not of {site}: use that site's site.plan")
@@ -287,15 +310,10 @@ def read_body(body: bytes) -> SitePlan:
     """Only for bytes whose signature has been checked."""
     try:
         packed = zlib.decompress(body)
-        if (level := msgpack.decode(packed, type=_Level).protocol_level) > PROTOCOL_LEVEL:
-            raise _too_new("protocol level", level, PROTOCOL_LEVEL)
+        check_level("the site's plan", msgpack.decode(packed, type=_Level).protocol_level)
         return msgpack.decode(packed, type=SitePlan)
     except (DecodeError, zlib.error) as error:
         raise BadInput(f"is signed, but this Skerry can't read it ({error}): upgrade Skerry") from None
-
-
-def _too_new(what: str, found: int, known: int) -> BadInput:
-    return BadInput(f"has {what} {found}, and Skerry {__version__} reads up to {known}: upgrade Skerry")
 
 
 def digest_of(data: bytes) -> bytes:

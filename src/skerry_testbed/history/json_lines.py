@@ -1,4 +1,4 @@
-"""A history as JSON lines in time order, with the names and fields of docs/promises.md."""
+"""A history as JSON lines in time order, with the names and fields of docs/checker.md."""
 
 import heapq
 from collections.abc import Iterable, Iterator

@@ -2,7 +2,7 @@
 
 The emulator needs only the links that have an end on this machine, so that work grows with the machine's
 share of the fleet. Groups need every link of the floor, and only the first few machines, the *witnesses*,
-record them. A witness does that on a thread of its own, from a copy of the radios' positions, so that the
+record them. A witness has a thread hand the radios' positions to its `group_finder`, so that the
 world server goes on answering its nodes meanwhile. No tick is ever skipped there.
 """
 
@@ -13,6 +13,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 import numpy as np
 
 from skerry_testbed.history import Writer, events
+from skerry_testbed.link_emulator.group_finder import GroupFinder
 from skerry_testbed.machine.run_context import RunContext
 from skerry_testbed.world.physics import Physics
 from skerry_testbed.world.radio_links import LinkInputs, Links, Mesh
@@ -26,10 +27,19 @@ _DRIVEN_S = 5.0
 
 
 class ConnectivityMonitor:
-    def __init__(self, run_context: RunContext, links: Links, physics: Physics, writer: Writer) -> None:
+    def __init__(
+        self,
+        run_context: RunContext,
+        links: Links,
+        physics: Physics,
+        writer: Writer,
+        finder: GroupFinder | None,
+    ) -> None:
+        """A lone machine has every link already, and needs no `finder`."""
         radios = len(run_context.fleet_setup.radios)
         self._run_context = run_context
         self._links = links
+        self._finder = finder
         self._physics = physics
         self._world_recorder = WorldRecorder(run_context.fleet_setup, writer)
         self._writer = writer
@@ -85,11 +95,11 @@ class ConnectivityMonitor:
             witness = self._witness = self._witness or WorldRecorder(
                 self._run_context.fleet_setup, self._writer
             )
-            if self._alone:
-                witness.groups(mesh, posted_at)
-            else:
-                job = self._thread.submit(lambda: witness.groups(self._links.mesh(layout), posted_at))
+            if finder := self._finder:
+                job = self._thread.submit(lambda: witness.groups(finder.groups(layout), posted_at))
                 self._pending.append(job)
+            else:
+                witness.groups(mesh.groups(), posted_at)
         elif self._witness:
             self._witness = None
             self._pending.append(self._thread.submit(self._writer.write, events.Groups.of([], posted_at)))

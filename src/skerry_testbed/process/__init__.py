@@ -1,4 +1,4 @@
-"""Runs a scenario as real processes in real time, on one machine or several (see docs/machines.md).
+"""Runs a scenario as real processes in real time, on one machine or several (see docs/testbed.md).
 
 Every machine runs the same few processes:
 

@@ -49,10 +49,11 @@ class Supervisor:
             self._start_emulator()
         from skerry_testbed.process.world_server import WorldServer
 
-        theirs = [self._world_servers_end, *fork_servers.values()]
+        finder = self._start_group_finder() if run_context.machines.count > 1 else None
+        theirs = [self._world_servers_end, *fork_servers.values(), *filter(None, [finder])]
 
         def serve_world() -> None:
-            WorldServer(run_context, load, self._world_servers_end, fork_servers).serve()
+            WorldServer(run_context, load, self._world_servers_end, fork_servers, finder).serve()
 
         self._start(_WORLD_SERVER, "world", serve_world, [sock.fileno() for sock in theirs])
         for sock in theirs:
@@ -111,6 +112,15 @@ class Supervisor:
         keep = [theirs.fileno(), *run_context.wire_fds.values()]
         self._start(name, "harness", serve_forks, keep)
         theirs.close()
+        return ours
+
+    def _start_group_finder(self) -> socket.socket:
+        from skerry_testbed.link_emulator.group_finder import find_groups
+
+        ours, theirs = socket.socketpair()
+        with theirs:
+            body = partial(find_groups, self._run_context.fleet_setup, theirs)
+            self._start("group-finder", "world", body, [theirs.fileno()])
         return ours
 
     def _start_dashboard(self) -> None:

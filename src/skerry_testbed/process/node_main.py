@@ -68,8 +68,8 @@ class _Incarnation:
         self._writer = run_context.writer(name)
         if self._node < Kind.EJECT:
             self._writer.create_files()
-        folder = run_context.folder / "disks" / name
-        self._disk = RollbackDisk(folder, self._writer.clock, spawn.disk, spawn.crashed_at)
+        folder, undo_folder = run_context.folder / "disks" / name, run_context.undo_logs / name
+        self._disk = RollbackDisk(folder, self._writer.clock, spawn.disk, spawn.crashed_at, undo_folder)
         run_context.shared_memory.claiming[self._node_index] = False
         self._world_client = WorldClient(run_context, spawn.node, listens=True, ready=False)
 

@@ -22,6 +22,7 @@ from skerry_testbed.cluster.fault_ownership import FaultOwnership, own_serial
 from skerry_testbed.cluster.membership import ClusterMembership
 from skerry_testbed.history import events
 from skerry_testbed.link_emulator import connectivity
+from skerry_testbed.link_emulator.group_finder import GroupFinder
 from skerry_testbed.machine.child_process import IpcStream, await_data, exit_reason
 from skerry_testbed.machine.run_context import RunContext
 from skerry_testbed.process import world_rpc
@@ -54,6 +55,7 @@ class WorldServer:
         load: Load,
         coordinator: socket.socket,
         fork_servers: dict[str, socket.socket],
+        group_finder: socket.socket | None,
     ) -> None:
         """`fork_servers` go by the names that `fork_server_of` gives."""
         machines = run_context.machines
@@ -88,8 +90,9 @@ class WorldServer:
         writer.write(note_of_signing(run_context.plan.plan, 0.0))
         stream = f"-{self._membership.replicator.stream:08x}" if self._membership else ""
         self._writer = run_context.writer(connectivity.NAME + stream)
+        finder = GroupFinder(group_finder) if group_finder else None
         self._connectivity = connectivity.ConnectivityMonitor(
-            run_context, self._links, self._physics, self._writer
+            run_context, self._links, self._physics, self._writer, finder
         )
 
     def serve(self) -> None:

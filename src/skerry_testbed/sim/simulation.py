@@ -165,7 +165,7 @@ class Simulation:
     def _relink(self) -> None:
         mesh = self._links.at(self.timeline.now)
         self._network.air.tune(mesh)
-        self._world_recorder.groups(mesh)
+        self._world_recorder.groups(mesh.groups())
 
     def _record_amounts(self) -> None:
         self._world_recorder.driven(self.physics, self.timeline.now)

@@ -7,6 +7,7 @@ from typing import Any
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 import skerry
 import skerry_testbed
@@ -20,7 +21,6 @@ from skerry_testbed.world import physical_events as facts
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.physical_events import Fact, FaultChange
 from skerry_testbed.world.physics import Physics
-from skerry_testbed.world.radio_links import Mesh
 
 
 class FactRecorder:
@@ -126,13 +126,13 @@ class WorldRecorder(FactRecorder):
             lanes = lanes_of(floor, layout.lanes)
             self._write(events.Layout(bays, layout.parking, as_text(floor, layout), lanes))
 
-    def groups(self, mesh: Mesh, t: float = math.nan) -> None:
-        """Records them if they have changed."""
-        groups = mesh.groups()
+    def groups(self, groups: NDArray[np.int32], t: float = math.nan) -> None:
+        """Records a mesh's groups, if they have changed."""
         if groups.tobytes() != self._groups:
             self._groups = groups.tobytes()
             self.group_count = int(np.count_nonzero(groups == np.arange(groups.size)))
-            self._write(events.Groups.labelled(self._radios[mesh.running], groups[mesh.running], t))
+            running = groups >= 0
+            self._write(events.Groups.labelled(self._radios[running], groups[running], t))
 
     def positions(self, physics: Physics, now: float) -> None:
         robots = self._fleet_setup.robots

@@ -13,7 +13,8 @@ cdef Py_ssize_t _TRIES_IN_A_ROW, _DIGEST, _SENT_S, _ASK_S, _TRIES
 cdef class AntiEntropy:
     cdef Dice _dice
     cdef readonly FlatTable differences
-    cdef readonly double ask_s, _rested_s, _patience, _summary_share
+    cdef readonly double ask_s, _rested_s, _patience, _summary_share, _rushed_trips
+    cdef readonly bint is_large_site
     cdef RecordStore _store
     cdef Neighbours _neighbours
     cdef Naps _naps
@@ -34,3 +35,4 @@ cdef class AntiEntropy:
     cdef double _last_heard_s(self)
     cdef bint _was_held(self, long long digest, double sent_s)
     cdef _pace(self, Py_ssize_t row, Py_ssize_t summary_bytes, double logical_now_s)
+    cdef bint _is_busy(self, double logical_now_s) except -1

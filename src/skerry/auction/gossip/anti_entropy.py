@@ -42,6 +42,9 @@ _TRIES_IN_A_ROW = 12
 _UNHEARD_S = 0.05
 """A neighbour's silence for this long counts like a question to it that got no answer."""
 _FORGOTTEN_AFTER_S = 1.0
+_STATIONS_A_TRIP = 80
+"""A *large* site always has news, and nearly all its differences are only news on its way. So between two
+questions a node rests for one round trip for so many induct stations."""
 
 # A difference's row. The neighbour had that digest at `_SENT_S`.
 _DIGEST, _SENT_S, _ASK_S, _TRIES = range(1, 5)
@@ -49,14 +52,22 @@ _DIGEST, _SENT_S, _ASK_S, _TRIES = range(1, 5)
 
 class AntiEntropy:
     def __init__(
-        self, store: RecordStore, neighbours: Neighbours, naps: Naps, config: GossipConfig, random: Random
+        self,
+        store: RecordStore,
+        neighbours: Neighbours,
+        naps: Naps,
+        config: GossipConfig,
+        random: Random,
+        stations: int = 0,
     ) -> None:
         self.differences = FlatTable(_TRIES + 1)
         self.ask_s = inf
+        self.is_large_site = stations > _STATIONS_A_TRIP
         self._store = store
         self._neighbours = neighbours
         self._naps = naps
         self._patience, self._summary_share = config.strong_link_patience, config.summary_share
+        self._rushed_trips = max(1.0, stations / _STATIONS_A_TRIP)
         self._dice = Dice(random)
         self._senders, self._heard_s = filled(_FEW_SENDERS + 1, NOBODY), filled(_FEW_SENDERS + 1, -inf)
         """The last few senders, the latest first. There is one more than counts as few."""
@@ -78,9 +89,7 @@ class AntiEntropy:
         row = differences.find(sender)
         if self.hears_few(sent_s):
             ask_s = min(sent_s + _AT_ONCE_S, differences.floats[row + _ASK_S] if row else inf)
-        elif (
-            flags & QUIET and not to_me and self._naps.in_rush(sent_s) and self._neighbours.is_strong(sender)
-        ):
+        elif flags & QUIET and not to_me and self._is_busy(sent_s) and self._neighbours.is_strong(sender):
             return  # it will have caught up before it next speaks, or else it will ask a relay
         elif not row or flags & BUSY or (to_me and flags & REPLY):
             # Over a strong link, what is missing is very likely still to come by another way.
@@ -92,6 +101,9 @@ class AntiEntropy:
         differences.ints[row + _DIGEST], differences.ints[row + _TRIES] = digest, 0
         differences.floats[row + _SENT_S], differences.floats[row + _ASK_S] = sent_s, ask_s
         self.ask_s = min(self.ask_s, max(ask_s, self._rested_s))
+
+    def _is_busy(self, logical_now_s: float) -> bool:
+        return self.is_large_site or self._naps.in_rush(logical_now_s)
 
     def question(self, room_bytes: int, logical_now_s: float) -> tuple[NodeId, bytes]:
         """Whom to send a summary now, which may be NOBODY, and the summary."""
@@ -182,8 +194,11 @@ class AntiEntropy:
         retry_s = 1.5 * round_trip_s if may_try_again else _FORGOTTEN_AFTER_S / 4
         differences.floats[row + _ASK_S] = logical_now_s + retry_s
         # A large table is always changing somewhere, and asking about it must not crowd out the changes.
-        share = 1.0 if self._neighbours.count <= FEW else self._summary_share
-        self._rested_s = logical_now_s + max(round_trip_s, summary_bytes / (share * self._neighbours.bytes_s))
+        share, rest_s = 1.0, round_trip_s
+        if self._neighbours.count > FEW:
+            share = self._summary_share
+            rest_s *= self._rushed_trips
+        self._rested_s = logical_now_s + max(rest_s, summary_bytes / (share * self._neighbours.bytes_s))
         if may_try_again and self.hears_few(logical_now_s):
             turns_s = self._neighbours.turns_s(summary_bytes + _QUESTION_OVERHEAD_BYTES)
             again_s = max(_AGAIN_S, turns_s / _HASTY_SHARE)

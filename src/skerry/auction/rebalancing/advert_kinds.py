@@ -174,7 +174,7 @@ class Unusable(NamedTuple):
 
     target: Target
     stamp_s: float
-    withdrawn: bool = False  # by the robot on the charger
+    withdrawn: bool = False  # by the robot on the charger; of a chute: it is not blocked, but crowded
 
     def pack(self) -> bytes:
         return UNUSABLE.pack(self.target, round(self.stamp_s * TENTHS), self.withdrawn)

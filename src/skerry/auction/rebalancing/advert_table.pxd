@@ -19,7 +19,7 @@ cdef class AdvertTable(AdvertStore):
     cdef readonly FlatTable _new_demands
     cdef readonly object _inducts, _chargers, _nearest
     cdef readonly tuple advice
-    cdef public long long reserve_of
+    cdef public long long advisee, reserve_of
     cdef public bint is_called
     cdef Py_ssize_t _stations, _chutes, _first_standby
     cdef bint _are_chains_whole

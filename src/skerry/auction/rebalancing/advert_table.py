@@ -32,6 +32,7 @@ from skerry.auction.rebalancing.chargers import FIRST_CHARGER, chargers_of
 from skerry.model.flat import Dice, FlatTable, cells_for, filled, number_at
 from skerry.model.floor import Floor
 from skerry.model.node_names import NOBODY, Kind, NodeId
+from skerry.model.strategy import ChuteNews
 
 _INTENT_LASTS_S = 60.0
 _CHARGER_INTENT_LASTS_S = 1.4 * CHARGER_RENEW_S
@@ -59,6 +60,8 @@ class AdvertTable(AdvertStore):
         super().__init__(_NEXT + 1, max(_INTENT_BYTES, _DEMAND_BYTES, _MOST_ADVICE_BYTES))
         self.advice: tuple[NodeId, float] = NOBODY, 0.0
         """The station to which this robot was last advised to go, and when."""
+        self.advisee = NOBODY
+        """This node, if it is a robot."""
         self.reserve_of = NOBODY
         self.is_called = False
         """The robot is to decide anew: it has been advised, or the station whose reserve it is has spoken."""
@@ -131,10 +134,12 @@ class AdvertTable(AdvertStore):
         """Whether a station that is near enough for all its adverts to come here has not been heard."""
         return self._is_about_near_station(induct) and self.heard_s(induct) < since_s
 
-    def is_blocked(self, chute: NodeId, logical_now_s: float) -> bool:
-        """Whether a robot has lately found that chute full or drained."""
+    def news_of(self, chute: NodeId, logical_now_s: float) -> ChuteNews | None:
+        """What a robot has lately found there."""
         packed = self.own(chute)
-        return packed is not None and logical_now_s < _stamp_s(packed, 0) + _BLOCKED_CHUTE_LASTS_S
+        if packed is None or logical_now_s >= _stamp_s(packed, 0) + _BLOCKED_CHUTE_LASTS_S:
+            return None
+        return ChuteNews.CROWDED if packed[_WITHDRAWN_AT] else ChuteNews.BLOCKED
 
     def unheard_since(self, since_s: float) -> list[NodeId]:
         return [induct for induct in self._inducts if self.heard_s(induct) <= since_s]
@@ -250,7 +255,7 @@ class AdvertTable(AdvertStore):
         self._hold(data, at, end - at)
         move_at = at + _HEAD_BYTES
         while move_at < end:
-            if number_at(data, move_at, 2) == self.leases.bidder and stamp_s >= self.advice[1]:
+            if number_at(data, move_at, 2) == self.advisee and stamp_s >= self.advice[1]:
                 self.advice = number_at(data, move_at + 2, 2), stamp_s
                 self.is_called = True
             move_at += _MOVE_BYTES

@@ -46,6 +46,11 @@ class Adverts(AdvertTable):
             self._demands[demand.induct] = demand
         return self._demands
 
+    @property
+    def is_partitioned(self) -> bool:
+        """Whether any near station was out of radio reach, when the node last looked."""
+        return self._carrying > 0
+
     def start_listening(self, logical_now_s: float) -> None:
         self.listening_since_s = logical_now_s
 

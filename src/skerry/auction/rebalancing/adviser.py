@@ -13,17 +13,19 @@ Advice is only a hint. A robot takes it if it is free to, and one that hears no 
 import math
 from collections.abc import Collection, Iterator, Sequence
 from functools import lru_cache
-from itertools import islice
+from itertools import chain, islice
 from typing import NamedTuple
 
 import numpy as np
 
 from skerry.auction.consensus.claim_table import ClaimTable
+from skerry.auction.consensus.leases import INTERVAL_S, interval_at
 from skerry.auction.gossip import Publisher
 from skerry.auction.rebalancing.advert_kinds import ADVICE_LASTS_S, MOST_MOVES, Advice
 from skerry.auction.rebalancing.adverts import Adverts, RobotIntent, StationDemand
 from skerry.auction.rebalancing.assignment import cheapest_columns
 from skerry.auction.rebalancing.chargers import chargers_of
+from skerry.auction.rebalancing.charging import price_of_charging
 from skerry.auction.rebalancing.config import RebalancingConfig
 from skerry.auction.rebalancing.marginal_value import Supply, table_for
 from skerry.auction.rebalancing.supply import NOMINAL_SPEED_M_S, SupplyView
@@ -33,7 +35,9 @@ from skerry.model.node_names import NOBODY, NodeId, number_of
 from skerry.model.ports import NodeContext
 from skerry.model.routes import cells_of, moves_near_the_line, route
 
-_TURNING_S, _SOLID_TURNING_S = 1.0, 2.0
+_ADVICE_TAKES_S = 0.7
+"""A robot drives on for about this long before it hears its advice."""
+_TURNING_S, _SOLID_TURNING_S = 0.5, 1.5
 """A robot that changes its goal loses about this long."""
 _MOST_SLOTS = 8
 _SPARE_TURNS = 4
@@ -51,9 +55,11 @@ class _Robot(NamedTuple):
     """One that is free to change its goal."""
 
     intent: RobotIntent
-    cell: Cell  # where it probably is, or will be unloaded
-    free_in_s: float
-    goal: NodeId  # its intent's, unless it has just been advised
+    cell: Cell  # where it will be unloaded, or will probably be when it hears the advice
+    free_in_s: float  # until then
+    goal: NodeId  # the station of its intent, unless it has just been advised
+    arrival_s: float  # at the station of its intent
+    margin: float  # what moving it must gain
 
 
 class _Dock(NamedTuple):
@@ -99,7 +105,8 @@ class Adviser:
         self._period_s = config.advice_slot_s * max(config.advised_docks, 1 + max(slots.values()))
         self._view = SupplyView(context, adverts, config)
         self._near = nearest(context.floor, context.floor.cell_of(context.me), config.advised_docks)
-        standby = chargers_of(context.floor).standby
+        self._chargers = chargers_of(context.floor)
+        standby = self._chargers.standby
         advisers = nearest(context.floor, context.floor.cell_of(context.me), 2 * config.advised_docks)
         self._source, self._sources = standby[context.me], [standby[induct] for induct in advisers]
         self._routes: dict[tuple[Cell, NodeId], list[Cell]] = {}
@@ -135,11 +142,9 @@ class Adviser:
         arrivals_s, surplus, robots = list(outlook.supply.arrivals_s), outlook.supply.surplus, []
         until_s = min(arrivals_s[_MOST_ARRIVALS:], default=math.inf) - _ROUNDING_S
         if self._view.is_advised(outlook):
-            listing = self._claims.listings.get(demand.induct)
-            claimants = {claim.robot for claim in listing.in_order()} if listing else ()
-            robots = list(self._free_robots(demand, claimants, until_s - self._view.joining_s, logical_now_s))
+            robots = list(self._free_robots(demand, until_s - self._view.joining_s, logical_now_s))
         for robot in robots:
-            if (arrival_s := robot.intent.arrival_s - demand.stamp_s) > 0:
+            if (arrival_s := robot.arrival_s - demand.stamp_s) > 0:
                 arrival_s += self._view.joining_s
                 arrivals_s.remove(min(arrivals_s, key=lambda other_s: abs(other_s - arrival_s)))
             else:
@@ -148,47 +153,71 @@ class Adviser:
         robots = [robot for robot in robots if robot.goal in goals]  # the rest are leaving the neighbourhood
         return _Dock(demand, robots, outlook.supply._replace(surplus=surplus, arrivals_s=from_now_s))
 
-    def _free_robots(
-        self, demand: StationDemand, claimants: Collection[NodeId], until_s: float, logical_now_s: float
-    ) -> Iterator[_Robot]:
+    def _free_robots(self, demand: StationDemand, until_s: float, logical_now_s: float) -> Iterator[_Robot]:
+        for robot in chain(
+            self._inbound(demand, until_s, logical_now_s), self._topping_up(demand, logical_now_s)
+        ):
+            intent = robot.intent
+            advised_s, goal = self._advised.get(intent.robot, _NO_ADVICE)
+            if advised_s < intent.stamp_s or goal == robot.goal:
+                yield robot
+            elif logical_now_s <= advised_s + ADVICE_LASTS_S:
+                yield robot._replace(goal=goal)
+
+    def _can_follow(self, intent: RobotIntent, induct: NodeId) -> bool:
+        return not intent.halted and self._view.has_charge_for_advice(intent.charge, induct, intent.speed_m_s)
+
+    def _inbound(self, demand: StationDemand, until_s: float, logical_now_s: float) -> Iterator[_Robot]:
         """Of those at the dock, only the last to come, and only if it has some to spare. A solid one there
         may be boxed in."""
+        listing = self._claims.listings.get(demand.induct)
+        bound = {demand.stopped, *(claim.robot for claim in (listing.in_order() if listing else ()))}
+        heard_since_s = (interval_at(logical_now_s) - 1) * INTERVAL_S
         spare = 0 if self._context.equipment.is_solid else min(demand.surplus, _SPARE_TURNS)
         for intent in sorted(self._adverts.inbound(demand.induct).values(), key=lambda one: -one.arrival_s):
             if intent.arrival_s <= demand.stamp_s and (spare := spare - 1) < 0:
                 return
-            if intent.arrival_s - demand.stamp_s >= until_s:
+            if intent.arrival_s - demand.stamp_s >= until_s or not intent.bids or intent.robot in bound:
                 continue
-            advised_s, goal = self._advised.get(intent.robot, _NO_ADVICE)
-            is_pending = advised_s >= intent.stamp_s and goal != intent.target
-            is_unheeding = is_pending and logical_now_s > advised_s + ADVICE_LASTS_S
-            is_bound = intent.halted or not intent.bids or intent.robot in (*claimants, demand.stopped)
-            if is_bound or is_unheeding:
-                continue
-            has_charge = self._view.has_charge_for_advice(intent.charge, demand.induct, intent.speed_m_s)
-            if has_charge and (robot := self._locate(intent, logical_now_s)):
-                yield robot._replace(goal=goal) if is_pending else robot
+            if max(intent.stamp_s, self._adverts.leases.renewed_s(intent.robot)) < heard_since_s:
+                continue  # nor would it hear the advice, and the chain would break there
+            if self._can_follow(intent, demand.induct) and (robot := self._locate(intent, logical_now_s)):
+                yield robot
+
+    def _topping_up(self, demand: StationDemand, logical_now_s: float) -> Iterator[_Robot]:
+        """To call one of these away costs the charging that is lost while another plugs in."""
+        config, view, battery = self._config, self._view, self._context.equipment.battery
+        if battery is None or self._context.equipment.is_solid:
+            return
+        for charger in self._chargers.beside.get(demand.induct, ()):
+            for intent in self._adverts.inbound(charger).values():
+                is_on_it = intent.remaining_s(logical_now_s) <= 0 and not intent.queueing
+                is_free = is_on_it and not intent.recharging and 0 < intent.speed_m_s < math.inf
+                if is_free and self._can_follow(intent, demand.induct):
+                    needed = view.needed_charge(demand.induct, intent.speed_m_s)
+                    price = price_of_charging(intent.charge, needed, battery, config)
+                    margin = config.advice_margin + price * math.exp(demand.log_price) * battery.plug_s
+                    arrival_s = logical_now_s + view.return_s(charger, NOMINAL_SPEED_M_S) + config.recall_s
+                    yield _Robot(intent, self._chargers.cells[charger], 0.0, demand.induct, arrival_s, margin)
 
     def _locate(self, intent: RobotIntent, logical_now_s: float) -> _Robot | None:
         """None if it will not be free for a long time."""
-        floor = self._context.floor
+        floor, config = self._context.floor, self._config
         if not (floor.has_cell(intent.cell) and floor.reachable[intent.cell]):  # it may have another plan
             return None
         drive_s = self._context.travel.to_induct_s(intent.cell, intent.target, intent.speed_m_s)
         to_go_s = max(0.0, intent.remaining_s(logical_now_s))
-        if to_go_s >= drive_s:
-            free_in_s = to_go_s - drive_s
-            return (
-                _Robot(intent, intent.cell, free_in_s, intent.target)
-                if free_in_s <= self._config.advised_ahead_s
-                else None
-            )
-        key = intent.cell, intent.target
-        cells = self._former_routes.get(key) or self._route(intent.cell, floor.cell_of(intent.target))
-        self._routes[key] = cells
-        return _Robot(
-            intent, cells[math.ceil((1 - to_go_s / drive_s) * (len(cells) - 1))], 0.0, intent.target
-        )
+        free_in_s = min(to_go_s, _ADVICE_TAKES_S)
+        if to_go_s - drive_s > config.advised_ahead_s:
+            return None
+        if to_go_s - drive_s >= free_in_s:
+            cell, free_in_s = intent.cell, to_go_s - drive_s
+        else:
+            key = intent.cell, intent.target
+            cells = self._former_routes.get(key) or self._route(intent.cell, floor.cell_of(intent.target))
+            self._routes[key] = cells
+            cell = cells[math.ceil((1 - (to_go_s - free_in_s) / drive_s) * (len(cells) - 1))]
+        return _Robot(intent, cell, free_in_s, intent.target, intent.arrival_s, config.advice_margin)
 
     def _route(self, origin: Cell, dock: Cell) -> list[Cell]:
         """Without a body turns don't count, and the floor has no table of them. It would be searched anew."""
@@ -202,8 +231,9 @@ class Adviser:
         config, table = self._config, table_for(self._config)
         robots = [robot for dock in docks for robot in dock.robots]
         free_in_s = np.array([robot.free_in_s for robot in robots])
-        to_go_s = np.array([max(0.0, robot.intent.remaining_s(logical_now_s)) for robot in robots])
-        targets, goals = np.array([(robot.intent.target, robot.goal) for robot in robots]).T
+        to_go_s = np.array([max(0.0, robot.arrival_s - logical_now_s) for robot in robots])
+        margins = np.array([robot.margin for robot in robots])
+        targets, goals = np.array([(dock.demand.induct, one.goal) for dock in docks for one in dock.robots]).T
         speeds_m_s = np.array([[robot.intent.speed_m_s] for robot in robots])
         drives_s = self._context.travel.to_inducts_s([robot.cell for robot in robots], speeds_m_s)
         rows = len(robots) + sum(len(dock.others.arrivals_s) for dock in docks)
@@ -218,7 +248,7 @@ class Adviser:
             ready_s = free_in_s + drive_s + self._turning_s * is_move + self._view.joining_s
             worth = table.turns(others, turns, np.concatenate([ready_s, others.arrivals_s]))
             worth = math.exp(demand.log_weight) * worth + config.region_worth * demand.log_weight
-            trouble = config.empty_travel_cost * drive_s + config.advice_margin * is_move
+            trouble = config.empty_travel_cost * drive_s + margins * is_move
             columns = slice(len(inducts), len(inducts) + turns)
             costs[: len(robots), columns] = trouble[:, None] - worth[: len(robots)]
             costs[row : row + len(others.arrivals_s), columns] = -worth[len(robots) :]

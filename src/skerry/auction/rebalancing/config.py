@@ -12,13 +12,13 @@ class RebalancingConfig:
     """Without it, robots only fetch parcels that exist, and charge when they must."""
 
     # The value of a robot at a station.
-    horizon_s: float = 19.0
+    horizon_s: float = 17.0
     """A shortage this far ahead counts 1/e, since later decisions can still mend it."""
-    discount_floor: float = 0.0003
+    discount_floor: float = 0.00015
     """What is left of a shortage's weight however far ahead. It moves robots between distant stations."""
     rate_prior_shape: float = 2.0
     """A station's rate is trusted like an average over this many parcels."""
-    tail_s: float = 4.0
+    tail_s: float = 1.5
     """Waiting counts double for a parcel that has already waited this long: the tail is what matters."""
     forgiven_share: float = 0.6
     """The share of the time since a station's last advert that is not discounted."""
@@ -26,7 +26,7 @@ class RebalancingConfig:
     """An advert that is overdue by this much is trusted 1/e."""
     stale_travel_cost: float = 0.03
     """What a second of driving costs besides, to a station whose advert is not trusted."""
-    steady_s: float = 400.0
+    steady_s: float = 250.0
     """How long a station's rate is expected to last."""
     empty_travel_cost: float = 0.035
     """What a second of empty driving costs."""
@@ -34,9 +34,9 @@ class RebalancingConfig:
     """A solid robot is counted on only this long after it is due, since it has yet to join the line."""
 
     # A station's weight.
-    region_gain: float = 0.5
+    region_gain: float = 0.4
     """It grows by e to this power for each robot by which the stations round it lack the usual stock."""
-    region_worth: float = 0.8
+    region_worth: float = 1.3
     """The weight's logarithm is also added to a value, times this, since driving costs the same anywhere."""
     region_s: float = 30.0
     """A station that is this far away counts 1/e in the stock round another."""
@@ -56,8 +56,10 @@ class RebalancingConfig:
     far_chance: float = 0.25
     """A robot weighs its nearest `choices` stations, and now and then `far_choices`."""
     switch_hysteresis: float = 0.13
-    loaded_hysteresis: float = 0.45
+    loaded_hysteresis: float = 0.7
     """Another station must be worth this share more than the one in hand."""
+    island_hysteresis: float = 0.3
+    """The same for a loaded robot while the fleet is in islands, where no advice may correct its choice."""
     least_gain: float = 0.1
     """And this much more besides."""
     inertia_share: float = 0.2
@@ -77,21 +79,21 @@ class RebalancingConfig:
     """Loaded robots are among those once they will be free within this time."""
     advice_margin: float = 0.3
     """What a chain must gain, for each robot that it moves."""
-    advised_crowd: int = 6
+    advised_crowd: int = 4
     """Robots get advice once so many are on their way to their station. Fewer do well enough alone."""
     advised_look_chance: float = 0.1
     """A robot that gets advice weighs other stations at only this share of its looks."""
 
     # Charging.
-    charge_price: float = 0.2
+    charge_price: float = 0.45
     """What a second on a charger is worth with half a battery to spare, while the fleet has no deficit."""
     charge_slack_s: float = 22.0
     """The price grows by e as the fleet's mean charge falls by what this much work takes."""
-    dwell_s: float = 8.0
+    dwell_s: float = 5.0
     """A charger is weighed against the dock as a stay of this much longer."""
     recall_s: float = 5.0
     """Others count on a robot of the reserve to set off for the dock in this time."""
-    first_stay_s: float = 2.5
+    first_stay_s: float = 3.3
     """A free charger is worth this much more, since a stay that has begun can be prolonged."""
     charger_hysteresis_s: float = 0.6
     """A robot changes between a dock and a charger only for the price of this much charging."""

@@ -30,7 +30,7 @@ from skerry.model.ports import NodeContext
 
 _RATES = np.geomspace(0.0025, 0.5, 24)
 _LOG_RATES = np.log(_RATES)
-_SPREAD = 0.55
+_SPREAD = 0.4
 """How far stations are expected to differ: the standard deviation of the logarithm of their rates."""
 _BATCH = 3
 """More arrivals than this at once are a batch, which says little of the rate."""
@@ -38,9 +38,10 @@ _COUNT_EVERY_S = 0.5
 _FEW = 2
 _WAITING_RENEW_S = 3.0
 """Robots bid for a station's older parcels only while they hear it, so with parcels it speaks more often."""
-_RENEWAL_TAKES_S = 1.2
+_RENEWAL_TAKES_S, _RENEWAL_PACE = 1.2, 10.0
+"""A renewal gets here from the dock within this time. It travels this many times as fast as robots."""
 _IN_EARSHOT_S = 20.0
-"""The renewal of a robot that is within the second of the dock gets here within the first."""
+"""From farther off than this, it may not get here at all."""
 _LONGEST_GAP_S = 60.0
 _LEAST_REGION = 4.0
 """In stations. A lone station's own shortage is in its values already, and must not count twice."""
@@ -103,6 +104,10 @@ class DemandAdvertiser:
         intents = (self._adverts.intents[robot] for _, robot in self._adverts.line(self._me, logical_now_s))
         return [i for i in intents if i.arrival_s > self._served_s.get(i.robot, -math.inf) + RENEW_S]
 
+    def running(self, logical_now_s: float) -> list[RobotIntent]:
+        """The same, without those that have fallen silent."""
+        return [i for i in self.inbound(logical_now_s) if not self._silent_s(i, logical_now_s)]
+
     def is_due(self, logical_now_s: float) -> bool:
         """A parcel that takes one of the last robots at the dock is told at once, to call the reserve."""
         last = self._last
@@ -136,20 +141,26 @@ class DemandAdvertiser:
         return True
 
     def _roll_call(self, logical_now_s: float) -> tuple[list[NodeId], NodeId]:
-        """The robots at the dock that still renew their bids, and the first on its way that has ceased to.
+        """The robots at the dock that could be loaded, and the first on its way that renews its bids no more.
 
         That one's intent would stand until it was due, and meanwhile nobody would come in its place.
         """
-        due_s = interval_at(logical_now_s - _RENEWAL_TAKES_S) * INTERVAL_S
         docked, stopped = [], []
         for intent in self.inbound(logical_now_s):
-            heard_s = max(intent.stamp_s, self._adverts.leases.renewed_s(intent.robot))
-            is_silent = intent.bids > 0 and not intent.halted and heard_s < due_s
-            if (remaining_s := intent.remaining_s(logical_now_s)) <= 0:
-                docked += [] if is_silent else [intent.robot]
-            elif is_silent and remaining_s < _IN_EARSHOT_S and heard_s >= due_s - 3 * INTERVAL_S:
+            silent_s = self._silent_s(intent, logical_now_s)
+            if intent.remaining_s(logical_now_s) <= 0:
+                docked += [] if silent_s or intent.halted else [intent.robot]
+            elif 0 < silent_s <= 3 * INTERVAL_S:
                 stopped.append(intent.robot)
         return docked, next(iter(stopped), NOBODY)
+
+    def _silent_s(self, intent: RobotIntent, logical_now_s: float) -> float:
+        """By how much a near robot's last word is older than the renewal that should be here by now."""
+        remaining_s = max(0.0, intent.remaining_s(logical_now_s))
+        if intent.halted or not intent.bids or remaining_s >= _IN_EARSHOT_S:
+            return 0.0
+        due_s = interval_at(logical_now_s - _RENEWAL_TAKES_S - remaining_s / _RENEWAL_PACE) * INTERVAL_S
+        return max(0.0, due_s - max(intent.stamp_s, self._adverts.leases.renewed_s(intent.robot)))
 
     def _demand(
         self, parcels: Sequence[OnBelt], docked: list[NodeId], elapsed_s: float, logical_now_s: float

@@ -10,6 +10,7 @@ station, where it is not loaded with the next ordinary one.
 News takes a second or two to spread, and in that time dozens of robots could answer one shortage. So a robot
 looks at only a few stations, needs a margin to change, and in a crowd takes a small gain only now and then.
 Where stations give advice (`adviser`), it mostly follows that, and seldom looks at other stations itself.
+It does not rely on that while the fleet is in islands, since much advice is then lost.
 """
 
 import math
@@ -72,7 +73,7 @@ class Rebalancer:
         self, context: NodeContext, adverts: Adverts, charging: Charging, config: RebalancingConfig
     ) -> None:
         self._context = context
-        self._adverts = adverts
+        self._adverts, adverts.advisee = adverts, context.me
         self._charging = charging
         self._config = config
         self._table = table_for(config)
@@ -99,7 +100,8 @@ class Rebalancer:
             station = None
         if station is None or trips.free_in_s or not trips.drive_s(station):
             self._turns = self._advised_turns = 0
-        if target == station and (advised := self._advised(station, trips, is_barred, logical_now_s)):
+        heeds = target in (station, self._charging.held)
+        if station and heeds and (advised := self._advised(station, trips, is_barred, logical_now_s)):
             return advised
         if target == station and not looking:
             return target
@@ -109,6 +111,7 @@ class Rebalancer:
             held, outlook = self._best_at(self._view.demand(station), look)
             is_content = held is not None and self._view.is_advised(outlook) and not outlook.special
             is_content &= self._view.has_charge_for_advice(self._charging.charge, station, trips.speed_m_s)
+            is_content &= not self._adverts.is_partitioned
             if not looking or (is_content and roll >= config.advised_look_chance):
                 return held.target if held else NOBODY
         count = config.far_choices if roll < config.far_chance else config.choices
@@ -189,7 +192,11 @@ class Rebalancer:
         if self._chargers.station_of.get(target) == demand.induct:
             # The margin grows with each turn, so that no error in the drives can keep a robot from arriving.
             margin = config.switch_hysteresis * max(1, self._turns) ** 2
-            scale *= 1 + (config.loaded_hysteresis if trips.free_in_s else margin)
+            if trips.free_in_s:
+                margin = (
+                    config.island_hysteresis if self._adverts.is_partitioned else config.loaded_hysteresis
+                )
+            scale *= 1 + margin
         else:
             travel_cost += (1 - trust) * config.stale_travel_cost
         best = None

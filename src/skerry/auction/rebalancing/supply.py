@@ -63,13 +63,17 @@ class SupplyView:
 
     def has_charge_for_advice(self, charge: float, induct: NodeId, speed_m_s: float) -> bool:
         """A robot that is near the guard knows better than any station where it can still work."""
+        return charge >= _GUARDS_FOR_ADVICE * self.needed_charge(induct, speed_m_s)
+
+    def needed_charge(self, induct: NodeId, speed_m_s: float) -> float:
+        """What the guard asks of a robot at this dock."""
         context = self._context
         if (battery := context.equipment.battery) is None:
-            return True
+            return 0.0
         errand_s = guard.longest_errand_s(
             context.floor, context.equipment, context.handling_s, induct, speed_m_s
         )
-        return charge >= _GUARDS_FOR_ADVICE * (battery.used(errand_s) + battery.allowance)
+        return battery.used(errand_s) + battery.allowance
 
     def is_capable(self, robot: NodeId, demand: StationDemand) -> bool:
         """Whether the station has special parcels, now or at times, and this robot could take them."""

@@ -8,6 +8,9 @@ const BAD = "#ff6474";
 const QUEUE = "#ffc552";
 const MOODS = { good: STATION, warn: QUEUE, bad: BAD, off: NO_ISLAND };
 const CHARGING = "#4cd7a0";
+const AREA = "#b39dff";
+const MOST_ZOOM = 32;
+const HATCH_PX = 7;
 const OLD_NEWS = "#4d6280";
 const OLD_NEWS_S = 20;
 const LOW_PERCENT = 5;
@@ -132,6 +135,7 @@ export class Floor {
   #lay() {
     const { clientWidth: width, clientHeight: height } = this.canvas;
     const fit = Math.min((width - 2 * MARGIN_PX) / this.columns, (height - 2 * MARGIN_PX) / this.height);
+    if (fit <= 0) return; // it is out of sight
     const scale = (this.scale = fit * this.#view.zoom);
     this.left = width / 2 + (this.#view.x - this.columns / 2) * scale;
     this.top = height / 2 + (this.#view.y - this.height / 2) * scale;
@@ -160,6 +164,8 @@ export class Floor {
     const letters = (this.plan.layout.length ? this.plan.layout : this.plan.rows).join("");
     for (const mark of letters.matchAll(/[<>^vP]/g)) pen.stroke(new Path2D(`M${this.#xy(mark.index)}${MARKS[mark[0]]}`));
     this.#drawSteps(pen);
+    this.#drawClosedWays(pen);
+    this.#drawAreas(pen);
     pen.fillStyle = "#2f7a68";
     for (const [x, y] of Object.values(this.plan.ejects).map((cell) => this.#xy(cell))) pen.fillRect(x - 0.5, y - 0.5, 1, 1);
     pen.strokeStyle = "#7f9a45";
@@ -168,6 +174,51 @@ export class Floor {
       pen.stroke(new Path2D(`M${x} ${y - 0.9}l0.9 0.9l-0.9 0.9l-0.9 -0.9z`));
     }
     this.draw(performance.now());
+  }
+
+  #squares(cells) {
+    const path = new Path2D();
+    for (const [x, y] of cells.map((cell) => this.#xy(cell))) path.rect(x - 0.5, y - 0.5, 1, 1);
+    return path;
+  }
+
+  /** A closed aisle is hatched in red, and a graph's closed edge is a broken red line. */
+  #drawClosedWays(pen) {
+    const { plan, scale } = this;
+    pen.save();
+    pen.strokeStyle = BAD;
+    pen.lineWidth = 2 / scale;
+    pen.setLineDash([4 / scale, 4 / scale]);
+    const steps = plan.closed_steps.map((step) => step.toSorted().map((cell) => this.#xy(cell)));
+    pen.stroke(new Path2D(steps.map(([from, to]) => `M${from}L${to}`).join("")));
+    pen.setLineDash([]);
+    if (plan.closed_cells.length) {
+      pen.clip(this.#squares(plan.closed_cells));
+      pen.fillStyle = "#4a1620";
+      pen.fillRect(0, 0, this.columns, this.height);
+      pen.beginPath();
+      for (let x = 0; x < this.columns + this.height; x += HATCH_PX / scale) {
+        pen.moveTo(x, 0);
+        pen.lineTo(x - this.height, this.height);
+      }
+      pen.lineWidth = 1.5 / scale;
+      pen.stroke();
+    }
+    pen.restore();
+  }
+
+  #drawAreas(pen) {
+    for (const [name, cells] of Object.entries(this.plan.areas)) {
+      pen.fillStyle = `${AREA}44`;
+      pen.fill(this.#squares(cells));
+      const [x, y] = this.#xy(cells[0]);
+      pen.save();
+      pen.translate(x - 0.5, y - 0.5);
+      pen.scale(1 / this.scale, 1 / this.scale);
+      Object.assign(pen, { fillStyle: AREA, font: "11px system-ui, sans-serif" });
+      pen.fillText(name, 0, -3);
+      pen.restore();
+    }
   }
 
   /** A line for each step of a graph, with an arrowhead on some of those that have no step back. */
@@ -239,7 +290,7 @@ export class Floor {
       pen.fillStyle = pen.strokeStyle;
       pen.textAlign = !upright ? "center" : outwards < 0 ? "right" : "left";
       const [dx, dy] = upright ? [outwards * (half + 3), 0] : [0, outwards * (half + fontPx / 2 + 2)];
-      if (this.scale > 2) pen.fillText(this.scale < NAMES_FROM_PX || upright ? name.split("-")[1] : name, x + dx, y + dy + 1);
+      if (this.scale > 2) pen.fillText(this.scale < NAMES_FROM_PX || upright ? name.split("-")[1] : (this.plan.labels[name] ?? name), x + dx, y + dy + 1);
       if (!queue) return;
       const length = half * (1 + (7 * queue) / this.plan.queue);
       pen.fillStyle = queue >= this.plan.queue ? BAD : QUEUE;
@@ -266,10 +317,22 @@ export class Floor {
       pen.strokeStyle = kind === "pause" ? QUEUE : this.outOfService.has(name) ? NO_ISLAND : BAD;
       pen.stroke(new Path2D(`M${x - arm} ${y - arm}l${2 * arm} ${2 * arm}m0 ${-2 * arm}l${-2 * arm} ${2 * arm}`));
     }
-    for (const [name, { full }] of Object.entries(this.frame.chutes)) {
-      const [[x, y], half] = [this.#find(name), Math.max(4, 1.4 * radius)];
+    for (const [name, { full, drained, closed }] of Object.entries(this.frame.chutes)) {
+      const [[x, y], half] = [this.#find(name), Math.max(5, 1.4 * radius, 0.5 * this.scale)];
+      if (closed || drained) {
+        // A no-entry sign covers the chute.
+        pen.fillStyle = "#27334a";
+        pen.fillRect(x - this.scale / 2, y - this.scale / 2, this.scale, this.scale);
+        const r = Math.min(half, 11);
+        pen.fillStyle = closed ? BAD : NO_ISLAND;
+        pen.beginPath();
+        pen.arc(x, y, r, 0, TURN);
+        pen.fill();
+        pen.fillStyle = "#fff";
+        pen.fillRect(x - 0.65 * r, y - 0.18 * r, 1.3 * r, 0.36 * r);
+      }
       pen.strokeStyle = full ? QUEUE : NO_ISLAND;
-      pen.strokeRect(x - half, y - half, 2 * half, 2 * half);
+      if (full || !(closed || drained)) pen.strokeRect(x - half, y - half, 2 * half, 2 * half);
     }
     pen.lineWidth = 1.5;
     for (const { last_seen: place, overdue, state } of this.troubles) {
@@ -303,10 +366,10 @@ export class Floor {
       taken.push([x, y, reach + 3, 12]);
       pen.fillText(text, x, y);
     };
-    for (const name of Object.keys(this.plan.ejects)) label(name, name.split("-")[1], 1);
+    for (const name of Object.keys(this.plan.ejects)) label(name, this.plan.labels[name] ?? name.split("-")[1], 1.3);
     this.plan.robots.forEach((name, robot) => {
       const charge = this.frame.charges[robot];
-      label(name, name.split("-")[1] + (charge < 0 ? "" : ` · ${charge}%`), -1);
+      label(name, (this.plan.labels[name] ?? name.split("-")[1]) + (charge < 0 ? "" : ` · ${charge}%`), -1);
     });
   }
 
@@ -321,31 +384,38 @@ export class Floor {
     return best;
   }
 
+  /** The cell that is so many pixels from the middle stays where it is. */
+  zoomBy(factor, x = 0, y = 0) {
+    const view = this.#view;
+    const zoom = Math.max(1, Math.min(MOST_ZOOM, view.zoom * factor));
+    const shift = (view.zoom / zoom - 1) / this.scale;
+    view.zoom = zoom;
+    this.canvas.classList.toggle("zoomed", zoom > 1);
+    this.#pan(x * shift, y * shift);
+  }
+
+  #pan(x, y) {
+    const view = this.#view;
+    const reach = (1 - 1 / view.zoom) / 2;
+    const within = (value, limit) => Math.max(-limit, Math.min(limit, value));
+    view.x = within(view.x + x, reach * this.columns);
+    view.y = within(view.y + y, reach * this.height);
+    this.#lay();
+  }
+
   #listen(onPoint, onChoose) {
     const { canvas } = this;
-    const view = this.#view;
     let dragged = false;
-    const pan = (x, y) => {
-      const reach = (1 - 1 / view.zoom) / 2;
-      const within = (value, limit) => Math.max(-limit, Math.min(limit, value));
-      view.x = within(view.x + x, reach * this.columns);
-      view.y = within(view.y + y, reach * this.height);
-      this.#lay();
-    };
     canvas.addEventListener("wheel", (event) => {
       event.preventDefault();
-      const zoom = Math.max(1, Math.min(12, view.zoom * Math.exp(-event.deltaY / 500)));
-      // The cell under the pointer stays there.
-      const shift = (view.zoom / zoom - 1) / this.scale;
-      view.zoom = zoom;
-      pan((event.offsetX - canvas.clientWidth / 2) * shift, (event.offsetY - canvas.clientHeight / 2) * shift);
+      this.zoomBy(Math.exp(-event.deltaY / 500), event.offsetX - canvas.clientWidth / 2, event.offsetY - canvas.clientHeight / 2);
     }, { passive: false });
     canvas.addEventListener("pointerdown", () => (dragged = false));
     canvas.addEventListener("pointerleave", () => onPoint(null));
     canvas.addEventListener("pointermove", (event) => {
       if (!event.buttons) return onPoint(this.#nearest(event.offsetX, event.offsetY), event.offsetX, event.offsetY);
-      dragged ||= view.zoom > 1;
-      pan(event.movementX / this.scale, event.movementY / this.scale);
+      dragged ||= this.#view.zoom > 1;
+      this.#pan(event.movementX / this.scale, event.movementY / this.scale);
     });
     canvas.addEventListener("click", (event) => {
       if (!dragged) onChoose(this.#nearest(event.offsetX, event.offsetY));

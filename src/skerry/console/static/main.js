@@ -10,6 +10,7 @@ import { Parcels } from "./parcels.js";
 const LONGEST_GLIDE_S = 6;
 const SITE_GLIDE_MS = 500; // a site's robots jump from one sighting to the next
 const OLD_NEWS_S = 10;
+const ZOOM_STEP = 2;
 
 keepToken();
 let plan;
@@ -37,7 +38,7 @@ let marks = [];
 const floor = new Floor($("floor"), plan, {
   onPoint(node, x, y) {
     $("tip").hidden = !node;
-    if (node) $("tip").textContent = `${node}: ${nodes.facts(node).slice(0, 3).join("; ")}`;
+    if (node) $("tip").textContent = `${nodes.both(node)}: ${nodes.facts(node).slice(0, 3).join("; ")}`;
     const left = Math.max(0, Math.min(x + 12, $("stage").clientWidth - $("tip").offsetWidth));
     $("tip").style.translate = `${left}px ${Math.max(0, y - 26)}px`;
   },
@@ -114,7 +115,9 @@ async function nextStatus() {
   marks = status.marks;
   if (status.promises) showRuling(status.promises, t);
   parcels.showTroubles(status.troubles, status.silent);
-  nodes.showDeliveries(status.by_chute, status.by_destination);
+  nodes.showDeliveries(status.by_chute, status.by_destination, status.bound_for);
+  $("archive").textContent = status.archive;
+  $("archive-warning").textContent = status.archive_warning;
   controls?.showMarks(marks, askedAt);
 }
 
@@ -133,6 +136,8 @@ function paint(now) {
   requestAnimationFrame(paint);
 }
 
+$("zoom-in").addEventListener("click", () => floor.zoomBy(ZOOM_STEP));
+$("zoom-out").addEventListener("click", () => floor.zoomBy(1 / ZOOM_STEP));
 $("live").hidden = !live;
 $("live").addEventListener("click", () => setTime(null, true));
 $("slider").addEventListener("input", () => setTime($("slider").valueAsNumber, false));

@@ -12,16 +12,17 @@ export class Parcels {
 
   /** `time()` gives the time on show, or null for now. */
   constructor(plan, floor, nodes, time) {
-    Object.assign(this, { plan, floor, time });
+    Object.assign(this, { plan, floor, nodes, time });
     $("search").addEventListener("input", () => {
-      if (nodes.has($("search").value.trim())) nodes.choose($("search").value.trim());
+      const name = nodes.named($("search").value.trim());
+      if (name) nodes.choose(name, { typing: true });
       this.follow(null).catch(console.warn);
     });
     $("search").addEventListener("keydown", async ({ key }) => {
       if (key === "Enter") this.follow((await this.#search())[0]?.id ?? null);
     });
     $("close").addEventListener("click", () => this.follow(null));
-    $("eject-names").replaceChildren(...Object.keys(plan.ejects).map((value) => element("option", { value })));
+    $("eject-names").replaceChildren(...Object.keys(plan.ejects).map((name) => element("option", { value: nodes.label(name) })));
     const which = () => (({ id, barcode, induct, attempt }) => ({ uid: id, barcode, induct, attempt }))(this.#standing);
     $("cancel").addEventListener("click", () => {
       const task = which();
@@ -29,7 +30,7 @@ export class Parcels {
     });
     $("parcel-commands").addEventListener("submit", (event) => {
       event.preventDefault();
-      operate({ command: "redirect", ...which(), eject: $("to").value.trim() });
+      operate({ command: "redirect", ...which(), eject: $("to").value.trim(), destination: this.#standing.destination });
     });
   }
 
@@ -40,6 +41,7 @@ export class Parcels {
 
   async refresh() {
     const [id, text, t] = [this.#followed, $("search").value, this.time()];
+    const label = (name) => this.nodes.label(name);
     const unlessForgotten = (error) => (error.status === 404 ? null : Promise.reject(error));
     const story = id == null ? null : await ask("parcel", { id, t }).catch(unlessForgotten);
     const found = story ? [] : await this.#search();
@@ -47,15 +49,15 @@ export class Parcels {
     $("story").hidden = !story;
     $("found").hidden = !!story;
     this.floor.followed = this.#standing = story?.standing;
-    if (!story) return this.#list($("found"), found, (parcel) => `${parcel.induct}, ${words(parcel.state)}`);
+    if (!story) return this.#list($("found"), found, (parcel) => `${label(parcel.induct)}, ${words(parcel.state)}`);
 
     const { state, overdue, reason, induct, eject, robot, cutoff_in_s: cutoffIn, note } = story.standing;
     $("story-id").textContent = title(story.standing);
     $("state").textContent = overdue ? "overdue" : words(state) + (reason ? `: ${words(reason)}` : "");
     $("state").className = overdue ? "overdue" : state;
     const { ejects, overflow, destination, requires } = story.standing;
-    const terms = [destination, ejects.length > 1 && `any of ${ejects.join(", ")}`, overflow && `overflow ${overflow}`, ...requires];
-    const route = [eject && `${induct} to ${eject}`, ...terms, robot, cutoffIn != null && cutoff(cutoffIn)];
+    const terms = [destination, ejects.length > 1 && `any of ${ejects.map(label).join(", ")}`, overflow && `overflow ${label(overflow)}`, ...requires];
+    const route = [eject && `${label(induct)} to ${label(eject)}`, ...terms, label(robot), cutoffIn != null && cutoff(cutoffIn)];
     $("route").textContent = route.filter(Boolean).join(" · ");
     $("note").textContent = note;
     $("parcel-commands").hidden = this.plan.mode !== "site" || !["waiting", "claimed", "picked_up"].includes(state);
@@ -75,7 +77,7 @@ export class Parcels {
       $(`${kind}-count`).textContent = parcels.length || "";
       this.#list($(kind), parcels, ({ state, robot, induct, last_seen: place, reason, cutoff_in_s: cutoffIn }) => {
         if (kind === "urgent") return `${words(state)}; ${cutoff(cutoffIn)}`;
-        const where = `${robot ?? induct}${place ? ` at ${place.x}, ${place.y}` : ""}`;
+        const where = `${this.nodes.label(robot ?? induct)}${place ? ` at ${place.x}, ${place.y}` : ""}`;
         return reason ? `${words(reason)}; ${where}` : where;
       });
     }

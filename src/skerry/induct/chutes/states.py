@@ -129,7 +129,7 @@ class ChuteStates:
     def read_drain(self, chute: NodeId, incarnation: int) -> ServiceState | None:
         """Call it until it gives the chute's state, as read from a quorum since that incarnation began."""
         read = self._read_for((chute, incarnation), self._drains.read(chute))
-        return None if next(read, "read") is None else self._registry.about(chute)
+        return None if next(read, "read") is None else self._registry.about(chute).bare
 
     def on_ask_drain(self, chute: NodeId, incarnation: int, pending: PendingRequests, now: float) -> None:
         """On a large site it waits for the next chutes to ask. None joins a read that has begun."""
@@ -165,11 +165,15 @@ class ChuteStates:
     def is_blocked(self, chute: NodeId) -> bool:
         return chute in self._drained or (chute in self._heard and self._heard[chute].state.is_blocked)
 
+    def says_blocked(self, chute: NodeId) -> bool:
+        """By its own word, said lately. So it is running, and will be emptied or go out of service."""
+        return chute in self._late_at and self._heard[chute].state.is_blocked
+
     def is_out_of_service(self, chute: NodeId, since: float = -inf) -> bool:
         """Only by the chute's own word, said lately and after that time: it may have been emptied."""
-        if chute not in self._late_at or (heard := self._heard[chute]).at < since:
+        if not self.says_blocked(chute) or (heard := self._heard[chute]).at < since:
             return False
-        return heard.state.is_blocked and heard.state.blocked_s >= self._config.chute_full_s
+        return heard.state.blocked_s >= self._config.chute_full_s
 
     def confirm_blocked(self, row: Row) -> bool:
         """Whether its chute has just said that it is blocked, as has each other that isn't silent. It asks
@@ -180,7 +184,7 @@ class ChuteStates:
         ]
         unheard = [chute for chute in chutes if chute not in self._heard or self._heard[chute].at < since]
         for chute in unheard:
-            self._wire.send(chute, ChuteDrain(self._registry.about(chute)))
+            self._wire.send(chute, ChuteDrain(self._registry.about(chute).bare))
         return not unheard and all(map(self.is_blocked, chutes))
 
     def load_of(self, chute: NodeId) -> float:
@@ -188,7 +192,7 @@ class ChuteStates:
 
     def is_pending(self, chute: NodeId) -> bool:
         """Whether the chute has yet to say that it has stored its latest drain, or the undoing of one."""
-        return self._registry.about(chute) != self._stored.get(chute, ServiceState(chute))
+        return self._registry.about(chute).bare != self._stored.get(chute, ServiceState(chute))
 
     def status(self, chute: NodeId, now: float) -> ChuteStatus:
         heard = self._heard.get(chute)
@@ -200,6 +204,7 @@ class ChuteStates:
             blocked_s=heard.state.blocked_s + now - heard.at if heard and heard.state.is_blocked else None,
             out_of_service=self.is_out_of_service(chute),
             fault=heard.state.fault if heard else "",
+            reason=self._registry.about(chute).reason,
         )
 
     def unusual(self, now: float) -> tuple[ChuteStatus, ...]:
@@ -250,7 +255,7 @@ class ChuteStates:
             unheard, pending = self.blocked() - self._late_at.keys(), filter(self.is_pending, registry.chutes)
             owed = sorted(filter(self._context.floor.has, unheard.union(pending)))
             for chute in owed:
-                self._wire.send(chute, ChuteDrain(registry.about(chute)))
+                self._wire.send(chute, ChuteDrain(registry.about(chute).bare))
             self._tell_at = now + self._backoff.count_try() if owed else inf
         return min(self._tell_at, self._next_late_at())
 
@@ -258,5 +263,5 @@ class ChuteStates:
         return next(iter(self._late_at.values()), inf)
 
     def _standing(self, chute: NodeId) -> tuple[object, ...]:
-        drain = self._registry.about(chute), self.is_pending(chute)
+        drain = self._registry.about(chute).bare, self.is_pending(chute)
         return self.is_blocked(chute), self.is_out_of_service(chute), drain

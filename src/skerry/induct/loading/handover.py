@@ -158,7 +158,7 @@ class HandoverControl:
     def repeat_token(self, robot: NodeId, task: str) -> None:
         if (row := self._ledger.rows.get(task)) and row.carrier == robot and row.deliverable:
             self._recorder.count("token_repeated")
-            self._dock.send(robot, Grant(task, row.token(robot), len(row.chutes) > 1))
+            self._dock.send(robot, Grant(task, row.token(robot), len(row.chutes) > 1, row.chutes))
 
     def load(self, now: float, *, halted: bool = False) -> float:
         """Follows the loadings in doubt, starts another if one can start, and says when to look again."""
@@ -288,7 +288,8 @@ class HandoverControl:
             return
         for parcel in self.parcels.values():
             parcel.on_pickup(loading.rank_s)
-        self._dock.send(loading.robot, Grant(row.task, row.token(loading.robot), len(row.chutes) > 1))
+        grant = Grant(row.task, row.token(loading.robot), len(row.chutes) > 1, row.chutes)
+        self._dock.send(loading.robot, grant)
         row = replace(row, picked=True, carrier=loading.robot, speed_m_s=loading.speed_m_s)
         # A mirror may have told the outcome of a task that has ended, and its times have to stand.
         self._ledger.write(replace(row, picked_up_at=self._context.wall()) if row.open else row)

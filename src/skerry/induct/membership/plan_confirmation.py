@@ -23,6 +23,10 @@ _FEW_LACKING = 5  # while more are, the eject stations are not asked, since all 
 _ASK_EVERY_S = 0.1
 
 
+def witnesses_needed(inducts_in_service: int) -> int:
+    return max(needed_to_catch_up(inducts_in_service), min(inducts_in_service, 2))
+
+
 class PlanConfirmation:
     """Once confirmed, a station stays so: a command that can't give it the next plan says so."""
 
@@ -48,8 +52,7 @@ class PlanConfirmation:
 
     def _inducts_lacking(self) -> int:
         inducts = self._other_inducts()
-        needed = max(needed_to_catch_up(len(inducts) + 1), 2 if inducts else 1)
-        return needed - len(self._heard.intersection(inducts))
+        return witnesses_needed(len(inducts) + 1) - len(self._heard.intersection(inducts))
 
     def confirm(self) -> None:
         """On an operator's word, in place of the witnesses'."""

@@ -220,7 +220,7 @@ class Delivery:
         elif self._ledger.committed.get(row.task) != row:
             self._ledger.hasten(row.task)
         yield from self._until_committed(row, lambda later: later.heading >= sent.heading)
-        self._wire.send(asker, SendOn(incarnation, request.number, chute))
+        self._wire.send(asker, SendOn(incarnation, request.number, chute, self._chutes.says_blocked(chute)))
 
     def _wait_for_other_incarnations(self, incarnation: int, row: Row) -> Steps:
         """Lists one new incarnation at a time, so that restarts don't fill the list while nothing commits."""
@@ -296,6 +296,8 @@ class Delivery:
                 end = RowOutcome(OutcomeKind.DELIVERED, at=receipt.at if has_time else 0.0)
                 self._count(row, receipt)
                 delivered = row.with_end(end, receipt.label.eject)
+                if row.carrier not in (NOBODY, receipt.robot) and not self._ledger.peers:
+                    delivered = replace(delivered, call_offs=row.call_offs + 1)  # an old disk has missed one
                 self._ledger.write(replace(delivered, picked=True, carrier=receipt.robot))
             yield from self._until_committed(row, lambda row: row.end.kind is OutcomeKind.DELIVERED)
         acknowledge()

@@ -127,16 +127,26 @@ class Answering:
                 each.overdue_tracker.eject_monitor.wire_works(now + _CLIENT_VOUCHES_S)
         self._pending.start(steps(), now + (for_s or self._config.answer_s), give_up)
 
-    def _ask_intake(self, now: float, reply: Reply, answers: Answers, evidence: Evidence | None) -> None:
-        """Like `_ask`, but the request is resumed only while the station is serving."""
+    def _ask_intake(
+        self,
+        now: float,
+        reply: Reply,
+        answers: Answers,
+        evidence: Evidence | None,
+        awaits_commit: Callable[[], bool] = lambda: False,
+    ) -> None:
+        """Like `_ask`, but the request is resumed only while the station is serving, and not while it only
+        `awaits_commit`, which takes a dozen turns on a busy station."""
 
-        def poll(now: float) -> TaskResponse | None:
-            if not self._readiness.serving:
-                return None
-            self._own.react(now)
-            return next(answers)
+        def while_serving() -> Answers:
+            while True:
+                if awaits_commit() or not self._readiness.serving:
+                    yield None
+                else:
+                    self._own.react(self._wire.now)
+                    yield next(answers)
 
-        self._ask(now, reply, self._polled(poll), evidence)
+        self._ask(now, reply, while_serving(), evidence)
 
     def _polled(self, poll: Callable[[float], AnyAnswer | None]) -> Iterator[AnyAnswer | None]:
         while True:

@@ -16,6 +16,7 @@ from skerry.model.task_id import TaskId, is_barcode
 from skerry.net.wire.messages import SaidUnknown, Wire
 
 _ASK_AGAIN_S = 0.2
+_ROUND_TRIPS = 4  # twice what an agreement takes
 
 
 class Denials:
@@ -35,6 +36,11 @@ class Denials:
 
     def may_include(self, subject: str) -> bool:
         return self._own.refusals is None or self._own.refusals.may_include(subject)
+
+    @property
+    def patience_s(self) -> float:
+        """For an owner's agreement. It is asked three times, and then has a refusal to commit."""
+        return 2.5 * _ASK_AGAIN_S + _ROUND_TRIPS * self._wire.round_trips.longest_s
 
     def tell_owner(self, task: TaskId) -> Iterator[bool]:
         """Yields whether the owner has agreed."""

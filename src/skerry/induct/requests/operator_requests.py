@@ -1,6 +1,6 @@
 """An operator's requests: health, drains, evacuations, retirements, and accepting a loss or a plan."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
@@ -11,6 +11,7 @@ from skerry.induct.requests.request_stamps import ACTS_WITHIN_S, stale
 from skerry.induct.roles.quorum_read import Evidence
 from skerry.induct.saving.intake import STALE
 from skerry.induct.service.robot_drains import quorum_size
+from skerry.model.floor import Cell
 from skerry.model.ledger_rows import LedgerHeader
 from skerry.model.node_names import NodeId, name_of
 from skerry.model.requests import ChuteStatus, EvacuationReport, Health, Reply
@@ -122,16 +123,28 @@ class OperatorRequests(Answering):
         self._ask_intake(now, reply, change(), None)
 
     def drain_robot(
-        self, robot: NodeId, on: bool, now: float, reply: Reply, stamp: str | None = None
+        self,
+        robot: NodeId,
+        on: bool,
+        now: float,
+        reply: Reply,
+        stamp: str | None = None,
+        reason: str = "",
+        spaces: Sequence[Cell] = (),
     ) -> None:
-        """Asked of any station; the robot learns of it when it next docks at an induct station."""
+        """Asked of any station; the robot learns of it by a call, or when it next docks at an induct station.
+
+        It is to park on one of the `spaces`, if there are any. 409: other robots have them all.
+        """
         if robot in self._context.robots:
-            self._drain_node(robot, on, now, reply, stamp, iter([TaskResponse(StatusCode.OK)]))
+            self._drain_node(
+                robot, on, now, reply, stamp, iter([TaskResponse(StatusCode.OK)]), reason, spaces
+            )
         else:
             reply(TaskResponse(StatusCode.INVALID, detail=f"the site's plan has no robot {name_of(robot)}"))
 
     def drain_chute(
-        self, eject: NodeId, on: bool, now: float, reply: Reply, stamp: str | None = None
+        self, eject: NodeId, on: bool, now: float, reply: Reply, stamp: str | None = None, reason: str = ""
     ) -> None:
         """Asked of any station. 200: the chute has stored it. 202: it is saved, and pending. 422, 503."""
 
@@ -141,7 +154,7 @@ class OperatorRequests(Answering):
             yield TaskResponse(StatusCode.OK)
 
         if eject in self._context.floor.eject_ids:
-            self._drain_node(eject, on, now, reply, stamp, once_saved())
+            self._drain_node(eject, on, now, reply, stamp, once_saved(), reason)
         else:
             detail = f"the site's plan has no eject station {name_of(eject)}"
             reply(TaskResponse(StatusCode.INVALID, detail=detail))
@@ -150,17 +163,31 @@ class OperatorRequests(Answering):
         return self._chutes.status(eject, now)
 
     def _drain_node(
-        self, node: NodeId, on: bool, now: float, reply: Reply, stamp: str | None, once_saved: Answers
+        self,
+        node: NodeId,
+        on: bool,
+        now: float,
+        reply: Reply,
+        stamp: str | None,
+        once_saved: Answers,
+        reason: str,
+        spaces: Sequence[Cell] = (),
     ) -> None:
         def change() -> Answers:
-            known = self._registry.about(node)
+            known = self._registry.about(node).bare
             while not self._readiness.serving:  # until then, its plan may lack some of the voters
                 yield None
             yield from self._drains.settle(node)
-            if stamp is not None and self._registry.about(node) != known:
+            space = self._drains.free_space(node, spaces, self._context.robots) if spaces else None
+            if stamp is not None and self._registry.about(node).bare != known:
                 yield STALE  # another station has taken a request that this one's client may have made since
+            elif spaces and space is None:
+                detail = (
+                    f"that area is full, since it has room for {len(spaces)}: {name_of(node)} is as it was"
+                )
+                yield TaskResponse(StatusCode.CONFLICT, detail=detail)
             else:
-                yield from self._drains.write(node, on)
+                yield from self._drains.write(node, on, reason, space)
                 yield from once_saved
 
         def tell(answer: TaskResponse) -> None:

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from itertools import islice
+from math import inf
 
 from skerry.induct.requests.answering import NO_SUCH_ID, Answering
 from skerry.induct.roles.quorum_read import GAP, Evidence, meant, read
@@ -10,7 +11,7 @@ from skerry.model.requests import PAGE_MAX, Query, Reply, TaskListing
 from skerry.model.task_id import NEWEST, is_barcode
 from skerry.model.tasks import NOT_SAVED_SO_FAR, StatusCode, TaskResponse
 
-_OWNER_HAS = 0.75  # of the time for an answer, in which to agree to a mirror's 404
+_OWNER_HAS = 0.75  # of the time for an answer at most, in which to agree to a mirror's 404
 _OWNER_IS_AWAY = TaskResponse(StatusCode.UNAVAILABLE, detail=NOT_SAVED_SO_FAR)
 
 
@@ -26,13 +27,13 @@ class TaskReads(Answering):
         *,
         may_write: bool = True,
         uid: str | None = None,
-        waits: bool = True,
+        wait_s: float = inf,
     ) -> None:
         """A task of this station or of one that it mirrors: 200, 404, 410, 422 (no mirror of it) or 503.
 
         A client that may not write has no late copies, so nothing is saved about its 404. Nor is it about
-        that for a `uid`, which no later task can have. Unless it `waits`, a mirror's 404 that needs the
-        station's word is a 503 at once.
+        that for a `uid`, which no later task can have. A mirror's 404 that needs the station's word is a
+        503 without it: at once if `wait_s` is 0, and with any other limit as soon as that word is overdue.
         """
         if (held := self._held_for(induct)) is None:
             reply(TaskResponse(StatusCode.INVALID, detail=self._no_mirror_of(induct)))
@@ -42,9 +43,10 @@ class TaskReads(Answering):
             return
         evidence = Evidence(held, wanted, with_earlier=uid is None)
         owner_agrees = self.denials.tell_owner(wanted)
-        away_at = now + _OWNER_HAS * self._config.answer_s * waits
+        away_at = now + _OWNER_HAS * self._config.answer_s * (wait_s > 0)
 
         def poll(now: float) -> TaskResponse | None:
+            nonlocal away_at
             answer = read(held, wanted)
             # If every read were marked, a client that polls a task could keep others from changing it.
             if answer and answer.code is StatusCode.NOT_FOUND and evidence.supports(answer, now):
@@ -53,6 +55,8 @@ class TaskReads(Answering):
                 elif held is self._own:
                     return answer if self.denials.note(barcode) else None
                 elif induct not in self._registry.retired and not next(owner_agrees) and stamp is not None:
+                    if wait_s < inf:
+                        away_at = min(away_at, now + self.denials.patience_s)
                     return _OWNER_IS_AWAY if now >= away_at else None
             return answer
 

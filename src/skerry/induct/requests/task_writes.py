@@ -17,12 +17,14 @@ from skerry.induct.saving.amendments import Amendment, NewPriority, NewRoute
 from skerry.induct.saving.intake import STALE
 from skerry.induct.saving.late_redirect import LateRedirect
 from skerry.induct.saving.validation import PRIORITIES, fault_in, fault_in_route
+from skerry.model.ledger_rows import OutcomeKind
 from skerry.model.node_names import NodeId
 from skerry.model.requests import Reply
 from skerry.model.task_id import NEWEST, TaskId, parse_task
 from skerry.model.tasks import BARE, MAY_BE_FORGOTTEN, Redirect, StatusCode, TaskRequest, TaskResponse
 
 _MAY_BE_FORGOTTEN = TaskResponse(StatusCode.UNAVAILABLE, detail=MAY_BE_FORGOTTEN)
+_USUAL_S = 0.25  # if a commit takes longer, `Intake` has to know that its client is still asking
 _BEING_LOADED = "the parcel is being loaded, but that may yet be called off; try again"
 
 
@@ -61,6 +63,10 @@ class TaskWrites(Answering):
             evidence.saved = not needs_stamp() and self.stamps.admit(barcode, since)
             return evidence.saved
 
+        def awaits_commit() -> bool:
+            written = ledger.index.find(barcode, task_request.attempt) if evidence.saved else None
+            return written is not None and written not in ledger.committed and self._wire.now < now + _USUAL_S
+
         def poll(now: float) -> TaskResponse | None:
             nonlocal refusal
             if not ledger.index.find(barcode, task_request.attempt):
@@ -91,7 +97,8 @@ class TaskWrites(Answering):
         if fault := fault_in(task_request):
             reply(TaskResponse(StatusCode.INVALID, detail=fault))
         else:
-            self._ask_intake(now, self.stamps.marking(barcode, stamp, tell), self._polled(poll), evidence)
+            marking = self.stamps.marking(barcode, stamp, tell)
+            self._ask_intake(now, marking, self._polled(poll), evidence, awaits_commit)
 
     def cancel(
         self,
@@ -230,4 +237,9 @@ class TaskWrites(Answering):
             while True:
                 yield deny(parse_task(task) or wanted)
 
-        self._ask_intake(now, tell, while_committed(), evidence)
+        def awaits_commit() -> bool:
+            row, committed = ledger.rows.get(task or ""), ledger.committed.get(task or "")
+            is_cancelled = row is not None and row.end.kind is OutcomeKind.CANCELLED and not row.picked
+            return is_cancelled and committed is not None and committed.open
+
+        self._ask_intake(now, tell, while_committed(), evidence, awaits_commit)

@@ -116,8 +116,8 @@ class Evidence:
     def _has_asked(self, now: float) -> bool:
         """A read quorum has sent the task's row. The replicas that have retired a station don't answer it."""
         ask = self._about.name if self._about else None
-        on_probed = partial(self._on_probed, self._horizon)
-        if not self._probed and now >= self._probe_at and self._ledger.probe(ask, on_probed):
+        on_probed, is_repeat = partial(self._on_probed, self._horizon), self._probe_at > -inf
+        if not self._probed and now >= self._probe_at and self._ledger.probe(ask, on_probed, is_repeat):
             self._probe_at = now + max(_PROBE_S, self._ledger.round_trips.repeat_s())
         return self._probed
 

@@ -15,6 +15,7 @@ from skerry.model.node_names import NodeId, in_words, is_mirror, name_of
 from skerry.model.ports import Disk
 from skerry.model.requests import DRAINED, Health, LedgerHealth, Protection
 from skerry.model.write_behind import DISK_FAILING
+from skerry.net.wire.replication import Generation
 
 RETIRED = "this station has been retired; its mirrors answer for its tasks"
 
@@ -118,6 +119,9 @@ class Readiness:
     def health(self) -> Health:
         own, ledger = self._own, self._own.ledger
         protection, lacks = self._protection(ledger)
+        if protection is not Protection.DEGRADED and (unaware := self._ledgers.unaware_of_its_start):
+            why = f"it has yet to learn whether it is a mirror of {in_words(unaware)}"
+            protection, lacks = Protection.DEGRADED, "; ".join(filter(None, (why, lacks)))
         obstacle = self.obstacle() if self.serving else self.trouble(own)
         if not obstacle and ledger.must_grow:  # `lacks` names the eject stations
             obstacle = _MUST_GROW if ledger.awaited_to_move else _why_it_has_not_grown(ledger)
@@ -144,14 +148,27 @@ class Readiness:
             mirrors=tuple(ledger.peers),
             mirrors_in_step=len(self._in_step(ledger)),
             ledgers=tuple(
-                LedgerHealth(owner, held.generation.replicas, self._protection(held)[0], _lacks_tasks(held))
-                for owner, held in sorted(self._ledgers.replicas.items())
+                self._ledger_health(held, held.generation)
+                for _, held in sorted(self._ledgers.replicas.items())
                 if held.generation and held.is_member
             ),
             retired=tuple(sorted(self._registry.retired)),
             written_off=tuple(sorted(self._registry.written_off)),
+            waits_for=self._waits_for(obstacle or ""),
             needs_zones=self._needed_zones(ledger),
         )
+
+    def _waits_for(self, obstacle: str) -> tuple[NodeId, ...]:
+        """The silent stations, if they are what `trouble` has blamed."""
+        ledger = self._own.ledger
+        silent = (ledger.generation and ledger.silent_peers) or self._ledgers.awaited if obstacle else ()
+        return tuple(sorted(silent)) if in_words(silent) in obstacle else ()
+
+    def _ledger_health(self, ledger: Replica, generation: Generation) -> LedgerHealth:
+        knows = ledger.recovered and generation.replicas[0] == self._me and not generation.previous
+        in_step = (self._me, *self._in_step(ledger)) if knows else ()
+        protection = self._protection(ledger)[0]
+        return LedgerHealth(ledger.owner, generation.replicas, protection, _lacks_tasks(ledger), in_step)
 
     def _needed_zones(self, ledger: Replica) -> tuple[str, ...]:
         replicas = ledger.generation.replicas if ledger.generation and self.serving else ()

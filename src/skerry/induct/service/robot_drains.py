@@ -20,7 +20,7 @@ A robot follows the highest version that it has heard. If the stations have lost
 follow them again. So a station that it contradicts settles its state, and then *overrules* it.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator, Sequence
 from itertools import count
 from math import inf
 
@@ -28,6 +28,7 @@ from skerry.induct.pending_requests import PendingRequests, Steps
 from skerry.induct.service.service_registry import ServiceRegistry
 from skerry.ledger.local_replicas import LocalReplicas
 from skerry.ledger.quorum import LOST_DISKS_BORNE
+from skerry.model.floor import Cell
 from skerry.model.ledger_rows import ServiceMode, ServiceState
 from skerry.model.node_names import NodeId
 from skerry.model.roll_call import RollCall
@@ -92,15 +93,26 @@ class RobotDrains:
         """As far as this station knows."""
         return self._registry.about(robot).service is not ServiceMode.IN_SERVICE
 
-    def write(self, robot: NodeId, drained: bool) -> Iterator[None]:
+    def free_space(self, robot: NodeId, spaces: Sequence[Cell], fleet: Container[NodeId]) -> Cell | None:
+        """The one that it has already, or else the first that this station knows no other robot to have."""
+        taken = {
+            state.space for state in self._registry.states() if state.node != robot and state.node in fleet
+        }
+        free = [space for space in spaces if space not in taken]
+        own = self._registry.about(robot).space
+        return own if own in free else next(iter(free), None)
+
+    def write(
+        self, robot: NodeId, drained: bool, reason: str = "", space: Cell | None = None
+    ) -> Iterator[None]:
         """The state has to be settled first. If another write gets in between the posts, this never ends."""
         service = ServiceMode.DRAINED if drained else ServiceMode.IN_SERVICE
-        self._registry.post(robot, service)
+        self._registry.post(robot, service, reason, space)
         posted = self._registry.about(robot)
         yield from self.settle(robot)
         while self._registry.about(robot) != posted:
             yield
-        self._registry.post(robot, service)
+        self._registry.post(robot, service, reason, space)
         yield from self.settle(robot)
 
     def on_ready(self, robot: NodeId, ready: Ready, now: float) -> None:
@@ -124,7 +136,7 @@ class RobotDrains:
         elif sender in nodes and not registry.is_in_step(sender):
             return
         elif registry.write() and self._ledgers.own.generation:
-            states = tuple(map(registry.about, nodes))
+            states = self._states_of(nodes)
             self._wire.send(sender, ShareServiceState(True, message.nonce, states[0], states[1:]))
 
     def settle(self, robot: NodeId) -> Iterator[None]:
@@ -134,13 +146,18 @@ class RobotDrains:
         """When it ends, this station knows every state that was settled before it began."""
         return self._share(nodes, read_size)
 
+    def _states_of(self, nodes: Sequence[NodeId]) -> _States:
+        """A message has no room for the reasons of all the chutes that share a read."""
+        states = tuple(map(self._registry.about, nodes))
+        return states if len(states) == 1 else tuple(state.bare for state in states)
+
     def _share(self, nodes: tuple[NodeId, ...], needed: Callable[[int], int]) -> Iterator[None]:
         nonce = self._wire.incarnation ^ next(self._numbers)
         replies = self._replies[nonce] = {}
         asked, ask_at, roll_call = None, -inf, RollCall(self._me, len(self.voters))
         try:
             while True:
-                states, voters = tuple(map(self._registry.about, nodes)), self.voters
+                states, voters = self._states_of(nodes), self.voters
                 if self._registry.write():
                     replies[self._me] = states
                 if states == asked and self._wire.now < ask_at and len(replies) < needed(len(voters)):

@@ -11,16 +11,16 @@ This only spreads the news. A robot's drain is saved by `robot_drains`, and a st
 
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
-from itertools import islice
 from math import inf
 
 from msgspec import DecodeError, msgpack
 
 from skerry.ledger.placement import Placement
+from skerry.model.floor import Cell
 from skerry.model.ledger_rows import ServiceMode, ServiceState
 from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.ports import Disk, DiskError, NodeContext
-from skerry.net.wire.messages import SERVICE_STATES_A_MESSAGE, ServiceStates, Wire
+from skerry.net.wire.messages import ServiceStates, Wire, service_states_in_batches
 
 _PREFIX = "notice/"
 _RETRY_S = 1.0
@@ -77,9 +77,12 @@ class ServiceRegistry:
     def about(self, node: NodeId) -> ServiceState:
         return self._service_states.get(node) or ServiceState(node)
 
-    def post(self, node: NodeId, service: ServiceMode) -> None:
+    def states(self) -> Iterable[ServiceState]:
+        return self._service_states.values()
+
+    def post(self, node: NodeId, service: ServiceMode, reason: str = "", space: Cell | None = None) -> None:
         """Always a new version: the node may have been drained by other means since the last."""
-        self.learn(self.about(node).followed_by(service, self._me))
+        self.learn(self.about(node).followed_by(service, self._me, reason, space))
 
     def learn(self, state: ServiceState) -> None:
         node = state.node
@@ -117,8 +120,8 @@ class ServiceRegistry:
         if sender not in self._neighbours and not self._owed.get(sender):
             self._owed.pop(sender, None)
         if not message.is_reply and self.write():
-            known = tuple(self.about(state.node) for state in message.service_states)
-            self._wire.send(sender, ServiceStates(True, known))
+            for known in service_states_in_batches(self.about(one.node) for one in message.service_states):
+                self._wire.send(sender, ServiceStates(True, known))
         if 0 < len(self._owed.get(sender, ())) < owed_before:
             self._tell(sender, self._wire.now)
 
@@ -152,8 +155,8 @@ class ServiceRegistry:
 
     def _tell(self, station: NodeId, now: float) -> None:
         self._told_at.setdefault(station, now)
-        nodes = islice(sorted(self._owed[station]), SERVICE_STATES_A_MESSAGE)
-        self._wire.send(station, ServiceStates(False, tuple(map(self.about, nodes))))
+        batches = service_states_in_batches(map(self.about, sorted(self._owed[station])))
+        self._wire.send(station, ServiceStates(False, next(batches)))
 
     def _choose_neighbours(self) -> None:
         """A new neighbour is told everything."""

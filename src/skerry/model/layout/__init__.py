@@ -1,4 +1,4 @@
-"""The layout: the rules by which solid robots share a floor. docs/layout.md describes them.
+"""The layout: the rules by which solid robots share a floor. docs/floor.md describes them.
 
 It follows from the floor alone, in integers, so every node derives the same one and none has to be told.
 Each rule looks only at a cell's surroundings. So a closed aisle or an added station changes the layout only

@@ -1,4 +1,4 @@
-"""The VDMA's Layout Interchange Format 1.0, in which vehicles' makers hand over tracks. See docs/lif.md.
+"""The VDMA's Layout Interchange Format 1.0, in which vehicles' makers hand over tracks. See docs/floor.md.
 
 document    the file's own objects
 selection   those that one type of vehicle may use, as tracks

@@ -35,10 +35,14 @@ _LETTERS = {"induct": INDUCT, "eject": EJECT, "charger": CHARGER, "parking": PAR
 class LifOptions(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     """What a LIF file leaves open. This is the table [floor.lif] of a site or a scenario."""
 
-    vehicle_type: str = ""  # needed if the file has several, as is
-    load_set: str = ""  # that to which a parcel belongs
+    vehicle_type: str = ""
+    """The site's one type of vehicle. Needed if the file has several."""
+    load_set: str = ""
+    """The load set of a parcel. Needed if the file's edges name several."""
     roles: Mapping[str, Role] = {}
-    speed_m_s: Annotated[float, Meta(gt=0, le=1000)] | None = None  # the vehicles' top speed
+    """Ids or patterns such as `CHUTE-*`, each with `induct`, `eject`, `charger`, `parking` or `none`."""
+    speed_m_s: Annotated[float, Meta(gt=0, le=1000)] | None = None
+    """The vehicles' top speed, against which an edge's `maxSpeed` counts. Unset means 1.5 on a site."""
 
 
 def is_lif(path: Path) -> bool:

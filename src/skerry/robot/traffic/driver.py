@@ -28,6 +28,7 @@ _WRONG_WAY_S = 60.0  # the cost of a robot that it has met while driving against
 _DEAREST_S = 180.0
 _LEAD = 2  # cells that a vehicle may have taken since its last report
 _OPEN_COST = 4 * STEP_COST
+_CROWDED_COST = 2 * STEP_COST
 _MOST_HELD = 4
 _SALTS = 1 << 16
 
@@ -49,6 +50,7 @@ class Driver:
         self.saw_life_at = -inf
         """When a robot last came or left beside it as it stood."""
         self.trail = Trail(road_map.floor.apart_m, state.cell, now)
+        self.crowded: Collection[Cell] = ()
         self.due = inf
         self._vehicle = vehicle
         self._at = 0  # the place of `here` in the route
@@ -252,7 +254,7 @@ class Driver:
         for cell, (first_at, last_at) in self._seen.items():
             cost_s = _STANDING_S + _STANDING_FACTOR * (last_at - first_at)
             costs_s[cell] = costs_s.get(cell, 0.0) + cost_s * cost_s / (cost_s + self.now - last_at)
-        tolls = {
+        tolls = dict.fromkeys(self.crowded, _CROWDED_COST) | {
             cell: min(BARRED - 1, int(per_s * min(_DEAREST_S, cost_s))) for cell, cost_s in costs_s.items()
         }
         return tolls | dict.fromkeys(self._forbidden, BARRED) if self._forbidden else tolls

@@ -14,8 +14,10 @@ _GOING_IN_S = 4.0
 _GAP_S = (1.5, 2.0)  # for which nobody may come out of a door, before one that has backed out tries it again
 _RETRY_S = (5.5, 9.0)
 _AWAITED_RETRY_FACTOR, _MOST_RETRY_FACTOR = 2, 8
+_MOST_RETRY_FACTOR_IN_A_CROWD = 36  # robots that hear no radio can gather at one belt in their hundreds
 _AT_A_BOTTLENECK = 1  # is added to that factor
 _AT_A_CHARGER_S = (6.0, 12.0)
+_SPACE_TAKEN_S = 60.0
 
 
 class Errand(Manoeuvre):
@@ -62,8 +64,8 @@ class Errand(Manoeuvre):
 
     def try_later(self, *, is_queueing: bool = True) -> Manoeuvre:
         self.refusals += 1
-        most = _AWAITED_RETRY_FACTOR if self.turns.awaited else _MOST_RETRY_FACTOR
-        factor = min(self.refusals**2, most)
+        most = _MOST_RETRY_FACTOR_IN_A_CROWD if self._driver.hold_ups > 1 else _MOST_RETRY_FACTOR
+        factor = min(self.refusals**2, _AWAITED_RETRY_FACTOR if self.turns.awaited else most)
         factor += _AT_A_BOTTLENECK * self._driver.road_map.is_near_a_bottleneck[self._driver.here]
         return Rest(self._driver, factor * self._driver.random.uniform(*_RETRY_S), is_queueing=is_queueing)
 
@@ -93,4 +95,23 @@ class Charge(Errand):
             driver.get_round()
         elif driver.is_past(driver.blocked_at + self._patience_s):
             return self.try_later()
+        return None
+
+
+class Park(Errand):
+    """Onto a drained robot's own space. While another stands there, it rests nearby."""
+
+    def start(self) -> Manoeuvre | None:
+        self.is_settled = False
+        if gate := self._wait_outside():
+            return gate
+        self._driver.head_for(self._goal)
+        return None
+
+    def step(self) -> Manoeuvre | None:
+        driver = self._driver
+        self.is_settled = driver.has_arrived and driver.here == self._goal
+        if driver.blocker == self._goal:
+            return Rest(driver, _SPACE_TAKEN_S)
+        driver.get_round()
         return None

@@ -22,6 +22,7 @@ _SHOW_S = 1.5  # on the first place, so that the next robot sees it there
 _LONGEST_STAND_S = 53.0
 _SERVED_BY_S, _LEGS_TO_GO_IN = 66.0, 6  # which shortens that for a slow vehicle
 _STALE_S = 22.0  # if it has got nowhere for so long, it drives off before it queues
+_LEGS_TO_TRY_AGAIN = 11
 _STREAM_S = 20.0  # for which robots may keep coming out of a door
 _SLACK_S = 0.5
 _OVERSTAY_S = 8.0  # by which a robot that keeps its place is taken for dead
@@ -69,13 +70,16 @@ class Gate(Manoeuvre):
     def is_at_its_queue(self) -> bool:
         return self._driver.here in self._way or self._driver.blocker in self._way
 
+    @property
+    def _is_stale(self) -> bool:
+        """One that has had to back out must have the time to be turned back once more."""
+        driver = self._driver
+        next_try_s = _LEGS_TO_TRY_AGAIN * driver.road_map.pace.leg_s * bool(self._refusals)
+        return driver.now > driver.trail.since + min(_STALE_S, _LONGEST_STAND_S - next_try_s)
+
     def start(self) -> Manoeuvre | None:
         self._first_at, self._ahead_at, self.is_queueing = inf, -inf, False
-        if (
-            self._behind_s
-            and not self._has_been_away
-            and self._driver.now > self._driver.trail.since + _STALE_S
-        ):
+        if self._behind_s and not self._has_been_away and self._is_stale:
             self._has_been_away = True  # a short dead end and its queue may all lie near one spot
             return LeaveJam(self._driver)
         expects_a_queue = self._behind_s and self._refusals

@@ -1,8 +1,9 @@
 """When a robot that gets nowhere gives up its place and drives off, which thins out a jam from its edge.
 
-At a bottleneck it does so within seconds, since a crowd there would shut in those that come through. Where
-there are many ways that would only make more traffic, so it holds out for longer. It always leaves early
-enough to be well away before it has got nowhere for a minute, so a slow vehicle leaves sooner.
+In a crowd it does so within seconds, since a crowd that grows shuts in those in its middle. It knows a crowd
+by how many have been in its way, and at a bottleneck one is enough. Otherwise leaving would only make more
+traffic, so it holds out for longer. It always leaves early enough to be well away before it has got nowhere
+for a minute, so a slow vehicle leaves sooner.
 """
 
 from math import inf
@@ -14,9 +15,10 @@ from skerry.robot.traffic.gate import Gate
 from skerry.robot.traffic.manoeuvres import DriveOff, Manoeuvre, Rest
 
 _IN_A_CROWD_S, _AT_A_BOTTLENECK_S = 6.0, 13.0
-_ELSEWHERE_S = 22.0
+_ELSEWHERE_S = 15.0
+_A_CROWD, _A_CROWD_IF_SPARE = 3, 2  # hold-ups
 _CLEAR_BY_S = 36.0
-_UNHINDERED_BY_S = (46.0, 54.0)  # while nobody is in its way; the second, if leaving would be no quicker
+_UNHINDERED_BY_S = (38.0, 50.0)  # while nobody is in its way; the second, if leaving would be no quicker
 _CLEAR_OF_A_DOOR_BY_S = 48.0  # it has a turn to lose there
 _LEGS_TO_LEAVE = 6
 
@@ -52,6 +54,8 @@ def _gets_clear_in_time(driver: Driver) -> bool:
 
 
 def _patience_s(driver: Driver, manoeuvre: Manoeuvre) -> float:
+    if driver.hold_ups >= (_A_CROWD_IF_SPARE if manoeuvre.is_spare else _A_CROWD):
+        return _IN_A_CROWD_S
     if not (driver.road_map.is_near_a_bottleneck[driver.here] or isinstance(manoeuvre, Rest)):
         return _ELSEWHERE_S
     if driver.blocker is None or manoeuvre.is_at_its_queue or isinstance(manoeuvre, DriveOff):
@@ -62,4 +66,5 @@ def _patience_s(driver: Driver, manoeuvre: Manoeuvre) -> float:
 
 def dithers(driver: Driver, manoeuvre: Manoeuvre) -> bool:
     """Asked when its job changes. If that happens again and again, it gets nowhere with nobody in its way."""
-    return not manoeuvre.is_settled and driver.now >= driver.trail.since + _ELSEWHERE_S
+    patience_s = max(_ELSEWHERE_S, _LEGS_TO_LEAVE * driver.road_map.pace.leg_s)
+    return not manoeuvre.is_settled and driver.now >= driver.trail.since + patience_s

@@ -16,6 +16,8 @@ LEAST_STAY_S = 5.5
 _NEARBY = 400  # cells
 _FAR_SEARCHES = (_NEARBY, 4_000, 40_000)
 _LONG_REST_S = 15.0
+_LEGS_TO_START, _LONGER_IF_LATE = 4, 5
+"""The longer it has taken to get out of a crowd, the thicker that is, and the longer the rest after it."""
 _CHOICES = 4  # of the nearest parking cells, and so many more for each that it has found taken
 _MOST_TRIES = 8
 _IN_THE_WAY_S = 0.5
@@ -43,6 +45,11 @@ class Manoeuvre:
     @property
     def has_a_turn(self) -> bool:
         """It is about to be let into a block, which will end its stand."""
+        return False
+
+    @property
+    def is_spare(self) -> bool:
+        """It is near a station at which no parcel waits for it."""
         return False
 
     def start(self) -> "Manoeuvre | None":
@@ -133,6 +140,7 @@ class Rest(Manoeuvre):
         super().__init__(driver)
         self.is_queueing = is_queueing
         self._until = driver.now + for_s
+        self._starts_by = driver.now + _LEGS_TO_START * driver.road_map.pace.leg_s
         self._parked_s = parked_s
         self._cell = driver.here
         self._tried: set[Cell] = set()
@@ -146,10 +154,12 @@ class Rest(Manoeuvre):
     def _has_an_errand(self) -> bool:
         return self._until < inf or self._driver.state.deck is not None
 
-    def cut_short(self) -> None:
-        self._until = -inf
+    def cut_short(self, at: float = -inf) -> None:
+        self._until = min(self._until, at)
 
     def start(self) -> Manoeuvre | None:
+        self._until += _LONGER_IF_LATE * max(0.0, self._driver.now - self._starts_by)
+        self._starts_by = inf
         if self._driver.now >= self._until:
             return OVER
         self.is_settled, self._arrived_at, self._move_on_at = False, inf, inf
@@ -180,13 +190,13 @@ class Rest(Manoeuvre):
 
     def _parking_cell(self) -> Cell | None:
         driver, road_map = self._driver, self._driver.road_map
-        if not road_map.layout.parking or len(self._tried) >= _MOST_TRIES:
+        if not road_map.open_parking or len(self._tried) >= _MOST_TRIES:
             return None
-        if road_map.roles[driver.here] == Role.PARKING and driver.stands:
+        if driver.here in road_map.open_parking and driver.stands:
             return driver.here
         is_long = driver.state.deck is None and self._until > driver.now + _LONG_REST_S
         for count in _FAR_SEARCHES[: 1 + is_long + (not self._has_an_errand)]:
-            cells = [cell for cell in driver.ways_out(count) if road_map.roles[cell] == Role.PARKING]
+            cells = [cell for cell in driver.ways_out(count) if cell in road_map.open_parking]
             if cells := [cell for cell in cells if not (cell in self._tried or driver.has_seen(cell))]:
                 return driver.random.choice(cells[: _CHOICES * (1 + len(self._tried)) ** 2])
         return None

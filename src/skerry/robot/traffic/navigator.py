@@ -7,23 +7,27 @@ To the rest of the robot, a station is one cell. So `locate` says that a robot i
 in any berth, and that it waits there while it is in the line, or rests because the line is full.
 """
 
+from collections.abc import Collection
 from math import inf
 
 from msgspec.structs import replace
 
 from skerry.model.floor import Cell
+from skerry.model.parking_areas import is_a_space
 from skerry.model.ports import Docking, NodeContext, Vehicle, VehicleState
 from skerry.model.telemetry import REPORT_EVERY_S
 from skerry.robot.berth_yielding import Turns
 from skerry.robot.traffic import blocks, jams
 from skerry.robot.traffic.driver import Driver
-from skerry.robot.traffic.errands import Charge, Errand
+from skerry.robot.traffic.errands import Charge, Errand, Park
 from skerry.robot.traffic.gate import Gate
 from skerry.robot.traffic.manoeuvres import LEAST_STAY_S, OVER, DriveOff, LeaveJam, Manoeuvre, Rest
 from skerry.robot.traffic.road_map import road_map_of
 from skerry.robot.traffic.visit import Visit
 
 _RETREAT_COST_S = 15.0  # of the cell that it has given up, for each time on this trip
+_JAM_COST_S = 5.0  # likewise
+_REST_KEPT_S = 60.0  # when it is sent to another station
 _JITTER = (0.9, 1.2)
 _AWAY_FROM_A_JAM_S = (6.0, 18.0)
 _HELD_UP_AFTER_S = 5.0
@@ -38,6 +42,7 @@ _MOST_CHANGES = 6  # of the stack, in one call
 class TrafficNavigator:
     def __init__(self, context: NodeContext, vehicle: Vehicle) -> None:
         self.way_out: Cell | None = None
+        self.crowded: Collection[Cell] = ()
         self.due, self.held_up_until = inf, -inf
         self._context = context
         self._vehicle = vehicle
@@ -88,6 +93,7 @@ class TrafficNavigator:
         driver = self._driver = self._driver or Driver(
             self._road_map, self._vehicle, self._context.random, self._state, now
         )
+        driver.crowded = self.crowded
         driver.observe(self._state, now)
         self._work_on_guidance(driver)
         if self._state.recalled_to is not None:
@@ -164,6 +170,8 @@ class TrafficNavigator:
         self._target, self._stack, self._retreats, self._jams = target, [], 0, 0
         for manoeuvre in unfinished:
             manoeuvre.is_queueing = False
+            if isinstance(manoeuvre, Rest):
+                manoeuvre.cut_short(driver.now + _REST_KEPT_S)
         if unfinished:
             self._stack = [first, *unfinished]
         else:
@@ -175,6 +183,8 @@ class TrafficNavigator:
         errand: Errand
         if bay := self._road_map.bay_at.get(target):
             errand = Visit(driver, self._context, bay, may_cut_in=not self._expects_a_line)
+        elif is_a_space(self._context.floor, self._context.equipment, target):
+            errand = Park(driver, self._context, target)
         else:
             errand = Charge(driver, self._context, target)
         errand.turns = turns
@@ -229,7 +239,7 @@ class TrafficNavigator:
         self._context.recorder.count("robot_left_a_jam")
         if driver.blocker is not None:
             self._jams += 1
-            driver.shun(driver.blocker, self._jams * _RETREAT_COST_S)
+            driver.shun(driver.blocker, self._jams * _JAM_COST_S)
         if isinstance(errand := self._stack[0], Visit) and not errand.turns.awaited:
             self._stack[1:] = [errand.try_later(is_queueing=False)]
         elif self._stays_away(driver):

@@ -34,6 +34,8 @@ class RoadMap:
         self.equipment = equipment
         self.layout = layout = layout_of(floor, equipment)
         self.roles = layout.roles.tobytes()
+        self.open_parking = frozenset(layout.parking).difference(floor.area_at)
+        """The parking cells of an area are kept for robots that are drained to it."""
         self.bay_at = {floor.cell_of(station): bay for station, bay in layout.bays.items()}
         """By its station's cell."""
         two_way = [block for block in layout.blocks if block.rule is not Rule.ONE_WAY]

@@ -21,6 +21,7 @@ from skerry.robot.traffic.manoeuvres import DriveOff, LeaveJam, Manoeuvre, Rest
 
 _FIRST_TRY = 3  # the place in the line. Nearer the head it is often taken, and further back is a longer way
 _CUT_IN_CELLS = 30  # before the bay
+_NEAR_CELLS = 20
 _AT_THE_SIDE_S = 0.5
 _AT_THE_TAIL_S = 2.0
 _HELD_IN_A_LANE_S = 3.0  # by through traffic, before a robot can leave its berth
@@ -54,6 +55,10 @@ class Visit(Errand):
     @property
     def is_at_its_queue(self) -> bool:
         return self._driver.blocker in self._bay.cells
+
+    @property
+    def is_spare(self) -> bool:
+        return not self.turns.awaited and self._driver.ahead(_NEAR_CELLS) is None
 
     @property
     def is_in_berth(self) -> bool:
@@ -169,7 +174,8 @@ class Visit(Errand):
             turns.asked or (bay.line[0] in state.sight if minds_only_the_line else driver.has_a_neighbour)
         ):
             return None
-        if not (is_due or bay.is_off_the_road):
+        # With no line to join, it would be back before the robot for which it was asked to make way.
+        if not (is_due or bay.is_off_the_road) or (turns.asked and not bay.line):
             return self.try_later()
         way_out = bay.exits[bay.berths.index(driver.here)]
         if way_out and bay.line and driver.now < driver.trail.since + _LAP_AFTER_S:

@@ -3,11 +3,11 @@
 from collections.abc import Mapping
 from functools import partial
 
-from fastapi import Depends, FastAPI, Response
+from fastapi import FastAPI, Response
 from fastapi.responses import JSONResponse
 from starlette.types import ASGIApp, Message
 
-from skerry.http_server import new_app, problem, refuse_unused_body
+from skerry.http_server import new_app, problem
 from skerry.model.api_tokens import ApiToken
 from skerry.model.node_names import name_of
 from skerry.model.tasks import POSITION_HEADER, RETENTION_HEADER, STAMP_HEADER, STATION_HEADER
@@ -40,7 +40,7 @@ def build_app(backend: Backend, metrics: Metrics, tokens: Mapping[str, ApiToken]
         version="1",
         description="Submit parcels to the station on whose belt they lie, and follow them to their outcome.",
         generate_unique_id_function=lambda route: route.name,
-        dependencies=[Depends(refuse_unused_body)],
+        checks_bodies=True,
         openapi_url=None,  # the framework's own route would ignore a query
     )
     app.state.backend, app.state.metrics = backend, metrics
@@ -56,6 +56,7 @@ def build_app(backend: Backend, metrics: Metrics, tokens: Mapping[str, ApiToken]
         stamp=lambda: backend.station.requests.stamps.latest,
         position=lambda: backend.station.requests.position,
         retention_s=lambda: backend.config.retention_s,
+        labels=backend.labels,
         unconfirmed=partial(_unconfirmed, backend),
     )
 

@@ -1,5 +1,6 @@
 """What the routes are given: the running station, and how to put its records into the API's terms."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from typing import Annotated
@@ -11,6 +12,7 @@ from skerry.api_schema import GoneTask, Place, Task
 from skerry.induct import InductConfig, InductNode
 from skerry.model import tasks
 from skerry.model.floor import Cell
+from skerry.model.node_labels import NO_LABELS, NodeLabels
 from skerry.model.node_names import name_of
 from skerry.model.ports import NodeContext
 from skerry.model.requests import Health
@@ -28,6 +30,7 @@ class Backend:
     context: NodeContext
     strategy: Strategy
     config: InductConfig
+    labels: Callable[[], NodeLabels] = lambda: NO_LABELS  # by the plan in force
 
     @property
     def station(self) -> InductNode:
@@ -95,10 +98,10 @@ def _time(unix_s: float | None) -> datetime | None:
     return None if unix_s is None else datetime.fromtimestamp(unix_s, UTC)
 
 
-async def _backend_of(request: Request) -> Backend:
+async def backend_of(request: Request) -> Backend:
     backend: Backend = request.app.state.backend
     return backend
 
 
-GivenBackend = Annotated[Backend, Depends(_backend_of)]
+GivenBackend = Annotated[Backend, Depends(backend_of)]
 """A route's parameter of this type gets the application's `Backend`."""

@@ -9,6 +9,7 @@ from starlette.exceptions import HTTPException
 from skerry.api_schema import GoneTask
 from skerry.http_server import PROBLEM_HEADERS, PROBLEM_MEDIA_TYPE
 from skerry.model.tasks import StatusCode
+from skerry.runtime.api.middleware import LABELS
 
 _SCHEMAS = "#/components/schemas/"
 _MEANINGS = {
@@ -57,7 +58,7 @@ def require(code: StatusCode, detail: str) -> None:
 
 
 def explained(code: StatusCode, detail: str) -> str:
-    return detail or _MEANINGS.get(code, "")
+    return LABELS.get().in_text(detail) or _MEANINGS.get(code, "")
 
 
 def documented(*statuses: int) -> dict[int | str, dict[str, Any]]:

@@ -7,16 +7,19 @@ Ages are in seconds, so that no reader needs this station's clock. One station h
 from dataclasses import replace
 from functools import lru_cache
 from hashlib import sha256
+from itertools import pairwise
 from math import inf
 from typing import Annotated
 
 import msgspec
 from fastapi import APIRouter, Query
 
-from skerry.api_schema import Chute, EjectList, EjectSighting, FloorPlan, RobotList, RobotSighting
+from skerry.api_schema import Chute, EjectList, EjectSighting, FloorPlan, RobotDrain, RobotList, RobotSighting
 from skerry.model.layout import layout_of
 from skerry.model.layout.text import as_text, lanes_of
+from skerry.model.ledger_rows import ServiceState
 from skerry.model.node_names import name_of
+from skerry.model.parking_areas import is_a_space, spaces_in
 from skerry.model.requests import ChuteStatus
 from skerry.model.telemetry import SILENT_AFTER_S
 from skerry.runtime.api.backend import Backend, GivenBackend
@@ -34,6 +37,7 @@ def _floor_under(backend: Backend, plan_digest: bytes) -> FloorPlan:
     floor, equipment = backend.context.floor, backend.context.equipment
     able = {robot: backend.context.capabilities.names_of(robot) for robot in sorted(backend.context.robots)}
     layout = layout_of(floor, equipment) if equipment.is_solid else None
+    gone = [edge for edge in floor.tracks.edges if edge.is_gone] if floor.tracks else []
     plan = FloorPlan(
         rows=floor.ground_rows(),
         cell_m=floor.cell_m,
@@ -52,6 +56,11 @@ def _floor_under(backend: Backend, plan_digest: bytes) -> FloorPlan:
         steps=lanes_of(floor, layout.lanes if layout else floor.ground.open),
         mirrors=list(map(name_of, backend.context.mirrors)),
         zones={name_of(node): zone for node, zone in backend.context.plan_port.zones.items()},
+        labels=backend.labels().current,
+        former_labels=backend.labels().former,
+        closed_cells=list(map(backend.place_of, floor.closed_cells)),
+        closed_steps=[step for edge in gone for step in pairwise(edge.cells) if not floor.may_move(*step)],
+        areas={name: list(map(backend.place_of, spaces_in(floor, equipment, name))) for name in floor.areas},
     )
     return replace(plan, version=sha256(msgspec.json.encode(plan)).hexdigest()[:16])
 
@@ -82,18 +91,29 @@ async def list_robots(
             incarnation=report.incarnation,
             held_up=report.held_up,
             fault=report.fault,
+            highest_level=report.highest_level,
         )
         for _, (report, made_by) in sorted(backend.station.telemetry.robots.items())
         if made_by >= since
     ]
     is_retired = backend.health().phase == "retired"  # it is then told of no drain or undoing
+    drains = [] if is_retired else backend.station.robot_drains()
     return RobotList(
         listening_s=round(backend.station.telemetry.listening_s(now), 2),
         silent_after_s=backend.robots_silent_after_s,
         floor_version=_floor_plan(backend).version,
         robots=robots,
-        drained=[] if is_retired else [name_of(robot) for robot in backend.station.drained_robots()],
+        drained=[name_of(drain.node) for drain in drains],
+        drains={name_of(drain.node): _robot_drain(backend, drain) for drain in drains if drain != drain.bare},
     )
+
+
+def _robot_drain(backend: Backend, drain: ServiceState) -> RobotDrain:
+    """A later plan may have taken its space away."""
+    floor, space = backend.context.floor, drain.space
+    if space is None or not is_a_space(floor, backend.context.equipment, space):
+        return RobotDrain(reason=drain.reason)
+    return RobotDrain(reason=drain.reason, to=floor.area_at[space], space=backend.place_of(space))
 
 
 @router.get("/ejects")
@@ -132,4 +152,5 @@ def _chute(status: ChuteStatus) -> Chute:
         blocked_s=None if status.blocked_s is None else round(status.blocked_s, 1),
         out_of_service=status.out_of_service,
         fault=status.fault,
+        reason=status.reason,
     )

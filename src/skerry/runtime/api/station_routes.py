@@ -10,13 +10,14 @@ from msgspec.structs import asdict
 
 from skerry.api_schema import Done, Drain, Evacuation, Ledger, Station
 from skerry.model.node_names import Kind, id_of, is_mirror, kind_of, name_of
+from skerry.model.parking_areas import area_named, spaces_in
 from skerry.model.requests import EvacuationReport
 from skerry.model.tasks import BARE, StatusCode, TaskResponse
 from skerry.runtime.api.backend import Backend, GivenBackend
 from skerry.runtime.api.errors import documented, require
 from skerry.runtime.api.metrics import MEDIA_TYPE, Metrics
 from skerry.runtime.api.operations_metrics import OperationsMetrics
-from skerry.runtime.api.request_bodies import EjectName, HolderName, InductName, NodeName, Stamp
+from skerry.runtime.api.request_bodies import EjectName, HolderName, InductName, NewDrain, NodeName, Stamp
 
 router = APIRouter()
 probes = APIRouter()
@@ -32,26 +33,41 @@ def _done(answer: TaskResponse, what: str) -> Done:
     return Done(detail=answer.detail or what)
 
 
-def _drain(backend: Backend, name: str, *, drained: bool, pending: bool) -> Drain:
+def _drain(backend: Backend, name: str, *, drained: bool, pending: bool, area: str = "") -> Drain:
     detail = f"{name} is {'drained' if drained else 'back in service'}"
+    if area:
+        detail += f", and will park in {area}"
     if pending:
         what = "drain" if drained else "return to service"
         detail = f"the {what} of {name} is saved, and pending until that station has stored it"
     return Drain(detail=detail, induct=name_of(backend.context.me), drained=drained, pending=pending)
 
 
-async def _set_drained(backend: Backend, name: str, on: bool, stamp: str, response: Response) -> Drain:
-    node, requests = id_of(name), backend.station.requests
+async def _set_drained(
+    backend: Backend, name: str, order: NewDrain | None, stamp: str, response: Response
+) -> Drain:
+    """With no order, it puts the node back in service."""
+    node, requests, context = id_of(name), backend.station.requests, backend.context
+    on, reason, area = order is not None, order.reason if order else "", ""
+    if order and order.to:
+        if kind_of(node) is not Kind.ROBOT:
+            require(StatusCode.INVALID, "to: only a robot can be sent to an area")
+        area = area_named(context.floor, order.to)
     if kind_of(node) is Kind.INDUCT:
-        if node != backend.context.me:
-            require(StatusCode.INVALID, f"this is {name_of(backend.context.me)}: ask {name} itself")
-        answer = await backend.runner.ask(partial(requests.drain, on, stamp=stamp))
+        if node != context.me:
+            require(StatusCode.INVALID, f"this is {name_of(context.me)}: ask {name} itself")
+        if reason:
+            require(StatusCode.INVALID, "reason: only the drain of a robot or a chute keeps one")
+        drain = partial(requests.drain, on, stamp=stamp)
+    elif kind_of(node) is Kind.ROBOT:
+        spaces = spaces_in(context.floor, context.equipment, area) if area else []
+        drain = partial(requests.drain_robot, node, on, stamp=stamp, reason=reason, spaces=spaces)
     else:
-        drain = requests.drain_robot if kind_of(node) is Kind.ROBOT else requests.drain_chute
-        answer = await backend.runner.ask(partial(drain, node, on, stamp=stamp))
+        drain = partial(requests.drain_chute, node, on, stamp=stamp, reason=reason)
+    answer = await backend.runner.ask(drain)
     require(answer.code, answer.detail)
     response.status_code = int(answer.code)
-    return _drain(backend, name, drained=on, pending=answer.code is StatusCode.PENDING)
+    return _drain(backend, name, drained=on, pending=answer.code is StatusCode.PENDING, area=area)
 
 
 @router.get("/station")
@@ -64,11 +80,13 @@ async def read_station(backend: GivenBackend) -> Station:
             replicas=tuple(map(name_of, ledger.replicas)),
             protection=ledger.protection,
             has_gap=ledger.has_gap,
+            in_step=tuple(map(name_of, ledger.in_step)),
         )
         for ledger in health.ledgers
     ]
     fields: dict[str, Any] = asdict(health)
-    fields.update({key: tuple(map(name_of, fields[key])) for key in ("mirrors", "retired", "written_off")})
+    for key in ("mirrors", "retired", "written_off", "waits_for"):
+        fields[key] = tuple(map(name_of, fields[key]))
     fields.update(ledgers=tuple(ledgers))
     time = datetime.fromtimestamp(backend.context.wall(), UTC)
     me = backend.context.me
@@ -93,10 +111,19 @@ async def confirm_plan(backend: GivenBackend, version: int) -> Done:
     return _done(answer, "the plan is confirmed")
 
 
-@router.put("/nodes/{name}/drain", responses=_PENDING | documented(412, 428))
-async def drain_node(backend: GivenBackend, name: NodeName, response: Response, stamp: Stamp = BARE) -> Drain:
-    """Takes this station, or any robot or chute, out of service. It finishes what it has, and no more."""
-    return await _set_drained(backend, name, True, stamp, response)
+@router.put("/nodes/{name}/drain", responses=_PENDING | documented(409, 412, 428))
+async def drain_node(
+    backend: GivenBackend,
+    name: NodeName,
+    response: Response,
+    order: NewDrain | None = None,
+    stamp: Stamp = BARE,
+) -> Drain:
+    """Takes this station, or any robot or chute, out of service. It finishes what it has, and no more.
+
+    409: other robots have every space in the area.
+    """
+    return await _set_drained(backend, name, order or NewDrain(reason="", to=None), stamp, response)
 
 
 @router.delete("/nodes/{name}/drain", responses=_PENDING | documented(412, 428))
@@ -104,7 +131,7 @@ async def put_node_back(
     backend: GivenBackend, name: NodeName, response: Response, stamp: Stamp = BARE
 ) -> Drain:
     """Puts a drained robot, station or chute back in service."""
-    return await _set_drained(backend, name, False, stamp, response)
+    return await _set_drained(backend, name, None, stamp, response)
 
 
 @router.get("/nodes/{name}/drain")

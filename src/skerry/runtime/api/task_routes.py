@@ -6,6 +6,7 @@ A barcode may hold a slash, so the rest of the path is the id.
 import asyncio
 from collections.abc import Awaitable
 from functools import partial
+from math import inf
 from typing import Annotated
 from urllib.parse import quote
 
@@ -18,8 +19,8 @@ from skerry.model import requests
 from skerry.model.node_names import NodeId, id_of, is_mirror, name_of
 from skerry.model.requests import PAGE_MAX
 from skerry.model.task_id import ATTEMPT_MAX, ID_CHARS, NEWEST
-from skerry.model.tasks import BARE, NO_WAIT, STAMP_HEADER, State, StatusCode, TaskResponse
-from skerry.runtime.api.backend import Backend, GivenBackend
+from skerry.model.tasks import BARE, NO_WAIT, SHORT_WAIT, STAMP_HEADER, State, StatusCode, TaskResponse
+from skerry.runtime.api.backend import Backend, GivenBackend, backend_of
 from skerry.runtime.api.errors import documented, require
 from skerry.runtime.api.middleware import MAY_WRITE
 from skerry.runtime.api.request_bodies import (
@@ -38,6 +39,7 @@ from skerry.runtime.api.request_bodies import (
 )
 
 Whose = Annotated[InductName | None, Query(description="Ask about a station that this one mirrors.")]
+OwnName = Annotated[InductName | None, Query(description="If given, it has to be this station.")]
 Attempt = Annotated[int, Query(ge=0, le=ATTEMPT_MAX, description="Which use of the barcode. 0: the newest.")]
 Uid = Annotated[
     str | None,
@@ -47,18 +49,18 @@ Uid = Annotated[
 router = APIRouter()
 
 
-async def _require_own(
-    backend: GivenBackend,
-    induct: Annotated[InductName | None, Query(description="If given, it has to be this station.")] = None,
-) -> None:
+async def own_backend(request: Request, induct: OwnName = None) -> Backend:
+    """For a write. The two busiest routes call it themselves, which costs far less than a dependency."""
+    backend = await backend_of(request)
     me = name_of(backend.context.me)
     if is_mirror(backend.context.me):
         require(StatusCode.INVALID, f"{me} has no belt: ask the induct station on which the parcel lies")
     if induct not in (None, me):
         require(StatusCode.INVALID, f"query.induct: {me} changes only its own tasks; ask {induct}")
+    return backend
 
 
-OWN_TASKS_ONLY = [Depends(_require_own)]
+OWN_TASKS_ONLY = [Depends(own_backend)]
 
 
 def _task_in(backend: Backend, answer: TaskResponse) -> Task:
@@ -72,15 +74,20 @@ def _task_in(backend: Backend, answer: TaskResponse) -> Task:
 
 @router.post(
     "/tasks",
-    dependencies=OWN_TASKS_ONLY,
     status_code=201,
     response_description="Saved.",
     responses={200: {"model": Task, "description": "Saved earlier."}, **documented(409, 410, 412, 428, 429)},
 )
 async def submit_task(
-    backend: GivenBackend, task: NewTask, response: Response, stamp: Stamp = BARE, position: Position = None
+    request: Request,
+    task: NewTask,
+    response: Response,
+    induct: OwnName = None,
+    stamp: Stamp = BARE,
+    position: Position = None,
 ) -> Task:
     """Saves a task. It is safe to repeat the request, and after a 503 or no answer you must."""
+    backend = await own_backend(request, induct)
     submit = backend.station.requests.submit
     call = partial(
         submit, task.task_request(), stamp=stamp, position=position, scanned_at=task.scanned_unix_s
@@ -145,8 +152,9 @@ async def read_task(
     With `uid`, `earlier` is empty, and a mirror that is cut off tells a final outcome of any age.
     """
     stamp, may_write = request.headers.get(STAMP_HEADER, BARE), request.scope.get(MAY_WRITE, False)
-    waits = NO_WAIT not in request.headers.get("Prefer", "").replace(" ", "").lower().split(",")
-    call = partial(backend.station.requests.read, attempt=attempt, stamp=stamp, uid=uid, waits=waits)
+    prefers = request.headers.get("Prefer", "").replace(" ", "").lower().split(",")
+    wait_s = 0.0 if NO_WAIT in prefers else 1.0 if SHORT_WAIT in prefers else inf
+    call = partial(backend.station.requests.read, attempt=attempt, stamp=stamp, uid=uid, wait_s=wait_s)
 
     def read(whose: NodeId, *, binds: bool = False) -> Awaitable[TaskResponse]:
         """A 404 that binds a station is committed in its ledger. Only the one that is meant is bound."""
@@ -191,15 +199,17 @@ async def prioritise_task(
     return _task_in(backend, await backend.runner.ask(call))
 
 
-@router.post(
-    "/tasks/{id:path}/cancel",
-    responses=documented(404, 409, 410, 412, 428),
-    dependencies=OWN_TASKS_ONLY,
-)
+@router.post("/tasks/{id:path}/cancel", responses=documented(404, 409, 410, 412, 428))
 async def cancel_task(
-    backend: GivenBackend, id: TaskId, attempt: Attempt = NEWEST, uid: Uid = None, stamp: Stamp = BARE
+    request: Request,
+    id: TaskId,
+    attempt: Attempt = NEWEST,
+    uid: Uid = None,
+    induct: OwnName = None,
+    stamp: Stamp = BARE,
 ) -> Task:
     """200: no robot will ever get this parcel. 409: too late."""
+    backend = await own_backend(request, induct)
     call = partial(backend.station.requests.cancel, id, attempt=attempt, stamp=stamp, uid=uid)
     return _task_in(backend, await backend.runner.ask(call))
 

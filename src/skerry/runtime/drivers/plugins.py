@@ -83,13 +83,17 @@ class Chosen:
         return hardware
 
 
+def driver_named(port: Port, kind: str) -> Driver[Any]:
+    shipped = {name: f"{__package__}.{module}:DRIVER" for name, module in _SHIPPED.get(port, {}).items()}
+    return load_plugin(f"skerry.{port}s", kind, Driver, f"{port} driver", shipped)
+
+
 def choose(port: Port, table: Mapping[str, Any], source: Path) -> Chosen:
     rest = dict(table)
     with blaming(source, f"{port}.kind"):
         if not isinstance(kind := rest.pop("kind", None), str):
             raise BadInput("expected the name of a driver")
-        shipped = {name: f"{__package__}.{module}:DRIVER" for name, module in _SHIPPED.get(port, {}).items()}
-        driver: Driver[Any] = load_plugin(f"skerry.{port}s", kind, Driver, f"{port} driver", shipped)
+        driver = driver_named(port, kind)
     return Chosen(port, kind, driver, convert(rest, driver.settings, source, port), source)
 
 

@@ -11,7 +11,7 @@ from math import inf
 from skerry.model.floor import Cell
 from skerry.model.node_names import Kind, NodeId, number_of
 from skerry.model.ports import NodeContext, Radio
-from skerry.model.strategy import Availability
+from skerry.model.strategy import Availability, ChuteNews
 from skerry_testbed.baselines.cbba.bundle import CbbaBundle
 from skerry_testbed.baselines.cbba.consensus import Peer
 
@@ -57,11 +57,11 @@ class CbbaBidder:
     def report(self, packed: bytes, now: float) -> None:
         """This strategy carries no status reports."""
 
-    def on_blocked_chute(self, chute: NodeId, now: float) -> None:
+    def report_chute(self, chute: NodeId, news: ChuteNews, now: float) -> None:
         """CBBA has no message for that."""
 
-    def hears_of_blocked_chute(self, chute: NodeId, now: float) -> bool:
-        return False
+    def news_of(self, chute: NodeId, now: float) -> ChuteNews | None:
+        return None
 
     def on_silent_dock(self, induct: NodeId, now: float) -> None:
         self._shunned_until[number_of(induct)] = now + _SHUN_S

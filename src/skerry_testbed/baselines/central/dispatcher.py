@@ -16,7 +16,7 @@ from skerry.model.node_names import Kind, NodeId, number_of
 from skerry.model.ports import Docking, Link
 from skerry.model.strategy import Availability
 from skerry.model.travel_times import TravelTimes
-from skerry.site_plan.transfer import MARK
+from skerry.site_plan.transfer import FROM_NOBODY
 from skerry_testbed.baselines.central.charging import FULL, ChargingPolicy
 from skerry_testbed.baselines.central.demand import Demand, Floats, SpecialShares
 from skerry_testbed.baselines.central.matching import (
@@ -83,7 +83,7 @@ class Dispatcher:
     def step(self, now: float, frames: Sequence[bytes]) -> float:
         """Takes the nodes' reports, plans if it is time to, and says when to wake next."""
         for frame in frames:
-            if frame.startswith(MARK):  # a node says which plan it holds
+            if frame.startswith(FROM_NOBODY):  # about a plan, or a call to a robot
                 continue
             report = decode_report(frame)
             if isinstance(report, CentralRobotReport):

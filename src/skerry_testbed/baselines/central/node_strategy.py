@@ -14,7 +14,7 @@ from skerry.model.floor import Cell, Floor
 from skerry.model.layout.capacity import cycle_s, usual_pace
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext, Radio
-from skerry.model.strategy import Availability
+from skerry.model.strategy import Availability, ChuteNews
 
 BEAT_S = 0.6
 """A little longer than the time between a moving vehicle's reports, which then do for beats."""
@@ -103,11 +103,11 @@ class CentralBidder(_NoDockSync):
     def report(self, packed: bytes, now: float) -> None:
         """This strategy carries no status reports."""
 
-    def on_blocked_chute(self, chute: NodeId, now: float) -> None:
+    def report_chute(self, chute: NodeId, news: ChuteNews, now: float) -> None:
         """The dispatcher knows nothing of chutes."""
 
-    def hears_of_blocked_chute(self, chute: NodeId, now: float) -> bool:
-        return False
+    def news_of(self, chute: NodeId, now: float) -> ChuteNews | None:
+        return None
 
     def on_silent_dock(self, induct: NodeId, now: float) -> None:
         """The dispatcher hears the station's silence too, and decides how long to wait."""

@@ -26,9 +26,17 @@ def when(
     holds: Callable[[float, set[NodeId]], bool], spans: Mapping[NodeId, list[Span]], changes: Iterable[float]
 ) -> list[Span]:
     """The times at which something holds of the set of nodes that are then within one of their spans."""
-    edges = {-math.inf, math.inf, *changes, *(t for its in spans.values() for span in its for t in span)}
-    return union(
-        (start, end)
-        for start, end in pairwise(sorted(edges))
-        if holds(start, {node for node, its in spans.items() if any(a <= start < b for a, b in its)})
-    )
+    steps: dict[float, list[tuple[NodeId, int]]] = {t: [] for t in (-math.inf, math.inf, *changes)}
+    for node, its in spans.items():
+        for start, end in its:
+            steps.setdefault(start, []).append((node, start < end))
+            steps.setdefault(end, []).append((node, -(start < end)))
+    within: dict[NodeId, int] = {}  # how many of its spans
+    found = []
+    for start, end in pairwise(sorted(steps)):
+        for node, step in steps[start]:
+            if count := within.pop(node, 0) + step:
+                within[node] = count
+        if holds(start, set(within)):
+            found.append((start, end))
+    return union(found)

@@ -156,9 +156,9 @@ class Quorums:
         def away(node: NodeId) -> list[Span]:
             return [*self._outages.away(node, [replica]), *self._plan_waits.for_ejects(node)]
 
-        no_quorum = self._too_few(TO_RECOVER, away)
-        hindered = [*self._outages.away(replica), *self._plan_waits.for_ejects(replica), *no_quorum]
         restarts = [outage.end for outage in self._outages.of(replica) if outage.kind == "crash"]
+        no_quorum = self._too_few(TO_RECOVER, away) if restarts else []
+        hindered = [*self._outages.away(replica), *self._plan_waits.for_ejects(replica), *no_quorum]
         return [self._founding, *((start, first_chance(hindered, start)) for start in restarts)]
 
     @cached_property
@@ -210,22 +210,35 @@ class Quorums:
         return len(others & {*first, *founded}) < _LOSSES_THAT_MAY_STOP_IT
 
     def _too_few(self, sizes: Mapping[int, int], out: Callable[[NodeId], list[Span]]) -> list[Span]:
-        def short(t: float, gone: set[NodeId]) -> bool:
-            groups, retired = self._groups_at(t), self._retired(t)
+        def counted(t: float, gone: set[NodeId]) -> set[NodeId]:
             if sizes is TO_COMMIT and self._zones:
-                gone = gone - self._misplaced(max(since for since, _ in self._generations if since <= t))
+                return gone - self._misplaced(max(since for since, _ in self._generations if since <= t))
+            return gone
+
+        def lacks_replicas(t: float, gone: set[NodeId]) -> bool:
+            groups, retired, gone = self._groups_at(t), self._retired(t), counted(t, gone)
             reached = all(len(set(group) - gone - retired) >= sizes[len(group)] for group in groups)
-            if reached and not (sizes is TO_RECOVER and self._outgrown(groups[0], gone)):
+            return not reached or (sizes is TO_RECOVER and self._outgrown(groups[0], gone))
+
+        def short(t: float, gone: set[NodeId]) -> bool:
+            if not lacks_replicas(t, gone):
                 return False
+            groups, retired, gone = self._groups_at(t), self._retired(t), counted(t, gone)
             missed = {node for node in retired if self._written_off_s.get(node, math.inf) > t}
             stranded = any(len(set(group) - missed) < TO_COMMIT[len(group)] for group in groups)
             asked = missed - self._granted(t)
             refused = asked and asked & self._indispensable(t)
             return stranded or bool(gone - (retired - refused))
 
-        changes = [t for moves in (self._generations, *self._all_moves) for t, _ in moves]
-        changes += [*self._retired_s.values(), *self._written_off_s.values(), *self._granted_s.values()]
+        changes = [*(t for t, _ in self._generations), *self._retired_s.values()]
+        replicas_out = {node: out(node) for node in self.nodes}
+        if not (at_most := when(lacks_replicas, replicas_out, changes)):
+            return []
+        changes += [t for moves in self._all_moves for t, _ in moves]
+        changes += [*self._written_off_s.values(), *self._granted_s.values()]
         changes += [t for t, _ in self._signed_plans]
+        if when(short, replicas_out, changes) == at_most:
+            return at_most  # other stations could only add to it, and a large site has hundreds
         return when(short, {node: out(node) for node in {*self.nodes, *self._stations}}, changes)
 
     def _find_misplaced(self, formed_s: float) -> set[NodeId]:

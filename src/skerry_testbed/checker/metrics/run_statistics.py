@@ -1,4 +1,4 @@
-"""The figures of docs/promises.md. They cover the tasks that were submitted from `warmup_s` on.
+"""The figures of docs/checker.md. They cover the tasks that were submitted from `warmup_s` on.
 
 A percentile is the nearest rank, a value that some parcel really had, so infinite waits need no special case.
 """

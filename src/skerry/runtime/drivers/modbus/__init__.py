@@ -1,1 +1,1 @@
-"""Belts and chutes behind a controller that speaks Modbus TCP. docs/drivers.md has their registers."""
+"""Belts and chutes behind a controller that speaks Modbus TCP. docs/hardware.md has their registers."""

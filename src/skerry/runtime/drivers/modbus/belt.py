@@ -38,7 +38,11 @@ class Where(IntEnum):
 
 
 class Settings(controller.Settings, frozen=True, kw_only=True):
-    head_scanner: bool = False  # of a first-in, first-out belt
+    # On, the station sees which parcel is at the head, so one that is out of order can't be loaded as
+    # another. How often that happens was not measured. It is off because a controller without a scanner would
+    # seem to have an empty belt. Turn it on wherever there is one. See journal/310-drivers-by-name.md.
+    head_scanner: bool = False
+    """Only for a first-in, first-out belt: the controller fills registers 7 to 55."""
 
 
 class ModbusBelt(controller.Controller):

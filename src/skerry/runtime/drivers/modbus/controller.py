@@ -33,8 +33,11 @@ class Register(IntEnum):
 
 class Settings(Table, frozen=True, kw_only=True):
     controller: HostPort
+    """The controller's address, as HOST:PORT."""
     unit: Annotated[int, Meta(ge=0, le=255)] = 1
+    """Its Modbus unit id."""
     first_register: Annotated[int, Meta(ge=0, le=65_336)] = 0
+    """The first of this station's 200 holding registers, counted from 0."""
 
 
 class Controller:
