@@ -140,6 +140,7 @@ class Station(_Record):
     waiting: Annotated[int | None, _doc("Null while it is catching up, and so doesn't know.")] = None
     carried: Annotated[int | None, _doc("Likewise.")] = None
     overdue: Annotated[int, _doc("Also those of retired stations whose ledgers it has taken over.")] = 0
+    held_up: Annotated[int, _doc("Other carried parcels, whose robots have long waited to unload.")] = 0
     unfetched: Annotated[int, _doc("Waiting parcels whose line has not moved for `give_up_s`.")] = 0
     blocked: Annotated[int, _doc("Waiting parcels that none of their chutes can take now.")] = 0
     fault: Annotated[str, _doc("What is wrong with its belt's driver or its dock link, if anything.")] = ""

@@ -167,7 +167,7 @@ def a_chute_that_is_out_of_service_as_soon_as_it_is_full(patch):
 
 
 def a_carrier_that_counts_as_lost_while_it_waits(patch):
-    patch.setattr(CarrierTimer, "stand_still", lambda self, tick_s: None)
+    patch.setattr(CarrierTimer, "renew", lambda self, fresh, is_on_time: None)
     patch.setattr("skerry.eject.unloading.Unloading.waiting", lambda self, now: set())
 
 

@@ -11,8 +11,8 @@ NEAR, MIDDLE, FAR = ALL = EJECT, EJECT + 1, EJECT + 2
 class ChuteSite(FakeSite):
     """A robot is loaded within 3 s, reaches `NEAR` 10 s later, and needs 3 s to each next chute."""
 
-    def __init__(self, inducts=3, robots=1, **more):
-        super().__init__(inducts, robots, chutes="S.....S.....S", **more)
+    def __init__(self, inducts=3, robots=1, chutes="S.....S.....S", **more):
+        super().__init__(inducts, robots, chutes=chutes, **more)
 
     def sort(self, barcode, *ejects, **more):
         assert self.submit(barcode, ejects[0], ejects=ejects, **more) is StatusCode.SAVED
@@ -30,7 +30,8 @@ class ChuteSite(FakeSite):
 
     def went_down(self, barcode, at=HOME):
         """The one chute that took it, which its outcome has to name."""
-        [chute] = [chute for chute in ALL for taken in self.hardware[chute].taken if taken == barcode]
+        chutes = self.floor.eject_ids
+        [chute] = [chute for chute in chutes for taken in self.hardware[chute].taken if taken == barcode]
         assert (self.outcome(barcode, at), self.bound_for(barcode, at)) == ("delivered", chute)
         return chute
 

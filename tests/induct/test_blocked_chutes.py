@@ -256,3 +256,28 @@ def test_a_head_s_wait_begins_anew_after_a_time_in_which_its_station_could_not_w
     assert site.read("P") == "waiting"
     site.run(15)
     assert site.read("P") == "chute_full"
+
+
+@pytest.mark.parametrize("inducts", [3, 6])
+def test_a_station_that_is_cut_off_from_one_chute_hears_from_a_mirror_that_it_has_been_emptied(inducts):
+    site = ChuteSite(inducts)
+    site.fill(NEAR)
+    site.run(2)
+    site.parted |= {frozenset((station, NEAR)) for station in site.inducts[:-1]}
+    site.empty(NEAR)
+    site.run(15)
+    assert not site.get(HOME, "chute", NEAR).full
+    site.sort("p", NEAR)
+    site.run(25)
+    assert site.went_down("p") == NEAR
+
+
+def test_it_hears_in_the_same_way_that_the_chute_is_full_and_then_out_of_service():
+    site = ChuteSite(late=[0], chute_full_s=60)
+    site.parted.add(frozenset((HOME, NEAR)))
+    site.fill(NEAR)
+    site.sort("p", NEAR)
+    site.run(10)
+    site.start(0)
+    site.run(65)
+    assert (site.outcome("p"), site.handovers) == ("chute_full", [])

@@ -201,3 +201,24 @@ def test_a_parcel_ends_eject_down_only_once_all_its_chutes_are_gone():
     assert site.outcome("p") == "waiting"
     site.run(100)
     assert site.outcome("p") == "eject_down"
+
+
+@pytest.mark.parametrize("restarts", [1, 6])
+@pytest.mark.parametrize("then", ["it is drained", "the carrier dies"])
+def test_orderly_restarts_of_a_chute_leave_no_permit_in_doubt(restarts, then):
+    site = ChuteSite()
+    site.hold_with_a_permit("p", NEAR, FAR)
+    for _ in range(restarts):
+        site.call(NEAR, lambda node, now: node.close(now))
+        site.run(2)  # a transfer may put the stop off, and the robot goes on asking
+        site.restart(NEAR)
+        site.run(4)
+        assert site.row().holders == {NEAR}
+    if then == "it is drained":
+        site.ask(HOME, "drain_chute", NEAR, True)
+        site.run(15)
+        assert site.went_down("p") == FAR
+    else:
+        site.crash(0)
+        site.run(300)
+        assert site.outcome("p") == "carrier_lost"

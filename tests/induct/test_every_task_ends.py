@@ -67,7 +67,7 @@ def split_until_the_carrier_leaves_to_ask(site: FakeSite) -> None:
     site.as_the_next_lift_starts(lambda: site.cut.update(site.inducts))
     assert site.submit("p") is StatusCode.SAVED
     site.run(400)
-    site.run(HOUR_S / 2, until=lambda: site.vehicles[0].goal is not None)
+    site.run(HOUR_S / 2, until=lambda: site.vehicles[0].goal == site.floor.cell_of(HOME))
     assert site.vehicles[0].goal == site.floor.cell_of(HOME)
     site.run(5)
 
@@ -103,7 +103,7 @@ def test_a_robot_that_is_far_away_to_ask_when_a_split_heals_keeps_its_parcel() -
     site.as_the_next_lift_starts(lambda: site.cut.update(site.inducts))
     assert site.submit("p") is StatusCode.SAVED
     site.run(400)
-    site.run(HOUR_S / 2, until=lambda: site.vehicles[0].goal is not None)
+    site.run(HOUR_S / 2, until=lambda: site.vehicles[0].goal == site.floor.cell_of(HOME))
     assert site.vehicles[0].goal == site.floor.cell_of(HOME)
     site.cut.clear()
     assert ends_within(site, "p", HOUR_S)

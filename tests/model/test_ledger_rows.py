@@ -21,11 +21,19 @@ from skerry.model.ledger_rows import (
 )
 from skerry.model.node_names import NOBODY, Kind
 from skerry.model.permits import INCARNATIONS_MAX, PermitOwner, PermitOwners, join_permits
+from skerry.model.ports import FAULT_CHARS
 from skerry.model.task_id import ID_CHARS
 from skerry.model.task_routes import Heading, Route, Terms
 from skerry.model.tasks import DESTINATION_BYTES, EJECTS_MAX, REQUIREMENT_BYTES, REQUIRES_MAX
 from skerry.net.authenticated_channel import BODY_BYTES
-from skerry.net.wire.messages import SERVICE_STATES_A_MESSAGE, TASKS_A_MESSAGE, Report, ServiceStates
+from skerry.net.wire.messages import (
+    SERVICE_STATES_A_MESSAGE,
+    TASKS_A_MESSAGE,
+    ChuteState,
+    RelayedAnswer,
+    Report,
+    ServiceStates,
+)
 from skerry.net.wire.replication import Ballot, DiskVersion, Purpose, Replicate, RowPage
 
 small = st.integers(0, 2)
@@ -129,12 +137,13 @@ def test_the_largest_messages_fit() -> None:
     smallest = Row("p", Terms(node), 1, b"")
     batches = [batch for many in range(40) for batch in in_batches([row, *[smallest] * many, row, row, row])]
     batch = max(batches, key=lambda batch: len(msgpack.encode(batch)))
+    chute = ChuteState(big, True, ServiceState(node, big), fault="f" * FAULT_CHARS)
     for message in (
         Replicate(node, ballot, Purpose.COMMITTED, version, header, batch, 0, (), seen),
         Replicate(node, ballot, Purpose.REPLY, version, header, batch, big),
         Replicate(node, ballot, Purpose.REQUEST, version, header, (), big, (task,)),
         RowPage(node, ballot, True, header, (big, count), (big, count), batch),
-        Report(node, (task,) * TASKS_A_MESSAGE, ()),
+        RelayedAnswer(node, big, Report(node, (task,) * TASKS_A_MESSAGE, (), state=chute)),
         ServiceStates(True, (ServiceState(node, count),) * SERVICE_STATES_A_MESSAGE),
     ):
         assert len(msgpack.encode(message)) <= BODY_BYTES

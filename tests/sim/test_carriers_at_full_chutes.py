@@ -2,7 +2,7 @@
 
 import pytest
 
-from skerry.model.tasks import State
+from skerry.model.tasks import State, TaskRequest
 from skerry.robot.jobs import Purpose
 from skerry_testbed.world.scenario import FaultSpec
 from tests.sim.sim_site import EJECT, HOME, SimSite
@@ -60,3 +60,31 @@ def test_they_are_not_taken_for_lost_while_they_queue_for_a_charger():
     site.run(540 + 600)
     assert Purpose.TOP_UP in {robot.job.purpose for robot in robots}
     assert site.run(900, lambda: states(site) == {State.DELIVERED}, step_s=10)
+
+
+def test_a_carrier_that_restarts_on_its_way_to_a_charger_still_charges_first():
+    rows = ["..C" + "." * 96 + "E" + "." * 97 + "C..", "." * 200, "S" + "." * 198 + "S"]
+    site = SimSite(fleet_setup_of(rows, "fleet.robots = 1\n[battery]\nrun_s = 2000\n"), charges=[0.14])
+    site.run(60)
+    site.ask(HOME, "submit", TaskRequest("p", EJECT, overflow=EJECT + 1))
+    assert site.run(400, site.physics.carriers)
+    site.simulation.inject(FaultSpec(kind="full", target="eject"), [EJECT])
+    assert site.run(120, lambda: site.simulation.hosts[0].node.job.purpose is Purpose.TOP_UP)
+    site.crash(0, for_s=1)
+    site.run(2)
+    assert site.run(20, lambda: site.simulation.hosts[0].node.job.purpose is Purpose.TOP_UP)
+    assert site.run(900, lambda: site.has_ended("p"), step_s=10)
+    assert site.ask(HOME, "read", HOME, "p").status.state is State.DELIVERED and not site.physics.flat
+
+
+def test_so_does_one_that_has_stood_for_so_long_that_it_would_not_get_back_from_its_chute():
+    rows = ["E..C" + "." * 146, "." * 150, "." * 149 + "S"]
+    battery = "[battery]\nrun_s = 400\nidle_share = 1.0\ncharge_s = 40\nplug_s = 2\n"
+    site = SimSite(fleet_setup_of(rows, f"fleet.robots = 1\n{battery}"), charges=[1.0])
+    site.run(5)
+    site.save("p")
+    assert site.run(400, site.physics.carriers)
+    site.run(4)
+    site.crash(0, for_s=400 * (site.physics.charges(site.now)[0] - 0.3))
+    site.run(600)
+    assert not site.physics.flat and not site.physics.carriers()

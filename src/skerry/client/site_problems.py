@@ -79,6 +79,7 @@ class Trouble(StrEnum):
     DRAIN_PENDING = "drain_pending"
     PARCELS_BLOCKED = "parcels_blocked"
     PARCELS_OVERDUE = "parcels_overdue"
+    PARCELS_HELD_UP = "parcels_held_up"
     ROBOT_ESTOPPED = "robot_estopped"
     ROBOT_LOW = "robot_low"
     REPLICA_BEHIND = "replica_behind"
@@ -141,6 +142,9 @@ def _of_station(station: Station) -> Iterator[Problem]:
     if station.overdue:
         parcels = "1 overdue parcel" if station.overdue == 1 else f"{station.overdue} overdue parcels"
         yield Problem(Trouble.PARCELS_OVERDUE, name, f"has {parcels}")
+    if station.held_up:
+        text = f"{_has_parcels(station.held_up)} a robot has long been waiting to unload"
+        yield Problem(Trouble.PARCELS_HELD_UP, name, text)
 
 
 def _has_parcels(count: int) -> str:

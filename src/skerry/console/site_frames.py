@@ -24,6 +24,7 @@ _MILD = (
     Trouble.DRAIN_PENDING,
     Trouble.PARCELS_BLOCKED,
     Trouble.PARCELS_OVERDUE,
+    Trouble.PARCELS_HELD_UP,
     Trouble.ROBOT_ESTOPPED,
     Trouble.ROBOT_LOW,
     Trouble.REPLICA_BEHIND,

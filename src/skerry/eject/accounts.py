@@ -41,7 +41,7 @@ class Accounts:
         self._unloading.give_up_permits(label, now)
         self._wire.send(replica, wired.Released(label, self._receipts[label].unused))
 
-    def report(self, sequencer: NodeId, inquiry: wired.Inquiry, now: float) -> None:
+    def report(self, sequencer: NodeId, inquiry: wired.Inquiry, state: wired.ChuteState, now: float) -> None:
         waiting = self._unloading.waiting(now)
         waiting |= {(NOBODY, label) for _, label in waiting}
         owner, carriers = inquiry.owner, dict(zip(inquiry.tasks, inquiry.carriers, strict=False))
@@ -57,7 +57,9 @@ class Accounts:
             else:
                 absent.append(task)
         is_late = now < self.lift_late_at + LATELY_S
-        self._wire.send(sequencer, wired.Report(owner, tuple(present), tuple(absent), tuple(unseen), is_late))
+        self._wire.send(
+            sequencer, wired.Report(owner, tuple(present), tuple(absent), tuple(unseen), is_late, state)
+        )
 
     def void(self, sequencer: NodeId, label: Label, now: float) -> None:
         if (robot := self._receipts[label].taken_from) is not None:

@@ -86,7 +86,7 @@ class ChuteCondition:
     def on_drain(self, sender: NodeId, service: ServiceState, now: float) -> None:
         self.learn(service)
         self.step(now)
-        self._wire.send(sender, self._state(now))
+        self._wire.send(sender, self.state(now))
 
     def learn(self, service: ServiceState) -> None:
         if service.node == self._context.me and service.service <= ServiceMode.DRAINED:
@@ -148,7 +148,7 @@ class ChuteCondition:
         return True
 
     def _tell_all(self, now: float, *, wants_answer: bool) -> None:
-        state, inducts = replace(self._state(now), wants_answer=wants_answer), self._context.ledger_stations
+        state, inducts = replace(self.state(now), wants_answer=wants_answer), self._context.ledger_stations
         for induct in inducts:
             self._wire.send(induct, state)
         if wants_answer:
@@ -161,12 +161,12 @@ class ChuteCondition:
         if not self._unanswered or now >= self._repeat_until:
             return inf
         if now >= self._repeat_at:
-            state, self._repeat_at = replace(self._state(now), wants_answer=True), now + _REPEAT_S
+            state, self._repeat_at = replace(self.state(now), wants_answer=True), now + _REPEAT_S
             for induct in self._unanswered:
                 self._wire.send(induct, state)
         return self._repeat_at
 
-    def _state(self, now: float) -> ChuteState:
+    def state(self, now: float) -> ChuteState:
         self._number += 1
         blocked_s, load = max(0.0, now - self._blocked_since), min(self._load_by(now), CHUTE_LOAD_MAX)
         return ChuteState(

@@ -76,11 +76,20 @@ class Unloading:
         self._lapsed: dict[NodeId, Visit] = {}  # of robots that have lately fallen silent, or are due back
         self.requests = 0  # the number of this incarnation's latest
         self._free_at = -inf
+        self._is_closed = False
 
     def step(self, now: float) -> float:
         return min(self._serve(now), self._settle(now))
 
+    def close(self, now: float) -> bool:
+        self._is_closed = True
+        for robot in sorted(self.visits, key=lambda robot: self.visits[robot].number):
+            self.end_visit(robot, now)
+        return not any(self.is_unloading(label, now) for label in self.doubts)
+
     def on_arrived(self, robot: NodeId, incarnation: int, arrived: said.Arrived, now: float) -> None:
+        if self._is_closed:
+            return
         unproven_in = incarnation if arrived.unproven else 0
         if visit := self._arrived(robot, arrived.label, arrived.token, unproven_in, now):
             visit.echoed |= arrived.visit == visit.number
@@ -225,6 +234,7 @@ class Unloading:
             asks_drain,
             visit.may_charge,
             visit.bound_for,
+            self._receipts.unused_before(visit.label),
         )
         self._tell_replicas(visit.label, request, visit.backoff.tries)
         visit.ask_at = now + visit.backoff.count_try()

@@ -134,6 +134,7 @@ class Health(Struct, frozen=True, kw_only=True):
     waiting: int | None  # None while it is catching up, and so doesn't know
     carried: int | None
     overdue: int  # also those of retired stations whose ledgers it has taken over
+    held_up: int = 0  # likewise: not overdue, but their carriers have long been waiting to unload
     unfetched: int = 0  # of those waiting: no robot has come for them, or for any ahead, for `give_up_s`
     blocked: int = 0  # of those waiting: none of their chutes can take them
     fault: str = ""  # of its belt's driver or its dock link

@@ -135,6 +135,7 @@ class AskOutcome(_Message, frozen=True, tag=14):
 class Outcome(_Message, frozen=True, tag=15):
     task: str
     has_ended: bool
+    chute: NodeId = NOBODY  # for which the parcel is bound now
 
 
 class Lifting(_Message, frozen=True, tag=16):

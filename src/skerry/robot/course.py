@@ -5,7 +5,7 @@ No robot is on the wire, so only a chute can tell it where else to go:
     that chute                    the carrier
     names another                 drives there
     can't take it, nor can any    waits off the lanes, and comes back to ask again
-    is silent, or is cut off      asks the way *next door*, at one of the nearest other chutes
+    is silent, cut off or removed asks the way at another chute, and goes farther if that is dead too
     is crowded, or reported full  asks the way at another chute, if robots are solid (`crowds.py`)
 
 A solid carrier whose task has several chutes does its waiting at a chute that is clear of its own, and asks
@@ -21,7 +21,7 @@ from math import inf
 from msgspec.structs import replace
 
 from skerry.model.floor import Cell
-from skerry.model.next_door import ASK_NEXT_DOOR_S, NEXT_DOOR_STAY_S, next_door
+from skerry.model.next_door import ASK_NEXT_DOOR_S, NEXT_DOOR_STAY_S, places_to_ask
 from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.ports import Label, NodeContext, VehicleState
 from skerry.model.strategy import Bidder, ChuteNews
@@ -50,7 +50,7 @@ class Course:
         self.chute = store.chute(label)
         self.neighbour: NodeId | None = None
         """Where it is going to ask the way, or is asking."""
-        self.needs_charge = False
+        self._needs_charge = store.needs_charge(label.task)
         self.crowded: frozenset[Cell] = frozenset()
         """What its routes are to go round."""
         self._left: DockSession | None = None  # at its chute, to ask the way
@@ -62,6 +62,18 @@ class Course:
         self._crowds = Crowds(context, partial(store.chutes, label.task))
         self._asks = 0  # about this chute
         self._asked_after_s = 0.0  # of its silence
+        self._asks_in_vain = 0  # which of the near places it tries first
+        self._untried: list[NodeId] = []  # where it goes on to, if the neighbour is silent
+        self._neighbour_is_silent = False
+
+    @property
+    def needs_charge(self) -> bool:
+        return self._needs_charge and self._context.floor.carriers_may_charge
+
+    @needs_charge.setter
+    def needs_charge(self, needs_charge: bool) -> None:
+        self._needs_charge = needs_charge
+        self._store.keep_needs_charge(self.label.task, needs_charge)
 
     @property
     def is_waiting(self) -> bool:
@@ -95,16 +107,28 @@ class Course:
         floor = self._context.floor
         if self.needs_charge and spare_charge.has_topped_up(self._context, state, self.chute):
             self.needs_charge = False
+        elif now >= self._turn_back_at and self._neighbour_is_silent and self._asks_further(state, now):
+            pass
         elif now >= self.due or (self.neighbour is not None and not floor.has(self.neighbour)):
             self._waits_at = self._waits_at if self.is_waiting else None
+            self._asks_in_vain += self.neighbour is not None
             self._end_detour()
             if self._waits_at != self.chute:
                 self._sets_off_for(self._waits_at, state, now)
-        elif self.chute in floor.removed and not self._asks and self._store.has_other_chutes(self.label.task):
-            self._ask_at(floor.eject_ids[0], state, now)
         else:
-            return False
+            return self._asks_for_a_chute(state, now)
+        self._asks_for_a_chute(state, now)
         return True
+
+    def _asks_for_a_chute(self, state: VehicleState, now: float) -> bool:
+        """In place of one that has been removed. Only the ledger knows whether the task has another."""
+        floor = self._context.floor
+        if self.chute not in floor.removed or self.is_held_up:
+            return False
+        other = floor.eject_ids[self._asks_in_vain % len(floor.eject_ids)]
+        if goes := not self._asks or spare_charge.affords_a_question(self._context, state, other):
+            self._ask_at(other, state, now)
+        return goes
 
     def charger(self, state: VehicleState, wished: Cell | None) -> Cell:
         """The bidder knows which are free, so the nearest only stands in for its choice."""
@@ -115,6 +139,7 @@ class Course:
     def session_at(self, station: NodeId, now: float) -> DockSession:
         """Back at its own chute, the robot's patience goes on from where it was."""
         if station == self.neighbour:
+            self._neighbour_is_silent = True
             self._turn_back_at = min(self._turn_back_at, now + NEXT_DOOR_STAY_S)
         elif (left := self._left) and left.station == station:
             self._left, self._asked_after_s = None, self._asked_after_s + now - left.due
@@ -125,26 +150,48 @@ class Course:
     def on_hold(self, now: float, *, is_unanswered: bool) -> None:
         if self.neighbour is None and is_unanswered:
             self._unanswered_since = min(self._unanswered_since, now)
-        self._is_unanswered = is_unanswered
+        self._is_unanswered, self._neighbour_is_silent = is_unanswered, False
 
     def leaves_to_ask(self, session: DockSession, state: VehicleState, now: float) -> bool:
         """Called while it waits at a chute. True if it now sets off to ask the way."""
         floor, has_others = self._context.floor, self._store.has_other_chutes(self.label.task)
         if session.station != self.chute or state.held:
             return False
-        unanswered_s = now - self._unanswered_since if has_others and self._is_unanswered else 0.0
+        unanswered_s = now - self._unanswered_since if self._is_unanswered else 0.0
         self._asked_after_s = min(self._asked_after_s, session.silent_s)
         in_vain_s = max(session.silent_s - self._asked_after_s, unanswered_s)
         if in_vain_s < (_PASS_OVER_S if has_others and not self._asks else ASK_NEXT_DOOR_S):
             return False
         self._asked_after_s, self._unanswered_since = session.silent_s, inf
-        neighbours = next_door(floor, self.chute)
-        neighbour = neighbours[self._asks % len(neighbours)] if neighbours else None
-        if neighbour is None or not spare_charge.affords_a_question(self._context, state, neighbour):
-            return False
-        self._left = session
-        self._ask_at(neighbour, state, now)
-        return True
+        near, far = places_to_ask(floor, self.chute, self._store.chutes(self.label.task))
+        first = self._asks_in_vain % max(len(near), 1)
+        self._untried = [*near[first:], *near[:first], *far]
+        if leaves := self._asks_further(state, now):
+            self._left = session
+        return leaves
+
+    def _asks_further(self, state: VehicleState, now: float) -> bool:
+        """Sets off for the next place that it has the charge for, if there is one."""
+        while self._untried:
+            other = self._untried.pop(0)
+            if self._context.floor.has(other) and spare_charge.affords_a_question(
+                self._context, state, other
+            ):
+                self._ask_at(other, state, now)
+                return True
+        return False
+
+    def on_told(self, chute: NodeId, state: VehicleState) -> None:
+        """An induct station has said where the parcel is bound."""
+        self._change_to(chute)
+        self._end_detour()
+        self.needs_charge = spare_charge.must_top_up(self._context, state, chute, is_waiting=False)
+
+    def _change_to(self, chute: NodeId) -> None:
+        self._context.recorder.count("robot_changed_chute")
+        self.chute, self._left, self._asked_after_s, self._unanswered_since = chute, None, 0.0, inf
+        self._asks = self._asks_in_vain = 0
+        self._store.keep_chute(self.label.task, chute)
 
     def on_directions(self, station: NodeId, directions: Directions, state: VehicleState, now: float) -> None:
         context = self._context
@@ -157,13 +204,12 @@ class Course:
             self._unanswered_since = inf
             self._crowds.heeds_a_block |= directions.must_wait or directions.chute != self.chute
         if directions.by_ledger and directions.chute != self.chute:
-            context.recorder.count("robot_changed_chute")
-            self.chute, self._left, self._asks, self._asked_after_s = directions.chute, None, 0, 0.0
-            self._store.keep_chute(self.label.task, self.chute)
+            self._change_to(directions.chute)
+        self._asks_in_vain += self.neighbour is not None and not directions.by_ledger
         self._end_detour()
         keeps_clear = self._left is None and self._minds_crowds and self._has_to_keep_clear(directions, now)
         self._waits_at = station if keeps_clear else None
-        if self.chute == station or self._waits_at is not None:
+        if self.chute == station or self._waits_at is not None or self.chute in context.floor.removed:
             context.recorder.count("robot_waits_for_chute")
             has_lines = context.equipment.has_lines
             self._waits_until = now + (context.random.uniform(*_COME_BACK_S) if has_lines else _ASK_AGAIN_S)
@@ -192,6 +238,13 @@ class Course:
         self._crowds.leave(self.chute)
         return self._sets_off_for(self._crowds.where_to_ask(self.chute, exact_cell), state, now)
 
+    def on_restart(self, state: VehicleState) -> None:
+        """Its disk may be old or empty, and it may have stood for long."""
+        if not (state.handling or state.held) and spare_charge.would_run_flat(
+            self._context, state, self.chute
+        ):
+            self.needs_charge = True
+
     def on_plan(self) -> None:
         self._crowds.on_plan()
         self.crowded = frozenset()
@@ -216,7 +269,7 @@ class Course:
         return can_go
 
     def _ask_at(self, neighbour: NodeId, state: VehicleState, now: float) -> None:
-        """Its own chute is silent."""
+        """Its own chute can't tell it the way."""
         self._head_for(neighbour, state, now)
         self._asks += 1
         self._avoid = (*self.avoid(self.chute, now), self.chute)[-AVOID_MAX:]
@@ -226,11 +279,12 @@ class Course:
         context = self._context
         context.recorder.count("robot_asked_next_door")
         drive_s = spare_charge.drive_s(context, state, state.cell, context.floor.cell_of(neighbour))
-        self.neighbour, self._waits_until = neighbour, -inf
+        self.neighbour, self._waits_until, self._neighbour_is_silent = neighbour, -inf, False
         self.crowded = self._crowds.cells_to_avoid(neighbour)
         self._turn_back_at = now + _DRIVE_MARGIN * drive_s + _LINE_S + NEXT_DOOR_STAY_S
 
     def _end_detour(self) -> None:
         self.neighbour, self._turn_back_at, self._waits_until = None, inf, -inf
         self.crowded = self._crowds.cells_to_avoid(self.chute)
+        self._untried.clear()
         self._crowds.set_off()

@@ -66,10 +66,12 @@ class OutcomeTrip:
         elif now >= self._leave_at:
             self.station, self._turn_back_at = station, now + drive_s + stay_s
 
-    def on_outcome(self, station: NodeId, outcome: Outcome) -> None:
-        if (station, outcome.task) == (self.station, self.label.task):
+    def on_outcome(self, station: NodeId, outcome: Outcome) -> bool:
+        """True if it answers this trip's question."""
+        if is_answer := (station, outcome.task) == (self.station, self.label.task):
             self.has_ended = outcome.has_ended
             self._end()
+        return is_answer
 
     def step(self, state: VehicleState, now: float) -> float:
         """Asks once it has arrived, or turns back. Says when to be called again."""

@@ -67,6 +67,12 @@ def must_top_up(context: NodeContext, state: VehicleState, chute: NodeId, *, is_
     return _allowances_at(context, state, chute) < least and state.charge < _NEARLY_FULL
 
 
+def would_run_flat(context: NodeContext, state: VehicleState, chute: NodeId) -> bool:
+    """It can reach a charger now, but not by way of that chute."""
+    is_short = _allowances_at(context, state, chute) < 0 < _spare(context, state)
+    return is_short and must_top_up(context, state, chute, is_waiting=False)
+
+
 def may_top_up(context: NodeContext, state: VehicleState) -> bool:
     """It could have to, if it were sent to some chute. None is farther than by way of an induct station."""
     floor, equipment, speed_m_s = context.floor, context.equipment, state.speed_m_s

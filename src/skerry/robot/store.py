@@ -19,6 +19,7 @@ class _Kept(Struct, frozen=True):
     has_other_chutes: bool = False  # that task has
     chute: NodeId | None = None  # to which it has been sent on
     chutes: tuple[NodeId, ...] = ()  # all that the task had at its pickup
+    needs_charge: bool = False  # before it takes that parcel any farther
 
 
 class RobotStore:
@@ -74,10 +75,18 @@ class RobotStore:
     def keep_chute(self, task: str, chute: NodeId) -> None:
         self._keep(replace(self._about(task), chute=chute, has_other_chutes=True))
 
+    def needs_charge(self, task: str) -> bool:
+        return self._about(task).needs_charge
+
+    def keep_needs_charge(self, task: str, needs_charge: bool) -> None:
+        if needs_charge != self.needs_charge(task):
+            self._keep(replace(self._about(task), needs_charge=needs_charge))
+
     def _about(self, task: str) -> _Kept:
         if self._kept.task == task:
             return self._kept
-        return replace(self._kept, task=task, token="", has_other_chutes=False, chute=None, chutes=())
+        kept = self._kept
+        return _Kept(task, drained=kept.drained, service_version=kept.service_version, drops=kept.drops)
 
     def keep_drop(self, label: Label) -> None:
         if label.task != self._committed:  # the station's message can overtake the vehicle's report

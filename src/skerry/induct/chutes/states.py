@@ -2,11 +2,11 @@
 
 A chute that is full or drained is *blocked*. Its eject station tells every induct station of each change at
 once, and again every few seconds while it is blocked or busy (`eject/chute_state.py`). A chute counts as
-blocked until it says otherwise, and is asked if its news is late. Wrong knowledge here costs only time, since
-the chute itself refuses to unload while it is blocked.
+blocked until it says otherwise, and is asked if its news is late, also by way of a mirror. Wrong knowledge
+here costs only time, since the chute itself refuses to unload while it is blocked.
 """
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection, Sequence
 from enum import IntEnum, auto
 from math import inf
 from typing import NamedTuple
@@ -28,6 +28,8 @@ from skerry.net.wire.messages import (
     ChuteDrain,
     ChuteHeard,
     ChuteState,
+    Inquiry,
+    RelayQuestion,
     Wire,
     chutes_a_read,
 )
@@ -65,7 +67,10 @@ class ChuteStates:
         registry: ServiceRegistry,
         drains: RobotDrains,
         config: InductConfig,
+        mirrors: Callable[[], Sequence[NodeId]],
     ) -> None:
+        self._mirrors = mirrors
+        self._relayed = 0
         self._context = context
         self._wire = wire
         self._registry = registry
@@ -255,8 +260,17 @@ class ChuteStates:
             owed = sorted(filter(self._context.floor.has, unheard.union(pending)))
             for chute in owed:
                 self._wire.send(chute, ChuteDrain(registry.about(chute)))
+            self._ask_by_a_mirror([chute for chute in owed if chute not in self._late_at])
             self._tell_at = now + self._backoff.count_try() if owed else inf
         return min(self._tell_at, self._next_late_at())
+
+    def _ask_by_a_mirror(self, chutes: list[NodeId]) -> None:
+        """Once a question has gone unanswered, since only the path from here may be cut."""
+        if chutes and self._backoff.tries and (mirrors := self._mirrors()):
+            self._relayed += 1
+            for chute in chutes:
+                question = RelayQuestion(chute, Inquiry(self._context.me, ()))
+                self._wire.send(mirrors[self._relayed % len(mirrors)], question)
 
     def _next_late_at(self) -> float:
         return next(iter(self._late_at.values()), inf)

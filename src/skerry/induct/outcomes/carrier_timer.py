@@ -1,4 +1,4 @@
-"""The times that are kept for one carried parcel, from which `overdue.py` decides when to void its token."""
+"""The times that are kept for one carried parcel, which make up its carrier's lease (`carrier_leases.py`)."""
 
 from dataclasses import dataclass
 from math import inf
@@ -10,6 +10,7 @@ ASK_AHEAD_S = 10.0  # so that a robot in a long queue is seen there before it co
 _ABSENT_S = 3.0  # an eject station that has just started or woken has yet to hear who is waiting
 _NEW_INCARNATION_S = 15.0  # one that has restarted needs a handshake with each robot, perhaps on a bad link
 _ANSWER_COUNTS_S = 4.0  # the time between questions: an answer shows that the station ran for no longer
+_LINE_HIDES_S = 15.0  # two answers in a row may be lost
 _RESTARTS_S = 8.0  # added to any wait that is spread over several incarnations of an eject station
 
 
@@ -25,7 +26,9 @@ class CarrierTimer:
     answered_at: float = -inf
     answered_s: float = 0.0  # for how long the eject station has been answering, summed over its incarnations
     missed_s: float = 0.0  # for how long the carrier has been late while the ledger could commit
-    waited_s: float | None = None  # likewise, since it was first reported waiting at the chute
+    waited_s: float | None = (
+        None  # since its first sighting on its way to this chute, unless that was blocked
+    )
     away_s: float = 0.0  # a trip to ask about its task and its grace, once a split has been long enough
     ignored_s: float = 0.0  # since the eject station's last word on this parcel, while it was not silent
     unseen_at: float = -inf
@@ -33,13 +36,23 @@ class CarrierTimer:
     stuck_s: float = 0.0  # the part of that in which a lift was late
     way: tuple[int, Heading] = (0, Heading())  # the route and heading that it is for
     recalled_at: float = inf  # when chutes other than its own were first asked for their permits
-    blocked_s: float = 0.0  # for how long it has stood still, since its chute was full or drained
+    age_s: float | None = None  # since the lease was first renewed
+    held_s: float = 0.0  # its age when it was last renewed
+    renewed_until: float = -inf
+    reach_s: float | None = None  # its longest trip to ask the way, which is worked out once it is late
 
-    def stand_still(self, tick_s: float) -> None:
-        self.blocked_s += tick_s
-        self.overdue_at += tick_s
-        self.late_at += tick_s
-        self.void_from += tick_s
+    def renew(self, fresh: "CarrierTimer", *, is_on_time: bool) -> None:
+        self.overdue_at = fresh.overdue_at if is_on_time else self.overdue_at
+        self.late_at, self.absent_since = fresh.late_at, inf
+        self.held_s = self.age_s = self.age_s or 0.0
+        self.halted_s = self.missed_s = self.unseen_s = self.stuck_s = self.away_s = 0.0
+        self.renewed_until = max(self.renewed_until, fresh.void_from)
+
+    def extend(self, until: float) -> None:
+        self.void_from = max(self.void_from, until)
+
+    def was_just_unseen(self, now: float) -> bool:
+        return now < self.unseen_at + _LINE_HIDES_S
 
     def on_answer(self, eject_incarnation: int, now: float) -> None:
         """The eject station has answered. One that keeps restarting must not put off the outcome for ever."""
@@ -75,9 +88,12 @@ class CarrierTimer:
             self.unseen_s = self.stuck_s = 0.0  # the line stands still too
         elif commits and now >= self.overdue_at + self.halted_s:
             self.missed_s += tick_s
-        if commits and self.waited_s is not None:
+
+    def count_wait(self, tick_s: float, *, has_to_wait: bool) -> None:
+        self.age_s = (self.age_s or 0.0) + tick_s
+        if self.waited_s is not None and not has_to_wait:
             self.waited_s += tick_s
 
     @property
     def void_at(self) -> float:
-        return max(self.late_at + self.halted_s, self.void_from)
+        return max(self.late_at + self.halted_s + (self.reach_s or 0.0), self.void_from, self.renewed_until)

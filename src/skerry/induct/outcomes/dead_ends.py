@@ -35,12 +35,15 @@ class DeadEnds:
         is_blocked = self._chutes.is_blocked(row.eject) and not self._monitor.is_silent(row.eject)
         return is_blocked and not row.proposed and all(map(self.is_closed, row.holders or row.chutes))
 
-    def is_stranded(self, row: Row, changed_at: float) -> bool:
-        """Every chute that it could go down is gone, or has said since then that it is out of service."""
+    def is_stranded(self, row: Row, changed_at: float, *, is_in_sight: bool) -> bool:
+        """Every chute that it could go down is gone, or has said since then that it is out of service.
+
+        That counts only while it is in sight, on its belt or at a chute. Or else its carrier may be dead.
+        """
 
         def is_out(chute: NodeId) -> bool:
             return self._chutes.is_out_of_service(chute, changed_at) or self.is_gone(chute)
 
         if row.proposed or not self._chutes.is_out_of_service(row.eject, changed_at):
             return False
-        return all(map(is_out, row.chutes)) or self._recall.is_refused(row, row.eject)
+        return (is_in_sight and all(map(is_out, row.chutes))) or self._recall.is_refused(row, row.eject)

@@ -112,7 +112,7 @@ class Delivery:
                 if not row.void:  # that ends its permits, and a late receipt still counts
                     self._ledger.write(replace(row, void=True))
                 yield from self._until_committed(row, lambda row: row.void)
-            tell(Outcome(ask.label.task, has_ended=row is None or not row.open))
+            tell(Outcome(ask.label.task, row is None or not row.open, row.eject if row else NOBODY))
 
         self._start(ask.label, steps, now, probe=True)
 
@@ -167,6 +167,8 @@ class Delivery:
             self._recorder.count("clearance_unknown_task" if row is None else "clearance_wrong_carrier")
             self._refuse(incarnation, request)
             return
+        if request.unused and row.deliverable:  # or else restarts would fill the row's list
+            row = self.recall.release(row, request.label.eject, request.unused)
         if row.deliverable and not self._director.is_welcome(row, request):
             chute = yield from self._director.chute_for(request)
             row = self._ledger.rows[row.task]

@@ -17,7 +17,7 @@ from skerry.model.permits import INCARNATIONS_MAX
 from skerry.model.ports import NodeContext
 from skerry.net.wire.messages import UnloadRequest
 
-_CHANGES_MAX = 32  # each restarts the carrier's timer, so they have to end
+_CHANGES_MAX = 32  # two chutes that each hold a permit would send a carrier to and fro for ever
 
 
 class Director:
@@ -72,6 +72,4 @@ class Director:
             return None
         if holders:
             return min(holders - {asker}, default=asker)
-        if is_worn_out:
-            return row.eject
         return self._chutes.best_for(row, asker, request.avoid, keep=row.origin == asker)

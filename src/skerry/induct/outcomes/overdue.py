@@ -5,7 +5,7 @@ The *carrier* is the robot that has the parcel. The parcel's state is in its row
     a parcel that is   becomes        when
     carried            overdue        its carrier is late, or its eject station has long been silent (`step`)
     overdue            carried        the eject station reports the carrier waiting, for a time (`on_report`)
-    overdue            void           it is very late, and the station reports it absent (`on_report`)
+    overdue            void           its lease is over, and the station reports it absent (`on_report`)
     overdue            void           or it stays unseen for as long as any line can take (`on_report`)
     void               carrier_lost   the station answers `Voided`, and no permit can have been used
     void               unconfirmed    the station answers `Voided`, but a permit may have been used
@@ -13,7 +13,7 @@ The *carrier* is the robot that has the parcel. The parcel's state is in its row
     overdue or void    unconfirmed    or it speaks, but settles nothing (`_end_unsettled`)
     on the belt        eject_down     likewise
     on the belt        chute_full     all its chutes are out of service (`_end_stranded`)
-    carried            void           likewise, and then chute_full in place of carrier_lost
+    carried            void           likewise, once a chute hears its carrier; then chute_full
     on the belt        no_robot       no robot fetches it (`HandoverControl.count_waiting`)
     void               unconfirmed    the station answers `Voided`, but its unloading is in doubt
     loading, in doubt  unconfirmed    the vehicle has not said for `give_up_s` that it has it, or is revoked
@@ -26,7 +26,7 @@ Only then is the eject station asked. Its `Voided` speaks for its present incarn
 may have used its permit and lost the receipt, unless it recorded the permit as unused. The carrier may be in
 false hands, so its word that it kept or rejected the parcel does not make that task `carrier_lost`.
 
-A carrier's timer begins anew when it is sent to another chute, and stands still while it has to wait for one.
+`carrier_leases.py` says for how long a carrier is waited for.
 
 Waiting counts against a parcel only while the ledger can commit. While a parcel is late or an eject station
 is silent, the sequencer tests that every second, and after a failed test all its waits begin anew. So that
@@ -40,21 +40,21 @@ from msgspec.structs import replace
 from skerry.induct.chutes.states import ChuteStates
 from skerry.induct.config import InductConfig
 from skerry.induct.loading.handover import HandoverControl
-from skerry.induct.outcomes.carrier_timer import ASK_AHEAD_S, CarrierTimer
+from skerry.induct.outcomes.carrier_leases import SUMMED_PATIENCES, CarrierLeases
+from skerry.induct.outcomes.carrier_timer import ASK_AHEAD_S
 from skerry.induct.outcomes.dead_ends import DeadEnds
 from skerry.induct.outcomes.eject_monitor import EjectMonitor, EjectProber
 from skerry.induct.outcomes.inherited_waits import InheritedWaits
 from skerry.induct.outcomes.permit_recall import PermitRecall
-from skerry.induct.outcomes.trip_allowances import TripAllowances
 from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
 from skerry.model import ledger_rows
 from skerry.model.ledger_rows import CarrierStatus, OutcomeKind, Row
-from skerry.model.next_door import ASK_NEXT_DOOR_S
-from skerry.model.node_names import NOBODY, NodeId, name_of
+from skerry.model.node_names import NOBODY, Kind, NodeId, kind_of, name_of
 from skerry.model.ports import Label, NodeContext
 from skerry.net.wire.messages import (
     TASKS_A_MESSAGE,
+    CarrierSeen,
     Inquiry,
     Recall,
     RelayQuestion,
@@ -70,7 +70,6 @@ _RECALL_S = 15.0  # for a void parcel's other chutes to release their permits
 _RETEST_S = 0.25  # or one test that falls into a change of generation would pass for a stall
 _STALL_S = 2.5  # a commit that takes longer is not merely held up by loss or by a change of generation
 _REVOKED_S = 15.0  # a robot that the plan lacks may be in a newer one, which takes this long to come
-_SUMMED_PATIENCES = 2  # after so many times `give_up_s` in all, a carrier's wait no longer begins anew
 _LONGEST_WAITS = 3  # a dead eject station, a line and a carrier's way back, each as long as it can be
 
 
@@ -100,19 +99,22 @@ class OverdueTracker:
         self._chutes = chutes
         if handover:
             chutes.forget_silences()
-        self._trips = TripAllowances(context, ledger, config)
-        self._last_floor = context.floor
         self._open: dict[str, float] = {}  # each with when its row last changed
-        self._timers: dict[str, CarrierTimer] = {}  # of carried parcels, and all of a retired station
         self._due = self._ticked_at = -inf
         self._tested_at = inf  # when the last test of the ledger began; infinite while none is needed
         self.eject_monitor = EjectMonitor(context, wire, self._ask)
         self._dead_ends = DeadEnds(chutes, self.eject_monitor, recall, config)
+        self._leases = CarrierLeases(context, ledger, config, self.eject_monitor, self._dead_ends)
+        self._trips, self._timers = self._leases.trips, self._leases.timers
         self._eject_prober = EjectProber(context, wire, self.eject_monitor) if handover else None
 
     @property
     def size(self) -> int:
         return len(self._timers)
+
+    @property
+    def held_up(self) -> int:
+        return self._leases.count_held_up()
 
     def open_rows(self) -> list[Row]:
         rows = self._ledger.rows
@@ -124,17 +126,7 @@ class OverdueTracker:
             self._open.pop(task, None)
             self._timers.pop(task, None)
             return
-        way, timer = (row.route.version, row.heading), self._timers.get(task)
-        is_new_trip = timer is None or (timer.way != way and not row.void)
-        if is_new_trip and (row.picked or self._ledger.owner != self._context.me):
-            self._timers[task] = timer = self._trips.first_timer(row, now)
-            timer.way = way
-            if (
-                row.picked and task not in self._open
-            ):  # an earlier sequencer may have seen a split or a detour
-                timer.void_from = max(timer.void_from, now + self._trips.away_s(row))
-                if self._context.floor.has(row.eject) and not self._trips.has_lost_its_carrier(row):
-                    timer.void_from = max(timer.void_from, self._trips.detour_late_at(row, now))
+        self._leases.on_change(row, now, is_inherited=task not in self._open)
         self._open[task] = now
         if self._is_void(task):
             self._send(row.eject, Void(self._label(row)))
@@ -148,13 +140,14 @@ class OverdueTracker:
             return self._due
         commits = self._tested_at <= now <= self._tested_at + _STALL_S
         tick_s, self._ticked_at = min(now - self._ticked_at, _TICK_S), now
-        self._count(tick_s, now, halted=halted, commits=commits)
+        self._leases.count(tick_s, now, halted=halted, commits=commits)
         self._end_lasting_doubts()
         if commits:
             self._end_unsettled(tick_s, now)
-        if self._ledger.in_touch and not self._ledger.disk_failing:
+        if self._can_decide:
             self._end_inherited(tick_s, now)
-            self._end_stranded()
+            for row in self.open_rows():
+                self._end_if_stranded(row, is_at_a_chute=False)
             in_vain = self._handover.count_waiting(tick_s, now, halted=halted) if self._handover else {}
             for task, kind in in_vain.items():
                 if task in self._open and not self._is_hearsay(kind, self._ledger.rows[task].eject):
@@ -166,15 +159,15 @@ class OverdueTracker:
                 robot = None if row.carrier == NOBODY else name_of(row.carrier)
                 self._recorder.event("overdue", task=row.task, robot=robot)
                 self._write_status(row, overdue=True, at_eject=row.carrier_status.at_eject)
-        wanted = {row.eject for row in rows}
+        wanted = {one for row in rows for one in self._leases.places(row)}
         wanted |= {one for row in rows if self._dead_ends.is_closed(row.eject) for one in row.chutes}
-        urgent = {row.eject for row in rows if self._is_late(row, now)}
+        urgent = {one for row in rows if self._is_late(row, now) for one in self._leases.places(row)}
         peers = self._ledger.peers
         unwitnessed_max_s = inf if peers else self._config.no_robot_s
         silent, wake = self.eject_monitor.step(
             now, wanted, urgent, peers, commits=commits, unwitnessed_max_s=unwitnessed_max_s
         )
-        is_waiting = any(timer.waited_s is not None for timer in self._timers.values())
+        is_waiting = self._leases.any_is_waiting
         self._test_ledger(now, needed=bool(urgent) or is_waiting or self.eject_monitor.is_counting_silence)
         for eject in silent:
             self._on_silence(eject, rows)
@@ -183,16 +176,8 @@ class OverdueTracker:
         return self._due
 
     def on_plan(self) -> None:
-        """Only a closed way puts a void off. What is known of the remaining eject stations stands."""
-        floor, now = self._context.floor, self._wire.now
-        closes_an_aisle, self._last_floor = floor.closes_a_way_of(self._last_floor), floor
-        soonest = self._trips.timer(0.0, now)
-        for row in self.open_rows():
-            if (timer := self._timers.get(row.task)) and self._trips.has_lost_its_carrier(row):
-                timer.overdue_at = min(timer.overdue_at, soonest.overdue_at)
-                timer.late_at = min(timer.late_at, soonest.late_at)
-            elif timer and closes_an_aisle and row.picked and floor.has(row.eject):
-                timer.late_at = max(timer.late_at, self._trips.detour_late_at(row, now))
+        """What is known of the remaining eject stations stands."""
+        self._leases.on_plan(self.open_rows(), self._wire.now)
         self.eject_monitor.forget(self._context.floor.removed - {row.eject for row in self.open_rows()})
         if self._eject_prober:
             self._eject_prober.on_plan(self._context)
@@ -202,36 +187,43 @@ class OverdueTracker:
             self.eject_monitor.watch(suspect.eject, suspect.silent_s)
 
     def on_heard(self, eject: NodeId, now: float, *, relayed: bool = False) -> None:
-        was_long = self.eject_monitor.silent_s(eject) >= ASK_NEXT_DOOR_S / 2
+        silent_s = self.eject_monitor.silent_s(eject)
         if self.eject_monitor.heard(eject, relayed=relayed):
             self._ask(eject, now)  # it may not be back for long
             if self._handover:
                 self._handover.withhold(eject, False)
                 self._chutes.note_silence(eject, False)
             for row in self.open_rows():
-                if row.eject == eject and (timer := self._timers.get(row.task)):
+                if (timer := self._timers.get(row.task)) and eject in self._leases.places(row):
                     timer.absent_since = inf
-                    if was_long and timer.missed_s < _SUMMED_PATIENCES * self._config.give_up_s:
-                        timer.void_from = max(timer.void_from, now + self._trips.next_door_s(row))
+                    if row.picked:
+                        self._leases.on_return(row, silent_s, now)
+
+    def on_sighting(self, seen: CarrierSeen, now: float) -> None:
+        row = self._ledger.rows.get(seen.task)
+        if not (row and row.open and row.picked and row.carrier in (NOBODY, seen.robot)):
+            return
+        if row.task in self._timers and not row.void:
+            self._renew(row, seen.station, now, is_on_time=self._dead_ends.has_to_wait(row))
+            if kind_of(seen.station) is Kind.EJECT and self._can_decide:
+                self._end_if_stranded(self._ledger.rows[row.task], is_at_a_chute=True)
 
     def on_report(self, eject: NodeId, incarnation: int, report: Report, now: float) -> None:
         for task in (*report.present, *report.absent, *report.unseen):
             row, timer = self._ledger.rows.get(task), self._timers.get(task)
-            if not (row and timer and row.open and row.eject == eject) or row.void:
+            if not (row and timer and row.open and eject in self._leases.places(row)) or row.void:
                 continue
-            timer.ignored_s, waited_s = 0.0, timer.waited_s or 0.0
-            if task in report.present and waited_s < self._config.standstill_max_s:  # or the chute is jammed
+            if is_its_chute := eject == row.eject:
+                timer.ignored_s = 0.0
+            if task in report.present and self._renew(row, eject, now, is_on_time=is_its_chute):
                 self._recorder.count("carrier_seen_waiting")
-                self._timers[task] = self._trips.timer(0.0, now)
-                self._timers[task].waited_s = waited_s
-                self._timers[task].void_from = max(self._timers[task].void_from, timer.void_from)
-                if row.carrier_status.overdue or not row.carrier_status.at_eject:
-                    self._write_status(row, overdue=False, at_eject=True)
-                continue
-            if task in report.unseen and timer.unseen_s < self._trips.line_s(row.eject, timer.stuck_s):
+            elif task in report.unseen and timer.unseen_s < self._trips.line_s(eject, timer.stuck_s):
                 timer.on_unseen(now, lift_is_late=report.lift_is_late)
-                continue
-            if timer.on_absent(incarnation, now):
+            elif (
+                is_its_chute
+                and timer.on_absent(incarnation, now)
+                and not self._leases.may_be_unheard(row, now)
+            ):
                 self._recorder.count("token_voided")
                 self._ledger.write(replace(row, void=True))
 
@@ -270,26 +262,23 @@ class OverdueTracker:
         elif not (self._handover and row.task in self._handover.doubts):
             self._end(row, OutcomeKind.INDUCT_RETIRED, "induct_retired")
 
-    def _count(self, tick_s: float, now: float, *, halted: bool, commits: bool) -> None:
-        """A chute that keeps restarting is never out of service, so a timer can't stand still for ever."""
-        config = self._config
-        for task, timer in self._timers.items():
-            row = self._ledger.rows.get(task)
-            waits = row is not None and row.picked and not row.void and self._dead_ends.has_to_wait(row)
-            if waits and timer.blocked_s < config.chute_full_s + config.standstill_max_s:
-                timer.stand_still(tick_s)
-            else:
-                timer.count(tick_s, now, config.standstill_max_s, halted=halted, commits=commits)
+    def _renew(self, row: Row, station: NodeId, now: float, *, is_on_time: bool) -> bool:
+        is_renewed = self._leases.on_sighting(row, station, now, is_on_time=is_on_time)
+        _, overdue, at_eject = row.carrier_status
+        if is_renewed and is_on_time and (overdue or (station == row.eject and not at_eject)):
+            self._write_status(row, overdue=False, at_eject=at_eject or station == row.eject)
+        return is_renewed
 
-    def _end_stranded(self) -> None:
-        for row in self.open_rows():
-            if not self._dead_ends.is_stranded(row, self._open[row.task]):
-                continue
-            if self._handover and row.task in self._handover.parcels:
-                self._end(row, OutcomeKind.CHUTE_FULL, "chute_full")
-            elif row.picked and not row.void:
-                self._recorder.count("token_voided")
-                self._ledger.write(replace(row, void=True, is_stranded=True))
+    def _end_if_stranded(self, row: Row, *, is_at_a_chute: bool) -> None:
+        is_on_the_belt = self._handover is not None and row.task in self._handover.parcels
+        is_in_sight = is_on_the_belt or is_at_a_chute
+        if not self._dead_ends.is_stranded(row, self._open[row.task], is_in_sight=is_in_sight):
+            return
+        if is_on_the_belt:
+            self._end(row, OutcomeKind.CHUTE_FULL, "chute_full")
+        elif row.picked and not row.void:
+            self._recorder.count("token_voided")
+            self._ledger.write(replace(row, void=True, is_stranded=True))
 
     def _is_hearsay(self, kind: OutcomeKind, eject: NodeId) -> bool:
         """Another station's report of a silence withholds a belt's head, but only this one's own ends it."""
@@ -325,8 +314,9 @@ class OverdueTracker:
                 continue
             timer = self._timers[row.task]
             timer.ignored_s += 0.0 if self.eject_monitor.is_silent(row.eject) else tick_s
-            is_ignored = timer.ignored_s >= _SUMMED_PATIENCES * self._config.give_up_s
-            if now >= timer.void_at and (is_ignored or timer.missed_s >= self._longest_s):
+            is_ignored = timer.ignored_s >= SUMMED_PATIENCES * self._config.give_up_s
+            is_too_old = (timer.age_s or 0.0) >= self._leases.renewable_s + self._longest_s / 2
+            if now >= timer.void_at and (is_ignored or is_too_old or timer.missed_s >= self._longest_s):
                 self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_eject_unhelpful")
 
     def _end_inherited(self, tick_s: float, now: float) -> None:
@@ -344,6 +334,10 @@ class OverdueTracker:
                 self._ledger.write(replace(row, void=True))
 
     @property
+    def _can_decide(self) -> bool:
+        return self._ledger.in_touch and not self._ledger.disk_failing
+
+    @property
     def _longest_s(self) -> float:
         return _LONGEST_WAITS * (self._config.give_up_s + self._config.standstill_max_s)
 
@@ -351,13 +345,7 @@ class OverdueTracker:
         if now > self._tested_at + _STALL_S:  # also after a pause of this station
             self._recorder.count("pursuit_waited_for_ledger")
             self.eject_monitor.begin_proofs_anew()
-            give_up_s = self._config.give_up_s
-            is_long = now >= self._tested_at + give_up_s
-            for task, timer in self._timers.items():
-                if is_long and not timer.away_s and (row := self._ledger.rows.get(task)):
-                    timer.away_s = self._trips.away_s(row)
-                if timer.missed_s < _SUMMED_PATIENCES * give_up_s:
-                    timer.void_from = now + max(give_up_s, timer.away_s)
+            self._leases.on_stall(now - self._tested_at, now)
         if not needed:
             self._tested_at = inf
         elif self._tested_at == inf or (now >= self._tested_at + _TICK_S and self._ledger.recommit_header()):
@@ -377,12 +365,13 @@ class OverdueTracker:
                     if all(map(self._dead_ends.is_gone, row.chutes)):
                         self._end(row, OutcomeKind.EJECT_DOWN, "eject_down")
                 elif (timer := self._timers.get(row.task)) and (row.carrier_status.overdue or not row.picked):
-                    may_go_on = len(row.chutes) > 1 and not row.holders and self._wire.now < timer.void_at
-                    if not may_go_on:
+                    has_a_chute = not (row.holders or all(map(self._dead_ends.is_gone, row.chutes)))
+                    if not has_a_chute or self._wire.now >= timer.void_at:
                         self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_eject_gone")
 
     def _ask(self, eject: NodeId, now: float) -> None:
-        late = [row for row in self.open_rows() if row.eject == eject and self._is_late(row, now)]
+        rows = (row for row in self.open_rows() if self._is_late(row, now))
+        late = [row for row in rows if eject in self._leases.places(row)]
         sought = [row for row in late if not self._is_void(row.task)]
         if handover := self._handover:  # the eject station may still have the receipt that an old disk lacks
             old = (row for row in self.open_rows() if handover.is_out_of_date(row.task) and not row.picked)
@@ -391,7 +380,7 @@ class OverdueTracker:
             some = {row.task: row.carrier for row in sought[first : first + TASKS_A_MESSAGE]}
             self._send(eject, Inquiry(self._ledger.owner, tuple(some), tuple(some.values())))
         for row in late:
-            if self._is_void(row.task):
+            if row.eject == eject and self._is_void(row.task):
                 self._send(eject, Void(self._label(row)))
 
     def _send(self, eject: NodeId, question: Inquiry | Void) -> None:

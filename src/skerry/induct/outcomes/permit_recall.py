@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import Row
 from skerry.model.node_names import NOBODY, NodeId
+from skerry.model.permits import UnloadPermits
 from skerry.model.ports import Label, Recorder
 from skerry.net.wire.messages import Recall, Released, Wire
 
@@ -35,9 +36,13 @@ class PermitRecall:
         self._answered_at = {old: at for old, at in self._answered_at.items() if now < at + _LATELY_S}
         if self._ledger.recovered and (row := self._ledger.rows.get(label.task)):
             self._answered_at[label] = now
-            if (later := row.with_released(label.eject, released.unused)) != row:
-                self._recorder.count("permit_released")
-                self._ledger.write(later)
+            self.release(row, label.eject, released.unused)
+
+    def release(self, row: Row, chute: NodeId, unused: UnloadPermits) -> Row:
+        if (later := row.with_released(chute, unused)) != row:
+            self._recorder.count("permit_released")
+            self._ledger.write(later)
+        return later
 
     def recall(self, task: str, keeper: NodeId = NOBODY) -> Generator[None, None, bool]:
         """Asks every holder but `keeper` to release its permits. False if one of them stays silent."""
@@ -72,7 +77,7 @@ class PermitRecall:
             and committed.is_free_to_change
         ):
             self._recorder.count("parcel_redirected_on_its_way")
-            self._ledger.write(replace(row.on_the_road(), route=replace(row.proposed, requires=row.requires)))
+            self._ledger.write(row.with_late_route(replace(row.proposed, requires=row.requires)))
 
     def open_proposed_route(self, task: str) -> Generator[None, None, bool]:
         """Ends once the route is open, or can't be opened. False if a silent holder is the reason."""

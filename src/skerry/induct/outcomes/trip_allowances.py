@@ -8,7 +8,7 @@ from skerry.ledger.replica import Replica
 from skerry.model import guard
 from skerry.model.layout.capacity import usual_pace
 from skerry.model.ledger_rows import Row
-from skerry.model.next_door import ASK_NEXT_DOOR_S, NEXT_DOOR_STAY_S, next_door
+from skerry.model.next_door import ASK_NEXT_DOOR_S, NEXT_DOOR_STAY_S, places_to_ask
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import LIFT_PATIENCE_S, NodeContext
 from skerry.net.dock import UNLOADING_TURN_S
@@ -36,18 +36,36 @@ class TripAllowances:
         # Being overdue says nothing of how long an earlier incarnation waited, since a silent eject station
         # makes a parcel overdue early.
         way_s = self.drive_s if row.origin == NOBODY and not row.route.is_late else self._onward_s
-        context, timer = self._context, self.timer(0.0 if row.carrier_status.at_eject else way_s(row), now)
+        return self._lease(row, 0.0 if row.carrier_status.at_eject else way_s(row), now)
+
+    def timer_from(self, station: NodeId, row: Row, now: float) -> CarrierTimer:
+        """For a carrier that is at this station now."""
+        floor = self._context.floor
+        has_a_way = station != row.eject and floor.has(station) and floor.has(row.eject)
+        return self._lease(row, self._between_s(row, station, row.eject) if has_a_way else 0.0, now)
+
+    def _lease(self, row: Row, drive_s: float, now: float) -> CarrierTimer:
+        context, timer = self._context, self.timer(drive_s, now)
         if row.heading.may_charge and not self.has_lost_its_carrier(row):
             top_up_s = guard.longest_top_up_s(context.floor, context.equipment.battery, len(context.robots))
             timer.void_from = timer.void_at + top_up_s
         return timer
 
-    def next_door_s(self, row: Row) -> float:
-        """The longest trip that its carrier may be making from a silent chute, to ask the way."""
+    def reach_s(self, row: Row) -> float:
+        """From its chute to any at which its carrier may ask the way, and back.
+
+        A robot that has lost its disk does that too, since it drives to the chute on the label.
+        """
         floor, chute = self._context.floor, row.eject
-        neighbours = next_door(floor, chute) if floor.has(chute) else ()
-        trips_s = (self._between_s(row, chute, one) + self._between_s(row, one, chute) for one in neighbours)
-        return (1 + _DETOUR_SHARE) * max(trips_s, default=0.0) + NEXT_DOOR_STAY_S
+        if not floor.has(chute) or self.has_lost_its_carrier(row):
+            return 0.0
+        places = places_to_ask(floor, chute, (*row.chutes, row.origin, row.told_chute, row.terms.eject)).near
+        trips_s = (self._between_s(row, chute, one) + self._between_s(row, one, chute) for one in places)
+        return max(trips_s, default=0.0)
+
+    def search_s(self, row: Row) -> float:
+        """For a carrier that has left a silent chute to come to one that answers, or back."""
+        return (1 + _DETOUR_SHARE) * max(self.reach_s(row), self._from_anywhere_s(row)) + NEXT_DOOR_STAY_S
 
     def _onward_s(self, row: Row) -> float:
         """To a chute that was not its first. Until it has been told of a redirect, a carrier may be on its
@@ -64,8 +82,8 @@ class TripAllowances:
         )
 
     def away_s(self, row: Row) -> float:
-        """The longest trip that its carrier may be making to ask about its task, with the grace of any."""
-        return self.timer(self.drive_s(row, to_ask=True), 0.0).late_at
+        """The longest trip that its carrier may be making, with the grace of any."""
+        return self.timer(max(self.drive_s(row, to_ask=True), self._from_anywhere_s(row)), 0.0).late_at
 
     def drive_s(self, row: Row, *, back: bool = False, to_ask: bool = False) -> float:
         """From its belt to its chute, or `back`. `to_ask`: from the chute to any induct station and back."""
@@ -81,12 +99,16 @@ class TripAllowances:
         return travel.from_induct_s(owner, chute, speed_m_s)
 
     def detour_late_at(self, row: Row, now: float) -> float:
+        return self.timer(self._from_anywhere_s(row), now).late_at
+
+    def _from_anywhere_s(self, row: Row) -> float:
         """No station knows where the carrier is, so this is enough to reach the chute from any cell."""
         floor, travel, speed_m_s = self._context.floor, self._context.travel, self._speed_m_s(row)
+        if not floor.has(row.eject) or self.has_lost_its_carrier(row):
+            return 0.0
         by_way_of = self._ledger.owner if floor.has(self._ledger.owner) else floor.induct_ids[0]
         there_s = travel.to_induct_s(floor.worst_start_for(by_way_of), by_way_of, speed_m_s)
-        on_s = travel.from_induct_s(by_way_of, floor.cell_of(row.eject), speed_m_s)
-        return self.timer(there_s + on_s, now).late_at
+        return there_s + travel.from_induct_s(by_way_of, floor.cell_of(row.eject), speed_m_s)
 
     def _speed_m_s(self, row: Row) -> float:
         others = (other for other in self._ledger.rows.values() if not self.has_lost_its_carrier(other))

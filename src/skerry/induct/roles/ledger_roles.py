@@ -39,7 +39,7 @@ from skerry.model.requests import NumberedOutcome, Query
 from skerry.model.strategy import Auctioneer
 from skerry.model.task_id import TaskId, parse_task
 from skerry.model.tasks import State, TaskRequest, TaskStatus
-from skerry.net.wire.messages import Wire
+from skerry.net.wire.messages import CarrierSeen, Wire
 
 _SORTED_ANEW = 512  # tasks, which is quicker than to look for them among all
 _HEARTBEAT_S = 5.0
@@ -203,6 +203,13 @@ class HeldLedger:
         elif self.ledger.owner_is_retired and now >= self.heartbeat_at:  # nobody else replaces its sequencer
             self.heartbeat_at = now + _HEARTBEAT_S
             self.ledger.watch_leader(now)
+
+    def on_carrier_seen(self, seen: CarrierSeen, now: float) -> None:
+        """The sequencer keeps the carriers' leases, and may be cut off from the station that hears one."""
+        if self.overdue_tracker:
+            self.overdue_tracker.on_sighting(seen, now)
+        elif (sequencer := self.ledger.sequencer) in self.ledger.peers:
+            self._wire.send(sequencer, seen)
 
     def track_overdue(self, now: float, halted: bool) -> float:
         return self.role.overdue_tracker.step(now, halted) if isinstance(self.role, Primary) else inf

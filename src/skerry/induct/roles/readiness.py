@@ -130,6 +130,7 @@ class Readiness:
         rows, knows_rows = self._tracked_rows(own), self.serving or self.retired
         carried = sum(row.picked or own.is_out_of_date(row.task) for row in rows)
         with_inherited = (row for held in self._held.values() for row in self._tracked_rows(held))
+        trackers = (held.overdue_tracker for held in self._held.values())
         phase = "lost" if _lacks_tasks(ledger) else "serving" if self.serving else "catching_up"
         return Health(
             ready=not obstacle,
@@ -141,6 +142,7 @@ class Readiness:
             waiting=len(rows) - carried if knows_rows else None,
             carried=carried if knows_rows else None,
             overdue=sum(row.carrier_status.overdue for row in with_inherited),
+            held_up=sum(one.held_up for one in trackers if one and not self.retired),
             unfetched=own.unfetched,
             blocked=own.blocked,
             fault=own.fault,

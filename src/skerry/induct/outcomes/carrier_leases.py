@@ -1,0 +1,153 @@
+"""For how long a sequencer believes in each carrier. `overdue.py` voids a token only after that time.
+
+A carrier's *lease* lasts for the drive to its chute, for a trip from there to ask the way, and for a grace.
+The sequencer does not work out why a robot is late. It goes by what it hears, and what it could have heard:
+
+    any station hears the carrier with its parcel, which is a *sighting*    the lease begins anew from there
+    a chute at which the carrier may be waiting is silent                   the lease does not run out
+    the sequencer may have missed a sighting, or a way has been closed      it lasts for a trip from anywhere
+
+A robot does its part by asking the way whenever it is held up (`robot/course.py`). It may be in false
+hands, and a station may fail again and again, so each of the three has a limit that nothing renews.
+"""
+
+from math import inf
+
+from skerry.induct.config import InductConfig
+from skerry.induct.outcomes.carrier_timer import ASK_AHEAD_S, CarrierTimer
+from skerry.induct.outcomes.dead_ends import DeadEnds
+from skerry.induct.outcomes.eject_monitor import EjectMonitor
+from skerry.induct.outcomes.trip_allowances import TripAllowances
+from skerry.ledger.replica import Replica
+from skerry.model.ledger_rows import Row
+from skerry.model.node_names import NodeId
+from skerry.model.ports import NodeContext
+
+SUMMED_PATIENCES = 2
+"""Once a carrier has been missed for so many times `give_up_s`, no silence or split extends its lease."""
+
+
+class CarrierLeases:
+    """Those of one ledger. `timers` also has one for each parcel on the belt of a retired station."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        ledger: Replica,
+        config: InductConfig,
+        monitor: EjectMonitor,
+        dead_ends: DeadEnds,
+    ) -> None:
+        self._context = context
+        self._ledger = ledger
+        self._config = config
+        self._monitor = monitor
+        self._dead_ends = dead_ends
+        self._last_floor = context.floor
+        self.trips = TripAllowances(context, ledger, config)
+        self.timers: dict[str, CarrierTimer] = {}
+
+    @property
+    def renewable_s(self) -> float:
+        """From a carrier's first sighting: for a chute that is full, a charger's queue and a jammed gate."""
+        return self._config.chute_full_s + 2 * self._config.standstill_max_s
+
+    @property
+    def any_is_waiting(self) -> bool:
+        return any((timer.waited_s or 0.0) >= ASK_AHEAD_S for timer in self.timers.values())
+
+    def count_held_up(self) -> int:
+        """Carriers that are not overdue, since they are heard, but have long been kept from unloading."""
+        rows, long_s = self._ledger.rows, self._config.withhold_s
+        held = (rows[task] for task, timer in self.timers.items() if timer.held_s >= long_s and task in rows)
+        return sum(not row.carrier_status.overdue for row in held)
+
+    def places(self, row: Row) -> set[NodeId]:
+        """The chutes at which its carrier may be waiting: it may not have heard that it was sent on."""
+        if not row.picked or row.carrier_status.at_eject or row.eject in row.holders:
+            return {row.eject}
+        return {row.eject, *filter(self._context.floor.has, (row.origin, row.told_chute))}
+
+    def on_change(self, row: Row, now: float, *, is_inherited: bool) -> None:
+        way, timer = (row.route.version, row.heading), self.timers.get(row.task)
+        if timer is None and (row.picked or self._ledger.owner != self._context.me):
+            self.timers[row.task] = timer = self.trips.first_timer(row, now)
+            timer.way = way
+            if row.picked and is_inherited:
+                timer.extend(now + self.trips.away_s(row))
+        elif timer and timer.way != way and not row.void:
+            is_for_another_chute = timer.way[0] != way[0] or timer.way[1].eject != row.eject
+            timer.way, timer.reach_s = way, None
+            timer.waited_s = None if is_for_another_chute else timer.waited_s
+            self._renew(timer, self.trips.first_timer(row, now), is_on_time=True)
+        if timer and row.rejected:
+            timer.renewed_until = -inf
+
+    def on_sighting(self, row: Row, station: NodeId, now: float, *, is_on_time: bool) -> bool:
+        """True if that has renewed the lease. `is_on_time`: the carrier waits where it should."""
+        timer = self.timers[row.task]
+        timer.waited_s = timer.waited_s or 0.0
+        return self._renew(timer, self.trips.timer_from(station, row, now), is_on_time=is_on_time)
+
+    def on_return(self, row: Row, silent_s: float, now: float) -> None:
+        """Of one of its places from a silence. A short one is within the grace of any lease."""
+        timer, config = self.timers[row.task], self._config
+        if silent_s >= min(config.overdue_s, config.grace_s / 4) and timer.missed_s < self._summed_patience_s:
+            timer.extend(now + self.trips.search_s(row))
+
+    def on_stall(self, stalled_s: float, now: float) -> None:
+        """The ledger has committed nothing for so long."""
+        give_up_s = self._config.give_up_s
+        for task, timer in self.timers.items():
+            if stalled_s >= give_up_s and not timer.away_s and (row := self._ledger.rows.get(task)):
+                timer.away_s = self.trips.away_s(row)
+            if timer.missed_s < self._summed_patience_s:
+                timer.extend(now + max(give_up_s, timer.away_s, timer.reach_s or 0.0))
+
+    def on_plan(self, rows: list[Row], now: float) -> None:
+        floor = self._context.floor
+        closes_an_aisle, self._last_floor = floor.closes_a_way_of(self._last_floor), floor
+        soonest = self.trips.timer(0.0, now)
+        for row in rows:
+            if (timer := self.timers.get(row.task)) is None:
+                continue
+            timer.reach_s = None
+            if self.trips.has_lost_its_carrier(row):
+                timer.overdue_at = min(timer.overdue_at, soonest.overdue_at)
+                timer.late_at = min(timer.late_at, soonest.late_at)
+            elif closes_an_aisle and row.picked and floor.has(row.eject):
+                timer.late_at = max(timer.late_at, self.trips.detour_late_at(row, now))
+
+    def count(self, tick_s: float, now: float, *, halted: bool, commits: bool) -> None:
+        for task, timer in self.timers.items():
+            timer.count(tick_s, now, self._config.standstill_max_s, halted=halted, commits=commits)
+            if (row := self._ledger.rows.get(task)) is None or not row.picked:
+                continue
+            if timer.age_s is not None and self._ledger.in_touch:
+                timer.count_wait(tick_s, has_to_wait=self._dead_ends.has_to_wait(row))
+            if timer.reach_s is None and now >= timer.overdue_at:  # it takes a search of the floor
+                timer.reach_s = self.trips.reach_s(row)
+
+    def may_be_unheard(self, row: Row, now: float) -> bool:
+        """Whether its carrier, which is not at its chute, may be waiting at one that can't say so.
+
+        One that has not been told of a redirect is waited for until it has been to an induct station to ask.
+        """
+        timer, others = self.timers[row.task], self.places(row) - {row.eject}
+        if row.told_chute in others:
+            is_hidden = self._monitor.is_silent(row.told_chute) or timer.was_just_unseen(now)
+            return is_hidden and timer.missed_s < self._summed_patience_s + self.trips.away_s(row)
+        return any(self._monitor.is_silent(one) and not self._dead_ends.is_gone(one) for one in others) and (
+            timer.missed_s < self._summed_patience_s
+        )
+
+    @property
+    def _summed_patience_s(self) -> float:
+        return SUMMED_PATIENCES * self._config.give_up_s
+
+    def _renew(self, timer: CarrierTimer, fresh: CarrierTimer, *, is_on_time: bool) -> bool:
+        is_jammed = (timer.waited_s or 0.0) >= self._config.standstill_max_s
+        if is_jammed or (timer.age_s or 0.0) >= self.renewable_s:
+            return False
+        timer.renew(fresh, is_on_time=is_on_time)
+        return True

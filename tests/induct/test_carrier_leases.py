@@ -1,0 +1,188 @@
+"""A carrier is given up only once nobody has heard it for long, at any place where it could be heard."""
+
+import math
+
+import pytest
+
+from skerry.api_schema import Station
+from skerry.client.site_problems import problems_of
+from skerry.model.floor import Floor
+from skerry.model.tasks import StatusCode
+from tests.induct.chute_site import FAR, MIDDLE, NEAR, ChuteSite
+from tests.induct.fake_site import HOME
+
+ROW_OF_TWELVE = "S." * 12
+
+
+def on_its_way(*ejects, **more):
+    site = ChuteSite(**more)
+    site.sort("p", *ejects)
+    site.run(5)
+    return site
+
+
+def two_chutes(apart_m):
+    return "S" + "." * apart_m + "S"
+
+
+def redirect(site, chute):
+    assert site.ask(HOME, "redirect", "p", chute).code is StatusCode.OK
+
+
+def goes_down(site, within_s):
+    site.run(within_s, until=lambda: site.delivered or site.rejected)
+    site.run(2)
+    assert site.outcome("p") == "delivered"
+    return site.went_down("p")
+
+
+@pytest.mark.parametrize("chute_full_s", [120, 600])
+@pytest.mark.parametrize("dies_after_s", [0, 60])
+def test_a_full_chute_does_not_hide_a_dead_carrier(dies_after_s, chute_full_s):
+    site = on_its_way(NEAR, chute_full_s=chute_full_s)
+    site.fill(NEAR)
+    site.run(dies_after_s)
+    site.crash(0)
+    site.run(100 if dies_after_s else 45)
+    assert site.status("p").overdue
+    site.run(260)
+    assert site.outcome("p") == "carrier_lost"
+
+
+@pytest.mark.parametrize("cut", [[NEAR], [NEAR, MIDDLE]])
+def test_a_redirect_reaches_a_carrier_whose_only_chute_is_unplugged(cut):
+    site = on_its_way(NEAR)
+    site.cut.update(cut)
+    redirect(site, FAR)
+    assert goes_down(site, 200) == FAR
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_it_does_so_at_an_induct_station_if_all_the_neighbours_are_unplugged_too(restarts):
+    site = on_its_way(NEAR, chutes=ROW_OF_TWELVE)
+    site.cut.update(range(NEAR, NEAR + 6))
+    redirect(site, NEAR + 10)
+    redirect(site, NEAR + 11)
+    if restarts:
+        site.restart(HOME)
+    assert goes_down(site, 600) == NEAR + 11
+
+
+@pytest.mark.parametrize("dead", [[], [NEAR]])
+def test_a_redirect_reaches_a_carrier_whose_only_chute_has_been_removed(dead):
+    site = on_its_way(FAR, late=dead)
+    redirect(site, MIDDLE)
+    site.crash(FAR)
+    floor = site.floor
+    site.floor = Floor(floor.free, floor.inducts, floor.ejects, floor.cell_m, removed=[FAR])
+    for node in list(site.nodes):
+        site.restart(node)
+    assert goes_down(site, 60) == MIDDLE
+
+
+@pytest.mark.parametrize("down_s", [14, 25])
+def test_a_carrier_that_has_left_a_restarting_chute_has_time_to_reach_the_next(down_s):
+    site = on_its_way(NEAR, MIDDLE, trip_m=300, chutes=two_chutes(400))
+    site.run(144.5)
+    site.crash(NEAR, for_s=down_s)
+    assert goes_down(site, 300) == MIDDLE
+
+
+@pytest.mark.parametrize("apart_m", [220, 600])
+def test_a_carrier_that_has_lost_its_disk_has_time_to_be_sent_on_again(apart_m):
+    site = on_its_way(NEAR, MIDDLE, chutes=two_chutes(apart_m))
+    site.fill(NEAR)
+    for sent_on in (1, 2):
+        site.run(apart_m, until=lambda sent_on=sent_on: site.counts["robot_changed_chute"] == sent_on)
+        site.run(apart_m / 2 - 5)
+        site.vehicles[0].cell = site.floor.cell_of(MIDDLE) - 10
+        site.restart(0, "empty")
+    assert goes_down(site, 2 * apart_m) == MIDDLE
+
+
+def test_a_sighting_counts_though_only_the_mirrors_hear_of_it():
+    site = on_its_way(NEAR, MIDDLE, inducts=6, chutes=two_chutes(100))
+    site.parted.add(frozenset((HOME, NEAR)))
+    site.fill(NEAR)
+    for _ in range(30):
+        site.run(30)
+        site.restart(0, "empty")
+    assert goes_down(site, 100) == MIDDLE
+
+
+@pytest.mark.parametrize("fault", ["dead", "unplugged"])
+def test_a_carrier_reaches_its_other_chute_though_all_its_neighbours_have_failed(fault):
+    site = on_its_way(NEAR, NEAR + 9, chutes=ROW_OF_TWELVE)
+    for chute in range(NEAR, NEAR + 9):
+        site.crash(chute) if fault == "dead" else site.cut.add(chute)
+    assert goes_down(site, 120) == NEAR + 9
+
+
+def test_it_goes_past_dead_neighbours_to_learn_of_a_redirect():
+    site = on_its_way(NEAR, chutes=ROW_OF_TWELVE)
+    for chute in range(NEAR, NEAR + 7):
+        site.crash(chute)
+    redirect(site, NEAR + 10)
+    assert goes_down(site, 200) == NEAR + 10
+
+
+def test_a_task_ends_in_time_if_all_its_chutes_are_dead_though_its_carrier_is_heard_next_door():
+    site = on_its_way(NEAR, FAR)
+    site.crash(NEAR)
+    site.crash(FAR)
+    site.run(310)
+    assert site.outcome("p") == "unconfirmed"
+
+
+@pytest.mark.parametrize("is_sent_to_and_fro", [False, True])
+def test_no_sighting_renews_a_lease_beyond_its_limit(is_sent_to_and_fro):
+    limits = {"chute_full_s": 60.0, "standstill_max_s": 100.0, "give_up_s": 28.0, "grace_s": 10.0}
+    site = on_its_way(NEAR, MIDDLE, chutes=two_chutes(30), **limits)
+    site.fill(NEAR)
+    while not site.row().void and site.now < 420:
+        site.run(11)
+        if not is_sent_to_and_fro:
+            site.restart(0, "empty")
+        elif site.vehicles[0].goal is not None and site.vehicles[0].deck:
+            site.fill(chute := site.floor.station_at(site.vehicles[0].goal))
+            site.empty(NEAR + MIDDLE - chute)
+    site.run(20)
+    assert (site.outcome("p"), site.row().void, site.delivered) == ("carrier_lost", True, [])
+
+
+def test_a_carrier_that_never_heard_that_it_was_sent_on_is_waited_for():
+    site = on_its_way(NEAR, FAR, give_up_s=100.0, grace_s=10.0)
+    site.fill(NEAR)
+    site.crash(MIDDLE)
+    site.fate = lambda at: math.inf if site.counts["chute_changed_on_the_way"] and at.to == NEAR else 0.0
+    site.run(20, until=lambda: site.counts["chute_changed_on_the_way"])
+    site.run(0.5)
+    site.heal()
+    site.cut.add(NEAR)
+    assert goes_down(site, 200) == FAR
+
+
+def test_a_carrier_that_a_jammed_chute_keeps_is_a_problem_though_it_is_not_overdue():
+    site = ChuteSite()
+    site.hold_with_a_permit("p", NEAR)
+    assert site.get(HOME, "health").held_up == 0
+    site.run(100)
+    health = site.get(HOME, "health")
+    station = Station(name="induct-0", phase="serving", ready=True, held_up=health.held_up)
+    [problem] = problems_of([station], [], [])
+    assert (health.overdue, problem.text) == (0, "has 1 parcel that a robot has long been waiting to unload")
+    site.free_the_gate()
+    site.run(5)
+    assert site.get(HOME, "health").held_up == 0
+
+
+def test_changes_of_chute_on_the_belt_do_not_keep_a_carrier_from_its_overflow():
+    site = ChuteSite(late=[0])
+    site.sort("p", NEAR, overflow=FAR)
+    for full in (True, False) * 20:
+        site.fill(NEAR, full=full)
+        site.run(0.5)
+    site.start(0)
+    site.run(5)
+    site.fill(NEAR)
+    assert goes_down(site, 30) == FAR
