@@ -73,11 +73,10 @@ class AdvertTable(AdvertStore):
         self._chargers = chargers = chargers_of(floor)
         self._stations, self._chutes = len(floor.inducts), len(floor.ejects)
         targets = [*range(_FIRST_INDUCT, _FIRST_INDUCT + self._stations), *chargers.cells]
-        targets += chargers.standby.values()
-        self._first_standby = FIRST_CHARGER + len(chargers.cells)
+        self._first_standby = chargers.first_standby
         stations = [chargers.station_of.get(target, _FIRST_INDUCT - 1) for target in targets]
         self._numbers = array("h", [station - _FIRST_INDUCT for station in stations])
-        """For each dock, each charger and each place to stand by, its station's number."""
+        """For each dock and each charger, its station's number."""
         self._demanded_s = array("d", [0.0]) * self._stations
         self._is_near = bytearray(self._stations)
         self._nearest: Sequence[NodeId] = ()
@@ -198,10 +197,11 @@ class AdvertTable(AdvertStore):
             return size == _UNUSABLE_BYTES and self._weigh_blocked_chute(data, at, logical_now_s)
         if self._number_of(source) < 0:
             return False
+        if source >= self._first_standby:
+            is_advice = _HEAD_BYTES < size <= _MOST_ADVICE_BYTES and (size - _HEAD_BYTES) % _MOVE_BYTES == 0
+            return is_advice and self._weigh_advice(data, at, end, logical_now_s)
         if size == _DEMAND_BYTES and source < FIRST_CHARGER:
             return self._weigh_demand(source, data, at, logical_now_s)
-        if _HEAD_BYTES < size <= _MOST_ADVICE_BYTES and (size - _HEAD_BYTES) % _MOVE_BYTES == 0:
-            return source >= self._first_standby and self._weigh_advice(data, at, end, logical_now_s)
         return size == _UNUSABLE_BYTES and self._weigh_unusable(source, data, at, logical_now_s)
 
     def _weigh_intent(self, data: bytes, at: int, row: int, logical_now_s: float) -> bool:
@@ -303,6 +303,8 @@ class AdvertTable(AdvertStore):
         return number >= 0 and self._is_near[number] > 0
 
     def _number_of(self, target: Target) -> int:
+        if target >= self._first_standby:
+            return self._numbers[NOBODY - 1 - target] if target < NOBODY else -1
         if target >= FIRST_CHARGER:
             place = self._stations + target - FIRST_CHARGER
             return self._numbers[place] if place < len(self._numbers) else -1
