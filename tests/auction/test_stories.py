@@ -590,3 +590,31 @@ def test_one_that_gets_free_does_not_turn_straight_back_to_where_it_stalled() ->
     other.participant.close("b", other.now)
     rig.run(3)
     assert robot.participant.goal == INDUCT
+
+
+def test_the_fleet_hears_of_a_parcel_that_goes_from_one_docked_robot_to_the_next() -> None:
+    """As it does while the station's disk fails, so that no loading can begin."""
+    rig = hall(*[0] * 8, halted=False)
+    station = rig.members[INDUCT]
+    for robot in range(8):
+        rig.offer("a")
+        assert station.participant.award([robot], station.now) == ("a", robot)
+        station.wake = 0.0
+        rig.run(0.25)
+    assert rig.agreed() == {"a": 7}
+
+
+def test_a_lone_robot_whose_clock_is_ahead_is_soon_followed() -> None:
+    """It may be the only bridge between two islands, which then have two seconds to agree."""
+    for seed in range(8):
+        rig = hall(*range(10, 20), seed=seed)
+        rig.split([0])
+        rig.offer("a")
+        rig.run(10)
+        lone, station = rig.members[0], rig.members[INDUCT]
+        ahead, behind = lone.participant._gossip.clock, station.participant._gossip.clock
+        ahead.catch_up(ahead.at(lone.now) + 100, lone.now)
+        rig.run(15)
+        rig.split([])
+        rig.run(0.15)
+        assert behind.at(station.now) > ahead.at(lone.now) - 1

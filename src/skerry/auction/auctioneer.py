@@ -63,7 +63,7 @@ class _Parcel:
     rank_s: float
     requires: int
     awarded: NodeId | None = None
-    untold_until: float = -inf  # the fleet hears nothing of its award before this
+    untold_until: float = inf  # the fleet hears nothing of its first award before this
     unlisted_key: int | None = None
     reranked: bool = False  # since it was listed
 
@@ -209,7 +209,7 @@ class DefaultAuctioneer:
         )
         moved = [] if self.claimant(task) == robot else self._bids.first_claim(robot)
         parcel = self._parcels[task]
-        parcel.awarded, parcel.untold_until = robot, now + _UNTOLD_AWARD_S
+        parcel.awarded, parcel.untold_until = robot, min(parcel.untold_until, now + _UNTOLD_AWARD_S)
         self._list_at = min(self._list_at, parcel.untold_until)
         self._demand.on_served(robot, logical_now_s)
         if listed := self._slots.listed.get(task):
