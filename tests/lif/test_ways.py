@@ -197,3 +197,17 @@ def test_on_a_dense_mesh_a_vehicle_keeps_others_only_from_the_cells_near_it(pitc
         floor.apart_m(cell, other) for cell, others in floor.ground.touching.items() for other in others
     ]
     assert 0 < max(apart_m) < 2
+
+
+def test_no_robot_parks_in_the_only_way_out_of_a_corner():
+    sketch = Sketch()
+    nodes = {(x, y): sketch.node(complex(x, y)) for x, y in product(range(16), range(10))}
+    for (x, y), node in nodes.items():
+        for to in sorted(nodes.keys() & {(x - 1, y), (x, y - 1)}):
+            sketch.track(node, nodes[to], both_ways=(x, y) != (1, 0))
+    sketch.station(nodes[12, 2], "pick")
+    sketch.station(nodes[12, 7], "drop")
+    floor = sketch.floor()
+    (corner,) = cells(floor, nodes[0, 0])
+    (way_out,) = np.flatnonzero(floor.steps_from(corner) == 1)
+    assert way_out not in derive_layout(floor, 1, 1).parking

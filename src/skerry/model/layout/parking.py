@@ -18,9 +18,8 @@ def find_parking(road: Road, busy: Mask) -> list[Spot]:
     if floor.parking:
         return _out_of_the_way(road, stands)
     spots = spots_in(by_a_wide_aisle(road) & ~road.grown(busy))
-    return _out_of_the_way(
-        road, stands + [spot for spot in spots if floor.marks.item(road.cell(spot)) == PLAIN]
-    )
+    plain = [spot for spot in spots if floor.marks.item(road.cell(spot)) == PLAIN]
+    return _out_of_the_way(road, stands + [spot for spot in plain if not _is_an_only_way_out(road, spot)])
 
 
 def by_a_wide_aisle(road: Road) -> Mask:
@@ -40,6 +39,15 @@ def by_a_wide_aisle(road: Road) -> Mask:
 
 def _out_of_the_way(road: Road, spots: list[Spot]) -> list[Spot]:
     return [spot for spot in spots if not road.is_in_the_way(spot)] if road.ground.touching else spots
+
+
+def _is_an_only_way_out(road: Road, spot: Spot) -> bool:
+    """A robot that parked there would shut in the one on a neighbouring spot."""
+    return any(
+        [goal for goal in road.around(other) if road.has[goal] and road.may_move(other, goal)] == [spot]
+        for other in road.around(spot)
+        if road.has[other]
+    )
 
 
 def _is_at_the_side_of_a_mesh(road: Road, spot: Spot) -> bool:
