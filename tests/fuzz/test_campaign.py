@@ -99,19 +99,25 @@ def test_central_is_fuzzed_without_a_site_operator_since_its_link_carries_no_pla
         (["no outcome", "lost"], ["no outcome"], False, False),
     ],
 )
+@pytest.mark.parametrize("is_replayed", [False, True])
 def test_open_tasks_are_counted_apart_only_if_central_leaves_some_too(
-    monkeypatch, clauses, central_clauses, central_settles, apart
+    monkeypatch, tmp_path, is_replayed, clauses, central_clauses, central_settles, apart
 ):
-    def trial(seed, strategy, **_):
+    def trial(seed, strategy, *_, **__):
         found, settled = (clauses, False) if strategy is STRATEGY else (central_clauses, central_settles)
         return Trial(seed, [Failure(clause, "a story") for clause in found], {}, {}, 1.0, 1.0, settled)
 
     module = import_module("skerry_testbed.fuzz.campaign")
     monkeypatch.setattr(module, "run_trial", trial)
     monkeypatch.setattr(module, "Pool", lambda *_: ThreadPool(1))
-    result = CliRunner().invoke(skerry, ["fuzz", "--seeds", "1"])
-    assert result.exit_code == 1
-    assert "seed 0: a story" in result.output and "0 of 1 seeds passed" in result.output
+    monkeypatch.setattr(import_module("skerry_testbed.cli.fuzz"), "run_trial", trial)
+    monkeypatch.setattr(import_module("skerry_testbed.cli.fuzz"), "seal", lambda out: None)
+    which = ["--seed", "0", "--out", str(tmp_path)] if is_replayed else ["--seeds", "1"]
+    result = CliRunner().invoke(skerry, ["fuzz", *which])
+    assert result.exit_code == 1 and ("FAILED" in result.output) != apart
+    assert (
+        "seed 0" * (not is_replayed) + ": a story"
+    ) in result.output and "0 of 1 seeds passed" in result.output
     assert ("1 more left tasks open" in result.output) == apart
 
 

@@ -10,6 +10,7 @@ from skerry.model.errors import BadInput
 from skerry.strategies import DEFAULT
 from skerry_testbed.baselines.central import any_strategy
 from skerry_testbed.fuzz import CampaignTotals, campaign, run_trial
+from skerry_testbed.fuzz.campaign import followed_up
 from skerry_testbed.fuzz.chute_cases import with_chutes
 from skerry_testbed.fuzz.evacuation_operator import with_evacuations
 from skerry_testbed.fuzz.harsh_cases import with_harsh_cases
@@ -98,10 +99,12 @@ def fuzz(
             run_folder.clear(out)
             trial = run_trial(seed, chosen, out, not fixed_site, not no_late_copies, run_on)
             seal(out)
+        if not run_on:
+            trial = followed_up(trial, strategy, not fixed_site, not no_late_copies)
         tally.add(trial)
     click.echo("\n".join(tally.lines()))
     if seed is not None:
-        for failure in trial.failures:
-            click.echo(f"FAILED: {failure.story}")
+        for failure in trial.later_failures or trial.failures:
+            click.echo(f"{'OPEN WITH CENTRAL TOO' if trial.beyond_central else 'FAILED'}: {failure.story}")
         click.echo(f"To read what happened: skerry history {out}")
     sys.exit(1 if tally.broken else 3 if tally.failed else 0)

@@ -85,15 +85,21 @@ def campaign(
 def _run(strategy: str, site_changes: bool, late_copies: bool, seed: int) -> Trial:
     try:
         trial = run_trial(seed, any_strategy(strategy), site_changes=site_changes, late_copies=late_copies)
-        if trial.overran and not trial.ran_on:
-            longer = run_trial(seed, any_strategy(strategy), None, site_changes, late_copies, run_on=True)
-            if longer.failures:
-                return replace(trial, later_failures=longer.failures)
-        if strategy == CENTRAL.name or {failure.clause for failure in trial.failures} != {"no outcome"}:
-            return trial
-        central = run_trial(seed, CENTRAL, site_changes=site_changes, late_copies=late_copies)
-        raised = any(failure.clause == "exception" for failure in central.failures)
-        return replace(trial, beyond_central=not (central.settled or raised))
+        return followed_up(trial, strategy, site_changes, late_copies)
     except Exception as error:
         error.add_note(f"in fuzz seed {seed}")
         raise
+
+
+def followed_up(trial: Trial, strategy: str, site_changes: bool, late_copies: bool) -> Trial:
+    """If it has left tasks open, this finds out whether they ever end, and whether `central` does better."""
+    seed = trial.seed
+    if trial.overran and not trial.ran_on:
+        longer = run_trial(seed, any_strategy(strategy), None, site_changes, late_copies, run_on=True)
+        if longer.failures:
+            return replace(trial, later_failures=longer.failures)
+    if strategy == CENTRAL.name or {failure.clause for failure in trial.failures} != {"no outcome"}:
+        return trial
+    central = run_trial(seed, CENTRAL, site_changes=site_changes, late_copies=late_copies)
+    raised = any(failure.clause == "exception" for failure in central.failures)
+    return replace(trial, beyond_central=not (central.settled or raised))
