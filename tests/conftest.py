@@ -1,4 +1,4 @@
-"""No test may depend on speed, so Hypothesis is given no deadline and no check for slowness."""
+"""No test may depend on speed or chance, so Hypothesis has no deadline, and draws fixed examples."""
 
 import os
 
@@ -9,8 +9,10 @@ import skerry
 import skerry_testbed
 from skerry.compiled import COMPILED, SWITCH
 
-settings.register_profile("any speed", deadline=None, suppress_health_check=[HealthCheck.too_slow])
-settings.load_profile("any speed")
+settings.register_profile(
+    "repeatable", deadline=None, derandomize=True, suppress_health_check=[HealthCheck.too_slow]
+)
+settings.load_profile("repeatable")
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
