@@ -30,7 +30,7 @@ READY, WELCOME, LEAVING, ASK_TOKEN, GRANT, ARRIVED, HOLD = 1, 2, 3, 4, 5, 6, 7
 DROPPED, RECEIPT_COMMITTED, REJECTED, ASK_OUTCOME, OUTCOME = 9, 10, 13, 14, 15
 
 _HEADER = struct.Struct("<HHBBQQQ")  # sender, addressee, format, kind, incarnation, ticket, counter
-_FORMAT = 3
+_FORMAT = 4
 _MESSAGE, _CHALLENGE = 0, 1
 _TAG_BYTES = 16
 _INTERLOCK = b"interlock"
@@ -54,9 +54,9 @@ def read_grant(datagram: bytes) -> dict[str, str] | None:
     sender, addressee, version, kind, *_ = _HEADER.unpack_from(datagram)
     body = datagram[_HEADER.size : -_TAG_BYTES]
     is_to_a_robot = addressee < _FIRST_ID["induct"] <= sender
-    if not (is_to_a_robot and (version, kind) == (_FORMAT, _MESSAGE) and body[:2] == bytes([0x93, GRANT])):
+    if not (is_to_a_robot and (version, kind) == (_FORMAT, _MESSAGE) and body[:2] == bytes([0x95, GRANT])):
         return None
-    _, uid, token = msgpack.decode(body)
+    _, uid, token, *_ = msgpack.decode(body)
     return {"robot": f"robot-{addressee}", "uid": uid, "token": token}
 
 

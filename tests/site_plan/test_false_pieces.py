@@ -138,7 +138,7 @@ def test_an_unsealed_plan_is_read_but_not_passed_on_and_its_sealed_successor_is(
     downloads.resume(old.digest)
     assert downloads.add(Piece(old.digest, 0, 1, old.data)) is None
     resigned = SignedPlan.sign(successor(draft_of(old.plan), [old.plan]), KEY)
-    assert describe(old.plan, resigned.plan) == ["sign the plan in format 3"]
+    assert describe(old.plan, resigned.plan) == ["sign the plan in format 4"]
     robot, station = nodes(("robot-0", old), ("eject-0", resigned))
     robot.say(station, "hello")
     assert robot.plan == resigned
