@@ -33,6 +33,7 @@ from tests.checker.test_undeliverable import (
 )
 
 AGREED_S, READ_S = 20, 60
+BLIND_BELT = Note(INDUCT, "blind_belt", {}, t=0)
 
 
 def fault(kind: str, start: float, end: float, robot: int = 0) -> tuple[Event, Event]:
@@ -56,7 +57,7 @@ def unloading(*events: Event) -> Broken:
         paused(0, 21, 59),
         fault("lift_fails", 21, 100),
         fault("signals_lost", 19, 100),
-        (*crashed(0, 21, 22, "empty"), *fault("deck_file_lost", 21, 21.001)),
+        (BLIND_BELT, *crashed(0, 21, 22, "empty"), *fault("deck_file_lost", 21, 21.001)),
     ],
 )
 def test_a_vehicle_that_cannot_tell_excuses_it(events: tuple[Event, ...]) -> None:
@@ -77,6 +78,12 @@ def test_a_vehicle_that_cannot_tell_excuses_it(events: tuple[Event, ...]) -> Non
 def test_nothing_else_does(events: tuple[Event, ...]) -> None:
     assert loading(*events) == UNCONFIRMED | FETCHABLE
     assert unloading(*events) == UNCONFIRMED
+
+
+@pytest.mark.parametrize("kind", ["deck_file_lost", "no_sensor"])
+def test_a_vehicle_needs_no_record_of_a_loading_whose_parcel_the_belt_sees(kind: str) -> None:
+    """Bug 1142."""
+    assert loading(*crashed(0, 21, 22, "empty"), *fault(kind, 21, 21.001)) == UNCONFIRMED | FETCHABLE
 
 
 def test_a_loading_that_was_settled_excuses_nothing_unless_a_restart_has_reopened_it() -> None:
@@ -152,7 +159,7 @@ def test_a_vehicle_with_a_sensor_takes_up_a_lift_that_it_had_given_up_once_it_is
 
 
 def test_a_restart_without_a_sensor_excuses_only_a_pick_that_was_never_made() -> None:
-    restart = (*crashed(0, 21, 22), *fault("no_sensor", 21, 21.001))
+    restart = (BLIND_BELT, *crashed(0, 21, 22), *fault("no_sensor", 21, 21.001))
     assert loading(*restart) == set()
     assert (1, "unconfirmed") in loading(*restart, Handover("a", 0, "token", t=24))
     assert unloading(*restart) == UNCONFIRMED

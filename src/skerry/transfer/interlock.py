@@ -19,8 +19,9 @@ From `Go` until the vehicle says "moved" the transfer is in doubt: the parcel is
 counted as moved. If the hold has lapsed unused, the vehicle says "not moved".
 A captured robot could say that with the parcel aboard, so the station goes on ordering the same
 vehicle: a `Go` with a ticket renews the hold, and the vehicle comes back if it has driven off. A vehicle
-speaks only of holds that are on its disk, so one that has lost that is silent. A loading's hold is named
-by the station, after the task and the robot, so that it can still ask about it if it loses its own record.
+speaks only of holds that are on its disk, so one that has lost that is silent, unless the `Go` says that the
+parcel still waits on the belt. A loading's hold is named by the station, after the task and the robot, so
+that it can still ask about it if it loses its own record.
 The name needs the station's secret, so a robot can't claim a hold that it was never asked for.
 
 A recorded signal is worth nothing. The vehicle's answers repeat the station's random *nonce*, and the
@@ -91,7 +92,7 @@ class Go(Struct, frozen=True, tag=True, array_like=True):
     task: str = ""
     ticket: bytes = b""
     begun: bool = False  # the vehicle has once said `Begun`
-    is_waiting: bool = False  # it has not, and a sensor sees the parcel on the belt
+    is_waiting: bool = False  # it has lately told of no lift, and a sensor sees the parcel on the belt
 
 
 class Begun(Struct, frozen=True, tag=True, array_like=True):

@@ -62,6 +62,7 @@ class _Order:
     urgent_until: float = -inf  # the vehicle may be holding still for this `Go`
     expected_until: float = -inf  # it has lately said that it will come
     lifted_by: float = inf  # a lift that goes well is over by then
+    said_begun_at: float = -inf  # most lately
     said_moved_at: float = inf
     calls_back: bool = True  # otherwise its `Go` has no ticket, and so renews no hold
     was_unsensed: bool = False  # since the order, the gate has said that the parcel had not passed
@@ -142,10 +143,13 @@ class StationEnd:
         """No lift is under way, and a sensor sees the parcel where it was."""
         if (order := self.orders.get(task)) is None:
             return False
-        is_unbegun = not order.go.begun and order.state is not OrderState.MOVED
-        return (is_unbegun or self.now >= order.said_moved_at + _SENSOR_LAG_S) and self._monitor.is_waiting(
-            task
-        )
+        return (order.state is OrderState.MOVED or not order.go.begun) and self._is_seen_waiting(task, order)
+
+    def _is_seen_waiting(self, task: str, order: _Order) -> bool:
+        """By a sensor that has had time to show whatever lift the vehicle has told of."""
+        has_ended = order.state is OrderState.MOVED
+        shown_from = order.said_moved_at + _SENSOR_LAG_S if has_ended else order.said_begun_at + SLIDE_S
+        return self.now >= shown_from and self._monitor.is_waiting(task)
 
     def is_unseen(self, task: str) -> bool:
         """Whether the gate's sensor has watched for this parcel in vain."""
@@ -211,7 +215,7 @@ class StationEnd:
         is_urgent = order.calls_back and self.now < order.urgent_until
         order.due = self.now + (_REPEAT_S if is_urgent else _REMIND_S)
         go = order.go
-        if self.is_unmoved(go.task):
+        if self._is_seen_waiting(go.task, order):
             go = replace(go, is_waiting=True)
         may_renew = order.calls_back and self._monitor.is_ready_for(go.task)
         self.send(go if may_renew else replace(go, ticket=b""), order.robot)
@@ -251,7 +255,7 @@ class StationEnd:
             case Begun():
                 order.note(Event.BEGUN)
                 order.go, order.urgent_until = replace(order.go, begun=True), -inf
-                order.due = self.now + _REMIND_S
+                order.said_begun_at, order.due = self.now, self.now + _REMIND_S
             case Ended(moved=True):
                 order.note(Event.MOVED)
                 order.said_moved_at = min(order.said_moved_at, self.now)

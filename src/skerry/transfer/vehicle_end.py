@@ -3,7 +3,8 @@
 What it answers to a `Go` follows from the deck's file, and so outlasts a restart:
 
     the hold is         the answer is
-    not in the file     none: the file may be old or empty
+    not in the file     none, since the file may be old or empty. But if the belt sees the parcel wait, the
+                        hold can't have been used, and counts as lapsed
     unused, in force    the lift is written down and starts, if the vehicle stands in the berth; `Begun`
     unused, lapsed      `Ended`, not moved. With a fresh ticket the hold is renewed, and the vehicle returns,
                         but not for a pick if it is drained
@@ -229,12 +230,13 @@ class VehicleEnd:
     def _account_for(self, go: Go, sender: NodeId) -> Begun | Ended | None:
         """What became of a hold. It starts no lift, so it may be asked wherever the vehicle is."""
         deck, pose = self._file.deck, self.pose
-        if pose is None or (begun := dict(deck.holds).get(go.hold)) is None:  # its disk is old or empty
+        begun = dict(deck.holds).get(go.hold)
+        if pose is None or (begun is None and not go.is_waiting):  # its disk is old or empty
             return None
         if begun:
             return Begun(go.nonce) if deck.lift and deck.lift.id == go.hold.hex() else Ended(go.nonce, True)
-        may_be_used = (go.deck or self._bench) and go.hold in self._inherited and not go.is_waiting
-        if pose.loaded is None and (go.begun or may_be_used):
+        may_be_used = (go.deck or self._bench) and go.hold in self._inherited
+        if pose.loaded is None and (go.begun or may_be_used) and not go.is_waiting:
             return None  # its disk may be old, and no sensor shows that the lift is still to be done
         if go.deck and self.stays_away:
             return Ended(go.nonce, False)
@@ -243,12 +245,18 @@ class VehicleEnd:
         is_able = self.can_lift and (deck.lift is not None or sensor_agrees(deck, pose))
         will_come = is_able and pose.charge > 0
         if self._fits(station, go.task, loading=bool(go.deck)) and is_free and is_able:
-            if self._redeem(go.ticket):
+            if self._redeem(go.ticket) and (begun is not None or self._take_up(go.hold)):
                 self.hold = Hold(
                     go.hold, go.nonce, station, go.task, self._now + HOLD_S, self._berth(station)
                 )
             return Ended(go.nonce, False, self._ticket, will_come)
         return Ended(go.nonce, False, will_come=will_come)
+
+    def _take_up(self, hold: bytes) -> bool:
+        """Writes down a hold that the file has lost. Only the belt's word shows that it is unused."""
+        self._inherited.add(hold)
+        self._is_hold_new = True
+        return self._file.write(self._file.deck.with_hold(hold))
 
     def berth_for(self, hold: Hold) -> Cell:
         """A solid vehicle that comes back may get another berth than it had."""

@@ -24,7 +24,7 @@ from skerry_testbed.world.hardware import Answer, Hardware, Pursue, Report, Stat
 from skerry_testbed.world.physics import Physics
 from skerry_testbed.world.scenario import DiskFate
 
-_SENSING = (calls.Scan, calls.HasPassed, calls.IsClear)
+_SENSING = (calls.Scan, calls.HasPassed, calls.IsWaiting, calls.IsClear)
 _AT_THE_GATE = (calls.IsClear, calls.OpenGate, calls.CloseGate)
 
 

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Label, NodeContext, Route
-from skerry.transfer.hardware import Aim, Pose
+from skerry.transfer.hardware import Aim, Monitor, Pose
 from skerry_testbed.world import hardware
 from skerry_testbed.world.hardware import Answer, Pursue, Report, StationCall
 
@@ -44,7 +44,7 @@ class EmulatedChassis:
         return replace(pose, done=False, to_go_m=None, to_go_s=None)
 
 
-class EmulatedConveyor:
+class EmulatedConveyor(Monitor):
     """An induct station's conveyor."""
 
     def __init__(self, ask: Callable[[StationCall], Answer]) -> None:
@@ -58,6 +58,9 @@ class EmulatedConveyor:
 
     def has_passed(self, task: str) -> bool | None:
         return self._ask(hardware.HasPassed(task)).yes
+
+    def is_waiting(self, task: str) -> bool:
+        return bool(self._ask(hardware.IsWaiting(task)).yes)
 
     def admit(self, label: Label) -> None:
         self._ask(hardware.AdmitParcel(label))

@@ -25,6 +25,10 @@ class Sensors(NamedTuple):
     scanner: bool = True  # a belt's
     gate: bool = True  # a belt's or a chute's: that a parcel has passed
 
+    @property
+    def see_a_parcel_wait(self) -> bool:
+        return self.scanner and self.gate
+
 
 class _Call(Struct, frozen=True, array_like=True, tag=True):
     pass
@@ -54,6 +58,10 @@ class HasPassed(_Call, frozen=True):
     task: str
 
 
+class IsWaiting(_Call, frozen=True):
+    task: str
+
+
 class AdmitParcel(_Call, frozen=True):
     label: Label
 
@@ -66,7 +74,7 @@ class Scan(_Call, frozen=True):
     pass
 
 
-StationCall = IsClear | OpenGate | CloseGate | HasPassed | AdmitParcel | DivertParcel | Scan
+StationCall = IsClear | OpenGate | CloseGate | HasPassed | IsWaiting | AdmitParcel | DivertParcel | Scan
 
 
 class Answer(Struct, frozen=True, array_like=True):
@@ -98,6 +106,8 @@ class Hardware:
                 return Answer(physics.is_clear(station, now))
             case HasPassed() if sensors.gate:
                 return Answer((station, call.task) in physics.parcels.passed)
+            case IsWaiting() if sensors.see_a_parcel_wait:
+                return Answer(call.task in physics.parcels.belts.get(station, ()))
             case Scan() if sensors.scanner:
                 return Answer(labels=physics.scan(station))
             case OpenGate():

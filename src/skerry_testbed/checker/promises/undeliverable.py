@@ -8,7 +8,8 @@ How long a station has to wait is what the run's `Start` says that it was config
                      or it has no chute, and the one that its outcome names has been silent for `withhold_s`
     chute_full       it has no chute, and one of its chutes is full or drained
     no_robot         it has waited for `no_robot_s`, in which no robot fetched anything from its belt,
-                     its ledger worked, no e-stop held the fleet, and no robot was seen to be free for it
+                     its ledger worked, no e-stop held the fleet, and no robot was seen to be free for it;
+                     or its belt saw it wait for a vehicle that a fault kept from its loading
     carried          something held it up for longer than its station had to wait, or than its battery lasted
     unconfirmed      its eject station is gone, or lost what it knew, or died as it took the parcel, and
                      the carrier then stopped or used the reject lane;
@@ -34,7 +35,7 @@ from skerry_testbed.checker.evidence.parcels import Parcel
 from skerry_testbed.checker.evidence.quorums import TO_COMMIT, Quorums
 from skerry_testbed.checker.evidence.traffic import traffic_of
 from skerry_testbed.checker.intervals import Span, common, covered_s, gaps, union
-from skerry_testbed.history.events import Agreed, Handover, OutcomeRead, Positions, Retire, Submit
+from skerry_testbed.history.events import Agreed, Handover, Note, OutcomeRead, Positions, Retire, Submit
 
 _READING_S = 10.0  # how long ago a client that doesn't say is taken to have last read a task
 NOTICE_S = 5.0  # for a station to hear that another is back
@@ -240,6 +241,10 @@ class UndeliverableCauses:
         latest = max((one.t for one in agreed if one.t <= self._since), default=0.0)
         return any(self._never_told(one) for one in agreed if one.t >= latest)
 
+    def left_waiting(self) -> bool:
+        """Its loading was left in doubt, but the belt saw that the parcel had not moved."""
+        return not self._has_a_blind_belt() and self.left_in_doubt()
+
     def _never_told(self, agreed: Agreed) -> bool:
         loading = agreed.at == self._submit.induct
         removals = (one.start for one in self._outages.of(agreed.robot) if one.kind == "removed")
@@ -258,14 +263,16 @@ class UndeliverableCauses:
         sent_by = min((crash.start for crash in crashes), default=agreed.t)
         faults = [f for f in self._outages.during(agreed.robot, sent_by, self._by) if f.kind != "drain"]
         never_picked, no_sensor = loading and lifted == math.inf, any(f.kind == "no_sensor" for f in faults)
-        if never_picked and no_sensor:
+        is_seen_waiting = never_picked and not self._has_a_blind_belt()
+        if never_picked and no_sensor and not is_seen_waiting:
             return True  # it has restarted, and nothing bears out its record that it lifted nothing
         gone = common(asking, [span for span in union(self._gone(agreed.robot)) if span[1] >= self._since])
         if never_picked and covered_s(gone, self._other_work_from(agreed), self._by) >= self._patience_s:
             return True  # it had put this loading off, and was then flat or stopped for the whole wait
         # Wherever it has been pushed, an empty deck bears out a record of a pick that is still to be made.
         losses = ("deck_file_lost",) if never_picked else _LOSES_ITS_RECORD
-        if any(f.kind in losses and f.start <= self._told_by(agreed, lifted) for f in faults):
+        has_forgotten = any(f.kind in losses and f.start <= self._told_by(agreed, lifted) for f in faults)
+        if has_forgotten and not is_seen_waiting:
             return True
         if never_picked and self._stayed_away(agreed):
             return True
@@ -278,6 +285,11 @@ class UndeliverableCauses:
             given_up = (t for t in restarts if covered_s(failing, agreed.t, t) >= _LIFT_PATIENCE_S)
             able_from = min(given_up, default=math.inf)
         return bool(faults) and self._told_by(agreed, able_from) >= self._since
+
+    def _has_a_blind_belt(self) -> bool:
+        """Any other sees that a parcel still waits, and tells a vehicle that has forgotten its loading."""
+        notes = self._evidence.history.of(Note)
+        return any((note.node, note.what) == (self._submit.induct, "blind_belt") for note in notes)
 
     def _stayed_away(self, agreed: Agreed) -> bool:
         """A fault had interrupted the loading, and its robot was drained whenever it could have come back.
