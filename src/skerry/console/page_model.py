@@ -13,6 +13,8 @@ from skerry.model.floor import Cell
 
 UNKNOWN = -1
 """The cell of a robot that has never been seen, or the charge of one without a battery."""
+LISTED = 200
+"""The longest list of a site's parcels or problems. The page says when one may have been cut short."""
 
 
 class NotYet(Exception):
@@ -41,6 +43,7 @@ class FloorView(Struct, frozen=True, kw_only=True):
     cells: list[Place] = []  # where each cell of a LIF layout lies, in metres
     steps: list[tuple[Cell, Cell]] = []  # along which robots drive on it
     cell_m: float = 1.0
+    listed: int = LISTED
     window_s: float  # each point of a trend covers this much ...
     trend_s: float  # ... and the points go back this far
 

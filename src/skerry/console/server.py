@@ -12,7 +12,7 @@ from typing import Annotated, Any
 import msgspec
 from fastapi import APIRouter, Depends, FastAPI, Request, Response
 
-from skerry.console.page_model import NotYet, PageSource
+from skerry.console.page_model import LISTED, NotYet, PageSource
 from skerry.http_server import HttpServer, new_app, problem
 
 # They are kept in memory, since an open file for each connection would double the descriptors.
@@ -20,7 +20,7 @@ _FILES = {path.name: path.read_bytes() for path in Path(__file__).with_name("sta
 _MEDIA_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript"}
 _POLL_S = 0.1
 _HOLD_S = 5.0  # how long a request waits for the next frame
-_FOUND = 6
+_NEWEST = 6  # parcels that are shown while nothing is searched for
 _HEADERS = [
     ("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'"),
     ("Cache-Control", "no-cache"),
@@ -100,7 +100,7 @@ async def _status(source: _Source, t: float = math.inf) -> Response:
 
 @_router.get("/api/parcels")
 async def _parcels(source: _Source, search: str = "", t: float = math.inf) -> Response:
-    return as_json({"found": await source.search(search, t, _FOUND)})
+    return as_json({"found": await source.search(search, t, LISTED if search else _NEWEST)})
 
 
 @_router.get("/api/parcel")

@@ -8,7 +8,7 @@ import numpy as np
 
 from skerry.client import Eject, FloorPlan, HubStatus, Place, Station
 from skerry.client.site_problems import Trouble
-from skerry.console.page_model import UNKNOWN, Alert, ChuteView, FloorView, Frame, StationState, Step
+from skerry.console.page_model import LISTED, UNKNOWN, Alert, ChuteView, FloorView, Frame, StationState, Step
 from skerry.console.task_poller import TaskEntry
 from skerry.console.trends import trends
 from skerry.model.floor import Cell
@@ -18,7 +18,6 @@ from skerry.model.telemetry import Activity
 WINDOW_S = 300.0
 TREND_S = 3600.0
 
-_ALERTS = 200
 _MILD = (
     Trouble.CHUTE_FULL,
     Trouble.DRAIN_PENDING,
@@ -86,7 +85,7 @@ def frame_of(
         out_of_service=_out_of_service(stations, status),
         chutes={eject.name: _view_of(eject) for eject in ejects if eject.condition or eject.closed},
         eject_ages_s=[_whole(eject.age_s) for eject in ejects],
-        alerts=[Alert(one.node, one.text, one.kind not in _MILD) for one in status.problems[:_ALERTS]],
+        alerts=[Alert(one.node, one.text, one.kind not in _MILD) for one in status.problems[:LISTED]],
         news_age_s=age_s,
         longest_wait_s=max([0.0, *(t - entry.saved for entry in on_belts)]),
         wait_p50_s=figures.wait_p50_s,
@@ -97,9 +96,9 @@ def frame_of(
 
 
 def steps_of(entry: TaskEntry) -> Iterator[Step]:
-    task, saved, picked_up, ended = entry
+    task, saved, picked_up, ended, _ = entry
     if saved < inf:
-        yield Step(saved, f"saved at {task.induct}, for {task.destination or task.eject}")
+        yield Step(saved, f"saved at {task.induct}")
     if picked_up < inf:
         waited = f" after {picked_up - saved:.1f} s" if saved < inf else ""
         yield Step(picked_up, f"picked up by {task.robot}{waited}")

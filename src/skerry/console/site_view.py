@@ -23,7 +23,7 @@ from msgspec.structs import replace
 from skerry.client import Client, HubStatus, Place, Task
 from skerry.client.site_problems import duration_in_words
 from skerry.client.status_poller import StatusPoller
-from skerry.console.page_model import FloorView, Frame, NotYet, PageStatus, ParcelState, ParcelTrace
+from skerry.console.page_model import LISTED, FloorView, Frame, NotYet, PageStatus, ParcelState, ParcelTrace
 from skerry.console.site_frames import TREND_S, WINDOW_S, frame_of, layout_of, steps_of
 from skerry.console.task_poller import TaskEntry, TaskPoller
 from skerry.console.trends import NEAR_CUTOFF_S
@@ -36,7 +36,6 @@ log = logging.getLogger(__name__)
 _ROUND_S = 2.0
 _STALE_S = 10.0
 _LOOK_UP_AGAIN_S = 5.0
-_LISTED = 200
 
 
 class SiteView:
@@ -124,11 +123,11 @@ class SiteView:
         unended = [entry for entry in entries if not entry.task.ended]
         urgent = [one for one in unended if _cutoff_in_s(one) < NEAR_CUTOFF_S and not one.task.overdue]
         troubles = [
-            *[entry for entry in unended if entry.task.overdue][:_LISTED],
-            *heapq.nsmallest(_LISTED, urgent, key=_cutoff_in_s),
-            *heapq.nlargest(_LISTED, failed, key=lambda entry: entry.ended),
+            *[entry for entry in unended if entry.task.overdue][:LISTED],
+            *heapq.nsmallest(LISTED, urgent, key=_cutoff_in_s),
+            *heapq.nlargest(LISTED, failed, key=lambda entry: entry.ended),
         ]
-        silent = [induct for induct in self._client.inducts if self._unread_s(induct) > _STALE_S]
+        silent = [induct for induct in self._ledgers if self._unread_s(induct) > _STALE_S]
         since = self._now() - TREND_S
         delivered = [one.task for one in entries if one.task.state is State.DELIVERED and one.ended > since]
         by_destination = Counter(task.destination for task in delivered if task.destination)
@@ -136,7 +135,7 @@ class SiteView:
             troubles=[self._state_of(entry) for entry in troubles],
             silent=silent,
             by_chute=Counter(task.eject for task in delivered).most_common(),
-            by_destination=by_destination.most_common(_LISTED),
+            by_destination=by_destination.most_common(LISTED),
         )
 
     async def search(self, text: str, t: float, limit: int) -> list[ParcelState]:
@@ -146,7 +145,7 @@ class SiteView:
 
         def is_named(task: Task) -> bool:
             is_its_destination = task.destination is not None and task.destination.lower() == wanted
-            return text in (task.robot, task.induct, task.eject) or is_its_destination
+            return text in (task.robot, task.induct, task.eject, *task.ejects) or is_its_destination
 
         def rank(entry: TaskEntry) -> tuple[bool, bool, float]:
             """Of a node's parcels, those that are still on a belt come first."""
@@ -163,9 +162,9 @@ class SiteView:
         return None if entry is None else ParcelTrace(self._state_of(entry), list(steps_of(entry)))
 
     async def _look_up(self, barcode: str) -> None:
-        """A station that is down streams no outcomes, so the table may lack its tasks that have ended."""
+        """The table may lack tasks of a station that is down, or whose ledger can't be listed just now."""
         answering = self.answering
-        down = [induct for induct in self._ledgers if induct not in answering]
+        down = [one for one in self._ledgers if one not in answering or self._unread_s(one) > _STALE_S]
         last, at = self._looked_up
         if down and is_barcode(barcode) and (barcode != last or self._now() > at + _LOOK_UP_AGAIN_S):
             self._looked_up = barcode, self._now()
@@ -194,7 +193,7 @@ class SiteView:
 
     def _provenance(self, entry: TaskEntry) -> str:
         induct = entry.task.induct
-        if not entry.task.ended and _STALE_S < (unread_s := self._unread_s(induct)) < inf:
+        if not entry.task.ended and (unread_s := self._now() - entry.read) > _STALE_S:
             return f"No station answers for {induct}. This is {duration_in_words(unread_s)} old."
         return "" if induct in self.answering else f"{induct} is down. This is from a replica of its ledger."
 

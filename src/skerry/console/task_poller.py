@@ -29,6 +29,7 @@ class TaskEntry(NamedTuple):
     saved: float
     picked_up: float
     ended: float
+    read: float
 
 
 class TaskTable:
@@ -57,7 +58,7 @@ class TaskTable:
 
         for task in tasks:
             ended = ours(task.ended_at, now) if task.ended else inf
-            entry = TaskEntry(task, ours(task.saved_at), ours(task.picked_up_at), ended)
+            entry = TaskEntry(task, ours(task.saved_at), ours(task.picked_up_at), ended, now)
             with self._lock:
                 known = self._entries.get(task.uid)
                 if known is not None and known.task.ended and not task.ended:

@@ -28,13 +28,15 @@ function showRobots(frame, plan) {
   const up = plan.robots.map((name, robot) => robot).filter((robot) => !frame.down[plan.robots[robot]]);
   const seen = up.filter((robot) => frame.cells[robot] >= 0);
   const charges = seen.map((robot) => frame.charges[robot]).filter((charge) => charge >= 0);
+  const drained = seen.filter((robot) => frame.out_of_service.includes(plan.robots[robot])).length;
   const others = {
+    drained,
     loaded: seen.filter((robot) => frame.loaded[robot]).length,
     charging: seen.filter((robot) => frame.activities[robot] === "charging").length,
     [plan.mode === "site" ? "not heard or flat" : "down"]: plan.robots.length - up.length,
     "not heard yet": up.length - seen.length,
   };
-  $("working").textContent = count(seen.length);
+  $("working").textContent = count(seen.length - drained);
   const told = Object.entries(others).filter(([, number]) => number);
   $("others").textContent = told.map(([what, number]) => `${count(number)} ${what}`).join(", ");
   const mean = charges.reduce((sum, charge) => sum + charge, 0) / charges.length;

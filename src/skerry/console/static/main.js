@@ -24,6 +24,7 @@ const [site, live] = [plan.mode === "site", plan.mode !== "replay"];
 const about = `${plan.name} · ${count(plan.robots.length)} robots · ${plan.strategy}${live ? "" : " · replay"}`;
 document.title = `Skerry: ${plan.name}`;
 document.body.classList.toggle("site", site);
+document.body.classList.toggle("current", !site);
 document.body.classList.toggle("batteries", plan.chargers.length > 0);
 $("token").hidden = !live;
 $("news").hidden = !site;
@@ -31,7 +32,9 @@ $("cross-means").textContent = site ? "not heard" : "down";
 
 let t = live ? null : Number(new URLSearchParams(location.hash.slice(1)).get("t"));
 let playing = !location.hash.includes("#t=");
-let frame = null;
+let frame = null; // on show
+let present = null; // a site's latest, whatever is on show; in a run the same as `frame`
+let statusAt = -Infinity;
 let marks = [];
 
 const floor = new Floor($("floor"), plan, {
@@ -72,38 +75,48 @@ function showTimeline() {
   });
 }
 
+async function askForFrame(query) {
+  try {
+    const answer = await ask("frame", query);
+    $("about").textContent = about;
+    return answer.frame;
+  } catch (error) {
+    const silence = site ? "no answer from the console" : "no answer: the fleet has stopped";
+    $("about").textContent = `${about} · ${site && error.status ? error.message : silence}`;
+    throw error;
+  }
+}
+
 async function nextFrame() {
   const following = t == null;
   // A frame lasts a second or two. In a live fleet the timeline grows meanwhile, so it is asked for all the same.
   const due = following || !frame || t < frame.t || t >= frame.t + (site ? 2.2 : 1) || performance.now() > frame.got + 1000;
   if (!due) return;
-  let fresh;
-  try {
-    fresh = (await ask("frame", following ? { after: frame?.t } : { t })).frame;
-  } finally {
-    $("about").textContent = fresh ? about : `${about} · no answer${site ? " from the console" : ": the fleet has stopped"}`;
-  }
+  const fresh = await askForFrame(following ? { after: frame?.t } : { t });
+  const latest = site && !following ? await askForFrame({}) : fresh;
   if (following !== (t == null)) return;
-  if (fresh.version !== plan.version) return location.reload(); // the site has a new plan
+  if (latest.version !== plan.version) return location.reload(); // the site has a new plan
   const gap = frame ? fresh.t - frame.t : -1;
   const glideMs = site ? SITE_GLIDE_MS : 1100 * gap;
   if (gap) floor.show(fresh, playing && gap > 0 && gap < LONGEST_GLIDE_S ? glideMs / speed() : 0);
-  frame = Object.assign(fresh, { got: performance.now(), firstGot: gap ? performance.now() : frame.firstGot });
+  frame = Object.assign(fresh, { got: performance.now() });
+  present = Object.assign(latest, { firstGot: latest.t === present?.t ? present.firstGot : performance.now() });
   showFigures(frame, plan);
-  nodes.show(frame);
+  nodes.show(frame, present);
   showTimeline();
 }
 
 /** How old a site's news is. It goes on ageing while the console itself doesn't answer. */
 function showNews() {
-  if (!frame) return;
-  const answering = frame.stations.filter((station) => !["down", "retired"].includes(station.state)).length;
-  const expected = frame.stations.filter((station) => station.state !== "retired").length;
+  if (!present) return;
+  const answering = present.stations.filter((station) => !["down", "retired"].includes(station.state)).length;
+  const expected = present.stations.filter((station) => station.state !== "retired").length;
   const stations = `${answering} of ${expected} induct stations answer`;
-  const age = frame.news_age_s + (performance.now() - frame.firstGot) / 1000;
+  const age = present.news_age_s + (performance.now() - present.firstGot) / 1000;
+  document.body.classList.toggle("current", Math.max(age, (performance.now() - statusAt) / 1000) <= OLD_NEWS_S);
   const [className, textContent] =
-    t != null ? ["warn", `The floor as it was at ${clock(frame.t)}; parcels as they are now`]
-    : age > OLD_NEWS_S ? ["bad", `No news for ${duration(age)}`]
+    age > OLD_NEWS_S ? ["bad", `No news for ${duration(age)}`]
+    : t != null ? ["warn", `The floor as it was at ${clock(frame.t)}; parcels and problems as they are now`]
     : [answering < expected ? "warn" : "good", `News ${duration(age)} old · ${stations}`];
   Object.assign($("news"), { className, textContent });
 }
@@ -111,7 +124,7 @@ function showNews() {
 async function nextStatus() {
   const askedAt = performance.now();
   const status = await ask("status", { t });
-  marks = status.marks;
+  [marks, statusAt] = [status.marks, askedAt];
   if (status.promises) showRuling(status.promises, t);
   parcels.showTroubles(status.troubles, status.silent);
   nodes.showDeliveries(status.by_chute, status.by_destination);

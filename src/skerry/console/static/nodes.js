@@ -1,6 +1,6 @@
 // The induct stations and mirrors by name, the list of what is wrong, and the card of the node that was chosen.
 
-import { $, count, duration, element, list, operate } from "./page.js";
+import { $, count, duration, element, lengthOf, list, operate } from "./page.js";
 
 const NAMED_IN_FULL = 20; // with more induct stations, their buttons show only their numbers
 const CHUTES_LISTED = 200;
@@ -43,23 +43,24 @@ export class Nodes {
     this.#showCard();
   }
 
-  show(frame) {
-    this.frame = frame;
+  /** `frame` may be from the past. The lists and the Drain button go by `present`. */
+  show(frame, present) {
+    Object.assign(this, { frame, present });
     [...frame.stations, ...frame.mirrors].forEach(({ state, mood, detail }, number) => {
       const [chip, queue] = [this.chips[number], frame.queues[number] ?? 0];
       Object.assign(chip, { className: mood, title: [state, detail].filter(Boolean).join(": ") });
       chip.style.setProperty("--full", `${(100 * queue) / this.plan.queue}%`);
       chip.lastChild.textContent = mood === "good" || mood === "warn" ? queue || "" : state;
     });
-    $("alerts-count").textContent = frame.alerts.length || "";
+    $("alerts-count").textContent = lengthOf(present.alerts, this.plan.listed);
     // Only the nodes decide when the list is made anew. Their texts hold ages, and change all the time.
-    list($("alerts"), frame.alerts.map(({ node, severe }) => [node, severe]), ([node, severe]) => {
+    list($("alerts"), present.alerts.map(({ node, severe }) => [node, severe]), ([node, severe]) => {
       const properties = { className: severe ? "severe" : "mild", onclick: () => this.choose(node) };
       const spans = [element("span", {}, node), " ", element("span", { className: "faint" })];
       return element("li", {}, element("button", properties, ...spans));
     });
-    $("alerts").querySelectorAll(".faint").forEach((span, number) => (span.textContent = frame.alerts[number].text));
-    const chutes = Object.entries(frame.chutes);
+    $("alerts").querySelectorAll(".faint").forEach((span, number) => (span.textContent = present.alerts[number].text));
+    const chutes = Object.entries(present.chutes);
     $("chutes-section").hidden = !chutes.length;
     list($("chutes"), chutes, ([name, { state }]) => {
       const spans = [element("span", {}, name), " ", element("span", { className: "faint" }, state)];
@@ -72,7 +73,7 @@ export class Nodes {
   facts(name) {
     const { frame } = this;
     if (!frame) return [];
-    const outOfService = this.ejects.has(name) ? frame.chutes[name]?.state : this.#isDrained(name) && "drained";
+    const outOfService = this.ejects.has(name) ? frame.chutes[name]?.state : this.#isDrained(name, frame) && "drained";
     const heard = (age) => age != null && (age < 0 ? "not heard yet" : `heard ${duration(age)} ago`);
     const place = (cell) => cell >= 0 && `at x=${this.floor.place(cell).x}, y=${this.floor.place(cell).y}`;
     const zone = this.plan.zones[name] && `in zone ${this.plan.zones[name]}`;
@@ -110,8 +111,8 @@ export class Nodes {
     }
   }
 
-  #isDrained(name) {
-    return this.ejects.has(name) ? !!this.frame.chutes[name]?.drained : this.frame.out_of_service.includes(name);
+  #isDrained(name, frame = this.present) {
+    return this.ejects.has(name) ? !!frame.chutes[name]?.drained : frame.out_of_service.includes(name);
   }
 
   #showCard() {

@@ -25,6 +25,8 @@ export function list(parent, items, render) {
 
 export const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));
 export const count = (number) => Math.round(number).toLocaleString("en");
+/** The length of a list, which the server cuts short at `most`. */
+export const lengthOf = ({ length }, most) => (length >= most ? `${count(length)} or more` : length ? count(length) : "");
 export const seconds = (s) => (s == null ? "–" : `${s.toFixed(s < 100 ? 1 : 0)} s`);
 
 export function duration(s) {
@@ -49,9 +51,10 @@ export async function ask(path, query = {}, { stamp, ...options } = {}) {
     signal: AbortSignal.timeout(PATIENCE_MS),
     ...options,
   });
-  const body = await answer.json();
-  if (!answer.ok) throw Object.assign(new Error(body.detail), { status: answer.status, stamp: answer.headers.get(STAMP) });
-  return body;
+  if (answer.ok) return answer.json();
+  // A proxy's own error is no word of the server's, so like silence it has no status.
+  if (!answer.headers.get("Content-Type")?.includes("problem+json")) throw new Error(`a proxy answered ${answer.status}`);
+  throw Object.assign(new Error((await answer.json()).detail), { status: answer.status, stamp: answer.headers.get(STAMP) });
 }
 
 /** The token comes from its field, or from the link that a command printed (#token=...). The tab keeps it. */
@@ -73,7 +76,10 @@ export async function attempt(command) {
   try {
     said = { textContent: await command(), className: "" };
   } catch (error) {
-    const textContent = error.status === 401 ? "That needs the fleet's token. Enter it above." : error.message;
+    const textContent =
+      error.status === 401 ? "That needs the fleet's token. Enter it above."
+      : error.status ? error.message
+      : `No answer came (${error.message}). It may or may not have been done.`;
     said = { textContent, className: "error" };
   }
   Object.assign($("said"), said);

@@ -1,6 +1,6 @@
 // The side panel's parcels: the search, one parcel's story with its commands, and the parcels in trouble.
 
-import { $, ask, clock, duration, element, list, operate } from "./page.js";
+import { $, ask, clock, duration, element, lengthOf, list, operate } from "./page.js";
 
 const words = (text) => text.replaceAll("_", " ");
 const title = ({ id, barcode, attempt }) => (barcode ? barcode + (attempt > 1 ? ` (attempt ${attempt})` : "") : id);
@@ -9,6 +9,7 @@ const cutoff = (s) => (s < 0 ? `cutoff missed by ${duration(-s)}` : `cutoff in $
 export class Parcels {
   #followed = null;
   #standing = null;
+  #knowsAll = false; // every station's parcels have lately been listed
 
   /** `time()` gives the time on show, or null for now. */
   constructor(plan, floor, nodes, time) {
@@ -18,7 +19,10 @@ export class Parcels {
       this.follow(null).catch(console.warn);
     });
     $("search").addEventListener("keydown", async ({ key }) => {
-      if (key === "Enter") this.follow((await this.#search())[0]?.id ?? null);
+      if (key !== "Enter") return;
+      const text = $("search").value;
+      const [first] = await this.#search();
+      if (text === $("search").value && this.#followed == null) this.follow(first?.id ?? null);
     });
     $("close").addEventListener("click", () => this.follow(null));
     $("eject-names").replaceChildren(...Object.keys(plan.ejects).map((value) => element("option", { value })));
@@ -29,12 +33,17 @@ export class Parcels {
     });
     $("parcel-commands").addEventListener("submit", (event) => {
       event.preventDefault();
-      operate({ command: "redirect", ...which(), eject: $("to").value.trim() });
+      const [task, eject, { destination, overflow }] = [which(), $("to").value.trim(), this.#standing];
+      const lost = [destination && `destination ${destination}`, overflow && `overflow ${overflow}`].filter(Boolean);
+      if (lost.length && !confirm(`Send ${title(this.#standing)} to ${eject}? It loses its ${lost.join(" and its ")}.`)) return;
+      operate({ command: "redirect", ...task, eject });
     });
   }
 
+  /** What was on show goes at once, with its buttons, since the answer may be slow to come. */
   follow(id) {
     this.#followed = id;
+    this.#show(null, null);
     return this.refresh();
   }
 
@@ -42,12 +51,20 @@ export class Parcels {
     const [id, text, t] = [this.#followed, $("search").value, this.time()];
     const unlessForgotten = (error) => (error.status === 404 ? null : Promise.reject(error));
     const story = id == null ? null : await ask("parcel", { id, t }).catch(unlessForgotten);
-    const found = story ? [] : await this.#search();
+    const found = story ? null : await this.#search();
     if (id !== this.#followed || text !== $("search").value) return; // overtaken by the visitor
+    this.#show(story, found, t);
+  }
+
+  /** One parcel's story, or else what a search has found. Both are null until an answer has come. */
+  #show(story, found, t) {
     $("story").hidden = !story;
     $("found").hidden = !!story;
     this.floor.followed = this.#standing = story?.standing;
-    if (!story) return this.#list($("found"), found, (parcel) => `${parcel.induct}, ${words(parcel.state)}`);
+    $("found").classList.toggle("partial", !found || !this.#knowsAll);
+    const isCounted = found?.length > 1 && $("search").value.trim();
+    $("found-count").textContent = isCounted ? `${lengthOf(found, this.plan.listed)} parcels` : "";
+    if (!story) return this.#list($("found"), found ?? [], (parcel) => `${parcel.induct}, ${words(parcel.state)}`);
 
     const { state, overdue, reason, induct, eject, robot, cutoff_in_s: cutoffIn, note } = story.standing;
     $("story-id").textContent = title(story.standing);
@@ -69,10 +86,12 @@ export class Parcels {
 
   showTroubles(troubles, silent) {
     this.floor.troubles = troubles;
+    this.#knowsAll = !silent.length;
     const kindOf = (parcel) => (parcel.state === "undeliverable" ? "undeliverable" : parcel.overdue ? "overdue" : "urgent");
     for (const kind of ["overdue", "urgent", "undeliverable"]) {
       const parcels = troubles.filter((parcel) => kindOf(parcel) === kind);
-      $(`${kind}-count`).textContent = parcels.length || "";
+      $(`${kind}-count`).textContent = lengthOf(parcels, this.plan.listed);
+      $(kind).classList.toggle("partial", !this.#knowsAll);
       this.#list($(kind), parcels, ({ state, robot, induct, last_seen: place, reason, cutoff_in_s: cutoffIn }) => {
         if (kind === "urgent") return `${words(state)}; ${cutoff(cutoffIn)}`;
         const where = `${robot ?? induct}${place ? ` at ${place.x}, ${place.y}` : ""}`;
