@@ -139,7 +139,8 @@ def a_new_route_that_is_merged_with_a_permit_for_the_old(patch):
 
 
 def a_chute_that_releases_the_permit_that_it_is_using(patch):
-    def release(self, replica, label, now):
+    def release(self, replica, recall, now):
+        label = recall.label
         self._wire.send(replica, Released(label, ((self._wire.incarnation, self._unloading.requests),)))
 
     patch.setattr(Accounts, "release", release)

@@ -1,5 +1,7 @@
 """A parcel with several chutes goes down one that can take it, and its outcome names that one."""
 
+import math
+
 import pytest
 
 from skerry.model.ports import Label
@@ -222,3 +224,25 @@ def test_orderly_restarts_of_a_chute_leave_no_permit_in_doubt(restarts, then):
         site.crash(0)
         site.run(300)
         assert site.outcome("p") == "carrier_lost"
+
+
+def test_a_chute_that_can_send_but_hears_nothing_is_passed_over():
+    site = ChuteSite(robots=2)
+    site.sort("stays", NEAR)
+    site.sort("p", NEAR, FAR)
+    site.run(7)
+    site.fate = lambda point: math.inf if point.to == NEAR and point.node in site.inducts else 0.0
+    site.run(40)
+    site.sort("next", NEAR, FAR)
+    assert site.bound_for("next") == FAR
+    assert site.went_down("p") == FAR
+
+
+def test_a_carrier_that_knows_of_no_other_chute_still_leaves_one_that_is_cut_off():
+    site = ChuteSite()
+    site.sort("p", NEAR, FAR)
+    site.run(5)
+    site.restart(0, "empty")  # as if it had never heard the grant
+    site.cut.add(NEAR)
+    site.run(100)
+    assert site.went_down("p") == FAR

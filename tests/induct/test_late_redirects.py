@@ -5,8 +5,9 @@ import math
 import pytest
 
 from skerry.model.ledger_rows import OutcomeKind
+from skerry.model.ports import Label
 from skerry.model.tasks import Redirect, StatusCode
-from skerry.net.wire.messages import CHUTE_STATE_EVERY_S
+from skerry.net.wire.messages import CHUTE_STATE_EVERY_S, Released
 from tests.induct.chute_site import ALL, FAR, MIDDLE, NEAR, ChuteSite
 from tests.induct.fake_site import FIRST, HOME
 from tests.induct.fakes import PowerCut
@@ -170,3 +171,17 @@ def test_a_crash_at_any_point_of_a_redirect_leaves_one_true_route(disk):
         site.run(30)
         assert site.status("p").task_request.ejects == (chute,)
     assert chutes == {NEAR, FAR}
+
+
+def test_a_late_answer_to_an_earlier_recall_is_no_refusal_of_a_later_permit():
+    site = ChuteSite()
+    site.hold_with_a_permit("p", NEAR)
+    [(incarnation, number)] = site.row().permits
+    earlier = ((incarnation, number - 1),)
+    late = Released(Label(site.row().task, HOME, NEAR), earlier, earlier)
+    site.fate = lambda point: 0.3 if point.node == NEAR and point.to else 0.0
+    answers = site.send(HOME, "redirect", "p", FAR)
+    site.run(0.1)
+    site.call(HOME, lambda node, now: node._own.delivery.recall.on_released(late, now))
+    site.run(25)
+    assert (answers[0].code, site.went_down("p")) == (StatusCode.OK, FAR)

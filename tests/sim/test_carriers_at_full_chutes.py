@@ -77,14 +77,16 @@ def test_a_carrier_that_restarts_on_its_way_to_a_charger_still_charges_first():
     assert site.ask(HOME, "read", HOME, "p").status.state is State.DELIVERED and not site.physics.flat
 
 
-def test_so_does_one_that_has_stood_for_so_long_that_it_would_not_get_back_from_its_chute():
-    rows = ["E..C" + "." * 146, "." * 150, "." * 149 + "S"]
-    battery = "[battery]\nrun_s = 400\nidle_share = 1.0\ncharge_s = 40\nplug_s = 2\n"
-    site = SimSite(fleet_setup_of(rows, f"fleet.robots = 1\n{battery}"), charges=[1.0])
-    site.run(5)
-    site.save("p")
-    assert site.run(400, site.physics.carriers)
-    site.run(4)
-    site.crash(0, for_s=400 * (site.physics.charges(site.now)[0] - 0.3))
-    site.run(600)
-    assert not site.physics.flat and not site.physics.carriers()
+def test_so_does_one_that_has_lost_its_disk_and_would_not_get_back_from_the_chute_on_its_label():
+    rows = ["..E" + "." * 146 + "C", "." * 150, "S" + "." * 148 + "S"]
+    setup = fleet_setup_of(rows, "fleet.robots = 1\n[battery]\nrun_s = 600\ncharge_s = 40\n")
+    setup.start_cells = [setup.floor.cell_at(2, 0)]
+    site = SimSite(setup, charges=[0.3])
+    site.run(0.5)
+    site.ask(HOME, "submit", TaskRequest("p", EJECT, overflow=EJECT + 1))
+    assert site.run(10, site.physics.carriers, step_s=0.1)
+    site.simulation.inject(FaultSpec(kind="full", target="eject"), [EJECT])
+    site.run(80)
+    site.simulation.inject(FaultSpec(kind="crash", for_s=1, disk="empty"), [0])
+    site.run(600, lambda: site.has_ended("p"), step_s=10)
+    assert site.ask(HOME, "read", HOME, "p").status.state is State.DELIVERED and not site.physics.flat

@@ -5,8 +5,9 @@ from itertools import groupby
 import pytest
 
 from skerry.auction import STRATEGY
-from skerry.model.layout import Role
+from skerry.model.layout import Role, layout_of
 from skerry.model.node_names import Kind
+from skerry.model.tasks import State
 from skerry.robot.navigator import DirectNavigator
 from skerry.transfer.interlock import Go
 from skerry.transfer.vehicle_end import VehicleEnd
@@ -156,3 +157,45 @@ def test_a_robots_vehicle_port_takes_a_route_and_reports_sight(monkeypatch):
     assert (states[-1].goal, states[-1].stop_cell, states[-1].sight) == (at(13, 5), at(11, 5), (at(12, 5),))
     site.run(130)
     assert (states[-1].goal, states[-1].cell, states[-1].sight) == (None, at(13, 5), ())
+
+
+@pytest.mark.parametrize("speed_m_s", [0.15, 0.3, 0.6])
+def test_a_slow_robot_does_not_take_its_own_drive_for_a_jam(speed_m_s):
+    rows = [".....E..........", *["." * 16] * 6, "..........S....."]
+    site = SimSite(
+        fleet_setup_of(rows, f"fleet.robots = 1\nfleet.speed_m_s = {[speed_m_s] * 2}\n[traffic]\n")
+    )
+    site.run(3)
+    site.save("p")
+    assert site.run(20 + 45 / speed_m_s, lambda: site.has_ended("p"), step_s=5)
+    assert site.ask(HOME, "read", HOME, "p").status.state is State.DELIVERED
+
+
+def test_a_dead_robot_on_a_line_of_one_cell_does_not_close_the_chute():
+    setup = fleet_setup_of(
+        [*["." * 21] * 7, "..........S..E......."], "fleet.robots = 2\n[traffic]\ntow_s = 900\n"
+    )
+    [line] = layout_of(setup.floor, setup.equipment).bays[Kind.EJECT].line
+    setup.start_cells = [line, setup.floor.cell_at(16, 3)]
+    site = SimSite(setup)
+    site.run(0.01)
+    site.crash(0)
+    site.run(20)
+    site.save("p")
+    assert site.run(150, lambda: site.has_ended("p"), step_s=5)
+    assert site.ask(HOME, "read", HOME, "p").status.state is State.DELIVERED
+
+
+def test_a_battery_lasts_for_the_way_round_a_ring_that_the_layout_makes_one_way():
+    aisle, shelf = "." * 20 + "E" + "." * 13 + "S" + "." * 25, "." + "@" * 58 + "."
+    rows = [("@" * 48 + "C").ljust(60, "@"), aisle, shelf, shelf, "." * 60]
+    toml = "fleet.robots = 1\nfleet.speed_m_s = [1.0, 1.0]\n[battery]\n[traffic]\n"
+    setup = fleet_setup_of(rows, toml)
+    setup.start_cells = [setup.floor.cell_at(24, 1)]
+    site = SimSite(setup, charges=[0.042])
+    site.run(1)
+    for barcode in "abc":
+        site.save(barcode)
+    site.run(2400, lambda: site.physics.flat or site.has_ended("c"), step_s=20)
+    assert not site.physics.flat
+    assert {site.ask(HOME, "read", HOME, barcode).status.state for barcode in "abc"} == {State.DELIVERED}

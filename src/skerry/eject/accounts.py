@@ -37,9 +37,10 @@ class Accounts:
         self._berth_queue = berth_queue
         self.lift_late_at = -inf
 
-    def release(self, replica: NodeId, label: Label, now: float) -> None:
+    def release(self, replica: NodeId, recall: wired.Recall, now: float) -> None:
+        label = recall.label
         self._unloading.give_up_permits(label, now)
-        self._wire.send(replica, wired.Released(label, self._receipts[label].unused))
+        self._wire.send(replica, wired.Released(label, self._receipts[label].unused, recall.listed))
 
     def report(self, sequencer: NodeId, inquiry: wired.Inquiry, state: wired.ChuteState, now: float) -> None:
         waiting = self._unloading.waiting(now)

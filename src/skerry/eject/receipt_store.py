@@ -133,10 +133,6 @@ class ReceiptStore:
             self._put(replace(entry, unused=unused), now)
             self._write()
 
-    def unused_before(self, label: Label) -> UnloadPermits:
-        """By earlier incarnations."""
-        return tuple(permit for permit in self[label].unused if permit[0] != self._incarnation)
-
     def due(self, now: float) -> Iterator[tuple[Label, NodeId, int]]:
         """The receipts to send now, each with how often it has been sent before."""
         for label, uncommitted in self.uncommitted.items():

@@ -234,7 +234,7 @@ class Unloading:
             asks_drain,
             visit.may_charge,
             visit.bound_for,
-            self._receipts.unused_before(visit.label),
+            self._receipts[visit.label].unused,
         )
         self._tell_replicas(visit.label, request, visit.backoff.tries)
         visit.ask_at = now + visit.backoff.count_try()

@@ -1,4 +1,4 @@
-"""The guard: how much charge a robot needs before it may be loaded. It uses only the map and the data sheets.
+"""The guard: how much charge a robot needs before it may be loaded. It goes by the floor and the data sheets.
 
 A dock gives its oldest parcel to whoever comes. So a robot must be able to do the dock's *longest errand*:
 to take a parcel to the eject station that is worst for it, and go on to a charger. It also keeps an
@@ -12,6 +12,7 @@ import numpy as np
 
 from skerry.model.equipment import BatteryModel, Equipment
 from skerry.model.floor import Floor
+from skerry.model.layout.lane_distances import battery_distances
 from skerry.model.node_names import Kind, NodeId
 
 _FULL_LINES_S = 60.0
@@ -38,24 +39,25 @@ def longest_top_up_s(floor: Floor, battery: BatteryModel | None, robots: int) ->
 def longest_errand_s(
     floor: Floor, equipment: Equipment, handling_s: float, induct: NodeId, speed_m_s: float
 ) -> float:
-    steps, legs = _longest_errand(floor, induct, equipment.has_body)
+    steps, legs = _longest_errand(floor, induct, equipment)
     drive_s = steps * floor.cell_m / speed_m_s + legs * equipment.leg_overhead_s(speed_m_s)
     return drive_s * equipment.traffic_factor + 2 * handling_s + _FULL_LINES_S * equipment.is_solid
 
 
 @lru_cache(maxsize=1024)
-def _longest_errand(floor: Floor, induct: NodeId, has_body: bool) -> tuple[int, int]:
+def _longest_errand(floor: Floor, induct: NodeId, equipment: Equipment) -> tuple[int, int]:
     """The most steps, and the most legs, from a station to an eject station and on to a charger."""
-    ejects, steps, legs = _ejects_to_chargers(floor, has_body)
-    steps = steps + floor.from_inducts[ejects, induct - Kind.INDUCT]
-    if has_body:
+    ejects, steps, legs = _ejects_to_chargers(floor, equipment)
+    steps = steps + battery_distances(floor, equipment).from_inducts[ejects, induct - Kind.INDUCT]
+    if equipment.has_body:
         legs = legs + floor.legs_from_inducts[ejects, induct - Kind.INDUCT]
     return int(steps.max()), int(legs.max())
 
 
 @lru_cache(maxsize=2)
-def _ejects_to_chargers(floor: Floor, has_body: bool) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+def _ejects_to_chargers(floor: Floor, equipment: Equipment) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
     ejects = np.array([floor.cell_of(eject) for eject in floor.eject_ids])
-    chargers = np.array([floor.to_chargers[cell].argmin() for cell in ejects])
-    legs = floor.legs_to_chargers[ejects, chargers] if has_body else np.zeros(1)
-    return ejects, floor.to_chargers[ejects, chargers].astype(int), legs.astype(int)
+    to_chargers = battery_distances(floor, equipment).to_chargers
+    chargers = to_chargers[ejects].argmin(axis=1)
+    legs = floor.legs_to_chargers[ejects, chargers] if equipment.has_body else np.zeros(1)
+    return ejects, to_chargers[ejects, chargers].astype(int), legs.astype(int)

@@ -134,7 +134,8 @@ class Course:
         """The bidder knows which are free, so the nearest only stands in for its choice."""
         if wished is not None:
             return wished
-        return self._context.floor.chargers[int(self._context.floor.to_chargers[state.cell].argmin())]
+        drives_s = self._context.travel.to_chargers_s(state.cell, state.speed_m_s)
+        return self._context.floor.chargers[int(drives_s.argmin())]
 
     def session_at(self, station: NodeId, now: float) -> DockSession:
         """Back at its own chute, the robot's patience goes on from where it was."""

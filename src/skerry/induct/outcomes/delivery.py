@@ -167,7 +167,7 @@ class Delivery:
             self._recorder.count("clearance_unknown_task" if row is None else "clearance_wrong_carrier")
             self._refuse(incarnation, request)
             return
-        if request.unused and row.deliverable:  # or else restarts would fill the row's list
+        if request.unused and row.deliverable:
             row = self.recall.release(row, request.label.eject, request.unused)
         if row.deliverable and not self._director.is_welcome(row, request):
             chute = yield from self._director.chute_for(request)

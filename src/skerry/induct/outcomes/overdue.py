@@ -305,7 +305,7 @@ class OverdueTracker:
             self._ledger.write(replace(row, void=True))
 
     def _end_unsettled(self, tick_s: float, now: float) -> None:
-        """Any message ends an eject station's silence, so one that only pings must not hold a task open.
+        """Any answer ends an eject station's silence, so one that only pings must not hold a task open.
 
         Nor must one that answers just often enough, so there is also a limit that no message renews.
         """

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import Row
 from skerry.model.node_names import NOBODY, NodeId
-from skerry.model.permits import UnloadPermits
+from skerry.model.permits import INCARNATIONS_MAX, UnloadPermits
 from skerry.model.ports import Label, Recorder
 from skerry.net.wire.messages import Recall, Released, Wire
 
@@ -29,14 +29,19 @@ class PermitRecall:
         self._wire = wire
         self._ledger = ledger
         self._recorder = recorder
-        self._answered_at: dict[Label, float] = {}  # lately
+        self._refused_at: dict[Label, float] = {}  # when each has lately kept a permit that it was asked for
 
     def on_released(self, released: Released, now: float) -> None:
         label = released.label
-        self._answered_at = {old: at for old, at in self._answered_at.items() if now < at + _LATELY_S}
+        self._refused_at = {old: at for old, at in self._refused_at.items() if now < at + _LATELY_S}
         if self._ledger.recovered and (row := self._ledger.rows.get(label.task)):
-            self._answered_at[label] = now
-            self.release(row, label.eject, released.unused)
+            row = self.release(row, label.eject, released.unused)
+            asked_about = tuple(permit for permit in row.permits if permit in released.listed)
+            if (
+                len(released.listed) >= INCARNATIONS_MAX
+                or label.eject in replace(row, permits=asked_about).holders
+            ):
+                self._refused_at[label] = now
 
     def release(self, row: Row, chute: NodeId, unused: UnloadPermits) -> Row:
         if (later := row.with_released(chute, unused)) != row:
@@ -50,13 +55,13 @@ class PermitRecall:
         while True:
             holders = sorted(self._ledger.rows[task].holders - {keeper})
             labels = (Label(task, self._ledger.owner, chute) for chute in holders)
-            silent = [label for label in labels if self._answered_at.get(label, -inf) <= since]
+            silent = [label for label in labels if self._refused_at.get(label, -inf) <= since]
             if not silent or wire.now >= since + _SILENT_S:
                 return not silent
             if wire.now >= ask_at:
                 ask_at = wire.now + _ASK_S
                 for label in silent:
-                    wire.send(label.eject, Recall(label))
+                    wire.send(label.eject, Recall(label, self._ledger.rows[task].permits))
             yield
 
     def is_refused(self, row: Row, chute: NodeId) -> bool:
@@ -64,8 +69,8 @@ class PermitRecall:
         if chute not in row.holders:
             return False
         label = Label(row.task, self._ledger.owner, chute)
-        self._wire.send(chute, Recall(label))
-        return self._wire.now < self._answered_at.get(label, -inf) + _LATELY_S
+        self._wire.send(chute, Recall(label, row.permits))
+        return self._wire.now < self._refused_at.get(label, -inf) + _LATELY_S
 
     def open_if_free(self, task: str) -> None:
         row, committed = self._ledger.rows.get(task), self._ledger.committed.get(task)

@@ -14,7 +14,7 @@ from skerry.model.ground import Move
 from skerry.model.layout.records import BARRED, STEP_COST, Role
 from skerry.model.layout.road import Mask, Road, mask
 
-_AGAINST_A_LANE = 15 * STEP_COST
+AGAINST_A_LANE = 15 * STEP_COST
 _AGAINST_A_LANE_AT_A_BERTH = 2 * STEP_COST
 _STRAIGHT_TO_A_BERTH = 3  # cells
 _TOLLS = {
@@ -40,7 +40,7 @@ def price_moves(road: Road, lanes: Mask, roles: NDArray[np.uint8]) -> NDArray[np
         # A robot may enter a bay at its side, but not by an exit, and get back onto the road from anywhere.
         joins = on_road & ~onto_road & into_a_bay[move]
         is_right = lanes[move] | joins | (~on_road & onto_road)
-        against = np.where(_serves_a_berth(road, roles, move), _AGAINST_A_LANE_AT_A_BERTH, _AGAINST_A_LANE)
+        against = np.where(_serves_a_berth(road, roles, move), _AGAINST_A_LANE_AT_A_BERTH, AGAINST_A_LANE)
         cost = driving[move] + road.ahead(tolls, move) + against * ~is_right
         cost += _OFF_THE_ROAD * (on_road & ~onto_road)
         costs[move] = np.where(mask(road.allowed[move]), cost, BARRED)

@@ -12,6 +12,8 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 from math import inf
 from random import Random
 
+from msgspec.structs import replace
+
 from skerry.model.floor import Cell
 from skerry.model.ground import ANY_HEADING
 from skerry.model.layout import BARRED, STEP_COST, Role
@@ -61,8 +63,10 @@ class Driver:
         self._line: Sequence[Cell] = ()
         self._barred: Cell | None = None
         self._set_off_at = -inf  # when it last moved, or was given another cell to move to
-        self._unseen_s = _UNSEEN_S + road_map.pace.drive_s(1) + 2 * road_map.equipment.turn_s
-        self._patience_s = _PATIENCE * road_map.pace.drive_s(1)
+        self.pace = replace(road_map.pace, speed_m_s=min(road_map.pace.speed_m_s, state.speed_m_s))
+        """Its own, if that is slower than the usual one. It takes the others to be as slow."""
+        self._unseen_s = _UNSEEN_S + self.pace.drive_s(1) + 2 * road_map.equipment.turn_s
+        self._patience_s = _PATIENCE * self.pace.drive_s(1)
         self._shunned: dict[Cell, tuple[float, float]] = {}  # at a cost of so many seconds, and until when
         self._hurries_from: Cell | None = None
         self._salt = 0

@@ -3,7 +3,8 @@
 In a crowd it does so within seconds, since a crowd that grows shuts in those in its middle. It knows a crowd
 by how many have been in its way, and at a bottleneck one is enough. Otherwise leaving would only make more
 traffic, so it holds out for longer. It always leaves early enough to be well away before it has got nowhere
-for a minute, so a slow vehicle leaves sooner.
+for a minute, so a vehicle that is slow to start and turn leaves sooner. The time that a low top speed adds to
+its driving is no sign of a jam, and does not count.
 """
 
 from math import inf
@@ -21,19 +22,20 @@ _CLEAR_BY_S = 36.0
 _UNHINDERED_BY_S = (38.0, 50.0)  # while nobody is in its way; the second, if leaving would be no quicker
 _CLEAR_OF_A_DOOR_BY_S = 48.0  # it has a turn to lose there
 _LEGS_TO_LEAVE = 6
+_SLOW_M_S = 1.0  # the times above hold for any vehicle that is faster
 
 
 def leaves_at(driver: Driver, manoeuvre: Manoeuvre, jitter: float) -> float:
     has_parked = driver.has_arrived and driver.road_map.roles[driver.here] == Role.PARKING
     if manoeuvre.is_settled or manoeuvre.has_a_turn or has_parked:
         return inf
-    since, leg_s = driver.trail.since, driver.road_map.pace.leg_s
+    since, leg_s = _stuck_since(driver), driver.road_map.pace.leg_s
     latest = since + max(_CLEAR_BY_S - _LEGS_TO_LEAVE * leg_s, _CLEAR_BY_S / 2)
     if block_ahead(driver):
         return inf  # it goes on or backs out, as the depths say
     if isinstance(manoeuvre, Gate) and manoeuvre.is_at_its_queue:
         return max(latest, since + _CLEAR_OF_A_DOOR_BY_S - _LEGS_TO_LEAVE * leg_s)
-    if driver.now >= latest and not _gets_clear_in_time(driver):
+    if driver.now >= latest and not _gets_clear_in_time(driver, since):
         return driver.now
     if driver.blocker is None and not (driver.has_arrived and isinstance(manoeuvre, Gate | Rest)):
         return inf
@@ -41,9 +43,15 @@ def leaves_at(driver: Driver, manoeuvre: Manoeuvre, jitter: float) -> float:
     return max(at, driver.moved_at + leg_s) if isinstance(manoeuvre, Gate) else at
 
 
-def _gets_clear_in_time(driver: Driver) -> bool:
+def _stuck_since(driver: Driver) -> float:
+    trail, lost_s_a_metre = driver.trail, 1 / driver.state.speed_m_s - 1 / _SLOW_M_S
+    if lost_s_a_metre <= 0:
+        return trail.since
+    return trail.since + lost_s_a_metre * (trail.driven_m + driver.road_map.floor.cell_m)
+
+
+def _gets_clear_in_time(driver: Driver, since: float) -> bool:
     """By the route that it has."""
-    since = driver.trail.since
     if driver.blocker is not None:
         return driver.clears_at() <= since + _CLEAR_BY_S
     if driver.here in driver.road_map.narrow:
@@ -67,4 +75,4 @@ def _patience_s(driver: Driver, manoeuvre: Manoeuvre) -> float:
 def dithers(driver: Driver, manoeuvre: Manoeuvre) -> bool:
     """Asked when its job changes. If that happens again and again, it gets nowhere with nobody in its way."""
     patience_s = max(_ELSEWHERE_S, _LEGS_TO_LEAVE * driver.road_map.pace.leg_s)
-    return not manoeuvre.is_settled and driver.now >= driver.trail.since + patience_s
+    return not manoeuvre.is_settled and driver.now >= _stuck_since(driver) + patience_s

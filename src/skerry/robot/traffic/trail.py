@@ -1,6 +1,7 @@
 """Since when a robot has got nowhere: all that it has driven since then lies within `ACROSS_M`."""
 
 from collections.abc import Callable
+from itertools import pairwise, starmap
 
 from skerry.model.floor import Cell
 
@@ -13,6 +14,11 @@ class Trail:
         self._apart_m = apart_m
         self._cell = cell
         self._left_at: dict[Cell, float] = {}  # the earliest first
+
+    @property
+    def driven_m(self) -> float:
+        """Since then. A cell counts once, so going round in circles adds nothing."""
+        return sum(starmap(self._apart_m, pairwise((*self._left_at, self._cell))))
 
     def extend(self, cell: Cell, now: float) -> None:
         if cell == self._cell:

@@ -10,9 +10,11 @@ longer, so the first to try is the one just behind the dead robot.
 
 from math import inf
 
+from msgspec.structs import replace
+
 from skerry.model.floor import Cell
 from skerry.model.layout import Bay
-from skerry.model.layout.capacity import cycle_s, usual_pace
+from skerry.model.layout.capacity import cycle_s
 from skerry.model.ports import NodeContext
 from skerry.robot.berth_yielding import DRAINED_AWAY_S, turn_s
 from skerry.robot.traffic.driver import Driver
@@ -47,6 +49,7 @@ class Visit(Errand):
         self._entry = bay.line[:_FIRST_TRY][-1] if bay.is_off_the_road and bay.line else self._way[-1]
         self._idle_turn_s = _idle_turn_s(driver, bay)
         self._passes_from: Cell | None = None
+        self._passes_the_line = False
         self._awaited_at = self._in_berth_at = inf
         self.met_a_backlog = False
         """It was awaited, and still had to queue behind a robot that had no berth."""
@@ -77,7 +80,7 @@ class Visit(Errand):
         elif self._may_cut_in and self.turns.awaited:
             self._cut_in()
         else:
-            driver.head_for(self._entry, self._way)
+            driver.head_for(self._entry, self._way, barred=self._way[0] if self._passes_the_line else None)
         return None
 
     def step(self) -> Manoeuvre | None:
@@ -110,7 +113,7 @@ class Visit(Errand):
     def _refused(self) -> Manoeuvre | None:
         """The place at which it meant to join is taken."""
         driver, tail = self._driver, self._way[0]
-        self._may_cut_in = False
+        self._may_cut_in = self._passes_the_line = False
         if driver.blocker != tail:
             for cell in driver.road_map.floor.ways_out(driver.here):
                 if cell in self._bay.line and not driver.has_seen(cell) and driver.here not in self._way:
@@ -125,7 +128,9 @@ class Visit(Errand):
             return None
         # A dead robot may stand in a full line, with nobody ahead of it.
         tries_the_head = self.turns.awaited and self.refusals % _TRIES_PER_PASS == _TRIES_PER_PASS - 1
-        self._entry = self._way[max(0, len(self._way) - 2) if tries_the_head else 0]
+        self._passes_the_line = tries_the_head and len(self._bay.line) == 1  # whose head is its tail
+        head = self._way[-1] if self._passes_the_line else self._way[-2:][0]
+        self._entry = head if tries_the_head else tail
         return self.try_later()
 
     def _wait_in_line(self) -> None:
@@ -138,8 +143,7 @@ class Visit(Errand):
                 driver.move_up([driver.here, free[0]])
             return
         place = self._bay.line.index(driver.here)
-        context = self._context
-        pace = usual_pace(context.equipment, context.floor.cell_m, context.handling_s)
+        pace = replace(driver.pace, handling_s=self._context.handling_s)
         still_at = driver.moved_at + cycle_s(1, pace) + pace.drive_s(1)
         still_at += 0.0 if self._bay.is_off_the_road else _HELD_IN_A_LANE_S
         wanted_at = min(self._awaited_at + pace.handling_s + pace.drive_s(1), driver.moved_at + _UNAWAITED_S)
@@ -167,7 +171,7 @@ class Visit(Errand):
             return None
         if turns.parking:
             return Rest(driver, DRAINED_AWAY_S, parked_s=DRAINED_AWAY_S)
-        self._entry = self._way[0]
+        self._entry, self._passes_the_line = self._way[0], False
         bay = self._bay
         minds_only_the_line = bay.is_off_the_road or (is_due and bay.line)
         if not (
