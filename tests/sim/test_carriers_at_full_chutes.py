@@ -81,12 +81,12 @@ def test_so_does_one_that_has_lost_its_disk_and_would_not_get_back_from_the_chut
     rows = ["..E" + "." * 146 + "C", "." * 150, "S" + "." * 148 + "S"]
     setup = fleet_setup_of(rows, "fleet.robots = 1\n[battery]\nrun_s = 600\ncharge_s = 40\n")
     setup.start_cells = [setup.floor.cell_at(2, 0)]
-    site = SimSite(setup, charges=[0.3])
+    site = SimSite(setup, charges=[0.42])
     site.run(0.5)
     site.ask(HOME, "submit", TaskRequest("p", EJECT, overflow=EJECT + 1))
     assert site.run(10, site.physics.carriers, step_s=0.1)
     site.simulation.inject(FaultSpec(kind="full", target="eject"), [EJECT])
-    site.run(80)
+    site.run(95)
     site.simulation.inject(FaultSpec(kind="crash", for_s=1, disk="empty"), [0])
     site.run(600, lambda: site.has_ended("p"), step_s=10)
     assert site.ask(HOME, "read", HOME, "p").status.state is State.DELIVERED and not site.physics.flat
