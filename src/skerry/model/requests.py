@@ -6,7 +6,7 @@ from typing import TypeVar
 
 from msgspec import Struct
 
-from skerry.model.ledger_rows import OutcomeKind
+from skerry.model.ledger_rows import OutcomeKind, Row
 from skerry.model.node_names import NodeId
 from skerry.model.tasks import OUTCOMES, State, StatusCode, TaskResponse, TaskStatus
 
@@ -42,15 +42,20 @@ class Query(Struct, frozen=True, kw_only=True):
             kinds.update(kind for kind in ended if self.state in (None, kind.state))
         return kinds
 
+    def may_match(self, row: Row) -> bool:
+        """The filters that a row alone can answer. That is far cheaper than to work out its status."""
+        return (
+            (self.destination is None or self.destination == row.route.destination)
+            and (self.requires is None or self.requires in row.route.requires)
+            and (self.robot is None or self.robot == row.carrier or row.open)
+            and (self.eject is None or self.eject == row.eject)
+            and (self.ejects is None or self.ejects in row.chutes)
+        )
+
     def matches(self, status: TaskStatus, carrier: NodeId) -> bool:
-        """A parcel that is being lifted reads `waiting` with no robot, but it has its carrier already."""
-        request = status.task_request
+        """The others. A parcel that is being lifted reads `waiting` with no robot, but has a carrier."""
         return (
             self.state in (None, status.state)
-            and self.eject in (None, request.eject)
-            and self.ejects in (None, *request.ejects, request.overflow)
-            and self.destination in (None, request.destination)
-            and self.requires in (None, *request.requires)
             and self.robot in (None, status.robot, carrier)
             and self.overdue in (None, status.overdue)
             and self.open in (None, status.state not in OUTCOMES)

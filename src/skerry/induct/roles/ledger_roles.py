@@ -11,7 +11,7 @@ owner has a handover and an intake. They all react to the ledger's changes, one 
 
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
-from itertools import chain
+from itertools import chain, islice
 from math import inf
 
 from msgspec.structs import replace
@@ -158,12 +158,14 @@ class HeldLedger:
     def listed(self, query: Query) -> Iterator[TaskStatus]:
         """As this replica has them. A client is told only with the evidence that it does not lag."""
         commits, kinds = self.ledger.commits, query.outcomes()
-        groups = [commits.by_outcome[kind] for kind in kinds]
+        rows = commits.rows
         # The console lists the open tasks every 2 s, and most rows have ended.
-        among = chain(*groups) if sum(map(len, groups)) <= _SORTED_ANEW else None
-        for task in self.ledger.index.listed(query.after, among):
-            row = commits.rows.get(task)
-            if row and row.end.kind in kinds and query.matches(status := self.status(task), row.carrier):
+        of_those_kinds = chain.from_iterable(commits.by_outcome[kind] for kind in kinds)
+        few = list(islice((task for task in of_those_kinds if query.may_match(rows[task])), _SORTED_ANEW + 1))
+        for task in self.ledger.index.listed(query.after, few if len(few) <= _SORTED_ANEW else None):
+            if (row := rows.get(task)) is None or row.end.kind not in kinds or not query.may_match(row):
+                continue
+            if query.matches(status := self.status(task), row.carrier):
                 yield status
 
     def outcomes(self, after: int, limit: int) -> tuple[NumberedOutcome, ...]:

@@ -130,6 +130,9 @@ class Readiness:
         rows, knows_rows = self._tracked_rows(own), self.serving or self.retired
         carried = sum(row.picked or own.is_out_of_date(row.task) for row in rows)
         with_inherited = (row for held in self._held.values() for row in self._tracked_rows(held))
+        inherited = (
+            row for held in self._held.values() if held is not own for row in self._tracked_rows(held)
+        )
         trackers = (held.overdue_tracker for held in self._held.values())
         phase = "lost" if _lacks_tasks(ledger) else "serving" if self.serving else "catching_up"
         return Health(
@@ -140,7 +143,7 @@ class Readiness:
             drained=self.drained,
             epoch=own.role.sequencer.epoch if isinstance(own.role, Primary | TakingOver) else 0,
             waiting=len(rows) - carried if knows_rows else None,
-            carried=carried if knows_rows else None,
+            carried=carried + sum(row.picked for row in inherited) if knows_rows else None,
             overdue=sum(row.carrier_status.overdue for row in with_inherited),
             held_up=sum(one.held_up for one in trackers if one and not self.retired),
             unfetched=own.unfetched,
