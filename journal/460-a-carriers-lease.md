@@ -22,6 +22,11 @@ We took the fifth. The ledger no longer asks why a robot is late. The timer's st
 One allowance remains, for a queue at the chargers, and the robot asks for that itself.
 The robot's part is to ask the way whenever it is held up, at ever farther places, and in the end at an induct station.
 
+## Jams
+No dock hears a carrier in a jam, and bugs 700 and 702 lost parcels in that way. But its status reports reach the nearest induct station by radio. So in a lease's last minute, the sequencer asks every induct station for the latest, every 10 s.
+Pushing each report to its parcel's station would cost messages at all times, and a report doesn't say whose parcel it is. Reports can be forged, so they count for `standstill_max_s` at most, like an emergency stop, and the task stays `overdue`.
+A carrier whose radio is dead too is still given up in a long jam.
+
 ## Every task still ends
 Sightings renew a lease for `chute_full_s` and twice `standstill_max_s` from the first, which is 70 minutes. That is all that a captured robot gains by asking for ever. Before, it could have 32 trips, each with 40 minutes at a full chute.
 The end of a lease only lets the sequencer void the token. The void, the chute's answer and the outcome follow as before.

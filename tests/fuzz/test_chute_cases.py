@@ -98,11 +98,9 @@ def test_an_unconfirmed_task_names_the_chute_that_may_have_its_parcel():
 
 
 @pytest.mark.full
-@known_issue(980, "a carrier is cut off just as it is to be sent to another chute", strict=False)
 def test_no_parcel_is_given_up_needlessly():
-    failures = run_trial(500_040_051, STRATEGY, site_changes=True, late_copies=True).failures
-    assert {failure.clause for failure in failures} <= {"hasty", "given up"}
-    expect(not failures, failures)
+    for seed in (500_040_051, 500_861_313):
+        assert not run_trial(seed, STRATEGY, site_changes=True, late_copies=True).failures
 
 
 @pytest.mark.full

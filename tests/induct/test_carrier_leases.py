@@ -162,6 +162,24 @@ def test_a_carrier_that_never_heard_that_it_was_sent_on_is_waited_for():
     assert goes_down(site, 200) == FAR
 
 
+@pytest.mark.parametrize(
+    ("reports_s", "jam_s", "outcome"),
+    [(600, 600, "delivered"), (300, 600, "carrier_lost"), (1100, 1100, "carrier_lost")],
+)
+def test_a_carrier_in_a_jam_is_waited_for_while_any_station_hears_its_reports(reports_s, jam_s, outcome):
+    site = on_its_way(NEAR, standstill_max_s=700.0)
+    vehicle = site.vehicles[0]
+    vehicle.trips += 1  # it keeps its goal, and does not arrive
+    for at_s in range(0, jam_s, 10):
+        site.run(10)
+        site.auctioneers[HOME + 2].reports += [site.bidders[0].reported] * (at_s < reports_s)
+        if at_s == 280:
+            assert site.status("p").overdue
+    vehicle.drive(vehicle.goal)
+    site.run(20)
+    assert site.outcome("p") == outcome
+
+
 def test_a_carrier_that_a_jammed_chute_keeps_is_a_problem_though_it_is_not_overdue():
     site = ChuteSite()
     site.hold_with_a_permit("p", NEAR)

@@ -2,7 +2,7 @@
 
 There is one entry for each node at most, and nothing is stored: after a restart the table fills again.
 It decides nothing, but a report of an emergency stop may make the belt wait longer for a robot, and one of a
-carrier in this station's line has idle robots make way.
+carrier in this station's line has idle robots make way. A late carrier's reports put off its void.
 """
 
 from collections.abc import Mapping
@@ -82,8 +82,11 @@ class Telemetry:
         if eject in self._ejects:
             self._ejects[eject] = HeardEject(now, status.queue)
             for packed, age_s in status.sightings:
-                if 0 <= age_s < inf:
-                    self._learn(packed, now - age_s)
+                self.on_passed_on(packed, age_s, now)
+
+    def on_passed_on(self, packed: bytes, age_s: float, now: float) -> None:
+        if 0 <= age_s < inf:
+            self._learn(packed, now - age_s)
 
     def _collected(self) -> list[NodeId]:
         floor = self._context.floor

@@ -4,16 +4,18 @@ A carrier's *lease* lasts for the drive to its chute, for a trip from there to a
 The sequencer does not work out why a robot is late. It goes by what it hears, and what it could have heard:
 
     any station hears the carrier with its parcel, which is a *sighting*    the lease begins anew from there
+    the carrier reports by radio that it is on its way, as in a jam         it lasts for `give_up_s` more
     a chute at which the carrier may be waiting is silent                   the lease does not run out
     the sequencer may have missed a sighting, or a way has been closed      it lasts for a trip from anywhere
 
 A robot does its part by asking the way whenever it is held up (`robot/course.py`). It may be in false
-hands, and a station may fail again and again, so each of the three has a limit that nothing renews.
+hands, and a station may fail again and again, so each of these has a limit that nothing renews.
 """
 
 from math import inf
 
 from skerry.induct.config import InductConfig
+from skerry.induct.outcomes.carrier_search import CarrierSearch
 from skerry.induct.outcomes.carrier_timer import ASK_AHEAD_S, CarrierTimer
 from skerry.induct.outcomes.dead_ends import DeadEnds
 from skerry.induct.outcomes.eject_monitor import EjectMonitor
@@ -23,6 +25,7 @@ from skerry.model.ledger_rows import Row
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
 
+_LOOK_AHEAD_S = 60.0
 SUMMED_PATIENCES = 2
 """Once a carrier has been missed for so many times `give_up_s`, no silence or split extends its lease."""
 
@@ -127,6 +130,16 @@ class CarrierLeases:
                 timer.count_wait(tick_s, has_to_wait=self._dead_ends.has_to_wait(row))
             if timer.reach_s is None and now >= timer.overdue_at:  # it takes a search of the floor
                 timer.reach_s = self.trips.reach_s(row)
+
+    def look_for_the_late(self, search: CarrierSearch, now: float) -> None:
+        config = self._config
+        for task, timer in self.timers.items():
+            if now < max(timer.overdue_at, timer.void_at - _LOOK_AHEAD_S):
+                continue
+            row, has_time = self._ledger.rows.get(task), timer.missed_s < config.standstill_max_s
+            if row and has_time and row.carrier in self._context.robots and not (row.void or row.rejected):
+                seen_at = search.last_on_its_way_at(row.carrier, now)
+                timer.renewed_until = max(timer.renewed_until, seen_at + config.give_up_s)
 
     def may_be_unheard(self, row: Row, now: float) -> bool:
         """Whether its carrier, which is not at its chute, may be waiting at one that can't say so.

@@ -41,6 +41,7 @@ from skerry.induct.chutes.states import ChuteStates
 from skerry.induct.config import InductConfig
 from skerry.induct.loading.handover import HandoverControl
 from skerry.induct.outcomes.carrier_leases import SUMMED_PATIENCES, CarrierLeases
+from skerry.induct.outcomes.carrier_search import CarrierSearch
 from skerry.induct.outcomes.carrier_timer import ASK_AHEAD_S
 from skerry.induct.outcomes.dead_ends import DeadEnds
 from skerry.induct.outcomes.eject_monitor import EjectMonitor, EjectProber
@@ -131,7 +132,7 @@ class OverdueTracker:
         if self._is_void(task):
             self._send(row.eject, Void(self._label(row)))
 
-    def step(self, now: float, halted: bool) -> float:
+    def step(self, now: float, halted: bool, search: CarrierSearch) -> float:
         if self._eject_prober:
             self._eject_prober.step(now)
         if not self._open and not self.eject_monitor:
@@ -141,6 +142,7 @@ class OverdueTracker:
         commits = self._tested_at <= now <= self._tested_at + _STALL_S
         tick_s, self._ticked_at = min(now - self._ticked_at, _TICK_S), now
         self._leases.count(tick_s, now, halted=halted, commits=commits)
+        self._leases.look_for_the_late(search, now)
         self._end_lasting_doubts()
         if commits:
             self._end_unsettled(tick_s, now)

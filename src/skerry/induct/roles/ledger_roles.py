@@ -20,6 +20,7 @@ from skerry.induct.chutes.belt_routing import BeltRouting
 from skerry.induct.chutes.states import ChuteStates
 from skerry.induct.config import InductConfig
 from skerry.induct.loading.handover import HandoverControl
+from skerry.induct.outcomes.carrier_search import CarrierSearch
 from skerry.induct.outcomes.delivery import Delivery
 from skerry.induct.outcomes.inherited_waits import InheritedWaits, StoredWaits
 from skerry.induct.outcomes.overdue import OverdueTracker
@@ -213,8 +214,8 @@ class HeldLedger:
         elif (sequencer := self.ledger.sequencer) in self.ledger.peers:
             self._wire.send(sequencer, seen)
 
-    def track_overdue(self, now: float, halted: bool) -> float:
-        return self.role.overdue_tracker.step(now, halted) if isinstance(self.role, Primary) else inf
+    def track_overdue(self, now: float, halted: bool, search: CarrierSearch) -> float:
+        return self.role.overdue_tracker.step(now, halted, search) if isinstance(self.role, Primary) else inf
 
     def _role_is_out_of_date(self) -> bool:
         ledger, role = self.ledger, self.role

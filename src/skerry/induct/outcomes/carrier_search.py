@@ -1,0 +1,49 @@
+"""Finds out whether a very late carrier is still on its way, as in a jam, where no dock can hear it.
+
+A robot's status reports reach whichever induct station is nearest, so all are asked. The reports come by
+radio and may be forged. So they only put a void off, by `InductConfig.standstill_max_s` at most.
+"""
+
+from math import inf
+
+from skerry.induct.fleet_sightings import Telemetry
+from skerry.model.node_names import NodeId
+from skerry.model.ports import NodeContext
+from skerry.model.telemetry import SILENT_AFTER_S, Activity
+from skerry.net.wire.messages import AskRobotReport, PassedOnReport, Wire
+
+_ASK_EVERY_S = 10.0
+
+
+class CarrierSearch:
+    def __init__(self, context: NodeContext, wire: Wire, telemetry: Telemetry) -> None:
+        self._context = context
+        self._wire = wire
+        self._telemetry = telemetry
+        self._asked: set[NodeId] = set()
+        self._ask_again_at = -inf
+
+    def last_on_its_way_at(self, robot: NodeId, now: float) -> float:
+        """If its latest report is fresh, and says so. Call it again for what the other stations have."""
+        self._ask(robot, now)
+        if (
+            sighting := self._telemetry.robots.get(robot)
+        ) is None or now >= sighting.made_by + SILENT_AFTER_S:
+            return -inf
+        report = sighting.report
+        is_busy = report.held_up or report.activity in (Activity.DRIVING, Activity.CHARGING)
+        is_sound = report.fault is None and report.activity is not Activity.FLAT
+        return sighting.made_by if report.loaded and is_busy and is_sound else -inf
+
+    def on_ask(self, station: NodeId, ask: AskRobotReport, now: float) -> None:
+        if (sighting := self._telemetry.robots.get(ask.robot)) and now < sighting.made_by + SILENT_AFTER_S:
+            self._wire.send(station, PassedOnReport(sighting.report.pack(), max(0.0, now - sighting.made_by)))
+
+    def _ask(self, robot: NodeId, now: float) -> None:
+        if now >= self._ask_again_at:
+            self._asked, self._ask_again_at = set(), now + _ASK_EVERY_S
+        if robot not in self._asked:
+            self._asked.add(robot)
+            for station in self._context.floor.induct_ids:
+                if station != self._context.me:
+                    self._wire.send(station, AskRobotReport(robot))
