@@ -205,7 +205,7 @@ def test_a_drained_chute_that_has_lost_its_disk_unloads_nothing():
     site.parted = {frozenset((one, other)) for one in (*few, NEAR) for other in many}
     site.resume(0)
     site.run(30)
-    assert site.row().holders == {NEAR}
+    assert site.row().permits and site.row().permit_owners.chutes == (NEAR,)
     site.heal()
     site.run(30)
     assert not site.delivered

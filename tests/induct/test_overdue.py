@@ -225,16 +225,15 @@ def test_nor_do_requests_that_many_incarnations_made_while_the_ledger_could_not_
     assert site.outcome("p") == "carrier_lost"
 
 
-@pytest.mark.parametrize(("disk", "outcome"), [("kept", "carrier_lost"), ("empty", "unconfirmed")])
-def test_nor_does_one_that_was_long_unanswered_when_station_and_carrier_lost_power(
-    disk: DiskFate, outcome: str
-) -> None:
+@pytest.mark.parametrize("disk", ["kept", "empty"])
+def test_nor_does_one_that_was_long_unanswered_when_station_and_carrier_lost_power(disk: DiskFate) -> None:
+    """Each repeat of the request has told the ledger that it is withdrawn."""
     site = waiting_for_a_ledger_that_cannot_commit()
     site.crash(0)
     site.restart(EJECT, disk)
     site.cut.clear()
     site.run(400)
-    assert site.outcome("p") == outcome
+    assert (site.delivered, site.outcome("p")) == ([], "carrier_lost")
 
 
 def test_a_request_that_was_recorded_as_unused_does_not_hide_the_unloading_that_follows() -> None:
