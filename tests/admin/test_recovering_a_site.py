@@ -2,7 +2,7 @@
 
 import os
 
-from skerry.admin.site_folder import write_file
+from skerry.whole_file import write_file
 from tests.runtime.bench import bench, eventually, own_address, skerry
 
 

@@ -1,6 +1,8 @@
 """Batches through the API, the client and the command, on a real site whose robot is off."""
 
 import json
+import pickle
+from datetime import UTC, datetime
 from itertools import count
 
 import httpx
@@ -162,3 +164,84 @@ def test_the_command_reads_a_file_as_a_spreadsheet_saves_it(site, hub, tmp_path)
         status, lines = batch("cancel", text, "--induct", "induct-0")
         assert status == 2 and words in lines[0]
     assert hub.task(a, "induct-0").state == "waiting"
+
+
+def run_batch(site, folder, action, text):
+    (folder / "tasks.csv").write_text(text)
+    ran = skerry(
+        "batch", action, folder / "tasks.csv", "--site", site.folder, "--induct", "induct-0", "--patience", 60
+    )
+    return ran.returncode, ran.stdout + ran.stderr
+
+
+def test_a_barcode_that_somebody_has_looked_up_is_still_saved_in_its_place(site, hub):
+    """Bug 1102."""
+    hub.submit(*new_ids(1), "induct-0", "eject-0")
+    barcodes = new_ids(6)
+    for barcode in barcodes[1::3]:
+        assert site.insist("GET", f"/v1/tasks/{barcode}").status_code == 404
+    tasks = hub.submit_many(Submission(barcode, "induct-0", "eject-0") for barcode in barcodes)
+    assert [task.id for task in sorted(tasks, key=lambda task: task.saved_at)] == barcodes
+
+
+@pytest.mark.parametrize("repeat", [412, 428])
+def test_no_task_is_saved_behind_one_that_has_to_be_repeated(site, hub, repeat):
+    """Bug 1102."""
+    tasks = [{"id": barcode, "eject": "eject-0"} for barcode in new_ids(3)]
+    stamp = stamp_of(site) if repeat == 412 else None
+    assert site.insist("GET", f"/v1/tasks/{tasks[0]['id']}").status_code == 404
+    assert statuses(post(site, "submit", tasks, stamp)) == [repeat] * 3
+
+
+def test_a_barcode_is_named_twice_though_one_of_the_two_is_faulty(site, hub):
+    """Bug 1200."""
+    (barcode,) = new_ids(1)
+    assert statuses(post(site, "submit", [{"id": barcode, "eject": "eject-0"}, {"id": barcode}])) == [
+        422,
+        422,
+    ]
+    assert not hub.find(barcode).tasks
+
+
+@pytest.mark.parametrize(
+    "bad",
+    [{"destination": float("nan")}, {"destination": "K\udcf6ln"}, {"priority": 1j}, {"cutoff": datetime.min}],
+)
+def test_a_value_that_can_t_be_sent_spoils_no_other_task(site, hub, bad):
+    """Bugs 1118 and 1197."""
+    first, second = new_ids(2)
+    refused, saved = hub.submit_many(
+        [Submission(first, "induct-0", "eject-0", **bad), Submission(second, "induct-0", "eject-0")]
+    )
+    assert (refused.status, refused.detail.partition(":")[0], saved.id) == (422, *bad, second)
+    assert vars(copy := pickle.loads(pickle.dumps(refused))) == vars(refused) and str(copy) == str(refused)
+    with pytest.raises(Refused, match="422"):
+        hub.submit(first, "induct-0", "eject-0", **bad)
+
+
+def test_a_barcode_that_is_no_text_is_refused(hub):
+    for call in (hub.cancel, lambda *names: hub.submit(*names, "eject-0")):
+        with pytest.raises(Refused, match="422"):
+            call("K\udcf6ln", "induct-0")
+
+
+def test_the_spaces_of_a_barcode_never_lead_the_command_to_another_task(site, hub, tmp_path):
+    """Bug 1117."""
+    plain, spaced = 'a,"b', 'a,"b '
+    hub.submit_many(Submission(one, "induct-0", "eject-0") for one in (plain, spaced, "c", "c "))
+    assert run_batch(site, tmp_path, "cancel", 'attempt,barcode\n\n"1", "a,""b " \n')[0] == 0
+    status, said = run_batch(site, tmp_path, "cancel", "barcode\nc \n")
+    assert status == 2 and "in double quotes" in said
+    assert {task.id for task in hub.tasks("induct-0", open=True)} == {plain, "c", "c "}
+    status, said = run_batch(site, tmp_path, "submit", "barcode,eject\n4.00638E+12,eject-0\n")
+    assert status == 2 and "tasks.csv:2: barcode: '4.00638E+12': a spreadsheet has rounded it" in said
+
+
+def test_the_command_guesses_no_time(site, hub, tmp_path):
+    """Bug 1118."""
+    text = "barcode,eject,cutoff\ntimed,eject-0,{}\n"
+    for cutoff in ("2040-07-31 17:00:00", "2040-07-31", "0001-01-01T00:00:00Z"):
+        status, said = run_batch(site, tmp_path, "submit", text.format(cutoff))
+        assert status == 2 and f"tasks.csv:2: cutoff: {cutoff!r}: expected" in said
+    assert run_batch(site, tmp_path, "submit", text.format("2040-07-31 18:00:00+01:00"))[0] == 0
+    assert hub.task("timed", "induct-0").cutoff == datetime(2040, 7, 31, 17, tzinfo=UTC)

@@ -2,6 +2,7 @@
 
 import pytest
 
+from skerry.induct.saving.refusals import LATE_S
 from skerry.model.equipment import Equipment
 from skerry.model.ledger_rows import LedgerHeader
 from skerry.model.tasks import BARE, NO_STAMP, StatusCode, TaskRequest
@@ -236,3 +237,34 @@ def test_a_chute_that_was_silent_before_the_evacuation_gets_parcels_again():
     site.start(0)
     site.run(60)
     assert site.delivered == ["b"]
+
+
+@pytest.mark.parametrize("is_bare", [False, True])
+@pytest.mark.parametrize("silence", SILENCES)
+@pytest.mark.parametrize("late_s", [0, 30])
+def test_a_submission_from_before_an_evacuation_is_not_saved_after_it(silence, is_bare, late_s):
+    """Bug 1104."""
+    site, (fall_silent, come_back) = with_parcels("saved"), SILENCES[silence]
+    stamp = BARE if is_bare else site.nodes[HOME].requests.stamps.latest
+    site.back_up()
+    fall_silent(site)
+    assert evacuate(site) == (["saved"], [])
+    come_back(site)
+    site.run(late_s)
+    site.send(HOME, "submit", TaskRequest("moved", EJECT), stamp=stamp)
+    site.run(10)
+    assert site.ask(HOME, "read", HOME, "moved").code is StatusCode.NOT_FOUND
+    fresh = site.nodes[HOME].requests.stamps.latest
+    assert site.ask(HOME, "submit", TaskRequest("new", EJECT), stamp=fresh).code is StatusCode.SAVED
+
+
+def test_bare_submissions_need_a_stamp_for_ten_minutes_after_an_evacuation_and_only_once():
+    site = with_parcels(inducts=4)
+    site.pause(HOME)
+    evacuate(site)
+    site.resume(HOME)
+    for wait_s, code in ((10, StatusCode.NEEDS_STAMP), (LATE_S, StatusCode.SAVED)):
+        site.run(wait_s)
+        site.restart(HOME)
+        site.run(10)
+        assert site.ask(HOME, "submit", TaskRequest("p", EJECT), stamp=BARE).code is code

@@ -19,7 +19,7 @@ from skerry.admin.locations import Location, check_zone, dealt, mirrors_for
 from skerry.admin.plan_draft import LETTERS, LINKS
 from skerry.admin.plan_review import ONLY_ONE_COPY, SINGLE_COPY
 from skerry.admin.site_floor import new_floor_file, site_floor
-from skerry.admin.site_folder import SiteFolder, write_file, write_toml
+from skerry.admin.site_folder import SiteFolder, write_toml
 from skerry.model.api_tokens import ApiToken, Role
 from skerry.model.capabilities import check_capability, with_bits
 from skerry.model.errors import BadInput, as_bad_input
@@ -40,6 +40,7 @@ from skerry.runtime.config_files import (
     read_file,
 )
 from skerry.runtime.drivers.udp_link import bind_udp
+from skerry.whole_file import write_file
 
 _GROUP = "239.255.83.75"  # administratively scoped (RFC 2365)
 _FILES: dict[str, type[NodeFile]] = {"induct": InductFile, "mirror": MirrorFile, "eject": EjectFile}

@@ -32,6 +32,7 @@ from skerry.runtime.config_files import blaming, read_keys, read_plan
 from skerry.site_plan import Draft, SignedPlan, SitePlan, successor
 from skerry.site_plan.link_keys import KEY_BYTES, public_key_of, with_radio_key
 from skerry.site_plan.seal import site_of
+from skerry.whole_file import write_file
 
 # Found without parsing the file, so that a mistake elsewhere in it can't hold up a revocation.
 _EDITED_FROM = re.compile(rb"""(?m)^[ \t]*edited_from[ \t]*=[ \t"']*([0-9A-Za-z]*).*$""")
@@ -173,22 +174,3 @@ class SiteFolder:
 
 def write_toml(path: Path, document: Mapping[str, object]) -> None:
     write_file(path, tomlkit.dumps(document).encode())
-
-
-def write_file(path: Path, data: bytes, *, secret: bool = False) -> None:
-    """All or nothing, so that neither a node which starts meanwhile nor a power cut finds half a file."""
-    partial = path.with_name(f".{path.name}.partial")
-    with as_bad_input(f"{path}: can't write it", OSError, briefly=True):
-        partial.touch(mode=0o600 if secret else 0o666)
-        partial.write_bytes(data)
-        _sync(partial)
-        partial.replace(path)
-        _sync(path.parent)
-
-
-def _sync(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

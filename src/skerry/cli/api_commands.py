@@ -27,7 +27,6 @@ from skerry.client.transport import task_path
 from skerry.model.csv_file import names_in
 from skerry.model.node_names import name_of
 from skerry.model.task_id import NEWEST, parse_task
-from skerry.model.tasks import State
 
 _BAD_INPUT = (401, 403, 413, 422)
 
@@ -36,8 +35,6 @@ _FAULTS_LISTED = 20
 _whose = click.option("--induct", metavar="NAME", help="The task's station. Default: look for it.")
 _which = click.option("--attempt", default=0, show_default=False, help="Which use of the barcode.")
 _only = click.option("--uid", help="Change no task but the one with this uid.")
-
-_ON_THE_BELT = (State.WAITING, State.CLAIMED)
 
 
 def site_command(command: Callable[..., int]) -> click.Command:
@@ -288,9 +285,15 @@ def show(found: Found) -> Reply:
 
 
 def the_one_meant(found: Found) -> Task | Reply:
-    """The task that a command is to change. Rather than guess, it gives a refusal."""
-    carried = [task for task in found.tasks[1:] if task.state is State.PICKED_UP]
-    candidates = [task for task in found.tasks if task.state in _ON_THE_BELT] or found.tasks[:1] + carried
+    """The task that a command is to change. Rather than guess between stations, it gives a refusal.
+
+    At each station only the highest attempt that was found can be meant, even if that has been pruned.
+    """
+    highest: dict[str, int] = {gone.induct: gone.attempt or 0 for gone in found.gone}
+    for task in found.tasks:
+        highest[task.induct] = max(task.attempt, highest.get(task.induct, 0))
+    newest = [task for task in found.tasks if task.attempt == highest[task.induct]]
+    candidates = newest[:1] + [task for task in newest[1:] if not task.ended]
     if found.unanswered or not candidates:
         return _none(found)
     if len(candidates) > 1:

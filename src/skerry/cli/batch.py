@@ -4,8 +4,8 @@ A fault in the file is refused before anything changes. The exit status is the h
 """
 
 import json
-from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+import re
+from collections.abc import Sequence
 from datetime import datetime
 from pathlib import Path
 from typing import Any, get_args
@@ -17,10 +17,12 @@ from skerry.cli.task_words import tasks_in_words
 from skerry.client import Client, Redirection, Reply, SortPlan, Submission, Task
 from skerry.client.batches import Action, Write, change_of
 from skerry.client.sort_plan import route_fields
+from skerry.client.threads import side_by_side
 from skerry.client.transport import task_path
-from skerry.model.csv_file import letters_of, names_in, reading_csv
+from skerry.model.csv_file import WrittenCell, letters_of, names_in, reading_csv
 from skerry.model.errors import BadInput
-from skerry.model.task_id import NEWEST
+from skerry.model.rfc_3339 import checked_time
+from skerry.model.task_id import NEWEST, is_barcode
 
 _MOST_MB = 5
 _READS_AT_ONCE = 8
@@ -39,13 +41,8 @@ _SYNONYMS = {
     "ejects": "eject",
     "scannedat": "scanned_at",
 }
-_NUMBER, _TIME = (int, "a whole number"), (datetime.fromisoformat, "a time such as 2030-01-31T17:00:00Z")
-_TYPES: dict[str, tuple[Callable[[str], object], str]] = {
-    **dict.fromkeys(("attempt", "priority"), _NUMBER),
-    **dict.fromkeys(("cutoff", "scanned_at"), _TIME),
-    **dict.fromkeys(("eject", "requires"), (names_in, "names")),
-    **dict.fromkeys(("induct", "overflow"), (str.lower, "a name")),
-}
+_ROUNDED = re.compile(r"[0-9]([.,][0-9]+)?E\+[0-9]{2}")  # what a spreadsheet makes of a long number
+_WITH_SPACES = "with_spaces"  # in a change's line: the barcode, if the spaces around it are no strays
 
 _Line = dict[str, Any]
 """The cells of one line that are not empty, by the names of the client's arguments."""
@@ -106,15 +103,20 @@ def _change(client: Client, action: Action, lines: Sequence[_Line], plan: SortPl
 def _read_tasks(client: Client, lines: Sequence[_Line]) -> list[Reply]:
     failures: dict[str, Reply] = {}  # by station, since each further read would take as long to fail
 
-    def read(line: _Line) -> Reply:
-        path = task_path(line["barcode"], line.get("attempt", NEWEST), uid=line.get("uid", ""))
+    def read(line: _Line, barcode: str) -> Reply:
+        path = task_path(barcode, line.get("attempt", NEWEST), uid=line.get("uid", ""))
         reply = failures.get(induct := line["induct"]) or client.transport.read_ledger(induct, path, [induct])
         if reply.unknown:
             failures[induct] = reply
         return reply
 
-    with ThreadPoolExecutor(_READS_AT_ONCE) as threads:
-        return list(threads.map(read, lines))
+    def read_the_one_meant(line: _Line) -> Reply:
+        if _WITH_SPACES not in line or (other := read(line, line[_WITH_SPACES])).has_no_task:
+            return read(line, line["barcode"])
+        doubt = f"a task has the barcode {line[_WITH_SPACES]!r}. Put the one that you mean in double quotes"
+        return Reply.problem(422, doubt) if other.ok else other
+
+    return side_by_side(read_the_one_meant, lines, _READS_AT_ONCE)
 
 
 def _read_lines(
@@ -132,10 +134,20 @@ def _read_lines(
             if "barcode" not in line or not line.setdefault("induct", induct):
                 raise BadInput("expected a barcode, and its station in a column 'induct' or in --induct")
             client.transport.require_station(line["induct"])
+            line |= _barcodes_in(table.as_written(columns.index("barcode")), action)
             if action != "cancel":
                 route_fields(line.get("eject", ()), None, line.get("destination"), None, plan)
             lines.append(line)
     return lines
+
+
+def _barcodes_in(cell: WrittenCell, action: Action) -> _Line:
+    """A barcode may begin or end with a space. Within quotes it does, and elsewhere that is unlikely."""
+    barcode = cell.text if cell.is_quoted else cell.text.strip()
+    if _ROUNDED.fullmatch(barcode):
+        raise BadInput(f"barcode: {barcode!r}: a spreadsheet has rounded it. Format that column as text")
+    may_be_another = action != "submit" and barcode != cell.text and is_barcode(cell.text)
+    return {"barcode": barcode, _WITH_SPACES: cell.text} if may_be_another else {"barcode": barcode}
 
 
 def _columns(header: Sequence[str], action: Action) -> list[str]:
@@ -152,8 +164,18 @@ def _columns(header: Sequence[str], action: Action) -> list[str]:
 
 
 def _value(column: str, cell: str) -> object:
-    convert, expected = _TYPES.get(column, (str, "text"))
     try:
-        return convert(cell)
-    except ValueError:
-        raise BadInput(f"{column}: {cell[:80]!r}: expected {expected}") from None
+        match column:
+            case "attempt" | "priority":
+                if not re.fullmatch("[+-]?[0-9]{1,18}", cell):
+                    raise ValueError("expected a whole number")
+                return int(cell)
+            case "cutoff" | "scanned_at":
+                return datetime.fromisoformat(checked_time(cell).upper())
+            case "eject" | "requires":
+                return names_in(cell)
+            case "induct" | "overflow":
+                return cell.lower()
+    except ValueError as error:
+        raise BadInput(f"{column}: {cell[:80]!r}: {error}") from None
+    return cell

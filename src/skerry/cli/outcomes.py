@@ -1,6 +1,11 @@
 """`skerry outcomes` prints the hub's stream of outcomes, one a line."""
 
 import json
+import os
+import signal
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import click
@@ -8,11 +13,11 @@ from msgspec import to_builtins
 
 from skerry.cli.api_commands import site_command
 from skerry.cli.task_words import tasks_in_words
-from skerry.client import Client
-from skerry.model.errors import BadInput, as_bad_input
-from skerry.model.text_file import read_text
+from skerry.client import Client, CursorFile
+from skerry.model.errors import BadInput
 
-_MOST_MB = 4
+_STOPS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+_STOP_WAITS_S = 5.0
 
 
 @site_command
@@ -27,17 +32,48 @@ def outcomes(client: Client, as_json: bool, follow: bool, after: str | None, cur
     """Print each task that has ended, once, also while its station is down."""
     if cursor_file and after is not None:
         raise BadInput("expected --after or --cursor-file, and not both")
-    if cursor_file:
-        _store(cursor_file, after := read_text(cursor_file, _MOST_MB) if cursor_file.exists() else "")
-    for task, cursor in client.outcomes(after or "", follow):
+    bookmark = CursorFile(cursor_file) if cursor_file else None
+    if bookmark:
+        bookmark.store(after := bookmark.read())  # so that nothing is printed if it can't be written
+    for task, cursor in client.outcomes(after or "", follow, bookmark.store if bookmark else None):
         fields = to_builtins(task)
-        click.echo(json.dumps({**fields, "cursor": cursor}) if as_json else tasks_in_words(fields))
-        if cursor_file:
-            _store(cursor_file, cursor)
+        line = json.dumps({**fields, "cursor": cursor}) if as_json else tasks_in_words(fields)
+        with _stops_put_off():
+            click.echo(line)
+            if bookmark:
+                bookmark.store(cursor)
     return 0
 
 
-def _store(path: Path, cursor: str) -> None:
-    with as_bad_input(f"{path}: can't write it", OSError, briefly=True):
-        (new := path.with_name(f"{path.name}.new")).write_text(cursor)
-        new.replace(path)
+@contextmanager
+def _stops_put_off() -> Iterator[None]:
+    """A signal to stop acts after the block. If that hangs, as on a full pipe, it acts a little later."""
+    put_off: list[threading.Timer] = []
+
+    def restore() -> None:
+        for stop, handler in usual.items():
+            signal.signal(stop, handler)
+
+    def on_stop(stop: int, _: object) -> None:
+        if overdue.is_set():
+            restore()
+            signal.raise_signal(stop)
+        elif not put_off:
+            put_off.append(timer := threading.Timer(_STOP_WAITS_S, insist, [stop]))
+            timer.start()
+
+    def insist(stop: int) -> None:
+        overdue.set()
+        os.kill(os.getpid(), stop)
+
+    overdue = threading.Event()
+    usual = {
+        stop: signal.signal(stop, on_stop) for stop in _STOPS if signal.getsignal(stop) != signal.SIG_IGN
+    }
+    try:
+        yield
+    finally:
+        restore()
+        for timer in put_off:
+            timer.cancel()
+            signal.raise_signal(*timer.args)

@@ -10,6 +10,7 @@ stations, and `site_problems` says what is wrong in that picture.
 from skerry.api_schema import Evacuation, FloorPlan, GoneTask, Place, Station, Task
 from skerry.client.api import Client
 from skerry.client.batches import Redirection, Submission
+from skerry.client.cursor_file import CursorFile
 from skerry.client.outcome_stream import Outcome
 from skerry.client.replies import Full, Gap, Gone, Refused, Reply, Unknown
 from skerry.client.search import Found
@@ -19,6 +20,7 @@ from skerry.client.status_poller import HubStatus
 
 __all__ = [
     "Client",
+    "CursorFile",
     "Destination",
     "Eject",
     "Evacuation",

@@ -231,14 +231,19 @@ class Client:
             raise poller.refusal
         return poller.status()
 
-    def outcomes(self, cursor: str = "", follow: bool = True) -> Iterator[Outcome]:
+    def outcomes(
+        self, cursor: str = "", follow: bool = True, on_cursor: Callable[[str], object] | None = None
+    ) -> Iterator[Outcome]:
         """The outcomes of all stations, from a stored cursor on, or else all that are still retained.
 
         Each comes once. Sooner than skip any, it raises `Gap`, which has a cursor to go on from. With
         `follow=False` it ends once it has caught up, and then raises `Unknown` if some station's outcomes
         could not be read.
+
+        `on_cursor` is given each cursor that comes with no outcome, such as the one at which a new stream
+        begins. It is called by the thread that reads the stream, once all earlier outcomes have been taken.
         """
-        return hub_outcomes(self.transport, cursor, follow)
+        return hub_outcomes(self.transport, cursor, follow, on_cursor)
 
     def _change(self, barcode: str, induct: str, attempt: int, method: str, action: str, body: Body) -> Task:
         """A write names its attempt, or a repeat of it might find a newer one than its first try did.

@@ -2,17 +2,19 @@
 
 Each station gets its batches one after another, so that its tasks keep their order. Stations don't wait for
 each other. Every task ends with the reply that a request of its own would have led to.
+
+The caller repeats the writes that end unknown. So no write is sent that must not come before such a repeat.
 """
 
 import json
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass
-from datetime import datetime
+from datetime import UTC, datetime
 from http import HTTPStatus
 from typing import Literal, NamedTuple
 
 from skerry.api_schema import Task
-from skerry.client.connections import STALE_TRIES
+from skerry.client.connections import STALE_TRIES, refusal_to_send
 from skerry.client.replies import NO_ANSWER, Reply, reply_to_change
 from skerry.client.sort_plan import Names, SortPlan, route_fields
 from skerry.client.transport import Transport
@@ -48,7 +50,7 @@ class Submission:
     def write(self) -> Write:
         route = route_fields(self.eject, self.overflow, self.destination, self.requires, self.sort_plan)
         times = {"cutoff": self.cutoff, "scanned_at": self.scanned_at}
-        when = {name: time.astimezone().isoformat() for name, time in times.items() if time}
+        when = {name: _time_field(time) for name, time in times.items() if time}
         fields = {"id": self.barcode, "attempt": self.attempt, **route, "priority": self.priority, **when}
         return Write(self.induct, fields)
 
@@ -70,6 +72,14 @@ class Redirection:
         return change_of(self.task, route_fields(*wanted, self.task.requires))
 
 
+def _time_field(time: datetime) -> str:
+    """A time with no zone is this computer's, as everywhere in Python."""
+    try:
+        return time.astimezone(UTC).isoformat()
+    except (OverflowError, ValueError):  # such as the year 1, which the station refuses for this task alone
+        return time.isoformat()
+
+
 def change_of(task: Task, fields: Mapping[str, object] | None = None) -> Write:
     """It names the task's `uid`, so no repeat of it changes another task."""
     return Write(task.induct, {"id": task.id, "attempt": task.attempt, "uid": task.uid, **(fields or {})})
@@ -78,7 +88,7 @@ def change_of(task: Task, fields: Mapping[str, object] | None = None) -> Write:
 class Batches:
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
-        self._tried: set[tuple[Action, object]] = set()  # changes that may have taken effect, by their `uid`
+        self._tried: set[str] = set()  # the fields of changes that may have taken effect
 
     def send(self, action: Action, writes: Sequence[Write]) -> list[Reply]:
         by_station: dict[str, list[Mapping[str, object]]] = {}
@@ -86,35 +96,47 @@ class Batches:
             self._transport.require_station(induct)
             by_station.setdefault(induct, []).append(fields)
 
-        def send_to(induct: str) -> Iterator[Reply]:
-            tasks, replies = by_station[induct], list[Reply]()
-            for batch in _in_batches(tasks):
-                replies += (latest := self._insist(induct, action, batch))
-                if all(reply.unknown for reply in latest):  # each further batch would take as long to fail
-                    break
-            unsent = Reply.problem(
-                NO_ANSWER, f"it was not sent, since earlier tasks got: {replies[-1].detail}"
-            )
-            return iter(replies + [unsent] * (len(tasks) - len(replies)))
-
-        replies = self._transport.each(send_to, by_station)
+        replies = self._transport.each(
+            lambda one: iter(self._send_to(one, action, by_station[one])), by_station
+        )
         return [self._settled(action, write, next(replies[write.induct])) for write in writes]
+
+    def _send_to(self, induct: str, action: Action, tasks: Sequence[Mapping[str, object]]) -> list[Reply]:
+        replies = {place: refusal for place, task in enumerate(tasks) if (refusal := refusal_to_send(task))}
+        stops_all: Reply | None = None
+        stops_barcode: dict[str, Reply] = {}
+        for batch in _in_batches({place: task for place, task in enumerate(tasks) if place not in replies}):
+            for barcode, place in batch.items():
+                if earlier := stops_all or stops_barcode.get(barcode):
+                    why = f"it was not sent, since earlier tasks got: {earlier.detail}"
+                    replies[place] = Reply.problem(NO_ANSWER, why)
+            if not (sent := {barcode: place for barcode, place in batch.items() if place not in replies}):
+                continue
+            latest = self._insist(induct, action, [tasks[place] for place in sent.values()])
+            replies.update(zip(sent.values(), latest, strict=True))
+            unknown = {barcode: reply for barcode, reply in zip(sent, latest, strict=True) if reply.unknown}
+            stops_barcode |= unknown
+            # If all are unknown, each further batch would take as long to fail.
+            if unknown and (action == "submit" or len(unknown) == len(sent)):
+                stops_all = next(iter(unknown.values()))
+        return [replies[place] for place in range(len(tasks))]
 
     def _insist(self, induct: str, action: Action, tasks: Sequence[Mapping[str, object]]) -> list[Reply]:
         replies = [Reply.problem(NO_ANSWER, "")] * len(tasks)
 
         def attempt() -> Reply:
-            places = [place for place, reply in enumerate(replies) if reply.unknown]
-            for _ in range(STALE_TRIES):
+            tries_in_vain = 0
+            while tries_in_vain < STALE_TRIES:
+                # All that are unknown go together, or the stale ones would overtake the others.
+                places = [place for place, reply in enumerate(replies) if reply.unknown]
                 answers = self._transport.ask_batch(induct, action, [tasks[place] for place in places])
                 for place, (reply, was_in_doubt) in zip(places, answers, strict=True):
                     replies[place] = reply
                     if was_in_doubt and action != "submit":
-                        self._tried.add((action, tasks[place]["uid"]))
-                if not (
-                    places := [at for at in places if replies[at].status == HTTPStatus.PRECONDITION_FAILED]
-                ):
+                        self._tried.add(repr(tasks[place]))
+                if all(reply.status != HTTPStatus.PRECONDITION_FAILED for reply in replies):
                     break
+                tries_in_vain += all(replies[place].unknown for place in places)
             return max(replies, key=lambda reply: reply.unknown)
 
         self._transport.patiently(attempt)
@@ -123,20 +145,20 @@ class Batches:
     def _settled(self, action: Action, write: Write, reply: Reply) -> Reply:
         if action == "submit":
             return reply
-        change = action, write.fields["uid"]
+        change = repr(write.fields)
         reply = reply_to_change(reply, is_cancel=action == "cancel", was_tried=change in self._tried)
         if not reply.unknown:
             self._tried.discard(change)
         return reply
 
 
-def _in_batches(tasks: Sequence[Mapping[str, object]]) -> Iterator[list[Mapping[str, object]]]:
-    """A batch may name a barcode only once."""
-    batch, room = dict[object, Mapping[str, object]](), _ROOM_BYTES
-    for task in tasks:
-        size = len(json.dumps(task)) + len(", ")
-        if batch and (size > room or len(batch) == BATCH_TASKS or task["id"] in batch):
-            yield list(batch.values())
+def _in_batches(tasks: Mapping[int, Mapping[str, object]]) -> Iterator[dict[str, int]]:
+    """The places of each batch's tasks, by barcode. A batch may name a barcode only once."""
+    batch, room = dict[str, int](), _ROOM_BYTES
+    for place, task in tasks.items():
+        barcode, size = str(task["id"]), len(json.dumps(task)) + len(", ")
+        if batch and (size > room or len(batch) == BATCH_TASKS or barcode in batch):
+            yield batch
             batch, room = {}, _ROOM_BYTES
-        batch[task["id"]], room = task, room - size
-    yield list(batch.values())
+        batch[barcode], room = place, room - size
+    yield batch

@@ -1,11 +1,11 @@
 """The stations of an endpoints.json, and single HTTP requests to them. `transport.py` decides on repeats."""
 
+import json
 import re
 import ssl
 import time
 from codecs import BOM_UTF8
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from http import HTTPStatus
 from math import inf
@@ -23,6 +23,7 @@ from skerry.client.replies import (
     no_answer,
     reply_of,
 )
+from skerry.client.threads import side_by_side
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.tasks import (
     KEEP_ALIVE_HEADER,
@@ -105,6 +106,8 @@ class Connections:
         stamp: str | None = None,
         more_headers: Mapping[str, str] | None = None,
     ) -> Sent:
+        if body and (refusal := refusal_to_send(body)):
+            return Sent(refusal, False, 0.0)
         pool, url = self._route(induct, path)
         headers, expired_at = {**self._headers(induct), **(more_headers or {})}, 0.0
         try:
@@ -179,8 +182,7 @@ class Connections:
     def each(self, call: Callable[[str], T], inducts: Iterable[str] | None = None) -> dict[str, T]:
         """Calls a function for every station at the same time, so that silent ones delay it only once."""
         names = self.stations if inducts is None else list(inducts)
-        with ThreadPoolExecutor(_AT_ONCE) as threads:
-            return dict(zip(names, threads.map(call, names), strict=True))
+        return dict(zip(names, side_by_side(call, names, _AT_ONCE), strict=True))
 
     def require_station(self, induct: str) -> None:
         if induct not in self._endpoints.inducts:
@@ -209,6 +211,17 @@ class Connections:
             raise BadInput(f"{self._path}: inducts: expected at least one station")
         _checked_token(endpoints.token, f"{self._path}: token")
         return endpoints
+
+
+def refusal_to_send(fields: Mapping[str, object]) -> Reply | None:
+    """A 422 for a value that JSON can't hold, such as NaN or bytes that are not UTF-8. No repeat can work."""
+    for name, value in fields.items():
+        try:
+            json.dumps(value, ensure_ascii=False, allow_nan=False).encode()
+        except (TypeError, ValueError):
+            detail = f"{name}: {value!a:.80}: expected valid text, or another value that JSON can hold"
+            return Reply.problem(HTTPStatus.UNPROCESSABLE_ENTITY, detail)
+    return None
 
 
 def _checked_token(token: str, source: str) -> str:

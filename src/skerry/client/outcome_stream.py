@@ -6,6 +6,9 @@ comes again from the station, and `hub_cursor.py` tells that repeat from news.
 
 Position 0 asks for whatever a ledger retains, which is right only as a new stream begins. So the stream then
 takes up the position at which each station says that it began, and can later be told of a gap.
+
+A gap is raised only once the other ledgers have been read for a while. The reader of a gap goes on from the
+oldest outcome that is kept. If each further ledger's gap stopped it at once, that one would be pruned too.
 """
 
 import threading
@@ -37,6 +40,7 @@ _SURVEY_S = 30.0
 _SILENCE_S = 1.5  # a station is asked to write to an idle stream three times as often
 _AT_A_MIRROR_S = 10.0  # then the station is tried again, since its stream costs less
 _BEGIN_S = 2.0  # the first outcome waits so long for every ledger's position, which its cursor is to have
+_BEFORE_A_GAP_S = 2.0
 _NEW_FOR_S = 60.0  # by default no outcome is pruned so young, so a station may be reached this late
 _BEFORE_ALL = 1  # the position before a ledger's first outcome
 
@@ -50,8 +54,8 @@ class Outcome(NamedTuple):
 class _Event(NamedTuple):
     induct: str
     position: int
-    task: Task
-    is_early: bool
+    task: Task | None  # None: the ledger has said where a stream that had no position begins
+    is_early: bool = False
 
 
 _Step = tuple[int, Task | None]
@@ -159,7 +163,9 @@ def _connect(
     raise failure or Unknown("no station answers")
 
 
-def hub_outcomes(transport: Transport, cursor: str, follow: bool) -> Iterator[Outcome]:
+def hub_outcomes(
+    transport: Transport, cursor: str, follow: bool, on_cursor: Callable[[str], object] | None
+) -> Iterator[Outcome]:
     place = HubCursor(cursor)
     positions = place.positions
     inbox: Queue[_Event | Exception | None] = Queue(_BUFFERED)
@@ -170,6 +176,8 @@ def hub_outcomes(transport: Transport, cursor: str, follow: bool) -> Iterator[Ou
     held = HeldLedgers([], are_all=False)
     running, reload_at, survey_at, missed = 0, 0.0, 0.0, []
     surveys_until, is_surveying = time.monotonic() + transport.patience_s, True
+    gap: LedgerGap | None = None
+    gap_at = inf
 
     def cursor_now() -> str:
         for induct, follower in followed.items():
@@ -179,7 +187,7 @@ def hub_outcomes(transport: Transport, cursor: str, follow: bool) -> Iterator[Ou
         return str(place)
 
     try:
-        while follow or running or is_surveying:
+        while (running and time.monotonic() < gap_at) if gap else (follow or running or is_surveying):
             if time.monotonic() >= reload_at:
                 reload_at = time.monotonic() + _RELOAD_S
                 transport.reload()
@@ -197,23 +205,27 @@ def hub_outcomes(transport: Transport, cursor: str, follow: bool) -> Iterator[Ou
                     threading.Thread(target=follower.run, args=(follow,), daemon=True).start()
                     running += 1
             try:
-                event = inbox.get(timeout=_RELOAD_S)
+                event = inbox.get(timeout=min(_RELOAD_S, max(gap_at - time.monotonic(), 0.0)))
             except Empty:
                 continue
             if isinstance(event, _Event):
                 begun_by = min(begun_by, time.monotonic() + _BEGIN_S)
                 induct, position, task, is_early = event
-                if place.advance(induct, position, task.uid, task.reason, is_early=is_early):
-                    yield Outcome(task, cursor_now())
+                if task and place.advance(induct, position, task.uid, task.reason, is_early=is_early):
+                    yield Outcome(task, cursor := cursor_now())
+                elif on_cursor and (moved := cursor_now()) != cursor:
+                    on_cursor(cursor := moved)
                 continue
-            if isinstance(event, LedgerGap):
-                positions[event.induct] = event.position
-                raise Gap(event.induct, cursor_now())
             running -= 1
-            if isinstance(event, Unknown):
+            if isinstance(event, LedgerGap):
+                gap, gap_at = gap or event, min(gap_at, time.monotonic() + _BEFORE_A_GAP_S)
+            elif isinstance(event, Unknown):
                 missed.append(str(event))
             elif event is not None:
                 raise event
+        if gap:
+            positions[gap.induct] = gap.position
+            raise Gap(gap.induct, cursor_now())
         if missed or not held.are_all:
             raise Unknown("; ".join(sorted(missed)) or "too few stations say whether one has been removed")
     finally:
@@ -262,6 +274,7 @@ class _Follower:
                         self._put(_Event(self.induct, position, task, is_early=position == self.position))
                     elif not self.position:
                         self.began_after = position
+                        self._put(_Event(self.induct, position, None))
                     self.position = position
                     self.has_tried.set()
                     if self.stopped.is_set():

@@ -5,13 +5,15 @@ comes, four times as many stations are therefore asked at each step. Only reads 
 lost goes on by itself, and nobody learns how it ended.
 """
 
-import threading
 import time
 from collections import deque
 from collections.abc import Callable, Container, Iterable, Iterator
 from concurrent.futures import FIRST_COMPLETED, Future, wait
+from functools import partial
 from math import inf
 from typing import Generic, TypeVar
+
+from skerry.client.threads import in_background
 
 T = TypeVar("T")
 
@@ -64,13 +66,5 @@ class Race(Generic[T]):
         ):
             station = self.unasked.popleft()
             count -= station not in self._silent
-            result = self._running[station] = Future()
-            # A pool's threads would keep the program from ending until the silent stations had timed out.
-            threading.Thread(target=self._run, args=(station, result), daemon=True).start()
+            self._running[station] = in_background(partial(self._call, station))
         return bool(self._running)
-
-    def _run(self, station: str, result: Future[T]) -> None:
-        try:
-            result.set_result(self._call(station))
-        except BaseException as error:  # the race's reader raises it
-            result.set_exception(error)

@@ -35,6 +35,10 @@ class Refused(Exception):
         super().__init__(f"{status}: {detail}")
         self.status, self.detail = status, detail
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """By default it would be unpickled by calling its class with `args`, which don't fit."""
+        return Exception.__new__, (type(self), *self.args), vars(self)
+
 
 class Full(Refused):
     """The station's belt is full. The task is not saved: hold the parcel back, and try again in a while."""

@@ -6,17 +6,24 @@ delay no search for another's parcel.
 """
 
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from http import HTTPStatus
 from typing import NamedTuple
 
+from msgspec import Struct
+
 from skerry.api_schema import GoneTask, Task, TaskAndEarlier
-from skerry.client.replies import Reply
-from skerry.client.transport import BRIEF_S, HeldLedgers, Transport
+from skerry.client.replies import NO_ANSWER, Reply
+from skerry.client.threads import in_background
+from skerry.client.transport import BRIEF_S, HeldLedgers, Transport, task_path
+from skerry.model.tasks import EARLIER_MAX
 
 ANY_REMOVED = "any station that was removed"
 """Among those that are unanswered, if too few stations say which ledgers they hold."""
+
+
+class _Earlier(Struct):
+    earlier: tuple[Task, ...] = ()
 
 
 class _Pair(NamedTuple):
@@ -38,9 +45,8 @@ def search(
 ) -> Found:
     read = partial(transport.read_ledger, path=path, among=among, is_search=True)
     read_briefly = partial(read, is_brief=True)
-    with ThreadPoolExecutor(1) as thread:
-        survey = thread.submit(transport.held_ledgers, among, BRIEF_S) if inducts is None else None
-        replies = transport.each(read_briefly, transport.inducts if inducts is None else inducts)
+    survey = in_background(partial(transport.held_ledgers, among, BRIEF_S)) if inducts is None else None
+    replies = transport.each(read_briefly, transport.inducts if inducts is None else inducts)
     held = HeldLedgers([], are_all=True)
     if survey:
         held = survey.result()
@@ -52,7 +58,22 @@ def search(
         replies |= transport.each(
             read, [name for name, reply in replies.items() if reply.is_not_saved_so_far]
         )
+    replies = {name: _with_all_earlier(transport, name, reply, among) for name, reply in replies.items()}
     return _found_in(replies, are_all=held.are_all)
+
+
+def _with_all_earlier(transport: Transport, induct: str, reply: Reply, among: Sequence[str] | None) -> Reply:
+    """An answer lists only so many earlier attempts. A read of the lowest of those lists the next ones."""
+    if not (reply.ok or reply.status == HTTPStatus.GONE):
+        return reply
+    page = reply.body_as(_Earlier).earlier
+    while len(page) >= EARLIER_MAX:
+        more = transport.read_ledger(induct, task_path(page[-1].id, page[-1].attempt), among)
+        if not (more.ok or more.status == HTTPStatus.GONE):
+            return Reply.problem(NO_ANSWER, more.detail)
+        page = more.body_as(_Earlier).earlier
+        reply.body["earlier"] += more.body["earlier"]
+    return reply
 
 
 def _is_read(reply: Reply) -> bool:

@@ -328,8 +328,12 @@ class Transport(Connections):
 
 def task_path(barcode: str, attempt: int = NEWEST, action: str = "", uid: str = "") -> str:
     # A barcode that is only dots would be taken for a relative path.
-    path = f"/v1/tasks/{quote(barcode, safe='').replace('.', '%2E')}{action}?attempt={attempt}"
-    return f"{path}&uid={quote(uid, safe='')}" if uid else path
+    path = f"/v1/tasks/{_quoted(barcode).replace('.', '%2E')}{action}?attempt={attempt}"
+    return f"{path}&uid={_quoted(uid)}" if uid else path
+
+
+def _quoted(text: str) -> str:
+    return quote(text, safe="", errors="surrogatepass")  # it is for the station to refuse a bad barcode
 
 
 def _subject(path: str, body: Mapping[str, object] | None = None) -> str:

@@ -3,7 +3,7 @@
 import csv
 import io
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -14,9 +14,15 @@ from skerry.model.text_file import read_text
 _DELIMITERS = ",;\t"
 
 
+class WrittenCell(NamedTuple):
+    text: str  # with the spaces at its ends
+    is_quoted: bool
+
+
 class Table(NamedTuple):
     rows: Iterator[list[str]]  # those that are not blank, the header first, with their cells stripped
     delimiter: str
+    as_written: Callable[[int], WrittenCell]  # the latest row's cell in this column
 
 
 @contextmanager
@@ -29,11 +35,29 @@ def reading_csv(path: Path, most_mb: int, errors: Literal["strict", "replace"] =
         header = text.lstrip(f"{_DELIMITERS} \n").partition("\n")[0].rstrip()
         delimiter = max(_DELIMITERS, key=re.sub('"[^"]*"', "", header).count)
     blanks = " \t".replace(delimiter, "")
-    text = "\n".join(line.rstrip(blanks) for line in text.split("\n"))
+    lines = text.split("\n")
+    text = "\n".join(line.rstrip(blanks) for line in lines)
     reader = csv.reader(io.StringIO(text), delimiter=delimiter, skipinitialspace=True, strict=True)
-    stripped = ([cell.strip() for cell in cells] for cells in reader)
+    one_cell = re.compile(f'(?: *"((?:[^"]|"")*)"[{blanks}]*|([^{delimiter}]*))(?:[{delimiter}]|$)')
+    lines_before = 0  # the latest row
+
+    def stripped() -> Iterator[list[str]]:
+        nonlocal lines_before
+        try:
+            for cells in reader:
+                yield [cell.strip() for cell in cells]
+                lines_before = reader.line_num
+        except csv.Error as error:  # a quote that is left open shows only many lines later
+            raise BadInput(f"{error}: check the quotes from line {lines_before + 1} on") from None
+
+    def as_written(column: int) -> WrittenCell:
+        """Python's reader doesn't say which cells had quotes."""
+        row = "\n".join(lines[lines_before : reader.line_num])
+        quoted, plain = list(one_cell.finditer(row))[column].groups()
+        return WrittenCell(plain, False) if quoted is None else WrittenCell(quoted.replace('""', '"'), True)
+
     try:
-        yield Table(filter(any, stripped), delimiter)
+        yield Table(filter(any, stripped()), delimiter, as_written)
     except (csv.Error, BadInput) as error:
         raise BadInput(f"{path}:{max(reader.line_num, 1)}: {error}") from None
 

@@ -30,6 +30,7 @@ KEEP_ALIVE_HEADER = "Skerry-Keep-Alive"
 NO_WAIT = "wait=0"
 """As a read's `Prefer` header (RFC 7240): a mirror is not to wait for the station's word on a 404."""
 
+EARLIER_MAX = 50  # a read lists so many of a barcode's lower attempts
 BATCH_TASKS = 100
 BATCH_BYTES = 32_000
 """A batch has at most so many tasks, and so long a body."""

@@ -69,7 +69,12 @@ class Answering:
         self._plan_confirmation = plan_confirmation
         self._pending = pending
         self._wake_up = wake_up
-        self.stamps = Stamps(wire.incarnation, context.recorder, lambda: wire.now)
+        self.stamps = Stamps(
+            wire.incarnation,
+            lambda: self._own.ledger.header.evacuated_epoch,
+            context.recorder,
+            lambda: wire.now,
+        )
         self.denials = Denials(wire, self._own, self.stamps, pending)
         self.client_vouches: Callable[[], bool] = lambda: True
         """False while the request is from the station's own computer, or has come by a second network."""

@@ -7,6 +7,9 @@ about the same *subject*, which is a barcode or a node, or has said that it has 
 if the station can't tell, because the stamp is from another incarnation. Subjects are hashed into a table of
 fixed size, so now and then a write is taken for stale because of another subject.
 
+An evacuation of the station makes every earlier stamp stale, since staff have then moved the parcels whose
+submissions it had yet to read.
+
 A stale write changes nothing, and gets 412. If its client is still there, it repeats the write with the stamp
 of that answer. Nobody repeats a late copy. No disk is involved.
 
@@ -33,6 +36,8 @@ ACTS_WITHIN_S = 2.0
 
 _EXPIRES_S = WRITE_LIFE_S - ACTS_WITHIN_S - 0.5  # the rest is for clocks that run at different rates
 
+_SHAPE = re.compile("(?P<issuer>[0-9a-f.]+)-(?P<ms>-?[0-9]{1,18})-(?P<count>[0-9]{1,18})")
+
 _NEEDS_STAMP = TaskResponse(
     StatusCode.NEEDS_STAMP,
     detail=f"this may be a late copy, so nothing changed: repeat it with this answer's {STAMP_HEADER}",
@@ -45,12 +50,23 @@ def stale(stamp: str | None) -> TaskResponse:
     return _NEEDS_STAMP if stamp == BARE else STALE
 
 
+def is_final(answer: TaskResponse) -> bool:
+    """Its request need not be repeated."""
+    return answer.code not in (StatusCode.STALE, StatusCode.UNAVAILABLE)
+
+
 class Stamps:
     """Gives out stamps, and remembers when each subject was last written."""
 
-    def __init__(self, incarnation: int, recorder: Recorder, clock: Callable[[], float]) -> None:
-        self._prefix = f"{incarnation:x}-"
-        self._shape = re.compile(self._prefix + "(-?[0-9]{1,18})-([0-9]{1,18})")
+    def __init__(
+        self,
+        incarnation: int,
+        evacuated_epoch: Callable[[], int],
+        recorder: Recorder,
+        clock: Callable[[], float],
+    ) -> None:
+        self._incarnation = incarnation
+        self._evacuated_epoch = evacuated_epoch
         self._clock = clock
         self._recorder = recorder
         self._count = 0
@@ -58,7 +74,7 @@ class Stamps:
 
     @property
     def latest(self) -> str:
-        return f"{self._prefix}{int(1000 * self._clock())}-{self._count}"
+        return f"{self._issuer}-{int(1000 * self._clock())}-{self._count}"
 
     def mark(self, subject: Subject) -> None:
         """Makes every stamp so far stale for this subject."""
@@ -75,8 +91,8 @@ class Stamps:
 
     def admit_unexpired(self, subject: Subject, stamp: str | None) -> bool:
         """Like `admit`, for a write that its client may have taken to another station."""
-        given = self._shape.fullmatch(stamp or "")
-        has_expired = given is not None and not -1 < self._clock() - int(given[1]) / 1000 < _EXPIRES_S
+        given = self._parts_of(stamp or "")
+        has_expired = given is not None and not -1 < self._clock() - int(given["ms"]) / 1000 < _EXPIRES_S
         return self.admit(subject, NO_STAMP if has_expired else stamp)
 
     def for_batch(self, subjects: Sequence[Subject], stamp: str) -> Iterator[str]:
@@ -89,7 +105,7 @@ class Stamps:
         """Marks the subject at any final answer, since a late copy could contradict even a 429."""
 
         def mark_and_reply(answer: TaskResponse) -> None:
-            if answer.code not in (StatusCode.STALE, StatusCode.UNAVAILABLE):
+            if is_final(answer):
                 self.mark(subject)
             reply(stale(stamp) if answer is STALE else answer)
 
@@ -99,9 +115,18 @@ class Stamps:
         return self._count_in(stamp) < self._marked_at[_bucket(subject)]
 
     def _count_in(self, stamp: str) -> int:
-        """-1 for a stamp that this incarnation has not given out."""
-        given = self._shape.fullmatch(stamp)
-        return int(given[2]) if given and int(given[2]) <= self._count else -1
+        """-1 for a stamp that this incarnation has not given out since the latest evacuation."""
+        given = self._parts_of(stamp)
+        return int(given["count"]) if given and int(given["count"]) <= self._count else -1
+
+    def _parts_of(self, stamp: str) -> re.Match[str] | None:
+        given = _SHAPE.fullmatch(stamp)
+        return given if given and given["issuer"] == self._issuer else None
+
+    @property
+    def _issuer(self) -> str:
+        epoch = self._evacuated_epoch()
+        return f"{self._incarnation:x}.{epoch}" if epoch else f"{self._incarnation:x}"
 
 
 def _bucket(subject: Subject) -> int:

@@ -10,6 +10,8 @@ from functools import partial
 from msgspec.structs import replace
 
 from skerry.induct.requests.answering import NO_SUCH_ID, Answering, Answers
+from skerry.induct.requests.request_stamps import is_final
+from skerry.induct.requests.saving_order import SavingOrder
 from skerry.induct.roles.gone_tasks import refusal_to_save
 from skerry.induct.roles.ledger_roles import Primary
 from skerry.induct.roles.quorum_read import Evidence, meant, row_of, without_a_row
@@ -39,6 +41,7 @@ class TaskWrites(Answering):
         stamp: str | None = None,
         position: int | None = None,
         scanned_at: float | None = None,
+        batch: SavingOrder | None = None,
     ) -> None:
         """201 saved, 200 a repeat, 409 other contents, 410 a late repeat, 422, 429 full, 503 unknown.
 
@@ -46,7 +49,7 @@ class TaskWrites(Answering):
         """
         barcode, ledger = task_request.barcode, self._own.ledger
         task = TaskId(barcode, task_request.attempt, self._context.me)
-        evidence = Evidence(self._own, task)
+        evidence, order = Evidence(self._own, task), batch or SavingOrder([barcode])
         # Even a request with no stamp is new only as it arrives: its repeat may get a 429 while it waits.
         since = self.stamps.latest if stamp in (None, BARE) else stamp
         chutes = ", ".join(map(str, task_request.route.chutes))
@@ -58,27 +61,36 @@ class TaskWrites(Answering):
             return stamp == BARE and any(map(self.denials.may_include, (barcode, to_this_eject, task.name)))
 
         def admit() -> bool:
-            evidence.saved = not needs_stamp() and self.stamps.admit(barcode, since)
+            evidence.saved = (
+                order.is_next(barcode) and not needs_stamp() and self.stamps.admit(barcode, since)
+            )
             return evidence.saved
 
-        def poll(now: float) -> TaskResponse | None:
-            nonlocal refusal
+        def decide(now: float) -> TaskResponse | None:
             if not ledger.index.find(barcode, task_request.attempt):
                 if too_late := refusal_to_save(ledger, task_request, scanned_at, self._context.wall()):
                     return too_late
                 if position is not None and position < ledger.header.horizon:
                     return _MAY_BE_FORGOTTEN
-            answer = self._intake.submit(task_request, now, self._readiness.obstacle(), admit)
+            return self._intake.submit(task_request, now, self._readiness.obstacle(), admit)
+
+        def poll(now: float) -> TaskResponse | None:
+            nonlocal refusal
+            answer = decide(now)
+            has_row = ledger.index.find(barcode, task_request.attempt)
+            # Room may come before a 429 is told, and that room is this task's.
+            if has_row or (answer and is_final(answer) and answer.code is not StatusCode.FULL):
+                order.settle(barcode)
             if answer and answer.code in (StatusCode.FULL, StatusCode.INVALID):
                 if not evidence.supports(answer, now):
                     return None
                 refusal = answer
-            elif ledger.index.find(barcode, task_request.attempt):
+            elif has_row:
                 refusal = None
             if refusal:
                 subject = barcode if refusal.code is StatusCode.FULL else to_this_eject
                 return refusal if self.denials.note(barcode, subject) else None
-            if answer is STALE and since != stamp and not needs_stamp():
+            if answer is STALE and since != stamp and not needs_stamp() and order.is_next(barcode):
                 detail = "another request for this id has overtaken it"
                 return TaskResponse(StatusCode.UNAVAILABLE, detail=detail)
             return answer
@@ -89,6 +101,7 @@ class TaskWrites(Answering):
             reply(answer)
 
         if fault := fault_in(task_request):
+            order.settle(barcode)
             reply(TaskResponse(StatusCode.INVALID, detail=fault))
         else:
             self._ask_intake(now, self.stamps.marking(barcode, stamp, tell), self._polled(poll), evidence)
@@ -182,7 +195,10 @@ class TaskWrites(Answering):
             # It writes only once, or two such requests would overwrite each other without end.
             refusal = self._intake.amend(task, amendment, admit)
             row = self._own.ledger.rows[task]
-            version = amendment.version_in(row) if amendment.holds_in(row) else 0
+            version = 0
+            if amendment.holds_in(row):  # it takes effect now, even if it had nothing to write
+                version = amendment.version_in(row)
+                self.stamps.mark(barcode)
             while True:
                 yield refusal or self._intake.amended(task, amendment, version)
 

@@ -31,7 +31,7 @@ from skerry.model.ledger_rows import OutcomeKind, Row
 from skerry.model.node_names import NodeId
 from skerry.model.requests import Answer, EvacuationReport, OutcomeListing, TaskListing
 from skerry.model.task_id import NEWEST, TaskId, parse_task
-from skerry.model.tasks import StatusCode, TaskResponse, TaskStatus
+from skerry.model.tasks import EARLIER_MAX, StatusCode, TaskResponse, TaskStatus
 
 GAP = "too many copies of the ledger were lost, so tasks may be missing; an operator has to accept the loss"
 
@@ -40,7 +40,6 @@ OUT_OF_DATE = (
     "Its task can be read again once it has reached its chute, or has ended"
 )
 
-EARLIER_MAX = 50
 _PROBE_S = 0.25
 _QUORUM_WAIT_S = 1.0  # after this, a mirror tells a final outcome though no read quorum has answered
 _NAME_LASTS_S = 86_400.0  # no belt can use up a ledger's tombstones in so short a time
@@ -92,12 +91,29 @@ class Evidence:
         attempt = status.task_request.attempt
         earlier = attempt - 1 if self._with_earlier else 0  # so many there may be
         # Only a quorum can say which attempt of a barcode is the newest, or that one was never saved.
-        named = self._about is not None and self._about.attempt == attempt and len(answer.earlier) == earlier
-        if named and all(map(self._is_final, (status, *answer.earlier))):
+        named = self._about is not None and self._about.attempt == attempt
+        if (
+            named
+            and all(map(self._is_final, (status, *answer.earlier)))
+            and self._lacks_none(answer, earlier)
+        ):
             return self._is_not_pruned(status, now)
         if earlier:
             return self._has_every_row(now)
         return self._has_asked(now) and self._is_committed(self._ledger.rows[status.task])
+
+    def _lacks_none(self, answer: TaskResponse, highest: int) -> bool:
+        """Each attempt that belongs in its list of earlier ones is there, or is known to be pruned."""
+        assert self._about is not None
+        listed = {status.task_request.attempt for status in answer.earlier}
+        unlisted = (
+            one
+            for one in range(min(listed) if len(listed) == EARLIER_MAX else 1, highest + 1)
+            if one not in listed
+        )
+        return all(
+            isinstance(self._ledger.index.look_up(self._about.barcode, one), Located) for one in unlisted
+        )
 
     def _is_final(self, status: TaskStatus) -> bool:
         return self._ledger.committed[status.task].end.kind > OutcomeKind.UNCONFIRMED

@@ -3,6 +3,9 @@
 A bare write has no stamp to say when it was sent (see `request_stamps`). If it is about one of these, it may
 be a late copy that would undo that answer. So a refusal is as safe as a task: its digest is committed in the
 station's ledger before it is told. The digests are on *pages*, which are rows that no client is shown.
+
+An evacuation refuses every submission that the silent station had yet to read. Nobody knows their barcodes,
+so for a while any barcode may be one of them.
 """
 
 from collections import OrderedDict, defaultdict
@@ -11,6 +14,7 @@ from itertools import count
 
 from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
+from skerry.model.ledger_rows import EPOCH_SHIFT
 
 REFUSALS_KEPT = 4096
 """So many are remembered however old they are."""
@@ -32,7 +36,7 @@ class Refusals:
         self._ledger = ledger
         self._sequencer = sequencer
         self._pages = defaultdict[str, list[bytes]](list)
-        rows = (ledger.rows[key] for key in ledger.index.pages if key.startswith(_PREFIX))
+        rows = [ledger.rows[key] for key in ledger.index.pages if key.startswith(_PREFIX)]
         for row in sorted(rows, key=lambda row: row.serial):
             self._pages[row.task] = _digests_in(row.salt)
         self._page_of = {digest: page for page, digests in self._pages.items() for digest in digests}
@@ -41,6 +45,9 @@ class Refusals:
         self._any_until = now + LATE_S
         self._unwritten: dict[str, None] = {}  # pages
         self._carried_over: dict[str, set[bytes]] = {}  # to each page as last written, from the committed one
+        # The first page that is written after an evacuation is this one, so a later page shows that it was.
+        if ledger.header.evacuated_epoch > max((row.serial >> EPOCH_SHIFT for row in rows), default=0):
+            self.include_any(now)
 
     def may_include(self, subject: str) -> bool:
         return _digest(subject) in self._page_of or _ANY in self._page_of

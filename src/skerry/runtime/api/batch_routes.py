@@ -23,6 +23,7 @@ from pydantic import (
 
 from skerry.api_schema import BatchAnswers, TaskAnswer
 from skerry.http_server import faults_in_words
+from skerry.induct.requests.saving_order import SavingOrder
 from skerry.model.requests import Reply
 from skerry.model.tasks import BARE, BATCH_TASKS, StatusCode, TaskResponse
 from skerry.runtime.api.backend import Backend, GivenBackend
@@ -41,6 +42,7 @@ router = APIRouter(prefix="/batch", dependencies=OWN_TASKS_ONLY)
 class _Faulty:
     """Stands in a batch for a task that is wrong in itself, which is no reason to refuse the others."""
 
+    id: str | None  # if it has one
     detail: str
 
 
@@ -48,7 +50,8 @@ def _or_faulty(value: object, validate: ValidatorFunctionWrapHandler) -> object:
     try:
         return validate(value)
     except ValidationError as error:
-        return _Faulty(faults_in_words(error.errors()))
+        barcode = value.get("id") if isinstance(value, dict) else None
+        return _Faulty(barcode if isinstance(barcode, str) else None, faults_in_words(error.errors()))
 
 
 _Tasks = Annotated[list[Annotated[Item, WrapValidator(_or_faulty)]], Field(max_length=BATCH_TASKS)]
@@ -74,10 +77,16 @@ class Redirects(_Batch):
 async def submit_tasks(
     backend: GivenBackend, batch: Submissions, stamp: Stamp = BARE, position: Position = None
 ) -> BatchAnswers:
-    """As `POST /v1/tasks` for each. Those that come first get the free places on the belt."""
+    """As `POST /v1/tasks` for each. Those that come first get the free places on the belt.
+
+    They are saved in their order: none is saved behind one that is not saved and has to be repeated.
+    """
+    order = SavingOrder(_acting(batch.tasks))
 
     def submit(task: NewTask, stamp: str, now: float, reply: Reply) -> None:
-        backend.station.requests.submit(task.task_request(), now, reply, stamp, position, task.scanned_unix_s)
+        backend.station.requests.submit(
+            task.task_request(), now, reply, stamp, position, task.scanned_unix_s, order
+        )
 
     return await _answer_each(backend, batch.tasks, stamp, submit)
 
@@ -102,15 +111,19 @@ async def redirect_tasks(backend: GivenBackend, batch: Redirects, stamp: Stamp =
     return await _answer_each(backend, batch.tasks, stamp, redirect)
 
 
+def _acting(tasks: Sequence[Item | _Faulty]) -> dict[str, Item]:
+    """By barcode, those that are sound and that the batch names only once."""
+    uses = Counter(task.id for task in tasks)
+    return {task.id: task for task in tasks if not isinstance(task, _Faulty) and uses[task.id] == 1}
+
+
 async def _answer_each(
     backend: Backend,
     tasks: Sequence[Item | _Faulty],
     stamp: str,
     write: Callable[[Item, str, float, Reply], None],
 ) -> BatchAnswers:
-    sound = [task for task in tasks if not isinstance(task, _Faulty)]
-    uses = Counter(task.id for task in sound)
-    acting = {task.id: task for task in sound if uses[task.id] == 1}
+    acting = _acting(tasks)
     stamps = backend.station.requests.stamps.for_batch(list(acting), stamp)
     asked = [backend.runner.ask(partial(write, task, next(stamps))) for task in acting.values()]
     answers = dict(zip(acting, await asyncio.gather(*asked), strict=True))

@@ -3,7 +3,6 @@
 Its answers are in `skerry.api_schema`.
 """
 
-import re
 from typing import Annotated
 
 from fastapi import Header
@@ -12,6 +11,7 @@ from pydantic import AfterValidator, AwareDatetime, BaseModel, BeforeValidator, 
 from skerry.model.capabilities import CAPABILITY_PATTERN
 from skerry.model.errors import BadInput
 from skerry.model.node_names import NodeId, id_of
+from skerry.model.rfc_3339 import checked_time
 from skerry.model.task_id import ATTEMPT_MAX, ID_CHARS, NEWEST
 from skerry.model.tasks import (
     DESTINATION_BYTES,
@@ -24,7 +24,6 @@ from skerry.model.tasks import (
 )
 
 _NUMBER = "-(0|[1-9][0-9]{0,4})$"
-_RFC_3339 = re.compile(r"\d{4}-\d\d-\d\d[Tt ]\d\d:\d\d:\d\d(\.\d+)?([Zz]|[+-]\d\d:\d\d)", re.ASCII)
 
 
 def _named(name: str) -> str:
@@ -35,16 +34,8 @@ def _named(name: str) -> str:
     return name
 
 
-def _rfc_3339(value: object) -> object:
-    if not (isinstance(value, str) and _RFC_3339.fullmatch(value)):
-        raise ValueError("expected an RFC 3339 time, such as 2030-01-31T17:00:00Z")
-    if not 1970 <= int(value[:4]) < 9999:
-        raise ValueError("expected a year from 1970 to 9998")
-    return value
-
-
 TaskId = Annotated[str, Field(min_length=1, max_length=64, pattern="^[ -~]+$", examples=["PARCEL-0001"])]
-Time = Annotated[AwareDatetime, BeforeValidator(_rfc_3339)]
+Time = Annotated[AwareDatetime, BeforeValidator(checked_time)]
 Priority = Annotated[int, Field(ge=0, le=9, strict=True, description="Higher goes first.")]
 EjectName = Annotated[str, Field(pattern="^eject" + _NUMBER, examples=["eject-0"]), AfterValidator(_named)]
 InductName = Annotated[str, Field(pattern="^induct" + _NUMBER, examples=["induct-0"]), AfterValidator(_named)]
