@@ -249,3 +249,21 @@ def test_its_word_does_not_make_a_parcel_lost_that_the_chute_took_as_it_crashed(
         site.say(EJECT, said.Arrived(site.label, site.token, site.visit), 3)
     site.run(400)
     assert site.outcome("p") == "unconfirmed"
+
+
+@pytest.mark.parametrize("delay_s", [2.0, math.inf])
+@pytest.mark.parametrize("reported_at", [EJECT, HOME])
+def test_one_cut_link_does_not_let_a_robot_overrule_the_chutes_sensor(reported_at, delay_s):
+    site = FakeSite(6)
+    chute = site.hardware[EJECT]
+    chute.result, chute.lacks = lambda _: Transfer.IN_DOUBT, lambda _: True
+
+    def fate(point):
+        if site.delivered and reported_at == HOME and (point.node, point.to) == (0, EJECT):
+            return math.inf
+        return delay_s if (point.node, point.to) == (HOME + 4, EJECT) else 0.0
+
+    site.fate = fate
+    site.submit("p")
+    site.run(360)
+    assert site.counts["receipt_unmatched"] and site.outcome("p") == "unconfirmed"

@@ -19,6 +19,8 @@ from skerry.model.ports import (
 from skerry.net.wire import messages as wired
 from skerry.net.wire.messages import Wire
 
+_EVERY_REQUEST = 2**63 - 1  # a drop that has been reported by now did not use a later one
+
 
 class Accounts:
     def __init__(
@@ -50,7 +52,7 @@ class Accounts:
         for task in inquiry.tasks:
             label = Label(task, owner, self._context.me)
             if (robot := self._receipts[label].taken_from) is not None:
-                self._wire.send(sequencer, self.receipt(label, robot))
+                self._wire.send(sequencer, self.receipt(label, robot, now))
             elif (carriers.get(task, NOBODY), label) in waiting:
                 present.append(task)
             elif self._berth_queue.may_hide_a_robot(now):
@@ -65,7 +67,7 @@ class Accounts:
     def void(self, sequencer: NodeId, label: Label, now: float) -> None:
         if (robot := self._receipts[label].taken_from) is not None:
             self._recorder.count("void_met_receipt")
-            self._wire.send(sequencer, self.receipt(label, robot))
+            self._wire.send(sequencer, self.receipt(label, robot, now))
             return
         if self._unloading.is_unloading(label, now):  # the ledger asks again
             return
@@ -87,10 +89,9 @@ class Accounts:
         )
         if is_in_doubt or (entry.taken_from is not None and not entry.reported_by_robot):
             return wired.Account(label, (), self._unloading.is_unloading(label, now))
-        return wired.Account(
-            label, (*entry.unused, (self._wire.incarnation, self._unloading.requests)), False
-        )
+        return wired.Account(label, (*entry.unused, (self._wire.incarnation, _EVERY_REQUEST)), False)
 
-    def receipt(self, label: Label, robot: NodeId) -> wired.Receipt:
+    def receipt(self, label: Label, robot: NodeId, now: float) -> wired.Receipt:
         entry = self._receipts[label]
-        return wired.Receipt(label, robot, entry.reported_by_robot, entry.taken_at)
+        account = self.account(label, now) if entry.reported_by_robot else None
+        return wired.Receipt(label, robot, entry.reported_by_robot, entry.taken_at, account)

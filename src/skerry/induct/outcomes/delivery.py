@@ -32,6 +32,7 @@ from skerry.net.wire.messages import (
     AskAccount,
     Receipt,
     RejectReport,
+    RelayQuestion,
     SendOn,
     UnloadPermit,
     UnloadRequest,
@@ -85,7 +86,12 @@ class Delivery:
                 request.label, steps, now, probe=probe, comes_from=(request.bound_for, *request.avoid)
             )
 
-    def on_account(self, account: Account, now: float) -> None:
+    def on_account(self, sender: NodeId, account: Account, now: float) -> None:
+        peers = self._ledger.peers
+        if sender == account.label.eject and account.asker in peers:
+            self._wire.send(account.asker, account)
+        if account.asker != self._context.me or not (sender == account.label.eject or sender in peers):
+            return
         self._accounts = {label: old for label, old in self._accounts.items() if now < old.at + _SILENT_S}
         if account.label.task in self._ledger.rows:
             self._accounts[account.label] = _Heard(account, now)
@@ -283,7 +289,7 @@ class Delivery:
     def _commit_receipt(self, receipt: Receipt, acknowledge: Callable[[], None], row: Row | None) -> Steps:
         if row and receipt.reported_by_robot and row.end.kind is not OutcomeKind.DELIVERED:
             is_credible = self._credible(row, receipt)
-            account = (yield from self._hear_the_chute(receipt.label)) if is_credible else None
+            account = (yield from self._hear_the_chute(receipt)) if is_credible else None
             if account and account.unloading:  # the robot must keep its word, in case the station crashes
                 return
             row = self._ledger.rows.get(row.task)
@@ -304,14 +310,18 @@ class Delivery:
             yield from self._until_committed(row, lambda row: row.end.kind is OutcomeKind.DELIVERED)
         acknowledge()
 
-    def _hear_the_chute(self, label: Label) -> Generator[None, None, Account | None]:
-        """The eject station's account of the parcel's permits, or None if that station is silent."""
-        since, asked_at, asks = self._wire.now, -inf, 0
+    def _hear_the_chute(self, report: Receipt) -> Generator[None, None, Account | None]:
+        """The eject station's account of the parcel's permits, or None if no replica can get one."""
+        if report.account:
+            return report.account
+        label, since, asked_at, asks = report.label, self._wire.now, -inf, 0
         while (heard := self._accounts.get(label)) is None or heard.at < since:
             if self._wire.now >= asked_at + _ASK_S:
                 if asks >= _ASKS and self._wire.now >= since + _SILENT_S:
                     return None
-                self._wire.send(label.eject, AskAccount(label))
+                self._wire.send(label.eject, ask := AskAccount(label, self._context.me))
+                for peer in self._ledger.peers if asks % _ASKS == 1 else ():
+                    self._wire.send(peer, RelayQuestion(label.eject, ask))
                 asked_at, asks = self._wire.now, asks + 1
             yield
         return heard.account
