@@ -1,7 +1,6 @@
 """Written-off stations acknowledge a receipt for a task of the new volume, which they take to be pruned."""
 
 from tests.induct.fake_site import EJECT, HOME
-from tests.known_issues import expect, known_issue
 from tests.ledger.write_offs import ROBOT, WriteOff
 
 
@@ -34,8 +33,31 @@ def test_the_eject_station_still_has_it_for_a_station_that_is_soon_back() -> Non
     assert outcome_after_an_absence(600) == "delivered"
 
 
-@known_issue(660, "the eject station prunes a receipt that only written-off stations have acknowledged")
-def test_once_it_is_pruned_the_parcel_is_not_called_lost() -> None:
-    outcome = outcome_after_an_absence(1000)
-    assert outcome in ("delivered", "unconfirmed")
-    expect(outcome == "delivered", outcome)
+def test_it_is_kept_past_its_retention_since_nobody_who_knew_the_task_has_acknowledged_it() -> None:
+    assert outcome_after_an_absence(1000) == "delivered"
+
+
+def test_once_it_is_pruned_the_parcel_is_not_called_lost(monkeypatch) -> None:
+    monkeypatch.setattr("skerry.eject.receipt_store._UNMATCHED_KEPT_S", 0.0)
+    assert outcome_after_an_absence(1000) == "unconfirmed"
+
+
+def test_a_delivery_that_the_written_off_bring_back_corrects_a_task_that_has_been_pruned() -> None:
+    story = WriteOff(owner_is_far=False, retention_s=15.0)
+    site = story.site
+    assert story.save("p") == "waiting"
+    story.pick_up()
+    story.cut()
+    site.parted |= {frozenset((EJECT, station)) for station in story.near}
+    site.resume(ROBOT)
+    site.run(60)
+    assert story.ask(story.far[0], "read", "p") == "delivered"
+    story.write_off()
+    story.accept_loss()
+    site.run(120)
+    assert site.ask(HOME, "read", HOME, "p").gone and story.read("p") == "unconfirmed"
+    story.heal(8)
+    assert story.read("p") == story.follow_stream()["p"] == "delivered"
+    site.run(120)
+    assert (story.read("p"), site.counts["task_taken_back"]) == ("delivered", 1)
+    story.check()

@@ -5,6 +5,7 @@ Everything else stays for the retention time, or for an hour at least if the par
 store only ever states what did happen, and nothing is concluded from what it lacks, so an old or empty disk
 can make an outcome `unconfirmed` but never untrue. Within one incarnation a missing receipt does count, so
 the store says how far it has pruned them: whoever acknowledged one may have been written off, and not know.
+A receipt that was acknowledged as that of an unknown task is therefore kept for a week, if there is room.
 
 A robot's *report* of a drop is kept like a receipt, but may be false. So reports have a bound of their own,
 are forgotten once the ledger has seen them or their robot is revoked, and never displace anything else.
@@ -26,6 +27,7 @@ DRAIN_KEY = "chute/drain"  # the entry of `chute_state.py`
 ENTRIES_MAX = 4096
 REPORTS_A_ROBOT = 4  # a robot remembers no more drops than this
 _UNDECIDED_KEPT_S = 3600.0  # longer than a ledger waits for a carrier, even through an emergency stop
+_UNMATCHED_KEPT_S = 7 * 86_400.0  # for the stations in service to come back, and ask about it
 _FIRST_RETRY_S = 0.15
 _LAST_RETRY_S = 5.0
 _WRITE_VOUCH_AGAIN_S = 0.5
@@ -40,6 +42,7 @@ class ReceiptEntry(Struct, frozen=True, array_like=True):
     void: bool = False
     unused: UnloadPermits = ()
     taken_at: float = 0.0  # Unix time; 0 for a robot's report
+    is_unmatched: bool = False  # whoever acknowledged it had no such task
 
     def is_taken_for(self, robot: NodeId) -> bool:
         """Whether this robot has nothing left to unload. Another robot's report is no proof of that."""
@@ -112,14 +115,14 @@ class ReceiptStore:
         self._put(replace(taken, taken_at=taken_at or 0.0), now)
         self._write()
 
-    def on_committed(self, label: Label, robot: NodeId, now: float) -> None:
+    def on_committed(self, label: Label, robot: NodeId, now: float, *, is_unmatched: bool = False) -> None:
         """It goes with the next write: if it is forgotten, the receipt is only sent once more."""
         if label in self.uncommitted and (entry := self[label]).taken_from == robot:
             if entry.reported_by_robot:  # it was only passed on: the ledger may not have believed it
                 self._forget_report(label, now)
             else:
                 del self.uncommitted[label]
-                self._put(replace(entry, committed=True), now)
+                self._put(replace(entry, committed=True, is_unmatched=is_unmatched), now)
 
     def void(self, label: Label, now: float) -> None:
         self._put(replace(self[label], void=True), now)
@@ -153,8 +156,10 @@ class ReceiptStore:
                 prune_at = expires_at
                 break
             del self._expiry[label]
-            entry, until = self._entries[label], self._undecided_until.pop(label, now + _UNDECIDED_KEPT_S)
-            decided = entry.void or entry.committed
+            entry = self._entries[label]
+            kept_s = _UNMATCHED_KEPT_S if entry.is_unmatched else _UNDECIDED_KEPT_S
+            until = self._undecided_until.pop(label, now + kept_s)
+            decided = (entry.void or entry.committed) and not entry.is_unmatched
             if not decided and now < until and len(self._expiry) < ENTRIES_MAX:
                 self._expiry[label], self._undecided_until[label] = now + self.retention_s, until
                 continue

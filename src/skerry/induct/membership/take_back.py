@@ -220,12 +220,17 @@ class _ClosedVolume:
         return True
 
     def _add(self, row: Row) -> bool:
-        """Unless this ledger has, or has had, a task for the same request."""
+        """Unless this ledger has a task for the same request, or has had one that this does not correct."""
         ledger, parts = self._ledger, parse_task(row.task)
         if parts is None or ledger.index.find(parts.barcode, parts.attempt):
             return False
         if found := ledger.index.tombstones.find(parts.barcode, parts.attempt):
-            if found.tombstone.kind is not OutcomeKind.OPEN:
+            # Any other outcome may ignore a trip, of which a tombstone has no trace.
+            is_corrected = (found.tombstone.kind, row.end.kind) == (
+                OutcomeKind.UNCONFIRMED,
+                OutcomeKind.DELIVERED,
+            )
+            if found.tombstone.kind is not OutcomeKind.OPEN and not is_corrected:
                 return False
         elif self._was_pruned_without_a_trace(row):
             return False
