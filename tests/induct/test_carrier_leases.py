@@ -194,6 +194,14 @@ def test_a_carrier_that_a_jammed_chute_keeps_is_a_problem_though_it_is_not_overd
     assert site.get(HOME, "health").held_up == 0
 
 
+def test_a_long_drive_to_another_chute_is_no_such_problem():
+    site = on_its_way(NEAR, MIDDLE, chutes=two_chutes(200))
+    site.fill(NEAR)
+    site.hardware[MIDDLE].busy_until = math.inf
+    site.run(130)
+    assert (site.row().holders, site.get(HOME, "health").held_up) == ({MIDDLE}, 0)
+
+
 def test_changes_of_chute_on_the_belt_do_not_keep_a_carrier_from_its_overflow():
     site = ChuteSite(late=[0])
     site.sort("p", NEAR, overflow=FAR)

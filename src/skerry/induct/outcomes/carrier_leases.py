@@ -79,9 +79,9 @@ class CarrierLeases:
             if row.picked and is_inherited:
                 timer.extend(now + self.trips.away_s(row))
         elif timer and timer.way != way and not row.void:
-            is_for_another_chute = timer.way[0] != way[0] or timer.way[1].eject != row.eject
+            if timer.way[0] != way[0] or timer.way[1].eject != row.eject:
+                timer.on_another_chute()
             timer.way, timer.reach_s = way, None
-            timer.waited_s = None if is_for_another_chute else timer.waited_s
             self._renew(timer, self.trips.first_timer(row, now), is_on_time=True)
         if timer and row.rejected:
             timer.renewed_until = -inf
@@ -89,7 +89,7 @@ class CarrierLeases:
     def on_sighting(self, row: Row, station: NodeId, now: float, *, is_on_time: bool) -> bool:
         """True if that has renewed the lease. `is_on_time`: the carrier waits where it should."""
         timer = self.timers[row.task]
-        timer.waited_s = timer.waited_s or 0.0
+        timer.on_sighting(now)
         return self._renew(timer, self.trips.timer_from(station, row, now), is_on_time=is_on_time)
 
     def on_return(self, row: Row, silent_s: float, now: float) -> None:
@@ -110,6 +110,7 @@ class CarrierLeases:
     def on_plan(self, rows: list[Row], now: float) -> None:
         floor = self._context.floor
         closes_an_aisle, self._last_floor = floor.closes_a_way_of(self._last_floor), floor
+        self.trips.on_plan()
         soonest = self.trips.timer(0.0, now)
         for row in rows:
             if (timer := self.timers.get(row.task)) is None:

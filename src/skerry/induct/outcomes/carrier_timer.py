@@ -37,16 +37,24 @@ class CarrierTimer:
     way: tuple[int, Heading] = (0, Heading())  # the route and heading that it is for
     recalled_at: float = inf  # when chutes other than its own were first asked for their permits
     age_s: float | None = None  # since the lease was first renewed
-    held_s: float = 0.0  # its age when it was last renewed
+    first_seen_at: float = inf  # on its way to this chute
+    held_s: float = 0.0  # from then to its latest sighting
     renewed_until: float = -inf
     reach_s: float | None = None  # its longest trip to ask the way, which is worked out once it is late
 
     def renew(self, fresh: "CarrierTimer", *, is_on_time: bool) -> None:
         self.overdue_at = fresh.overdue_at if is_on_time else self.overdue_at
         self.late_at, self.absent_since = fresh.late_at, inf
-        self.held_s = self.age_s = self.age_s or 0.0
+        self.age_s = self.age_s or 0.0
         self.halted_s = self.missed_s = self.unseen_s = self.stuck_s = self.away_s = 0.0
         self.renewed_until = max(self.renewed_until, fresh.void_from)
+
+    def on_sighting(self, now: float) -> None:
+        self.first_seen_at = min(self.first_seen_at, now)
+        self.waited_s, self.held_s = self.waited_s or 0.0, now - self.first_seen_at
+
+    def on_another_chute(self) -> None:
+        self.waited_s, self.first_seen_at, self.held_s = None, inf, 0.0
 
     def extend(self, until: float) -> None:
         self.void_from = max(self.void_from, until)

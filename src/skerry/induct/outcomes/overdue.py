@@ -51,7 +51,7 @@ from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
 from skerry.model import ledger_rows
 from skerry.model.ledger_rows import CarrierStatus, OutcomeKind, Row
-from skerry.model.node_names import NOBODY, Kind, NodeId, kind_of, name_of
+from skerry.model.node_names import NOBODY, NodeId, name_of
 from skerry.model.ports import Label, NodeContext
 from skerry.net.wire.messages import (
     TASKS_A_MESSAGE,
@@ -207,7 +207,7 @@ class OverdueTracker:
             return
         if row.task in self._timers and not row.void:
             self._renew(row, seen.station, now, is_on_time=self._dead_ends.has_to_wait(row))
-            if kind_of(seen.station) is Kind.EJECT and self._can_decide:
+            if seen.station in self._context.floor.eject_ids and self._can_decide:
                 self._end_if_stranded(self._ledger.rows[row.task], is_at_a_chute=True)
 
     def on_report(self, eject: NodeId, incarnation: int, report: Report, now: float) -> None:

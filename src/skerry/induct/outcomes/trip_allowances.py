@@ -1,5 +1,6 @@
 """How long a sequencer allows a carrier for its trip, for a detour, and for the line at a chute."""
 
+from functools import lru_cache
 from math import inf
 
 from skerry.induct.config import InductConfig
@@ -23,12 +24,18 @@ _QUEUE_S = 15.0
 _BLOCKED_S = 270.0
 _BLOCKED_LEGS = 125  # slow vehicles take longer to get through a crowd
 
+_DRIVES_KEPT = 256  # each takes a search of the floor, and a waiting carrier is heard again and again
+
 
 class TripAllowances:
     def __init__(self, context: NodeContext, ledger: Replica, config: InductConfig) -> None:
         self._context = context
         self._ledger = ledger
         self._config = config
+        self.on_plan()
+
+    def on_plan(self) -> None:
+        self._drive_between_s = lru_cache(_DRIVES_KEPT)(self._context.travel.between_s)
 
     def first_timer(self, row: Row, now: float) -> CarrierTimer:
         if not row.picked:  # on the belt of a retired station, as far as is known
@@ -77,9 +84,7 @@ class TripAllowances:
 
     def _between_s(self, row: Row, origin: NodeId, goal: NodeId) -> float:
         floor = self._context.floor
-        return self._context.travel.between_s(
-            floor.cell_of(origin), floor.cell_of(goal), self._speed_m_s(row)
-        )
+        return self._drive_between_s(floor.cell_of(origin), floor.cell_of(goal), self._speed_m_s(row))
 
     def away_s(self, row: Row) -> float:
         """The longest trip that its carrier may be making, with the grace of any."""
