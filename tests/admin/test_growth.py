@@ -117,7 +117,7 @@ def test_only_the_growth_itself_needs_proof_that_a_ledger_has_moved(growing):
         (stations(names[:3]), names[:1], []),
         (stations(names[:2]), names[:1], names[:1]),
     ):
-        assert [list(unmoved_ledgers(one, seen)) for one in (growth, later)] == [
+        assert [list(unmoved_ledgers(one, seen, was_done=True)) for one in (growth, later)] == [
             of_the_growth,
             of_a_later_plan,
         ]

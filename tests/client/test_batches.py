@@ -12,6 +12,7 @@ from skerry.client import Client, Full, Redirection, Refused, Submission, Task, 
 from skerry.model.errors import BadInput
 from skerry.model.tasks import BATCH_TASKS, STAMP_HEADER
 from skerry.runtime.api.middleware import role_for
+from tests.client.test_client import metric
 from tests.runtime.bench import bench, skerry
 
 QUEUE = 250
@@ -245,3 +246,12 @@ def test_the_command_guesses_no_time(site, hub, tmp_path):
         assert status == 2 and f"tasks.csv:2: cutoff: {cutoff!r}: expected" in said
     assert run_batch(site, tmp_path, "submit", text.format("2040-07-31 18:00:00+01:00"))[0] == 0
     assert hub.task("timed", "induct-0").cutoff == datetime(2040, 7, 31, 17, tzinfo=UTC)
+
+
+def test_the_refusals_in_a_batch_are_counted_for_the_alerts(site, hub):
+    """Bug 1190."""
+    refusals = 'skerry_http_answers_total{code="429",method="POST"}'
+    before = metric(site, refusals)
+    results = hub.submit_many(Submission(one, "induct-0", "eject-0") for one in new_ids(QUEUE + 3))
+    assert metric(site, refusals) - before >= sum(isinstance(one, Full) for one in results) == 3
+    assert metric(site, 'skerry_http_answers_total{code="401",method="GET"}') == 0

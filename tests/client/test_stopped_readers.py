@@ -6,6 +6,7 @@ import subprocess
 import sys
 import threading
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import httpx
@@ -25,8 +26,9 @@ def streaming(name, stream):
     return lambda request: station(name, (name, [name])) if request.url.path == "/v1/station" else stream()
 
 
-def events(*positions, begins=1, induct="induct-0"):
-    text = "".join(f"id: {one}\ndata: {json.dumps(task(induct, 'delivered'))}\n\n" for one in positions)
+def events(*positions, begins=1, ended_at="2027-01-01T00:00:09Z"):
+    data = json.dumps(task("induct-0", "delivered") | {"ended_at": ended_at})
+    text = "".join(f"id: {one}\ndata: {data}\n\n" for one in positions)
     return httpx.Response(200, text=f"retry: 1\n\n{text}{CAUGHT_UP}", headers={CURSOR_HEADER: str(begins)})
 
 
@@ -53,6 +55,14 @@ def test_a_repeat_that_is_left_out_moves_the_stored_cursor(answers, tmp_path):
     assert print_outcomes(tmp_path)[0] == 1
     answers["induct-0"] = streaming("induct-0", lambda: events(9))
     assert print_outcomes(tmp_path) == (0, "0:9")
+
+
+def test_a_delivery_with_no_time_that_is_numbered_again_is_left_out(answers, tmp_path):
+    """Bug 1131."""
+    list_stations(tmp_path, 0)
+    for position, lines in ((5, 1), (9, 0)):
+        answers["induct-0"] = streaming("induct-0", partial(events, position, ended_at=None))
+        assert print_outcomes(tmp_path)[0] == lines
 
 
 def test_one_station_s_gap_does_not_keep_another_from_being_read(answers, tmp_path, monkeypatch):

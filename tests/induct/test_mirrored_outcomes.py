@@ -145,3 +145,35 @@ def test_an_owner_that_has_yet_to_learn_of_its_evacuation_does_not_take_its_curs
     evacuate(site)
     last = stream(site, FIRST)[-1]
     assert site.ask(HOME, "outcomes", last.cursor, 50).code is StatusCode.UNAVAILABLE
+
+
+def write_outcome(site, at, task, kind):
+    ledger = site.nodes[at]._held[HOME].ledger
+    site.call(at, lambda *_: ledger.write(ledger.rows[task].with_end(RowOutcome(kind, at=UNIX_S))))
+    site.run(6)
+
+
+def test_a_correction_repeats_nothing_though_its_cursor_was_the_only_number_of_an_epoch():
+    """Bug 1184."""
+    site = with_parcels("old", "late")
+    site.ask(HOME, "cancel", "old")
+    task, cursor = site.status("late").task, stream(site, HOME)[-1].cursor
+    for kind in (OutcomeKind.UNCONFIRMED, OutcomeKind.DELIVERED):
+        site.restart(HOME)
+        site.run(5)
+        write_outcome(site, HOME, task, kind)
+        assert words(stream(site, HOME, cursor)) == words(stream(site, FIRST, cursor)) == ["late"]
+        cursor = stream(site, HOME)[-1].cursor
+
+
+def test_early_outcomes_come_in_the_order_that_their_station_will_give_them():
+    """Bug 1196."""
+    site = with_parcels("z", "a")
+    tasks = [site.status(barcode).task for barcode in "za"]
+    site.crash(HOME)
+    for task in tasks:
+        write_outcome(site, FIRST, task, OutcomeKind.DELIVERED)
+    assert words(stream(site, FIRST)) == ["z early", "a early"]
+    site.start(HOME)
+    site.run(5)
+    assert words(stream(site, HOME)) == ["z", "a"]

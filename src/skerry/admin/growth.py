@@ -12,13 +12,15 @@ from skerry.model.requests import Protection
 from skerry.site_plan import SitePlan
 
 
-def unmoved_ledgers(plan: SitePlan, stations: Collection[Station]) -> Mapping[str, str]:
+def unmoved_ledgers(
+    plan: SitePlan, stations: Collection[Station], *, was_done: bool = False
+) -> Mapping[str, str]:
     """By owner, the ledgers that these stations don't show to have moved, each with the reason.
 
-    The plan that made the site grow needs proof of every move. A later plan may meet a station that is merely
-    down, so it counts only a ledger that is seen to be too small.
+    Every move needs proof, until the growth `was_done` and a later plan has come. That may meet a station
+    that is merely down, so it counts only a ledger that is seen to be too small.
     """
-    placement, needs_proof = Placement(plan.hosts()), plan.version == plan.grown_at
+    placement, needs_proof = Placement(plan.hosts()), plan.version == plan.grown_at or not was_done
     retired = {id_of(name) for station in stations for name in station.retired}
 
     def is_too_small(ledger: Ledger) -> bool:

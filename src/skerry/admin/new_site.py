@@ -23,9 +23,9 @@ from skerry.admin.site_folder import SiteFolder, write_toml
 from skerry.model.api_tokens import ApiToken, Role
 from skerry.model.capabilities import check_capability, with_bits
 from skerry.model.errors import BadInput, as_bad_input
-from skerry.model.floor import map_text
+from skerry.model.floor import map_text, parse_floor
 from skerry.model.ground import At
-from skerry.model.lif import LifOptions
+from skerry.model.lif import LifOptions, is_lif
 from skerry.model.map_file import PLAIN, map_rows, read_map
 from skerry.model.node_names import CAPACITY, IDS, Kind, NodeId, id_of, name_of, prefix_of
 from skerry.runtime.addresses import resolve
@@ -162,6 +162,8 @@ def _default_zone(site: SiteFile, kind: str, host: str) -> str:
 
 
 def _checked_place(folder: SiteFolder, site: SiteFile, kind: str, at: At) -> At:
+    if kind in LETTERS and isinstance(at, tuple) and _is_fit_for_the_only_one(site, LETTERS[kind], *at):
+        return at
     floor = site_floor(folder.draft_file, site)
     with blaming(site.floor.map, "--node" if floor.tracks else "--at"):
         at = floor.ground.at(cell := floor.ground.cell_at(at))
@@ -171,6 +173,17 @@ def _checked_place(folder: SiteFolder, site: SiteFile, kind: str, at: At) -> At:
         if not floor.reachable[cell] or (kind in LETTERS and not vacant):
             raise BadInput(f"{written}: expected a vacant floor cell from which the stations can be reached")
     return at
+
+
+def _is_fit_for_the_only_one(site: SiteFile, letter: str, x: int, y: int) -> bool:
+    """A map from which the last station of a kind was removed is a floor again only with the new one."""
+    path = site.floor.map
+    if is_lif(path) or letter in "".join(rows := map_rows(read_map(path), str(path))):
+        return False
+    if not (0 <= y < len(rows) and 0 <= x < len(rows[y]) and rows[y][x] == "."):
+        raise BadInput(f"{path}: --at: {[x, y]}: expected a vacant floor cell")
+    parse_floor(_with_letter(rows, x, y, letter), str(path), site.floor.cell_m)
+    return True
 
 
 def looks_new(folder: SiteFolder) -> bool:
@@ -188,8 +201,11 @@ def looks_new(folder: SiteFolder) -> bool:
 
 def draw_on_map(path: Path, x: int, y: int, letter: str) -> None:
     rows = map_rows(read_map(path), str(path))
-    rows[y] = rows[y][:x] + letter + rows[y][x + 1 :]
-    write_file(path, map_text(rows).encode())
+    write_file(path, _with_letter(rows, x, y, letter).encode())
+
+
+def _with_letter(rows: list[str], x: int, y: int, letter: str) -> str:
+    return map_text([*rows[:y], rows[y][:x] + letter + rows[y][x + 1 :], *rows[y + 1 :]])
 
 
 def _node_table(node: NodeId, at: At | None, location: Location, ports: Iterator[int]) -> dict[str, object]:

@@ -7,6 +7,7 @@ NAME.toml               one node's own settings
 NAME.key                one node's own secret, which only its machine needs
 api.token               the operator's token for the HTTP API; no node needs it
 new-tokens.json         the API tokens that the last growth has made (`token_renewal.py`), for the clients
+growth.done             the plan's version at the last growth that was seen to be done (`growth.py`)
 endpoints.json          where clients find the induct stations and the mirrors
 """
 
@@ -36,6 +37,7 @@ from skerry.whole_file import write_file
 
 # Found without parsing the file, so that a mistake elsewhere in it can't hold up a revocation.
 _EDITED_FROM = re.compile(rb"""(?m)^[ \t]*edited_from[ \t]*=[ \t"']*([0-9A-Za-z]*).*$""")
+_RADIO_INTERFACE = re.compile(rb"""(?m)^[ \t]*radio_interface[ \t]*=[ \t]*["']([^"']*)""")
 _WORD = re.compile(rb'[^\s"]+')
 
 
@@ -50,6 +52,7 @@ class SiteFolder:
         self.endpoints_file = self.path / "endpoints.json"
         self.token_file = self.path / "api.token"
         self.new_tokens_file = self.path / "new-tokens.json"
+        self._growth_file = self.path / "growth.done"
 
     def plan(self) -> SignedPlan:
         return read_plan(self.plan_file)
@@ -104,6 +107,25 @@ class SiteFolder:
         if self.draft_file.exists():
             write_file(self.draft_file, text if found else f"{line}\n".encode() + text)
         write_file(self.endpoints_file, endpoints, secret=True)
+
+    def has_seen_growth_done(self, plan: SitePlan) -> bool:
+        return self._growth_file.is_file() and self._growth_file.read_bytes().strip() == b"%d" % plan.grown_at
+
+    def note_growth_done(self, plan: SitePlan) -> None:
+        write_file(self._growth_file, b"%d\n" % plan.grown_at)
+
+    def move_radios(self, new: SitePlan) -> list[Path]:
+        """A node's own file names its machine too, as `radio_interface`. Returns the files that changed."""
+        old, changed = self.plan().plan, []
+        for node in filter(new.has, old.existing(Kind.INDUCT, Kind.ROBOT)):
+            was, now = (plan.nodes[node].dock.partition(":")[0] for plan in (old, new))
+            if was != now and (path := self.path / f"{name_of(node)}.toml").exists():
+                with as_bad_input(f"{path}: can't read it", OSError, briefly=True):
+                    text = path.read_bytes()
+                if (found := _RADIO_INTERFACE.search(text)) and found[1] == was.encode():
+                    write_file(path, text[: found.start(1)] + now.encode() + text[found.end(1) :])
+                    changed.append(path)
+        return changed
 
     def check_can_save(self, signed: SignedPlan) -> None:
         """Raises what `save` would, as far as that can be known beforehand."""

@@ -105,7 +105,7 @@ def _read_tasks(client: Client, lines: Sequence[_Line]) -> list[Reply]:
 
     def read(line: _Line, barcode: str) -> Reply:
         path = task_path(barcode, line.get("attempt", NEWEST), uid=line.get("uid", ""))
-        reply = failures.get(induct := line["induct"]) or client.transport.read_ledger(induct, path, [induct])
+        reply = failures.get(induct := line["induct"]) or client.transport.read_to_change(induct, path)
         if reply.unknown:
             failures[induct] = reply
         return reply
@@ -123,6 +123,7 @@ def _read_lines(
     client: Client, path: Path, action: Action, induct: str | None, plan: SortPlan | None
 ) -> list[_Line]:
     lines = []
+    require = client.transport.require_station if action == "submit" else client.transport.require_ledger
     with reading_csv(path, _MOST_MB) as table:
         columns = _columns(next(table.rows, []), action)
         for cells in table.rows:
@@ -133,7 +134,7 @@ def _read_lines(
             }
             if "barcode" not in line or not line.setdefault("induct", induct):
                 raise BadInput("expected a barcode, and its station in a column 'induct' or in --induct")
-            client.transport.require_station(line["induct"])
+            require(line["induct"])
             line |= _barcodes_in(table.as_written(columns.index("barcode")), action)
             if action != "cancel":
                 route_fields(line.get("eject", ()), None, line.get("destination"), None, plan)

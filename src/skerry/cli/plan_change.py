@@ -12,12 +12,13 @@
 The folder is not written to before `save`. From `retire` on, a failure can't say that nothing changed.
 """
 
+import os
 import sys
 import time
 from collections.abc import Callable, Collection, Mapping, Sequence
-from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cached_property, partial, wraps
+from http import HTTPStatus
 from pathlib import Path
 from random import SystemRandom
 from typing import TYPE_CHECKING, Any, NoReturn
@@ -32,12 +33,14 @@ from skerry.admin.plan_review import (
     Objection,
     Review,
     objections_to_completing,
+    objections_to_size,
     review,
 )
 from skerry.admin.protection import protection_in_words
 from skerry.admin.site_folder import SiteFolder
 from skerry.admin.wire_client import over_the_wire
 from skerry.ledger.witnesses import ejects_by_plan
+from skerry.model.api_tokens import token_hash
 from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, NodeId, id_of, name_of
 from skerry.runtime.config_files import blaming
@@ -106,6 +109,8 @@ class SiteChange:
     accepted: Sequence[str] = ()
     has_begun: bool = field(default=False, init=False)  # the stations may have been asked to change something
     _own_draft_id: str = field(default="", init=False)  # the site's plan may already have later edits
+    _token: str | None = field(default_factory=lambda: os.environ.get("SKERRY_TOKEN"), init=False, repr=False)
+    _why_unread: dict[str, str] = field(default_factory=dict, init=False)  # by station, from `_stations`
 
     @cached_property
     def running(self) -> SignedPlan:
@@ -138,6 +143,7 @@ class SiteChange:
         if found.proposed is None:
             return self.running
         own, key = self.folder.sign(found.proposed, self.running.site), self.folder.signing_key(None)
+        _refuse_if_any(objections_to_size(own, self.accepted))
         if question:
             click.confirm(question, abort=True)
             del self._rollout  # the operator may have taken minutes, so the stations are surveyed again
@@ -168,7 +174,13 @@ class SiteChange:
     def save(self, signed: SignedPlan, edited_from: str = "") -> None:
         """`edited_from` is as for `SiteFolder.save`."""
         renewed = self.folder.renewals(signed)
+        for path in self.folder.move_radios(signed.plan):
+            click.echo(f"{path} now has the new address as its radio_interface. Give it to that machine.")
         self.folder.save(signed, edited_from or self._own_draft_id)
+        for renewal in renewed.values():
+            if self._token and token_hash(self._token.encode()) == renewal.old_hash:
+                self._token = renewal.secret
+                vars(self).pop("_transport", None)
         if renewed:
             click.echo(
                 f"These API tokens have been replaced: {', '.join(sorted(renewed))}. Give each client its "
@@ -206,15 +218,19 @@ class SiteChange:
 
         self._transport.reload()
         give_up_at = time.monotonic() + self.patience_s
-        while unmoved := unmoved_ledgers(signed.plan, self._stations()):
+        was_done = self.folder.has_seen_growth_done(signed.plan)
+        while unmoved := unmoved_ledgers(signed.plan, self._stations(), was_done=was_done):
             silent = [node for node in signed.plan.hosts() if not self._rollout.runs(node, signed)]
             if awaited := [name for name in map(name_of, silent) if name in unmoved]:
                 _fail(UNFINISHED, f"{_NOT_MOVED}. Start {', '.join(awaited)}, and run `skerry plan apply`")
             if time.monotonic() >= give_up_at:
-                reasons = "".join(f"\n  {name}: {why}" for name, why in unmoved.items())
+                reasons = "".join(
+                    f"\n  {name}: {self._why_unread.get(name, why)}" for name, why in unmoved.items()
+                )
                 _fail(UNFINISHED, f"{_NOT_MOVED}. Run `skerry plan apply` again. It waits for:{reasons}")
             time.sleep(_POLL_S)
-        if signed.plan.grown_at == signed.version:
+        if signed.plan.grown_at == signed.version or not was_done:
+            self.folder.note_growth_done(signed.plan)
             click.echo("The growth is done: every ledger has moved.")
 
     def stations_plan(self) -> SignedPlan:
@@ -236,7 +252,7 @@ class SiteChange:
     def _transport(self) -> "Transport":
         from skerry.client.transport import Transport
 
-        return Transport(self.folder.endpoints_file, self.ca, self.patience_s)
+        return Transport(self.folder.endpoints_file, self.ca, self.patience_s, self._token)
 
     def _review(self, draft: Draft) -> Review:
         new_site = not self._rollout.answering() and looks_new(self.folder)
@@ -256,10 +272,13 @@ class SiteChange:
         from skerry.client import Refused, Station, Unknown
 
         def ask(induct: str) -> Station | None:
-            with suppress(Refused, Unknown):
+            try:
                 return self._transport.ask(induct, "GET", "/v1/station").as_type(Station)
+            except (Refused, Unknown) as error:
+                self._why_unread[induct] = str(error)
             return None
 
+        self._why_unread.clear()
         return list(filter(None, self._transport.each(ask, self._answering()).values()))
 
     def _check_abandoned(self, theirs: SitePlan, own_was_proposed: bool) -> None:
@@ -281,6 +300,11 @@ class SiteChange:
             while after is not None:  # a list for each state would miss a task that changes between them
                 query = urlencode({"induct": induct, "open": "true", "after": after, **only})
                 reply = self._transport.insist_at_any(stations, "GET", f"/v1/tasks?{query}")
+                if reply.status == HTTPStatus.UNAUTHORIZED:
+                    source = "SKERRY_TOKEN" if self._token else self.folder.endpoints_file
+                    raise BadInput(f"the stations refuse the token in {source}, so no task can be read")
+                if reply.has_failed_tls:
+                    raise BadInput(f"the tasks of {induct} can't be read: {reply.detail}")
                 if not reply.ok:
                     return f"the tasks of {induct} can't be read"
                 if found := [task for task in reply.body["tasks"] if task["state"] in states]:

@@ -273,7 +273,7 @@ class Client:
 
     def _task_meant(self, call: _Call, barcode: str, induct: str, attempt: int) -> Task:
         try:
-            task = self.task(barcode, induct, attempt, among=[induct])
+            task = self.transport.read_to_change(induct, task_path(barcode, attempt)).as_type(Task)
         except Unknown:
             if not attempt:
                 self._may_mean.setdefault(call, _NOT_READ)

@@ -93,7 +93,9 @@ class Batches:
     def send(self, action: Action, writes: Sequence[Write]) -> list[Reply]:
         by_station: dict[str, list[Mapping[str, object]]] = {}
         for induct, fields in writes:
-            self._transport.require_station(induct)
+            (self._transport.require_station if action == "submit" else self._transport.require_ledger)(
+                induct
+            )
             by_station.setdefault(induct, []).append(fields)
 
         replies = self._transport.each(

@@ -3,6 +3,9 @@
 It has a position for each ledger. While a station is down, its mirrors send outcomes *early*, which moves no
 position, and each comes again once the station has numbered it. So the cursor also has a digest of each early
 outcome until then, and the repeat is left out, though the reader may have restarted meanwhile.
+
+A delivery that only its carrier has reported has no time. If its chute's receipt first meets that report in a
+recovery, the station numbers it again. So the cursor keeps the digests of the latest such deliveries too.
 """
 
 import re
@@ -11,8 +14,10 @@ from hashlib import blake2b
 
 from skerry.model.errors import BadInput
 
-_PART = re.compile(r"([0-9]{1,4}):([0-9]{1,19})((?:\+[0-9a-f]{12}u?)*)")
+_PART = re.compile(r"([0-9]{1,4}):([0-9]{1,19})((?:\+[0-9a-f]{12}[ut]?)*)")
 _UNCONFIRMED = "u"  # after a digest: that outcome may yet be corrected, which is no repeat
+_TIMELESS = "t"  # after a digest: that delivery has had its turn, and may get another
+_TIMELESS_MAX = 32  # for each ledger. Nothing says that one will not come again, so the oldest gives way
 _EARLY_MAX = 4096  # for each ledger: far more than a fleet carries, but after a gap some never come again
 
 
@@ -37,17 +42,30 @@ class HubCursor:
         )
         return ",".join(parts)
 
-    def advance(self, induct: str, position: int, uid: str, reason: str | None, *, is_early: bool) -> bool:
+    def advance(
+        self,
+        induct: str,
+        position: int,
+        uid: str,
+        reason: str | None,
+        *,
+        is_early: bool,
+        is_timeless: bool = False,
+    ) -> bool:
         """Moves past an event of a ledger's stream. False if the reader has had its outcome before."""
         early, final = self._early[induct], blake2b(uid.encode(), digest_size=6).hexdigest()
         mark = final + _UNCONFIRMED * (reason == "unconfirmed")
-        is_new = mark not in early and final not in early
+        is_new = early.keys().isdisjoint((mark, final, final + _TIMELESS))
         self.positions[induct] = position
         early.pop(final + _UNCONFIRMED, None)
         if is_early:
             early[mark] = None
         else:
             early.pop(mark, None)
+            if is_timeless:
+                early[final + _TIMELESS] = None
+                for oldest in [one for one in early if one.endswith(_TIMELESS)][:-_TIMELESS_MAX]:
+                    del early[oldest]
         if len(early) > _EARLY_MAX:
             del early[next(iter(early))]
         return is_new

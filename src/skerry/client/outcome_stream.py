@@ -30,7 +30,7 @@ from skerry.client.connections import ATTEMPT_S
 from skerry.client.hub_cursor import HubCursor
 from skerry.client.replies import Gap, Refused, Reply, Unknown, reply_of
 from skerry.client.transport import BRIEF_S, HeldLedgers, Transport
-from skerry.model.tasks import CAUGHT_UP, CURSOR_HEADER, GAP_EVENT
+from skerry.model.tasks import CAUGHT_UP, CURSOR_HEADER, GAP_EVENT, State
 
 _BUFFERED = 1024
 _FIRST_RETRY_S = 0.5
@@ -211,7 +211,10 @@ def hub_outcomes(
             if isinstance(event, _Event):
                 begun_by = min(begun_by, time.monotonic() + _BEGIN_S)
                 induct, position, task, is_early = event
-                if task and place.advance(induct, position, task.uid, task.reason, is_early=is_early):
+                is_timeless = task is not None and task.state is State.DELIVERED and not task.ended_at
+                if task and place.advance(
+                    induct, position, task.uid, task.reason, is_early=is_early, is_timeless=is_timeless
+                ):
                     yield Outcome(task, cursor := cursor_now())
                 elif on_cursor and (moved := cursor_now()) != cursor:
                     on_cursor(cursor := moved)

@@ -1,5 +1,6 @@
 """What a station's answer says of a request: it was done, it was refused, or its result is unknown."""
 
+import ssl
 from collections.abc import Sequence
 from http import HTTPStatus
 from typing import Any, NamedTuple, TypeVar
@@ -13,6 +14,7 @@ from skerry.model.tasks import NOT_SAVED_SO_FAR, STAMP_HEADER
 T = TypeVar("T")
 
 NO_ANSWER = 0
+_TLS_FAILS = "answers, but TLS fails. Check its certificate, and which ones this computer trusts (--ca)"
 
 # These are answered before the station's logic sees the request, so they say nothing of an earlier try.
 TURNED_AWAY = (
@@ -103,6 +105,11 @@ class Reply(NamedTuple):
         return self.detail == NOT_SAVED_SO_FAR
 
     @property
+    def has_failed_tls(self) -> bool:
+        """Something listens at the station's address, though nothing that it says can be believed."""
+        return self.status == NO_ANSWER and _TLS_FAILS in self.detail
+
+    @property
     def phase(self) -> str:
         """Of a station that was asked how it is, even if it can check no token yet. Otherwise empty."""
         return str(self.body.get("phase", "")) if isinstance(self.body, dict) else ""
@@ -172,6 +179,12 @@ def after_a_doubt(last: Reply) -> Reply:
 
 def no_answer(induct: str, error: Exception) -> Reply:
     why = str(error) or type(error).__name__
+    cause: BaseException | None = error
+    while cause:
+        # Its other kinds say that the connection broke off, as a proxy's does for a dead station.
+        if type(cause) in (ssl.SSLError, ssl.SSLCertVerificationError):
+            return Reply.problem(NO_ANSWER, f"{induct} {_TLS_FAILS}: {why}")
+        cause = cause.__cause__ or cause.__context__
     return Reply.problem(NO_ANSWER, f"no answer from {induct}: {why}")
 
 

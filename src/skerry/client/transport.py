@@ -7,6 +7,8 @@ Until then the write is *in doubt* at that station: it may have acted, or may ye
 is reported as final meanwhile, and neither is a mirror's "no such task". A drain, an evacuation or a
 retirement may be taken to another station, but only once the unanswered copy has expired. Only reads go to
 several stations at once (`race.py`).
+
+A task is changed at its station. Once that is retired, it is changed at the *heir*, which leads its ledger.
 """
 
 import time
@@ -68,6 +70,7 @@ class Transport(Connections):
         self.patience_s = patience_s
         self._in_doubt: set[tuple[str, str]] = set()  # stations, each with the `_subject` of a write
         self._ever_in_doubt: set[str] = set()  # the subjects of such writes about nodes, answered or not
+        self._heirs: dict[str, str] = {}
 
     def change(
         self, induct: str, method: str, path: str, body: Mapping[str, object] | None, was_tried: bool = False
@@ -77,15 +80,62 @@ class Transport(Connections):
         The path names the task's `uid`, since its barcode may come again with the same attempt meanwhile.
         `was_tried` says that an earlier call has left a try unanswered.
         """
-        self.require_station(induct)
+        self.require_ledger(induct)
 
-        def send() -> Reply:
+        def send(station: str) -> Reply:
             nonlocal was_tried
-            reply = self.ask(induct, method, path, body)
-            was_tried |= (induct, _subject(path)) in self._in_doubt
-            return self.unless_in_doubt(reply, [induct], _subject(path))
+            reply = self.ask(station, method, _of_ledger(path, induct), body)
+            was_tried |= (station, _subject(path)) in self._in_doubt
+            return self.unless_in_doubt(reply, [station], _subject(path))
 
-        return reply_to_change(self.patiently(send), is_cancel=not body, was_tried=was_tried)
+        last = self.patiently(partial(self._at_station_or_heir, induct, send))
+        return reply_to_change(last, is_cancel=not body, was_tried=was_tried)
+
+    def read_to_change(self, induct: str, path: str) -> Reply:
+        """Reads a task where it can be changed."""
+        self.require_ledger(induct)
+
+        def read(station: str) -> Reply:
+            return self._ask_ledger(induct, _of_ledger(path, induct), [station], inf, False, False)
+
+        return self.patiently(partial(self._at_station_or_heir, induct, read))
+
+    def require_ledger(self, induct: str) -> None:
+        """A station that was removed is no longer in the file, but its tasks go on."""
+
+        def look() -> Reply:
+            if induct in self.inducts or induct in self._heirs or self._find_heir(induct):
+                return Reply(HTTPStatus.OK, {})
+            if (held := self.held_ledgers()).are_all and induct not in held.inducts:
+                self.require_station(induct)
+            return Reply.problem(
+                NO_ANSWER, f"{self._no_such_station(induct)}, and none that answers leads its ledger"
+            )
+
+        self.patiently(look).as_type(object)
+
+    def _at_station_or_heir(self, induct: str, ask: Callable[[str], Reply]) -> Reply:
+        reply = ask(station := self._heirs.get(induct, induct))
+        if (
+            reply.unknown
+            and reply.status != HTTPStatus.PRECONDITION_FAILED
+            and self._find_heir(induct)
+            and self._heirs[induct] != station
+        ):
+            return ask(self._heirs[induct])
+        return reply
+
+    def _find_heir(self, induct: str) -> bool:
+        for name, reply in self._survey([one for one in self.stations if one != induct]).items():
+            with suppress(Refused, Unknown):
+                station = reply.as_type(Station)
+                leads = any(
+                    held.induct == induct and held.replicas[:1] == (name,) for held in station.ledgers
+                )
+                if leads and induct in station.retired and name not in station.retired:
+                    self._heirs[induct] = name
+                    return True
+        return False
 
     def submit(self, induct: str, barcode: str, attempt: int, fields: Mapping[str, object]) -> Reply:
         """Repeats it while its outcome is unknown."""
@@ -155,6 +205,9 @@ class Transport(Connections):
         if own and own.status == HTTPStatus.UNAUTHORIZED:  # it may be working beyond a cut, on an older plan
             detail = f"{induct} may be alive, for its API answers: {own.detail}"
             return self.unless_in_doubt(Reply.problem(own.status, detail), others, path)
+        if own and own.has_failed_tls:
+            refusal = Reply.problem(HTTPStatus.CONFLICT, f"{induct} may be alive, for {own.detail}")
+            return self.unless_in_doubt(refusal, others, path)
         if preview:
             return self.insist_at_any(others, "GET", path)
         return self.insist_at_any(others, "POST", path + "?accept_loss=true" * accept_loss)
@@ -223,10 +276,19 @@ class Transport(Connections):
         self, induct: str, action: str, tasks: Sequence[Mapping[str, object]]
     ) -> Iterator[tuple[Reply, bool]]:
         """One attempt. For each task: its reply, and whether such a write was in doubt before, or is now."""
-        sent = self._send(induct, "POST", f"/v1/batch/{action}", {"tasks": tasks})
+        tries: list[Sent] = []
+
+        def send(station: str) -> Reply:
+            tries.append(
+                self._send(station, "POST", _of_ledger(f"/v1/batch/{action}", induct), {"tasks": tasks})
+            )
+            return min(replies_in_batch(tries[-1].reply, len(tasks)), key=lambda reply: reply.unknown)
+
+        send(induct) if action == "submit" else self._at_station_or_heir(induct, send)
+        *given_up, sent = tries
         for task, reply in zip(tasks, replies_in_batch(sent.reply, len(tasks)), strict=True):
             subject = _subject(task_path(str(task["id"]), action="" if action == "submit" else f"/{action}"))
-            was_in_doubt = (induct, subject) in self._in_doubt
+            was_in_doubt = (induct, subject) in self._in_doubt or any(one.has_left for one in given_up)
             was_in_doubt |= self._note_doubt(induct, subject, sent._replace(reply=reply))
             yield self.unless_in_doubt(reply, [induct], subject), was_in_doubt
 
@@ -249,7 +311,7 @@ class Transport(Connections):
 
         If it `is_brief`, a mirror's "no such task so far" is taken once the station has had `BRIEF_S`.
         """
-        path += f"{'&' if '?' in path else '?'}induct={induct}"
+        path = _of_ledger(path, induct)
         # One that has just answered is busy and not dead, and racing every read would add to the site's load.
         is_busy = not is_search and time.monotonic() < self._answered_at.get(induct, -inf) + _BUSY_S
         ask = partial(self._ask_ledger, induct, path, among, self.stop_at(), is_brief, is_busy)
@@ -330,6 +392,10 @@ def task_path(barcode: str, attempt: int = NEWEST, action: str = "", uid: str = 
     # A barcode that is only dots would be taken for a relative path.
     path = f"/v1/tasks/{_quoted(barcode).replace('.', '%2E')}{action}?attempt={attempt}"
     return f"{path}&uid={_quoted(uid)}" if uid else path
+
+
+def _of_ledger(path: str, induct: str) -> str:
+    return f"{path}{'&' if '?' in path else '?'}induct={induct}"
 
 
 def _quoted(text: str) -> str:

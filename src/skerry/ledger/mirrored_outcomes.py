@@ -84,4 +84,4 @@ def _place_of(row: Row | None) -> int:
     """0 for a row that has no outcome to show."""
     if row is None or row.end.kind in (OutcomeKind.OPEN, OutcomeKind.SUPERSEDED):
         return 0
-    return row.end.cursor or _UNNUMBERED
+    return row.end.cursor or _UNNUMBERED + row.serial  # the order in which a new sequencer numbers them

@@ -13,7 +13,7 @@ from skerry.model.write_behind import PROBE_S
 from skerry.runtime.api.app import build_app, warm_up
 from skerry.runtime.api.backend import Backend
 from skerry.runtime.api.metrics import Metrics
-from skerry.runtime.api.middleware import CLIENT_HOST, CLIENT_VOUCHES, shown_hash
+from skerry.runtime.api.middleware import CLIENT_HOST, CLIENT_TOKEN, CLIENT_VOUCHES, shown_hash
 from skerry.runtime.assembly import Assembly
 from skerry.runtime.async_station import AsyncStation
 from skerry.runtime.drivers.interfaces import Clock, LinkDriver, RadioDriver, node_clock
@@ -91,6 +91,7 @@ class InductProcess:
                 gc.freeze()
             gc.enable()
             station.requests.client_vouches = partial(client_vouches, wire_host)
+            station.requests.denials.client_name = CLIENT_TOKEN.get
             if plan_confirmed:
                 station.plan_confirmation.confirm()
             backend.runner.start(station, radio, [Feed(dock, station.on_dock), Feed(wire, station.on_wire)])

@@ -17,13 +17,14 @@ from msgspec.structs import replace
 from skerry.induct import InductNode
 from skerry.model.node_names import NodeId
 from skerry.model.requests import EvacuationReport
-from skerry.model.tasks import WRITE_LIFE_S, StatusCode
+from skerry.model.tasks import NO_STAMP, WRITE_LIFE_S, StatusCode
 from skerry_testbed.fuzz.answer_witness import AnswerWitness
 from skerry_testbed.fuzz.random_scenario import DISK_FATES, SMALL_FLOOR, Case, draw_case, draw_floor
 from skerry_testbed.fuzz.side_requests import ask
 from skerry_testbed.history import events
 from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.timeline import ms_of
+from skerry_testbed.world.load_client import ANSWER_S
 from skerry_testbed.world.scenario import FaultKind, FaultSpec, StationsSpec
 
 EVACUATION_SEEDS = range(700_000_000, 800_000_000)
@@ -115,7 +116,10 @@ class EvacuationOperator:
                 simulation.writer.write(events.Cancel(arrival.task))
 
         def request(station: InductNode, now: float, reply: Callable[[EvacuationReport], None]) -> None:
-            station.requests.evacuate(induct, now, reply)
+            """As over HTTP, the first try only brings a stamp. A caller that has gone doesn't repeat it."""
+            station.requests.evacuate(induct, now, lambda _: None, NO_STAMP)
+            if simulation.timeline.now < sent_s + ANSWER_S:
+                station.requests.evacuate(induct, now, reply, station.requests.stamps.latest)
 
         def on_report(report: EvacuationReport | None) -> None:
             self._counts[f"evacuation: {report.code if report else 'no answer'}"] += 1

@@ -4,18 +4,25 @@ Only a ledger's owner can stop such a copy. So a mirror tells it, and holds the 
 agrees. The owner agrees once the refusal is committed, and not while it has a row, even an uncommitted one.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import partial
 from itertools import count
 from math import inf
 
 from skerry.induct.pending_requests import PendingRequests, Steps
 from skerry.induct.requests.request_stamps import Stamps
 from skerry.induct.roles.ledger_roles import HeldLedger
-from skerry.model.node_names import NodeId
+from skerry.model.node_names import NodeId, name_of
 from skerry.model.task_id import TaskId, is_barcode
+from skerry.model.tasks import StatusCode, TaskResponse
 from skerry.net.wire.messages import SaidUnknown, Wire
 
 _ASK_AGAIN_S = 0.2
+_NOT_FOUND = TaskResponse(StatusCode.NOT_FOUND)
+_TOO_MANY = TaskResponse(
+    StatusCode.UNAVAILABLE,
+    detail="this token has had too many refusals and 404s in ten minutes, so the station can record no more",
+)
 
 
 class Denials:
@@ -26,12 +33,23 @@ class Denials:
         self._pending = pending
         self._numbers = count()
         self._awaited: set[tuple[NodeId, int]] = set()  # owners and nonces, while their requests wait
+        self.client_name: Callable[[], str] = str
+        """The name of the token of the request that is arriving. It is empty if that has none."""
 
-    def note(self, barcode: str, subject: str | None = None) -> bool:
-        """Of the station's own ledger. Call it until it says that the refusal may be told."""
+    def for_this_client(self) -> Callable[..., TaskResponse | None]:
+        """`once_committed`, for the client whose request is arriving."""
+        return partial(self.once_committed, client=self.client_name())
+
+    def once_committed(
+        self, refusal: TaskResponse, barcode: str, subject: str | None = None, client: str = ""
+    ) -> TaskResponse | None:
+        """Of the station's own ledger. Call it until it gives the answer that may be told."""
         self._stamps.mark(barcode)
-        refusals = self._own.refusals
-        return refusals is not None and refusals.commit(subject or barcode, self._wire.now)
+        if (refusals := self._own.refusals) is None:
+            return None
+        if not refusals.has_room(subject or barcode, client):
+            return _TOO_MANY
+        return refusal if refusals.commit(subject or barcode, self._wire.now, client) else None
 
     def may_include(self, subject: str) -> bool:
         return self._own.refusals is None or self._own.refusals.may_include(subject)
@@ -56,7 +74,7 @@ class Denials:
             self._pending.start(self._agree(sender, message), self._wire.now + _ASK_AGAIN_S)
 
     def _agree(self, mirror: NodeId, said: SaidUnknown) -> Steps:
-        while not self.note(said.barcode):
+        while not (answer := self.once_committed(_NOT_FOUND, said.barcode, client=name_of(mirror))):
             yield
-        if self._own.ledger.index.look_up(said.barcode, said.attempt) is None:
+        if answer is _NOT_FOUND and self._own.ledger.index.look_up(said.barcode, said.attempt) is None:
             self._wire.send(mirror, SaidUnknown(True, said.nonce, said.barcode, said.attempt))

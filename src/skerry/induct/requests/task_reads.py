@@ -41,6 +41,7 @@ class TaskReads(Answering):
             reply(NO_SUCH_ID)
             return
         evidence = Evidence(held, wanted, with_earlier=uid is None)
+        once_committed = self.denials.for_this_client()
         owner_agrees = self.denials.tell_owner(wanted)
         away_at = now + _OWNER_HAS * self._config.answer_s * waits
 
@@ -51,7 +52,7 @@ class TaskReads(Answering):
                 if uid or not may_write:
                     self.stamps.mark(barcode)
                 elif held is self._own:
-                    return answer if self.denials.note(barcode) else None
+                    return once_committed(answer, barcode)
                 elif induct not in self._registry.retired and not next(owner_agrees) and stamp is not None:
                     return _OWNER_IS_AWAY if now >= away_at else None
             return answer

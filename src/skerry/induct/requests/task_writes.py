@@ -1,7 +1,8 @@
 """A client's writes: submitting, cancelling, reordering and redirecting a task of this station.
 
 A write takes the `stamp` that its client last saw, and gets 412 or 428 where it might be a late copy (see
-`request_stamps`). `Intake` decides it against the ledger and the belt.
+`request_stamps`). `Intake` decides it against the ledger and the belt. A change that names an `induct` is
+about a task of that retired station (see `inherited_writes`).
 """
 
 from collections.abc import Callable
@@ -9,7 +10,8 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from skerry.induct.requests.answering import NO_SUCH_ID, Answering, Answers
+from skerry.induct.requests.answering import NO_SUCH_ID, Answers
+from skerry.induct.requests.inherited_writes import InheritedWrites
 from skerry.induct.requests.request_stamps import is_final
 from skerry.induct.requests.saving_order import SavingOrder
 from skerry.induct.roles.gone_tasks import refusal_to_save
@@ -28,7 +30,7 @@ _MAY_BE_FORGOTTEN = TaskResponse(StatusCode.UNAVAILABLE, detail=MAY_BE_FORGOTTEN
 _BEING_LOADED = "the parcel is being loaded, but that may yet be called off; try again"
 
 
-class TaskWrites(Answering):
+class TaskWrites(InheritedWrites):
     @property
     def position(self) -> int | None:
         return self._own.role.sequencer.position if isinstance(self._own.role, Primary) else None
@@ -55,6 +57,7 @@ class TaskWrites(Answering):
         chutes = ", ".join(map(str, task_request.route.chutes))
         to_this_eject = f"{barcode} to {chutes}"  # a 422 says nothing of any other
 
+        once_committed = self.denials.for_this_client()
         refusal: TaskResponse | None = None  # it stands while it is being committed, though room may come
 
         def needs_stamp() -> bool:
@@ -89,7 +92,7 @@ class TaskWrites(Answering):
                 refusal = None
             if refusal:
                 subject = barcode if refusal.code is StatusCode.FULL else to_this_eject
-                return refusal if self.denials.note(barcode, subject) else None
+                return once_committed(refusal, barcode, subject)
             if answer is STALE and since != stamp and not needs_stamp() and order.is_next(barcode):
                 detail = "another request for this id has overtaken it"
                 return TaskResponse(StatusCode.UNAVAILABLE, detail=detail)
@@ -114,8 +117,12 @@ class TaskWrites(Answering):
         attempt: int = NEWEST,
         stamp: str | None = None,
         uid: str | None = None,
+        induct: NodeId | None = None,
     ) -> None:
         """200 cancelled (also on a repeat), 409 too late, 404, 410, 503."""
+        if induct is not None:
+            self._change_inherited(TaskId(barcode, attempt, induct), uid, None, now, reply, stamp)
+            return
         reply = self.stamps.marking(barcode, stamp, reply)
 
         def admit(task: str) -> bool:
@@ -149,10 +156,11 @@ class TaskWrites(Answering):
         attempt: int = NEWEST,
         stamp: str | None = None,
         uid: str | None = None,
+        induct: NodeId | None = None,
     ) -> None:
         """200, 409 no longer on the belt, 404, 422, 503."""
         if priority in PRIORITIES:
-            self._amend(barcode, NewPriority(priority), now, reply, attempt, stamp, uid)
+            self._amend(barcode, NewPriority(priority), now, reply, attempt, stamp, uid, induct)
         else:
             reply(TaskResponse(StatusCode.INVALID, detail="priority: expected 0 to 9"))
 
@@ -165,13 +173,14 @@ class TaskWrites(Answering):
         attempt: int = NEWEST,
         stamp: str | None = None,
         uid: str | None = None,
+        induct: NodeId | None = None,
     ) -> None:
         """200 the parcel goes down none but those chutes, 409 too late, 404, 422, 503."""
         to = to if isinstance(to, Redirect) else Redirect((to,))
         if fault := fault_in_route(to):
             reply(TaskResponse(StatusCode.INVALID, detail=fault))
         else:
-            self._amend(barcode, NewRoute(to), now, reply, attempt, stamp, uid)
+            self._amend(barcode, NewRoute(to), now, reply, attempt, stamp, uid, induct)
 
     def _amend(
         self,
@@ -182,7 +191,11 @@ class TaskWrites(Answering):
         attempt: int,
         stamp: str | None,
         uid: str | None,
+        induct: NodeId | None,
     ) -> None:
+        if induct is not None:
+            self._change_inherited(TaskId(barcode, attempt, induct), uid, amendment, now, reply, stamp)
+            return
         admit = partial(self.stamps.admit, barcode, stamp)
 
         def change(task: str) -> Answers:
@@ -218,15 +231,13 @@ class TaskWrites(Answering):
         if (wanted := meant(barcode, attempt, ledger.owner, uid)) is None:
             reply(NO_SUCH_ID)
             return
-        evidence = Evidence(self._own, wanted)
+        evidence, once_committed = Evidence(self._own, wanted), self.denials.for_this_client()
 
         def deny(sought: TaskId) -> TaskResponse | None:
             answer = without_a_row(self._own, sought)
             if answer.code is not StatusCode.NOT_FOUND:
                 return answer
-            return (
-                answer if evidence.supports(answer, self._wire.now) and self.denials.note(barcode) else None
-            )
+            return once_committed(answer, barcode) if evidence.supports(answer, self._wire.now) else None
 
         task: str | None = None
 

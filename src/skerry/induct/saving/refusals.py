@@ -4,11 +4,14 @@ A bare write has no stamp to say when it was sent (see `request_stamps`). If it 
 be a late copy that would undo that answer. So a refusal is as safe as a task: its digest is committed in the
 station's ledger before it is told. The digests are on *pages*, which are rows that no client is shown.
 
+If the table overflows, every bare write needs a stamp. So its last eighth is for clients that have few
+refusals in it, and one that floods it gets 503 in place of more.
+
 An evacuation refuses every submission that the silent station had yet to read. Nobody knows their barcodes,
 so for a while any barcode may be one of them.
 """
 
-from collections import OrderedDict, defaultdict
+from collections import Counter, OrderedDict, defaultdict
 from hashlib import blake2b
 from itertools import count
 
@@ -43,6 +46,8 @@ class Refusals:
         # The oldest first, each with when it may be forgotten.
         self._kept_until = OrderedDict((one, now + LATE_S) for one in self._page_of if one != _ANY)
         self._any_until = now + LATE_S
+        self._client_of: dict[bytes, str] = {}  # who first had each refusal, if that is known
+        self._held_by = Counter[str]()
         self._unwritten: dict[str, None] = {}  # pages
         self._carried_over: dict[str, set[bytes]] = {}  # to each page as last written, from the committed one
         # The first page that is written after an evacuation is this one, so a later page shows that it was.
@@ -52,7 +57,12 @@ class Refusals:
     def may_include(self, subject: str) -> bool:
         return _digest(subject) in self._page_of or _ANY in self._page_of
 
-    def commit(self, subject: str, now: float) -> bool:
+    def has_room(self, subject: str, client: str) -> bool:
+        is_nearly_full = len(self._kept_until) >= REFUSALS_MAX - REFUSALS_MAX // 8
+        has_many = self._held_by[client] > REFUSALS_MAX // 64
+        return not (is_nearly_full and has_many) or _digest(subject) in self._kept_until
+
+    def commit(self, subject: str, now: float, client: str = "") -> bool:
         """Call it until it says that the refusal is committed."""
         digest, kept = _digest(subject), self._kept_until
         if digest not in kept:
@@ -66,6 +76,9 @@ class Refusals:
                         return False
                 self._forget(oldest)
             self._add(digest)
+            if client:
+                self._client_of[digest] = client
+                self._held_by[client] += 1
         kept[digest] = now + LATE_S
         kept.move_to_end(digest)
         self._write()
@@ -94,6 +107,8 @@ class Refusals:
 
     def _forget(self, digest: bytes) -> None:
         self._kept_until.pop(digest, None)
+        if client := self._client_of.pop(digest, ""):
+            self._held_by -= Counter([client])
         self._pages[page := self._page_of.pop(digest)].remove(digest)
         self._unwritten[page] = None
 

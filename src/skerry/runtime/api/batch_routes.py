@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Annotated, TypeVar
 
-from fastapi import APIRouter
+from fastapi import APIRouter, Request
 from pydantic import (
     BaseModel,
     ConfigDict,
@@ -29,13 +29,13 @@ from skerry.model.tasks import BARE, BATCH_TASKS, StatusCode, TaskResponse
 from skerry.runtime.api.backend import Backend, GivenBackend
 from skerry.runtime.api.errors import explained
 from skerry.runtime.api.request_bodies import NamedTask, NewTask, Position, RedirectedTask, Stamp
-from skerry.runtime.api.task_routes import OWN_TASKS_ONLY
+from skerry.runtime.api.task_routes import OWN_TASKS_ONLY, RetiredOwner
 
 Item = TypeVar("Item", bound=NewTask | NamedTask)
 
 _TWICE = "id: the batch has it more than once, so none of those was acted on"
 
-router = APIRouter(prefix="/batch", dependencies=OWN_TASKS_ONLY)
+router = APIRouter(prefix="/batch")
 
 
 @dataclass(frozen=True)
@@ -73,9 +73,13 @@ class Redirects(_Batch):
     tasks: _Tasks[RedirectedTask]
 
 
-@router.post("/submit")
+@router.post("/submit", dependencies=OWN_TASKS_ONLY)
 async def submit_tasks(
-    backend: GivenBackend, batch: Submissions, stamp: Stamp = BARE, position: Position = None
+    backend: GivenBackend,
+    request: Request,
+    batch: Submissions,
+    stamp: Stamp = BARE,
+    position: Position = None,
 ) -> BatchAnswers:
     """As `POST /v1/tasks` for each. Those that come first get the free places on the belt.
 
@@ -88,27 +92,33 @@ async def submit_tasks(
             task.task_request(), now, reply, stamp, position, task.scanned_unix_s, order
         )
 
-    return await _answer_each(backend, batch.tasks, stamp, submit)
+    return await _answer_each(backend, request, batch.tasks, stamp, submit)
 
 
 @router.post("/cancel")
-async def cancel_tasks(backend: GivenBackend, batch: Cancellations, stamp: Stamp = BARE) -> BatchAnswers:
+async def cancel_tasks(
+    backend: GivenBackend, request: Request, batch: Cancellations, owner: RetiredOwner, stamp: Stamp = BARE
+) -> BatchAnswers:
     """As `POST /v1/tasks/{id}/cancel` for each."""
 
     def cancel(task: NamedTask, stamp: str, now: float, reply: Reply) -> None:
-        backend.station.requests.cancel(task.id, now, reply, task.attempt, stamp, task.uid)
+        backend.station.requests.cancel(task.id, now, reply, task.attempt, stamp, task.uid, owner)
 
-    return await _answer_each(backend, batch.tasks, stamp, cancel)
+    return await _answer_each(backend, request, batch.tasks, stamp, cancel)
 
 
 @router.post("/redirect")
-async def redirect_tasks(backend: GivenBackend, batch: Redirects, stamp: Stamp = BARE) -> BatchAnswers:
+async def redirect_tasks(
+    backend: GivenBackend, request: Request, batch: Redirects, owner: RetiredOwner, stamp: Stamp = BARE
+) -> BatchAnswers:
     """As `POST /v1/tasks/{id}/redirect` for each."""
 
     def redirect(task: RedirectedTask, stamp: str, now: float, reply: Reply) -> None:
-        backend.station.requests.redirect(task.id, task.redirect(), now, reply, task.attempt, stamp, task.uid)
+        backend.station.requests.redirect(
+            task.id, task.redirect(), now, reply, task.attempt, stamp, task.uid, owner
+        )
 
-    return await _answer_each(backend, batch.tasks, stamp, redirect)
+    return await _answer_each(backend, request, batch.tasks, stamp, redirect)
 
 
 def _acting(tasks: Sequence[Item | _Faulty]) -> dict[str, Item]:
@@ -119,6 +129,7 @@ def _acting(tasks: Sequence[Item | _Faulty]) -> dict[str, Item]:
 
 async def _answer_each(
     backend: Backend,
+    request: Request,
     tasks: Sequence[Item | _Faulty],
     stamp: str,
     write: Callable[[Item, str, float, Reply], None],
@@ -133,7 +144,10 @@ async def _answer_each(
             return TaskResponse(StatusCode.INVALID, detail=task.detail)
         return answers.get(task.id) or TaskResponse(StatusCode.INVALID, detail=_TWICE)
 
-    return BatchAnswers(answers=[_shown(backend, answer_to(task)) for task in tasks])
+    shown = [_shown(backend, answer_to(task)) for task in tasks]
+    for answer in shown:
+        request.app.state.metrics.answered_in_batch(answer.status)
+    return BatchAnswers(answers=shown)
 
 
 def _shown(backend: Backend, answer: TaskResponse) -> TaskAnswer:

@@ -65,7 +65,12 @@ class Metrics:
         )
         self._tables = Gauge("skerry_table_entries", "Entries in a table.", ["table"], registry=registry)
         self._events = Counter("skerry_events", "What the logic counted.", ["event"], registry=registry)
-        self._answers = Counter("skerry_http_answers", "HTTP answers.", ["method", "code"], registry=registry)
+        self._answers = Counter(
+            "skerry_http_answers",
+            "HTTP answers, and tasks that failed in a batch.",
+            ["method", "code"],
+            registry=registry,
+        )
         self._ack_s = Histogram(
             "skerry_ack_seconds",
             "From a task's request to its 201.",
@@ -73,8 +78,10 @@ class Metrics:
             registry=registry,
         )
         # A series that first appears at 1 shows no increase, so the ones that alerts watch start at 0.
-        for code in (401, 429, 503):
+        for code in (429, 503):
             self._answers.labels("POST", code)
+        for method in (*sorted(_METHODS), "other"):
+            self._answers.labels(method, 401)
 
     def count(self, counter: str, by: int = 1) -> None:
         self._uncollected[counter] += by
@@ -85,6 +92,11 @@ class Metrics:
         self._answers.labels(method if method in _METHODS else "other", code).inc()
         if code == 201:
             self._ack_s.observe(took_s)
+
+    def answered_in_batch(self, code: int) -> None:
+        """The batch's own 200 stands only for those of its tasks that succeeded."""
+        if code >= 400:
+            self._answers.labels("POST", code).inc()
 
     def page(self, health: Health, tables: Mapping[str, int]) -> bytes:
         readings = {

@@ -1,15 +1,18 @@
 """The metrics of the work itself: outcomes, belt wait, cutoffs, and the robots and eject stations heard.
 
-They are worked out from the station's own ledger when the page is asked for, so they cost nothing otherwise.
+They are worked out when the page is asked for, so they cost nothing otherwise. They cover the station's own
+ledger, and those of retired stations that it leads.
 A station has heard only some of the robots lately. The hub's figure for a robot is the least silence that any
 station reports, as in deploy/alerts.yml.
 """
 
+import sys
 from collections.abc import Iterable, Iterator
 
 from prometheus_client import CollectorRegistry, Counter, Histogram, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
+from skerry.model.ledger_rows import EPOCH_SHIFT
 from skerry.model.node_names import NodeId, name_of
 from skerry.model.requests import PAGE_MAX, ChuteReport, ChuteStatus, Query
 from skerry.model.tasks import OUTCOMES, State, TaskStatus
@@ -27,6 +30,7 @@ class OperationsMetrics:
         self._context = backend.context
         self._started_at: float | None = backend.context.wall()  # None once earlier outcomes are skipped
         self._cursor = 0
+        self._inherited_cursors: dict[NodeId, int] = {}
         self._registry = registry = CollectorRegistry()
         self._outcomes = Counter("skerry_outcomes", "Tasks that ended.", ["state"], registry=registry)
         missed = "Tasks delivered late, or undeliverable, with a cutoff."
@@ -45,7 +49,12 @@ class OperationsMetrics:
         for _ in range(_BATCHES_A_PAGE):
             for outcome in self._backend.station.own_outcomes(self._cursor, PAGE_MAX):
                 self._cursor = outcome.cursor
-                self._count(outcome.status)
+                self._count_own(outcome.status)
+            for owner, held in self._backend.station.requests.inherited().items():
+                for outcome in held.outcomes(self._inherited_cursors.get(owner, 0), PAGE_MAX):
+                    self._inherited_cursors[owner] = outcome.cursor
+                    if outcome.cursor >> EPOCH_SHIFT == held.ledger.header.epoch:  # else it was another's
+                        self._count(outcome.status)
         return generate_latest(self._registry)
 
     def collect(self) -> Iterator[Metric]:
@@ -56,11 +65,13 @@ class OperationsMetrics:
         station = self._backend.station
         yield from _of_chutes(station.chute_report(self._backend.now()), station.telemetry.ejects)
 
+    def _count_own(self, task: TaskStatus) -> None:
+        if self._started_at is None or (task.ended_at or task.picked_up_at or 0.0) >= self._started_at:
+            self._started_at = None
+            self._count(task)
+
     def _count(self, task: TaskStatus) -> None:
         """A delivery whose time is unknown was after its pickup. It is on time only if it still would be."""
-        if self._started_at is not None and (task.ended_at or task.picked_up_at or 0.0) < self._started_at:
-            return
-        self._started_at = None
         self._outcomes.labels(task.state).inc()
         if task.saved_at is not None and task.picked_up_at is not None:
             self._belt_wait_s.observe(max(0.0, task.picked_up_at - task.saved_at))
@@ -69,7 +80,10 @@ class OperationsMetrics:
             self._missed.inc(task.state is State.UNDELIVERABLE or ended_by > cutoff)
 
     def _open_tasks(self) -> Iterator[GaugeMetricFamily]:
-        tasks = self._backend.station.own_tasks(Query(open=True, limit=PAGE_MAX))
+        station, every = self._backend.station, Query(open=True, limit=sys.maxsize)
+        tasks = station.own_tasks(every)
+        for held in station.requests.inherited().values():
+            tasks += held.listed(every)
         wall = self._context.wall()
         waits = [wall - one.saved_at for one in tasks if one.saved_at and one.state is not State.PICKED_UP]
         late = sum(task.task_request.cutoff is not None and task.task_request.cutoff < wall for task in tasks)

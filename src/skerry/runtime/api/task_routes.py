@@ -58,7 +58,23 @@ async def _require_own(
         require(StatusCode.INVALID, f"query.induct: {me} changes only its own tasks; ask {induct}")
 
 
+async def _retired_owner(
+    backend: GivenBackend,
+    induct: Annotated[
+        InductName | None, Query(description="This station, or a retired one whose ledger it leads.")
+    ] = None,
+) -> NodeId | None:
+    owner = node_or_none(induct)
+    if owner is not None and owner != backend.context.me and backend.station.requests.is_retired(owner):
+        return owner
+    await _require_own(backend, induct)
+    return None
+
+
 OWN_TASKS_ONLY = [Depends(_require_own)]
+
+RetiredOwner = Annotated[NodeId | None, Depends(_retired_owner)]
+"""Whose task a change is about. None stands for this station."""
 
 
 def _task_in(backend: Backend, answer: TaskResponse) -> Task:
@@ -171,13 +187,10 @@ async def read_task(
     return TaskAndEarlier(**vars(_task_in(backend, answer)), earlier=earlier)
 
 
-@router.patch(
-    "/tasks/{id:path}",
-    responses=documented(404, 409, 410, 412, 428),
-    dependencies=OWN_TASKS_ONLY,
-)
+@router.patch("/tasks/{id:path}", responses=documented(404, 409, 410, 412, 428))
 async def prioritise_task(
     backend: GivenBackend,
+    owner: RetiredOwner,
     id: TaskId,
     change: NewPriority,
     attempt: Attempt = NEWEST,
@@ -186,31 +199,35 @@ async def prioritise_task(
 ) -> Task:
     """Changes the priority of a parcel that is still on the belt."""
     call = partial(
-        backend.station.requests.prioritise, id, change.priority, attempt=attempt, stamp=stamp, uid=uid
+        backend.station.requests.prioritise,
+        id,
+        change.priority,
+        induct=owner,
+        attempt=attempt,
+        stamp=stamp,
+        uid=uid,
     )
     return _task_in(backend, await backend.runner.ask(call))
 
 
-@router.post(
-    "/tasks/{id:path}/cancel",
-    responses=documented(404, 409, 410, 412, 428),
-    dependencies=OWN_TASKS_ONLY,
-)
+@router.post("/tasks/{id:path}/cancel", responses=documented(404, 409, 410, 412, 428))
 async def cancel_task(
-    backend: GivenBackend, id: TaskId, attempt: Attempt = NEWEST, uid: Uid = None, stamp: Stamp = BARE
+    backend: GivenBackend,
+    owner: RetiredOwner,
+    id: TaskId,
+    attempt: Attempt = NEWEST,
+    uid: Uid = None,
+    stamp: Stamp = BARE,
 ) -> Task:
     """200: no robot will ever get this parcel. 409: too late."""
-    call = partial(backend.station.requests.cancel, id, attempt=attempt, stamp=stamp, uid=uid)
+    call = partial(backend.station.requests.cancel, id, induct=owner, attempt=attempt, stamp=stamp, uid=uid)
     return _task_in(backend, await backend.runner.ask(call))
 
 
-@router.post(
-    "/tasks/{id:path}/redirect",
-    responses=documented(404, 409, 410, 412, 428),
-    dependencies=OWN_TASKS_ONLY,
-)
+@router.post("/tasks/{id:path}/redirect", responses=documented(404, 409, 410, 412, 428))
 async def redirect_task(
     backend: GivenBackend,
+    owner: RetiredOwner,
     id: TaskId,
     change: NewRoute,
     attempt: Attempt = NEWEST,
@@ -219,6 +236,12 @@ async def redirect_task(
 ) -> Task:
     """Replaces a task's chutes, overflow and destination, even while it is carried. 409: too late."""
     call = partial(
-        backend.station.requests.redirect, id, change.redirect(), attempt=attempt, stamp=stamp, uid=uid
+        backend.station.requests.redirect,
+        id,
+        change.redirect(),
+        induct=owner,
+        attempt=attempt,
+        stamp=stamp,
+        uid=uid,
     )
     return _task_in(backend, await backend.runner.ask(call))
