@@ -12,7 +12,7 @@ A plan of over 4,096 pieces could be signed, and no node takes such pieces.
 
 It is refused after it is signed and before it is proposed, with the risk `too-large`, so that a site which has such a plan can still revoke a robot.
 
-[Entry 91](../91-auditing-the-rewrite.md) names two more such plans, which no longer stop a site. The last token's removal is refused, and the radio uses a single port, so 65535 works.
+[Entry 91](../91-auditing-the-rewrite.md) names two more such plans, which no longer stop a site. The last token's removal is refused, and the radio uses a single port, so 65535 works. A channel that is no multicast group did stop every radio, and is now refused.
 
 ## Test
 

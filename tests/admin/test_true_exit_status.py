@@ -99,6 +99,12 @@ def test_a_plan_that_is_too_large_to_travel_is_refused(site, monkeypatch):
     assert (status, "raise radio.mtu" in said, site.versions()) == (1, True, before)
 
 
+def test_a_plan_whose_channel_no_radio_can_join_is_refused(site):
+    site.edit("site.toml", 'channel = "239.', 'channel = "139.')
+    status, said = site.run(*APPLY, "--accept", "radio-change")
+    assert status == 2 and "expected a multicast group" in said
+
+
 @pytest.mark.parametrize(("radio", "afterwards"), [("127.0.0.1", "127.0.0.9"), ("127.5.5.5", "127.5.5.5")])
 def test_a_node_s_radio_moves_with_it_unless_it_has_an_address_of_its_own(site, radio, afterwards):
     """Bug 1187."""

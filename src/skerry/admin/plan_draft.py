@@ -1,5 +1,6 @@
 """Reads the operator's `site.toml` and map into the draft of a plan. Nodes never act on these two files."""
 
+import re
 from contextlib import suppress
 from pathlib import Path
 
@@ -132,7 +133,9 @@ def _settings(site: SiteFile, path: Path) -> Settings:
     from skerry.strategies import DEFAULT, strategy_named
 
     with blaming(path, "radio.channel"):
-        address_of(site.radio.channel)
+        group, _ = address_of(site.radio.channel)
+        if re.fullmatch(r"[0-9.]+", group) and not re.match(r"(22[4-9]|23[0-9])\.", group):
+            raise BadInput(f"{group}: expected a multicast group, from 224.0.0.0 to 239.255.255.255")
     with blaming(path, "strategy"):
         strategy = strategy_named(site.strategy or DEFAULT)
     for role, config in (("robot", site.robot), ("induct", site.induct), ("eject", site.eject)):
