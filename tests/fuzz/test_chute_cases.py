@@ -98,11 +98,9 @@ def test_an_unconfirmed_task_names_the_chute_that_may_have_its_parcel():
 
 
 @pytest.mark.full
-@known_issue(980, "a carrier is cut off just as it is to be sent to another chute", strict=False)
 def test_no_parcel_is_given_up_needlessly():
-    failures = run_trial(500_040_051, STRATEGY, site_changes=True, late_copies=True).failures
-    assert {failure.clause for failure in failures} <= {"hasty", "given up"}
-    expect(not failures, failures)
+    for seed in (500_040_051, 500_861_313):
+        assert not run_trial(seed, STRATEGY, site_changes=True, late_copies=True).failures
 
 
 @pytest.mark.full
@@ -139,7 +137,8 @@ def a_new_route_that_is_merged_with_a_permit_for_the_old(patch):
 
 
 def a_chute_that_releases_the_permit_that_it_is_using(patch):
-    def release(self, replica, label, now):
+    def release(self, replica, recall, now):
+        label = recall.label
         self._wire.send(replica, Released(label, ((self._wire.incarnation, self._unloading.requests),)))
 
     patch.setattr(Accounts, "release", release)
@@ -167,7 +166,7 @@ def a_chute_that_is_out_of_service_as_soon_as_it_is_full(patch):
 
 
 def a_carrier_that_counts_as_lost_while_it_waits(patch):
-    patch.setattr(CarrierTimer, "stand_still", lambda self, tick_s: None)
+    patch.setattr(CarrierTimer, "renew", lambda self, fresh, is_on_time: None)
     patch.setattr("skerry.eject.unloading.Unloading.waiting", lambda self, now: set())
 
 
