@@ -124,7 +124,8 @@ def test_a_refusal_after_a_lost_answer_stays_unknown(site, hub, monkeypatch):
     hasty, request = Client(site.folder, patience_s=0), httpx.Client.request
 
     def lose_the_answer(*arguments, **more):
-        if (answer := request(*arguments, **more)).json()["answers"][0]["status"] == 412:
+        answer = request(*arguments, **more)
+        if answer.request.method == "GET" or answer.json()["answers"][0]["status"] == 412:
             return answer
         raise httpx.ReadTimeout("lost")
 

@@ -83,5 +83,14 @@ def test_the_console_needs_nothing_of_the_test_bed():
     code = "import sys, skerry.cli.console; print(*sys.modules)"
     modules = subprocess.check_output([sys.executable, "-c", code], env=ENV, text=True).split()
     packages = {name.split(".")[1] for name in modules if name.startswith("skerry.")}
-    assert packages == {"api_schema", "cli", "client", "compiled", "console", "http_server", "model"}
+    assert packages == {
+        "api_schema",
+        "cli",
+        "client",
+        "compiled",
+        "console",
+        "http_server",
+        "model",
+        "whole_file",
+    }
     assert "skerry_testbed" not in modules
