@@ -94,3 +94,16 @@ def test_the_console_needs_nothing_of_the_test_bed():
         "whole_file",
     }
     assert "skerry_testbed" not in modules
+
+
+def test_a_retired_stations_task_is_changed_at_the_heir(tmp_path):
+    """Bug 1188."""
+    with bench(tmp_path, inducts=4, floor=FOUR_INDUCTS) as site, Client(site.folder, patience_s=90) as hub:
+        site.start(*site.urls, "eject-0")
+        site.await_ready()
+        hub.submit("P", "induct-0", "eject-0")
+        site.kill("induct-0")
+        hub.retire("induct-0")
+        console, token = start_console(site), {"Authorization": f"Bearer {site.token}"}
+        cancel = {"command": "cancel", "barcode": "P", "induct": "induct-0", "attempt": 1}
+        eventually(lambda: console.post("commands", json=cancel, headers=token).status_code == 409)

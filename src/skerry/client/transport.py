@@ -128,11 +128,7 @@ class Transport(Connections):
     def _find_heir(self, induct: str) -> bool:
         for name, reply in self._survey([one for one in self.stations if one != induct]).items():
             with suppress(Refused, Unknown):
-                station = reply.as_type(Station)
-                leads = any(
-                    held.induct == induct and held.replicas[:1] == (name,) for held in station.ledgers
-                )
-                if leads and induct in station.retired and name not in station.retired:
+                if is_heir(reply.as_type(Station), induct):
                     self._heirs[induct] = name
                     return True
         return False
@@ -392,6 +388,11 @@ def task_path(barcode: str, attempt: int = NEWEST, action: str = "", uid: str = 
     # A barcode that is only dots would be taken for a relative path.
     path = f"/v1/tasks/{_quoted(barcode).replace('.', '%2E')}{action}?attempt={attempt}"
     return f"{path}&uid={_quoted(uid)}" if uid else path
+
+
+def is_heir(station: Station, induct: str) -> bool:
+    leads = any(held.induct == induct and held.replicas[:1] == (station.name,) for held in station.ledgers)
+    return leads and induct in station.retired and station.name not in station.retired
 
 
 def _of_ledger(path: str, induct: str) -> str:

@@ -15,7 +15,7 @@ from ipaddress import ip_address
 from math import inf
 from pathlib import Path
 from typing import Annotated
-from urllib.parse import urlsplit
+from urllib.parse import urlencode, urlsplit
 
 import msgspec
 from fastapi import Depends, FastAPI, HTTPException, Request, Response
@@ -124,9 +124,10 @@ class _Visitors:
             station = command.node if kind_of(id_of(command.node)) is Kind.INDUCT else self._view.fittest
             return station, "PUT" if command.on else "DELETE", f"/v1/nodes/{command.node}/drain", None
         path = partial(task_path, command.barcode, command.attempt, uid=command.uid)
+        station, owner = self._view.leader_of(command.induct), f"&{urlencode({'induct': command.induct})}"
         if isinstance(command, _Redirect):
-            return command.induct, "POST", path("/redirect"), {"eject": names_in(command.eject)}
-        return command.induct, "POST", path("/cancel"), None
+            return station, "POST", path("/redirect") + owner, {"eject": names_in(command.eject)}
+        return station, "POST", path("/cancel") + owner, None
 
     async def _may_look(self, token: str) -> bool:
         if not token:

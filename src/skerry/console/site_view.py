@@ -23,6 +23,7 @@ from msgspec.structs import replace
 from skerry.client import Client, HubStatus, Place, Task
 from skerry.client.site_problems import duration_in_words
 from skerry.client.status_poller import StatusPoller
+from skerry.client.transport import is_heir
 from skerry.console.page_model import LISTED, FloorView, Frame, NotYet, PageStatus, ParcelState, ParcelTrace
 from skerry.console.site_frames import TREND_S, WINDOW_S, frame_of, layout_of, steps_of
 from skerry.console.task_poller import TaskEntry, TaskPoller
@@ -63,6 +64,10 @@ class SiteView:
         """The station to ask for what any can do."""
         ready = [station.name for station in self._status.stations if station.ready]
         return (ready or self.answering or self._client.inducts)[0]
+
+    def leader_of(self, induct: str) -> str:
+        """The station that changes its tasks: itself, or its heir once it is retired."""
+        return next((one.name for one in self._status.stations if is_heir(one, induct)), induct)
 
     @property
     def _ledgers(self) -> list[str]:
