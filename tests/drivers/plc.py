@@ -2,7 +2,7 @@
 
 Usage: python plc.py FOLDER. It reads `hall.json` there, and keeps its memory and the truth in `plc.json`.
 Vehicles move its parcels, by the `picked` and `dropped` lines of their logs. What they do while it is off
-still happens, but its chutes don't count that.
+still happens, but its chutes don't count that. No unknown parcel ever comes onto its belts.
 """
 
 import asyncio
@@ -27,7 +27,7 @@ class Hall:
         new = {name: {} for name in ("read", "where", "belt", "shown", "count", "deck", "place")}
         self.state = json.loads(self.file.read_text()) if self.file.exists() else new | {"starts": 0}
         self.state["starts"] += 1
-        self.saved = ""
+        self.saved, self.latest = "", {}
         self.watch(is_blind=True)
 
     def save(self):
@@ -61,6 +61,9 @@ class Hall:
 
     def command(self, station, command, task):
         state = self.state
+        if command == 2:
+            self.latest[station] = task
+            state["shown"].pop(station, None)
         if command == 1 and task not in state["where"]:
             state["where"][task], state["place"][task] = ON_THE_BELT, station
         if state["where"].get(task) == ON_THE_BELT:
@@ -79,16 +82,19 @@ class Hall:
         if not (self.folder / "plc.stopped").exists():
             flags = 1 + 2 * (self.folder / f"{station}.covered").exists()
             beat = int(time.time() * 10) % 65536
-            registers[:5] = [21201 if is_belt else 21301, number, self.state["starts"], beat, flags]
+            registers[:5] = [21202 if is_belt else 21301, number, self.state["starts"], beat, flags]
         if not is_belt:
             registers[5] = (65534 + self.state["count"].get(station, 0)) % 65536
             return
         if values:
-            assert (function, address, len(values)) == (16, first + 100, 82)
+            assert (function, address, len(values)) == (16, first + 100, 84)
             task = struct.pack(">48H", *values[1:49]).rstrip(b"\0").decode()
-            registers[5:7] = [values[81], self.command(station, values[0], task)]
+            if list(values[82:]) == [self.state["starts"], (registers[5] + 1) % 65536]:
+                registers[5:7] = [values[83], self.command(station, values[0], task)]
         head = next((task for task, place in self.state["place"].items() if place == station), "")
-        registers[7:56] = [bool(head) + 0, *struct.unpack(">48H", head.encode().ljust(96, b"\0"))]
+        shows = [bool(head) + 0, *struct.unpack(">48H", head.encode().ljust(96, b"\0"))]
+        registers[56] = (registers[56] + (bool(head) and shows != registers[7:56])) % 65536
+        registers[7:56], registers[57] = shows, self.state["where"].get(self.latest.get(station), 0)
 
 
 async def main(hall):

@@ -3,7 +3,11 @@
 The station's *orders* queue up, and are carried out in turn. One that fails is repeated until it works.
 The station's *questions* are answered from the last *reading*, in which the thread asked the driver all of
 them. No transfer begins unless that is recent, and was taken after the last order about its parcel. So while
-a driver is stuck, no lift starts, and none that is under way counts as done.
+a driver fails or is stuck, no lift starts, and none that is under way counts as done.
+
+One order names no parcel: the diversion of an unknown one at the belt's head. Later it could hit another
+parcel, so it is never repeated, and lapses with the reading on which it rests. The station orders it again if
+that parcel stays.
 
 A driver has only those methods of `Conveyor` and `FullSensor` that its hardware can serve.
 """
@@ -18,7 +22,7 @@ from typing import Any, NamedTuple
 import msgspec
 
 from skerry.model.node_names import NodeId
-from skerry.model.ports import FAULT_CHARS, TRANSFER_POLL_S, Label
+from skerry.model.ports import FAULT_CHARS, TRANSFER_POLL_S, UNKNOWN_PARCEL, Label
 from skerry.runtime.drivers.interfaces import Clock, node_clock
 from skerry.transfer.hardware import Monitor
 
@@ -33,7 +37,7 @@ QUESTIONS: Mapping[str, tuple[Any, object]] = {
     "is_clear": (bool, True),
     "is_full": (bool, False),
     "has_passed": (bool | None, None),
-    "is_waiting": (bool, False),
+    "is_waiting": (bool | None, None),
     "scan": (tuple[Label, ...], None),
     "scan_head": (tuple[Label, ...], None),
 }
@@ -69,7 +73,7 @@ class _Watch:
     """What is known of a parcel's transfer since its `open`."""
 
     has_passed: bool | None = False
-    is_waiting = False
+    is_waiting: bool | None = None
     is_read = False
     had_passed = False  # at the first reading, so perhaps with another vehicle
 
@@ -91,6 +95,7 @@ class ThreadedHardware(Monitor):
         self._done = 0  # of those
         self._ordered: Counter[str] = Counter()  # of those, by task
         self._diversions = 0  # of those
+        self._unknown_until = -inf  # when the diversion of an unknown parcel lapses
         self._watches: dict[str, _Watch] = {}
         scan, head = (() if hasattr(driver, one) else None for one in ("scan", "scan_head"))
         self._reading = _Reading(-inf, False, False, scan, head)
@@ -120,6 +125,9 @@ class ThreadedHardware(Monitor):
         self.on_settled(task)
 
     def divert(self, task: str) -> None:
+        if task == UNKNOWN_PARCEL.task:
+            with self._lock:
+                self._unknown_until = self._reading.at + STALE_S if self._is_recent() else -inf
         self._order("divert", task, task)
 
     def on_listed(self, labels: Iterable[Label]) -> None:
@@ -134,9 +142,10 @@ class ThreadedHardware(Monitor):
     # Questions.
 
     def is_clear(self) -> bool:
+        """A transfer whose `open` had to wait behind other orders would be called off, which adds to them."""
         with self._lock:
-            shows_each_open = all(watch.is_read for watch in self._watches.values())
-            return self._reading.is_clear and shows_each_open and self._is_recent()
+            shows_each_order = not self._orders and all(watch.is_read for watch in self._watches.values())
+            return self._reading.is_clear and shows_each_order and self._is_recent()
 
     def is_full(self) -> bool:
         """A chute whose driver is stuck takes no parcel, so they had better go to another."""
@@ -168,9 +177,15 @@ class ThreadedHardware(Monitor):
             watch = self._watches.get(task)
             return watch is not None and watch.is_read and task not in self._ordered and self._is_recent()
 
-    def is_waiting(self, task: str) -> bool:
-        is_fresh = self._clock() < self._reading.at + _JUST_NOW_S
-        return is_fresh and self.is_ready_for(task) and self._watches[task].is_waiting
+    def is_waiting(self, task: str) -> bool | None:
+        """A yes lapses with its reading. A no stands until the next, since it only holds a lift back."""
+        if (watch := self._watches.get(task)) is None:
+            return None
+        is_fresh = self._clock() < self._reading.at + _JUST_NOW_S and self.is_ready_for(task)
+        return watch.is_waiting and (is_fresh or None)
+
+    def withdraws(self) -> bool:
+        return hasattr(self._driver, "close")
 
     def takes_back(self) -> bool:
         return hasattr(self._driver, "close") or hasattr(self._driver, "divert")
@@ -184,7 +199,7 @@ class ThreadedHardware(Monitor):
         return f"its {self._noun}'s driver {self._error or 'does not answer'}"[:FAULT_CHARS]
 
     def _is_recent(self) -> bool:
-        return self._clock() < self._reading.at + STALE_S
+        return not self._error and self._clock() < self._reading.at + STALE_S
 
     def _order(self, method: str, task: str, *arguments: object) -> None:
         order = _Order(method, task, arguments)
@@ -211,19 +226,26 @@ class ThreadedHardware(Monitor):
         except BaseException as error:  # even a driver's SystemExit would only end this thread
             if not self._error:
                 log.warning("driver_failed", extra={"why": f"{self._noun}: {error!r}"})
-            self._error = f"fails: {ascii(str(error) or type(error).__name__)[1:-1]}"
+            with self._lock:
+                self._error = f"fails: {ascii(str(error) or type(error).__name__)[1:-1]}"
+                self._unknown_until = -inf
             return _IDLE_POLL_S
         if self._error:
             log.info("driver_recovered")
-        self._error = ""
+            self._error = ""
+            self._wake()
         return 0.0 if self._orders else TRANSFER_POLL_S if self._watches else _IDLE_POLL_S
 
     def _carry_out(self) -> None:
         until = self._clock() + _ORDERS_S
         while self._done < len(self._orders) and self._clock() < until and not self._is_stopped:
             order = self._orders[self._done]
-            getattr(self._driver, order.method)(*order.arguments)
+            if order.task != UNKNOWN_PARCEL.task or self._still_shows_the_unknown():
+                getattr(self._driver, order.method)(*order.arguments)
             self._done += 1
+
+    def _still_shows_the_unknown(self) -> bool:
+        return self._clock() < self._unknown_until and UNKNOWN_PARCEL in (self._reading.head or ())
 
     def _read(self) -> None:
         driver, at = self._driver, self._clock()
@@ -233,16 +255,20 @@ class ThreadedHardware(Monitor):
         seen = {task: (ask(driver, "is_waiting", task), ask(driver, "has_passed", task)) for task in watches}
         reading = _Reading(at, *(ask(driver, one) for one in ("is_clear", "is_full", "scan", "scan_head")))
         with self._lock:
-            is_news = reading[1:] != self._reading[1:]
+            is_news = self._done > 0 or reading[1:] != self._reading[1:]
             self._reading = reading
             self._forget_done_orders()
             for task, (is_waiting, has_passed) in seen.items():
                 watch = watches[task]
+                is_waiting = False if has_passed else is_waiting
+                if reading.scan is not None and not (has_passed or hasattr(driver, "is_waiting")):
+                    is_scanned = any(label.task == task for label in reading.scan)
+                    is_waiting = is_scanned and (has_passed is False or None)
                 watch.had_passed |= bool(has_passed) and not watch.is_read
                 has_passed = None if watch.had_passed else has_passed
                 is_news |= not watch.is_read or has_passed != watch.has_passed
+                watch.is_waiting = False if watch.had_passed else is_waiting
                 watch.is_read, watch.has_passed = True, has_passed
-                watch.is_waiting = is_waiting and has_passed is False
         if is_news:
             self._wake()
 

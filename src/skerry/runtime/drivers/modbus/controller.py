@@ -1,8 +1,10 @@
 """One station's block of holding registers in a controller, and the status with which each block begins."""
 
 import logging
+import time
 from collections.abc import Callable, Sequence
 from enum import IntEnum
+from math import inf
 from typing import Annotated, Self
 
 from msgspec import Meta
@@ -15,10 +17,11 @@ from skerry.runtime.config_files import HostPort, Table, address_of
 from skerry.runtime.drivers.interfaces import node_clock
 from skerry.runtime.drivers.plugins import Place
 
-ANSWER_S = 1.0
+LOOK_AGAIN_S = 0.005
 CLEAR, FULL = 1, 2  # in `Register.FLAGS`
 
-_HEARTBEAT_S = 2.0
+_ANSWER_S = 1.0
+_HEARTBEAT_S = 1.0  # a status counts only if the heartbeat is known to have changed so lately
 
 logging.getLogger("pymodbus").setLevel(logging.CRITICAL)  # it would log each failed try, five a second
 
@@ -41,14 +44,16 @@ class Controller:
     """Each call raises OSError unless the controller runs, and this block is this station's."""
 
     map_id: int
+    former_map_ids: tuple[int, ...] = ()
     status_registers: int
 
     def __init__(self, settings: Settings, place: Place) -> None:
         host, port = address_of(settings.controller)
         self._settings = settings
         self._me = place.context.me
-        self._client = ModbusTcpClient(host, port=port, timeout=ANSWER_S, retries=0)
-        self._heartbeat, self._beat_at = -1, node_clock()
+        self._client = ModbusTcpClient(host, port=port, timeout=_ANSWER_S, retries=0)
+        self._heartbeat, self._asked_at = -1, -inf  # of the last status
+        self._beat_after = -inf
 
     def __enter__(self) -> Self:
         return self
@@ -60,15 +65,13 @@ class Controller:
         return bool(self.status()[Register.FLAGS] & CLEAR)
 
     def status(self) -> Sequence[int]:
-        status = self._execute(self._client.read_holding_registers, 0, count=self.status_registers).registers
-        expected = [self.map_id, number_of(self._me)]
-        if len(status) != self.status_registers or status[: Register.STARTS] != expected:
-            where = f"register {self._settings.first_register}"
-            raise self.failure(f"has {status[:2]} at {where}, where {name_of(self._me)} expects {expected}")
-        if status[Register.HEARTBEAT] != self._heartbeat:
-            self._heartbeat, self._beat_at = status[Register.HEARTBEAT], node_clock()
-        elif node_clock() > self._beat_at + _HEARTBEAT_S:
-            raise self.failure("answers, but its heartbeat has stopped")
+        """A program that has stopped may still serve its registers, so it takes two readings to trust one."""
+        status, give_up_at = self._read_status(), node_clock() + _HEARTBEAT_S
+        while self._asked_at > self._beat_after + _HEARTBEAT_S:
+            if self._asked_at > give_up_at:
+                raise self.failure("answers, but its heartbeat has stopped")
+            time.sleep(LOOK_AGAIN_S)
+            status = self._read_status()
         return status
 
     def write(self, register: int, values: list[int]) -> None:
@@ -76,6 +79,20 @@ class Controller:
 
     def failure(self, what: str) -> OSError:
         return OSError(f"the controller at {self._settings.controller} {what}")
+
+    def _read_status(self) -> Sequence[int]:
+        asked_at = node_clock()
+        status = self._execute(self._client.read_holding_registers, 0, count=self.status_registers).registers
+        if status and status[Register.MAP] in self.former_map_ids:
+            raise self.failure(f"has the old register map {status[Register.MAP]}: update it to {self.map_id}")
+        expected = [self.map_id, number_of(self._me)]
+        if len(status) != self.status_registers or status[: Register.STARTS] != expected:
+            where = f"register {self._settings.first_register}"
+            raise self.failure(f"has {status[:2]} at {where}, where {name_of(self._me)} expects {expected}")
+        if status[Register.HEARTBEAT] != self._heartbeat:
+            self._beat_after = self._asked_at
+        self._heartbeat, self._asked_at = status[Register.HEARTBEAT], asked_at
+        return status
 
     def _execute(self, request: Callable[..., ModbusPdu], register: int, **more: object) -> ModbusPdu:
         address = self._settings.first_register + register
