@@ -64,6 +64,7 @@ rows = st.builds(
     end_chute=st.sampled_from([NOBODY, 1, 2]),
     is_stranded=st.booleans(),
     permit_round=st.integers(0, 4),
+    was_unseen=st.booleans(),
 ).map(lambda row: replace(row, proposed=row.join(row).proposed))
 headers = st.builds(LedgerHeader, *[small] * len(LedgerHeader.__struct_fields__))
 service_states = st.builds(ServiceState, st.just(1), small, st.sampled_from(ServiceMode))

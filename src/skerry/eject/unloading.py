@@ -107,6 +107,7 @@ class Unloading:
         elif not answer.granted:
             self._turn_away(robot, visit.label, "voided_token" if answer.void else "uncleared_parcel", now)
         elif self._condition.knows_drain and not visit.is_blocked:
+            visit.needs_a_sensor |= answer.needs_a_sensor
             self._on_granted(visit, now)
 
     def give_up_permits(self, label: Label, now: float) -> None:
@@ -264,7 +265,8 @@ class Unloading:
     def _take(self, robot: NodeId, label: Label, now: float) -> bool:
         assert self.visits[robot].permitted, "no parcel is unloaded without a permit"
         assert not self._condition.is_blocked, "nor at a chute that is full or drained"
-        if self._receipts.full or not self._make_room_for_doubt() or not self._chute.take(label.task, robot):
+        has_room = not self._receipts.full and self._make_room_for_doubt()
+        if not (has_room and self._chute.take(label.task, robot, self.visits[robot].needs_a_sensor)):
             if not self._chute.awaits_answer(robot):
                 self._recorder.count("chute_refused")
             return False

@@ -16,7 +16,7 @@ from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from skerry.model.node_names import NOBODY, NodeId
-from skerry.model.ports import Disk, DiskError, Label, Link, NodeContext, Transfer
+from skerry.model.ports import Disk, DiskError, Label, Link, NodeContext, Sight, Transfer
 from skerry.transfer.belt_order import BeltOrder
 from skerry.transfer.hardware import Conveyor, monitor_of
 from skerry.transfer.interlock import MARK, DeferStop, never_defer, unseal
@@ -217,6 +217,12 @@ class InterlockedBelt:
 
     def awaits_answer(self, robot: NodeId) -> bool:
         return self._end.awaits_answer(robot)
+
+    def sight(self, task: str) -> Sight:
+        return self._end.sight(task)
+
+    def is_unseen(self, task: str) -> bool:
+        return task in self._end.orders and self._end.is_unseen(task)
 
     def confirm(self, task: str) -> bool:
         return self._end.confirm(task)

@@ -1,9 +1,10 @@
 """An eject station's `Chute` port, on a gate. It has no file: the ledger's permit is its lasting record."""
 
 from math import inf
+from typing import NamedTuple
 
 from skerry.model.node_names import NodeId
-from skerry.model.ports import Link, NodeContext, Transfer
+from skerry.model.ports import Link, NodeContext, Sight, Transfer
 from skerry.transfer.hardware import FullSensor, Gate, monitor_of
 from skerry.transfer.interlock import HOLD_S, MARK, DeferStop, never_defer, unseal
 from skerry.transfer.states import OrderState
@@ -12,6 +13,15 @@ from skerry.transfer.station_end import StationEnd
 _FOLLOWED = 256  # unloadings in doubt; an older one stays in doubt for good
 _NOT_BEGUN = (OrderState.HELD, OrderState.ORDERED, OrderState.LAPSED)
 _HOLDS_LAPSE_S = HOLD_S + 1.0  # a signal that renews a hold may still be on its way
+
+
+class _Opening(NamedTuple):
+    """A vehicle holds still, and the gate is getting ready. Nothing is ordered or in doubt yet."""
+
+    task: str
+    robot: NodeId
+    hold: bytes
+    until: float
 
 
 class InterlockedChute:
@@ -24,9 +34,12 @@ class InterlockedChute:
         self._sensor = gate if isinstance(gate, FullSensor) else None
         self._end = StationEnd(context, gate, dock, defer_stop)
         self._barred_at = inf
+        self._opening: _Opening | None = None
 
     def advance(self, now: float) -> None:
         self._end.now = now
+        if self._opening and now >= self._opening.until:
+            self._stop_opening()
 
     def on_signal(self, datagram: bytes, now: float) -> bool:
         if not datagram.startswith(MARK):
@@ -47,24 +60,44 @@ class InterlockedChute:
     def may_yet_begin(self) -> bool:
         return any(map(self._may_be_held, self._end.orders))
 
-    def take(self, task: str, robot: NodeId) -> bool:
-        """A sensor that only counts could not tell two parcels apart, so one waits for the other."""
-        end = self._end
-        if end.awaits_the_sensor() or (hold := end.hold(task, robot, loading=False)) is None:
+    def take(self, task: str, robot: NodeId, needs_a_sensor: bool = False) -> bool:
+        end, opening = self._end, self._opening or self._open(task, robot)
+        if (
+            not (opening and (opening.task, opening.robot) == (task, robot))
+            or end.sight(task) is Sight.UNREAD
+        ):
             return False
-        self._gate.open(task, robot, "")
+        self._opening = None
         end.take_berth()
-        end.follow(task, robot, hold, None)
+        end.follow(task, robot, opening.hold, None, needs_a_sensor=needs_a_sensor)
         end.result(task)
         if len(end.orders) > _FOLLOWED:
             end.forget(oldest := next(iter(end.orders)))
             self._monitor.on_settled(oldest)
         return True
 
+    def _open(self, task: str, robot: NodeId) -> _Opening | None:
+        """A sensor that only counts could not tell two parcels apart, so one waits for the other."""
+        end = self._end
+        if not end.awaits_the_sensor() and (hold := end.hold(task, robot, loading=False)) is not None:
+            self._opening = _Opening(task, robot, hold, end.now + HOLD_S)
+            self._gate.open(task, robot, "")
+        return self._opening
+
+    def _stop_opening(self) -> None:
+        opening, self._opening = self._opening, None
+        if opening and opening.task not in self._end.orders:
+            self._monitor.on_settled(opening.task)
+
+    def _is_opening_for(self, robot: NodeId) -> bool:
+        return self._opening is not None and self._opening.robot == robot
+
     def awaits_answer(self, robot: NodeId) -> bool:
-        return self._end.awaits_answer(robot)
+        return self._is_opening_for(robot) or self._end.awaits_answer(robot)
 
     def ask_afresh(self, robot: NodeId) -> None:
+        if self._is_opening_for(robot):
+            self._stop_opening()
         self._end.ask_afresh(robot)
 
     def lacks(self, task: str) -> bool:

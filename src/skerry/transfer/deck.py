@@ -28,6 +28,7 @@ class Deck(Struct, frozen=True):
     load_id: str = ""  # the chassis's name for the parcel, from the end of its pick
     dropped: Label | None = None  # into a chute, until the vehicle has left that
     last_lift: str = ""  # the vehicle's, when this was written
+    was_loaded: bool = False  # by the vehicle's sensor, as the last lift that a station ordered began
 
     @property
     def used_holds(self) -> tuple[bytes, ...]:

@@ -66,11 +66,14 @@ class GatedConveyor(Monitor):
     def is_ready_for(self, task: str) -> bool:
         return self._monitor.is_ready_for(task)
 
-    def is_waiting(self, task: str) -> bool:
+    def is_waiting(self, task: str) -> bool | None:
         return self._monitor.is_waiting(task)
 
     def takes_back(self) -> bool:
         return self._monitor.takes_back()
+
+    def withdraws(self) -> bool:
+        return self._monitor.withdraws()
 
     def fault(self) -> str:
         return self._monitor.fault()

@@ -76,12 +76,17 @@ class Monitor:
         """Whether it has carried out `open` for this parcel, and has lately read its sensor since."""
         return True
 
-    def is_waiting(self, task: str) -> bool:
-        """Whether a sensor sees now that this parcel, for which it is open, is still on the belt."""
-        return False
+    def is_waiting(self, task: str) -> bool | None:
+        """Whether this parcel, for which it is open, is on the belt now. None if no sensor can tell.
+        While it is False, no pick begins."""
+        return None
 
     def takes_back(self) -> bool:
         """Whether a pick that is made after `close` or `divert` may find no parcel."""
+        return False
+
+    def withdraws(self) -> bool:
+        """Whether a pick that is made after `close` certainly finds none."""
         return False
 
     def backlog(self) -> int:

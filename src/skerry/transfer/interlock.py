@@ -93,6 +93,7 @@ class Go(Struct, frozen=True, tag=True, array_like=True):
     ticket: bytes = b""
     begun: bool = False  # the vehicle has once said `Begun`
     is_waiting: bool = False  # it has lately told of no lift, and a sensor sees the parcel on the belt
+    may_begin: bool = True  # otherwise it only asks what became of the hold
 
 
 class Begun(Struct, frozen=True, tag=True, array_like=True):
@@ -104,6 +105,7 @@ class Ended(Struct, frozen=True, tag=True, array_like=True):
     moved: bool
     ticket: bytes = b""  # for renewing a hold that is unused
     will_come: bool = False  # it is fit to take the order up, once it has done what it is doing
+    was_loaded: bool = False  # its own sensor showed a load as its last lift began
 
 
 class RollCall(Struct, frozen=True, tag=True, array_like=True):

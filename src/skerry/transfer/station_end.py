@@ -4,7 +4,7 @@ Nothing here waits. A call sends whichever signal is due and says what is known 
 each answer, and the station then calls again. So a signal that could bind a vehicle is sent only while the
 station still wants it.
 
-A gate with a sensor has the last word on whether a parcel has moved. Without one, the vehicle has.
+Sensors have the last word on whether a lift may begin, and on what came of it (`evidence.py`).
 """
 
 from dataclasses import dataclass
@@ -13,9 +13,10 @@ from math import inf
 
 from msgspec.structs import replace
 
-from skerry.model.node_names import NodeId
-from skerry.model.ports import Label, Link, NodeContext, Transfer
+from skerry.model.node_names import Kind, NodeId, kind_of
+from skerry.model.ports import Label, Link, NodeContext, Sight, Transfer
 from skerry.transfer.dock_delays import DockDelays
+from skerry.transfer.evidence import sight_at, takes_the_vehicles_word
 from skerry.transfer.hardware import SLIDE_S, Gate, monitor_of
 from skerry.transfer.interlock import (
     ANSWER_S,
@@ -65,8 +66,13 @@ class _Order:
     said_begun_at: float = -inf  # most lately
     said_moved_at: float = inf
     calls_back: bool = True  # otherwise its `Go` has no ticket, and so renews no hold
-    was_unsensed: bool = False  # since the order, the gate has said that the parcel had not passed
-    is_refuted: bool = False  # it still said so long after the vehicle's "moved", which no longer counts
+    was_unsensed: bool = False  # at the first `Go`, the gate had not seen the parcel pass
+    is_refuted: bool = False  # nor had it long after the vehicle's "moved", which no longer counts
+    needs_a_sensor: bool = False  # nothing has shown that the vehicle has anything to drop
+
+    @property
+    def is_loading(self) -> bool:
+        return self.go.deck is not None
 
     def note(self, event: Event) -> None:
         self.state = ORDER_TRANSITIONS[self.state].get(event, self.state)
@@ -125,9 +131,11 @@ class StationEnd:
     def take_berth(self) -> None:
         self._busy_until.append(self.now + self._context.handling_s)
 
-    def follow(self, task: str, robot: NodeId, hold: bytes, deck: Label | None) -> None:
+    def follow(
+        self, task: str, robot: NodeId, hold: bytes, deck: Label | None, *, needs_a_sensor: bool = False
+    ) -> None:
         """Takes up an order. It is `result` that sends the `Go`."""
-        self.orders[task] = _Order(robot, Go(self.nonce(), hold, deck, task))
+        self.orders[task] = _Order(robot, Go(self.nonce(), hold, deck, task), needs_a_sensor=needs_a_sensor)
 
     def forget(self, task: str) -> None:
         self.orders.pop(task, None)
@@ -137,7 +145,10 @@ class StationEnd:
         if order.state is OrderState.HELD and self.now >= order.due:
             self.send(Confirm(order.go.nonce, order.go.hold), order.robot)
             order.due = self.now + _REPEAT_S
-        return order.state is OrderState.CONFIRMED and self._monitor.is_ready_for(task)
+        return order.state is OrderState.CONFIRMED and self.sight(task).allows_a_lift
+
+    def sight(self, task: str) -> Sight:
+        return sight_at(self._gate, self._monitor, task, loading=kind_of(self._context.me) is Kind.INDUCT)
 
     def is_unmoved(self, task: str) -> bool:
         """No lift is under way, and a sensor sees the parcel where it was."""
@@ -149,17 +160,21 @@ class StationEnd:
         """By a sensor that has had time to show whatever lift the vehicle has told of."""
         has_ended = order.state is OrderState.MOVED
         shown_from = order.said_moved_at + _SENSOR_LAG_S if has_ended else order.said_begun_at + SLIDE_S
-        return self.now >= shown_from and self._monitor.is_waiting(task)
+        return self.now >= shown_from and self.sight(task) is Sight.WAITING
 
     def is_unseen(self, task: str) -> bool:
-        """Whether the gate's sensor has watched for this parcel in vain."""
-        sensed = self._gate.has_passed(task)
-        return task in self.orders and self.orders[task].is_refuted if sensed is None else not sensed
+        """Whether a sensor has yet to bear this transfer out, so that the vehicle's word does not count."""
+        sight, order = self.sight(task), self.orders.get(task)
+        if takes_the_vehicles_word(self._gate, task, sight):
+            return order is not None and (order.is_refuted or order.needs_a_sensor)
+        return sight is not Sight.PASSED
 
     def awaits_the_sensor(self) -> bool:
         """Whether a parcel has been moved, by its vehicle's word, and may be on its way to the sensor."""
         return any(
-            order.state is OrderState.MOVED and not order.is_refuted and not self._has_moved(task, order)
+            order.state is OrderState.MOVED
+            and not order.is_refuted
+            and self.sight(task) in (Sight.UNPASSED, Sight.UNREAD)
             for task, order in self.orders.items()
         )
 
@@ -171,17 +186,19 @@ class StationEnd:
         if (order := self.orders.get(task)) is None:
             return Transfer.IN_DOUBT
         if order.state in (OrderState.HELD, OrderState.CONFIRMED):
-            if self._monitor.is_ready_for(task):
+            if self.sight(task) is not Sight.UNREAD:
                 self._start(task, order)
         elif self._has_moved(task, order):
             self.forget(task)
             return Transfer.MOVED
         elif order.state is not OrderState.MOVED and self.now >= order.due:
             self._send_go(order)
-        elif order.state is OrderState.MOVED and self.is_unmoved(task):
-            return Transfer.REFUTED
-        is_expected = order.go.deck is not None and order.calls_back and self.now < order.expected_until
-        return Transfer.PUT_OFF if is_expected else Transfer.IN_DOUBT
+        elif order.is_loading and self.now >= order.said_moved_at + _SENSOR_LAG_S:
+            return Transfer.REFUTED if self.is_unmoved(task) else Transfer.UNSEEN
+        is_expected = order.is_loading and order.calls_back and self.now < order.expected_until
+        return (
+            Transfer.PUT_OFF if is_expected and not self.sight(task).lacks_the_parcel else Transfer.IN_DOUBT
+        )
 
     def quiet_until(self) -> float:
         """A lift that has begun needs nothing but its reminders, until it should be over."""
@@ -205,7 +222,7 @@ class StationEnd:
             self._dock.send(robot, sealed)
 
     def _start(self, task: str, order: _Order) -> None:
-        order.was_unsensed = self._gate.has_passed(task) is False
+        order.was_unsensed = self.sight(task) is not Sight.PASSED
         order.urgent_until, order.lifted_by = self.now + HOLD_S, self.now + self._context.handling_s
         order.note(Event.GO_SENT)
         self._send_go(order)
@@ -214,21 +231,22 @@ class StationEnd:
     def _send_go(self, order: _Order) -> None:
         is_urgent = order.calls_back and self.now < order.urgent_until
         order.due = self.now + (_REPEAT_S if is_urgent else _REMIND_S)
-        go = order.go
-        if self._is_seen_waiting(go.task, order):
-            go = replace(go, is_waiting=True)
-        may_renew = order.calls_back and self._monitor.is_ready_for(go.task)
-        self.send(go if may_renew else replace(go, ticket=b""), order.robot)
+        task = order.go.task
+        may_begin = self.sight(task).allows_a_lift
+        go = replace(order.go, is_waiting=self._is_seen_waiting(task, order), may_begin=may_begin)
+        self.send(go if order.calls_back and may_begin else replace(go, ticket=b""), order.robot)
 
     def _has_moved(self, task: str, order: _Order) -> bool:
         """A parcel that had passed before this order may have left with another vehicle."""
         by_its_word = order.state is OrderState.MOVED
         if not (by_its_word or (order.was_unsensed and self.now >= order.lifted_by)):
             return False
-        sensed = self._gate.has_passed(task)
-        if sensed is False and self.now >= order.said_moved_at + SLIDE_S and self._monitor.is_ready_for(task):
+        sight = self.sight(task)
+        if takes_the_vehicles_word(self._gate, task, sight):
+            return by_its_word and not self.is_unseen(task)
+        if sight not in (Sight.PASSED, Sight.UNREAD) and self.now >= order.said_moved_at + SLIDE_S:
             order.is_refuted = True
-        return by_its_word and not order.is_refuted if sensed is None else sensed
+        return sight is Sight.PASSED
 
     def _on_ask_answered(self, asking: _Asking, answer: Signal) -> None:
         before = asking.state
@@ -259,6 +277,7 @@ class StationEnd:
             case Ended(moved=True):
                 order.note(Event.MOVED)
                 order.said_moved_at = min(order.said_moved_at, self.now)
+                order.needs_a_sensor &= not answer.was_loaded
             case Ended():
                 order.note(Event.NOT_MOVED)
                 # With a new nonce, a recording of this answer can't displace a later ticket.

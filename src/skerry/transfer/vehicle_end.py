@@ -151,7 +151,7 @@ class VehicleEnd:
             case Ask() if is_here and signal.robot == self._context.me:
                 return self._on_ask(signal)
             case Go():
-                if is_here:
+                if is_here and signal.may_begin:
                     self._on_go(signal)
                 return self._account_for(signal, station)
         return None
@@ -159,7 +159,7 @@ class VehicleEnd:
     def on_lift_ended(self) -> None:
         follower, self._follower = self._follower, None
         if follower and follower.go.hold in self._file.deck.used_holds:
-            follower.tell(Ended(follower.go.nonce, True))
+            follower.tell(self._moved(follower.go))
 
     def begin(self, deck: Deck) -> None:
         """Starts the deck's lift, once that is on the disk. It ends the hold, whatever that was for."""
@@ -225,7 +225,7 @@ class VehicleEnd:
             label = go.deck if loading else deck.label
             lift = Lift(hold.id.hex(), "pick" if loading else "drop", cell, name_of(hold.station), hold.task)
             holds = tuple((one, begun or one == hold.id) for one, begun in deck.holds)
-            self.begin(Deck(label, lift, cell, None, holds, deck.load_id))
+            self.begin(Deck(label, lift, cell, None, holds, deck.load_id, was_loaded=bool(pose.loaded)))
 
     def _account_for(self, go: Go, sender: NodeId) -> Begun | Ended | None:
         """What became of a hold. It starts no lift, so it may be asked wherever the vehicle is."""
@@ -234,7 +234,7 @@ class VehicleEnd:
         if pose is None or (begun is None and not go.is_waiting):  # its disk is old or empty
             return None
         if begun:
-            return Begun(go.nonce) if deck.lift and deck.lift.id == go.hold.hex() else Ended(go.nonce, True)
+            return Begun(go.nonce) if deck.lift and deck.lift.id == go.hold.hex() else self._moved(go)
         may_be_used = (go.deck or self._bench) and go.hold in self._inherited
         if pose.loaded is None and (go.begun or may_be_used) and not go.is_waiting:
             return None  # its disk may be old, and no sensor shows that the lift is still to be done
@@ -251,6 +251,9 @@ class VehicleEnd:
                 )
             return Ended(go.nonce, False, self._ticket, will_come)
         return Ended(go.nonce, False, will_come=will_come)
+
+    def _moved(self, go: Go) -> Ended:
+        return Ended(go.nonce, True, was_loaded=self._file.deck.was_loaded)
 
     def _take_up(self, hold: bytes) -> bool:
         """Writes down a hold that the file has lost. Only the belt's word shows that it is unused."""

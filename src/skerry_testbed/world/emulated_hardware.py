@@ -59,8 +59,8 @@ class EmulatedConveyor(Monitor):
     def has_passed(self, task: str) -> bool | None:
         return self._ask(hardware.HasPassed(task)).yes
 
-    def is_waiting(self, task: str) -> bool:
-        return bool(self._ask(hardware.IsWaiting(task)).yes)
+    def is_waiting(self, task: str) -> bool | None:
+        return self._ask(hardware.IsWaiting(task)).yes
 
     def admit(self, label: Label) -> None:
         self._ask(hardware.AdmitParcel(label))

@@ -10,6 +10,8 @@ carrier, whatever a scan shows. `on_change` works out from the row and the scan 
     on offer           held back    one of those four is no longer true, or the whole queue `is_paused`
     on the belt        missing      a scan lacks it, after the belt has refused a loading (`scan_again`)
     missing            held back    a scan shows it again
+    being loaded       resting      the belt has not shown it, so the loading is called off (`put_back`)
+    resting            held back    a few seconds have passed (`count_rests`)
     on the belt        diverted     an outcome is committed, such as a cancellation
 """
 
@@ -215,8 +217,19 @@ class BeltQueue:
         """The next loading would wait for its carrier to be committed, and so for this call-off to be."""
         assert loading.stage is Stage.CALLED_OFF, "the parcel may have left"
         self.parcels[loading.task], self.called_off = loading.parcel, loading.task
+        loading.parcel.on_called_off(loading.sight)
+        if loading.sight.lacks_the_parcel:
+            self._recorder.count("parcel_absent")
+            if not self._context.equipment.is_fifo:  # those that are there go first
+                loading.parcel.arrived_at = now
         for task in self.parcels:  # or the robots would keep coming back for what they can't be given
             self._hold_back(task, now)
+
+    def count_rests(self, tick_s: float, now: float) -> None:
+        for task, parcel in list(self.parcels.items()):
+            if parcel.rest_s:
+                parcel.rest_s = max(parcel.rest_s - tick_s, 0.0)
+                self._follow_row(task, now)
 
     def resume_if_due(self, now: float, *, knows_drains: bool, halted: bool) -> None:
         if not self.is_paused:
@@ -278,7 +291,8 @@ class BeltQueue:
             self._belt.admit(Label(task, self._context.me, row.eject))
             parcel.eject = row.eject
         in_transition = row.end.kind in GIVEN_UP_ON_THE_BELT or self._is_redirecting(row)
-        can_go = not (parcel.is_missing or parcel.has_waited_in_vain(self._config) or self.is_paused)
+        is_there = not (parcel.is_missing or parcel.rest_s)
+        can_go = is_there and not (parcel.has_waited_in_vain(self._config) or self.is_paused)
         has_chute = row.eject not in self._withholding.ejects and self._context.floor.has(row.eject)
         if routed and can_go and has_chute and self._context.capabilities.is_met(requires):
             if parcel.offer is None or parcel.offer.level != row.level:

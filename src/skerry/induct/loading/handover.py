@@ -74,7 +74,7 @@ class HandoverControl:
         self.doubts = loadings.in_doubt
         self.robots = berths.robots
         self.still_has, self.fault = belt.still_has, belt.fault
-        self.may_be_picked_in_vain = belt.may_be_picked_in_vain
+        self.may_be_picked_in_vain, self.is_unseen = belt.may_be_picked_in_vain, belt.is_unseen
         self.undecided = False  # a berth is free, with robots and parcels, but the auctioneer named no pair
         self.hears_of_a_stop = False  # from a robot that need not be at any dock
         self.on_the_wire = True  # some station has been heard lately
@@ -190,6 +190,8 @@ class HandoverControl:
         self._berths.forget_absent(now)
         claimants = [one for one in map(self._auctioneer.claimant, self.parcels) if one is not None]
         is_stopped = halted or self.hears_of_a_stop
+        if not halted:
+            self._queue.count_rests(tick_s, now)
         is_put_off, meets = is_stopped or bool(self.doubts), self._context.capabilities.meets
         for parcel in (*self.parcels.values(), *(loading.parcel for loading in self.doubts.values())):
             is_claimed = any(one != NOBODY and meets(one, parcel.requires) for one in claimants)
@@ -216,7 +218,8 @@ class HandoverControl:
     def _fate(self, task: str, parcel: Parcel) -> OutcomeKind | None:
         if parcel.has_waited_in_vain(self._config):
             # A diverted parcel had an outcome that this ledger lacks. Only `unconfirmed` contradicts none.
-            return OutcomeKind.UNCONFIRMED if self._belt.has_diverted(task) else OutcomeKind.NO_ROBOT
+            is_in_doubt = parcel.may_have_left or self._belt.has_diverted(task)
+            return OutcomeKind.UNCONFIRMED if is_in_doubt else OutcomeKind.NO_ROBOT
         is_in_the_way = task == self._head.task and parcel.blocked_s >= self._config.blocked_head_s
         if is_in_the_way and parcel.blocked_by is OutcomeKind.CHUTE_FULL:
             is_in_the_way = self._chutes.confirm_blocked(self._ledger.rows[task])

@@ -19,6 +19,7 @@ from math import inf
 
 from skerry.induct.loading.parcel import Parcel
 from skerry.model.node_names import NodeId
+from skerry.model.ports import Sight
 
 
 class Stage(Enum):
@@ -36,7 +37,7 @@ class Event(Enum):
     BELT_HAS_MOVED_IT = auto()
     CARRIER_COMMITTED = auto()
     MAY_HAVE_LEFT = auto()  # the ledger has another carrier, or has pruned the row that would say
-    TOO_LATE = auto()  # the commit is slow, or the robot is drained or silent
+    TOO_LATE = auto()  # the commit is slow, the robot is drained or silent, or the belt lacks the parcel
     NEW_EPOCH = auto()  # another sequencer may have been in office meanwhile
     ROW_SETTLED = auto()  # it has a pickup, a rejection or a committed outcome
 
@@ -83,6 +84,9 @@ class Loading:
     has_waited_anew: bool = False
     # These count only while it is `HELD`:
     call_off_at: float = inf
+    committed_at: float = inf  # its carrier
+    shown_at: float = inf  # since then, when the belt first allowed the lift
+    sight: Sight = Sight.BLIND  # when it was called off
     check_at: float = inf  # from then on, it starts only once a quorum has said that the robot is in service
     check: Iterator[None] | None = None
 

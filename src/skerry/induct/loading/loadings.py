@@ -1,7 +1,7 @@
 """Takes each loading that is in doubt through the stages of `loading.py`, by asking the belt and the ledger.
 
-While the belt holds a loading back, the station has the ledger commit its carrier. Its last act before it
-lets the lift start is to have the vehicle confirm that it is still there (`_may_start`).
+While the belt holds a loading back, the station has the ledger commit its carrier. Before it lets the lift
+start, the belt has to show the parcel, and the vehicle has to confirm that it is still there (`_may_start`).
 """
 
 from math import inf
@@ -20,7 +20,8 @@ from skerry.model.ports import Belt, Label, NodeContext, Transfer
 
 _COMMIT_S = 3.0  # for a carrier; it doubles with each call-off, so that a slow ledger still loads
 _DOUBLINGS_MAX = 6
-_CONFIRM_S = 1.0  # for the vehicle, once the carrier is committed; twice that after a call-off
+_SHOW_S = 4.0  # for the belt, once the carrier is committed
+_CONFIRM_S = 1.0  # for the vehicle, after that; twice that after a call-off
 _LONGEST_POLL_S = 1.0  # a longer gap was a pause, in which the vehicle was not asked
 
 
@@ -54,7 +55,7 @@ class Loadings:
             loading = Loading(award.task, parcel, award.robot, award.speed_m_s, Stage.BOUND, now, rank_s)
         else:
             loading = Loading(award.task, parcel, award.robot, award.speed_m_s, Stage.HELD, now, rank_s)
-            doublings = min(self._ledger.rows[award.task].call_offs, _DOUBLINGS_MAX)
+            doublings = min(max(self._ledger.rows[award.task].call_offs - parcel.absences, 0), _DOUBLINGS_MAX)
             loading.call_off_at, loading.check_at = now + _COMMIT_S * 2**doublings, now + _COMMIT_S
         self._add(loading)
         return loading
@@ -100,8 +101,16 @@ class Loadings:
         elif result is Transfer.REFUTED:  # its robot must not get as far as a permit
             loading.waited_s = inf
         else:
+            if result is Transfer.UNSEEN:
+                self._note_unseen(loading.task)
             self._count_doubt(loading, gap_s, is_put_off=is_excused or loading.is_put_off)
             self._allow_for_a_late_lift(loading)
+
+    def _note_unseen(self, task: str) -> None:
+        """In the ledger, since a mirror may be the one that permits its unloading."""
+        if (row := self._ledger.rows.get(task)) and not row.was_unseen:
+            self._context.recorder.count("pick_unseen")
+            self._ledger.write(replace(row, was_unseen=True))
 
     def _allow_for_a_late_lift(self, loading: Loading) -> None:
         """While the belt sees the parcel wait, nothing is in doubt. So the wait begins anew after that."""
@@ -140,6 +149,7 @@ class Loadings:
         if row and not row.picked and row.carrier == loading.robot:
             self._on(loading, Event.TOO_LATE)
             self._context.recorder.count("loading_called_off")
+            loading.sight = self._belt.sight(loading.task)
             self._belt.call_off(loading.task)
             self._ledger.write(replace(row, carrier=NOBODY, speed_m_s=0.0, call_offs=row.call_offs + 1))
 
@@ -173,7 +183,12 @@ class Loadings:
             return False
         if not is_checked:
             return False
-        loading.call_off_at = min(loading.call_off_at, now + _CONFIRM_S * (2 if row.call_offs else 1))
+        loading.committed_at = min(loading.committed_at, now)
+        if not self._belt.sight(loading.task).allows_a_lift:
+            loading.call_off_at = loading.committed_at + _SHOW_S
+            return False
+        loading.shown_at = min(loading.shown_at, now)
+        loading.call_off_at = loading.shown_at + _CONFIRM_S * (2 if row.call_offs else 1)
         if not self._belt.confirm(loading.task):
             self._berths.on_silent(loading.robot, now)
             return False

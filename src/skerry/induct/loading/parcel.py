@@ -6,6 +6,9 @@ from typing import NamedTuple
 from skerry.induct.config import InductConfig
 from skerry.model.ledger_rows import OutcomeKind
 from skerry.model.node_names import NodeId
+from skerry.model.ports import Sight
+
+_REST_MAX_S = 8.0
 
 
 class Offer(NamedTuple):
@@ -26,6 +29,12 @@ class Parcel:
     requires: tuple[str, ...] = ()
     blocked_by: OutcomeKind | None = None  # why it has nowhere to go, as the outcome that would say so
     blocked_s: float = 0.0
+    # Of loadings that were called off as the belt lacked it. Only the next can show that it has come.
+    absences: int = 0
+    since_absent_s: float = 0.0  # since the first of them
+    seen_absent_s: float = 0.0  # from the first to the latest
+    rest_s: float = 0.0  # until it is offered again
+    may_have_left: bool = False  # on a vehicle
     # On a first-in, first-out belt:
     empty_head_s: float = 0.0  # for how long the head has been empty while this parcel was to come
     never_came: bool = False
@@ -37,12 +46,22 @@ class Parcel:
     def is_missing(self) -> bool:
         return self.missing_s is not None
 
+    def on_called_off(self, sight: Sight) -> None:
+        if sight.lacks_the_parcel:
+            self.absences += 1
+            self.rest_s, self.seen_absent_s = min(self.absences, _REST_MAX_S), self.since_absent_s
+            self.may_have_left = sight is not Sight.ABSENT
+        elif sight is Sight.WAITING:
+            self.absences, self.since_absent_s, self.seen_absent_s, self.may_have_left = 0, 0.0, 0.0, False
+
     def count_blocking(self, by: OutcomeKind | None, tick_s: float) -> None:
         self.blocked_by, self.blocked_s = by, self.blocked_s + tick_s if by and self.blocked_by else 0.0
 
     def count_waiting(self, tick_s: float, *, is_put_off: bool, is_stopped: bool) -> None:
         if self.missing_s is not None and not is_stopped:  # or the conveyor may stand still too
             self.missing_s += tick_s
+        if self.absences and not is_stopped:
+            self.since_absent_s += tick_s
         if is_put_off:
             self.put_off_s += tick_s
         else:
@@ -54,6 +73,6 @@ class Parcel:
         self.unvisited_s, self.put_off_s = 0.0, 0.0 if is_behind else self.put_off_s + self.unvisited_s
 
     def has_waited_in_vain(self, config: InductConfig) -> bool:
-        if self.missing_s is not None and self.missing_s >= config.give_up_s:
+        if max(self.missing_s or 0.0, self.seen_absent_s) >= config.give_up_s:
             return True
         return max(self.unvisited_s, self.put_off_s - config.standstill_max_s) >= config.no_robot_s

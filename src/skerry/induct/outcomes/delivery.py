@@ -200,7 +200,8 @@ class Delivery:
 
     def _as_carried(self, row: Row, robot: NodeId) -> Row:
         is_known = row.picked or self._belts_carrier(row) == robot
-        return replace(row, picked=True, carrier=robot) if is_known else row
+        was_unseen = row.was_unseen or (self._handover is not None and self._handover.is_unseen(row.task))
+        return replace(row, picked=True, carrier=robot, was_unseen=was_unseen) if is_known else row
 
     def _send_on(self, incarnation: int, request: UnloadRequest, row: Row, chute: NodeId | None) -> Steps:
         """The new heading is committed first, since the carrier's timer goes by it."""
@@ -271,9 +272,12 @@ class Delivery:
 
     def _grant(self, incarnation: int, request: UnloadRequest) -> Steps:
         chute, service = request.label.eject, None
+        needs_a_sensor = self._ledger.rows[request.label.task].needs_a_sensor
         while request.asks_drain and (service := self._chutes.read_drain(chute, incarnation)) is None:
             yield
-        self._wire.send(chute, UnloadPermit(incarnation, request.number, True, service=service))
+        self._wire.send(
+            chute, UnloadPermit(incarnation, request.number, True, False, service, needs_a_sensor)
+        )
 
     def _refuse(self, incarnation: int, request: UnloadRequest, *, void: bool = False) -> None:
         self._wire.send(request.label.eject, UnloadPermit(incarnation, request.number, False, void))
@@ -344,7 +348,7 @@ class Delivery:
             return is_holder or may_have_forgotten
         # A robot's report counts only where evidence is lacking.
         doubtful = row.end.kind in (OutcomeKind.OPEN, OutcomeKind.UNCONFIRMED, OutcomeKind.DELIVERED)
-        return doubtful and is_holder and self._may_have_had(row, receipt.robot)
+        return doubtful and is_holder and not row.needs_a_sensor and self._may_have_had(row, receipt.robot)
 
     def _count(self, row: Row, receipt: Receipt) -> None:
         if receipt.reported_by_robot:

@@ -1,0 +1,43 @@
+"""What a station's sensors show of one parcel, and what follows from that for its transfer.
+
+A sensor says yes or no, or can't tell, and its reading may be stale. `sight_at` makes one `Sight` of all
+that, and nothing else in this package reads a sensor about a transfer.
+
+    sight      a lift may begin   the vehicle's "moved"
+    PASSED     no                 is not needed
+    WAITING    yes                is refuted, once the sensor has had time to show the lift
+    ABSENT     no                 does not count
+    UNPASSED   yes                does not count
+    GONE       no                 counts: the parcel was seen to wait when the lift began
+    BLIND      yes                counts
+    UNREAD     no                 counts only if no sensor would tell
+
+A pick whose "moved" does not count may still have been made, since a sensor can miss a parcel. Its carrier is
+unloaded all the same, but only a sensor can then make that a delivery: the vehicle's or the chute's.
+"""
+
+from skerry.model.ports import Sight
+from skerry.transfer.hardware import Gate, Monitor
+
+# By whether the parcel waits, and whether it has passed.
+_SIGHTS: dict[tuple[bool | None, bool | None], Sight] = {
+    (True, False): Sight.WAITING,
+    (True, None): Sight.WAITING,
+    (False, False): Sight.ABSENT,
+    (False, None): Sight.GONE,
+    (None, False): Sight.UNPASSED,
+    (None, None): Sight.BLIND,
+}
+
+
+def sight_at(gate: Gate, monitor: Monitor, task: str, *, loading: bool) -> Sight:
+    """That a parcel has passed stays true. All else counts only if it was read lately."""
+    if has_passed := gate.has_passed(task):
+        return Sight.PASSED
+    if not monitor.is_ready_for(task):
+        return Sight.UNREAD
+    return _SIGHTS[monitor.is_waiting(task) if loading else None, has_passed]
+
+
+def takes_the_vehicles_word(gate: Gate, task: str, sight: Sight) -> bool:
+    return sight in (Sight.BLIND, Sight.GONE) or (sight is Sight.UNREAD and gate.has_passed(task) is None)
