@@ -64,6 +64,35 @@ def test_a_station_that_cannot_commit_keeps_no_parcel_for_one_robot(monkeypatch,
     assert fate != "is drained" or not site.vehicles[0].lifted
 
 
+@pytest.mark.parametrize("cut_s", [0.3, 1.5, 15.5])
+def test_a_station_loads_no_robot_that_was_drained_while_it_was_cut_off(monkeypatch, cut_s):
+    """Bug 1111. The robot has not heard of its drain either, and comes just as the cut heals."""
+    site = Site(monkeypatch, inducts=6, late=[0, 1])
+    site.submit("P")
+    site.run(3)
+    site.cut.add(HOME)
+    assert site.ask(FIRST, "drain_robot", 0, True).code is StatusCode.OK
+    site.run(cut_s)
+    site.cut.clear()
+    site.start(0)
+    site.run(10)
+    site.start(1)
+    assert (site.follow("P"), site.vehicles[0].lifted) == (["delivered"], set())
+
+
+def test_nor_after_a_call_off_though_the_first_news_is_lost(monkeypatch):
+    """Bug 1111."""
+    site = cut_as_a_robot_agrees(monkeypatch)
+    site.run(9)
+    assert site.ask(FIRST, "drain_robot", 0, True).code is StatusCode.OK
+    site.run(15)
+    with losing_service_states():
+        site.cut.clear()
+        site.run(4)
+    site.run(10)
+    assert not site.vehicles[0].lifted
+
+
 def test_it_draws_no_robot_away_from_other_stations_with_parcels_that_it_cannot_load(monkeypatch):
     """Bug 381."""
     site = Site(monkeypatch, inducts=6, late=[0, 1])

@@ -124,10 +124,13 @@ class InterlockedBelt:
                 self._order(label, pickers[0], self._end.nonce(), is_past=True)
 
     def admit(self, label: Label, serial: int = 0) -> None:
+        if label.task in self._doubts or not (label.task in self._gone or label.task in self._diverted):
+            self._conveyor.admit(label)
+        self.relist(label, serial)
+
+    def relist(self, label: Label, serial: int) -> None:
         if label.task in self._diverted:
             return
-        if label.task not in self._gone or label.task in self._doubts:
-            self._conveyor.admit(label)
         known = self._serials.get(label.task, 0)
         serial = known or serial
         if (self._waiting.get(label.task), known) != (label, serial) and label.task not in self._gone:
@@ -174,6 +177,9 @@ class InterlockedBelt:
         del self._serials[task]
         for old in forgotten:
             del self._diverted[old]
+
+    def awaits_diversion(self, task: str) -> bool:
+        return self._line.is_to_take_off(task)
 
     def has_diverted(self, task: str) -> bool:
         return task in self._diverted

@@ -33,6 +33,9 @@ class BeltOrder:
         elif seen and seen[0].task == task:
             self._conveyor.divert(task)
 
+    def is_to_take_off(self, task: str) -> bool:
+        return task in self._to_take_off
+
     def head(self, listed: Iterable[Label], diverted: Container[str]) -> Label | None:
         """After taking off the diverted parcels that are in front."""
         taken_off: set[str] = set()

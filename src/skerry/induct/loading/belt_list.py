@@ -1,12 +1,16 @@
 """Corrects a belt's own list of parcels by the ledger when the station starts, since the list may be old."""
 
 from collections.abc import Container
+from operator import attrgetter
 
 from skerry.ledger.evacuation import was_open_when_evacuated
 from skerry.ledger.replica import Replica
-from skerry.model.ledger_rows import EPOCH_SHIFT, OutcomeKind
+from skerry.model.ledger_rows import EPOCH_SHIFT, OutcomeKind, Row
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Belt, Recorder
+
+_LATEST = 64
+_IN_LINE_MAX = 2048  # fewer than a belt remembers, or each start would repeat the oldest
 
 
 def correct_belt_list(belt: Belt, ledger: Replica, followed: Container[str], recorder: Recorder) -> None:
@@ -19,17 +23,27 @@ def correct_belt_list(belt: Belt, ledger: Replica, followed: Container[str], rec
     for label, robot in belt.in_doubt().items():
         if label.task not in followed and _ledger_knows_better(belt, ledger, label.task, robot):
             belt.call_off(label.task)
-    if ledger.header.evacuated_epoch >= max(ledger.header.horizon >> EPOCH_SHIFT, 1):
-        _divert_unlisted(belt, ledger)
 
 
-def _divert_unlisted(belt: Belt, ledger: Replica) -> None:
-    """The list may lack a parcel that an evacuation has cancelled, and no open row now puts it back."""
-    listed = {label.task for label in (*belt.scan(), *belt.in_doubt())}
-    for task, row in ledger.rows.items():
-        is_cancelled = not row.open and was_open_when_evacuated(row, ledger.header)
-        if is_cancelled and not (task in listed or belt.has_diverted(task)):
-            belt.divert(task)
+def forgotten_diversions(belt: Belt, ledger: Replica, *, is_fifo: bool) -> set[str]:
+    """The tasks that have ended on the belt, and whose parcels may be there though its list lacks them.
+
+    A first-in, first-out belt keeps such a parcel until those ahead of it have left. Any other diverts it at
+    once, so only the latest can be left, and those that an evacuation has cancelled.
+    """
+    rows = ledger.rows.values()
+    ended = sorted(filter(has_ended_on_the_belt, rows), key=attrgetter("position"))
+    if is_fifo:
+        last_loaded = max((row.serial for row in rows if row.picked), default=0)
+        unsure = [row for row in ended if row.serial > last_loaded][-_IN_LINE_MAX:]
+    else:
+        unsure = ended[-_LATEST:] + [row for row in ended if was_open_when_evacuated(row, ledger.header)]
+    unlisted = {row.task for row in unsure} - {label.task for label in belt.scan()}
+    return {task for task in unlisted if not (belt.has_diverted(task) or belt.has_handed_over(task))}
+
+
+def has_ended_on_the_belt(row: Row) -> bool:
+    return not (row.open or row.picked or row.end.kind is OutcomeKind.SUPERSEDED)
 
 
 def _ledger_knows_better(belt: Belt, ledger: Replica, task: str, robot: NodeId) -> bool:

@@ -22,6 +22,7 @@ from msgspec.structs import replace
 
 from skerry.induct.chutes.states import ChuteStates
 from skerry.induct.config import InductConfig
+from skerry.induct.loading.belt_list import forgotten_diversions, has_ended_on_the_belt
 from skerry.induct.loading.berths import Berths
 from skerry.induct.loading.loading import Loading, Stage
 from skerry.induct.loading.loadings import Loadings
@@ -60,6 +61,7 @@ class BeltQueue:
         self._withholding = Withholding(chutes)
         self.withhold = self._withholding.ask
         self._coming: set[str] = set()  # to a first-in, first-out belt
+        self._unlisted: set[str] = set()  # their parcels may be on the belt, though its list lacks them
         self.parcels: dict[str, Parcel] = {}
         self.called_off: str | None = None
         """A task whose call-off is not yet committed. Meanwhile nothing is on offer."""
@@ -82,6 +84,9 @@ class BeltQueue:
     def is_on_offer(self, task: str) -> bool:
         return task in self.parcels and self.parcels[task].offer is not None
 
+    def awaits_diversion(self, task: str) -> bool:
+        return task in self._unlisted or task in self.parcels or self._belt.awaits_diversion(task)
+
     def obstacle(self, task: str) -> OutcomeKind | None:
         """Why a parcel has nowhere to go, as the outcome that would say so."""
         if (row := self._ledger.rows.get(task)) is None:
@@ -94,6 +99,9 @@ class BeltQueue:
         """Takes in what the belt has at the start of an epoch, and returns it. Serials give the order."""
         self._epoch = epoch
         self._withholding.forget_silences()
+        self._unlisted = forgotten_diversions(
+            self._belt, self._ledger, is_fifo=self._context.equipment.is_fifo
+        )
         labels = sorted(self._belt.scan(), key=lambda one: self._serial(one.task))
         tasks = [label.task for label in labels]
         tasks += (task for task, row in self._ledger.rows.items() if row.open and not row.picked)
@@ -113,6 +121,7 @@ class BeltQueue:
         """
         if task in self._coming or (self._context.equipment.is_fifo and self._is_to_come(task)):
             self._coming.add(task)
+            self._unlisted.add(task)
         else:
             self._follow_row(task, now, in_halt=in_halt)
         for first in sorted(self._coming, key=lambda one: (self._serial(one), one)):
@@ -123,10 +132,12 @@ class BeltQueue:
 
     def _is_to_come(self, task: str) -> bool:
         row, is_here = self._ledger.rows.get(task), task in self.parcels or task in self._loadings.in_doubt
-        return row is not None and row.open and not (row.picked or is_here)
+        return row is not None and (row.open or task in self._unlisted) and not (row.picked or is_here)
 
     def _follow_row(self, task: str, now: float, *, in_halt: bool = False) -> None:
         row, committed = self._ledger.rows.get(task), self._ledger.committed.get(task)
+        is_unlisted = task in self._unlisted
+        self._unlisted.discard(task)
         if row is None:
             return
         if task in self._loadings.in_doubt:
@@ -134,6 +145,10 @@ class BeltQueue:
             return
         if task not in self.parcels and committed and row.open and not row.picked:
             self._admit(row, now)
+        elif task not in self.parcels and is_unlisted and has_ended_on_the_belt(row):
+            self._recorder.count("diversion_recalled")
+            self._belt.relist(Label(task, self._context.me, row.eject), row.serial)
+            self.parcels[task] = Parcel(now, row.eject)
         if task in self.parcels and (row.picked or row.carrier != NOBODY):
             self._disown(row, now)
         if task in self.parcels:

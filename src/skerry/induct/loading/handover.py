@@ -70,7 +70,7 @@ class HandoverControl:
         self._pairing = Pairing(context, auctioneer, self._queue, self._head, loadings.in_doubt)
         self.needs_another_robot = self._pairing.needs_another_robot
         self._forgotten: set[str] = set()  # tasks whose pickup the belt's record has been found to lack
-        self.parcels = self._queue.parcels
+        self.parcels, self.awaits_diversion = self._queue.parcels, self._queue.awaits_diversion
         self.doubts = loadings.in_doubt
         self.robots = berths.robots
         self.still_has, self.fault = belt.still_has, belt.fault
@@ -163,6 +163,7 @@ class HandoverControl:
     def load(self, now: float, *, halted: bool = False) -> float:
         """Follows the loadings in doubt, starts another if one can start, and says when to look again."""
         knows_drains = self._drains.catch_up()
+        self._loadings.watch_for_a_cut(now)
         for loading in list(self.doubts.values()):
             self._follow(loading, now, halted=halted)
         self._queue.resume_if_due(now, knows_drains=knows_drains, halted=halted)
@@ -176,6 +177,7 @@ class HandoverControl:
 
     def suspend(self, now: float) -> None:
         """Takes the place of `load` while the station is not serving."""
+        self._loadings.watch_for_a_cut(now)
         self._end_award(now)
         self.undecided = False
 

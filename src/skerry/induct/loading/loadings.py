@@ -22,6 +22,7 @@ _COMMIT_S = 3.0  # for a carrier; it doubles with each call-off, so that a slow 
 _DOUBLINGS_MAX = 6
 _SHOW_S = 4.0  # for the belt, once the carrier is committed
 _CONFIRM_S = 1.0  # for the vehicle, after that; twice that after a call-off
+_NEWS_S = 5.0  # after a cut, for the drains that the station has missed to reach it
 _LONGEST_POLL_S = 1.0  # a longer gap was a pause, in which the vehicle was not asked
 
 
@@ -41,11 +42,16 @@ class Loadings:
         self._drains = drains
         self._berths = berths
         self._config = config
+        self._cut_off_at = -inf
         self.in_doubt: dict[str, Loading] = {}
 
     @property
     def wait_for_ledger(self) -> bool:
         return any(loading.waits_for_ledger for loading in self.in_doubt.values())
+
+    def watch_for_a_cut(self, now: float) -> None:
+        if self._drains.has_caught_up and not self._ledger.in_touch:
+            self._cut_off_at = now
 
     def begin(self, award: Award, parcel: Parcel, rank_s: float, now: float) -> Loading:
         """The belt has just accepted the order."""
@@ -56,7 +62,8 @@ class Loadings:
         else:
             loading = Loading(award.task, parcel, award.robot, award.speed_m_s, Stage.HELD, now, rank_s)
             doublings = min(max(self._ledger.rows[award.task].call_offs - parcel.absences, 0), _DOUBLINGS_MAX)
-            loading.call_off_at, loading.check_at = now + _COMMIT_S * 2**doublings, now + _COMMIT_S
+            loading.call_off_at = now + _COMMIT_S * 2**doublings
+            loading.check_at = now if now < self._cut_off_at + _NEWS_S else now + _COMMIT_S
         self._add(loading)
         return loading
 

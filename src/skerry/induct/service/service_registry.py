@@ -24,6 +24,7 @@ from skerry.net.wire.messages import SERVICE_STATES_A_MESSAGE, ServiceStates, Wi
 
 _PREFIX = "notice/"
 _RETRY_S = 1.0
+_RETELL_S = 0.1
 _RING_REACH = 5
 
 
@@ -40,6 +41,7 @@ class ServiceRegistry:
         self._service_states: dict[NodeId, ServiceState] = {}
         self._owed: dict[NodeId, set[NodeId]] = {}  # by neighbour, and by other station until it has echoed
         self._told_at: dict[NodeId, float] = {}  # when each was first told something since it last spoke up
+        self._last_told_at: dict[NodeId, float] = {}
         self._silent: set[NodeId] = set()  # those for which that was a retry ago
         self._incarnations: dict[NodeId, int] = {}
         self._unwritten: set[NodeId] = set()
@@ -99,7 +101,10 @@ class ServiceRegistry:
             self._due = -inf
 
     def heard(self, sender: NodeId, incarnation: int) -> None:
+        """One that has missed some news is told it now, ahead of any answer that lets it load a robot."""
         if self._incarnations.get(sender) == incarnation:
+            if self._owed.get(sender) and self._wire.now >= self._last_told_at.get(sender, inf) + _RETELL_S:
+                self._tell(sender, self._wire.now)
             return
         self._incarnations[sender] = incarnation
         if sender in self._ring:
@@ -152,6 +157,7 @@ class ServiceRegistry:
 
     def _tell(self, station: NodeId, now: float) -> None:
         self._told_at.setdefault(station, now)
+        self._last_told_at[station] = now
         nodes = islice(sorted(self._owed[station]), SERVICE_STATES_A_MESSAGE)
         self._wire.send(station, ServiceStates(False, tuple(map(self.about, nodes))))
 

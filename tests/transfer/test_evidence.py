@@ -1,0 +1,94 @@
+"""A lift begins, and counts, only on what the sensors show."""
+
+from math import inf
+
+import pytest
+
+from skerry.model.tasks import StatusCode
+from tests.drivers.test_sensors import SensingSite
+from tests.induct.fake_site import EJECT, FIRST, OTHER_EJECT
+from tests.induct.fakes import HOME
+from tests.transfer.tracking_site import EVERY_SENSOR, TrackingSite
+
+
+@pytest.mark.parametrize("load_sensor", [False, True])
+@pytest.mark.parametrize("sensors", [EVERY_SENSOR, ("is_waiting",)])
+@pytest.mark.parametrize("late_s", [2, 5, 20, 100])
+def test_a_parcel_that_comes_late_is_lifted_once_it_is_there(monkeypatch, late_s, sensors, load_sensor):
+    """Bug 1101."""
+    site = TrackingSite(monkeypatch, sensors, load_sensor=load_sensor, give_up_s=270.0)
+    site.submit_early("P", late_s)
+    assert (site.follow("P", for_s=late_s + 25), site.lifts) == (["delivered"], 2)
+
+
+def test_one_that_never_comes_holds_up_no_other_and_ends(monkeypatch):
+    site = TrackingSite(monkeypatch)
+    site.submit_early("P", inf)
+    site.submit("Q")
+    assert site.follow("Q", for_s=20) == ["delivered"]
+    assert (site.follow("P", for_s=60), site.places["P"], site.lifts) == (["no_robot"], "diverted", 2)
+
+
+def test_it_can_be_cancelled(monkeypatch):
+    site = TrackingSite(monkeypatch)
+    site.submit_early("P", inf)
+    site.run(1)
+    assert any(site.ask(HOME, "cancel", "P").code is StatusCode.OK for _ in range(3))
+
+
+def test_an_old_absence_gives_no_parcel_up(monkeypatch):
+    site = TrackingSite(monkeypatch)
+    site.submit_early("P", 15)
+    site.run(10)
+    site.crash(0, for_s=100)
+    assert site.follow("P") == ["delivered"]
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_no_lift_begins_for_a_parcel_that_was_taken_off_after_its_order(monkeypatch, restarts):
+    site = TrackingSite(monkeypatch)
+
+    def take_off(site):
+        site.silence(2)
+        site.places["P"] = "diverted"
+        if restarts:
+            site.kill(HOME, for_s=1)
+
+    site.once(HOME, "before Go", take_off)
+    site.submit("P")
+    assert site.follow("P", for_s=100)[0] in ("no_robot", "unconfirmed") and site.lifts == 0
+
+
+@pytest.mark.parametrize("station", ["runs", "dies"])
+@pytest.mark.parametrize(
+    ("picks", "witness", "outcome"),
+    [
+        (False, {}, "unconfirmed"),
+        (True, {}, "unconfirmed"),
+        (True, {"load_sensor": True}, "delivered"),
+        (True, {"counts": True}, "delivered"),
+    ],
+)
+def test_only_another_sensor_bears_out_a_pick_that_the_belts_has_not_seen(
+    monkeypatch, picks, witness, outcome, station
+):
+    """Its controller restarts in the lift, and has either withdrawn the parcel or missed it."""
+    site = TrackingSite(monkeypatch, inducts=6, **witness)
+    site.run(70)  # a chute's counter can't tell at first
+
+    def restart_the_controller(site):
+        site.has_lost_track, site.opened = True, site.opened if picks else None
+        if station == "dies":
+            site.at(site.now + 4, lambda: site.crash(HOME, for_s=20))
+
+    site.once(HOME, "Begun", restart_the_controller)
+    site.submit("P")
+    assert site.follow("P", for_s=120, at=FIRST) == [outcome]
+
+
+def test_a_carrier_goes_on_if_its_chutes_driver_fails_just_before_the_order(monkeypatch):
+    """Bug 1150."""
+    site = SensingSite(monkeypatch)
+    site.once(EJECT, "Held", lambda site: site.threads.pop(EJECT))
+    site.submit("P", overflow=OTHER_EJECT)
+    assert (site.follow("P", for_s=40), site.places["P"]) == (["delivered"], "eject-1")
