@@ -197,6 +197,48 @@ def test_a_parcel_that_never_reaches_the_head_draws_no_robot_until_it_does(site)
     assert site.follow("a") == ["delivered"]
 
 
+def test_gaps_at_the_head_do_not_add_up_against_the_parcels_in_line(site):
+    """Bug 1144. Each takes 20 s to roll up."""
+    site.put_on("", submitted="abcdef")
+    site.start_robots()
+    for parcel in "abcdef":
+        site.run(20)
+        site.put_on(parcel, submitted="")
+    assert site.follow(*"abcdef") == ["delivered"] * 6
+
+
+def test_nor_does_the_time_in_which_the_head_cannot_be_read(site):
+    """Bug 1144."""
+    site.put_on("", submitted="ab")
+    site.hardware[HOME].driver.fault = lambda: "its belt's driver does not answer" * (site.now < 100)
+    site.start_robots()
+    site.run(100)
+    site.put_on("ab", submitted="")
+    assert site.follow(*"ab") == ["delivered"] * 2
+
+
+def test_a_task_whose_parcel_never_comes_ends_though_the_head_is_never_empty(site):
+    """Bug 1163."""
+    site.put_on("", submitted="a")
+    site.start_robots()
+    for second in range(90):
+        while len(site.conveyor.line) < 3:
+            site.put_on([f"later-{second}-{len(site.conveyor.line)}-{len(site.conveyor.left)}"])
+        site.run(1)
+    assert site.read("a") == "no_robot"
+
+
+def test_one_later_parcel_at_the_head_ends_none_that_stands_behind_it(monkeypatch):
+    site = FifoSite(monkeypatch, give_up_s=60.0)
+    site.put_on("abc", submitted="ac")
+    site.run(40)
+    site.submit("b")
+    site.ask(HOME, "cancel", "a")
+    site.run(200)
+    site.start_robots()
+    assert site.follow(*"bc") == ["delivered"] * 2
+
+
 def test_only_the_head_is_diverted_for_a_silent_chute_and_each_parcel_waits_only_once(monkeypatch):
     site = FifoSite(monkeypatch, give_up_s=270.0)
     site.crash(OTHER_EJECT)

@@ -93,6 +93,36 @@ def test_nor_after_a_call_off_though_the_first_news_is_lost(monkeypatch):
     assert not site.vehicles[0].lifted
 
 
+@pytest.mark.parametrize("silence", ["cut", "pause"])
+def test_an_evacuation_binds_no_parcel_to_a_robot_that_was_never_told_to_lift(monkeypatch, silence):
+    """Bug 1162. The mirrors have the carrier, and their answers are lost."""
+    site = Site(monkeypatch, inducts=6, sensor=False, robots=1)
+
+    def fall_silent(site):
+        site.at(site.now + 0.0005, partial(site.cut.add, HOME))
+        if silence == "pause":
+            site.at(site.now + 0.0005, partial(site.pause, HOME))
+
+    site.once(HOME, "Held", fall_silent)
+    site.submit("P")
+    site.run(30)
+    assert len(site.ask(FIRST, "evacuate", HOME).in_doubt) == 1
+    site.restart(0)
+    site.cut.clear()
+    site.resume(HOME)
+    assert site.follow("P", for_s=60) == ["delivered"]
+
+
+def test_status_names_a_loading_that_is_stuck(monkeypatch):
+    """Bug 1143."""
+    site = Site(monkeypatch, robots=1)
+    site.once(HOME, "before Go", lambda site: site.kill(0, for_s=20))
+    site.submit("P")
+    site.run(15)
+    assert site.get(HOME, "health").fault == "its loading of P is stuck, and waits for robot-0"
+    assert (site.follow("P"), site.get(HOME, "health").fault) == (["delivered"], "")
+
+
 def test_it_draws_no_robot_away_from_other_stations_with_parcels_that_it_cannot_load(monkeypatch):
     """Bug 381."""
     site = Site(monkeypatch, inducts=6, late=[0, 1])

@@ -98,6 +98,7 @@ class Go(Struct, frozen=True, tag=True, array_like=True):
 
 class Begun(Struct, frozen=True, tag=True, array_like=True):
     nonce: bytes
+    needs_a_berth: bool = False  # it has been pushed clear, and waits to go on
 
 
 class Ended(Struct, frozen=True, tag=True, array_like=True):

@@ -274,6 +274,8 @@ class StationEnd:
                 order.note(Event.BEGUN)
                 order.go, order.urgent_until = replace(order.go, begun=True), -inf
                 order.said_begun_at, order.due = self.now, self.now + _REMIND_S
+                if answer.needs_a_berth:
+                    order.expected_until = self.now + HOLD_S
             case Ended(moved=True):
                 order.note(Event.MOVED)
                 order.said_moved_at = min(order.said_moved_at, self.now)

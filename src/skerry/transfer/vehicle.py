@@ -16,7 +16,16 @@ from msgspec.structs import replace
 
 from skerry.model.floor import Cell
 from skerry.model.node_names import Kind, id_of, kind_of
-from skerry.model.ports import LIFT_PATIENCE_S, UNKNOWN_PARCEL, Disk, Link, NodeContext, Route, VehicleState
+from skerry.model.ports import (
+    LIFT_PATIENCE_S,
+    UNKNOWN_PARCEL,
+    Disk,
+    Docking,
+    Link,
+    NodeContext,
+    Route,
+    VehicleState,
+)
 from skerry.model.vehicle_faults import VehicleFault
 from skerry.transfer import deck_checks
 from skerry.transfer.deck import DeckFile
@@ -268,7 +277,7 @@ class ChassisVehicle:
             if pose.done:  # the drop may have failed for want of a parcel, but nothing shows where that is
                 self._distrust(replace(pose, loaded=None), knows_every_lift=False)
                 end.jammed = False
-        elif not pose.halted:
+        elif not (pose.halted or pose.docking is Docking.WAITING_FOR_BERTH):
             self._lifting_s += gap_s
             end.jammed = self._lifting_s > patience_s and pose.loaded != picks
             if pose.done and end.jammed:  # it has come to rest

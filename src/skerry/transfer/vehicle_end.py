@@ -234,7 +234,10 @@ class VehicleEnd:
         if pose is None or (begun is None and not go.is_waiting):  # its disk is old or empty
             return None
         if begun:
-            return Begun(go.nonce) if deck.lift and deck.lift.id == go.hold.hex() else self._moved(go)
+            is_lifting = deck.lift and deck.lift.id == go.hold.hex()
+            return (
+                Begun(go.nonce, pose.docking is Docking.WAITING_FOR_BERTH) if is_lifting else self._moved(go)
+            )
         may_be_used = (go.deck or self._bench) and go.hold in self._inherited
         if pose.loaded is None and (go.begun or may_be_used) and not go.is_waiting:
             return None  # its disk may be old, and no sensor shows that the lift is still to be done

@@ -8,7 +8,8 @@ Parcels need not stand in the order of their requests, so the station goes by a 
     was cancelled or given up         diverted at once, by the belt itself
     has nowhere to go                 given up once it has had nowhere for `blocked_head_s`
     is a *stray*                      diverted after standing there for `blocked_head_s`
-    is absent                         if that lasts, every parcel counts as missing until it gets there
+    is absent                         if that lasts, each parcel is missing until it or one ahead of it comes
+    was saved long after another      a sign that the other is not there, which ends it if that goes on
 
 A stray can't be read, or has no open task: its request was refused or has yet to come, or its task has ended.
 
@@ -16,11 +17,12 @@ No parcel can overtake. So a priority or a near cutoff passes to the parcels ahe
 sooner than those of other belts.
 """
 
-from collections.abc import Container
+from collections.abc import Mapping
 from math import inf
 
 from skerry.induct.config import InductConfig
 from skerry.induct.loading.belt_queue import BeltQueue
+from skerry.induct.loading.loading import Loading
 from skerry.ledger.replica import Replica
 from skerry.model.ports import TRANSFER_POLL_S, Belt, NodeContext
 
@@ -36,7 +38,7 @@ class BeltHead:
         belt: Belt,
         ledger: Replica,
         queue: BeltQueue,
-        loadings: Container[str],
+        loadings: Mapping[str, Loading],
         config: InductConfig,
     ) -> None:
         self._context = context
@@ -46,7 +48,7 @@ class BeltHead:
         self._loadings = loadings
         self._config = config
         self._scanned_at = -inf
-        self._stray_s = 0.0
+        self._stray_s = self._stood_s = 0.0
         self.task: str | None = None
         """As of the last scan. It is empty if the label can't be read, and None if no parcel is there."""
 
@@ -69,7 +71,9 @@ class BeltHead:
             self._stray_s = 0.0
         else:
             self._count_stray(self.task, gap_s)
-        self._note_absences(0.0 if is_stopped else gap_s, now)  # the conveyor may stand still too
+        self._stood_s = self._stood_s + gap_s if self.task == before else 0.0
+        tells_nothing = is_stopped or self._belt.fault()  # the conveyor may stand still, or can't be read
+        self._note_absences(0.0 if tells_nothing else gap_s, now)
         self._queue.keep_in_line(self.task, now)
 
     def _is_stray(self, task: str) -> bool:
@@ -87,11 +91,19 @@ class BeltHead:
             self._context.recorder.event("parcel_diverted", task=task, why=why, remedy="submit it again")
 
     def _note_absences(self, gap_s: float, now: float) -> None:
-        has_changed = False
-        for task, parcel in self._queue.parcels.items():
-            if self.task in (None, task):
-                parcel.empty_head_s = 0.0 if self.task else parcel.empty_head_s + gap_s
-                has_changed |= parcel.never_came != (parcel.empty_head_s >= _TRAVEL_S)
-                parcel.never_came = parcel.empty_head_s >= _TRAVEL_S
+        """A parcel may stand behind any head, unless many that were saved long after it have come by."""
+        loading, has_changed = self._loadings.get(self.task or ""), False
+        head = loading.parcel if loading else self._queue.parcels.get(self.task or "")
+        for parcel in self._queue.parcels.values():
+            if self.task is None:
+                parcel.empty_head_s += gap_s
+            elif head is None or head.arrived_at < parcel.arrived_at + _TRAVEL_S:
+                parcel.empty_head_s = 0.0
+                parcel.overtaken_s = 0.0 if head else parcel.overtaken_s
+            else:
+                parcel.empty_head_s = parcel.empty_head_s if parcel.never_came else 0.0
+                parcel.overtaken_s += gap_s if self._stood_s < _TRAVEL_S else 0.0
+            has_changed |= parcel.never_came != (parcel.empty_head_s >= _TRAVEL_S)
+            parcel.never_came = parcel.empty_head_s >= _TRAVEL_S
         if has_changed:
             self._queue.scan_again(now)

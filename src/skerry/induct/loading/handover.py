@@ -12,6 +12,7 @@ No parcel is handed over twice, since it leaves the queue in the same step in wh
 and comes back only if the vehicle has never been told to lift it.
 """
 
+from collections.abc import Iterator
 from math import inf
 
 from msgspec.structs import replace
@@ -29,14 +30,17 @@ from skerry.induct.loading.parcel import Parcel
 from skerry.induct.service.robot_drains import ASK_AGAIN_S, RobotDrains
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import OutcomeKind
-from skerry.model.node_names import NOBODY, NodeId
-from skerry.model.ports import TRANSFER_POLL_S, Belt, Label, NodeContext
+from skerry.model.node_names import NOBODY, NodeId, name_of
+from skerry.model.ports import FAULT_CHARS, TRANSFER_POLL_S, Belt, Label, NodeContext
 from skerry.model.strategy import Auctioneer
+from skerry.model.task_id import barcode_of
 from skerry.net.dock import Dock, Grant
 
 _RETRY_S = 0.01
 _IDLE_S = 30.0
 _UNWATCHED_S = 3.0
+_STUCK_S = 10.0  # a loading that is this late is named as a fault
+_LONG_S = 60.0  # and so is a wait for a vehicle that is to come back, or for a parcel
 
 
 class HandoverControl:
@@ -73,7 +77,7 @@ class HandoverControl:
         self.parcels, self.awaits_diversion = self._queue.parcels, self._queue.awaits_diversion
         self.doubts = loadings.in_doubt
         self.robots = berths.robots
-        self.still_has, self.fault = belt.still_has, belt.fault
+        self.still_has = belt.still_has
         self.may_be_picked_in_vain, self.is_unseen = belt.may_be_picked_in_vain, belt.is_unseen
         self.undecided = False  # a berth is free, with robots and parcels, but the auctioneer named no pair
         self.hears_of_a_stop = False  # from a robot that need not be at any dock
@@ -103,6 +107,20 @@ class HandoverControl:
         """How many parcels have no chute that can take them."""
         return sum(self._queue.obstacle(task) is not None for task in self.parcels)
 
+    def fault(self) -> str:
+        """What holds the belt up, in words that begin with "its"."""
+        return (self._belt.fault() or next(self._hold_ups(), ""))[:FAULT_CHARS]
+
+    def _hold_ups(self) -> Iterator[str]:
+        for task, one in self.doubts.items():
+            if one.waited_s >= self._context.handling_s + _STUCK_S or (
+                one.is_put_off and one.put_off_s >= _LONG_S
+            ):
+                yield f"its loading of {barcode_of(task)} is stuck, and waits for {name_of(one.robot)}"
+        for task, parcel in (self.parcels | {task: one.parcel for task, one in self.doubts.items()}).items():
+            if max(parcel.seen_absent_s, parcel.overtaken_s) >= _LONG_S:
+                yield f"its belt does not show {barcode_of(task)}, which is saved"
+
     def is_out_of_date(self, task: str) -> bool:
         """Its row says that it waits, but it was picked up before the station's files went back in time."""
         row = self._ledger.committed.get(task) if task in self._forgotten else None
@@ -118,7 +136,7 @@ class HandoverControl:
     def open(self, epoch: int, now: float) -> list[Label]:
         """Scans the belt, and returns the parcels that the ledger knows nothing of."""
         self._auctioneer.open(epoch, now)
-        self._loadings.on_new_epoch()
+        self._loadings.on_new_epoch(epoch)
         correct_belt_list(self._belt, self._ledger, self.doubts, self._recorder)
         labels = self._queue.open(epoch, now)
         self._forgotten = {one.task for one in self._belt.in_doubt() if self._belt.had_forgotten(one.task)}

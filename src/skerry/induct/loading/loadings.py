@@ -43,6 +43,8 @@ class Loadings:
         self._berths = berths
         self._config = config
         self._cut_off_at = -inf
+        self._epoch = 0
+        self._latest: tuple[Loading, int] | None = None  # of this epoch, with its row's call-offs before it
         self.in_doubt: dict[str, Loading] = {}
 
     @property
@@ -65,6 +67,7 @@ class Loadings:
             loading.call_off_at = now + _COMMIT_S * 2**doublings
             loading.check_at = now if now < self._cut_off_at + _NEWS_S else now + _COMMIT_S
         self._add(loading)
+        self._latest = loading, self._ledger.rows[award.task].call_offs
         return loading
 
     def take_up(self, task: str, parcel: Parcel, robot: NodeId, now: float) -> None:
@@ -80,9 +83,23 @@ class Loadings:
         stage = Stage.BOUND if resumed else Stage.LOST
         self._add(Loading(row.task, parcel, row.carrier, row.speed_m_s, stage, now))
 
-    def on_new_epoch(self) -> None:
+    def on_new_epoch(self, epoch: int) -> None:
+        if self._latest and self._epoch + 1 == self._ledger.header.evacuated_epoch == epoch - 1:
+            self._call_off_after_an_evacuation(*self._latest)
+        self._epoch, self._latest = epoch, None
         for loading in self.in_doubt.values():
             self._on(loading, Event.NEW_EPOCH)
+
+    def _call_off_after_an_evacuation(self, loading: Loading, call_offs: int) -> None:
+        """That drops a call-off which was not committed. But no other sequencer has been in office, so this
+        one still knows that the vehicle was never told to lift."""
+        row = self._ledger.rows.get(loading.task)
+        is_that_loading = row and (row.carrier, row.call_offs) == (loading.robot, call_offs)
+        if row and is_that_loading and row.open and loading.stage in (Stage.HELD, Stage.CALLED_OFF):
+            self._free_of_its_carrier(row)
+
+    def _free_of_its_carrier(self, row: Row) -> None:
+        self._ledger.write(replace(row, carrier=NOBODY, speed_m_s=0.0, call_offs=row.call_offs + 1))
 
     def on_change(self, row: Row) -> None:
         committed = self._ledger.committed.get(row.task)
@@ -158,7 +175,7 @@ class Loadings:
             self._context.recorder.count("loading_called_off")
             loading.sight = self._belt.sight(loading.task)
             self._belt.call_off(loading.task)
-            self._ledger.write(replace(row, carrier=NOBODY, speed_m_s=0.0, call_offs=row.call_offs + 1))
+            self._free_of_its_carrier(row)
 
     def _commit_carrier(self, loading: Loading, now: float) -> None:
         """Has the ledger record the robot of a loading that is held back, and then ends that wait."""
