@@ -70,3 +70,7 @@ class TrackingSite(BlindSite):
     @property
     def lifts(self):
         return sum(len(vehicle.lifted) for vehicle in self.vehicles.values())
+
+    def has_ended(self, parcel):
+        rows = self.nodes[HOME]._own.ledger.committed.values() if HOME in self.nodes else ()
+        return any(barcode_of(row.task) == parcel and not row.open for row in rows)

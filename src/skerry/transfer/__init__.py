@@ -13,6 +13,7 @@ scans, moves, diverts and senses. A site and the test bed run the same code here
     station_end    asks a vehicle to hold still, orders the lift, and follows it
     belt           an induct station's list of parcels, and its loadings
     chute          an eject station's unloadings
+    withdrawal     how a belt takes a loading from a vehicle that stays away
 
     vehicle_end    a vehicle's answers to the signals
     deck           what a vehicle carries, and which lifts it has made, in a file

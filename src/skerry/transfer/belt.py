@@ -4,8 +4,11 @@ The list is kept in a file of its own, apart from the station's disk, since repl
 If the conveyor has a scanner, a parcel counts as being there only while that sees it.
 
 A vehicle's "not moved" is never believed, since a late signal or a lie could still put the parcel aboard. So
-a loading that has been ordered stays with its vehicle until it is done. And a file, unlike a belt, can come
-back old. So a loading is held back until the station has had its ledger record the carrier. A ledger that has
+a loading that has been ordered stays with its vehicle until it is done, unless the conveyor can withdraw the
+parcel (`withdrawal.py`).
+
+A file, unlike a belt, can come back old.
+So a loading is held back until the station has had its ledger record the carrier. A ledger that has
 no mirror may be as old as the file, and no file shows whether it had one. So without a scanner, a start
 begins with a roll call of the vehicles.
 """
@@ -19,7 +22,7 @@ from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Disk, DiskError, Label, Link, NodeContext, Sight, Transfer
 from skerry.transfer.belt_order import BeltOrder
 from skerry.transfer.hardware import Conveyor, monitor_of
-from skerry.transfer.interlock import MARK, DeferStop, never_defer, unseal
+from skerry.transfer.interlock import MARK, DeferStop, MayResume, Resume, never_defer, unseal
 from skerry.transfer.roll_call import RollCaller
 from skerry.transfer.states import OrderState
 from skerry.transfer.station_end import StationEnd
@@ -62,7 +65,7 @@ class InterlockedBelt:
         self._serials = {one.label.task: one.serial for one in entries if one.hold or not one.handover}
         places = {one.label.task: one.place for one in entries if one.label.task in self._serials}
         self._line = BeltOrder(context, conveyor, places, max((entry.place for entry in entries), default=0))
-        self._gone = dict.fromkeys(one.label.task for one in entries if one.handover and not one.is_diverted)
+        self._gone = {one.label.task: one.robot for one in entries if one.handover and not one.is_diverted}
         self._diverted = dict.fromkeys(one.label.task for one in entries if one.is_diverted)
         self._doubts = {entry.label.task: entry for entry in entries if entry.hold}
         for task, entry in self._doubts.items():
@@ -102,9 +105,21 @@ class InterlockedBelt:
         if not datagram.startswith(MARK):
             return False
         self.advance(now)
-        if opened := unseal(datagram, self._context):
-            (self._roll_call or self._end).on_signal(*opened)
+        match unseal(datagram, self._context):
+            case robot, MayResume() as question:
+                self._on_may_resume(robot, question)
+            case robot, signal:
+                (self._roll_call or self._end).on_signal(robot, signal)
         return True
+
+    def _on_may_resume(self, robot: NodeId, question: MayResume) -> None:
+        """A file that lacks the parcel may be an empty one, which the ledger has yet to fill."""
+        task, order = question.task, self._end.orders.get(question.task)
+        is_ordered = self._gone.get(task) == robot and not (order and order.is_withdrawn)
+        if is_ordered and order:
+            order.stirred_at = self._end.now
+        if any(task in known for known in (self._gone, self._diverted, self._waiting)):
+            self._end.send(Resume(question.nonce, is_ordered), robot)
 
     def is_ready(self) -> bool:
         if self._roll_call and self._roll_call.is_over():
@@ -158,7 +173,7 @@ class InterlockedBelt:
             return
         if task in self._doubts:
             self._end.forget(task)
-            self._end_doubt(task)
+            self._end_doubt(task, NOBODY)
         if is_fifo and task not in self._diverted:  # it may stand at the head, and stop all others
             self._line.take_off(task, place)
 
@@ -240,6 +255,22 @@ class InterlockedBelt:
         self._end.forget(task)
         self._write({task: msgpack.encode(self._on_the_belt(label))})
 
+    def withdraw(self, task: str) -> bool:
+        order = self._end.orders.get(task)
+        if not (order and order.may_withdraw):
+            return False
+        is_safe = self._context.equipment.berths == 1 and not self.had_forgotten(task)
+        if is_safe and not order.is_withdrawn and self._end.is_abandoned(task):
+            order.is_withdrawn = True
+            self._monitor.withdraw(task)
+        if not order.is_withdrawn or self.sight(task) is Sight.UNREAD:
+            return False
+        if self._end.is_abandoned(task):
+            return True
+        order.is_withdrawn = order.may_withdraw = False  # it may have been picked at the last moment
+        self._conveyor.open(task, order.robot, "")
+        return False
+
     def resume(self, task: str, robot: NodeId) -> bool:
         label, hold = self._waiting[task], self._end.loading_hold(task, robot)
         if ordered := self._order(label, robot, hold):
@@ -260,7 +291,7 @@ class InterlockedBelt:
             self._unwritten[task] = msgpack.encode(self._on_the_belt(label))
             return False
         self._handovers += 1
-        self._gone[task], self._doubts[task] = None, entry
+        self._gone[task], self._doubts[task] = robot, entry
         self._waiting.pop(task, None)
         for old in forgotten:
             del self._gone[old]
@@ -285,14 +316,15 @@ class InterlockedBelt:
 
     def result(self, task: str) -> Transfer:
         if (result := self._end.result(task)) is Transfer.MOVED:
-            self._end_doubt(task)
+            self._end_doubt(task, self._gone[task])
         return result
 
-    def _end_doubt(self, task: str) -> None:
+    def _end_doubt(self, task: str, picker: NodeId) -> None:
+        self._gone[task] = picker
         self._conveyor.close(task)
         entry = self._doubts.pop(task)
         del self._serials[task]
-        gone = _Entry(entry.label, entry.handover, place=self._line.places.pop(task))
+        gone = _Entry(entry.label, entry.handover, picker, place=self._line.places.pop(task))
         self._write({task: msgpack.encode(gone)})
 
     def _on_the_belt(self, label: Label) -> _Entry:

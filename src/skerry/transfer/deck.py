@@ -29,6 +29,7 @@ class Deck(Struct, frozen=True):
     dropped: Label | None = None  # into a chute, until the vehicle has left that
     last_lift: str = ""  # the vehicle's, when this was written
     was_loaded: bool = False  # by the vehicle's sensor, as the last lift that a station ordered began
+    may_be_withdrawn: bool = False  # that lift
 
     @property
     def used_holds(self) -> tuple[bytes, ...]:

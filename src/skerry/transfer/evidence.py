@@ -18,6 +18,7 @@ unloaded all the same, but only a sensor can then make that a delivery: the vehi
 
 from skerry.model.ports import Sight
 from skerry.transfer.hardware import Gate, Monitor
+from skerry.transfer.states import OrderState
 
 # By whether the parcel waits, and whether it has passed.
 _SIGHTS: dict[tuple[bool | None, bool | None], Sight] = {
@@ -37,6 +38,13 @@ def sight_at(gate: Gate, monitor: Monitor, task: str, *, loading: bool) -> Sight
     if not monitor.is_ready_for(task):
         return Sight.UNREAD
     return _SIGHTS[monitor.is_waiting(task) if loading else None, has_passed]
+
+
+def shows_no_pick(sight: Sight, state: OrderState) -> bool:
+    """Of a loading that has been ordered. A gate's sensor may miss a parcel, so it alone is not enough."""
+    if state is OrderState.LAPSED:
+        return sight in (Sight.WAITING, Sight.ABSENT)
+    return state in (OrderState.ORDERED, OrderState.LIFTING) and sight is Sight.WAITING
 
 
 def takes_the_vehicles_word(gate: Gate, task: str, sight: Sight) -> bool:

@@ -75,6 +75,9 @@ class GatedConveyor(Monitor):
     def withdraws(self) -> bool:
         return self._monitor.withdraws()
 
+    def withdraw(self, task: str) -> None:
+        self._monitor.withdraw(task)
+
     def fault(self) -> str:
         return self._monitor.fault()
 

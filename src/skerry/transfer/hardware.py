@@ -86,8 +86,11 @@ class Monitor:
         return False
 
     def withdraws(self) -> bool:
-        """Whether a pick that is made after `close` certainly finds none."""
+        """Whether it can tell that a parcel waits, and can keep it from every vehicle."""
         return False
+
+    def withdraw(self, task: str) -> None:
+        """Like `close`, but it goes on watching the parcel. It `is_ready_for` it again once that is done."""
 
     def backlog(self) -> int:
         """How many diversions it has yet to make."""

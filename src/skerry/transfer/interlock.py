@@ -23,6 +23,7 @@ speaks only of holds that are on its disk, so one that has lost that is silent, 
 parcel still waits on the belt. A loading's hold is named by the station, after the task and the robot, so
 that it can still ask about it if it loses its own record.
 The name needs the station's secret, so a robot can't claim a hold that it was never asked for.
+Only a belt that sees the parcel can take a loading from its vehicle (`withdrawal.py`).
 
 A recorded signal is worth nothing. The vehicle's answers repeat the station's random *nonce*, and the
 station gets or renews a hold only with a *ticket*, a random number that the vehicle accepts once.
@@ -94,6 +95,7 @@ class Go(Struct, frozen=True, tag=True, array_like=True):
     begun: bool = False  # the vehicle has once said `Begun`
     is_waiting: bool = False  # it has lately told of no lift, and a sensor sees the parcel on the belt
     may_begin: bool = True  # otherwise it only asks what became of the hold
+    may_withdraw: bool = False  # so a pick that is interrupted goes on only after a `MayResume`
 
 
 class Begun(Struct, frozen=True, tag=True, array_like=True):
@@ -109,6 +111,18 @@ class Ended(Struct, frozen=True, tag=True, array_like=True):
     was_loaded: bool = False  # its own sensor showed a load as its last lift began
 
 
+class MayResume(Struct, frozen=True, tag=True, array_like=True):
+    """The only signal that a vehicle begins: is the pick that it had begun still ordered?"""
+
+    nonce: bytes
+    task: str
+
+
+class Resume(Struct, frozen=True, tag=True, array_like=True):
+    nonce: bytes
+    is_ordered: bool
+
+
 class RollCall(Struct, frozen=True, tag=True, array_like=True):
     """To every vehicle, wherever it is: which holds has it used?"""
 
@@ -120,7 +134,7 @@ class Used(Struct, frozen=True, tag=True, array_like=True):
     holds: tuple[bytes, ...]
 
 
-Signal = Ask | Ticket | Held | Confirm | Confirmed | Go | Begun | Ended | RollCall | Used
+Signal = Ask | Ticket | Held | Confirm | Confirmed | Go | Begun | Ended | MayResume | Resume | RollCall | Used
 
 _DECODER: msgpack.Decoder[Signal] = msgpack.Decoder(Signal)
 

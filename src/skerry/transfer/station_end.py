@@ -14,9 +14,9 @@ from math import inf
 from msgspec.structs import replace
 
 from skerry.model.node_names import Kind, NodeId, kind_of
-from skerry.model.ports import Label, Link, NodeContext, Sight, Transfer
+from skerry.model.ports import LIFT_PATIENCE_S, Label, Link, NodeContext, Sight, Transfer
 from skerry.transfer.dock_delays import DockDelays
-from skerry.transfer.evidence import sight_at, takes_the_vehicles_word
+from skerry.transfer.evidence import shows_no_pick, sight_at, takes_the_vehicles_word
 from skerry.transfer.hardware import SLIDE_S, Gate, monitor_of
 from skerry.transfer.interlock import (
     ANSWER_S,
@@ -35,6 +35,7 @@ from skerry.transfer.interlock import (
     seal,
 )
 from skerry.transfer.states import ASK_TRANSITIONS, ORDER_TRANSITIONS, AskState, Event, OrderState
+from skerry.transfer.withdrawal import QUIET_S
 
 _ROUND_TRIP_S = 2.0  # a `Held` that is older may be of a hold that is about to end
 _REPEAT_S = 0.025
@@ -63,11 +64,14 @@ class _Order:
     urgent_until: float = -inf  # the vehicle may be holding still for this `Go`
     expected_until: float = -inf  # it has lately said that it will come
     lifted_by: float = inf  # a lift that goes well is over by then
+    stirred_at: float = -inf  # the last sign that the vehicle may be about to lift
     said_begun_at: float = -inf  # most lately
     said_moved_at: float = inf
     calls_back: bool = True  # otherwise its `Go` has no ticket, and so renews no hold
     was_unsensed: bool = False  # at the first `Go`, the gate had not seen the parcel pass
     is_refuted: bool = False  # nor had it long after the vehicle's "moved", which no longer counts
+    may_withdraw: bool = False
+    is_withdrawn: bool = False
     needs_a_sensor: bool = False  # nothing has shown that the vehicle has anything to drop
 
     @property
@@ -135,7 +139,8 @@ class StationEnd:
         self, task: str, robot: NodeId, hold: bytes, deck: Label | None, *, needs_a_sensor: bool = False
     ) -> None:
         """Takes up an order. It is `result` that sends the `Go`."""
-        self.orders[task] = _Order(robot, Go(self.nonce(), hold, deck, task), needs_a_sensor=needs_a_sensor)
+        go = Go(self.nonce(), hold, deck, task, may_withdraw=deck is not None and self._monitor.withdraws())
+        self.orders[task] = _Order(robot, go, may_withdraw=go.may_withdraw, needs_a_sensor=needs_a_sensor)
 
     def forget(self, task: str) -> None:
         self.orders.pop(task, None)
@@ -155,6 +160,14 @@ class StationEnd:
         if (order := self.orders.get(task)) is None:
             return False
         return (order.state is OrderState.MOVED or not order.go.begun) and self._is_seen_waiting(task, order)
+
+    def is_abandoned(self, task: str) -> bool:
+        """Its vehicle has long given no sign of a lift, and the sensors show that it has made none."""
+        order = self.orders[task]
+        lift_s = self._context.handling_s + LIFT_PATIENCE_S * (order.state is OrderState.LIFTING)
+        return self.now >= order.stirred_at + QUIET_S + lift_s and shows_no_pick(
+            self.sight(task), order.state
+        )
 
     def _is_seen_waiting(self, task: str, order: _Order) -> bool:
         """By a sensor that has had time to show whatever lift the vehicle has told of."""
@@ -224,6 +237,7 @@ class StationEnd:
     def _start(self, task: str, order: _Order) -> None:
         order.was_unsensed = self.sight(task) is not Sight.PASSED
         order.urgent_until, order.lifted_by = self.now + HOLD_S, self.now + self._context.handling_s
+        order.stirred_at = self.now
         order.note(Event.GO_SENT)
         self._send_go(order)
         self._defer_stop(0.0)
@@ -232,9 +246,12 @@ class StationEnd:
         is_urgent = order.calls_back and self.now < order.urgent_until
         order.due = self.now + (_REPEAT_S if is_urgent else _REMIND_S)
         task = order.go.task
-        may_begin = self.sight(task).allows_a_lift
+        may_begin = self._may_begin(order)
         go = replace(order.go, is_waiting=self._is_seen_waiting(task, order), may_begin=may_begin)
         self.send(go if order.calls_back and may_begin else replace(go, ticket=b""), order.robot)
+
+    def _may_begin(self, order: _Order) -> bool:
+        return self.sight(order.go.task).allows_a_lift and not order.is_withdrawn
 
     def _has_moved(self, task: str, order: _Order) -> bool:
         """A parcel that had passed before this order may have left with another vehicle."""
@@ -273,7 +290,8 @@ class StationEnd:
             case Begun():
                 order.note(Event.BEGUN)
                 order.go, order.urgent_until = replace(order.go, begun=True), -inf
-                order.said_begun_at, order.due = self.now, self.now + _REMIND_S
+                order.said_begun_at = order.stirred_at = self.now
+                order.due = self.now + _REMIND_S
                 if answer.needs_a_berth:
                     order.expected_until = self.now + HOLD_S
             case Ended(moved=True):
@@ -286,3 +304,5 @@ class StationEnd:
                 order.go = replace(order.go, nonce=self.nonce(), ticket=answer.ticket)
                 order.expected_until = self.now + HOLD_S if answer.will_come else -inf
                 order.urgent_until = self.now + HOLD_S if answer.ticket else -inf
+                if answer.ticket and order.calls_back and self._may_begin(order):
+                    order.stirred_at = self.now

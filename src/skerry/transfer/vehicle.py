@@ -32,6 +32,7 @@ from skerry.transfer.deck import DeckFile
 from skerry.transfer.hardware import Chassis, FaultFinder, Lift, Pose, RouteFollower
 from skerry.transfer.interlock import MARK, DeferStop, never_defer
 from skerry.transfer.vehicle_end import VehicleEnd
+from skerry.transfer.withdrawal import PAUSE_S
 
 _REPORT_S = 0.9  # of its headway; a chassis that speaks once a second must not be just too early
 _WATCH_LIFT_S = 1.0  # a longer gap between two steps was a pause, in which the lift was not tried
@@ -63,7 +64,7 @@ class ChassisVehicle:
         unused_holds = set() if unused_holds is None else unused_holds
         self.end = VehicleEnd(context, self._file, dock, defer_stop, unused_holds, bench=bench)
         self._inherits_lift = self._file.deck.lift is not None
-        self._first_heard_at = inf
+        self._first_heard_at, self._stepped_at = inf, -inf
         self._tried: Lift | None = None  # the lift of the last step
         self._pursued_at = self._lifting_s = 0.0  # for how long that has been tried
         self._goal: Cell | None = None
@@ -122,6 +123,8 @@ class ChassisVehicle:
         if not datagram.startswith(MARK):
             return False
         self.end.advance(now)
+        if self._file.deck.lift is None:  # a pause before a lift does not interrupt it
+            self._stepped_at = now
         self.end.on_signal(datagram)
         self.wake()
         return True
@@ -131,14 +134,17 @@ class ChassisVehicle:
         end.advance(now)
         file.retry_if_due()
         is_first, lift = end.pose is None, file.deck.lift
-        self.due_at = inf
-        pose = self._pursue(now)
+        if now >= self._stepped_at + PAUSE_S:
+            end.on_interrupted()
+        self.due_at, self._stepped_at, ask_at = inf, now, end.ask_to_resume()
+        is_asking = not is_first and end.recheck is not None and end.recheck.expects_an_answer(now)
+        pose = None if is_asking else self._pursue(now)
         states = _NO_STATES if pose is None else self._report(pose, now, is_first=is_first)
         if file.is_timing_a_commit or file.deck.lift != lift:
             self.due_at = now
         elif lift:
             self.due_at = min(self.due_at, now + _WATCH_LIFT_S)
-        self.due_at = min(self.due_at, end.hold.until if end.hold else inf, file.retry_at or inf)
+        self.due_at = min(self.due_at, end.hold.until if end.hold else inf, file.retry_at or inf, ask_at)
         return states
 
     def _head_for(self, goal: Cell | None) -> None:
@@ -222,7 +228,8 @@ class ChassisVehicle:
         end, deck = self.end, self._file.deck
         # A lift from before a restart waits until the deck has been checked, and the robot has seen it once.
         is_first, lift = end.pose is None, deck.lift
-        stops = lift is not None and (self._inherits_lift or end.jammed or self._has_lost_its_belt(lift))
+        is_held_up = self._inherits_lift or end.jammed or end.recheck is not None
+        stops = lift is not None and (is_held_up or self._has_lost_its_belt(lift))
         hold = end.hold if self._recalled_to(end.pose) is None else None
         goal = end.berth_for(hold) if hold else self._goal
         if self._follower and self._route and goal is not None and not (lift or hold):
@@ -250,6 +257,12 @@ class ChassisVehicle:
         elif lift and self._has_lost_its_belt(lift):
             if pose.done:  # it has come to rest
                 self._salvage(pose, knows_every_lift=True)
+        elif lift and end.recheck:
+            if pose.loaded:  # the pick was made
+                end.recheck, self.due_at = None, now
+            elif pose.done and end.recheck.has_failed(now):
+                self._context.recorder.count("pick_abandoned")
+                self._file.note(deck_checks.undone(deck, lift, pose))
         elif lift:
             self._follow(lift, pose, min(now - self._pursued_at, _WATCH_LIFT_S))
         elif pose.done and not hold:

@@ -18,8 +18,10 @@ from collections.abc import Callable
 from math import inf
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from skerry.model.floor import Cell
-from skerry.model.node_names import Kind, NodeId, kind_of, name_of
+from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
 from skerry.model.ports import Datagram, Docking, Label, Link, NodeContext
 from skerry.transfer.deck import Deck, DeckFile
 from skerry.transfer.deck_checks import sensor_agrees
@@ -35,6 +37,8 @@ from skerry.transfer.interlock import (
     Ended,
     Go,
     Held,
+    MayResume,
+    Resume,
     RollCall,
     Signal,
     Ticket,
@@ -42,6 +46,7 @@ from skerry.transfer.interlock import (
     seal,
     unseal,
 )
+from skerry.transfer.withdrawal import Recheck
 
 
 class Hold(NamedTuple):
@@ -82,6 +87,7 @@ class VehicleEnd:
         self.jammed = False  # a lift has been given up, so a person has to look, and restart the robot
         self.stays_away = False  # its robot is drained
         self.hold: Hold | None = None  # while it is in force
+        self.recheck: Recheck | None = None  # while an interrupted pick may not go on
         deck = file.deck
         # This may have left the deck since the file was written. A drop that has begun there always ends.
         drops = deck.lift is not None and deck.lift.action == "drop"
@@ -148,6 +154,11 @@ class VehicleEnd:
                 return Used(signal.nonce, self._file.deck.used_holds)
             case Confirm() if self._confirms(signal.hold):
                 return Confirmed(signal.nonce)
+            case Resume() if self.recheck and self.recheck.nonce == signal.nonce:
+                if signal.is_ordered:
+                    self.recheck = None
+                else:
+                    self.recheck.is_denied = True
             case Ask() if is_here and signal.robot == self._context.me:
                 return self._on_ask(signal)
             case Go():
@@ -155,6 +166,22 @@ class VehicleEnd:
                     self._on_go(signal)
                 return self._account_for(signal, station)
         return None
+
+    def on_interrupted(self) -> None:
+        """The robot has started, or has been paused."""
+        deck = self._file.deck
+        if deck.lift and deck.lift.action == "pick" and deck.may_be_withdrawn:
+            self.recheck = Recheck(self.random_name(), self._now)
+
+    def ask_to_resume(self) -> float:
+        """If that is due. Says when to be called again."""
+        if (lift := self._file.deck.lift) is None:
+            self.recheck = None
+        elif self.recheck and self.recheck.is_due(self._now):
+            station = id_of(lift.station)
+            if sealed := seal(MayResume(self.recheck.nonce, lift.task), self._context, station):
+                self._dock.send(station, sealed)
+        return self.recheck.due if self.recheck else inf
 
     def on_lift_ended(self) -> None:
         follower, self._follower = self._follower, None
@@ -225,7 +252,8 @@ class VehicleEnd:
             label = go.deck if loading else deck.label
             lift = Lift(hold.id.hex(), "pick" if loading else "drop", cell, name_of(hold.station), hold.task)
             holds = tuple((one, begun or one == hold.id) for one, begun in deck.holds)
-            self.begin(Deck(label, lift, cell, None, holds, deck.load_id, was_loaded=bool(pose.loaded)))
+            lifting = Deck(label, lift, cell, None, holds, deck.load_id)
+            self.begin(replace(lifting, was_loaded=bool(pose.loaded), may_be_withdrawn=go.may_withdraw))
 
     def _account_for(self, go: Go, sender: NodeId) -> Begun | Ended | None:
         """What became of a hold. It starts no lift, so it may be asked wherever the vehicle is."""

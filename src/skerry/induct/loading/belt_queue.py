@@ -24,7 +24,7 @@ from skerry.induct.chutes.states import ChuteStates
 from skerry.induct.config import InductConfig
 from skerry.induct.loading.belt_list import forgotten_diversions, has_ended_on_the_belt
 from skerry.induct.loading.berths import Berths
-from skerry.induct.loading.loading import Loading, Stage
+from skerry.induct.loading.loading import Loading
 from skerry.induct.loading.loadings import Loadings
 from skerry.induct.loading.parcel import Offer, Parcel
 from skerry.induct.loading.ranking import Ranking
@@ -230,7 +230,7 @@ class BeltQueue:
 
     def put_back(self, loading: Loading, now: float) -> None:
         """The next loading would wait for its carrier to be committed, and so for this call-off to be."""
-        assert loading.stage is Stage.CALLED_OFF, "the parcel may have left"
+        assert loading.has_freed_its_parcel, "the parcel may have left"
         self.parcels[loading.task], self.called_off = loading.parcel, loading.task
         loading.parcel.on_called_off(loading.sight)
         if loading.sight.lacks_the_parcel:

@@ -6,10 +6,11 @@ accepts the order to load, it belongs to that loading (`loading.py`), which ends
 
     moved        the row gets its pickup, and the robot its token
     called off   the parcel goes back into the queue
+    withdrawn    likewise
     overtaken    the row has ended, or the parcel has turned up at an eject station
 
 No parcel is handed over twice, since it leaves the queue in the same step in which its loading is ordered,
-and comes back only if the vehicle has never been told to lift it.
+and comes back only if the vehicle has never been told to lift it, or the belt has withdrawn it unpicked.
 """
 
 from collections.abc import Iterator
@@ -303,7 +304,7 @@ class HandoverControl:
         self._loadings.follow(loading, now, is_excused=halted or is_cut_off)
         if loading.stage is Stage.MOVED:
             self._record_pickup(loading)
-        elif loading.stage is Stage.CALLED_OFF:
+        elif loading.has_freed_its_parcel:
             self._queue.put_back(loading, now)
 
     def _record_pickup(self, loading: Loading) -> None:

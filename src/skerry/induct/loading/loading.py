@@ -1,13 +1,13 @@
 """The stages of one *loading*, which is the move of a parcel from the belt onto a robot.
 
-A loading begins when the belt is ordered to make it, and is *in doubt* until it reaches one of the last three
+A loading begins when the belt is ordered to make it, and is *in doubt* until it reaches one of the last four
 stages. The belt holds it back until the ledger has committed its robot as the parcel's *carrier*. So a
 parcel whose row has no carrier has not left, whatever an old scan or a second copy of the station says.
 
 If that commit takes long, the robot moves on, and may be drained or switched off. So the station *calls the
 loading off*, which frees the row of its carrier. Only the sequencer that ordered it may do so, and only while
 it still holds it back: nobody else knows that the vehicle has not been told to lift. That is the difference
-between `HELD` and `BOUND`.
+between `HELD` and `BOUND`. Later, only the belt can free the parcel (`transfer/withdrawal.py`).
 
 `TRANSITIONS` has every change that is allowed. `loadings.py` finds out which event has happened.
 """
@@ -30,11 +30,13 @@ class Stage(Enum):
 
     MOVED = auto()
     CALLED_OFF = auto()
+    WITHDRAWN = auto()  # like a call-off, but by the belt's evidence
     OVERTAKEN = auto()  # the ledger has learned of a pickup or an outcome before the belt could tell
 
 
 class Event(Enum):
     BELT_HAS_MOVED_IT = auto()
+    BELT_HAS_WITHDRAWN_IT = auto()
     CARRIER_COMMITTED = auto()
     MAY_HAVE_LEFT = auto()  # the ledger has another carrier, or has pruned the row that would say
     TOO_LATE = auto()  # the commit is slow, the robot is drained or silent, or the belt lacks the parcel
@@ -58,6 +60,7 @@ TRANSITIONS: Mapping[Stage, Mapping[Event, Stage]] = {
     },
     Stage.LIFTING: {
         Event.BELT_HAS_MOVED_IT: Stage.MOVED,
+        Event.BELT_HAS_WITHDRAWN_IT: Stage.WITHDRAWN,
         Event.NEW_EPOCH: Stage.LIFTING,
         Event.ROW_SETTLED: Stage.OVERTAKEN,
     },
@@ -93,6 +96,10 @@ class Loading:
     @property
     def is_in_doubt(self) -> bool:
         return self.stage in TRANSITIONS
+
+    @property
+    def has_freed_its_parcel(self) -> bool:
+        return self.stage in (Stage.CALLED_OFF, Stage.WITHDRAWN)
 
     @property
     def waits_for_ledger(self) -> bool:

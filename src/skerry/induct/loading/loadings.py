@@ -113,7 +113,7 @@ class Loadings:
         """Takes a loading as far as it can go now. `is_excused`: the vehicle's silence is not its fault."""
         gap_s, loading.asked_at = min(now - loading.asked_at, _LONGEST_POLL_S), now
         if loading.stage is Stage.HELD and now >= loading.call_off_at:
-            self._call_off(loading)
+            self._call_off(loading, Event.TOO_LATE)
         if loading.waits_for_ledger:
             self._commit_carrier(loading, now)
         if loading.waits_for_ledger or not loading.is_in_doubt:
@@ -124,11 +124,19 @@ class Loadings:
             self._on(loading, Event.BELT_HAS_MOVED_IT)
         elif result is Transfer.REFUTED:  # its robot must not get as far as a permit
             loading.waited_s = inf
+        elif not is_excused and self._may_withdraw(loading) and self._belt.withdraw(loading.task):
+            self._context.recorder.count("loading_withdrawn")
+            self._call_off(loading, Event.BELT_HAS_WITHDRAWN_IT)
         else:
             if result is Transfer.UNSEEN:
                 self._note_unseen(loading.task)
             self._count_doubt(loading, gap_s, is_put_off=is_excused or loading.is_put_off)
             self._allow_for_a_late_lift(loading)
+
+    def _may_withdraw(self, loading: Loading) -> bool:
+        ledger, row = self._ledger, self._ledger.rows.get(loading.task)
+        is_untouched = row is not None and row.open and not (row.void or row.permits)
+        return is_untouched and loading.stage is Stage.LIFTING and ledger.in_touch and not ledger.disk_failing
 
     def _note_unseen(self, task: str) -> None:
         """In the ledger, since a mirror may be the one that permits its unloading."""
@@ -168,10 +176,10 @@ class Loadings:
         else:
             loading.waited_s += gap_s
 
-    def _call_off(self, loading: Loading) -> None:
+    def _call_off(self, loading: Loading, why: Event) -> None:
         row = self._ledger.rows.get(loading.task)
         if row and not row.picked and row.carrier == loading.robot:
-            self._on(loading, Event.TOO_LATE)
+            self._on(loading, why)
             self._context.recorder.count("loading_called_off")
             loading.sight = self._belt.sight(loading.task)
             self._belt.call_off(loading.task)

@@ -1,0 +1,49 @@
+"""How a loading that has been ordered is taken from a vehicle that stays away, so that its belt can go on.
+
+It needs a belt that sees the parcel wait, and can *withdraw* it: a pick then finds nothing. The old vehicle
+may have begun its pick unheard, and may finish it at any time. Three rules keep the parcel from it:
+
+    read again   the parcel is offered anew only if the belt shows it unpicked after the withdrawal
+    one berth    a vehicle that lifts with no robot stands in the berth, so no other is presented a parcel
+    ask first    a robot that has restarted or been paused goes on with a pick only if its station agrees
+
+tests/transfer/test_withdrawal_model.py shows that each is needed. `belt.py` keeps the first two, and this is
+the vehicle's part of the third.
+"""
+
+from dataclasses import dataclass
+from math import inf
+
+from skerry.model.ports import LIFT_PATIENCE_S
+from skerry.transfer.interlock import ANSWER_S, HOLD_S
+
+PAUSE_S = 5.0
+"""A robot that has made no step for so long has been paused."""
+
+QUIET_S = 2 * HOLD_S + PAUSE_S + 2.0
+"""A station waits for so long, and for one lift, after the last sign that the vehicle may be about to lift.
+That outlasts a ticket, the hold that it renews, and a pause that goes unnoticed."""
+
+_PROMPT_S = 1.0
+
+
+@dataclass(slots=True)
+class Recheck:
+    """A vehicle's question whether the pick that it had begun is still ordered."""
+
+    nonce: bytes
+    since: float
+    due: float = -inf
+    is_denied: bool = False
+
+    def is_due(self, now: float) -> bool:
+        if is_due := now >= self.due:
+            self.due = now + ANSWER_S
+        return is_due
+
+    def expects_an_answer(self, now: float) -> bool:
+        """Until then the lift is not cancelled, since a vehicle may forget what came of one that is."""
+        return not self.is_denied and now < self.since + _PROMPT_S
+
+    def has_failed(self, now: float) -> bool:
+        return self.is_denied or now >= self.since + LIFT_PATIENCE_S
