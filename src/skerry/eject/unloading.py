@@ -102,10 +102,12 @@ class Unloading:
             return
         visit = self.visits[robot]
         if isinstance(answer, wired.SendOn):
-            self._send_on(robot, said.Directions(visit.label.task, answer.chute, True, visit.is_blocked), now)
+            way = said.Directions(visit.label.task, answer.chute, True, visit.is_blocked, answer.must_wait)
+            self._send_on(robot, way, now)
         elif not answer.granted:
             self._turn_away(robot, visit.label, "voided_token" if answer.void else "uncleared_parcel", now)
         elif self._condition.knows_drain and not visit.is_blocked:
+            visit.needs_a_sensor |= answer.needs_a_sensor
             self._on_granted(visit, now)
 
     def give_up_permits(self, label: Label, now: float) -> None:
@@ -256,15 +258,15 @@ class Unloading:
             return
         if visit.withdrawn:
             visit.patience_s = 2 * (now - visit.asked_at)  # or a slow ledger would have nothing unloaded
-            self.requests += 1
-            visit.ask_anew(self.requests)
+            self._ask_anew(visit, now)
         else:
             visit.permitted = True
 
     def _take(self, robot: NodeId, label: Label, now: float) -> bool:
         assert self.visits[robot].permitted, "no parcel is unloaded without a permit"
         assert not self._condition.is_blocked, "nor at a chute that is full or drained"
-        if self._receipts.full or not self._make_room_for_doubt() or not self._chute.take(label.task, robot):
+        has_room = not self._receipts.full and self._make_room_for_doubt()
+        if not (has_room and self._chute.take(label.task, robot, self.visits[robot].needs_a_sensor)):
             if not self._chute.awaits_answer(robot):
                 self._recorder.count("chute_refused")
             return False

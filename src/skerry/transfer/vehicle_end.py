@@ -3,7 +3,8 @@
 What it answers to a `Go` follows from the deck's file, and so outlasts a restart:
 
     the hold is         the answer is
-    not in the file     none: the file may be old or empty
+    not in the file     none, since the file may be old or empty. But if the belt sees the parcel wait, the
+                        hold can't have been used, and counts as lapsed
     unused, in force    the lift is written down and starts, if the vehicle stands in the berth; `Begun`
     unused, lapsed      `Ended`, not moved. With a fresh ticket the hold is renewed, and the vehicle returns,
                         but not for a pick if it is drained
@@ -17,8 +18,10 @@ from collections.abc import Callable
 from math import inf
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from skerry.model.floor import Cell
-from skerry.model.node_names import Kind, NodeId, kind_of, name_of
+from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
 from skerry.model.ports import Datagram, Docking, Label, Link, NodeContext
 from skerry.transfer.deck import Deck, DeckFile
 from skerry.transfer.deck_checks import sensor_agrees
@@ -34,6 +37,8 @@ from skerry.transfer.interlock import (
     Ended,
     Go,
     Held,
+    MayResume,
+    Resume,
     RollCall,
     Signal,
     Ticket,
@@ -41,6 +46,7 @@ from skerry.transfer.interlock import (
     seal,
     unseal,
 )
+from skerry.transfer.withdrawal import Recheck
 
 
 class Hold(NamedTuple):
@@ -81,6 +87,7 @@ class VehicleEnd:
         self.jammed = False  # a lift has been given up, so a person has to look, and restart the robot
         self.stays_away = False  # its robot is drained
         self.hold: Hold | None = None  # while it is in force
+        self.recheck: Recheck | None = None  # while an interrupted pick may not go on
         deck = file.deck
         # This may have left the deck since the file was written. A drop that has begun there always ends.
         drops = deck.lift is not None and deck.lift.action == "drop"
@@ -147,18 +154,39 @@ class VehicleEnd:
                 return Used(signal.nonce, self._file.deck.used_holds)
             case Confirm() if self._confirms(signal.hold):
                 return Confirmed(signal.nonce)
+            case Resume() if self.recheck and self.recheck.nonce == signal.nonce:
+                if signal.is_ordered:
+                    self.recheck = None
+                else:
+                    self.recheck.is_denied = True
             case Ask() if is_here and signal.robot == self._context.me:
                 return self._on_ask(signal)
             case Go():
-                if is_here:
+                if is_here and signal.may_begin:
                     self._on_go(signal)
                 return self._account_for(signal, station)
         return None
 
+    def on_interrupted(self) -> None:
+        """The robot has started, or has been paused."""
+        deck = self._file.deck
+        if deck.lift and deck.lift.action == "pick" and deck.may_be_withdrawn:
+            self.recheck = Recheck(self.random_name(), self._now)
+
+    def ask_to_resume(self) -> float:
+        """If that is due. Says when to be called again."""
+        if (lift := self._file.deck.lift) is None:
+            self.recheck = None
+        elif self.recheck and self.recheck.is_due(self._now):
+            station = id_of(lift.station)
+            if sealed := seal(MayResume(self.recheck.nonce, lift.task), self._context, station):
+                self._dock.send(station, sealed)
+        return self.recheck.due if self.recheck else inf
+
     def on_lift_ended(self) -> None:
         follower, self._follower = self._follower, None
         if follower and follower.go.hold in self._file.deck.used_holds:
-            follower.tell(Ended(follower.go.nonce, True))
+            follower.tell(self._moved(follower.go))
 
     def begin(self, deck: Deck) -> None:
         """Starts the deck's lift, once that is on the disk. It ends the hold, whatever that was for."""
@@ -224,17 +252,22 @@ class VehicleEnd:
             label = go.deck if loading else deck.label
             lift = Lift(hold.id.hex(), "pick" if loading else "drop", cell, name_of(hold.station), hold.task)
             holds = tuple((one, begun or one == hold.id) for one, begun in deck.holds)
-            self.begin(Deck(label, lift, cell, None, holds, deck.load_id))
+            lifting = Deck(label, lift, cell, None, holds, deck.load_id)
+            self.begin(replace(lifting, was_loaded=bool(pose.loaded), may_be_withdrawn=go.may_withdraw))
 
     def _account_for(self, go: Go, sender: NodeId) -> Begun | Ended | None:
         """What became of a hold. It starts no lift, so it may be asked wherever the vehicle is."""
         deck, pose = self._file.deck, self.pose
-        if pose is None or (begun := dict(deck.holds).get(go.hold)) is None:  # its disk is old or empty
+        begun = dict(deck.holds).get(go.hold)
+        if pose is None or (begun is None and not go.is_waiting):  # its disk is old or empty
             return None
         if begun:
-            return Begun(go.nonce) if deck.lift and deck.lift.id == go.hold.hex() else Ended(go.nonce, True)
-        may_be_used = (go.deck or self._bench) and go.hold in self._inherited and not go.is_waiting
-        if pose.loaded is None and (go.begun or may_be_used):
+            is_lifting = deck.lift and deck.lift.id == go.hold.hex()
+            return (
+                Begun(go.nonce, pose.docking is Docking.WAITING_FOR_BERTH) if is_lifting else self._moved(go)
+            )
+        may_be_used = (go.deck or self._bench) and go.hold in self._inherited
+        if pose.loaded is None and (go.begun or may_be_used) and not go.is_waiting:
             return None  # its disk may be old, and no sensor shows that the lift is still to be done
         if go.deck and self.stays_away:
             return Ended(go.nonce, False)
@@ -243,12 +276,21 @@ class VehicleEnd:
         is_able = self.can_lift and (deck.lift is not None or sensor_agrees(deck, pose))
         will_come = is_able and pose.charge > 0
         if self._fits(station, go.task, loading=bool(go.deck)) and is_free and is_able:
-            if self._redeem(go.ticket):
+            if self._redeem(go.ticket) and (begun is not None or self._take_up(go.hold)):
                 self.hold = Hold(
                     go.hold, go.nonce, station, go.task, self._now + HOLD_S, self._berth(station)
                 )
             return Ended(go.nonce, False, self._ticket, will_come)
         return Ended(go.nonce, False, will_come=will_come)
+
+    def _moved(self, go: Go) -> Ended:
+        return Ended(go.nonce, True, was_loaded=self._file.deck.was_loaded)
+
+    def _take_up(self, hold: bytes) -> bool:
+        """Writes down a hold that the file has lost. Only the belt's word shows that it is unused."""
+        self._inherited.add(hold)
+        self._is_hold_new = True
+        return self._file.write(self._file.deck.with_hold(hold))
 
     def berth_for(self, hold: Hold) -> Cell:
         """A solid vehicle that comes back may get another berth than it had."""

@@ -6,12 +6,14 @@ accepts the order to load, it belongs to that loading (`loading.py`), which ends
 
     moved        the row gets its pickup, and the robot its token
     called off   the parcel goes back into the queue
+    withdrawn    likewise
     overtaken    the row has ended, or the parcel has turned up at an eject station
 
 No parcel is handed over twice, since it leaves the queue in the same step in which its loading is ordered,
-and comes back only if the vehicle has never been told to lift it.
+and comes back only if the vehicle has never been told to lift it, or the belt has withdrawn it unpicked.
 """
 
+from collections.abc import Iterator
 from math import inf
 
 from msgspec.structs import replace
@@ -29,14 +31,17 @@ from skerry.induct.loading.parcel import Parcel
 from skerry.induct.service.robot_drains import ASK_AGAIN_S, RobotDrains
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import OutcomeKind
-from skerry.model.node_names import NOBODY, NodeId
-from skerry.model.ports import TRANSFER_POLL_S, Belt, Label, NodeContext
+from skerry.model.node_names import NOBODY, NodeId, name_of
+from skerry.model.ports import FAULT_CHARS, TRANSFER_POLL_S, Belt, Label, NodeContext
 from skerry.model.strategy import Auctioneer
+from skerry.model.task_id import barcode_of
 from skerry.net.dock import Dock, Grant
 
 _RETRY_S = 0.01
 _IDLE_S = 30.0
 _UNWATCHED_S = 3.0
+_STUCK_S = 10.0  # a loading that is this late is named as a fault
+_LONG_S = 60.0  # and so is a wait for a vehicle that is to come back, or for a parcel
 
 
 class HandoverControl:
@@ -70,11 +75,11 @@ class HandoverControl:
         self._pairing = Pairing(context, auctioneer, self._queue, self._head, loadings.in_doubt)
         self.needs_another_robot = self._pairing.needs_another_robot
         self._forgotten: set[str] = set()  # tasks whose pickup the belt's record has been found to lack
-        self.parcels = self._queue.parcels
+        self.parcels, self.awaits_diversion = self._queue.parcels, self._queue.awaits_diversion
         self.doubts = loadings.in_doubt
         self.robots = berths.robots
-        self.still_has, self.fault = belt.still_has, belt.fault
-        self.may_be_picked_in_vain = belt.may_be_picked_in_vain
+        self.still_has = belt.still_has
+        self.may_be_picked_in_vain, self.is_unseen = belt.may_be_picked_in_vain, belt.is_unseen
         self.undecided = False  # a berth is free, with robots and parcels, but the auctioneer named no pair
         self.hears_of_a_stop = False  # from a robot that need not be at any dock
         self.on_the_wire = True  # some station has been heard lately
@@ -103,6 +108,20 @@ class HandoverControl:
         """How many parcels have no chute that can take them."""
         return sum(self._queue.obstacle(task) is not None for task in self.parcels)
 
+    def fault(self) -> str:
+        """What holds the belt up, in words that begin with "its"."""
+        return (self._belt.fault() or next(self._hold_ups(), ""))[:FAULT_CHARS]
+
+    def _hold_ups(self) -> Iterator[str]:
+        for task, one in self.doubts.items():
+            if one.waited_s >= self._context.handling_s + _STUCK_S or (
+                one.is_put_off and one.put_off_s >= _LONG_S
+            ):
+                yield f"its loading of {barcode_of(task)} is stuck, and waits for {name_of(one.robot)}"
+        for task, parcel in (self.parcels | {task: one.parcel for task, one in self.doubts.items()}).items():
+            if max(parcel.seen_absent_s, parcel.overtaken_s) >= _LONG_S:
+                yield f"its belt does not show {barcode_of(task)}, which is saved"
+
     def is_out_of_date(self, task: str) -> bool:
         """Its row says that it waits, but it was picked up before the station's files went back in time."""
         row = self._ledger.committed.get(task) if task in self._forgotten else None
@@ -118,7 +137,7 @@ class HandoverControl:
     def open(self, epoch: int, now: float) -> list[Label]:
         """Scans the belt, and returns the parcels that the ledger knows nothing of."""
         self._auctioneer.open(epoch, now)
-        self._loadings.on_new_epoch()
+        self._loadings.on_new_epoch(epoch)
         correct_belt_list(self._belt, self._ledger, self.doubts, self._recorder)
         labels = self._queue.open(epoch, now)
         self._forgotten = {one.task for one in self._belt.in_doubt() if self._belt.had_forgotten(one.task)}
@@ -158,11 +177,12 @@ class HandoverControl:
     def repeat_token(self, robot: NodeId, task: str) -> None:
         if (row := self._ledger.rows.get(task)) and row.carrier == robot and row.deliverable:
             self._recorder.count("token_repeated")
-            self._dock.send(robot, Grant(task, row.token(robot), len(row.chutes) > 1))
+            self._dock.send(robot, Grant(task, row.token(robot), len(row.chutes) > 1, row.chutes))
 
     def load(self, now: float, *, halted: bool = False) -> float:
         """Follows the loadings in doubt, starts another if one can start, and says when to look again."""
         knows_drains = self._drains.catch_up()
+        self._loadings.watch_for_a_cut(now)
         for loading in list(self.doubts.values()):
             self._follow(loading, now, halted=halted)
         self._queue.resume_if_due(now, knows_drains=knows_drains, halted=halted)
@@ -176,6 +196,7 @@ class HandoverControl:
 
     def suspend(self, now: float) -> None:
         """Takes the place of `load` while the station is not serving."""
+        self._loadings.watch_for_a_cut(now)
         self._end_award(now)
         self.undecided = False
 
@@ -190,6 +211,8 @@ class HandoverControl:
         self._berths.forget_absent(now)
         claimants = [one for one in map(self._auctioneer.claimant, self.parcels) if one is not None]
         is_stopped = halted or self.hears_of_a_stop
+        if not halted:
+            self._queue.count_rests(tick_s, now)
         is_put_off, meets = is_stopped or bool(self.doubts), self._context.capabilities.meets
         for parcel in (*self.parcels.values(), *(loading.parcel for loading in self.doubts.values())):
             is_claimed = any(one != NOBODY and meets(one, parcel.requires) for one in claimants)
@@ -216,7 +239,8 @@ class HandoverControl:
     def _fate(self, task: str, parcel: Parcel) -> OutcomeKind | None:
         if parcel.has_waited_in_vain(self._config):
             # A diverted parcel had an outcome that this ledger lacks. Only `unconfirmed` contradicts none.
-            return OutcomeKind.UNCONFIRMED if self._belt.has_diverted(task) else OutcomeKind.NO_ROBOT
+            is_in_doubt = parcel.may_have_left or self._belt.has_diverted(task)
+            return OutcomeKind.UNCONFIRMED if is_in_doubt else OutcomeKind.NO_ROBOT
         is_in_the_way = task == self._head.task and parcel.blocked_s >= self._config.blocked_head_s
         if is_in_the_way and parcel.blocked_by is OutcomeKind.CHUTE_FULL:
             is_in_the_way = self._chutes.confirm_blocked(self._ledger.rows[task])
@@ -280,7 +304,7 @@ class HandoverControl:
         self._loadings.follow(loading, now, is_excused=halted or is_cut_off)
         if loading.stage is Stage.MOVED:
             self._record_pickup(loading)
-        elif loading.stage is Stage.CALLED_OFF:
+        elif loading.has_freed_its_parcel:
             self._queue.put_back(loading, now)
 
     def _record_pickup(self, loading: Loading) -> None:
@@ -288,7 +312,8 @@ class HandoverControl:
             return
         for parcel in self.parcels.values():
             parcel.on_pickup(loading.rank_s)
-        self._dock.send(loading.robot, Grant(row.task, row.token(loading.robot), len(row.chutes) > 1))
+        grant = Grant(row.task, row.token(loading.robot), len(row.chutes) > 1, row.chutes)
+        self._dock.send(loading.robot, grant)
         row = replace(row, picked=True, carrier=loading.robot, speed_m_s=loading.speed_m_s)
         # A mirror may have told the outcome of a task that has ended, and its times have to stand.
         self._ledger.write(replace(row, picked_up_at=self._context.wall()) if row.open else row)
