@@ -89,6 +89,7 @@ def test_only_another_sensor_bears_out_a_pick_that_the_belts_has_not_seen(
 def test_a_carrier_goes_on_if_its_chutes_driver_fails_just_before_the_order(monkeypatch):
     """Bug 1150."""
     site = SensingSite(monkeypatch)
+    site.hardware[EJECT].is_full = site.threads[EJECT].is_full
     site.once(EJECT, "Held", lambda site: site.threads.pop(EJECT))
     site.submit("P", overflow=OTHER_EJECT)
     assert (site.follow("P", for_s=40), site.places["P"]) == (["delivered"], "eject-1")

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 
 from skerry.model.task_id import barcode_of
 from tests.drivers.test_blind_hardware import BlindSite
+from tests.induct.fakes import HOME
 
 ORDERS = ("is_clear", "open", "close", "divert")
 EVERY_SENSOR = ("is_waiting", "has_passed")

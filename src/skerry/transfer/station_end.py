@@ -41,6 +41,7 @@ _ROUND_TRIP_S = 2.0  # a `Held` that is older may be of a hold that is about to 
 _REPEAT_S = 0.025
 _REMIND_S = 0.25  # a vehicle that lifts tells of the end by itself, and one that is silent may long stay so
 _SENSOR_LAG_S = 2.0
+_USUAL_LAG_S = 0.5
 _AFTER_REFUSAL_S = 0.05
 
 
@@ -206,7 +207,7 @@ class StationEnd:
             return Transfer.MOVED
         elif order.state is not OrderState.MOVED and self.now >= order.due:
             self._send_go(order)
-        elif order.is_loading and self.now >= order.said_moved_at + _SENSOR_LAG_S:
+        elif order.is_loading and self.now >= order.said_moved_at + _USUAL_LAG_S:
             return Transfer.REFUTED if self.is_unmoved(task) else Transfer.UNSEEN
         is_expected = order.is_loading and order.calls_back and self.now < order.expected_until
         return (
