@@ -10,6 +10,7 @@ from skerry.model.errors import BadInput
 from skerry.strategies import DEFAULT
 from skerry_testbed.baselines.central import any_strategy
 from skerry_testbed.fuzz import CampaignTotals, campaign, run_trial
+from skerry_testbed.fuzz.belt_cases import with_belt_cases
 from skerry_testbed.fuzz.campaign import followed_up
 from skerry_testbed.fuzz.chute_cases import with_chutes
 from skerry_testbed.fuzz.evacuation_operator import with_evacuations
@@ -62,6 +63,7 @@ def fuzz(
     Seeds from 35,000,000 to 35,999,999 have random LIF layouts.
     Seeds from 100,000,000 on aim their faults at transfers, on hardware that has sensors or not.
     For each odd seed below that, the seed 100,000,000 higher is run as well.
+    The ten million from 140,000,000 have late parcels and lost belt files, and one is run for every four.
     Those from 200,000,000 on have harsher clients, floors and faults, and one is run for every four.
     Those from 300,000,000 on are harsher on the auction, and are run only if asked for.
     From 350,000,000 on, their plans also change the radio's key.
@@ -82,6 +84,7 @@ def fuzz(
         chosen_seeds = with_solid_cases(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_zones(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_evacuations(chosen_seeds, range(first, first + seeds))
+        chosen_seeds = with_belt_cases(chosen_seeds, range(first, first + seeds))
         for trial in campaign(chosen_seeds, strategy, jobs, not fixed_site, not no_late_copies):
             tally.add(trial)
             if failures := trial.later_failures or trial.failures:

@@ -3,6 +3,7 @@
 from  30,000,000   robots are solid, up to 31,000,000 (see `solid_cases`)
 from  35,000,000   the floor is a LIF layout, up to 36,000,000 (see `lif_cases`)
 from 100,000,000   faults aim at transfers, and the hardware has sensors or not
+from 140,000,000   as those, on less kind belts, up to 150,000,000 (see `belt_cases`)
 from 200,000,000   every answer is cross-examined, and robots are drained through the stations. Some cases
                    aim at transfers, have a client with no stamps or one that only follows the stream,
                    faults that never heal, or a few robots on a large floor
@@ -23,6 +24,7 @@ from random import Random
 
 from msgspec.structs import replace
 
+from skerry_testbed.fuzz.belt_cases import BELT_SEEDS, for_the_belts
 from skerry_testbed.fuzz.chute_cases import CHUTE_SEEDS, draw_chute_case
 from skerry_testbed.fuzz.evacuation_operator import EVACUATION_SEEDS, draw_evacuation_case
 from skerry_testbed.fuzz.lif_cases import LIF_SEEDS, on_a_lif_layout
@@ -70,6 +72,8 @@ def draw_any_case(seed: int) -> Case:
         case = _cross_examined(draw_evacuation_case(seed), rng)
         return _pruning(case, rng) if rng.random() < 0.2 else case
     case = draw_case(seed)
+    if seed in BELT_SEEDS:
+        return for_the_belts(case, rng)
     if seed in LIF_SEEDS:
         return on_a_lif_layout(case, rng)
     if seed in SOLID_SEEDS:

@@ -18,6 +18,7 @@ from skerry_testbed.checker import Evidence, Violation, judge
 from skerry_testbed.fuzz.answer_witness import AnswerWitness
 from skerry_testbed.fuzz.backup_operator import BackupOperator, restores_backups, with_time_to_rebuild
 from skerry_testbed.fuzz.barcode_reuse import BarcodeReuse
+from skerry_testbed.fuzz.belt_cases import BELT_SEEDS, BeltNemesis
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.drain_operator import DrainOperator
 from skerry_testbed.fuzz.evacuation_operator import EVACUATION_SEEDS, EvacuationOperator
@@ -94,7 +95,10 @@ def run_trial(
     site_changes &= not (case.cross_examined or case.scenario.traffic)  # a solid world keeps its floor
     if restoring := site_changes and restores_backups(case):
         case = with_time_to_rebuild(case)
-    nemesis = (TransferNemesis if case.slow_transfers else Nemesis)(case.scenario.rng("gremlins"))
+    kind_of_nemesis = (
+        BeltNemesis if seed in BELT_SEEDS else TransferNemesis if case.slow_transfers else Nemesis
+    )
+    nemesis = kind_of_nemesis(case.scenario.rng("gremlins"))
     writer = partial(FileWriter, out, "sim") if out else MemoryWriter
     simulation = Simulation(case.fleet_setup(), strategy, writer, case.config, nemesis)
     bound = DiskLossLimit(simulation, case)

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import Literal
 
 from skerry.model.node_names import NodeId
+from skerry.model.ports import Label
 from skerry.model.tasks import TaskResponse
 from skerry_testbed.world.client_requests import Request
 from skerry_testbed.world.hardware import Sensors
@@ -26,6 +27,9 @@ class PowerCut(BaseException):
 class Failpoints:
     report_lag_ms = 0
     """How much later than the world a robot learns of its vehicle's state."""
+
+    loses_belt_files = False
+    """Whether they share the fate of their stations' disks."""
 
     def requests_held(self) -> int:
         """A run goes on until they have arrived."""
@@ -71,6 +75,10 @@ class Failpoints:
 
     def admit_delay_ms(self) -> int:
         """How long a parcel takes to come onto a first-in, first-out belt. Others may pass it meanwhile."""
+        return 0
+
+    def travel_ms(self, label: Label) -> int | None:
+        """Likewise for any belt. None if it never comes."""
         return 0
 
     def lift_fails(self, robot: NodeId) -> bool:

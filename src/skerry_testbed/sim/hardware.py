@@ -43,6 +43,7 @@ class SimHardware:
         setup, physics.lift_fails = physics.fleet_setup, failpoints.lift_fails
         self.world = Hardware(physics)
         self.world.sensors.update({node: failpoints.sensors(node) for node in setup.nodes})
+        physics.withdraws = lambda induct: self.world.sensors[induct].tracks
         self.files = {
             node: MemoryDisk(node, timeline, failpoints, "file") for node in (*setup.radios, *setup.mirrors)
         }
@@ -63,7 +64,9 @@ class SimHardware:
 
     def conveyor(self, induct: NodeId) -> EmulatedConveyor:
         cable = self._cables[induct] = _Cable()
-        return EmulatedConveyor(partial(self._ask, induct, "belt", cable))
+        return EmulatedConveyor(
+            partial(self._ask, induct, "belt", cable), tracks=self.world.sensors[induct].tracks
+        )
 
     def chute(self, eject: NodeId) -> EmulatedChute:
         cable = self._cables[eject] = _Cable()
@@ -82,7 +85,9 @@ class SimHardware:
                     self._hosts[robot].call(hear)
 
     def suffer(self, node: NodeId, fate: DiskFate) -> None:
-        """Called at a crash. A belt's file is always kept."""
+        """Called at a crash."""
+        if kind_of(node) is Kind.INDUCT and self._failpoints.loses_belt_files:
+            self.files[node].suffer(fate)
         if kind_of(node) is Kind.ROBOT and fate != "kept" and self._failpoints.loses_deck_file(node, fate):
             self.files[node].suffer(fate)
 
@@ -108,11 +113,14 @@ class SimHardware:
     def _comes_later(self, label: Label) -> bool:
         physics, timeline, task = self._physics, self._timeline, label.task
         if task not in self._coming:
-            is_new = (label.induct, task) not in physics.parcels.labels
-            has_order = physics.fleet_setup.equipment.is_fifo and self.world.sensors[label.induct].scanner
-            if not (is_new and has_order and (delay_ms := self._failpoints.admit_delay_ms())):
+            if (label.induct, task) in physics.parcels.labels:
                 return False
-            timeline.after(delay_ms, lambda: physics.admit(self._coming.pop(task), timeline.now))
+            has_order = physics.fleet_setup.equipment.is_fifo and self.world.sensors[label.induct].scanner
+            delay_ms = (has_order and self._failpoints.admit_delay_ms()) or self._failpoints.travel_ms(label)
+            if delay_ms == 0:
+                return False
+            if delay_ms is not None:
+                timeline.after(delay_ms, lambda: physics.admit(self._coming.pop(task), timeline.now))
         self._coming[task] = label
         return True
 

@@ -47,8 +47,9 @@ class EmulatedChassis:
 class EmulatedConveyor(Monitor):
     """An induct station's conveyor."""
 
-    def __init__(self, ask: Callable[[StationCall], Answer]) -> None:
+    def __init__(self, ask: Callable[[StationCall], Answer], *, tracks: bool = False) -> None:
         self._ask = ask
+        self._tracks = tracks
 
     def is_clear(self) -> bool:
         return bool(self._ask(hardware.IsClear()).yes)
@@ -61,6 +62,15 @@ class EmulatedConveyor(Monitor):
 
     def is_waiting(self, task: str) -> bool | None:
         return self._ask(hardware.IsWaiting(task)).yes
+
+    def takes_back(self) -> bool:
+        return self._tracks
+
+    def withdraws(self) -> bool:
+        return self._tracks
+
+    def withdraw(self, task: str) -> None:
+        self.close(task)
 
     def admit(self, label: Label) -> None:
         self._ask(hardware.AdmitParcel(label))

@@ -24,10 +24,11 @@ class Sensors(NamedTuple):
     label: bool = True  # its label
     scanner: bool = True  # a belt's
     gate: bool = True  # a belt's or a chute's: that a parcel has passed
+    tracks: bool = False  # a belt's controller knows where each parcel is, and can withdraw it
 
     @property
     def see_a_parcel_wait(self) -> bool:
-        return self.scanner and self.gate
+        return self.tracks or (self.scanner and self.gate)
 
 
 class _Call(Struct, frozen=True, array_like=True, tag=True):

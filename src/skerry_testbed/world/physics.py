@@ -66,6 +66,7 @@ class Physics:
         self.parcels = Parcels()
         self.lifts = Lifts()
         self.lift_fails: Callable[[NodeId], bool] = lambda robot: False
+        self.withdraws: Callable[[NodeId], bool] = lambda induct: False
         """Asked as each lift ends."""
         self.full_chutes: set[NodeId] = set()
         self.stops: Counter[NodeId] = Counter()
@@ -303,6 +304,8 @@ class Physics:
         if station is None or self.bodies.cell(robot, now) != lift.cell or self.lift_fails(robot):
             del self.lifts.under_way[robot]
             self._retry_s[robot] = now + _RETRY_LIFT_S
+        elif lift.action == "pick" and self.withdraws(station) and lift.task not in self.lifts.awaited:
+            self.lifts.on_made(robot)
         elif lift.action == "pick":
             # A parcel that is not on the belt is picked all the same, for the checker to see.
             label = self.parcels.labels.get((station, lift.task), Label(lift.task, station, Kind.EJECT.value))

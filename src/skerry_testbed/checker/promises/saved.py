@@ -123,7 +123,7 @@ def unjustified(
     elif read.reason == NO_ROBOT:
         if parcel.handovers:
             yield "untrue", _whereabouts(parcel)
-        elif not (causes.unfetched() or causes.left_waiting()):
+        elif not (causes.unfetched() or causes.left_waiting() or causes.never_came()):
             yield "fetchable", "it had not waited for `no_robot_s`, or a robot was free to fetch it"
     elif not (handover := causes.handover):
         if not causes.stranded():

@@ -9,7 +9,7 @@ How long a station has to wait is what the run's `Start` says that it was config
     chute_full       it has no chute, and one of its chutes is full or drained
     no_robot         it has waited for `no_robot_s`, in which no robot fetched anything from its belt,
                      its ledger worked, no e-stop held the fleet, and no robot was seen to be free for it;
-                     or its belt saw it wait for a vehicle that a fault kept from its loading
+                     or its belt saw it wait for a vehicle that a fault kept away; or it never came
     carried          something held it up for longer than its station had to wait, or than its battery lasted
     unconfirmed      its eject station is gone, or lost what it knew, or died as it took the parcel, and
                      the carrier then stopped or used the reject lane;
@@ -244,6 +244,12 @@ class UndeliverableCauses:
     def left_waiting(self) -> bool:
         """Its loading was left in doubt, but the belt saw that the parcel had not moved."""
         return not self._has_a_blind_belt() and self.left_in_doubt()
+
+    def never_came(self) -> bool:
+        """The world kept it off its belt, and its station has waited for it."""
+        notes = (note for note in self._evidence.history.of(Note) if note.what == "never_comes")
+        is_kept_off = any(note.fields["task"] == self._parcel.task for note in notes)
+        return is_kept_off and self._by - self._submit.t >= self._patience_s
 
     def _never_told(self, agreed: Agreed) -> bool:
         loading = agreed.at == self._submit.induct
