@@ -7,7 +7,7 @@ The tester of the connectors switched a belt's controller off for 3 s during a p
 What a controller remembers is no evidence. Only the chute's driver read register 2, which says that a sensor may have missed a parcel.
 
 ## Fix
-The driver notes the run in which it presented each parcel. In a later run it presents the parcel again, and takes "seen on the belt" for "can't tell" until that loading is closed. "Picked" is still believed.
+The driver notes the run in which it presented each parcel. In a later run it presents the parcel again, and takes "seen on the belt" for "can't tell" for the rest of that loading. "Picked" is still believed.
 If the station restarts too, it can't know of the controller's restart. So the new register map also requires a controller to say "can't tell" until a sensor has seen the parcel again.
 
 ## Test

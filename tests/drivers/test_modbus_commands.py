@@ -162,6 +162,19 @@ def test_after_a_restart_the_parcel_is_presented_again_and_only_a_pick_is_believ
     assert driver.is_waiting("B")
 
 
+@pytest.mark.parametrize(("restarts", "is_waiting"), [(False, True), (True, None)])
+def test_nor_does_its_memory_show_that_a_withdrawn_parcel_has_stayed(plc, restarts, is_waiting):
+    hardware = plc.hardware()
+    hardware.open("A", 0, "")
+    plc.turn(hardware, 1)
+    hardware.withdraw("A")
+    assert hardware.is_waiting("A") is None
+    if restarts:
+        plc.restart()
+    plc.turn(hardware, 1)
+    assert (plc.shown, hardware.is_waiting("A")) == (None, is_waiting)
+
+
 @pytest.mark.parametrize("fate", ["unanswered", "late", "cut", "stuck"])
 def test_the_diversion_of_an_unknown_parcel_never_takes_the_next(plc, fate):
     """Bug 1115."""

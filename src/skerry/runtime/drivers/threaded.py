@@ -124,6 +124,9 @@ class ThreadedHardware(Monitor):
     def close(self, task: str) -> None:
         self.on_settled(task)
 
+    def withdraw(self, task: str) -> None:
+        self._order("close", task, task)
+
     def divert(self, task: str) -> None:
         if task == UNKNOWN_PARCEL.task:
             with self._lock:
@@ -185,7 +188,8 @@ class ThreadedHardware(Monitor):
         return watch.is_waiting and (is_fresh or None)
 
     def withdraws(self) -> bool:
-        return hasattr(self._driver, "close")
+        sees_parcels = hasattr(self._driver, "is_waiting") or hasattr(self._driver, "scan")
+        return sees_parcels and hasattr(self._driver, "close")
 
     def takes_back(self) -> bool:
         return hasattr(self._driver, "close") or hasattr(self._driver, "divert")

@@ -59,6 +59,7 @@ class ModbusBelt(controller.Controller):
         super().__init__(settings, place)
         self._is_answered = False  # the last command, which may be that of an earlier process
         self._opened_in: dict[str, int] = {}  # the run in which each open parcel was first presented
+        self._closed: dict[str, int] = {}  # likewise for the last one closed, which is still asked about
         self._presented: tuple[str, int] | None = None  # the latest parcel, and in which run
 
     def is_clear(self) -> bool:
@@ -74,7 +75,8 @@ class ModbusBelt(controller.Controller):
 
     def close(self, task: str) -> None:
         self._command(Command.WITHDRAW, task)
-        self._opened_in.pop(task, None)
+        if task in self._opened_in:
+            self._closed = {task: self._opened_in.pop(task)}
 
     def divert(self, task: str) -> None:
         self._command(Command.DIVERT, task)
@@ -92,7 +94,7 @@ class ModbusBelt(controller.Controller):
         return where is Where.ON_THE_BELT
 
     def _locate(self, task: str) -> tuple[Where, bool]:
-        """Where the parcel is said to be, and whether the controller has restarted while it was open."""
+        """Where the parcel is said to be, and whether the controller has restarted since its `open`."""
         if task == next(reversed(self._opened_in), None):
             status = self.status()
             if self._presented != (task, status[Register.STARTS]):
@@ -102,7 +104,7 @@ class ModbusBelt(controller.Controller):
             status = self._command(Command.LOCATE, task)
             where = status[_ANSWER]
         run = status[Register.STARTS]
-        return Where(where), self._opened_in.get(task, run) != run
+        return Where(where), (self._closed | self._opened_in).get(task, run) != run
 
     def _present(self, task: str) -> Sequence[int]:
         self._presented = None
