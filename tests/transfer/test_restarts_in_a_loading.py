@@ -3,6 +3,7 @@
 from math import inf
 
 import pytest
+from msgspec.structs import replace
 
 from skerry.model.equipment import Equipment
 from tests.induct.fakes import HOME
@@ -104,3 +105,36 @@ def test_a_belt_with_two_berths_withdraws_no_loading(monkeypatch):
     site = TrackingSite(monkeypatch, robots=2, late=[1], equipment=Equipment(berths=2))
     lose_a_robot_unheard(site, "kill", inf)
     assert (site.follow("P", for_s=60), site.lifts) == (["no_robot"], 0)
+
+
+@pytest.mark.parametrize("sensors", [(), ("has_passed",), EVERY_SENSOR])
+@pytest.mark.parametrize("how", ["kill", "pause", "halt"])
+def test_a_pick_that_was_given_up_takes_no_parcel_from_the_other_berth(monkeypatch, how, sensors):
+    """Bug 1308."""
+    site = TrackingSite(
+        monkeypatch, sensors, robots=2, late=[1], equipment=Equipment(berths=2), standstill_max_s=10.0
+    )
+    vehicle = site.vehicles[0]
+
+    def halt(robot):
+        vehicle.pursue = lambda aim, now: replace(
+            type(vehicle).pursue(vehicle, None, now), done=aim is None, halted=True
+        )
+
+    stop_it, let_it_go_on = {
+        "kill": (site.crash, site.start),
+        "pause": (site.pause, site.resume),
+        "halt": (halt, lambda robot: delattr(vehicle, "pursue")),
+    }[how]
+    site.once(HOME, "Begun", lambda site: site.at(site.now + 1, lambda: stop_it(0)))
+    site.submit("P")
+    assert site.follow("P", for_s=50) == [U]
+
+    def come_back(site):
+        site.at(site.now, lambda: let_it_go_on(0))
+        site.dock_delay_s = 0.2
+
+    site.once(HOME, "before Go", come_back)
+    site.submit("Q")
+    site.start(1)
+    assert (site.follow("Q", for_s=60), site.when) == ([D], None)

@@ -140,8 +140,10 @@ class StationEnd:
         self, task: str, robot: NodeId, hold: bytes, deck: Label | None, *, needs_a_sensor: bool = False
     ) -> None:
         """Takes up an order. It is `result` that sends the `Go`."""
-        go = Go(self.nonce(), hold, deck, task, may_withdraw=deck is not None and self._monitor.withdraws())
-        self.orders[task] = _Order(robot, go, may_withdraw=go.may_withdraw, needs_a_sensor=needs_a_sensor)
+        monitor = self._monitor
+        may_move_on = monitor.takes_back() or self._context.equipment.is_fifo
+        go = Go(self.nonce(), hold, deck, task, may_withdraw=deck is not None and may_move_on)
+        self.orders[task] = _Order(robot, go, may_withdraw=monitor.withdraws(), needs_a_sensor=needs_a_sensor)
 
     def forget(self, task: str) -> None:
         self.orders.pop(task, None)

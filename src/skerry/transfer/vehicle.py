@@ -62,7 +62,9 @@ class ChassisVehicle:
         self._bench = bench
         self._file = DeckFile(memory, context.recorder)
         unused_holds = set() if unused_holds is None else unused_holds
-        self.end = VehicleEnd(context, self._file, dock, defer_stop, unused_holds, bench=bench)
+        self.end = VehicleEnd(
+            context, self._file, dock, defer_stop, unused_holds, lambda: chassis.speed_m_s, bench=bench
+        )
         self._inherits_lift = self._file.deck.lift is not None
         self._first_heard_at, self._stepped_at = inf, -inf
         self._tried: Lift | None = None  # the lift of the last step

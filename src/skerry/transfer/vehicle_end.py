@@ -7,7 +7,7 @@ What it answers to a `Go` follows from the deck's file, and so outlasts a restar
                         hold can't have been used, and counts as lapsed
     unused, in force    the lift is written down and starts, if the vehicle stands in the berth; `Begun`
     unused, lapsed      `Ended`, not moved. With a fresh ticket the hold is renewed, and the vehicle returns,
-                        but not for a pick if it is drained
+                        but not for a pick if it is drained, or has to charge first
     being lifted        `Begun`
     used                `Ended`, moved. That is also sent unasked, as the lift ends
 
@@ -20,6 +20,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from skerry.model import guard
 from skerry.model.floor import Cell
 from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
 from skerry.model.ports import Datagram, Docking, Label, Link, NodeContext
@@ -46,7 +47,9 @@ from skerry.transfer.interlock import (
     seal,
     unseal,
 )
-from skerry.transfer.withdrawal import Recheck
+from skerry.transfer.withdrawal import QUIET_S, Recheck
+
+_NEARLY_FULL = 0.9  # no robot is kept from work with so much charge
 
 
 class Hold(NamedTuple):
@@ -77,6 +80,7 @@ class VehicleEnd:
         dock: Link,
         defer_stop: DeferStop,
         unused_holds: set[bytes],
+        speed_m_s: Callable[[], float],
         *,
         bench: bool,
     ) -> None:
@@ -96,6 +100,7 @@ class VehicleEnd:
         self._file = file
         self._dock = dock
         self._defer_stop = defer_stop
+        self._speed_m_s = speed_m_s
         self._bench = bench
         self._now = 0.0
         # An old disk may list as unused a hold that an earlier incarnation did use.
@@ -105,6 +110,7 @@ class VehicleEnd:
         self._confirmed = b""  # the hold for whose `Confirm` the disk has been tried
         self._first_nonce = b""  # of the first `Ask` for an unproven parcel
         self._is_hold_new = False  # it was written since the time was last set
+        self._cleared_at = -inf  # when its station last ordered the lift under way
         self._follower: _Follower | None = None
 
     def advance(self, now: float) -> None:
@@ -156,7 +162,7 @@ class VehicleEnd:
                 return Confirmed(signal.nonce)
             case Resume() if self.recheck and self.recheck.nonce == signal.nonce:
                 if signal.is_ordered:
-                    self.recheck = None
+                    self._cleared_at, self.recheck = self._now, None
                 else:
                     self.recheck.is_denied = True
             case Ask() if is_here and signal.robot == self._context.me:
@@ -168,7 +174,7 @@ class VehicleEnd:
         return None
 
     def on_interrupted(self) -> None:
-        """The robot has started, or has been paused."""
+        """The robot has started or been paused, or the lift is slow."""
         deck = self._file.deck
         if deck.lift and deck.lift.action == "pick" and deck.may_be_withdrawn:
             self.recheck = Recheck(self.random_name(), self._now)
@@ -177,7 +183,9 @@ class VehicleEnd:
         """If that is due. Says when to be called again."""
         if (lift := self._file.deck.lift) is None:
             self.recheck = None
-        elif self.recheck and self.recheck.is_due(self._now):
+        elif not self.recheck and self._now >= self._cleared_at + self._context.handling_s + QUIET_S:
+            self.on_interrupted()
+        if lift and self.recheck and self.recheck.is_due(self._now):
             station = id_of(lift.station)
             if sealed := seal(MayResume(self.recheck.nonce, lift.task), self._context, station):
                 self._dock.send(station, sealed)
@@ -194,7 +202,7 @@ class VehicleEnd:
         self._unused_holds.difference_update(deck.used_holds)
         if deck.lift and self._file.write(deck):
             self._context.recorder.event(deck.lift.action, task=parcel and parcel.task, at=deck.lift.station)
-            self.hold = None
+            self.hold, self._cleared_at = None, self._now
             self._defer_stop(0.0)
 
     def random_name(self) -> bytes:
@@ -276,12 +284,26 @@ class VehicleEnd:
         is_able = self.can_lift and (deck.lift is not None or sensor_agrees(deck, pose))
         will_come = is_able and pose.charge > 0
         if self._fits(station, go.task, loading=bool(go.deck)) and is_free and is_able:
+            if go.deck and not (self.hold or self._has_charge_for(station, pose)):
+                return Ended(go.nonce, False, will_come=will_come)
             if self._redeem(go.ticket) and (begun is not None or self._take_up(go.hold)):
                 self.hold = Hold(
                     go.hold, go.nonce, station, go.task, self._now + HOLD_S, self._berth(station)
                 )
             return Ended(go.nonce, False, self._ticket, will_come)
         return Ended(go.nonce, False, will_come=will_come)
+
+    def _has_charge_for(self, induct: NodeId, pose: Pose) -> bool:
+        """To come back for a loading. In the berth it may have used some of its allowance in waiting."""
+        context, speed_m_s = self._context, self._speed_m_s()
+        if (battery := context.equipment.battery) is None or not context.floor.chargers:
+            return True
+        working_s = context.travel.to_induct_s(pose.cell, induct, speed_m_s)
+        working_s += guard.longest_errand_s(
+            context.floor, context.equipment, context.handling_s, induct, speed_m_s
+        )
+        allowance = battery.allowance / (2 if context.station_at(pose.cell) == induct else 1)
+        return pose.charge >= min(battery.used(working_s) + allowance, _NEARLY_FULL)
 
     def _moved(self, go: Go) -> Ended:
         return Ended(go.nonce, True, was_loaded=self._file.deck.was_loaded)

@@ -8,7 +8,8 @@ may have begun its pick unheard, and may finish it at any time. Three rules keep
     ask first    a robot that has restarted or been paused goes on with a pick only if its station agrees
 
 tests/transfer/test_withdrawal_model.py shows that each is needed. `belt.py` keeps the first two, and this is
-the vehicle's part of the third.
+the vehicle's part of the third. That also holds wherever a loading that is given up makes way for another
+parcel, and for a pick that takes long, as in an emergency stop.
 """
 
 from dataclasses import dataclass
