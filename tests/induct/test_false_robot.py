@@ -49,7 +49,7 @@ class Site(FakeSite):
             self.say(EJECT, said.Arrived(self.label, token, self.visit))
 
     def take_the_vehicles_word(self) -> None:
-        self.hardware[EJECT].take = lambda task, robot: True
+        self.hardware[EJECT].take = lambda *_: True
 
 
 def with_a_parcel_on_the_belt() -> Site:

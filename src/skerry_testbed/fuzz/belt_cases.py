@@ -7,16 +7,23 @@ file of every belt shares the fate of its station's disk, and some belts are fir
 
 import dataclasses
 from collections.abc import Sequence
+from functools import partial
 from random import Random
 
 from msgspec.structs import replace
 
 from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.ports import Label
-from skerry_testbed.fuzz.random_scenario import Case
+from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
+from skerry_testbed.fuzz.random_scenario import Case, outage_s
 from skerry_testbed.fuzz.transfer_nemesis import TransferNemesis
 from skerry_testbed.history import events
+from skerry_testbed.sim import Simulation
+from skerry_testbed.sim.failpoints import Port
+from skerry_testbed.sim.timeline import ms_of
 from skerry_testbed.world.hardware import Sensors
+from skerry_testbed.world.load import Arrival
+from skerry_testbed.world.scenario import FaultSpec
 
 BELT_SEEDS = range(140_000_000, 150_000_000)
 
@@ -33,6 +40,34 @@ def for_the_belts(case: Case, rng: Random) -> Case:
 
 class BeltNemesis(TransferNemesis):
     loses_belt_files = True
+
+    def attach(self, simulation: Simulation, bound: DiskLossLimit) -> None:
+        super().attach(simulation, bound)
+        self._loses_deck_files = True
+        self._cancels_left = 2
+        for arrival in simulation.load.arrivals:
+            simulation.timeline.after(ms_of(arrival.at_s) + 500, partial(self._cancel_and_forget, arrival))
+
+    def touch(self, node: NodeId, port: Port) -> None:
+        simulation = self._simulation
+        is_in_time = simulation.timeline.now < simulation.fleet_setup.scenario.duration_s
+        if port == "Confirmed" and is_in_time and self._rng.random() < 0.05:
+            self.counts["a robot lost its files as it was told to pick"] += 1
+            simulation.timeline.after(1, partial(self._lose_files, node))
+        super().touch(node, port)
+
+    def _cancel_and_forget(self, arrival: Arrival) -> None:
+        """If the parcel stands behind another."""
+        simulation = self._simulation
+        is_up = simulation.physics.active_faults.running(arrival.induct)
+        if self._cancels_left and is_up and len(simulation.physics.scan(arrival.induct)) > 1:
+            self._cancels_left -= 1
+            simulation.client.cancel(arrival, simulation.timeline.now)
+            simulation.timeline.after(500, partial(self._lose_files, arrival.induct))
+
+    def _lose_files(self, node: NodeId) -> None:
+        if self._simulation.physics.active_faults.running(node):
+            self._simulation.inject(FaultSpec(kind="crash", for_s=outage_s(self._rng), disk="empty"), [node])
 
     def sensors(self, node: NodeId) -> Sensors:
         sensors = super().sensors(node)

@@ -304,7 +304,7 @@ class Physics:
         if station is None or self.bodies.cell(robot, now) != lift.cell or self.lift_fails(robot):
             del self.lifts.under_way[robot]
             self._retry_s[robot] = now + _RETRY_LIFT_S
-        elif lift.action == "pick" and self.withdraws(station) and lift.task not in self.lifts.awaited:
+        elif lift.action == "pick" and self.withdraws(station) and not self._presents(station, lift.task):
             self.lifts.on_made(robot)
         elif lift.action == "pick":
             # A parcel that is not on the belt is picked all the same, for the checker to see.
@@ -321,6 +321,9 @@ class Physics:
                 self._sense_chute(station, now)
         else:
             self.lifts.on_made(robot)
+
+    def _presents(self, induct: NodeId, task: str) -> bool:
+        return task in self.lifts.awaited and task in self.parcels.belts[induct]
 
     def _sense_chute(self, eject: NodeId, now: float) -> None:
         self.wake(eject, self._chutes.emptied_at.get(eject, math.inf))
