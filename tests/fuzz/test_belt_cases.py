@@ -33,9 +33,9 @@ def never_taking_up_a_forgotten_loading(patch):
 
 
 FIRST_TRIED = {
-    lifting_a_parcel_that_has_not_come: 0,
-    forgetting_a_diversion_with_the_belts_file: 0,
-    never_taking_up_a_forgotten_loading: 0,
+    lifting_a_parcel_that_has_not_come: 10,
+    forgetting_a_diversion_with_the_belts_file: 4,
+    never_taking_up_a_forgotten_loading: 2,
 }
 
 
