@@ -22,11 +22,11 @@ class Wired:
         self.agv = kind(lambda *message: self._post(self._to_pilot, *message), at, on_lift)
         self.start()
 
-    def start(self):
+    def start(self, **options):
         def publish(topic, body):
             self._post(self._to_agv, topic, json.loads(json.dumps(body)))
 
-        self.pilot = Pilot(self.floor, self.config, publish, self.memory)
+        self.pilot = Pilot(self.floor, self.config, publish, self.memory, **options)
         self.connect()
 
     def kill(self):

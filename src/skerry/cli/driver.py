@@ -56,7 +56,7 @@ def check(config: Path, move: bool) -> None:
         raise BadInput(f"{config} names no driver: add a table such as [chute], with a `kind`")
     assembly = process.assemble()
     deck_file = process.open_disk(node.deck_memory, "deck") if isinstance(node, RobotFile) else None
-    place = Place(assembly.context, assembly.signed.version, deck_file=deck_file)
+    place = Place(assembly.context, assembly.signed.version, deck_file=deck_file, may_move=move)
 
     def steps(chosen: Chosen) -> Iterator[str]:
         yield "it starts"

@@ -90,6 +90,9 @@ class Vda5050(Table, frozen=True, kw_only=True, tag="vda5050", tag_field="kind")
     station_type: str = "floor"
     load_type: str = "EPAL"
     action_parameters: Mapping[str, str | float | bool] = field(default_factory=dict)  # for pick and drop
+    reject_parameters: Annotated[Mapping[str, str | float | bool], Meta(min_length=1)] = field(
+        default_factory=lambda: {"stationName": "reject"}
+    )  # what tells a drop into a reject lane from one into the chute beside it
     empty_percent: Annotated[float, Meta(ge=0, le=90)] = 0.0  # the batteryCharge at which it stops driving
     # On, it saves a trip to a reject lane each time that the vehicle is switched on. The time that saves was
     # not measured. It is off because Skerry can't check it, and a loaded vehicle would be taken for empty.

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.floor import Cell, Floor, floor_of, keep_stations
-from skerry.model.graph import Tracks
+from skerry.model.graph import Node, Tracks
 from skerry.model.graph.changes import listed
 from skerry.model.graph.network import network_of
 from skerry.model.graph.numbering import numbered
@@ -29,6 +29,8 @@ USUAL_SPEED_M_S = 1.5
 
 _MOST_MB = 200
 _MOST_IN_A_CELL = 200
+_LIFTS = {"induct": "pick", "eject": "drop"}
+_OF_THE_PLACE = ("stationName", "height", "depth", "side")  # among the parameters of VDA 5050's lifts
 _LETTERS = {"induct": INDUCT, "eject": EJECT, "charger": CHARGER, "parking": PARKING, "none": PLAIN}
 
 
@@ -60,10 +62,17 @@ class LifFile:
         text = read_text(path, _MOST_MB) if text is None else text
         with as_bad_input(str(path), BadInput):
             self._document = parse(text)
-            self._selection = Selection(self._document, options.vehicle_type, options.load_set)
-            self.tracks = self._tracks(set(closed), cell_m, options.speed_m_s or USUAL_SPEED_M_S, earlier)
+
+            def select(served: Mapping[str, str]) -> None:
+                self._selection = Selection(self._document, options.vehicle_type, options.load_set, served)
+                self.tracks = self._tracks(set(closed), cell_m, options.speed_m_s or USUAL_SPEED_M_S, earlier)
+                self._roles = Roles(self._document, self.tracks, options.roles)
+
+            select({})
+            self._sharing = self._roles.sharing
+            if self._sharing:  # only the roles have shown which station each such node serves
+                select({node: names[0] for node, names in self._sharing.items()})
             self._network = network_of(self.tracks)
-            self._roles = Roles(self._document, self.tracks, options.roles)
 
     def floor(self, inducts: int = 0, ejects: int = 0) -> Floor:
         """With the file's own stations. `inducts` and `ejects` keep that many of them; 0 keeps all."""
@@ -72,7 +81,7 @@ class LifFile:
                 f"{self._path}: station {name!r} fits the roles {' and '.join(roles)}, and a node can have "
                 f"only one. Choose it {how_to_give(name, roles[0])}. The role none leaves a station out"
             )
-        for role, action in (("induct", "pick"), ("eject", "drop")):
+        for role, action in _LIFTS.items():
             if role not in self._roles.at.values():
                 spare = self._roles.unused or [
                     n.id for n in self.tracks.nodes if n.cell not in self._roles.at
@@ -151,7 +160,26 @@ class LifFile:
             raise BadInput("every edge is closed")
         return numbered([nodes[place] for place in kept], edges, cell_m, speed_m_s, earlier)
 
+    def _check_one_place(self, node: Node, action: str) -> None:
+        """A pick or a drop at this node must have only one meaning."""
+        if len(names := self._sharing.get(node.id, [])) > 1:
+            raise BadInput(
+                f"{self._path}: the stations {listed(names)} share the node {node.id!r}, which can serve "
+                "only one. Give each a node of its own, or leave the others out "
+                f"{how_to_give(names[1], 'none')}"
+            )
+        lifts = [dict(one.parameters) for one in node.actions if one.type == action]
+        for key in _OF_THE_PLACE:
+            if any(one.get(key) != lifts[0].get(key) for one in lifts):
+                raise BadInput(
+                    f"{self._path}: node {node.id!r} has {action} actions that differ in {key}, and can "
+                    "serve only one place. Give each a node of its own"
+                )
+
     def _letters(self, roles: Mapping[Cell, Role]) -> Letters:
+        for cell, role in roles.items():
+            if role in _LIFTS and cell in self._network.nodes:
+                self._check_one_place(self._network.nodes[cell], _LIFTS[role])
         for cell in self._network.only_for_empty.intersection(roles):
             if roles[cell] in ("induct", "eject"):
                 raise BadInput(

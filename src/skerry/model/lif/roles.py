@@ -2,6 +2,9 @@
 
 A LIF station has no type. Its *role* follows from the actions on its nodes, unless the user gives it one. A
 node that has such an action and belongs to no station counts as a station of its own.
+
+Several stations may share a node, as the levels of a rack do. A node serves only one of them, so the user
+has to leave the others out.
 """
 
 from collections.abc import Mapping, Sequence
@@ -35,6 +38,10 @@ class Roles:
         self.at: dict[Cell, Role] = {}
         self.unclear: dict[str, list[Role]] = {}
         """The stations whose actions fit several roles."""
+        self.sharing: dict[str, list[str]] = {}
+        """For each node that several stations list, those that it may be meant to serve."""
+        self._users: dict[str, list[str]] = {}  # by node
+        self._left_out: set[str] = set()
         self.unused: list[str] = []
         self.with_spare_nodes: list[str] = []
         nodes = {node.id: node for node in tracks.nodes if not node.is_gone}
@@ -47,10 +54,23 @@ class Roles:
         by_node = self._of_nodes({node.node_id for node in document.nodes}, stations, given)
         patterns = [key for key in given if key not in stations and key not in by_node]
         for name, ids in stations.items():
+            matching = (given[pattern] for pattern in patterns if fnmatchcase(name, pattern))
+            if (role := given.get(name) or next(matching, None)) == "none":
+                self._left_out.add(name)
             if (own := [nodes[one] for one in ids if one in nodes]) and by_node.keys().isdisjoint(ids):
-                matching = (given[pattern] for pattern in patterns if fnmatchcase(name, pattern))
-                self._add(name, own, given.get(name) or next(matching, None))
+                self._add(name, own, role)
         self.at |= {nodes[name].cell: role for name, role in by_node.items() if name in nodes}
+        self._find_sharing(stations)
+
+    def _find_sharing(self, stations: Mapping[str, list[str]]) -> None:
+        listing: dict[str, list[str]] = {}
+        for name, ids in stations.items():
+            for node in dict.fromkeys(ids):
+                listing.setdefault(node, []).append(name)
+        for node, names in listing.items():
+            if len(names) > 1:
+                kept = [name for name in names if name not in self._left_out]
+                self.sharing[node] = self._users.get(node) or kept or names
 
     def _of_nodes(
         self, nodes: set[str], stations: Mapping[str, object], given: Mapping[str, Role]
@@ -72,6 +92,7 @@ class Roles:
             node = max(nodes, key=lambda one: (one.cell in self._joined, roles[0] in _roles_of([one])))
             if self.at.setdefault(node.cell, roles[0]) != roles[0]:  # it shares its node with another
                 self.unclear[name] = [self.at[node.cell], *roles]
+            self._users.setdefault(node.id, []).append(name)
             self.with_spare_nodes += [name] * (len(nodes) > 1)
 
 

@@ -1,9 +1,11 @@
 """Selects the nodes and edges of a LIF file that the site's vehicles may use, and checks what they say."""
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from difflib import get_close_matches
 from itertools import pairwise
+
+from msgspec.structs import replace
 
 from skerry.model.errors import BadInput
 from skerry.model.graph import Action, Edge, Node, Trajectory
@@ -16,9 +18,12 @@ _SLOWEST_M_S = 0.01
 
 
 class Selection:
-    def __init__(self, document: lif.Document, vehicle_type: str, load_set: str) -> None:
+    def __init__(
+        self, document: lif.Document, vehicle_type: str, load_set: str, served: Mapping[str, str]
+    ) -> None:
+        """`served` gives the station of each node that several share. By default it is the first."""
         self.vehicle_type = _vehicle_type(document, vehicle_type)
-        self.nodes = self._nodes(document)
+        self.nodes = self._nodes(document, served)
         """Those of stations come first, in the stations' order."""
         self.edges: list[Edge] = []
         """Their ends are places in `nodes`."""
@@ -43,11 +48,15 @@ class Selection:
         if not self.edges:
             raise BadInput(f"no edge joins two nodes that the vehicle type {self.vehicle_type!r} may use")
 
-    def _nodes(self, document: lif.Document) -> list[Node]:
+    def _nodes(self, document: lif.Document, served: Mapping[str, str]) -> list[Node]:
         stations: dict[str, lif.Station] = {}
+        others: dict[str, list[str]] = {}
         for station in document.stations:
-            for name in station.interaction_node_ids:
-                stations.setdefault(str(name), station)
+            for name in map(str, station.interaction_node_ids):
+                if served.get(name, station.station_id) == station.station_id:
+                    stations.setdefault(name, station)
+                else:
+                    others.setdefault(name, []).append(station.station_id)
         nodes = {
             node.node_id: _node(node, own, layout.layout_level_id, stations.get(node.node_id))
             for layout in document.layouts
@@ -55,6 +64,11 @@ class Selection:
             for own in node.vehicle_type_node_properties
             if own.vehicle_type_id == self.vehicle_type
         }
+        for name in others.keys() & nodes.keys():
+            its_own = (
+                a for a in nodes[name].actions if dict(a.parameters).get("stationName") not in others[name]
+            )
+            nodes[name] = replace(nodes[name], actions=tuple(its_own))
         return [nodes[name] for name in {**stations, **nodes} if name in nodes]
 
     def _edge(self, name: str, start: int, end: int, own: lif.EdgeProperty) -> Edge:

@@ -19,6 +19,7 @@
     factsheet    what it can take
     dialect      the keys in which the versions differ
     writer       orders and instant actions, as this vehicle takes them
+    lift_parameters   what tells a pick or a drop where its parcel is to go
     ids          the ids in those, which tell a restarted robot its vehicle's latest lift
 
 All from `pilot` on are given messages and the time, and never wait.

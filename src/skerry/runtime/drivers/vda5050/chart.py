@@ -123,6 +123,11 @@ class Chart:
     def node(self, cell: Cell) -> Node:
         return self._placed(node_at(self.floor, cell))
 
+    def stop_at(self, cell: Cell) -> Node:
+        """With the heading that its station asks for."""
+        node = self.node(cell)
+        return replace(node, theta=self.headings_rad.get(cell, node.theta))
+
     def waypoints(self, cells: Sequence[Cell], every_m: float, *, loaded: bool) -> list[Waypoint]:
         """The last has the heading that its station asks for."""
         found = waypoints(self._routed_on, cells, loaded=loaded, every_m=every_m)

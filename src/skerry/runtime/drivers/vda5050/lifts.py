@@ -12,6 +12,10 @@ A lift is not idempotent. So it is ordered again only on evidence that no earlie
 An *upset* is whatever may have cut a lift short: a restart, a broken connection, a cancel, a new error or a
 person's hand. A sensor is *trusted* if it has shown the last lift promptly, and has ever shown a load. A lift
 *in doubt* is never ordered again. Its task ends `unconfirmed`, and the vehicle visits a reject lane.
+
+A vehicle that starts may say that it is empty before it knows. So where a load is expected, an empty `loads`
+counts only once the sensor has had time. A sensor may also lose its load for good in a restart. Unless
+`load_sensor` vouches for it, its "empty" then proves no delivery until it has shown a load again.
 """
 
 from collections import deque
@@ -79,6 +83,9 @@ class Lifts:
         self._closed: deque[str] = deque(maxlen=_FINISHED_KEPT)  # finished or in doubt
         self._previous: State | None = None
         self._is_upset = False  # since the previous state
+        self._was_away = True  # likewise
+        self._back_at = -inf  # from a restart, or from a silence that may have hidden one
+        self._may_be_blind = not has_sensor  # it has shown no load since it may have restarted
         self._doubts = 0
         self._others: set[str] = set()  # other tools' lifts that it lists
         self._is_meddled_with = False
@@ -89,6 +96,11 @@ class Lifts:
     def is_settling(self) -> bool:
         """An earlier state doesn't prove that a cancelled lift has stayed cancelled."""
         return self._heard_at < self._settled_at
+
+    @property
+    def awaits_its_sensor(self) -> bool:
+        """For a lift that the robot has found in its file, and that is therefore not its aim."""
+        return self._inherited is not None and self._heard_at < self._back_at + _SENSOR_LAG_S
 
     @property
     def are_untold(self) -> bool:
@@ -105,7 +117,7 @@ class Lifts:
         self._doubts = 0
 
     def on_upset(self) -> None:
-        self._is_upset = True
+        self._is_upset = self._was_away = True
 
     def on_ordered(self, lift: Lift, action_id: str, state: State, now: float) -> None:
         self.latest, self.was_a_pick, self._inherited = lift.id, lift.action == "pick", None
@@ -118,7 +130,7 @@ class Lifts:
         """
         named = {request.own_lift for request in state.own(Kind.STATE_REQUEST)} - {""}
         if echoes and len(named) == 1 and not state.order_id:
-            self.latest = named.pop()
+            self.latest, self._may_be_blind = named.pop(), False
             self._attempt = self._attempt or _Attempt(self.latest, "", False, Stage.UPSET, now)
         else:
             self.latest = unknown_lift()
@@ -127,9 +139,11 @@ class Lifts:
         """It must be shown every state, since a vehicle may say FINISHED only once."""
         self._heard_at = now
         if state.is_starting:
-            self._is_upset = True
+            self.on_upset()
+            self._may_be_blind = not self._has_sensor
             return
         previous, self._previous = self._previous, state
+        self._note_return(previous, state, now)
         is_upset, self._is_upset = self._is_upset or previous is None or _is_upset(previous, state), False
         if state.own_lift and (previous is None or state.order_id != previous.order_id):
             self.latest = state.own_lift
@@ -153,6 +167,8 @@ class Lifts:
         if self._is_meddled_with and not state.is_lifting:
             self._is_meddled_with, self.latest = False, unknown_lift()
             return Verdict.IN_DOUBT
+        if verdict := self._doubt_of_an_empty_deck(aim, state, now):
+            return verdict
         if (attempt := self._attempt) is None:
             return Verdict.CLEAR
         if self._inherited and (attempt.stage is not Stage.UPSET or self.is_done(self._inherited, state)):
@@ -183,6 +199,30 @@ class Lifts:
         if attempt is None or attempt.stage is not Stage.ORDERED:
             return self.stage_of(lift) in (None, Stage.FAILED, Stage.UPSET)
         return read_up_to >= attempt.since + _SETTLE_S
+
+    def _note_return(self, previous: State | None, state: State, now: float) -> None:
+        has_restarted = previous is not None and (
+            _has_restarted(previous, state) or (self._was_away and _has_forgotten_all(previous, state))
+        )
+        if has_restarted or self._was_away:
+            self._was_away, self._back_at = False, now
+        self._may_be_blind = (self._may_be_blind or has_restarted) and not (self._has_sensor or state.loads)
+
+    def _doubt_of_an_empty_deck(self, aim: Aim, state: State, now: float) -> Verdict | None:
+        """None if the vehicle doesn't say that it is empty, or if that can be weighed as usual."""
+        lift = aim if isinstance(aim, Lift) else self._inherited
+        if state.loads != () or not lift or self.stage_of(lift) is Stage.FINISHED:
+            return None
+        if lift.action == "pick" and self.stage_of(lift) is None and lift is not self._inherited:
+            return None
+        if (self._heard_at if lift.delivers else now) < self._back_at + _SENSOR_LAG_S:
+            return Verdict.WAIT
+        if state.is_lifting or not (lift.delivers and self._may_be_blind):
+            return None
+        self._closed.append(lift.id)
+        self._attempt = self._inherited = None
+        self._set_trust(False)
+        return Verdict.IN_DOUBT
 
     def _weigh(self, attempt: _Attempt, wanted: Lift | None, state: State, now: float) -> Verdict:
         """`wanted` is the attempt's lift, if the robot still needs to know what came of it."""
@@ -226,24 +266,37 @@ class Lifts:
             attempt.is_sensed = bool(state.loads) == attempt.picks
             attempt.is_timed &= not is_upset
             is_proven = self._trusts_sensor or (attempt.picks and attempt.is_timed)
-            self._trusts_sensor = attempt.is_sensed and not is_late and is_proven
+            self._set_trust(attempt.is_sensed and not is_late and is_proven)
             self._doubts *= not (attempt.picks and attempt.is_sensed)
-            if (trust := bytes([self._trusts_sensor])) != self._stored_trust:
-                with suppress(DiskError):
-                    self._memory.commit({_SENSOR_KEY: trust})
-                    self._stored_trust = trust
         attempt.is_in_doubt |= is_upset and is_late and not (is_listed or attempt.is_sensed)
+
+    def _set_trust(self, is_trusted: bool) -> None:
+        self._trusts_sensor = is_trusted
+        if (trust := bytes([is_trusted])) != self._stored_trust:
+            with suppress(DiskError):
+                self._memory.commit({_SENSOR_KEY: trust})
+                self._stored_trust = trust
+
+
+def _has_restarted(previous: State, state: State) -> bool:
+    is_another = state.header_id == previous.header_id and state.order_id != previous.order_id
+    return is_another or state.header_id < previous.header_id
+
+
+def _has_forgotten_all(previous: State, state: State) -> bool:
+    """In a long silence, the count of a restarted vehicle's states can overtake the old one."""
+    listed = {one.action_id for one in state.actions}
+    return not state.order_id and listed.isdisjoint(one.action_id for one in previous.actions)
 
 
 def _is_upset(previous: State, state: State) -> bool:
-    has_restarted = state.header_id <= previous.header_id and state.order_id != previous.order_id
-    has_restarted |= state.header_id < previous.header_id
     cancels = [
         {one.action_id for one in each.own(Kind.CANCEL) if not one.is_open} for each in (previous, state)
     ]
     was_in_hand = not (previous.is_automatic and state.is_automatic)
     is_cancelled = state.is_doing(Kind.CANCEL) or not cancels[1] <= cancels[0]
-    return has_restarted or is_cancelled or was_in_hand or not {*state.errors} <= {*previous.errors}
+    has_new_errors = not {*state.errors} <= {*previous.errors}
+    return _has_restarted(previous, state) or is_cancelled or was_in_hand or has_new_errors
 
 
 def _next_stage(attempt: _Attempt, state: State, now: float, *, is_upset: bool, is_read: bool) -> Stage:

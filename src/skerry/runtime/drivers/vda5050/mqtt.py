@@ -39,26 +39,36 @@ _CLOSED = "it has closed the connection: it has stopped, or another robot has th
 _CLOSED_AT_ONCE = "it closed the connection without an answer, as one does that expects TLS"
 
 
-def connect(context: NodeContext, config: Vda5050, wake: Callable[[], None], memory: Disk) -> "MqttChassis":
+def connect(
+    context: NodeContext, config: Vda5050, wake: Callable[[], None], memory: Disk, *, may_move: bool = True
+) -> "MqttChassis":
     """Builds the driver. `wake` may be called from any thread, and `memory` holds the deck's file."""
     if not (config.map_id or node_at(context.floor, context.floor.inducts[0]).map_id):
         raise BadInput("missing required field `map_id`, since the floor names no map")
     if context.equipment.battery is None:
         why = "site.toml has no [equipment.battery], so this robot never goes to a charger"
         log.warning("battery_unmanaged", extra={"why": why})
-    return MqttChassis(context, config, wake, memory)
+    return MqttChassis(context, config, wake, memory, may_move=may_move)
 
 
 class MqttChassis:
     """A `Chassis` whose vehicle is reached through an MQTT broker."""
 
-    def __init__(self, context: NodeContext, config: Vda5050, wake: Callable[[], None], memory: Disk) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        config: Vda5050,
+        wake: Callable[[], None],
+        memory: Disk,
+        *,
+        may_move: bool = True,
+    ) -> None:
         self._config = config
         self._wake = wake
         major = config.version.partition(".")[0]
         interface = config.interface or ("uagv" if major == "2" else "vda5050")
         self._prefix = f"{interface}/v{major}/{config.manufacturer}/{config.serial_number}/"
-        self._pilot = Pilot(context.floor, config, self._publish, memory)
+        self._pilot = Pilot(context.floor, config, self._publish, memory, may_move=may_move)
         self._pilot.on_lost(self._finding(VehicleFault.BROKER, "it doesn't answer"))
         self.on_plan(context)
         # A finding is why there is no connection, and None says that there is one again.

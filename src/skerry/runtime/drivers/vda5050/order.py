@@ -6,11 +6,16 @@ base, and gets the rest as a new order.
 
 Some vehicles replace their base with an update, and head straight for its nodes. So the base is extended only
 once no corner is left in it, and it ends beyond a corner where it can.
+
+A node's required actions, such as opening a door, may have been cancelled or have failed, and what they did
+may not last. So an order that leaves a node has them again. Only one that stays there does without them, if
+they were seen to finish.
 """
 
 import cmath
 import math
 from collections.abc import Sequence
+from typing import cast
 
 from msgspec.structs import replace
 
@@ -39,6 +44,7 @@ class Order:
         state: State,
         chart: Chart,
         writer: Writer,
+        before: "Order | None",
         *,
         loaded: bool,
         first_actions: Sequence[Body] = (),
@@ -62,7 +68,11 @@ class Order:
         self._passed = 0  # that of the last node that it has reported
         self._update_id = -1
         self._released = 0  # the place in `_stops` at which the base ends
-        self._lay_out(self._from_the_vehicle(chart.waypoints(cells, self._lead_m, loaded=loaded), state))
+        self._finished: set[str] = set()  # the ids of the layout's actions that the vehicle has finished
+        stops = chart.waypoints(cells, self._lead_m, loaded=loaded)
+        if before and before.has_served(cells, state):
+            stops = [Waypoint(replace(stops[0].node, actions=()), None)]
+        self._lay_out(self._from_the_vehicle(stops, state))
         actions = (*first_actions, *(last_actions if len(self._stops) == 1 else ()))
         self._last_node = writer.node(self._stops[0].node, 0, math.remainder(state.theta, math.tau), actions)
         self.release()
@@ -97,6 +107,13 @@ class Order:
         )  # its next report may be from the end
         return is_straight and is_short and self._released < len(self._stops) - 1 and self._room > 0
 
+    def has_served(self, cells: list[Cell], state: State) -> bool:
+        """Whether these cells are just its last, and the vehicle has finished the required actions there."""
+        if cells != self.cells[-1:] or state.order_id != self.id or self._released < len(self._stops) - 1:
+            return False
+        required = cast(list[Body], self._last_node["actions"])[: len(self._stops[-1].node.actions)]
+        return all(action["actionId"] in self._finished for action in required)
+
     def begin_on(self, cell: Cell) -> None:
         """It is the second, if the vehicle has nearly ended the first step."""
         self._at = self._began_at = self.cells.index(cell)
@@ -108,6 +125,9 @@ class Order:
         if state.order_id == self.id:
             self.is_taken = True
             self.is_up_to_date |= state.order_update_id >= self._update_id
+            self._finished.update(
+                one.action_id for one in state.own(Kind.LAYOUT_ACTION) if one.action_status == "FINISHED"
+            )
 
     def on_cell(self, cell: Cell, state: State) -> None:
         """A vehicle that steers round something is on none of the cells, and only its last node tells."""
@@ -173,8 +193,10 @@ class Order:
     def _from_the_vehicle(self, stops: list[Waypoint], state: State) -> list[Waypoint]:
         """The first node is exactly where the vehicle is, since some vehicles allow no deviation at all."""
         at_m, ids, node = state.at_m or 0j, self._writer.ids, stops[0].node
-        here = replace(node, x=at_m.real, y=at_m.imag, theta=None, actions=())
+        here = replace(node, x=at_m.real, y=at_m.imag, theta=None)
         temporary = Waypoint(replace(here, id=ids.new(Kind.START_NODE)), None)
+        # Some vehicles skip a node, with its actions, that has the id and number of their last one.
+        is_last = (state.last_node_id, state.last_node_sequence_id) == (node.id, 0)
         off_m = at_m - at_m_of(node)
         if edge := stops[1].edge if stops[1:] else None:
             onward = at_m_of(self._chart.node(self.cells[1])) - at_m_of(node)
@@ -183,16 +205,15 @@ class Order:
             if is_under_way or self._chart.towards(node.cell, at_m) is not None:
                 return [temporary, _from(here, node, stops[1]), *stops[2:]]
             if abs(off_m) <= ON_A_NODE_M:
-                return [Waypoint(here, None), *stops[1:]]
+                return [temporary if is_last and node.actions else Waypoint(here, None), *stops[1:]]
             if ON_A_NODE_M < abs(ahead_m.imag) <= abs(onward) / 2 and not self._chart.floor.tracks:
                 # What has stopped it may keep it from the middle of its cell, so it turns where it is.
                 beside = replace(here, id=ids.new(Kind.START_NODE), cell=self.cells[1])
                 node = replace(beside, x=(at_m + onward).real, y=(at_m + onward).imag)
         elif abs(off_m) <= ON_A_NODE_M and _faces(state, node):
-            # Some vehicles skip a node, with its actions, that has the id and number of their last one.
-            is_last = (state.last_node_id, state.last_node_sequence_id) == (node.id, 0)
             return [temporary if is_last else Waypoint(here, None)]
-        return [temporary, Waypoint(node, Edge(ids.new(Kind.EDGE), node.cell, node.cell)), *stops[1:]]
+        start = Waypoint(replace(temporary.node, actions=()), None)
+        return [start, Waypoint(node, Edge(ids.new(Kind.EDGE), node.cell, node.cell)), *stops[1:]]
 
 
 def _from(here: Node, start: Node, stop: Waypoint) -> Waypoint:

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Callable, Mapping
+from itertools import islice
 from math import inf
 
 from msgspec.structs import replace
@@ -34,13 +35,20 @@ _NO_STATE = "no state comes: check the vehicle, and manufacturer, serial_number,
 
 class Pilot:
     def __init__(
-        self, floor: Floor, config: Vda5050, publish: Callable[[Topic, Body], None], memory: Disk
+        self,
+        floor: Floor,
+        config: Vda5050,
+        publish: Callable[[Topic, Body], None],
+        memory: Disk,
+        *,
+        may_move: bool = True,
     ) -> None:
         """`memory` holds the deck's file. The pilot keeps a few entries of its own beside that."""
         self.unheard_why = Finding(VehicleFault.SILENT, _NO_STATE)
         deck = read_deck(memory)
         lifts = [*(hold.hex() for hold, _ in deck.holds), deck.last_lift, deck.lift.id if deck.lift else ""]
         self._config = config
+        self._may_move = may_move
         self._has_sensor = config.load_sensor and not config.ignore_loads
         self._writer = writer = Writer(config, Ids(filter(None, lifts)), publish)
         self._chart = Chart(floor, config, writer.ids, memory)
@@ -53,7 +61,7 @@ class Pilot:
         self._greetings = Attempts(2.0, most=3)
         self._is_greeted = True
         self._has_factsheet = False
-        self._obstacles = ""  # in the factsheet
+        self._obstacles: str | None = None  # once they have been looked for
         self._state: State | None = None
         self._located: tuple[Cell | None] | None = None  # by that state, once that has been worked out
         self._cell: Cell | None = None  # as last reported
@@ -80,7 +88,7 @@ class Pilot:
         if self._supervisor.order and not floor.has_aisles_of(self._chart.floor):
             self._supervisor.order.is_void = True
         self._chart.floor, self._chart.headings_rad = floor, headings_rad or {}
-        self._located = None
+        self._located = self._obstacles = None
 
     def on_message(self, topic: str, payload: bytes, now: float) -> None:
         try:
@@ -160,10 +168,16 @@ class Pilot:
         self._has_factsheet = True
         if sheet != self._writer.sheet:
             self._writer.keep_to(sheet)
-            self._obstacles = "; ".join(self._writer.obstacles())
+            self._obstacles = None
             self._supervisor.begin_anew()
             if (order := self._supervisor.order) and not order.is_taken:
                 order.is_void = True
+
+    def _find_obstacles(self) -> str:
+        """What in the factsheet or the layout rules out any work."""
+        floor, writer = self._chart.floor, self._writer
+        chutes = [self._chart.stop_at(floor.cell_of(station)) for station in floor.eject_ids]
+        return "; ".join([*writer.obstacles()] or islice(writer.parameters.confusions(chutes), 1))
 
     def _locate(self, state: State) -> Cell | None:
         """The cell may be in an aisle that has been closed."""
@@ -185,6 +199,7 @@ class Pilot:
                 polling.ask(latest, now)
         is_plugging = state is not None and state.is_doing(Kind.START_CHARGING) and not state.charging
         is_working = is_plugging or (state is not None and state.is_busy) or self._lifts.is_settling
+        is_working |= self._lifts.awaits_its_sensor
         awaits_news = is_working or isinstance(aim, Lift) or self._supervisor.awaits_an_answer(now)
         polling.step(state, latest, now, awaits_news=awaits_news)
 
@@ -217,7 +232,9 @@ class Pilot:
                 self._cell = None
                 return None, diagnosis.of_its_mode(state)
             return replace(pose, restarted=verdict is Verdict.IN_DOUBT), diagnosis.of_its_mode(state)
-        if is_open:
+        if not self._may_move:
+            pose = self._with_its_load(replace(pose, cell=cell, done=not state.driving), aim, state)
+        elif is_open:
             done = self._supervisor.steer(aim, route, cell, state, now)
             pose = replace(pose, done=done, charge=self._charging.charge, docking=self._charging.docking)
             pose = replace(self._with_its_load(pose, aim, state), presumed_empty=presumed_empty)
@@ -265,6 +282,8 @@ class Pilot:
         if self._lifts.are_untold and verdict is Verdict.CLEAR:
             why = "its last lifts have ended neither FINISHED nor FAILED: look at its deck, and restart it"
             return Finding(VehicleFault.LIFTS_UNTOLD, why)
+        if self._obstacles is None:
+            self._obstacles = self._find_obstacles()
         return Finding(VehicleFault.FACTSHEET, self._obstacles) if self._obstacles else None
 
     def _what_holds_it_up(self, state: State, now: float) -> Finding | None:

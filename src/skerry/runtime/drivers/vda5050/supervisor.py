@@ -210,10 +210,9 @@ class Supervisor:
         order, chart, writer = self.order, self._chart, self._writer
         if not order or order.aim != lift or order.is_void or self._lifts.stage_of(lift) is not Stage.ORDERED:
             order_id = writer.ids.new(Kind(lift.action), lift.id)
-            layouts = action_at(chart.floor, lift.cell, lift.action)
-            actions = [writer.lift(lift, order_id, chart.node(lift.cell), layouts)]
+            actions = [writer.lift(lift, order_id, chart.node(lift.cell))]
             order = Order(
-                order_id, lift, [lift.cell], state, chart, writer, loaded=False, last_actions=actions
+                order_id, lift, [lift.cell], state, chart, writer, order, loaded=False, last_actions=actions
             )
         self._lifts.on_ordered(lift, order.id, state, now)
         self._polling.announce(lift.id, state, now)
@@ -227,7 +226,15 @@ class Supervisor:
         order_id, goal = self._writer.ids.new(Kind.DRIVE, self._lifts.latest, cells[-1]), cells[-1]
         loaded = self._lifts.was_a_pick if state.loads is None else bool(state.loads)
         return Order(
-            order_id, goal, cells, state, self._chart, self._writer, loaded=loaded, first_actions=actions
+            order_id,
+            goal,
+            cells,
+            state,
+            self._chart,
+            self._writer,
+            self.order,
+            loaded=loaded,
+            first_actions=actions,
         )
 
     def _unplugging(self, cell: Cell, state: State) -> list[Body]:

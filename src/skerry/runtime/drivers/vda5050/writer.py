@@ -11,6 +11,7 @@ from skerry.runtime.config_files import Vda5050
 from skerry.runtime.drivers.vda5050.dialect import edge_in_version_3, parameter_key
 from skerry.runtime.drivers.vda5050.factsheet import ActionEntry, Factsheet
 from skerry.runtime.drivers.vda5050.ids import FEWEST_DIGITS, LIFTS, Ids, Kind
+from skerry.runtime.drivers.vda5050.lift_parameters import LiftParameters
 from skerry.transfer.hardware import Lift
 
 Topic = Literal["order", "instantActions"]
@@ -48,6 +49,10 @@ class Writer:
     @property
     def speed_m_s(self) -> float:
         return min(self._config.speed_m_s, self.sheet.physical_parameters.speed_max or math.inf)
+
+    @property
+    def parameters(self) -> LiftParameters:
+        return LiftParameters(self._config, self.sheet)
 
     @property
     def most_nodes(self) -> int:
@@ -96,22 +101,10 @@ class Writer:
         self._publish("instantActions", self.instant(kind, action_id := self.ids.new(kind, lift), layouts))
         return action_id
 
-    def lift(self, lift: Lift, action_id: str, node: Node, layouts: Action | None) -> Body:
-        """`layouts` is what the layout says of that action there."""
-        config, entry = self._config, self.sheet.action(lift.action) or ActionEntry(lift.action)
-        name = lift.station if lift.station == "reject" else node.station or lift.station
-        usual: dict[str, object] = {"stationType": config.station_type, "loadType": config.load_type}
-        usual |= {"stationName": name} | ({"height": node.station_height_m} if node.station_height_m else {})
-        usual |= layouts.parameters if layouts else ()
-        if entry.action_parameters is not None:
-            listed = sorted(entry.action_parameters, key=lambda parameter: parameter.is_optional)
-            usual = {one.key: usual[one.key] for one in listed if one.key in usual}
-            for one in listed:
-                if not (one.is_optional or one.key in usual or one.key in config.action_parameters):
-                    self.left_out.add(f"its {lift.action} requires {one.key}: add that to action_parameters")
-        parameters = list({**config.action_parameters, **usual, **config.action_parameters}.items())
-        most = self.sheet.most("actions.actionsParameters", len(parameters))
-        return _action(lift.action, action_id, _strictest(entry), dict(parameters[:most]))
+    def lift(self, lift: Lift, action_id: str, node: Node) -> Body:
+        blocking = _strictest(self.sheet.action(lift.action) or ActionEntry(lift.action))
+        self.left_out.update(self.parameters.shortfalls(lift.action, lift.station, node))
+        return _action(lift.action, action_id, blocking, self.parameters.of(lift.action, lift.station, node))
 
     def plugging(self, kind: Kind, layouts: Action | None) -> Body:
         blocking = _strictest(self.sheet.action(kind) or ActionEntry(kind))
