@@ -81,10 +81,12 @@ def test_it_is_not_standing_while_an_order_may_be_on_its_way():
     assert not talk.pose.done
 
 
-def test_a_failed_pick_is_tried_again_and_a_finished_one_is_not():
+def test_a_failed_pick_that_has_left_no_load_is_tried_again_and_a_finished_one_is_not():
     talk = Talk()
-    first = talk.turn(0, PICK)["orderId"]
-    second = talk.turn(2, PICK, orderId=first, actionStates=[{"actionId": first, "actionStatus": "FAILED"}])
+    first = talk.turn(0, PICK, loads=[])["orderId"]
+    failed = {"orderId": first, "actionStates": [{"actionId": first, "actionStatus": "FAILED"}], "loads": []}
+    assert talk.turn(2, PICK, **failed) is None
+    second = talk.turn(5, PICK, **failed)
     assert second["orderId"] != first and second["nodes"][-1]["actions"][0]["actionType"] == "pick"
     finished = [{"actionId": second["orderId"], "actionStatus": "FINISHED"}]
     restarted = Talk()

@@ -1,10 +1,12 @@
 """No restart, layout or factsheet changes where a parcel goes, or what the vehicle has to do on its way."""
 
 import pytest
+from msgspec import msgpack
 
+from skerry.transfer.deck import Deck
 from skerry.transfer.hardware import Lift
 from tests.lif.layouts import cells, own, triangle
-from tests.vehicles.habits import having
+from tests.vehicles.habits import NoSensor, SensorLags, having
 from tests.vehicles.rigs import Wired
 from tests.vehicles.test_factsheets_and_states import CHARGER, actions
 from tests.vehicles.test_habits_on_a_site import site_with
@@ -50,6 +52,36 @@ def test_a_vehicle_that_restarts_and_says_empty_has_delivered_nothing(
     assert outcome == ["delivered"] or (outcome == ["unconfirmed"] and (blind_s > 3 or also == "kill"))
     site.run(100, lambda: not site.agv.aboard)
     assert site.places["P"] == ("eject-0" if outcome == ["delivered"] else "reject")
+
+
+class FailsWithTheParcelAboard(Agv):
+    def mark(self, action, status):
+        is_first_pick = action["actionType"] == "pick" and [kind for kind, _ in self.lifts].count("pick") == 1
+        super().mark(action, "FAILED" if is_first_pick and status == "FINISHED" else status)
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+@pytest.mark.parametrize(("sensor", "outcome"), [(SensorLags, "delivered"), (NoSensor, "unconfirmed")])
+def test_a_pick_that_failed_is_ordered_again_only_if_a_sensor_shows_no_load(
+    monkeypatch, sensor, outcome, is_killed
+):
+    """Bug 1129."""
+    site = site_with(monkeypatch, having(FailsWithTheParcelAboard, sensor, lag_s=2.8), "P")
+    site.run(60, lambda: site.agv.aboard)
+    if is_killed:
+        site.kill_the_robot()
+    assert site.follow("P", for_s=400) == [outcome]
+    site.submit("Q")
+    assert site.follow("Q") == ["delivered"]
+
+
+def test_a_pick_in_doubt_can_be_wanted_anew_after_the_reject_lane():
+    """As it is if its belt still sees the parcel."""
+    wired = Wired(having(FailsWithTheParcelAboard, NoSensor), triangle().floor())
+    belt, chute = cells(wired.floor, "A", "B")
+    assert wired.run(pick := Lift("1", "pick", belt, "induct-0"), 10, lambda pose: pose.restarted)
+    assert not wired.reach(pick) and len(wired.agv.lifts) == 1
+    assert wired.reach(Lift("2", "drop", chute, "reject")) and wired.reach(pick)
 
 
 def with_parameters(sketch, node, **parameters):
@@ -117,6 +149,17 @@ def test_a_vehicle_that_cannot_be_told_where_a_parcel_goes_gets_no_work(caplog, 
     wired.run(wired.floor.ejects[0], 5)
     assert (wired.pilot.fault(), wired.pose.stalled, wired.agv.orders) == ("factsheet", True, [])
     assert why in caplog.records[-1].why
+
+
+def test_a_restarted_robot_knows_at_which_of_two_stacked_nodes_it_was_dropping():
+    """Bug 1165."""
+    wired = Wired(Agv, stacked().floor())
+    for cell in cells(wired.floor, "B", "HIGH"):
+        wired.memory.commit({"deck": msgpack.encode(Deck(None, Lift("1", "drop", cell, "eject-1"), cell))})
+        wired.agv.at, wired.agv.last_node, wired.agv.aboard = 12 + 0j, ("start-1", 0), 1
+        wired.start()
+        wired.agv.say()
+        assert wired.reach(None) and wired.pose.cell == cell
 
 
 class AtADoor(Agv):

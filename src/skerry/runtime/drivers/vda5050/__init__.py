@@ -2,6 +2,7 @@
 
     driver       what the kind `vda5050` names
     mqtt         connects to the broker
+    paho_client  tells when the connection's thread has ended
     pilot        takes the vehicle's messages, and gives the chassis's pose
     headway      tells when it is blocked or stalled
     diagnosis    names what keeps the vehicle from working

@@ -49,7 +49,8 @@ class Chart:
         if (at_m := state.at_m) is None or not self.has_the_map_of(state):
             return None
         own = at_m - self._origin_m
-        cell = cell_near(self.floor, own.real, own.imag, state.map_id, state.last_node_id, ahead)
+        expected = ahead or ([] if lifted_at is None else [lifted_at])  # nodes may share a position
+        cell = cell_near(self.floor, own.real, own.imag, state.map_id, state.last_node_id, expected)
         beside = (
             [] if cell is None else self.floor.ground.within(cell, 1.5 + _STOPS_SHORT_M / self.floor.cell_m)
         )

@@ -4,14 +4,16 @@ A lift is not idempotent. So it is ordered again only on evidence that no earlie
 
     the action is         without a load sensor        if the sensor shows no change
     not shown yet         the same order again, once the vehicle has read on and still shows the one before
-    FAILED                ordered again                ordered again
+    FAILED, of a drop     ordered again                ordered again
+    FAILED, of a pick     in doubt                     ordered again, once the sensor has had time
     FINISHED              done                         no order at all, until the sensor agrees
     gone without a word   in doubt                     as if FINISHED
     gone in an upset      in doubt                     ordered again if the sensor is trusted, else in doubt
 
 An *upset* is whatever may have cut a lift short: a restart, a broken connection, a cancel, a new error or a
 person's hand. A sensor is *trusted* if it has shown the last lift promptly, and has ever shown a load. A lift
-*in doubt* is never ordered again. Its task ends `unconfirmed`, and the vehicle visits a reject lane.
+*in doubt* is not ordered again, and the vehicle visits a reject lane. Its task ends `unconfirmed`, unless the
+belt sees the parcel wait. The robot then wants that lift anew.
 
 A vehicle that starts may say that it is empty before it knows. So where a load is expected, an empty `loads`
 counts only once the sensor has had time. A sensor may also lose its load for good in a restart. Unless
@@ -80,7 +82,8 @@ class Lifts:
         self._stored_trust = memory.load().get(_SENSOR_KEY)
         self._trusts_sensor = has_sensor if self._stored_trust is None else self._stored_trust == b"\1"
         self._attempt: _Attempt | None = None
-        self._closed: deque[str] = deque(maxlen=_FINISHED_KEPT)  # finished or in doubt
+        self._finished: deque[str] = deque(maxlen=_FINISHED_KEPT)
+        self._doubted = ""  # until the robot has gone on to another lift
         self._previous: State | None = None
         self._is_upset = False  # since the previous state
         self._was_away = True  # likewise
@@ -167,6 +170,8 @@ class Lifts:
         if self._is_meddled_with and not state.is_lifting:
             self._is_meddled_with, self.latest = False, unknown_lift()
             return Verdict.IN_DOUBT
+        if isinstance(aim, Lift) and aim.id != self._doubted:
+            self._doubted = ""
         if verdict := self._doubt_of_an_empty_deck(aim, state, now):
             return verdict
         if (attempt := self._attempt) is None:
@@ -176,7 +181,7 @@ class Lifts:
         lift = aim if isinstance(aim, Lift) else self._inherited
         verdict = self._weigh(attempt, lift if lift and lift.id == attempt.lift else None, state, now)
         if verdict is Verdict.IN_DOUBT:
-            self._closed.append(attempt.lift)
+            self._doubted = attempt.lift
             self._attempt, self._doubts = None, self._doubts + 1
         return verdict
 
@@ -194,7 +199,7 @@ class Lifts:
     def may_order(self, lift: Lift, read_up_to: float) -> bool:
         """Asked only after a verdict of CLEAR, for a lift that is not done."""
         attempt = self._attempt
-        if lift.id in self._closed or self.are_untold:
+        if lift.id in self._finished or lift.id == self._doubted or self.are_untold:
             return False
         if attempt is None or attempt.stage is not Stage.ORDERED:
             return self.stage_of(lift) in (None, Stage.FAILED, Stage.UPSET)
@@ -219,7 +224,7 @@ class Lifts:
             return Verdict.WAIT
         if state.is_lifting or not (lift.delivers and self._may_be_blind):
             return None
-        self._closed.append(lift.id)
+        self._doubted = lift.id
         self._attempt = self._inherited = None
         self._set_trust(False)
         return Verdict.IN_DOUBT
@@ -233,23 +238,28 @@ class Lifts:
             if state.loads is not None and bool(state.loads) != attempt.picks:
                 return Verdict.CONTRADICTED if is_late else Verdict.WAIT
             attempt.is_sensed = True
+        has_failed_to_pick = stage is Stage.FAILED and attempt.picks  # perhaps with the parcel aboard
         if wanted is None:
-            may_yet_show = stage is Stage.UPSET and state.loads is not None and not is_late
+            may_yet_show = (
+                (stage is Stage.UPSET or has_failed_to_pick) and state.loads is not None and not is_late
+            )
             return Verdict.WAIT if may_yet_show else Verdict.CLEAR
         if stage is Stage.ORDERED and attempt.picks and state.loads:  # that load has come in some other way
             return Verdict.IN_DOUBT if is_late and attempt.shown_before else Verdict.WAIT
         if self.is_done(wanted, state):
             return Verdict.CLEAR
-        if stage in (Stage.GONE, Stage.UPSET) and not is_late:
+        if has_failed_to_pick and state.loads is None:
+            return Verdict.WAIT if self.is_settling else Verdict.IN_DOUBT
+        if (stage in (Stage.GONE, Stage.UPSET) or has_failed_to_pick) and not is_late:
             return Verdict.WAIT
         is_undone = state.loads is not None and self._trusts_sensor
         is_unknown = stage is Stage.GONE or (stage is Stage.UPSET and not is_undone)
-        return Verdict.IN_DOUBT if is_unknown or attempt.lift in self._closed else Verdict.CLEAR
+        return Verdict.IN_DOUBT if is_unknown or attempt.lift in self._finished else Verdict.CLEAR
 
     def _note_actions(self, state: State, now: float) -> None:
         own = state.own(*LIFTS)
         finished = {one.own_lift for one in own if one.action_status == "FINISHED"}
-        self._closed.extend(finished.difference(self._closed))
+        self._finished.extend(finished.difference(self._finished))
         failed = {one.action_id for one in own if one.action_status == "FAILED"}
         if state.own(Kind.CANCEL) and not failed <= self._cancelled:
             self._cancelled, self._settled_at = failed, now + _SETTLE_S

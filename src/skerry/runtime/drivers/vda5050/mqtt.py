@@ -2,7 +2,7 @@
 
 Paho's thread connects, and reconnects for ever. It only queues what it hears and wakes the event loop, so
 the pilot runs in the robot's own thread. The connection's last will is a `cancelOrder`: if the robot's
-process dies, the broker stops its vehicle.
+process dies, the broker stops its vehicle. If Paho's thread ends, a new client takes its place.
 """
 
 import logging
@@ -11,10 +11,11 @@ import ssl
 import sys
 from collections import Counter, deque
 from collections.abc import Callable
+from contextlib import suppress
 from datetime import UTC, datetime
 
 from msgspec import json
-from paho.mqtt.client import Client, MQTTMessage
+from paho.mqtt.client import MQTTMessage
 from paho.mqtt.enums import CallbackAPIVersion
 from paho.mqtt.reasoncodes import ReasonCode
 
@@ -25,6 +26,7 @@ from skerry.model.vehicle_faults import VehicleFault
 from skerry.model.waypoints import node_at
 from skerry.runtime.config_files import Vda5050, address_of, read_secret
 from skerry.runtime.drivers.vda5050.diagnosis import Finding
+from skerry.runtime.drivers.vda5050.paho_client import Client
 from skerry.runtime.drivers.vda5050.pilot import Pilot
 from skerry.runtime.drivers.vda5050.writer import Body, Topic
 from skerry.transfer.hardware import Aim, Pose
@@ -32,6 +34,8 @@ from skerry.transfer.hardware import Aim, Pose
 log = logging.getLogger(__name__)
 
 _KEEP_ALIVE_S = 5
+_RENEW_S = 2.0
+_OF_THE_LOGIN = ("Bad user name or password", "Not authorized")
 _BACKLOG = 256  # if a state is lost, that costs time or leaves a lift in doubt
 _ANY_VEHICLE = "+/+/+/+/connection"
 _OTHERS_NAMED = 8
@@ -78,22 +82,12 @@ class MqttChassis:
         self._will_is_in_digits = False
         self._has_heard_it = False
         self._others: set[str] | None = None  # the broker's other vehicles, once they are looked for
-
-        client_id = f"skerry-{config.manufacturer}-{config.serial_number}"
-        self._client = client = Client(CallbackAPIVersion.VERSION2, client_id)
-        client.on_pre_connect = lambda *_: self._write_will()
-        client.on_connect_fail = lambda *_: self._on_connect_failed(sys.exception())
-        client.on_connect = lambda _client, _data, _flags, answer, _more: self._on_answer(answer)
-        client.on_subscribe = lambda _client, _data, _id, answers, _more: self._on_subscribed(answers)
-        client.on_disconnect = lambda _client, _data, _flags, why, _more: self._on_closed(why)
-        client.on_message = lambda _client, _data, message: self._hear(message)
-        if config.username:
-            password = read_secret(config.password_file) if config.password_file else None
-            client.username_pw_set(config.username, password)
-        if config.ca_file:
-            with as_bad_input(f"{config.ca_file}: can't read the certificate", OSError):
-                client.tls_set(str(config.ca_file))
-        client.reconnect_delay_set(1, 2)
+        self._has_ended = False  # the client's thread
+        self._renewed_at = -math.inf
+        password_file = config.password_file if config.username else None
+        self._password = read_secret(password_file) if password_file else None
+        with as_bad_input(f"{config.ca_file}: can't read the certificate", OSError):
+            self._tls = ssl.create_default_context(cafile=config.ca_file) if config.ca_file else None
         self._connect()
 
     @property
@@ -136,6 +130,9 @@ class MqttChassis:
                 self._pilot.on_lost(heard)
             else:
                 self._on_message(heard, now)
+        if self._has_ended and now >= self._renewed_at + _RENEW_S:
+            self._renewed_at = now
+            self._connect()
         if self._others is None and not self._has_heard_it and self.fault() is VehicleFault.SILENT:
             self._others = set()
             self._client.subscribe(_ANY_VEHICLE)
@@ -160,6 +157,21 @@ class MqttChassis:
             log.warning("other_vehicle_heard", extra={"topic": message.topic, "expected": self._prefix})
 
     def _connect(self) -> None:
+        config, self._has_ended = self._config, False
+        client_id = f"skerry-{config.manufacturer}-{config.serial_number}"
+        self._client = client = Client(CallbackAPIVersion.VERSION2, client_id)
+        client.on_pre_connect = lambda *_: self._write_will()
+        client.on_connect_fail = lambda *_: self._on_connect_failed(sys.exception())
+        client.on_connect = lambda _client, _data, _flags, answer, _more: self._on_answer(answer)
+        client.on_subscribe = lambda _client, _data, _id, answers, _more: self._on_subscribed(answers)
+        client.on_disconnect = lambda _client, _data, _flags, why, _more: self._on_closed(why)
+        client.on_message = lambda _client, _data, message: self._on_published(message)
+        client.on_ended = self._on_ended
+        if config.username:
+            client.username_pw_set(config.username, self._password)
+        if self._tls:
+            client.tls_set_context(self._tls)
+        client.reconnect_delay_set(1, 2)
         self._client.connect_async(*address_of(self._config.broker), keepalive=_KEEP_ALIVE_S)
         self._client.loop_start()
 
@@ -168,7 +180,7 @@ class MqttChassis:
         self._client.loop_stop()
 
     def _publish(self, topic: Topic, body: Body) -> None:
-        if self._client.is_connected():
+        if self._client.is_connected() and not self._has_ended:
             self._client.publish(self._prefix + topic, self._encode(topic, body))
 
     def _encode(self, topic: Topic, body: Body) -> bytes:
@@ -202,8 +214,12 @@ class MqttChassis:
 
     def _on_answer(self, answer: ReasonCode) -> None:
         self._answer = answer
-        self._hear(self._finding(VehicleFault.LOGIN, answer) if answer.is_failure else None)
-        if not answer.is_failure:
+        if answer.is_failure:
+            fault = VehicleFault.LOGIN if str(answer) in _OF_THE_LOGIN else VehicleFault.BROKER
+            self._hear(self._finding(fault, answer))
+            self._client.loop_stop()  # it may have fallen back to MQTT 3.1, and would keep to that
+        else:
+            self._hear(None)
             topics = {"factsheet": 0, "connection": 1, "state": 0}
             self._client.subscribe([(self._prefix + topic, qos) for topic, qos in topics.items()])
 
@@ -220,6 +236,16 @@ class MqttChassis:
             self._hear(self._finding(VehicleFault.TLS, _CLOSED_AT_ONCE))
         elif self._answer is None or not self._answer.is_failure:
             self._hear(self._finding(VehicleFault.BROKER, _CLOSED))
+
+    def _on_published(self, message: MQTTMessage) -> None:
+        with suppress(UnicodeDecodeError):
+            if message.topic:
+                self._hear(message)
+
+    def _on_ended(self, error: Exception | None) -> None:
+        self._has_ended = True
+        if error:
+            self._hear(self._finding(VehicleFault.BROKER, repr(error)))
 
     def _hear(self, heard: MQTTMessage | Finding | None) -> None:
         self._heard.append(heard)

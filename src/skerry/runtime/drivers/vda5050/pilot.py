@@ -280,7 +280,7 @@ class Pilot:
                 VehicleFault.LOAD_SENSOR, f"its loads don't show the lift that it has ended: {remedy}"
             )
         if self._lifts.are_untold and verdict is Verdict.CLEAR:
-            why = "its last lifts have ended neither FINISHED nor FAILED: look at its deck, and restart it"
+            why = "nothing shows what came of its last lifts: look at its deck, and restart it"
             return Finding(VehicleFault.LIFTS_UNTOLD, why)
         if self._obstacles is None:
             self._obstacles = self._find_obstacles()

@@ -1,0 +1,88 @@
+"""Whatever a broker sends, the robot connects again and names the right cause."""
+
+import socket
+import time
+from contextlib import closing, suppress
+from itertools import count
+from unittest.mock import Mock
+
+import pytest
+
+from skerry.runtime.config_files import Vda5050
+from skerry.runtime.drivers.vda5050.mqtt import MqttChassis
+from tests.runtime.bench import own_address
+from tests.runtime.transfer_site import Memory
+from tests.vehicles.test_routes import AISLE
+
+MQTT_3_1_1 = b"\0\4MQTT\4"
+
+
+def connack(code):
+    return bytes([0x20, 2, 0, code])
+
+
+class Broker:
+    def __init__(self):
+        self.address, self.seconds = own_address(), count()
+        self.listen()
+        config = Vda5050(broker="{}:{}".format(*self.address), manufacturer="m", serial_number="s")
+        self.chassis = MqttChassis(Mock(floor=AISLE, headings_deg={}), config, Mock(), Memory())
+
+    def listen(self):
+        self.server = socket.create_server(self.address)
+        self.server.setblocking(False)
+
+    def close(self):
+        self.server.close()
+        self.chassis.close()
+
+    def until(self, look):
+        give_up_at = time.monotonic() + 30
+        while time.monotonic() < give_up_at:
+            self.chassis.pursue(None, next(self.seconds))
+            with suppress(BlockingIOError):
+                if seen := look():
+                    return seen
+            time.sleep(0.01)
+        raise AssertionError("it did not happen")
+
+    def accept(self):
+        connection, _ = self.until(self.server.accept)
+        connection.settimeout(30)
+        assert MQTT_3_1_1 in connection.recv(4096)
+        return connection
+
+
+@pytest.fixture
+def broker():
+    with closing(Broker()) as broker:
+        yield broker
+
+
+def test_a_broker_that_refuses_the_version_and_then_restarts_is_tried_again(broker):
+    """Bug 1161."""
+    with broker.accept() as connection:
+        broker.server.close()
+        connection.sendall(connack(1))
+        broker.until(lambda: "refused" in broker.chassis._pilot.unheard_why.why)
+    broker.listen()
+    broker.accept().close()
+
+
+@pytest.mark.parametrize(
+    "packet", [b"\x30\x01\0", b"\x30\x04\0\2\xff\xfe", b"\x90\x01\0", b"\x90\x03\0\1\x55", connack(99)]
+)
+def test_so_is_one_that_sends_nonsense(broker, packet):
+    with broker.accept() as connection:
+        connection.sendall(connack(0) + packet)
+        connection.shutdown(socket.SHUT_WR)
+        broker.accept().close()
+
+
+@pytest.mark.parametrize(("code", "fault"), [(2, "broker"), (3, "broker"), (4, "login"), (5, "login")])
+def test_only_a_refusal_of_the_user_is_called_one(broker, caplog, code, fault):
+    """Bug 1202."""
+    with broker.accept() as connection:
+        connection.sendall(connack(code))
+        named = broker.until(lambda: [one for one in caplog.records if "doesn't answer" not in one.why])
+    assert named[0].fault == fault
