@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from skerry.model.equipment import Equipment
 from skerry.model.floor import Cell, Field, Floor
-from skerry.model.layout.lane_distances import Distances, battery_distances
+from skerry.model.layout.lane_distances import battery_distances
 from skerry.model.node_names import Kind, NodeId
 
 Seconds = NDArray[np.float64]
@@ -30,15 +30,14 @@ class TravelTimes:
 
     __slots__ = ("_equipment", "_floor", "_has_body", "_steps")
 
-    def __init__(self, floor: Floor, equipment: Equipment) -> None:
+    def __init__(self, floor: Floor, equipment: Equipment, for_a_robot: bool = False) -> None:
         self._floor = floor
         self._equipment = equipment
         self._has_body = equipment.has_body
-        self._steps: Distances | Floor = floor
+        self._steps = battery_distances(floor, equipment) if for_a_robot else floor
 
     def prepare(self) -> None:
-        """Builds the tables now, and not at their first use. Call it for a robot, and before forking."""
-        self._steps = battery_distances(self._floor, self._equipment)
+        """Builds the tables now, and not at their first use. Call it before forking."""
         _ = self._floor.to_inducts, self._floor.from_inducts
         if self._has_body:
             _ = self._floor.legs_to_inducts, self._floor.legs_from_inducts

@@ -35,7 +35,7 @@ class FleetSetup:
         self.scenario = scenario
         self.floor = floor
         self.equipment = scenario.equipment()
-        TravelTimes(floor, self.equipment).prepare()
+        TravelTimes(floor, self.equipment, for_a_robot=True).prepare()
         self.layout = layout_of(floor, self.equipment) if scenario.traffic else None
         """The bays and parking cells of solid robots."""
         if scenario.traffic:
