@@ -8,6 +8,7 @@ import httpx
 import pytest
 
 from skerry.client import Client
+from skerry.model.errors import BadInput
 from skerry.model.tasks import STAMP_HEADER, WRITE_LIFE_S
 
 
@@ -42,3 +43,10 @@ def test_the_next_station_is_asked_only_once_an_unanswered_drain_has_expired(
     with Client(tmp_path) as hub:
         hub.drain("robot-0")
     assert asked_after == [0, WRITE_LIFE_S * waits]
+
+
+def test_an_endpoints_file_in_utf_16_is_refused_with_that_cause(tmp_path):
+    """Bug 1325."""
+    (tmp_path / "endpoints.json").write_text("{}", "utf-16")
+    with pytest.raises(BadInput, match="not UTF-16"):
+        Client(tmp_path)

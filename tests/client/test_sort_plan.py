@@ -99,5 +99,9 @@ def test_the_chutes_come_from_the_caller_or_the_plan_and_never_from_both(read):
 def test_a_plans_requirements_never_displace_the_parcels_own(read):
     plan = read("destination,eject,requires\nCOLD,eject-1,Chilled\nDRY,eject-2,\n")
     assert route_fields((), None, "COLD", "oversize", plan)["requires"] == ("chilled", "oversize")
-    assert route_fields((), None, "COLD", None, plan, ["oversize"])["requires"] == ("chilled", "oversize")
-    assert "requires" not in route_fields((), None, "DRY", None, plan, ["oversize"])
+    assert route_fields((), None, "COLD", None, plan, is_redirect=True) == {
+        "eject": "eject-1",
+        "destination": "COLD",
+        "also_requires": ("chilled",),
+    }
+    assert "requires" not in route_fields((), None, "DRY", None, plan, is_redirect=True)

@@ -2,7 +2,8 @@
 
 import pytest
 
-from skerry.model.tasks import StatusCode
+from skerry.model.task_id import NEWEST
+from skerry.model.tasks import BARE, StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, OTHER_EJECT
 from tests.induct.test_evacuation import with_parcels
 
@@ -19,3 +20,26 @@ def test_a_late_copy_does_not_overtake_a_change_that_waits_for_its_quorum(verb, 
     site.run(3)
     assert [answer.code for (answer,) in answers] == [StatusCode.OK, StatusCode.STALE]
     assert site.status("p") == before
+
+
+def test_nor_does_it_redirect_a_parcel_that_is_being_carried():
+    site = with_parcels("p", trip_m=200)
+    site.start(0)
+    site.run(10)
+    stamp = site.nodes[HOME].requests.stamps.latest
+    answers = [
+        site.send(HOME, "redirect", "p", chute, stamp=stamp, attempt=1) for chute in (EJECT, OTHER_EJECT)
+    ]
+    site.run(3)
+    assert [answer.code for (answer,) in answers] == [StatusCode.OK, StatusCode.STALE]
+    assert (site.outcome("p"), site.status("p").task_request.eject) == ("picked_up", EJECT)
+
+
+@pytest.mark.parametrize(("attempt", "code"), [(NEWEST, StatusCode.NEEDS_STAMP), (1, StatusCode.SAVED)])
+def test_an_answer_about_the_newest_attempt_stops_a_bare_copy_of_a_higher_one(attempt, code):
+    """Bug 1319."""
+    site = with_parcels("p")
+    assert site.ask(HOME, "cancel", "p", attempt=attempt, stamp=BARE).code is StatusCode.OK
+    site.restart(HOME)
+    site.run(5)
+    assert site.ask(HOME, "submit", TaskRequest("p", EJECT, attempt=2), stamp=BARE).code is code

@@ -145,11 +145,12 @@ def test_requests_sent_ahead_of_their_answers_are_bounded():
     [
         (REQUEST[:-2] + b"a: " + b"b" * 20_000, b"431"),
         (REQUEST[:-2] + b"a:\r\n" * 200 + b"\r\n", b"431"),
+        (REQUEST[:-2] + b"a:\r\n" * 101 + b"\r\n", b"431"),
         (CHUNKED + b"1\r\nx\r\n" * 20_000, b"413"),
         (CHUNKED + b"1;" + b"x" * 100_000, b"413"),
         (CHUNKED + b"0\r\n" + b"ab:cd\r\n" * 20_000 + b"\r\n", b"413"),
     ],
-    ids=["head", "fields", "body", "chunk extension", "trailers"],
+    ids=["head", "fields", "fields of a short head", "body", "chunk extension", "trailers"],
 )
 def test_each_part_of_a_request_is_bounded(data, status):
     async def story(say):

@@ -32,6 +32,9 @@ _BAD_INPUT = (401, 403, 413, 422)
 
 _FAULTS_LISTED = 20
 
+_Route = Callable[..., dict[str, object]]
+"""`route_fields`, with a command's options."""
+
 _whose = click.option("--induct", metavar="NAME", help="The task's station. Default: look for it.")
 _which = click.option("--attempt", default=0, show_default=False, help="Which use of the barcode.")
 _only = click.option("--uid", help="Change no task but the one with this uid.")
@@ -110,7 +113,7 @@ def _route_options(command: Callable[..., Reply]) -> Callable[..., Reply]:
         required = names_in(*requires) if requires else None
         plan = None if sort_plan is None else SortPlan(sort_plan)
         route = functools.partial(route_fields, names_in(*eject), overflow, destination, required, plan)
-        route(())
+        route()
         return command(client, route=route, **arguments)
 
     return with_route
@@ -133,7 +136,7 @@ def _change(
     attempt: int,
     uid: str | None,
     action: str,
-    body: Body = lambda _: None,
+    body: Body = None,
 ) -> Reply:
     named = parse_task(uid or "")
     found = find_tasks(client, barcode, induct, attempt or (named.attempt if named else NEWEST))
@@ -146,7 +149,7 @@ def _change(
             return Reply.problem(task.status, f"{task.detail}. {advice}")
         return task
     reply = client.transport.change(
-        task.induct, "POST", task_path(task.id, task.attempt, action, task.uid), body(task.requires)
+        task.induct, "POST", task_path(task.id, task.attempt, action, task.uid), body
     )
     if reply.unknown:  # by the time of a repeat, the barcode may have come again
         options = f"{_options_for(task)} --uid {shlex.quote(task.uid)}"
@@ -169,9 +172,9 @@ def _options_for(task: Task) -> str:
     "--scanned-at", metavar="TIME", help="When the parcel came, as RFC 3339. It guards a late repeat."
 )
 @click.option("--attempt", default=1, help="Raise it each time that the barcode comes to this station anew.")
-def submit(client: Client, task: str, induct: str, attempt: int, route: Body, **fields: object) -> Reply:
+def submit(client: Client, task: str, induct: str, attempt: int, route: _Route, **fields: object) -> Reply:
     """Ask for a parcel to be carried. TASK is its barcode."""
-    return client.transport.submit(induct, task, attempt, {**(route(()) or {}), **fields})
+    return client.transport.submit(induct, task, attempt, {**route(), **fields})
 
 
 @_client_command
@@ -203,10 +206,10 @@ def cancel(client: Client, task: str, induct: str | None, attempt: int, uid: str
 @_which
 @_only
 def redirect(
-    client: Client, task: str, route: Body, induct: str | None, attempt: int, uid: str | None
+    client: Client, task: str, route: _Route, induct: str | None, attempt: int, uid: str | None
 ) -> Reply:
     """Send a parcel to other eject stations, or to another destination of a sort plan."""
-    return _change(client, task, induct, attempt, uid, "/redirect", route)
+    return _change(client, task, induct, attempt, uid, "/redirect", route(is_redirect=True))
 
 
 @_client_command

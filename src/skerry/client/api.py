@@ -6,7 +6,6 @@ or `Unknown`.
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from datetime import datetime
-from functools import partial
 from http import HTTPStatus
 from pathlib import Path
 from typing import Self
@@ -29,8 +28,7 @@ _NOT_READ = range(0)  # a call ended before it had read which attempt was the ne
 
 _Call = tuple[str | int, ...]  # a change's arguments, but for its attempt
 
-Body = Callable[[Sequence[str]], Mapping[str, object] | None]
-"""Gives a change's body for a task that has these requirements."""
+Body = Mapping[str, object] | None
 
 Among = Sequence[str] | None
 """The only stations that are to be asked, for a caller who knows which are down."""
@@ -140,7 +138,7 @@ class Client:
 
     def cancel(self, barcode: str, induct: str, attempt: int = NEWEST) -> Task:
         """If it returns, no robot will ever get the parcel. `Refused` with 409: its loading has begun."""
-        return self._change(barcode, induct, attempt, "POST", "/cancel", lambda _: None)
+        return self._change(barcode, induct, attempt, "POST", "/cancel", None)
 
     def redirect(
         self,
@@ -155,11 +153,11 @@ class Client:
         sort_plan: SortPlan | None = None,
     ) -> Task:
         """Replaces a task's chutes, overflow and destination. It keeps its requirements unless given some."""
-        route = partial(route_fields, eject, overflow, destination, requires, sort_plan)
+        route = route_fields(eject, overflow, destination, requires, sort_plan, is_redirect=True)
         return self._change(barcode, induct, attempt, "POST", "/redirect", route)
 
     def prioritise(self, barcode: str, induct: str, priority: int, attempt: int = NEWEST) -> Task:
-        return self._change(barcode, induct, attempt, "PATCH", "", lambda _: {"priority": priority})
+        return self._change(barcode, induct, attempt, "PATCH", "", {"priority": priority})
 
     def drain(self, node: str, on: bool = True) -> None:
         """Takes a robot, an induct station or a chute out of service, or puts it back.
@@ -251,7 +249,7 @@ class Client:
         The task is read first even if its attempt is given, since only that tells a task that never was from
         one that an earlier try has changed and the station has since forgotten.
         """
-        call = (barcode, induct, action, repr(body(())))
+        call = (barcode, induct, action, repr(body))
         task = self._task_meant(call, barcode, induct, attempt)
         meant = attempt or task.attempt
         tried = self._writes_in_doubt.get((call, meant))
@@ -261,7 +259,7 @@ class Client:
                 f"{task.uid} is another task, and was left alone: change it with a new client"
             )
         path = task_path(barcode, meant, action, task.uid)
-        reply = self.transport.change(induct, method, path, body(task.requires), was_tried=tried is not None)
+        reply = self.transport.change(induct, method, path, body, was_tried=tried is not None)
         if not reply.unknown:
             self._writes_in_doubt.pop((call, meant), None)
             self._settle(call, meant)

@@ -69,7 +69,7 @@ class Redirection:
 
     def write(self) -> Write:
         wanted = self.eject, self.overflow, self.destination, self.requires, self.sort_plan
-        return change_of(self.task, route_fields(*wanted, self.task.requires))
+        return change_of(self.task, route_fields(*wanted, is_redirect=True))
 
 
 def _time_field(time: datetime) -> str:

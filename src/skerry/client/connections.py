@@ -4,7 +4,6 @@ import json
 import re
 import ssl
 import time
-from codecs import BOM_UTF8
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from http import HTTPStatus
@@ -32,12 +31,14 @@ from skerry.model.tasks import (
     STATION_HEADER,
     WRITE_LIFE_S,
 )
+from skerry.model.text_file import read_text
 
 T = TypeVar("T")
 
 ATTEMPT_S = 5.0
 STALE_TRIES = 4  # a second try fails only if another write about the same thing has come between
 _AT_ONCE = 64
+_MOST_MB = 4
 _NETWORK_ERRORS = (httpx.HTTPError, httpx.InvalidURL, OSError, ValueError)
 _NEVER_SENT = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
 
@@ -206,7 +207,9 @@ class Connections:
     def _read_endpoints(self) -> Endpoints:
         expected = f"{self._path}: expected the endpoints.json of `skerry up` or `init`"
         with as_bad_input(expected, OSError, msgspec.DecodeError):
-            endpoints = msgspec.json.decode(self._path.read_bytes().removeprefix(BOM_UTF8), type=Endpoints)
+            self._path.stat()  # a missing file gets that hint too
+            text = read_text(self._path, _MOST_MB)
+            endpoints = msgspec.json.decode(text, type=Endpoints)
         if not endpoints.inducts:
             raise BadInput(f"{self._path}: inducts: expected at least one station")
         _checked_token(endpoints.token, f"{self._path}: token")

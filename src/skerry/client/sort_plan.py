@@ -115,11 +115,13 @@ def route_fields(
     destination: str | None,
     requires: Names | None,
     sort_plan: SortPlan | None,
-    present: Sequence[str] = (),
+    *,
+    is_redirect: bool = False,
 ) -> dict[str, object]:
-    """Those fields of a submission or a redirect. A plan's requirements add to the parcel's own, which are
-    `requires`, or else the `present` ones."""
+    """Those fields of a submission or a redirect. A plan's requirements add to the parcel's own.
+    If a redirect gives no `requires`, only the station knows those, so it does the adding."""
     ejects, required = _several(eject), None if requires is None else _several(requires)
+    added = None
     if sort_plan is None and not ejects:
         raise BadInput("expected an eject station, or else a destination and a sort plan")
     if sort_plan is not None:
@@ -127,9 +129,16 @@ def route_fields(
             raise BadInput("with a sort plan, expected a destination and no eject station")
         planned = sort_plan.look_up(destination)
         destination, ejects, overflow = planned.name, planned.ejects, overflow or planned.overflow
-        if planned.requires:
-            required = tuple(sorted({*planned.requires, *(present if required is None else required)}))
-    optional = {"overflow": overflow, "destination": destination, "requires": required}
+        if planned.requires and is_redirect and required is None:
+            added = planned.requires
+        elif planned.requires:
+            required = tuple(sorted({*planned.requires, *(required or ())}))
+    optional = {
+        "overflow": overflow,
+        "destination": destination,
+        "requires": required,
+        "also_requires": added,
+    }
     given = {field: value for field, value in optional.items() if value is not None}
     return {"eject": ejects[0] if len(ejects) == 1 else ejects, **given}
 

@@ -162,6 +162,9 @@ class BoundedConnection(HttpToolsProtocol):
             super().on_header(name, value)
 
     def on_headers_complete(self) -> None:
+        if len(self.headers) > _HEADERS:  # once the application has the request, it is too late to say so
+            self._refuse_head()
+            raise HttpParserError  # which stops the parser
         if not self.parser.should_upgrade():
             super().on_headers_complete()
             self._in_body, self._part_bytes = True, 0
@@ -224,10 +227,11 @@ class BoundedConnection(HttpToolsProtocol):
             elif (not self._in_body and self._part_bytes >= _HEAD_BYTES) or len(
                 self.headers or ()
             ) > _HEADERS:
-                self.refuse(
-                    431, f"a request's head may have {_HEAD_BYTES} bytes and {_HEADERS} fields at most"
-                )
+                self._refuse_head()
         self.flow.resume_reading()
+
+    def _refuse_head(self) -> None:
+        self.refuse(431, f"a request's head may have {_HEAD_BYTES} bytes and {_HEADERS} fields at most")
 
     def _decline_upgrade(self, rest: bytes) -> None:
         """The parser skips the body of a request that offers another protocol, as Java's client does with

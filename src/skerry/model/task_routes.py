@@ -23,7 +23,8 @@ class Route(Struct, frozen=True, array_like=True, order=True):
     @classmethod
     def of(cls, asked: Redirect, version: int = 0, required: tuple[str, ...] = ()) -> "Route":
         overflow = NOBODY if asked.overflow is None else asked.overflow
-        requires = required if asked.requires is None else tuple(sorted(set(asked.requires)))
+        own = required if asked.requires is None else asked.requires
+        requires = tuple(sorted({*own, *asked.also_requires}))
         return cls(version, asked.ejects[0], asked.ejects[1:], overflow, asked.destination, requires)
 
 

@@ -108,6 +108,7 @@ class Redirect(Struct, frozen=True):
     overflow: NodeId | None = None
     destination: str = ""
     requires: tuple[str, ...] | None = None  # None keeps them. They can change only on the belt
+    also_requires: tuple[str, ...] = ()  # these are added to those
 
     @property
     def chutes(self) -> tuple[NodeId, ...]:

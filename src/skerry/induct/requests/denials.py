@@ -41,15 +41,20 @@ class Denials:
         return partial(self.once_committed, client=self.client_name())
 
     def once_committed(
-        self, refusal: TaskResponse, barcode: str, subject: str | None = None, client: str = ""
+        self, refusal: TaskResponse, barcode: str | None, subject: str = "", client: str = ""
     ) -> TaskResponse | None:
-        """Of the station's own ledger. Call it until it gives the answer that may be told."""
-        self._stamps.mark(barcode)
+        """Of the station's own ledger. Call it until it gives the answer that may be told.
+
+        It stops the stamped copies that are about `barcode`, and the bare ones about `subject`, or else that.
+        """
+        if barcode:
+            self._stamps.mark(barcode)
+            subject = subject or barcode
         if (refusals := self._own.refusals) is None:
             return None
-        if not refusals.has_room(subject or barcode, client):
+        if not refusals.has_room(subject, client):
             return _TOO_MANY
-        return refusal if refusals.commit(subject or barcode, self._wire.now, client) else None
+        return refusal if refusals.commit(subject, self._wire.now, client) else None
 
     def may_include(self, subject: str) -> bool:
         return self._own.refusals is None or self._own.refusals.may_include(subject)

@@ -27,6 +27,7 @@ from skerry.model.task_id import NEWEST, TaskId, parse_task
 from skerry.model.tasks import BARE, MAY_BE_FORGOTTEN, Redirect, StatusCode, TaskRequest, TaskResponse
 
 _MAY_BE_FORGOTTEN = TaskResponse(StatusCode.UNAVAILABLE, detail=MAY_BE_FORGOTTEN)
+_NO_NEWER = "{}\nnewer attempts"  # as the subject of a refusal
 _BEING_LOADED = "the parcel is being loaded, but that may yet be called off; try again"
 
 
@@ -61,7 +62,8 @@ class TaskWrites(InheritedWrites):
         refusal: TaskResponse | None = None  # it stands while it is being committed, though room may come
 
         def needs_stamp() -> bool:
-            return stamp == BARE and any(map(self.denials.may_include, (barcode, to_this_eject, task.name)))
+            subjects = barcode, to_this_eject, task.name, _NO_NEWER.format(barcode)
+            return stamp == BARE and any(map(self.denials.may_include, subjects))
 
         def admit() -> bool:
             evidence.saved = (
@@ -145,7 +147,7 @@ class TaskWrites(InheritedWrites):
                 self._context.recorder.count("cancel_too_late")
             reply(answer)
 
-        self._ask_about(barcode, attempt, uid, now, tell, change)
+        self._ask_about(barcode, attempt, uid, stamp, now, tell, change)
 
     def prioritise(
         self,
@@ -215,13 +217,14 @@ class TaskWrites(InheritedWrites):
             while True:
                 yield refusal or self._intake.amended(task, amendment, version)
 
-        self._ask_about(barcode, attempt, uid, now, self.stamps.marking(barcode, stamp, reply), change)
+        self._ask_about(barcode, attempt, uid, stamp, now, self.stamps.marking(barcode, stamp, reply), change)
 
     def _ask_about(
         self,
         barcode: str,
         attempt: int,
         uid: str | None,
+        stamp: str | None,
         now: float,
         reply: Reply,
         act: Callable[[str], Answers],
@@ -251,6 +254,11 @@ class TaskWrites(InheritedWrites):
             nonlocal task
             while (task := row_of(self._own, wanted)) is None:
                 yield deny(wanted)
+            # To answer about the newest attempt is to say that no higher one is saved.
+            while wanted.attempt == NEWEST and stamp is not None:
+                if (noted := once_committed(NO_SUCH_ID, None, _NO_NEWER.format(barcode))) is NO_SUCH_ID:
+                    break
+                yield noted
             answers = act(task)
             while task in ledger.rows:
                 yield next(answers) if task in ledger.committed else None

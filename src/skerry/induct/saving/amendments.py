@@ -7,7 +7,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from skerry.induct.saving.validation import fault_by_plan, fault_in_route
 from skerry.model.ledger_rows import OutcomeKind, Priority, Row
+from skerry.model.ports import NodeContext
 from skerry.model.task_routes import Route
 from skerry.model.tasks import Redirect
 
@@ -31,6 +33,11 @@ class NewPriority(NamedTuple):
 
 class NewRoute(NamedTuple):
     to: Redirect
+
+    def fault_for(self, row: Row, context: NodeContext) -> str | None:
+        """The requirements that it adds have to go together with those that the task has now."""
+        to = replace(self.to, requires=self.applied_to(row).requires) if self.to.also_requires else self.to
+        return fault_in_route(to) or fault_by_plan(to, context)
 
     def holds_in(self, row: Row) -> bool:
         return replace(row.wanted, is_late=False) == Route.of(self.to, row.route.version, row.requires)

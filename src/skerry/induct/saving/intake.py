@@ -137,7 +137,7 @@ class Intake:
         row = self._ledger.rows[task]
         if amendment.holds_in(row) or not (row.open and task in self._handover.parcels):
             return None
-        if isinstance(amendment, NewRoute) and (fault := fault_by_plan(amendment.to, self._context)):
+        if isinstance(amendment, NewRoute) and (fault := amendment.fault_for(row, self._context)):
             return TaskResponse(StatusCode.INVALID, detail=fault)
         if not admit():
             return STALE

@@ -12,7 +12,6 @@ from msgspec.structs import replace
 from skerry.induct.outcomes.permit_recall import PermitRecall
 from skerry.induct.saving.amendments import NewRoute
 from skerry.induct.saving.intake import STALE, Admit
-from skerry.induct.saving.validation import fault_by_plan
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import OutcomeKind
 from skerry.model.node_names import name_of
@@ -42,7 +41,7 @@ class LateRedirect:
             route = rows[task].route
             if change.holds_in(rows[task]):
                 return
-            if fault := fault_by_plan(change.to, self._context):
+            if fault := change.fault_for(rows[task], self._context):
                 yield from repeat(TaskResponse(StatusCode.INVALID, detail=fault))
             if change.applied_to(rows[task]).requires != rows[task].requires:
                 yield from self._conflict(task, "requires: the parcel has left the belt")

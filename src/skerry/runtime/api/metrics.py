@@ -49,8 +49,11 @@ class Metrics:
         self._uncollected: Tally[str] = Tally()
         self._registry = registry = CollectorRegistry()
         ProcessCollector(registry=registry)
-        self._gauges = {key: Gauge(f"skerry_{key}", text, registry=registry) for key, text in _GAUGES.items()}
         self._task_counts = counts = CollectorRegistry()  # left out while the station doesn't know them
+        self._gauges = {
+            key: Gauge(f"skerry_{key}", text, registry=counts if key.startswith("tasks_") else registry)
+            for key, text in _GAUGES.items()
+        }
         self._waiting = Gauge("skerry_tasks_waiting", "Parcels on the belt.", registry=counts)
         self._carried = Gauge(
             "skerry_tasks_carried", "Parcels picked up that have no outcome yet.", registry=counts

@@ -59,7 +59,8 @@ class OperationsMetrics:
 
     def collect(self) -> Iterator[Metric]:
         """Prometheus's client calls this for the gauges."""
-        yield from self._open_tasks()
+        if self._backend.health().waiting is not None:  # or else it has yet to catch up
+            yield from self._open_tasks()
         yield from self._robots()
         yield from self._ejects()
         station = self._backend.station

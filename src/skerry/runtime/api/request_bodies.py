@@ -6,6 +6,7 @@ Its answers are in `skerry.api_schema`.
 from typing import Annotated
 
 from fastapi import Header
+from msgspec.structs import replace
 from pydantic import AfterValidator, AwareDatetime, BaseModel, BeforeValidator, ConfigDict, Field, TypeAdapter
 
 from skerry.model.capabilities import CAPABILITY_PATTERN
@@ -82,7 +83,7 @@ def _as_list(value: object) -> object:
     return value if isinstance(value, list) else [_ONE_EJECT.validate_python(value)]
 
 
-class NewRoute(BaseModel):
+class _Route(BaseModel):
     model_config = ConfigDict(extra="forbid")
 
     eject: Annotated[
@@ -102,7 +103,16 @@ class NewRoute(BaseModel):
         return Redirect(ejects, node_or_none(self.overflow), self.destination or "", requires)
 
 
-class NewTask(NewRoute):
+class NewRoute(_Route):
+    also_requires: Annotated[list[Capability], Field(max_length=REQUIRES_MAX)] = Field(
+        [], description="Capabilities that are added to the task's own, such as those of a sort plan."
+    )
+
+    def redirect(self) -> Redirect:
+        return replace(super().redirect(), also_requires=tuple(self.also_requires))
+
+
+class NewTask(_Route):
     id: TaskId = Field(description="The parcel's barcode.")
     cutoff: Time | None = Field(None, description="The shipping cutoff. Parcels near theirs go first.")
     priority: Priority = 0
