@@ -1,0 +1,56 @@
+"""A write-off accepts that tasks are lost. It does not accept a false answer, or a parcel saved twice.
+
+Each story runs twice: without its trigger, and with it.
+"""
+
+import pytest
+
+from skerry.model.tasks import StatusCode, TaskRequest
+from tests.induct.fake_site import EJECT, HOME
+from tests.known_issues import expect, known_issue
+from tests.ledger.test_old_volume_goes_on import LEFT, fork, save, three_written_off
+from tests.ledger.write_offs import WriteOff, in_a_word
+
+
+@pytest.mark.parametrize(
+    "new_disk", [False, pytest.param(True, marks=known_issue(1125, "a new disk knows of no write-off"))]
+)
+def test_a_repeat_is_not_saved_again_with_the_written_off(new_disk):
+    site = three_written_off()
+    save(site, LEFT, "p")
+    if new_disk:
+        fork(site)
+    answer = site.ask(LEFT, "submit", TaskRequest("p", EJECT))
+    expect(answer.code is not StatusCode.SAVED, answer)
+
+
+@pytest.mark.parametrize(
+    "healed", [True, pytest.param(False, marks=known_issue(1125, "the written-off answer from behind a cut"))]
+)
+def test_the_written_off_do_not_deny_a_task_that_was_saved_without_them(healed):
+    story = WriteOff(owner_is_far=False)
+    story.cut()
+    story.write_off()
+    story.accept_loss()
+    assert story.save("p") == "waiting"
+    if healed:
+        story.heal()
+    told = in_a_word(story.site.ask(story.far[0], "read", HOME, "p", may_write=False))
+    expect(told != "NOT_FOUND", told)
+
+
+@pytest.mark.parametrize(
+    "before_cut_s",
+    [10, pytest.param(0, marks=known_issue(1126, "mirrors hear of a commit after the client does"))],
+)
+def test_a_sealed_ledger_keeps_an_acknowledged_task_that_its_survivors_hold(before_cut_s):
+    story = WriteOff()
+    assert story.save("p") == "waiting"
+    story.site.run(before_cut_s)
+    for station in story.far:
+        story.site.crash(station)
+    story.site.run(5)
+    story.write_off()
+    told = story.read("p")
+    assert told in ("unconfirmed", "written_off")
+    expect(told == "unconfirmed", told)
