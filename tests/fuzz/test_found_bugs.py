@@ -229,9 +229,21 @@ def test_a_new_priority_is_listed_only_once_the_fleet_stirs():
 
 
 @pytest.mark.full
-@known_issue(664, "not traced, so these are still seeds", strict=False)
 @pytest.mark.parametrize("seed", [82_700_096, 82_700_162, 82_700_360])
 def test_no_station_waits_or_gives_up_without_a_cause(seed):
+    assert not run_trial(seed, STRATEGY, site_changes=True, late_copies=True).failures
+
+
+@pytest.mark.full
+@pytest.mark.parametrize(
+    ("seed", "clause"),
+    [
+        pytest.param(22_700_418, "unconfirmed", marks=known_issue(664, "a pushed robot tells no station")),
+        pytest.param(500_810_333, "no outcome", marks=known_issue(1168, "a dead robot holds the charger")),
+        pytest.param(861_408, "needless 503", marks=known_issue(1245, "the checker counts a false witness")),
+    ],
+)
+def test_a_seed_that_shows_an_open_bug_passes(seed, clause):
     failures = run_trial(seed, STRATEGY, site_changes=True, late_copies=True).failures
-    assert {failure.clause for failure in failures} <= {"needless wait", "needless 503", "hasty"}
+    assert {failure.clause for failure in failures} <= {clause}
     expect(not failures, failures)

@@ -6,6 +6,7 @@ from skerry.admin.site_edits import write_draft
 from skerry.admin.site_folder import SiteFolder
 from skerry.model.errors import BadInput
 from skerry.site_plan.succession import check_succession, describe
+from tests.known_issues import expect, known_issue
 from tests.lif.layouts import RACETRACK, own, triangle
 from tests.runtime.bench import bench, eventually, skerry
 
@@ -114,3 +115,16 @@ def test_a_running_site_delivers_and_takes_a_new_track_with_a_new_chute(tmp_path
         eventually(lambda: site.submit("P2", "eject-1").is_success)
         site.await_state("P2", "delivered")
         assert site.insist("GET", "/v1/floor").json()["ejects"]["eject-1"] == {"x": 15.5, "y": -2}
+
+
+@known_issue(1350, "both plans have given the same numbers to different cells")
+def test_rival_plans_that_both_add_a_track_can_be_joined(folder):
+    rivals = []
+    for name, at in (("WEST", -9 + 9j), ("FAR", -12 + 12j)):
+        (sketch := two_belts()).track("C", sketch.node(at, name), "A")
+        rivals.append(folder.sign(next_plan(folder, sketch), folder.plan().site))
+    try:
+        folder.next_plan(rivals)
+    except BadInput as refusal:
+        expect("edited from another plan" not in str(refusal), refusal)
+        raise

@@ -15,7 +15,7 @@ from tests.runtime.transfer_site import Site
 def test_the_last_drop_of_a_revoked_robot_does_not_end_carrier_lost(monkeypatch, room):
     monkeypatch.setattr(unloading, "_DOUBTS_MAX", room)
     site = Site(monkeypatch, late=[1], give_up_s=270.0)
-    site.once(EJECT, "lifted", lambda site: revoke(site, 0))
+    site.once(EJECT, "lifted", lambda site: (site.silence(0.1), revoke(site, 0)))
     site.submit("P")
     site.run(40)
     assert site.places["P"] == "eject-0"

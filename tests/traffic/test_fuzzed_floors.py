@@ -22,7 +22,15 @@ def test_slow_vehicles_on_winding_ways_do_not_take_themselves_for_blocked():
 
 
 @pytest.mark.full
-@known_issue(702, "a crowd fills the only place to pass, which depends on when robots come", strict=False)
-def test_a_crowd_in_a_maze_of_two_way_passages_does_not_jam():
-    failures = run_trial(SOLID_SEEDS[2127], STRATEGY).failures
+@pytest.mark.parametrize(
+    "seed",
+    [
+        2127,
+        pytest.param(800_342, marks=known_issue(702, "a crowd fills a corner behind a belt")),
+        pytest.param(800_238, marks=known_issue(1225, "slow vehicles stand for over a minute in an aisle")),
+    ],
+)
+def test_a_crowd_in_narrow_passages_does_not_jam(seed):
+    failures = run_trial(SOLID_SEEDS[seed], STRATEGY).failures
+    assert {failure.clause for failure in failures} <= {"long stand"}
     expect(not failures, failures[:1])
