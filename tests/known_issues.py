@@ -12,9 +12,9 @@ class BugShows(Exception):
     """The set-up worked, and the system did the wrong thing."""
 
 
-def known_issue(number: int, what: str, *, strict: bool = True) -> pytest.MarkDecorator:
-    """A strict mark fails a test that passes. Only a bug that depends on timing may do without that."""
-    return pytest.mark.xfail(strict=strict, raises=BugShows, reason=f"bug {number}: {what}")
+def known_issue(number: int, what: str, *, shows_in: str = "") -> pytest.MarkDecorator:
+    """A marked test fails if it passes. A bug that depends on timing gives its measured rate instead."""
+    return pytest.mark.xfail(strict=not shows_in, raises=BugShows, reason=f"bug {number}: {what}")
 
 
 def expect(holds: object, otherwise: object) -> None:

@@ -16,3 +16,13 @@ def test_the_known_issues_are_exactly_the_bugs_that_tests_are_marked_with() -> N
 
 def test_no_failure_is_expected_in_any_other_way() -> None:
     assert [path.name for path in SOURCES if "xfail" in path.read_text()] == []
+
+
+def test_the_readme_names_each_of_them() -> None:
+    section = (TESTS.parent / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
+    marked = {number for path in SOURCES for number in re.findall(r"known_issue\(\s*(\d+)", path.read_text())}
+    assert set(re.findall(r"\((\d+)\)", section)) == marked
+
+
+def test_only_marks_of_real_processes_that_lack_processors_are_not_strict() -> None:
+    assert [path.name for path in SOURCES if "shows_in=" in path.read_text()] == ["test_few_processors.py"]

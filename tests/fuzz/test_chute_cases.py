@@ -22,7 +22,6 @@ from skerry_testbed.fuzz.chute_cases import CHUTE_SEEDS, with_chutes
 from skerry_testbed.fuzz.harsh_cases import draw_any_case
 from skerry_testbed.sim import Simulation
 from skerry_testbed.world.emulated_hardware import EmulatedConveyor
-from tests.known_issues import expect, known_issue
 
 MOST_SEEDS = 300
 DRAIN_S = 100  # with a bug, a task may never end
@@ -90,11 +89,9 @@ def test_the_only_capable_robot_gets_into_a_dead_end():
 
 
 @pytest.mark.full
-@known_issue(1060, "the outcome doesn't name the chute that has lost its disk", strict=False)
 def test_an_unconfirmed_task_names_the_chute_that_may_have_its_parcel():
     failures = run_trial(500_043_441, STRATEGY, site_changes=True, late_copies=True).failures
-    assert {failure.clause for failure in failures} <= {"unconfirmed"}
-    expect(not failures, failures)
+    assert not failures
 
 
 @pytest.mark.full

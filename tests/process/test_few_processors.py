@@ -81,23 +81,29 @@ def expect_kept(promise, violations, from_s=0.0):
     expect(not broken, broken[:3])
 
 
-@known_issue(64, "each station lists the first parcels of a flood while all are still saving", strict=False)
+@known_issue(
+    64, "each station lists the first parcels of a flood while all are still saving", shows_in="5 runs of 5"
+)
 def test_a_fleet_agrees_within_two_seconds_in_a_flood(violations_in):
     expect_kept(3, violations_in(FLOOD, "hallbrook.map", seed=9301, cores=8))
 
 
-@known_issue(65, "stations list parcels before the clocks of a starting fleet have met", strict=False)
+@known_issue(
+    65, "stations list parcels before the clocks of a starting fleet have met", shows_in="0 runs of 3"
+)
 def test_a_fleet_that_starts_agrees_within_five_seconds(violations_in):
     expect_kept(4, violations_in(START, "hallbrook.map", seed=9304, cores=4))
 
 
-@known_issue(66, "the merge of many tasks on a moving fleet fills the processors", strict=False)
+@known_issue(66, "the merge of many tasks on a moving fleet fills the processors", shows_in="1 run of 3")
 def test_a_moving_fleet_agrees_within_five_seconds_of_a_merge_with_deep_belts(violations_in):
     violations = violations_in(MOVING_STORM, "hallbrook-chargers.map", seed=9301, cores=2)
     expect_kept(4, violations, from_s=MERGE_AT_S + MERGED_S)
 
 
-@known_issue(730, "stations that wait long for a processor never finish forming their ledgers", strict=False)
+@known_issue(
+    730, "stations that wait long for a processor never finish forming their ledgers", shows_in="3 runs of 3"
+)
 @pytest.mark.alone
 @pytest.mark.parametrize("cores", [2, 1])
 def test_a_hall_on_too_few_processors_refuses_no_task(violations_in, cores):
