@@ -5,7 +5,7 @@ import pytest
 from skerry.model.capabilities import Capabilities
 from skerry.model.task_id import barcode_of
 from skerry.model.tasks import Redirect, StatusCode, TaskRequest
-from tests.induct.fake_site import EJECT, FakeSite
+from tests.induct.fake_site import EJECT, UNIX_S, FakeSite
 from tests.induct.fakes import HOME, FakeAuctioneer
 from tests.induct.test_fifo_belt import FifoSite
 
@@ -40,6 +40,20 @@ def test_a_parcel_waits_for_a_capable_robot_and_holds_up_no_other():
     site.start(BIG)
     site.run(5)
     assert carriers(site)["big"] == BIG
+
+
+def test_a_cutoff_that_draws_near_counts_while_a_special_parcel_waits_ahead():
+    """Bug 1320."""
+    site = site_with_a_plain_robot()
+    site.crash(PLAIN)
+    site.submit("big", requires=OVERSIZE, priority=1)
+    site.submit("early")
+    site.run(5)
+    site.submit("urgent", cutoff=UNIX_S + site.now + site.config.urgent_s + 1)
+    site.run(25)
+    site.start(PLAIN)
+    site.run(5)
+    assert list(carriers(site)) == ["urgent"]
 
 
 @pytest.mark.parametrize("capable", [{BIG: OVERSIZE}, {}], ids=["dead", "removed"])

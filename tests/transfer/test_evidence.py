@@ -8,6 +8,8 @@ from skerry.model.tasks import StatusCode
 from tests.drivers.test_sensors import SensingSite
 from tests.induct.fake_site import EJECT, FIRST, OTHER_EJECT
 from tests.induct.fakes import HOME
+from tests.transfer.test_barred_chute import fill
+from tests.transfer.test_sensors_overrule import lift_in_vain
 from tests.transfer.tracking_site import EVERY_SENSOR, TrackingSite
 
 
@@ -94,3 +96,36 @@ def test_a_carrier_goes_on_if_its_chutes_driver_fails_just_before_the_order(monk
     site.once(EJECT, "Held", lambda site: site.threads.pop(EJECT))
     site.submit("P", overflow=OTHER_EJECT)
     assert (site.follow("P", for_s=40), site.places["P"]) == (["delivered"], "eject-1")
+
+
+def test_a_carrier_goes_on_if_its_chute_fills_while_the_order_is_lost(monkeypatch):
+    """Bug 1314."""
+    site = SensingSite(monkeypatch, give_up_s=100)
+    site.once(EJECT, "before Go", lambda site: site.silence(1))
+    site.submit("P", ejects=(EJECT, OTHER_EJECT))
+    site.run(30, until=lambda: site.when is None)
+    fill(site, EJECT)
+    assert (site.follow("P", for_s=40), site.places["P"]) == (["delivered"], "eject-1")
+
+
+def test_a_missed_pick_is_not_delivered_if_its_end_goes_unheard(monkeypatch):
+    """Bug 1316."""
+    lift_in_vain(monkeypatch, "pick")
+    site = SensingSite(monkeypatch)
+    site.threads[EJECT]._driver.has_passed = lambda task: None
+    site.once(HOME, "Ended", lambda site: site.deafen(3.5))
+    site.submit("P")
+    site.run(120)
+    assert site.read("P") in ("no_robot", "unconfirmed")
+
+
+@pytest.mark.parametrize("speed_m_s", [2.5, 3.0, 3.5, 4.0, 8.0])
+def test_nor_is_it_lost_with_a_carrier_whose_chute_is_near(monkeypatch, speed_m_s):
+    """Bug 1316."""
+    lift_in_vain(monkeypatch, "pick")
+    site = SensingSite(monkeypatch)
+    site.threads[EJECT]._driver.has_passed = lambda task: None
+    site.vehicles[0].speed_m_s = speed_m_s
+    site.submit("P")
+    site.run(120)
+    assert site.read("P") in ("no_robot", "unconfirmed")

@@ -300,7 +300,10 @@ class Unloading:
         """Asks the chute about each unloading in doubt, and says when to ask again."""
         wake = inf
         for label, doubt in list(self.doubts.items()):
-            if self._chute.result(label.task) is not Transfer.MOVED:
+            if (result := self._chute.result(label.task)) is Transfer.CALLED_OFF:
+                self._call_off(label, now)
+                continue
+            if result is not Transfer.MOVED:
                 if now < doubt.usual_until + LIFT_PATIENCE_S:  # its vehicle may still be in the berth
                     self._berth_queue.heard(now)
                 gap_s = TRANSFER_POLL_S if now < doubt.usual_until else LAST_RETRY_S
@@ -312,6 +315,11 @@ class Unloading:
             self._receipts.take(label, doubt.robot, now, taken_at=self._context.wall(), request=self.requests)
             self._dock.send(doubt.robot, said.ReceiptStored(label.task))
         return wake
+
+    def _call_off(self, label: Label, now: float) -> None:
+        """Its permit is free again, so the carrier can be sent on when it next speaks."""
+        self._recorder.count("unloading_called_off")
+        self._receipts.leave_unused(label, self.doubts.pop(label).number, now)
 
     def has_ledger(self, label: Label) -> bool:
         return kind_of(label.induct) is Kind.INDUCT and self._context.floor.knows(label.induct)

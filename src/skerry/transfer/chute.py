@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Link, NodeContext, Sight, Transfer
-from skerry.transfer.hardware import FullSensor, Gate, monitor_of
+from skerry.transfer.hardware import SLIDE_S, FullSensor, Gate, monitor_of
 from skerry.transfer.interlock import HOLD_S, MARK, DeferStop, never_defer, unseal
 from skerry.transfer.states import OrderState
 from skerry.transfer.station_end import StationEnd
@@ -111,9 +111,21 @@ class InterlockedChute:
 
     def result(self, task: str) -> Transfer:
         result = Transfer.IN_DOUBT if self._may_be_held(task) else self._end.result(task)
-        if result is Transfer.MOVED:
+        if self._was_never_made(task):
+            self._end.forget(task)
+            result = Transfer.CALLED_OFF
+        if result in (Transfer.MOVED, Transfer.CALLED_OFF):
             self._monitor.on_settled(task)
         return result
+
+    def _was_never_made(self, task: str) -> bool:
+        """Its vehicle says so when any lift would long have shown, and the sensor agrees. While the chute is
+        barred it renews no hold, so no lift can begin later."""
+        order = self._end.orders.get(task)
+        if order is None or order.state is not OrderState.LAPSED:
+            return False
+        shown_by = max(self._barred_at, order.stirred_at) + 2 * HOLD_S + self._context.handling_s + SLIDE_S
+        return order.said_unmoved_at >= shown_by and self._end.sight(task) is Sight.UNPASSED
 
     def _may_be_held(self, task: str) -> bool:
         """The question about an order would start it, so a barred chute asks only once no hold is left."""

@@ -67,6 +67,7 @@ class _Order:
     lifted_by: float = inf  # a lift that goes well is over by then
     stirred_at: float = -inf  # the last sign that the vehicle may be about to lift
     said_begun_at: float = -inf  # most lately
+    said_unmoved_at: float = -inf  # likewise
     said_moved_at: float = inf
     calls_back: bool = True  # otherwise its `Go` has no ticket, and so renews no hold
     was_unsensed: bool = False  # at the first `Go`, the gate had not seen the parcel pass
@@ -162,7 +163,7 @@ class StationEnd:
         """No lift is under way, and a sensor sees the parcel where it was."""
         if (order := self.orders.get(task)) is None:
             return False
-        return (order.state is OrderState.MOVED or not order.go.begun) and self._is_seen_waiting(task, order)
+        return (order.state is OrderState.MOVED or not order.go.begun) and self.is_seen_waiting(task)
 
     def is_abandoned(self, task: str) -> bool:
         """Its vehicle has long given no sign of a lift, and the sensors show that it has made none."""
@@ -172,8 +173,10 @@ class StationEnd:
             self.sight(task), order.state
         )
 
-    def _is_seen_waiting(self, task: str, order: _Order) -> bool:
+    def is_seen_waiting(self, task: str) -> bool:
         """By a sensor that has had time to show whatever lift the vehicle has told of."""
+        if (order := self.orders.get(task)) is None:
+            return False
         has_ended = order.state is OrderState.MOVED
         shown_from = order.said_moved_at + _SENSOR_LAG_S if has_ended else order.said_begun_at + SLIDE_S
         return self.now >= shown_from and self.sight(task) is Sight.WAITING
@@ -250,7 +253,7 @@ class StationEnd:
         order.due = self.now + (_REPEAT_S if is_urgent else _REMIND_S)
         task = order.go.task
         may_begin = self._may_begin(order)
-        go = replace(order.go, is_waiting=self._is_seen_waiting(task, order), may_begin=may_begin)
+        go = replace(order.go, is_waiting=self.is_seen_waiting(task), may_begin=may_begin)
         self.send(go if order.calls_back and may_begin else replace(go, ticket=b""), order.robot)
 
     def _may_begin(self, order: _Order) -> bool:
@@ -303,6 +306,7 @@ class StationEnd:
                 order.needs_a_sensor &= not answer.was_loaded
             case Ended():
                 order.note(Event.NOT_MOVED)
+                order.said_unmoved_at = self.now
                 # With a new nonce, a recording of this answer can't displace a later ticket.
                 order.go = replace(order.go, nonce=self.nonce(), ticket=answer.ticket)
                 order.expected_until = self.now + HOLD_S if answer.will_come else -inf

@@ -31,7 +31,7 @@ from skerry.induct.loading.ranking import Ranking
 from skerry.induct.loading.withholding import Withholding
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import EPOCH_SHIFT, GIVEN_UP_ON_THE_BELT, OutcomeKind, Row
-from skerry.model.node_names import NOBODY
+from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Belt, Label, NodeContext
 from skerry.model.strategy import Auctioneer
 
@@ -189,14 +189,19 @@ class BeltQueue:
             if (row := self._ledger.rows.get(task)) and (not row.open or self._is_redirecting(row)):
                 self._hold_back(task, now)
 
-    def bring_forward(self, now: float) -> None:
+    def bring_forward(self, robots: Sequence[NodeId], now: float) -> None:
         """Puts a parcel first if its cutoff has drawn near enough since it was offered.
 
         A new rank voids the bids for a parcel. So it is given only just before an award, and only if it
-        changes which parcel is next: the views of a fleet that stands still don't follow the clock.
+        changes which parcel is next for one of these robots: the views of a fleet that stands still don't
+        follow the clock.
         """
-        if not self._context.equipment.is_fifo and (first := self._ranking.has_become_first(self.parcels)):
-            self._rank_anew(*first, now)
+        meets = self._context.capabilities.meets
+        for robot in () if self._context.equipment.is_fifo else robots:
+            its_own = {task: parcel for task, parcel in self.parcels.items() if meets(robot, parcel.requires)}
+            if first := self._ranking.has_become_first(its_own):
+                self._rank_anew(*first, now)
+                return
 
     def keep_in_line(self, head: str | None, now: float) -> None:
         """Makes the ranks follow the order in which parcels stand on a first-in, first-out belt."""

@@ -263,7 +263,7 @@ class HandoverControl:
         if not (candidates := berths.candidates(now, self._pairing.has_a_parcel_for)):
             return inf
         if not halted:
-            queue.bring_forward(now)
+            queue.bring_forward(candidates, now)
         if (pair := self._pairing.choose(candidates, now)) is None:
             berths.forgive_silence()  # they give way only to a robot that can be given a parcel
             self.undecided = True

@@ -103,10 +103,12 @@ class Loadings:
 
     def on_change(self, row: Row) -> None:
         committed = self._ledger.committed.get(row.task)
-        if row.picked or row.rejected or (committed and not committed.open):
+        is_over = row.picked or (committed is not None and not committed.open)
+        was_rejected = row.rejected and not self._belt.is_unseen(row.task)  # or its robot had nothing aboard
+        if is_over or was_rejected:
             self._belt.divert(row.task)
             self._on(self.in_doubt[row.task], Event.ROW_SETTLED)
-            if row.rejected and not row.picked:
+            if was_rejected and not row.picked:
                 self._ledger.write(replace(row, picked=True))
 
     def follow(self, loading: Loading, now: float, *, is_excused: bool) -> None:
