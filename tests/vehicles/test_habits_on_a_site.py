@@ -125,7 +125,6 @@ def story(monkeypatch, seed, among=HABITS):
             chosen.remove(other)
     kind = having(*chosen, version=random.choice([2, 3]))
     site = site_with(monkeypatch, kind, "PQRS", delay_s=random.choice([0, 0, 0.3, 0.9]))
-    print(kind.__name__, kind.version, site.delay_s)
     for _ in range(5):
         site.run(random.choice([5, 60, 60]), lambda: site.agv.lift or site.vehicles[0].driver._file.deck.lift)
         site.run(random.uniform(0, 3))
@@ -176,12 +175,12 @@ def test_nor_does_one_if_neither_robot_nor_vehicle_remembers_a_lift(monkeypatch,
 def test_a_sensor_that_was_sound_and_dies_in_a_power_cut_hides_a_load_that_is_never_called_delivered(
     monkeypatch,
 ):
-    """It looks like a sound vehicle whose parcel a person has taken off."""
+    """Bug 1121. It looks like a sound vehicle whose parcel a person has taken off."""
     site = site_with(monkeypatch, having(), "P")
     site.run(200, lambda: site.agv.aboard and site.agv.at.real > 3)
     site.agv.loads = list
     forget_everything(site, keeps_the_file=True)
-    assert (site.follow("P", for_s=400), site.agv.aboard) == (["carrier_lost"], 1)
+    assert (site.follow("P", for_s=400), site.places["P"]) == (["carrier_lost"], "reject")
 
 
 class CannotDropNothing(Agv):
@@ -197,6 +196,21 @@ class CannotDropNothing(Agv):
         elif self.how != "waits":
             self.lift = None
             self.mark(action, self.how)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_one_whose_parcel_has_vanished_and_that_cannot_drop_waits_for_a_person(monkeypatch, restarts):
+    """Bug 1121. It looks like one whose sensor and lift have both failed."""
+    site = site_with(monkeypatch, having(CannotDropNothing, how="FAILED", version=3), "P")
+    site.run(200, lambda: site.agv.aboard and site.agv.at.real > 3)
+    site.agv.aboard, site.places["P"] = 0, "floor"
+    if restarts:
+        site.kill_the_robot()
+    site.submit("Q")
+    site.run(1200, lambda: site.vehicles[0].driver.end.jammed)
+    assert site.follow("Q", for_s=100)[0] in ("waiting", "claimed")
+    site.kill_the_robot()
+    assert site.follow("Q") == ["delivered"]
 
 
 @pytest.mark.parametrize("how", ["FAILED", "RETRIABLE", "refuses", "waits"])

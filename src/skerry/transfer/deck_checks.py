@@ -48,6 +48,12 @@ def is_unaccounted(deck: Deck, pose: Pose) -> bool:
     return bool(pose.loaded and not deck.label)
 
 
+def has_vanished(deck: Deck, pose: Pose) -> bool:
+    """A person has taken the parcel off, or else the sensor has failed. Only a drop makes sure."""
+    was_aboard = deck.label not in (None, UNKNOWN_PARCEL) and deck.lift is None
+    return pose.loaded is False and (deck.has_vanished or was_aboard)
+
+
 def salvaged(deck: Deck, pose: Pose, *, knows_every_lift: bool) -> Deck:
     """What is true of a file of any age: the lifts that had ended.
 
@@ -56,8 +62,10 @@ def salvaged(deck: Deck, pose: Pose, *, knows_every_lift: bool) -> Deck:
     under_way = deck.lift and deck.lift.id
     others = ((one, begun) for one, begun in deck.holds if one.hex() != under_way)
     holds = tuple((one, begun) for one, begun in others if begun or knows_every_lift)
-    label = None if pose.loaded is False and not pose.may_hide_a_load else pose.label or UNKNOWN_PARCEL
-    return Deck(label, None, deck.cell, deck.rejected, holds, dropped=deck.dropped)
+    vanished = has_vanished(deck, pose)
+    is_empty = pose.loaded is False and not (pose.may_hide_a_load or vanished)
+    label = None if is_empty else pose.label or UNKNOWN_PARCEL
+    return Deck(label, None, deck.cell, deck.rejected, holds, dropped=deck.dropped, has_vanished=vanished)
 
 
 def undone(deck: Deck, lift: Lift, pose: Pose) -> Deck:
@@ -65,4 +73,4 @@ def undone(deck: Deck, lift: Lift, pose: Pose) -> Deck:
     label = None if lift.action == "pick" else deck.label or pose.label or UNKNOWN_PARCEL
     label = UNKNOWN_PARCEL if pose.loaded is None else label
     holds = tuple((one, begun and one.hex() != lift.id) for one, begun in deck.holds)
-    return replace(deck, label=label, lift=None, holds=holds)
+    return replace(deck, label=label, lift=None, holds=holds, has_vanished=False)

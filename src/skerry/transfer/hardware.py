@@ -118,6 +118,7 @@ class Lift(Struct, frozen=True):
     cell: Cell
     station: str  # a station's name, or "reject"
     task: str = ""  # of the parcel; empty for a drop into a reject lane
+    is_forced: bool = False  # such a drop, which is to be made even though the vehicle's sensor shows no load
 
     @property
     def delivers(self) -> bool:

@@ -111,11 +111,12 @@ class ChassisVehicle:
     def reject(self, task: str) -> None:
         cell, deck = self.end.standing_at, self._file.deck
         if cell is not None and cell in self._floor.ejects and deck.carries(task):
-            lift = Lift(self.end.random_name().hex(), "drop", cell, "reject")
+            vanished = self.end.pose is not None and deck_checks.has_vanished(deck, self.end.pose)
+            lift = Lift(self.end.random_name().hex(), "drop", cell, "reject", is_forced=vanished)
             rejected = (
                 None if deck.label in (UNKNOWN_PARCEL, self.end.unproven) else deck.label
             )  # no evidence
-            self.end.begin(replace(deck, label=None, lift=lift, rejected=rejected))
+            self.end.begin(replace(deck, label=None, lift=lift, rejected=rejected, has_vanished=vanished))
             self.wake()
 
     def stay_away(self, on: bool) -> None:
@@ -281,12 +282,12 @@ class ChassisVehicle:
         end, deck, picks = self.end, self._file.deck, lift.action == "pick"
         patience_s = self._context.handling_s + LIFT_PATIENCE_S
         # Some vehicles refuse a drop of nothing, or never end it.
-        has_none_to_reject = (
-            self._lifting_s > patience_s and lift.station == "reject" and pose.loaded is False
-        )
+        is_needless = lift.station == "reject" and pose.loaded is False and not lift.is_forced
+        has_none_to_reject = is_needless and self._lifting_s > patience_s
         if (pose.done or has_none_to_reject) and not end.jammed and pose.loaded in (None, picks):
             label, dropped = (deck.label, None) if picks else (None, deck.label)
-            self._file.note(replace(deck, label=label, lift=None, dropped=dropped, load_id=pose.load_id))
+            ended = replace(deck, label=label, lift=None, dropped=dropped, has_vanished=False)
+            self._file.note(replace(ended, load_id=pose.load_id))
             end.on_lift_ended()
         elif end.jammed and lift.delivers and pose.presumed_empty:
             if pose.done:  # the drop may have failed for want of a parcel, but nothing shows where that is
@@ -294,10 +295,10 @@ class ChassisVehicle:
                 end.jammed = False
         elif not (pose.halted or pose.docking is Docking.WAITING_FOR_BERTH):
             self._lifting_s += gap_s
-            end.jammed = self._lifting_s > patience_s and pose.loaded != picks
+            end.jammed = self._lifting_s > patience_s and (pose.loaded != picks or lift.is_forced)
             if pose.done and end.jammed:  # it has come to rest
                 where = {"action": lift.action, "at": lift.station}
-                remedy = "mend the lift, and restart the robot"
+                remedy = f"{'clear its deck' if lift.is_forced else 'mend the lift'}, and restart the robot"
                 self._context.recorder.event("lift_given_up", **where, remedy=remedy)
                 self._file.note(deck_checks.undone(deck, lift, pose))
 

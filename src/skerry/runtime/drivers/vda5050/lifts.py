@@ -190,7 +190,8 @@ class Lifts:
         stage = self.stage_of(lift)
         if state.loads is None:
             return stage is Stage.FINISHED
-        is_untried = not (self._trusts_sensor or lift.delivers or stage in (Stage.FINISHED, Stage.GONE))
+        is_spared = self._trusts_sensor and not lift.is_forced
+        is_untried = not (is_spared or lift.delivers or stage in (Stage.FINISHED, Stage.GONE))
         return bool(state.loads) if lift.action == "pick" else not (state.loads or is_untried)
 
     def stage_of(self, lift: Lift) -> Stage | None:

@@ -1,0 +1,36 @@
+"""Wrong answers that are left where every sensor is missing or lies."""
+
+from tests.known_issues import expect, known_issue
+from tests.runtime.transfer_site import Site
+from tests.transfer.test_sensors_overrule import lift_in_vain
+from tests.vehicles import habits
+from tests.vehicles.habits import having
+from tests.vehicles.test_habits_on_a_site import forget_everything, site_with
+
+
+@known_issue(1121, "with its files lost too, it looks like a new vehicle that can't drop nothing")
+def test_a_vehicle_whose_sensor_and_drop_both_fail_takes_no_second_parcel(monkeypatch):
+    site = site_with(monkeypatch, having(habits.AlwaysEmpty), "P")
+    site.run(20)
+    assert site.agv.aboard
+    forget_everything(site)
+    objection_to, orders = site.agv.objection_to, []
+
+    def refuse_lifts(order):
+        orders.append(order["orderId"][:4])
+        return "orderError" if orders[-1] in ("pick", "drop") else objection_to(order)
+
+    site.agv.objection_to = refuse_lifts
+    site.submit("Q")
+    site.run(150)
+    assert "drop" in orders
+    expect("pick" not in orders, "it was told to pick with a parcel aboard")
+
+
+@known_issue(1122, "with no sensor anywhere, the vehicle's word counts")
+def test_a_pick_of_nothing_is_not_delivered_where_no_sensor_can_tell(monkeypatch):
+    lift_in_vain(monkeypatch, "pick")
+    site = Site(monkeypatch, sensor=False, robots=1)
+    site.submit("P")
+    site.run(120)
+    expect(site.outcome("P") != "delivered", "it reads delivered, and is on its belt")
