@@ -11,7 +11,7 @@ And a pick that the belt's sensor had not seen counted as soon as its carrier ca
 - `is_waiting` has three values. `transfer/evidence.py` makes one *sight* of a station's readings and their age, and says for each whether a lift may begin and whether the vehicle's word counts.
 - A `Go` is also the question what became of a hold, so it now says whether it may begin a lift.
 - A loading whose parcel the belt lacks is called off after 4 s. The parcel rests for 1 to 8 s, behind those that are there, and is tried again. It is given up only at a fresh sight of its absence, `give_up_s` after the first.
-- A pick that the belt's sensor has not seen is noted in its row. Its permit then tells the chute that only a sensor shows a delivery: the chute's, or the vehicle's. The field is last and false by default, so old rows read as before.
+- A pick that the belt's sensor has not seen is noted in its row, which then does not read `picked_up`. Its permit then tells the chute that only a sensor shows a delivery: the chute's, or the vehicle's. The field is last and false by default, so old rows read as before.
 - The fuzzer's seeds from 140,000,000 have belts that track their parcels, and parcels that come late or never.
 
 One gap is left. If the belt takes the parcel back in the lift, and the station also dies before it has noted that, a mirror permits the unloading on the vehicle's word.

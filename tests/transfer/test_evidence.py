@@ -85,8 +85,7 @@ def test_only_another_sensor_bears_out_a_pick_that_the_belts_has_not_seen(
 
     site.once(HOME, "Begun", restart_the_controller)
     site.submit("P")
-    site.run(120)
-    assert site.read("P", at=FIRST) == outcome
+    assert site.follow("P", for_s=120, at=FIRST) == [outcome]
 
 
 def test_a_carrier_goes_on_if_its_chutes_driver_fails_just_before_the_order(monkeypatch):

@@ -29,6 +29,19 @@ def test_cancelled_parcels_are_diverted_in_their_turn(monkeypatch, writes_back, 
     assert (site.conveyor.left, site.conveyor.diverted) == (list("ac"), list("bde"))
 
 
+def test_their_rows_are_kept_until_then(monkeypatch):
+    site = FifoSite(monkeypatch, scanner=False, retention_s=5.0)
+    cancel_in_mid_belt(site)
+    site.run(60)
+    site.crash(HOME, "empty", for_s=1)
+    site.belt_memory.table = {}
+    site.run(5)
+    site.start_robots()
+    site.run(60)
+    assert (site.conveyor.left, site.conveyor.diverted) == (list("ac"), list("bde"))
+    assert site.ask(HOME, "read", HOME, "b").code is StatusCode.GONE
+
+
 @pytest.mark.parametrize("how", ["cancelled", "evacuated"])
 def test_any_other_belt_diverts_them_at_once(monkeypatch, how):
     """Bug 1164."""

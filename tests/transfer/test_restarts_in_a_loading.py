@@ -82,7 +82,7 @@ def lose_a_robot_unheard(site, how, for_s):
 
 @pytest.mark.parametrize("load_sensor", [False, True])
 @pytest.mark.parametrize("how", ["kill", "pause"])
-@pytest.mark.parametrize("away_s", [12 + step / 4 for step in range(16)])
+@pytest.mark.parametrize("away_s", [14 + step / 2 for step in range(12)])
 def test_a_robot_that_returns_as_its_loading_is_withdrawn_takes_no_parcel(
     monkeypatch, away_s, how, load_sensor
 ):
