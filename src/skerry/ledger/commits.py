@@ -1,11 +1,11 @@
 """Each row's latest committed value, as far as one replica knows. It is kept in memory only, and outlasts
-a generation. The replica's own row always contains it."""
+a generation. The replica's own row always contains it. After a restart, only `committed_upto` is left."""
 
 from collections import defaultdict
 from collections.abc import Mapping
 
 from skerry.ledger.state_transfer import Snapshot
-from skerry.model.ledger_rows import LedgerHeader, OutcomeKind, Row
+from skerry.model.ledger_rows import EPOCH_SHIFT, LedgerHeader, OutcomeKind, Row
 
 
 class Commits:
@@ -60,4 +60,17 @@ class Commits:
             found = state.rows.get(row.task)
             if found != row and (found.join(row) != found if found else row.position >= state.header.horizon):
                 return False
-        return state.header.epoch >= self.header.epoch
+        return state.header.epoch > self.header.epoch or state.header.term == self.header.term
+
+
+def has_all_upto(state: Snapshot, mine: Snapshot, committed_upto: int) -> bool:
+    """As `Commits.all_in`, for the tasks and outcomes that the replica's disk shows to be committed."""
+    for row in mine.table.not_in(state.table):
+        if row.is_page or row.serial > committed_upto:
+            continue
+        if found := state.rows.get(row.task):
+            if 0 < row.end.cursor <= committed_upto and found.end.join(row.end).kind is not found.end.kind:
+                return False
+        elif (row.position if row.position <= committed_upto else row.serial) >= state.header.horizon:
+            return False
+    return state.header.epoch >= committed_upto >> EPOCH_SHIFT

@@ -1,7 +1,7 @@
 """What all the replicas on one station share."""
 
 from collections.abc import Set
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from skerry.ledger.failure_detector import FailureDetector
 from skerry.ledger.placement import REPLICAS, Placement
@@ -24,6 +24,7 @@ class ReplicaEnvironment:
     plan_witnesses: PlanWitnesses
     retired: set[NodeId]  # only `LocalReplicas` adds to it
     written_off: set[NodeId]  # likewise: those of the retired whose loss an operator has accepted
+    with_history: set[NodeId] = field(default_factory=set)  # likewise: see `Replica.has_history`
 
     @property
     def me(self) -> NodeId:
@@ -56,6 +57,7 @@ class ReplicaEnvironment:
     def has_lost_all_witnesses(self, owner: NodeId) -> bool:
         """Whether every station that could say that this ledger has existed may be written off.
 
+        A mirror that has no ledger of its own either may be on a new disk, and so can't say.
         A plan forgets the hosts of the stations that it removes. Unless it says that some were shared, each
         had its own. On a site that has had zones, or only two hosts, any five may have been the mirrors.
         """
@@ -72,7 +74,8 @@ class ReplicaEnvironment:
         places = (
             self._before_the_write_offs(owner, Placement({**kept, **removed})) for kept in (hosts, as_old)
         )
-        return any(len(replicas) > 1 and set(replicas) - {owner} <= self.written_off for replicas in places)
+        witnesses = self.with_history - self.written_off - {owner}
+        return any(self.written_off.intersection(one) and witnesses.isdisjoint(one) for one in places)
 
     def _before_the_write_offs(self, owner: NodeId, placement: Placement) -> tuple[NodeId, ...]:
         gone = self.retired - self.written_off

@@ -11,6 +11,7 @@ from skerry.net.wire.messages import Wire
 from skerry.net.wire.replication import Hello
 
 _SILENT_S = 1.0
+_DEAF_S = 3.0  # after so long without an answer, its own requests are no sign of life
 _GREET_EVERY_S = 0.5
 _GREETINGS_AT_ONCE = 32
 
@@ -22,6 +23,7 @@ class FailureDetector:
         self._wire = wire
         self.replace_after_s = replace_after_s
         self._asked_at: dict[NodeId, float] = {}  # the oldest unanswered request; next to be greeted first
+        self._owes_since: dict[NodeId, float] = {}  # likewise, whatever else it has sent since
         self._due = inf
         self.silent: set[NodeId] = set()  # for `silent_s`
         self.absent: set[NodeId] = set()  # for so long that its replicas should move
@@ -38,11 +40,21 @@ class FailureDetector:
 
     def expect(self, station: NodeId, now: float) -> None:
         self._asked_at.setdefault(station, now)
+        self._owes_since.setdefault(station, now)
         if self._due == inf:
             self._due = now + _GREET_EVERY_S
 
     def clear(self, station: NodeId) -> None:
-        """It has been heard, or retired."""
+        """It has answered, or has been retired."""
+        self._owes_since.pop(station, None)
+        self._trust(station)
+
+    def on_request(self, station: NodeId, now: float) -> None:
+        """A station that can send but not receive goes on asking."""
+        if now < self._owes_since.get(station, inf) + _DEAF_S + 2 * self._wire.round_trips.longest_s:
+            self._trust(station)
+
+    def _trust(self, station: NodeId) -> None:
         self._asked_at.pop(station, None)
         if station in self.silent:
             self.silent.discard(station)

@@ -19,7 +19,7 @@ from skerry.ledger.quorum import can_commit
 from skerry.ledger.replica import Replica
 from skerry.ledger.storage import LedgerStorage, owners_in
 from skerry.ledger.witnesses import PlanWitnesses, is_covered, is_regrouped, one_may_be_silent
-from skerry.model.node_names import NodeId
+from skerry.model.node_names import NodeId, is_mirror
 from skerry.model.ports import Disk, NodeContext
 from skerry.model.roll_call import RollCall
 from skerry.net.wire.messages import Wire
@@ -31,6 +31,7 @@ from skerry.net.wire.replication import (
     LedgerMessage,
     ReplicaStatus,
     Replicate,
+    is_answer,
 )
 
 _GREETINGS_AT_ONCE = 32
@@ -180,6 +181,23 @@ class LocalReplicas:
             self._env.written_off.update(stations)
             for replica in self._replicas.values():
                 replica.on_written_off()
+            self._inherit_lost_ledgers()
+
+    def _inherit_lost_ledgers(self) -> None:
+        """A ledger that may have gone with the written-off begins again, sealed, or nobody would say so."""
+        env = self._env
+        if self._awaited:
+            return
+        if self.own.has_history:
+            env.with_history.add(env.me)
+        for owner in sorted(env.written_off):
+            is_known = owner in self._replicas and self._replicas[owner].generation is not None
+            if not is_mirror(owner) and (is_known or env.has_lost_all_witnesses(owner)):
+                self._allow_inheriting(owner, Generation(NO_BALLOT, (owner,)))
+
+    def _allow_inheriting(self, owner: NodeId, former: Generation) -> None:
+        if self._env.inherits(owner, former):
+            (self._replicas.get(owner) or self._open(owner, {})).allow_inheriting(former)
 
     def note_write_offs_on_disk(self) -> None:
         """Call it at the start, once `write_off` has been given those that the disk knows of."""
@@ -191,8 +209,7 @@ class LocalReplicas:
 
     def on_closed_offer(self, sender: NodeId, owner: NodeId, status: ReplicaStatus) -> None:
         """A former replica offers its rows. If the ledger has none left in service, it has to begin again."""
-        if self._env.inherits(owner, former := Generation(status.installed, (sender,))):
-            (self._replicas.get(owner) or self._open(owner, {})).allow_inheriting(former)
+        self._allow_inheriting(owner, Generation(status.installed, (sender,)))
 
     def close(self) -> bool:
         """Takes the place of `step` once this station is retired. False while its disk fails."""
@@ -225,6 +242,7 @@ class LocalReplicas:
         elif isinstance(message, HelloReply):
             env.detector.clear(sender)
             self._ungreeted.discard(sender)
+            (env.with_history.add if message.has_history else env.with_history.discard)(sender)
             if message.has_told_you_all:
                 self._answered_at = now if sender not in self.told_by else self._answered_at
                 self.told_by.add(sender)
@@ -237,7 +255,10 @@ class LocalReplicas:
                     self._founded.add(sender)
                 self._consider_founding()
         elif (owner := message.owner) in self.placement.hosts or owner in env.context.removed_stations:
-            env.detector.clear(sender)
+            if is_answer(message):
+                env.detector.clear(sender)
+            else:
+                env.detector.on_request(sender, now)
             (self._replicas.get(owner) or self._open(owner, {})).on_message(sender, incarnation, message, now)
 
     def acknowledge(self, now: float) -> None:
@@ -272,7 +293,8 @@ class LocalReplicas:
         for replica in self._replicas.values():
             replica.on_greeting(sender)
         knows_theirs = theirs is not None and theirs.generation is not None
-        wire.send(sender, HelloReply(knows_theirs, self._has_told_all(sender), bool(self.own.generation)))
+        about_own = bool(self.own.generation), self.own.has_history
+        wire.send(sender, HelloReply(knows_theirs, self._has_told_all(sender), *about_own))
         if sender in self._awaited and sender not in self._greeted_back:
             self._greeted_back.add(sender)  # it has only just started: no need to wait for the timer
             if not self.is_greeting_a_large_site():
@@ -312,6 +334,7 @@ class LocalReplicas:
     def _consider_founding(self) -> None:
         if self._nobody_knows_own_ledger() and not self.awaited_to_start:
             self.own.allow_founding()
+        self._inherit_lost_ledgers()
 
     def _nobody_knows_own_ledger(self) -> bool:
         if self.own.generation or len(self._awaited) > 1:

@@ -110,9 +110,15 @@ def lost_disks(generation: Generation, statuses: Mapping[NodeId, ReplicaStatus])
         and (
             (status.installed == NO_BALLOT and status.first_promise > generation.ballot)
             or (generation.members == (node,) and status.installed < generation.ballot)
-            or any(other.seen.get(node, status.version) > status.version for other in statuses.values())
+            or has_gone_back(node, statuses)
         )
     }
+
+
+def has_gone_back(node: NodeId, statuses: Mapping[NodeId, ReplicaStatus]) -> bool:
+    """Of a replica that has recovered, this holds only if the ledger stood still while all were asked."""
+    version = statuses[node].version
+    return any(other.seen.get(node, version) > version for other in statuses.values())
 
 
 def _count(group: tuple[NodeId, ...], voters: Collection[NodeId]) -> int:

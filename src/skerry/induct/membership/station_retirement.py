@@ -111,6 +111,9 @@ class LedgerCensus:
         for station in self.in_service():
             self._ask_next(station)
 
+    def knows_ledger_of(self, owner: NodeId) -> bool:
+        return owner in self._latest
+
     def complete(self, since: float) -> bool:
         stations = self.in_service()
         return all(self._has_answered(node, owner, since) for owner in self._owners() for node in stations)
@@ -283,6 +286,8 @@ class Retirement:
         for owner, generation, heard, newcomers, disks in self._census.reports(self._asked_at):
             left = heard - retired - {self._induct}
             goes_on = can_commit(generation, left) or _would_continue(generation, left, disks)
+            if generation.ballot == NO_BALLOT:  # only a station with a ledger can say that it never existed
+                goes_on &= any(map(self._census.knows_ledger_of, left.intersection(generation.members)))
             if self._induct in generation.members and not goes_on:
                 sealed.add(owner)
                 awaited |= set(generation.members) - left - retired - {self._induct}

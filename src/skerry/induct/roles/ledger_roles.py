@@ -2,7 +2,7 @@
 
     Recovering --> Mirror <--> TakingOver --> Primary
         ^            |                           |
-        '------------'<--------------------------'   another sequencer, another volume, or an evacuation
+        '------------'<--------------------------'   another sequencer or volume, an evacuation, or lost disks
 
 Every replica that has recovered permits unloadings and commits receipts. The generation's first replica is
 also the sequencer: it commits a new epoch, and is then the primary, which tracks overdue parcels. Only the
@@ -225,16 +225,19 @@ class HeldLedger:
             return ledger.recovered
         if isinstance(role, Mirror):
             return not ledger.recovered or ledger.sequencer == self._context.me
-        return role.sequencer.deposed or (isinstance(role, TakingOver) and role.sequencer.in_office)
+        is_over = role.sequencer.deposed or role.sequencer.is_doubted
+        return is_over or (isinstance(role, TakingOver) and role.sequencer.in_office)
 
     def _next_role(self, now: float) -> Role:
         ledger, config = self.ledger, self._config
         if self._fresh_starts != ledger.fresh_starts:
             self._fresh_starts = ledger.fresh_starts
-            if self._handover:
-                self._handover.forget_belt(now)
-            return Recovering()
+            return self._start_afresh(now)
         match self.role:
+            case TakingOver(sequencer) | Primary(sequencer) if sequencer.is_doubted:
+                for task in ledger.take_changes():  # the stream may have passed the outcomes that came back
+                    sequencer.on_change(task)
+                return self._start_afresh(now)
             case Mirror() if ledger.recovered:
                 if self._disk_was_lost and not ledger.header.epoch:  # no mirror had a copy
                     ledger.write_header(marked_damaged(ledger.header, gap=True))
@@ -249,6 +252,11 @@ class HeldLedger:
                     "copy is running, leave one of them off; otherwise start this one again"
                 )
         return Mirror() if ledger.recovered else Recovering()
+
+    def _start_afresh(self, now: float) -> Recovering:
+        if self._handover:
+            self._handover.forget_belt(now)
+        return Recovering()
 
     def _take_over(self, sequencer: Sequencer, now: float) -> Primary:
         ledger, handover, intake = self.ledger, self._handover, None

@@ -83,6 +83,7 @@ class HelloReply(_Message, frozen=True, tag=51):
     knows_your_ledger: bool
     has_told_you_all: bool = True  # the greeter has echoed every drain and retirement that this one knows of
     has_own_ledger: bool = False
+    has_history: bool = False  # and that ledger has not had to begin again from nothing
 
 
 class _About(_Message, frozen=True):
@@ -186,3 +187,10 @@ ReplicaMessage = (
     Poll | Polled | Prepare | Promise | Install | FetchRows | RowPage | Replicate | Compare | Compared
 )
 LedgerMessage = Hello | HelloReply | ReplicaMessage
+
+
+def is_answer(message: ReplicaMessage) -> bool:
+    """It shows that its sender hears the addressee."""
+    if isinstance(message, Replicate):
+        return message.purpose is Purpose.REPLY
+    return not isinstance(message, Poll | Compare)
