@@ -1,13 +1,14 @@
 """All disks but one are restored from backups. Whenever that one returns, the ledger says `lost`."""
 
 import pytest
+from msgspec import msgpack
 
 from skerry.ledger.commits import has_all_upto
 from skerry.ledger.state_transfer import Snapshot
 from skerry.model.ledger_rows import LedgerHeader, OutcomeKind, Row, RowOutcome
 from skerry.model.task_routes import Terms
 from skerry.model.tasks import StatusCode
-from tests.induct.fake_site import EJECT, HOME, FakeSite
+from tests.induct.fake_site import EJECT, HOME, SECOND, FakeSite
 from tests.ledger.test_generations import replicas, restart_all
 from tests.ledger.test_old_volume_goes_on import save
 from tests.ledger.write_offs import read
@@ -91,3 +92,19 @@ def test_a_row_may_have_been_pruned_unless_its_renewal_was_committed(upto, is_wh
     row = Row("p", Terms(EJECT), 5, b"", end=RowOutcome(OutcomeKind.DELIVERED, 9), renewed=9)
     pruned, mine = Snapshot(LedgerHeader(horizon=7), {}), Snapshot(LedgerHeader(), {"p": row})
     assert has_all_upto(pruned, mine, upto) == is_whole
+
+
+@pytest.mark.parametrize(("is_upgraded", "told"), [(False, "NOT_FOUND"), (True, "UNAVAILABLE")])
+def test_one_disk_of_three_is_whole_unless_an_earlier_release_wrote_it(is_upgraded, told):
+    """Version 0.1.0 committed on two of three."""
+    site = FakeSite(3, robots=0)
+    site.run(5)
+    for station in site.inducts:
+        site.crash(station, "kept" if station == SECOND else "empty", for_s=1)
+    if is_upgraded:
+        disk, key = site.hardware[SECOND], f"{HOME}/"
+        metadata = msgpack.decode(disk.load()[key])
+        metadata.pop("is_from_earlier_release", None)
+        disk.commit({key: msgpack.encode(metadata)})
+    site.run(10)
+    assert read(site, HOME, "p") == told

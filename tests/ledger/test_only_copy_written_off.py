@@ -53,3 +53,15 @@ def test_no_task_is_denied_and_the_outcomes_come_back_with_the_disk(stations):
     site.start(FIRST)
     site.run(10)
     assert told(site) == ["cancelled"] * 2
+
+
+def test_a_station_that_never_held_the_ledger_says_that_it_is_lost():
+    site = FakeSite(7, robots=0)
+    *gone, heir = site.inducts
+    save(site, HOME, "p")
+    for station in gone:
+        site.crash(station)
+    write_off(site, *gone, at=heir)
+    assert {ledger.induct for ledger in site.get(heir, "health").ledgers if ledger.has_gap} == set(gone)
+    assert site.ask(heir, "accept_loss").code is StatusCode.OK
+    assert in_a_word(site.ask(heir, "read", HOME, "p")) == "written_off"

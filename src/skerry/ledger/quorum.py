@@ -96,7 +96,17 @@ def is_damaged(
 ) -> bool:
     """So many disks are known to be lost that something committed may have been on those alone."""
     good = statuses.keys() - retired - lost_disks(generation, statuses)
-    return any(len(good.intersection(group)) < covering_size(len(group)) for group in generation.groups)
+    return not all(
+        _are_whole([statuses[node] for node in group if node in good], len(group))
+        for group in generation.groups
+    )
+
+
+def _are_whole(disks: Sequence[ReplicaStatus], replicas: int) -> bool:
+    """Version 0.1.0 committed on two of three, so the third may have been behind when it was stopped."""
+    if replicas == 3 and len(disks) == 1:
+        return not disks[0].is_from_earlier_release
+    return len(disks) >= covering_size(replicas)
 
 
 def lost_disks(generation: Generation, statuses: Mapping[NodeId, ReplicaStatus]) -> set[NodeId]:

@@ -21,6 +21,10 @@ _TOO_OLD = (
     "scanned_at is older than the tasks that this station remembers, so this may repeat one that has ended. "
     "If the parcel still waits, scan it again"
 )
+_TOO_BUSY = (
+    "this station has ended so many tasks that it remembers less than a day of them, and a scanner's clock "
+    "may be a day ahead. It can't tell whether this is a repeat. If it is none, leave scanned_at out"
+)
 
 
 def pruned(ledger: Replica, tombstone: Tombstone) -> TaskResponse:
@@ -54,7 +58,9 @@ def refusal_to_save(
         if isinstance(ledger.index.look_up(barcode), Located):  # or else a row says so
             detail = f"this id has been saved as attempt {newest.tombstone.attempt}"
             return TaskResponse(StatusCode.CONFLICT, detail=detail)
-    if scanned_at is not None and scanned_at - CLOCKS_DIFFER_S <= tombstones.dropped_until(wall):
-        gone = GoneTask(barcode, ledger.owner, attempt, reason=SCANNED_TOO_LONG_AGO)
-        return TaskResponse(StatusCode.GONE, detail=_TOO_OLD, gone=gone)
-    return None
+    if scanned_at is None or scanned_at - CLOCKS_DIFFER_S > (dropped_until := tombstones.dropped_until(wall)):
+        return None
+    if wall - CLOCKS_DIFFER_S <= dropped_until < scanned_at:  # a new scan would fare no better
+        return TaskResponse(StatusCode.UNAVAILABLE, detail=_TOO_BUSY)
+    gone = GoneTask(barcode, ledger.owner, attempt, reason=SCANNED_TOO_LONG_AGO)
+    return TaskResponse(StatusCode.GONE, detail=_TOO_OLD, gone=gone)

@@ -65,6 +65,8 @@ class ReplicaStatus(Struct, frozen=True, array_like=True):
     write_offs_served: int = 0  # how many it knew of when it last worked in a generation
     committed_upto: int = 0  # the serials and cursors in its rows are committed up to this number
     newcomers: frozenset[NodeId] = frozenset()  # a recovery has waited for them to tell of a later generation
+    # Its `committed_upto` may then be a migration's guess, and two of three replicas may have been a quorum.
+    is_from_earlier_release: bool = False
 
 
 Position = tuple[int, int]
