@@ -7,7 +7,7 @@ What it answers to a `Go` follows from the deck's file, and so outlasts a restar
                         hold can't have been used, and counts as lapsed
     unused, in force    the lift is written down and starts, if the vehicle stands in the berth; `Begun`
     unused, lapsed      `Ended`, not moved. With a fresh ticket the hold is renewed, and the vehicle returns,
-                        but not for a pick if it is drained
+                        but not for a pick if it is drained, or has to charge first
     being lifted        `Begun`
     used                `Ended`, moved. That is also sent unasked, as the lift ends
 
@@ -18,8 +18,11 @@ from collections.abc import Callable
 from math import inf
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
+from skerry.model import guard
 from skerry.model.floor import Cell
-from skerry.model.node_names import Kind, NodeId, kind_of, name_of
+from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
 from skerry.model.ports import Datagram, Docking, Label, Link, NodeContext
 from skerry.transfer.deck import Deck, DeckFile
 from skerry.transfer.deck_checks import sensor_agrees
@@ -35,6 +38,8 @@ from skerry.transfer.interlock import (
     Ended,
     Go,
     Held,
+    MayResume,
+    Resume,
     RollCall,
     Signal,
     Ticket,
@@ -42,6 +47,9 @@ from skerry.transfer.interlock import (
     seal,
     unseal,
 )
+from skerry.transfer.withdrawal import QUIET_S, Recheck
+
+_NEARLY_FULL = 0.9  # no robot is kept from work with so much charge
 
 
 class Hold(NamedTuple):
@@ -72,6 +80,7 @@ class VehicleEnd:
         dock: Link,
         defer_stop: DeferStop,
         unused_holds: set[bytes],
+        speed_m_s: Callable[[], float],
         *,
         bench: bool,
     ) -> None:
@@ -82,6 +91,7 @@ class VehicleEnd:
         self.jammed = False  # a lift has been given up, so a person has to look, and restart the robot
         self.stays_away = False  # its robot is drained
         self.hold: Hold | None = None  # while it is in force
+        self.recheck: Recheck | None = None  # while an interrupted pick may not go on
         deck = file.deck
         # This may have left the deck since the file was written. A drop that has begun there always ends.
         drops = deck.lift is not None and deck.lift.action == "drop"
@@ -90,6 +100,7 @@ class VehicleEnd:
         self._file = file
         self._dock = dock
         self._defer_stop = defer_stop
+        self._speed_m_s = speed_m_s
         self._bench = bench
         self._now = 0.0
         # An old disk may list as unused a hold that an earlier incarnation did use.
@@ -99,6 +110,7 @@ class VehicleEnd:
         self._confirmed = b""  # the hold for whose `Confirm` the disk has been tried
         self._first_nonce = b""  # of the first `Ask` for an unproven parcel
         self._is_hold_new = False  # it was written since the time was last set
+        self._cleared_at = -inf  # when its station last ordered the lift under way
         self._follower: _Follower | None = None
 
     def advance(self, now: float) -> None:
@@ -148,18 +160,41 @@ class VehicleEnd:
                 return Used(signal.nonce, self._file.deck.used_holds)
             case Confirm() if self._confirms(signal.hold):
                 return Confirmed(signal.nonce)
+            case Resume() if self.recheck and self.recheck.nonce == signal.nonce:
+                if signal.is_ordered:
+                    self._cleared_at, self.recheck = self._now, None
+                else:
+                    self.recheck.is_denied = True
             case Ask() if is_here and signal.robot == self._context.me:
                 return self._on_ask(signal)
             case Go():
-                if is_here:
+                if is_here and signal.may_begin:
                     self._on_go(signal)
                 return self._account_for(signal, station)
         return None
 
+    def on_interrupted(self) -> None:
+        """The robot has started or been paused, or the lift is slow."""
+        deck = self._file.deck
+        if deck.lift and deck.lift.action == "pick" and deck.may_be_withdrawn:
+            self.recheck = Recheck(self.random_name(), self._now)
+
+    def ask_to_resume(self) -> float:
+        """If that is due. Says when to be called again."""
+        if (lift := self._file.deck.lift) is None:
+            self.recheck = None
+        elif not self.recheck and self._now >= self._cleared_at + self._context.handling_s + QUIET_S:
+            self.on_interrupted()
+        if lift and self.recheck and self.recheck.is_due(self._now):
+            station = id_of(lift.station)
+            if sealed := seal(MayResume(self.recheck.nonce, lift.task), self._context, station):
+                self._dock.send(station, sealed)
+        return self.recheck.due if self.recheck else inf
+
     def on_lift_ended(self) -> None:
         follower, self._follower = self._follower, None
         if follower and follower.go.hold in self._file.deck.used_holds:
-            follower.tell(Ended(follower.go.nonce, True))
+            follower.tell(self._moved(follower.go))
 
     def begin(self, deck: Deck) -> None:
         """Starts the deck's lift, once that is on the disk. It ends the hold, whatever that was for."""
@@ -167,7 +202,7 @@ class VehicleEnd:
         self._unused_holds.difference_update(deck.used_holds)
         if deck.lift and self._file.write(deck):
             self._context.recorder.event(deck.lift.action, task=parcel and parcel.task, at=deck.lift.station)
-            self.hold = None
+            self.hold, self._cleared_at = None, self._now
             self._defer_stop(0.0)
 
     def random_name(self) -> bytes:
@@ -225,7 +260,8 @@ class VehicleEnd:
             label = go.deck if loading else deck.label
             lift = Lift(hold.id.hex(), "pick" if loading else "drop", cell, name_of(hold.station), hold.task)
             holds = tuple((one, begun or one == hold.id) for one, begun in deck.holds)
-            self.begin(Deck(label, lift, cell, None, holds, deck.load_id))
+            lifting = Deck(label, lift, cell, None, holds, deck.load_id)
+            self.begin(replace(lifting, was_loaded=bool(pose.loaded), may_be_withdrawn=go.may_withdraw))
 
     def _account_for(self, go: Go, sender: NodeId) -> Begun | Ended | None:
         """What became of a hold. It starts no lift, so it may be asked wherever the vehicle is."""
@@ -234,7 +270,10 @@ class VehicleEnd:
         if pose is None or (begun is None and not go.is_waiting):  # its disk is old or empty
             return None
         if begun:
-            return Begun(go.nonce) if deck.lift and deck.lift.id == go.hold.hex() else Ended(go.nonce, True)
+            is_lifting = deck.lift and deck.lift.id == go.hold.hex()
+            return (
+                Begun(go.nonce, pose.docking is Docking.WAITING_FOR_BERTH) if is_lifting else self._moved(go)
+            )
         may_be_used = (go.deck or self._bench) and go.hold in self._inherited
         if pose.loaded is None and (go.begun or may_be_used) and not go.is_waiting:
             return None  # its disk may be old, and no sensor shows that the lift is still to be done
@@ -245,12 +284,29 @@ class VehicleEnd:
         is_able = self.can_lift and (deck.lift is not None or sensor_agrees(deck, pose))
         will_come = is_able and pose.charge > 0
         if self._fits(station, go.task, loading=bool(go.deck)) and is_free and is_able:
+            if go.deck and not (self.hold or self._has_charge_for(station, pose)):
+                return Ended(go.nonce, False, will_come=will_come)
             if self._redeem(go.ticket) and (begun is not None or self._take_up(go.hold)):
                 self.hold = Hold(
                     go.hold, go.nonce, station, go.task, self._now + HOLD_S, self._berth(station)
                 )
             return Ended(go.nonce, False, self._ticket, will_come)
         return Ended(go.nonce, False, will_come=will_come)
+
+    def _has_charge_for(self, induct: NodeId, pose: Pose) -> bool:
+        """To come back for a loading. In the berth it may have used some of its allowance in waiting."""
+        context, speed_m_s = self._context, self._speed_m_s()
+        if (battery := context.equipment.battery) is None or not context.floor.chargers:
+            return True
+        working_s = context.travel.to_induct_s(pose.cell, induct, speed_m_s)
+        working_s += guard.longest_errand_s(
+            context.floor, context.equipment, context.handling_s, induct, speed_m_s
+        )
+        allowance = battery.allowance / (2 if context.station_at(pose.cell) == induct else 1)
+        return pose.charge >= min(battery.used(working_s) + allowance, _NEARLY_FULL)
+
+    def _moved(self, go: Go) -> Ended:
+        return Ended(go.nonce, True, was_loaded=self._file.deck.was_loaded)
 
     def _take_up(self, hold: bytes) -> bool:
         """Writes down a hold that the file has lost. Only the belt's word shows that it is unused."""

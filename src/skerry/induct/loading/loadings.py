@@ -1,7 +1,7 @@
 """Takes each loading that is in doubt through the stages of `loading.py`, by asking the belt and the ledger.
 
-While the belt holds a loading back, the station has the ledger commit its carrier. Its last act before it
-lets the lift start is to have the vehicle confirm that it is still there (`_may_start`).
+While the belt holds a loading back, the station has the ledger commit its carrier. Before it lets the lift
+start, the belt has to show the parcel, and the vehicle has to confirm that it is still there (`_may_start`).
 """
 
 from math import inf
@@ -20,7 +20,9 @@ from skerry.model.ports import Belt, Label, NodeContext, Transfer
 
 _COMMIT_S = 3.0  # for a carrier; it doubles with each call-off, so that a slow ledger still loads
 _DOUBLINGS_MAX = 6
-_CONFIRM_S = 1.0  # for the vehicle, once the carrier is committed; twice that after a call-off
+_SHOW_S = 4.0  # for the belt, once the carrier is committed
+_CONFIRM_S = 1.0  # for the vehicle, after that; twice that after a call-off
+_NEWS_S = 5.0  # after a cut, for the drains that the station has missed to reach it
 _LONGEST_POLL_S = 1.0  # a longer gap was a pause, in which the vehicle was not asked
 
 
@@ -40,11 +42,18 @@ class Loadings:
         self._drains = drains
         self._berths = berths
         self._config = config
+        self._cut_off_at = -inf
+        self._epoch = 0
+        self._latest: tuple[Loading, int] | None = None  # of this epoch, with its row's call-offs before it
         self.in_doubt: dict[str, Loading] = {}
 
     @property
     def wait_for_ledger(self) -> bool:
         return any(loading.waits_for_ledger for loading in self.in_doubt.values())
+
+    def watch_for_a_cut(self, now: float) -> None:
+        if self._drains.has_caught_up and not self._ledger.in_touch:
+            self._cut_off_at = now
 
     def begin(self, award: Award, parcel: Parcel, rank_s: float, now: float) -> Loading:
         """The belt has just accepted the order."""
@@ -54,9 +63,11 @@ class Loadings:
             loading = Loading(award.task, parcel, award.robot, award.speed_m_s, Stage.BOUND, now, rank_s)
         else:
             loading = Loading(award.task, parcel, award.robot, award.speed_m_s, Stage.HELD, now, rank_s)
-            doublings = min(self._ledger.rows[award.task].call_offs, _DOUBLINGS_MAX)
-            loading.call_off_at, loading.check_at = now + _COMMIT_S * 2**doublings, now + _COMMIT_S
+            doublings = min(max(self._ledger.rows[award.task].call_offs - parcel.absences, 0), _DOUBLINGS_MAX)
+            loading.call_off_at = now + _COMMIT_S * 2**doublings
+            loading.check_at = now if now < self._cut_off_at + _NEWS_S else now + _COMMIT_S
         self._add(loading)
+        self._latest = loading, self._ledger.rows[award.task].call_offs
         return loading
 
     def take_up(self, task: str, parcel: Parcel, robot: NodeId, now: float) -> None:
@@ -72,9 +83,23 @@ class Loadings:
         stage = Stage.BOUND if resumed else Stage.LOST
         self._add(Loading(row.task, parcel, row.carrier, row.speed_m_s, stage, now))
 
-    def on_new_epoch(self) -> None:
+    def on_new_epoch(self, epoch: int) -> None:
+        if self._latest and self._epoch + 1 == self._ledger.header.evacuated_epoch == epoch - 1:
+            self._call_off_after_an_evacuation(*self._latest)
+        self._epoch, self._latest = epoch, None
         for loading in self.in_doubt.values():
             self._on(loading, Event.NEW_EPOCH)
+
+    def _call_off_after_an_evacuation(self, loading: Loading, call_offs: int) -> None:
+        """That drops a call-off which was not committed. But no other sequencer has been in office, so this
+        one still knows that the vehicle was never told to lift."""
+        row = self._ledger.rows.get(loading.task)
+        is_that_loading = row and (row.carrier, row.call_offs) == (loading.robot, call_offs)
+        if row and is_that_loading and row.open and loading.stage in (Stage.HELD, Stage.CALLED_OFF):
+            self._free_of_its_carrier(row)
+
+    def _free_of_its_carrier(self, row: Row) -> None:
+        self._ledger.write(replace(row, carrier=NOBODY, speed_m_s=0.0, call_offs=row.call_offs + 1))
 
     def on_change(self, row: Row) -> None:
         committed = self._ledger.committed.get(row.task)
@@ -88,7 +113,7 @@ class Loadings:
         """Takes a loading as far as it can go now. `is_excused`: the vehicle's silence is not its fault."""
         gap_s, loading.asked_at = min(now - loading.asked_at, _LONGEST_POLL_S), now
         if loading.stage is Stage.HELD and now >= loading.call_off_at:
-            self._call_off(loading)
+            self._call_off(loading, Event.TOO_LATE)
         if loading.waits_for_ledger:
             self._commit_carrier(loading, now)
         if loading.waits_for_ledger or not loading.is_in_doubt:
@@ -99,9 +124,25 @@ class Loadings:
             self._on(loading, Event.BELT_HAS_MOVED_IT)
         elif result is Transfer.REFUTED:  # its robot must not get as far as a permit
             loading.waited_s = inf
+        elif not is_excused and self._may_withdraw(loading) and self._belt.withdraw(loading.task):
+            self._context.recorder.count("loading_withdrawn")
+            self._call_off(loading, Event.BELT_HAS_WITHDRAWN_IT)
         else:
+            if result is Transfer.UNSEEN:
+                self._note_unseen(loading.task)
             self._count_doubt(loading, gap_s, is_put_off=is_excused or loading.is_put_off)
             self._allow_for_a_late_lift(loading)
+
+    def _may_withdraw(self, loading: Loading) -> bool:
+        ledger, row = self._ledger, self._ledger.rows.get(loading.task)
+        is_untouched = row is not None and row.open and not (row.void or row.permits)
+        return is_untouched and loading.stage is Stage.LIFTING and ledger.in_touch and not ledger.disk_failing
+
+    def _note_unseen(self, task: str) -> None:
+        """In the ledger, since a mirror may be the one that permits its unloading."""
+        if (row := self._ledger.rows.get(task)) and not row.was_unseen:
+            self._context.recorder.count("pick_unseen")
+            self._ledger.write(replace(row, was_unseen=True))
 
     def _allow_for_a_late_lift(self, loading: Loading) -> None:
         """While the belt sees the parcel wait, nothing is in doubt. So the wait begins anew after that."""
@@ -135,13 +176,14 @@ class Loadings:
         else:
             loading.waited_s += gap_s
 
-    def _call_off(self, loading: Loading) -> None:
+    def _call_off(self, loading: Loading, why: Event) -> None:
         row = self._ledger.rows.get(loading.task)
         if row and not row.picked and row.carrier == loading.robot:
-            self._on(loading, Event.TOO_LATE)
+            self._on(loading, why)
             self._context.recorder.count("loading_called_off")
+            loading.sight = self._belt.sight(loading.task)
             self._belt.call_off(loading.task)
-            self._ledger.write(replace(row, carrier=NOBODY, speed_m_s=0.0, call_offs=row.call_offs + 1))
+            self._free_of_its_carrier(row)
 
     def _commit_carrier(self, loading: Loading, now: float) -> None:
         """Has the ledger record the robot of a loading that is held back, and then ends that wait."""
@@ -173,7 +215,12 @@ class Loadings:
             return False
         if not is_checked:
             return False
-        loading.call_off_at = min(loading.call_off_at, now + _CONFIRM_S * (2 if row.call_offs else 1))
+        loading.committed_at = min(loading.committed_at, now)
+        if not self._belt.sight(loading.task).allows_a_lift:
+            loading.call_off_at = loading.committed_at + _SHOW_S
+            return False
+        loading.shown_at = min(loading.shown_at, now)
+        loading.call_off_at = loading.shown_at + _CONFIRM_S * (2 if row.call_offs else 1)
         if not self._belt.confirm(loading.task):
             self._berths.on_silent(loading.robot, now)
             return False

@@ -2,6 +2,7 @@
 
     driver       what the kind `vda5050` names
     mqtt         connects to the broker
+    paho_client  tells when the connection's thread has ended
     pilot        takes the vehicle's messages, and gives the chassis's pose
     headway      tells when it is blocked or stalled
     diagnosis    names what keeps the vehicle from working
@@ -19,6 +20,7 @@
     factsheet    what it can take
     dialect      the keys in which the versions differ
     writer       orders and instant actions, as this vehicle takes them
+    lift_parameters   what tells a pick or a drop where its parcel is to go
     ids          the ids in those, which tell a restarted robot its vehicle's latest lift
 
 All from `pilot` on are given messages and the time, and never wait.
