@@ -1,4 +1,4 @@
-"""A station has overwritten its tombstones within a day, which is as far as a scanner's clock may be ahead."""
+"""A station has overwritten its tombstones within a day, by which a scanner's clock may be ahead."""
 
 from skerry.induct.roles.gone_tasks import CLOCKS_DIFFER_S
 from skerry.model.tasks import StatusCode, TaskRequest
