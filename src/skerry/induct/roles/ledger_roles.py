@@ -263,6 +263,7 @@ class HeldLedger:
         self._context.recorder.event("epoch", induct=name_of(ledger.owner), epoch=sequencer.epoch)
         refusals = Refusals(ledger, sequencer, now)
         if handover:
+            sequencer.is_kept = handover.awaits_diversion
             for label in (strays := handover.open(sequencer.epoch, now)):
                 self._adopt(sequencer, label)
             if strays or ledger.header.has_gap:
@@ -351,6 +352,6 @@ def _status_of(ledger: Replica, task: str, floor: Floor, claimant: NodeId | None
 def _state(row: Row, claimant: NodeId | None) -> State:
     if not row.open:
         return row.end.kind.state
-    if row.picked:
+    if row.picked and not row.needs_a_sensor:
         return State.PICKED_UP
     return State.WAITING if claimant in (None, NOBODY) else State.CLAIMED
