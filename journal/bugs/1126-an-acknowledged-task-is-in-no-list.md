@@ -18,7 +18,9 @@ Listing every row that the survivors hold was considered. That is the planted bu
 
 ## Test
 `test_a_sealed_ledger_keeps_an_acknowledged_task_that_its_survivors_hold` in `tests/ledger/test_write_offs_keep_answers_true.py`.
-Two helpers of other tests asked for a retirement in the very instant of a crash, and now heard the announcement. They first let 2 ms pass.
+
+## What failed
+A retirement or evacuation that was asked for in the very instant of a crash then heard the announcement, and was refused. A message in a request's first 10 ms no longer counts as a sign of life.
 
 ## Cost
 At most five more datagrams for each save, and no sync that the answer waits for.

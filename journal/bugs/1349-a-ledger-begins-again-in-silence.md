@@ -10,6 +10,9 @@ An empty disk is no witness that a ledger never existed, but a founding was doub
 Once any of a ledger's replicas is written off, only a mirror that has a ledger with a history of its own is a witness (`has_lost_all_witnesses`).
 Without one, the ledger is founded sealed, in a later volume. So it says `lost`, never says 404, and takes its outcomes back if the written-off station returns.
 
+## What is left
+Stations that were added after the written-off one still found their ledgers without doubt if three or more of them have empty disks. That is how a growth begins, and so many lost disks are beyond the bound.
+
 ## Test
 `tests/ledger/test_only_copy_written_off.py`, on sites of two, three and four.
 

@@ -34,7 +34,6 @@ def grow(site: FakeSite, by: int) -> None:
 
 
 def retire(site: FakeSite, station: NodeId, at: NodeId = HOME, *, accept_loss: bool = False) -> TaskResponse:
-    site.run(0.002)  # a station that has just died may have messages on their way
     return site.ask(at, "retire", station, accept_loss=accept_loss)
 
 

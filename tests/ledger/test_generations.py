@@ -357,7 +357,6 @@ class TestRetirement:
     def retire(self, site: FakeSite, *stations: NodeId, accept_loss: bool = False) -> None:
         for station in stations:
             site.crash(station)
-        site.run(0.002)  # their last messages may be on their way
         for station in stations:
             assert (
                 site.ask(site.inducts[-1], "retire", station, accept_loss=accept_loss).code is StatusCode.OK

@@ -73,5 +73,6 @@ def test_adopting_a_growth_in_place(monkeypatch):
 def test_ballots_that_ignore_the_plans_version(monkeypatch):
     monkeypatch.setattr(generation_proposer, "BALLOTS_A_PLAN", 0)
     monkeypatch.setattr(environment, "BALLOTS_A_PLAN", 0)  # or every generation would seem out of date
+    monkeypatch.setattr("skerry.ledger.replica.has_all_upto", lambda *_: True)  # or the rows would come back
     with pytest.raises(AssertionError, match="the true ledger was deleted"):
         stories.test_a_ledger_that_went_on_under_an_old_plan_never_outranks_the_true_one()

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from skerry.ledger.failure_detector import FailureDetector
 from skerry.ledger.placement import REPLICAS, Placement
-from skerry.ledger.quorum import can_commit, is_outgrown
+from skerry.ledger.quorum import LOST_DISKS_BORNE, can_commit, is_outgrown
 from skerry.ledger.witnesses import PlanWitnesses
 from skerry.model.node_names import NodeId, name_of, number_of
 from skerry.model.ports import NodeContext
@@ -75,7 +75,13 @@ class ReplicaEnvironment:
             self._before_the_write_offs(owner, Placement({**kept, **removed})) for kept in (hosts, as_old)
         )
         witnesses = self.with_history - self.written_off - {owner}
-        return any(self.written_off.intersection(one) and witnesses.isdisjoint(one) for one in places)
+        return any(witnesses.isdisjoint(one) and self._may_be_on_the_written_off(owner, one) for one in places)
+
+    def _may_be_on_the_written_off(self, owner: NodeId, replicas: tuple[NodeId, ...]) -> bool:
+        """More empty disks than the bound allows are taken to be new, if the owner came after the lost."""
+        gone, plan = self.written_off.intersection(replicas), self.context.plan_port
+        is_within_bound = bool(gone) and len(replicas) - len(gone) <= LOST_DISKS_BORNE
+        return is_within_bound or any(owner in plan.inducts_as_old_as(station) for station in gone)
 
     def _before_the_write_offs(self, owner: NodeId, placement: Placement) -> tuple[NodeId, ...]:
         gone = self.retired - self.written_off

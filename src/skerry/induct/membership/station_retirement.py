@@ -44,6 +44,7 @@ from skerry.net.wire.messages import (
 from skerry.net.wire.replication import NO_BALLOT, Ballot, DiskVersion, Generation, ReplicaStatus
 
 PING_S = 0.1
+_ON_ITS_WAY_S = 0.01  # a message that comes so soon after a request may be a dead station's last
 _EJECTS_A_PING = 2
 _EMPTY_DISK = ReplicaStatus(None, NO_BALLOT, NO_BALLOT, False, DiskVersion(), {})
 
@@ -76,7 +77,7 @@ class LedgerCensus:
         self.heard_at[station] = now
 
     def heard_since(self, station: NodeId, since: float) -> bool:
-        return self.heard_at.get(station, -inf) > since
+        return self.heard_at.get(station, -inf) > since + _ON_ITS_WAY_S
 
     def known_here(self, owners: Iterable[NodeId], most_disks: float = 1) -> KnownGenerations:
         """It stops once the message is full, and the asker then asks about the rest."""
@@ -200,7 +201,7 @@ class Retirement:
         is_alive = induct == self._context.me or self._census.heard_since(induct, self._asked_at)
         if repeat or max(self._census.heard_at.values(), default=-inf) > self._asked_at:
             self._needs_witness = False
-        waited = now >= self._asked_at + RETIRE_S and self._pings >= RETIRE_S / PING_S / 2
+        waited = now >= self._asked_at + _ON_ITS_WAY_S + RETIRE_S and self._pings >= RETIRE_S / PING_S / 2
         if is_alive and not repeat and (waited or not self._census.silent_about(induct, self._asked_at)):
             return self._refusal(f"{name_of(induct)} is alive: drain it instead")
         if waited or (repeat and self._census.complete(self._asked_at)):
