@@ -37,9 +37,7 @@ def test_a_parcel_that_was_scanned_just_now_is_saved(monkeypatch, wrapped):
     expect(answer.code is StatusCode.SAVED, answer.detail)
 
 
-@pytest.mark.parametrize(
-    "ahead_s", [0, pytest.param(120, marks=known_issue(1205, "an outcome's age goes by two nodes' clocks"))]
-)
+@pytest.mark.parametrize("ahead_s", [0, 120])
 def test_a_full_ledger_keeps_the_last_minute_s_outcomes_whatever_the_chute_s_clock_says(ahead_s):
     site = FakeSite(rows_max=10)
     site.nodes[EJECT]._context.wall = lambda: UNIX_S + site.now + ahead_s
@@ -51,4 +49,4 @@ def test_a_full_ledger_keeps_the_last_minute_s_outcomes_whatever_the_chute_s_clo
     site.restart(HOME)
     site.run(15)
     answer = site.ask(HOME, "read", HOME, "p")
-    expect(answer.code is StatusCode.OK, answer.detail)
+    assert answer.code is StatusCode.OK, answer.detail

@@ -6,9 +6,12 @@ Each story runs twice: without its trigger, and with it.
 import pytest
 
 from skerry.model.tasks import StatusCode
-from tests.induct.fake_site import FIRST, HOME, SECOND, FakeSite
+from tests.induct.fake_site import FIRST, HOME, FakeSite
 from tests.known_issues import expect, known_issue
-from tests.ledger.write_offs import read
+from tests.ledger.test_changed_sites import retire, site_of
+from tests.ledger.test_old_volume_goes_on import save
+from tests.ledger.write_offs import in_a_word, read
+from tests.site_plan.test_earlier_places import grow
 
 TRUE_OR_REFUSED = ("cancelled", "UNAVAILABLE")
 
@@ -19,10 +22,7 @@ def save_and_cancel(site, barcode):
     site.run(12)
 
 
-@pytest.mark.parametrize(
-    "intact_starts",
-    ["first", pytest.param("last", marks=known_issue(1120, "a replica replaces committed rows unchecked"))],
-)
+@pytest.mark.parametrize("intact_starts", ["first", "last"])
 def test_five_restored_stations_do_not_overwrite_the_one_intact_disk(intact_starts):
     site = FakeSite(6, robots=0)
     *restored, intact = site.inducts
@@ -40,7 +40,7 @@ def test_five_restored_stations_do_not_overwrite_the_one_intact_disk(intact_star
         site.start(station)
     site.run(30)
     told = read(site, HOME, "p")
-    expect(told in TRUE_OR_REFUSED, told)
+    assert told in TRUE_OR_REFUSED
 
 
 @pytest.mark.parametrize(
@@ -62,18 +62,32 @@ def test_a_lone_station_does_not_deny_a_saved_task(disk):
     expect(told in TRUE_OR_REFUSED, told)
 
 
-@pytest.mark.parametrize(
-    "third_disk",
-    ["kept", pytest.param("old", marks=known_issue(1131, "any one of three replicas is taken to be whole"))],
-)
-def test_a_third_replica_that_was_behind_is_not_believed_once_the_other_two_are_lost(third_disk):
-    """Version 0.1.0 committed on two of three. The old disk stands for a third that it left behind."""
-    site = FakeSite(3, robots=0)
+@known_issue(1120, "a disk does not show whether a change that has no number was committed")
+def test_the_intact_disk_tells_of_a_lost_change_of_an_open_task():
+    site = FakeSite(6, robots=0)
+    *restored, intact = site.inducts
+    assert site.submit("p") is StatusCode.SAVED
     site.run(5)
     site.back_up()
-    save_and_cancel(site, "p")
-    for station, disk in ((HOME, "empty"), (FIRST, "empty"), (SECOND, third_disk)):
-        site.crash(station, disk, for_s=1)
-    site.run(30)
-    told = read(site, HOME, "p")
+    assert site.ask(HOME, "prioritise", "p", 7).code is StatusCode.OK
+    site.run(12)
+    for station in site.inducts:
+        site.crash(station, "old" if station in restored else "kept", for_s=10 if station == intact else 1)
+    site.run(20)
+    expect(site.status("p").task_request.priority == 7 or site.get(HOME, "health").phase == "lost", "silence")
+
+
+@known_issue(1349, "three added stations with empty disks are taken to be new")
+def test_added_stations_that_have_all_lost_their_disks_do_not_deny_a_task():
+    site = site_of(1, room_for=4)
+    grow(site, 3)
+    site.run(10)
+    save(site, FIRST, "p")
+    site.crash(HOME)
+    for station in site.inducts[1:]:
+        site.crash(station, "empty", for_s=1)
+    site.run(5)
+    assert retire(site, HOME, FIRST, accept_loss=True).code is StatusCode.OK
+    site.run(10)
+    told = in_a_word(site.ask(FIRST, "read", FIRST, "p"))
     expect(told in TRUE_OR_REFUSED, told)

@@ -39,10 +39,19 @@ def test_the_written_off_do_not_deny_a_task_that_was_saved_without_them(healed):
     expect(told != "NOT_FOUND", told)
 
 
-@pytest.mark.parametrize(
-    "before_cut_s",
-    [10, pytest.param(0, marks=known_issue(1126, "mirrors hear of a commit after the client does"))],
-)
+@known_issue(1126, "the written-off may be the only ones that know of a commit")
+def test_a_sealed_ledger_keeps_a_task_that_was_acknowledged_behind_the_cut():
+    story = WriteOff()
+    story.cut()
+    assert story.save("p") == "waiting"
+    story.write_off()
+    story.accept_loss()
+    told = story.read("p")
+    assert told in ("unconfirmed", "written_off")
+    expect(told == "unconfirmed", told)
+
+
+@pytest.mark.parametrize("before_cut_s", [10, 0])
 def test_a_sealed_ledger_keeps_an_acknowledged_task_that_its_survivors_hold(before_cut_s):
     story = WriteOff()
     assert story.save("p") == "waiting"
@@ -51,6 +60,4 @@ def test_a_sealed_ledger_keeps_an_acknowledged_task_that_its_survivors_hold(befo
         story.site.crash(station)
     story.site.run(5)
     story.write_off()
-    told = story.read("p")
-    assert told in ("unconfirmed", "written_off")
-    expect(told == "unconfirmed", told)
+    assert story.read("p") == "unconfirmed"

@@ -75,9 +75,9 @@ class ReplicaEnvironment:
             self._before_the_write_offs(owner, Placement({**kept, **removed})) for kept in (hosts, as_old)
         )
         witnesses = self.with_history - self.written_off - {owner}
-        return any(witnesses.isdisjoint(one) and self._may_be_on_the_written_off(owner, one) for one in places)
+        return any(witnesses.isdisjoint(one) and self._may_be_written_off(owner, one) for one in places)
 
-    def _may_be_on_the_written_off(self, owner: NodeId, replicas: tuple[NodeId, ...]) -> bool:
+    def _may_be_written_off(self, owner: NodeId, replicas: tuple[NodeId, ...]) -> bool:
         """More empty disks than the bound allows are taken to be new, if the owner came after the lost."""
         gone, plan = self.written_off.intersection(replicas), self.context.plan_port
         is_within_bound = bool(gone) and len(replicas) - len(gone) <= LOST_DISKS_BORNE
