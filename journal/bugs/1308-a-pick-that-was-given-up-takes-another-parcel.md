@@ -8,7 +8,7 @@ The rule is that an order is carried out in its place, or not at all. A vehicle 
 
 ## Fix
 At a belt that may move on to another parcel, a robot asks its station before it goes on with a pick: after a restart or a pause, and again and again in a pick that takes long, as in an emergency stop.
-It is the question of [1143](1143-a-loading-has-no-way-back.md). A vehicle that lifts by itself long after its robot has died can still do this at a belt with two berths.
+It is the question of [1143](1143-a-loading-has-no-way-back.md). A vehicle that lifts by itself long after its robot has died can still do this at a belt with two berths, which is bug 1356.
 
 ## Test
 `test_a_pick_that_was_given_up_takes_no_parcel_from_the_other_berth`.

@@ -268,7 +268,7 @@ def test_a_controller_with_the_earlier_registers_is_named_and_gets_no_command(pl
         ({"is_waiting": False}, False, False),
         ({"is_waiting": True, "has_passed": True}, False, False),
         ({"is_waiting": None, "scan": []}, None, None),
-        ({"scan": []}, False, False),
+        ({"scan": []}, None, None),
         ({"scan": [Label("A", HOME, 0)]}, None, None),
         ({"scan": [Label("A", HOME, 0)], "has_passed": False}, True, None),
     ],

@@ -19,7 +19,7 @@ from skerry.ledger.replica import Replica
 from skerry.ledger.replication import Commits
 from skerry.ledger.state_transfer import Snapshot
 from skerry.model.node_names import NOBODY, Kind, kind_of
-from skerry.model.ports import Transfer
+from skerry.model.ports import Sight, Transfer
 from skerry.model.tasks import StatusCode, TaskResponse
 from skerry.model.write_behind import WriteBehindDisk
 from skerry.net.radio.logical_clock import FIRST_TIME_S
@@ -62,6 +62,7 @@ def a_second_token_after_a_restart(patch):
         return open_handover(self, *args)
 
     patch.setattr(HandoverControl, "open", credulous)
+    patch.setattr(Sight, "allows_a_lift", True)  # or the belt's sensor would prevent the second pickup
 
 
 def comparing_wall_clocks(patch):

@@ -4,10 +4,13 @@ from math import inf
 
 import pytest
 
+from skerry.model.equipment import Equipment
 from skerry.model.tasks import StatusCode
+from tests.drivers.test_blind_hardware import BlindSite
 from tests.drivers.test_sensors import SensingSite
 from tests.induct.fake_site import EJECT, FIRST, OTHER_EJECT
 from tests.induct.fakes import HOME
+from tests.known_issues import expect, known_issue
 from tests.transfer.test_barred_chute import fill
 from tests.transfer.test_sensors_overrule import lift_in_vain
 from tests.transfer.tracking_site import EVERY_SENSOR, TrackingSite
@@ -128,3 +131,100 @@ def test_nor_is_it_lost_with_a_carrier_whose_chute_is_near(monkeypatch, speed_m_
     site.submit("P")
     site.run(120)
     assert site.read("P") in ("no_robot", "unconfirmed")
+
+
+def test_an_absence_stands_when_the_belt_can_no_longer_tell(monkeypatch):
+    """Bug 1360."""
+    site = TrackingSite(monkeypatch)
+    site.submit_early("P", inf)
+    site.run(2)
+    driver = site.threads[HOME]._driver
+    driver.is_waiting = driver.has_passed = lambda task: None
+    assert (site.follow("P", for_s=60), site.lifts) == (["no_robot"], 0)
+
+
+def test_a_belt_that_cannot_be_read_for_a_moment_is_not_blind(monkeypatch):
+    """Bug 1361."""
+    site = TrackingSite(monkeypatch, ("is_waiting",))
+
+    def miss_the_pick(site):
+        site.opened, site.hangs_until = None, site.now + 4
+
+    site.once(HOME, "Begun", miss_the_pick)
+    site.submit("P")
+    assert site.follow("P", for_s=60) == ["no_robot"]
+
+
+def test_absent_parcels_of_high_priority_keep_no_other_waiting(monkeypatch):
+    """Bug 1362."""
+    site = TrackingSite(monkeypatch, give_up_s=270.0)
+    for parcel in "ABCD":
+        site.places[parcel] = "coming"
+        site.submit(parcel, priority=1)
+    site.submit("G")
+    assert site.follow("G", for_s=40) == ["delivered"]
+
+
+@pytest.mark.parametrize("open_s", [3.2, 8.0])
+def test_a_chute_that_is_slow_to_open_takes_its_parcel(monkeypatch, open_s):
+    """Bug 1363."""
+    site = SensingSite(monkeypatch, give_up_s=270.0)
+    gate, open_it = site.threads[EJECT], site.threads[EJECT].open
+    site.hardware[EJECT].is_full = gate.is_full
+    gate.open = lambda *order: (setattr(site, "hangs_until", site.now + open_s), open_it(*order))
+    site.submit("P")
+    assert site.follow("P", for_s=70) == ["delivered"]
+
+
+@pytest.mark.parametrize("flaw", ["misses the berth", "lags"])
+def test_a_scanner_alone_neither_forbids_nor_soon_refutes_a_pick(monkeypatch, flaw):
+    """Bugs 1364 and 1365."""
+
+    class Belt:
+        def __init__(self, site, station):
+            self.site, self.labels, self.left_at = site, [], inf
+            self.admit = self.labels.append
+
+        def open(self, task, robot, token):
+            self.site.presented = "P"
+
+        def has_passed(self, task):
+            self.left_at = min(self.left_at, inf if self.site.places["P"] == "stand" else self.site.now)
+            return self.site.now >= self.left_at + 3 * (flaw == "lags")
+
+        def scan(self):
+            is_hidden = flaw == "misses the berth" and self.site.presented
+            return [] if is_hidden or self.has_passed("") else self.labels
+
+    site = BlindSite(monkeypatch, Belt, counts=False)
+    site.submit("P")
+    assert site.follow("P", for_s=60) == ["delivered"]
+
+
+@known_issue(1355, "only a running station notes that its belt has not seen a pick")
+def test_a_missed_pick_is_not_delivered_if_its_station_dies_in_it(monkeypatch):
+    site = TrackingSite(monkeypatch, inducts=6)
+
+    def cut_the_power(site):
+        site.opened = None
+        site.kill(HOME, for_s=40)
+
+    site.once(HOME, "Begun", cut_the_power)
+    site.submit("P")
+    site.run(120)
+    assert site.places["P"] in ("stand", "diverted")
+    expect(site.outcome("P") != "delivered", "it reads delivered")
+
+
+@known_issue(1356, "a belt with two berths moves on while a vehicle may still lift by itself")
+def test_a_dead_robots_vehicle_takes_no_parcel_from_the_other_berth(monkeypatch):
+    site = TrackingSite(monkeypatch, robots=2, late=[1], equipment=Equipment(berths=2))
+    site.once(HOME, "Begun", lambda site: site.kill(0, for_s=inf))
+    site.submit("P")
+    assert site.follow("P", for_s=50) == ["unconfirmed"]
+    old = site.vehicles[0]
+    site.once(HOME, "Begun", lambda site: old._lift(old.driver._file.deck.lift))
+    site.submit("Q")
+    site.start(1)
+    site.run(120)
+    expect(site.outcome("Q") != "delivered" or site.places["Q"] == "eject-0", site.places["Q"])

@@ -189,6 +189,7 @@ class InterlockedBelt:
         entry = _Entry(label, self._handovers, is_diverted=True, place=place, backlog=self._monitor.backlog())
         self._write({task: msgpack.encode(entry), **dict.fromkeys(forgotten)})
         self._diverted[task] = None
+        self._end.last_sights.pop(task, None)
         del self._serials[task]
         for old in forgotten:
             del self._diverted[old]
@@ -321,6 +322,7 @@ class InterlockedBelt:
 
     def _end_doubt(self, task: str, picker: NodeId) -> None:
         self._gone[task] = picker
+        self._end.last_sights.pop(task, None)
         self._conveyor.close(task)
         entry = self._doubts.pop(task)
         del self._serials[task]

@@ -11,6 +11,8 @@ from skerry.transfer.states import OrderState
 from skerry.transfer.station_end import StationEnd
 
 _FOLLOWED = 256  # unloadings in doubt; an older one stays in doubt for good
+_STAYS_OPEN_S = 60.0  # a slow gate counts as full meanwhile, so its carrier may have to come again
+_TURN_S = 1.0
 _NOT_BEGUN = (OrderState.HELD, OrderState.ORDERED, OrderState.LAPSED)
 _HOLDS_LAPSE_S = HOLD_S + 1.0  # a signal that renews a hold may still be on its way
 
@@ -20,8 +22,8 @@ class _Opening(NamedTuple):
 
     task: str
     robot: NodeId
-    hold: bytes
-    until: float
+    hold: bytes | None  # None once the robot may have restarted
+    asked_at: float
 
 
 class InterlockedChute:
@@ -38,7 +40,7 @@ class InterlockedChute:
 
     def advance(self, now: float) -> None:
         self._end.now = now
-        if self._opening and now >= self._opening.until:
+        if self._opening and now >= self._opening.asked_at + _STAYS_OPEN_S:
             self._stop_opening()
 
     def on_signal(self, datagram: bytes, now: float) -> bool:
@@ -61,28 +63,36 @@ class InterlockedChute:
         return any(map(self._may_be_held, self._end.orders))
 
     def take(self, task: str, robot: NodeId, needs_a_sensor: bool = False) -> bool:
-        end, opening = self._end, self._opening or self._open(task, robot)
-        if (
-            not (opening and (opening.task, opening.robot) == (task, robot))
-            or end.sight(task) is Sight.UNREAD
-        ):
+        end = self._end
+        if (hold := self._open(task, robot)) is None or end.sight(task) is Sight.UNREAD:
             return False
         self._opening = None
         end.take_berth()
-        end.follow(task, robot, opening.hold, None, needs_a_sensor=needs_a_sensor)
+        end.follow(task, robot, hold, None, needs_a_sensor=needs_a_sensor)
         end.result(task)
         if len(end.orders) > _FOLLOWED:
             end.forget(oldest := next(iter(end.orders)))
             self._monitor.on_settled(oldest)
         return True
 
-    def _open(self, task: str, robot: NodeId) -> _Opening | None:
-        """A sensor that only counts could not tell two parcels apart, so one waits for the other."""
-        end = self._end
-        if not end.awaits_the_sensor() and (hold := end.hold(task, robot, loading=False)) is not None:
-            self._opening = _Opening(task, robot, hold, end.now + HOLD_S)
-            self._gate.open(task, robot, "")
-        return self._opening
+    def _open(self, task: str, robot: NodeId) -> bytes | None:
+        """The vehicle's hold, once it has agreed and the gate has been told to open.
+
+        A sensor that only counts could not tell two parcels apart, so one waits for the other.
+        """
+        end, opening = self._end, self._opening
+        if opening and ((opening.task, opening.robot) != (task, robot) or end.sight(task) is Sight.PASSED):
+            if end.now >= opening.asked_at + _TURN_S:
+                self._stop_opening()
+            return None
+        hold = opening.hold if opening else None
+        if hold is None and not end.awaits_the_sensor():
+            hold = end.hold(task, robot, loading=False)
+        if hold:
+            self._opening = _Opening(task, robot, hold, end.now)
+            if opening is None:
+                self._gate.open(task, robot, "")
+        return hold
 
     def _stop_opening(self) -> None:
         opening, self._opening = self._opening, None
@@ -96,8 +106,8 @@ class InterlockedChute:
         return self._is_opening_for(robot) or self._end.awaits_answer(robot)
 
     def ask_afresh(self, robot: NodeId) -> None:
-        if self._is_opening_for(robot):
-            self._stop_opening()
+        if self._opening and self._is_opening_for(robot):
+            self._opening = self._opening._replace(hold=None)
         self._end.ask_afresh(robot)
 
     def lacks(self, task: str) -> bool:

@@ -31,13 +31,20 @@ _SIGHTS: dict[tuple[bool | None, bool | None], Sight] = {
 }
 
 
-def sight_at(gate: Gate, monitor: Monitor, task: str, *, loading: bool) -> Sight:
-    """That a parcel has passed stays true. All else counts only if it was read lately."""
+def sight_at(gate: Gate, monitor: Monitor, task: str, last: Sight | None, *, loading: bool) -> Sight:
+    """That a parcel has passed stays true. All else counts only if it was read lately.
+
+    `last` is the latest sight that showed whether the parcel waits. A belt that can no longer tell is not
+    blind: an absence stands, and a pick is still to be borne out.
+    """
     if has_passed := gate.has_passed(task):
         return Sight.PASSED
     if not monitor.is_ready_for(task):
         return Sight.UNREAD
-    return _SIGHTS[monitor.is_waiting(task) if loading else None, has_passed]
+    is_waiting = monitor.is_waiting(task) if loading else None
+    if is_waiting is None and last is not None:
+        return Sight.UNPASSED if last is Sight.WAITING else last
+    return _SIGHTS[is_waiting, has_passed]
 
 
 def shows_no_pick(sight: Sight, state: OrderState) -> bool:
@@ -47,5 +54,7 @@ def shows_no_pick(sight: Sight, state: OrderState) -> bool:
     return state in (OrderState.ORDERED, OrderState.LIFTING) and sight is Sight.WAITING
 
 
-def takes_the_vehicles_word(gate: Gate, task: str, sight: Sight) -> bool:
-    return sight in (Sight.BLIND, Sight.GONE) or (sight is Sight.UNREAD and gate.has_passed(task) is None)
+def takes_the_vehicles_word(gate: Gate, task: str, sight: Sight, last: Sight | None) -> bool:
+    if sight is Sight.UNREAD:
+        return last is None and gate.has_passed(task) is None
+    return sight in (Sight.BLIND, Sight.GONE)

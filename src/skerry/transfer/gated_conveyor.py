@@ -69,6 +69,9 @@ class GatedConveyor(Monitor):
     def is_waiting(self, task: str) -> bool | None:
         return self._monitor.is_waiting(task)
 
+    def lag_s(self) -> float:
+        return self._monitor.lag_s()
+
     def takes_back(self) -> bool:
         return self._monitor.takes_back()
 

@@ -81,6 +81,10 @@ class Monitor:
         While it is False, no pick begins."""
         return None
 
+    def lag_s(self) -> float:
+        """For how long after a pick it may still say that the parcel waits."""
+        return 2.0
+
     def takes_back(self) -> bool:
         """Whether a pick that is made after `close` or `divert` may find no parcel."""
         return False

@@ -40,7 +40,6 @@ from skerry.transfer.withdrawal import QUIET_S
 _ROUND_TRIP_S = 2.0  # a `Held` that is older may be of a hold that is about to end
 _REPEAT_S = 0.025
 _REMIND_S = 0.25  # a vehicle that lifts tells of the end by itself, and one that is silent may long stay so
-_SENSOR_LAG_S = 2.0
 _USUAL_LAG_S = 0.5
 _AFTER_REFUSAL_S = 0.05
 
@@ -95,6 +94,7 @@ class StationEnd:
         self._asking: dict[NodeId, _Asking] = {}
         self._busy_until: list[float] = []  # of the berths that are in use
         self.orders: dict[str, _Order] = {}
+        self.last_sights: dict[str, Sight] = {}  # of a belt's parcels, through all their loadings
         self.now = 0.0
 
     def hold(self, task: str, robot: NodeId, *, loading: bool) -> bytes | None:
@@ -157,7 +157,11 @@ class StationEnd:
         return order.state is OrderState.CONFIRMED and self.sight(task).allows_a_lift
 
     def sight(self, task: str) -> Sight:
-        return sight_at(self._gate, self._monitor, task, loading=kind_of(self._context.me) is Kind.INDUCT)
+        loading = kind_of(self._context.me) is Kind.INDUCT
+        sight = sight_at(self._gate, self._monitor, task, self.last_sights.get(task), loading=loading)
+        if sight in (Sight.WAITING, Sight.ABSENT, Sight.GONE) and task in self.orders:
+            self.last_sights[task] = sight
+        return sight
 
     def is_unmoved(self, task: str) -> bool:
         """No lift is under way, and a sensor sees the parcel where it was."""
@@ -178,13 +182,15 @@ class StationEnd:
         if (order := self.orders.get(task)) is None:
             return False
         has_ended = order.state is OrderState.MOVED
-        shown_from = order.said_moved_at + _SENSOR_LAG_S if has_ended else order.said_begun_at + SLIDE_S
+        shown_from = (
+            order.said_moved_at + self._monitor.lag_s() if has_ended else order.said_begun_at + SLIDE_S
+        )
         return self.now >= shown_from and self.sight(task) is Sight.WAITING
 
     def is_unseen(self, task: str) -> bool:
         """Whether a sensor has yet to bear this transfer out, so that the vehicle's word does not count."""
         sight, order = self.sight(task), self.orders.get(task)
-        if takes_the_vehicles_word(self._gate, task, sight):
+        if takes_the_vehicles_word(self._gate, task, sight, self.last_sights.get(task)):
             return order is not None and (order.is_refuted or order.needs_a_sensor)
         return sight is not Sight.PASSED
 
@@ -265,7 +271,7 @@ class StationEnd:
         if not (by_its_word or (order.was_unsensed and self.now >= order.lifted_by)):
             return False
         sight = self.sight(task)
-        if takes_the_vehicles_word(self._gate, task, sight):
+        if takes_the_vehicles_word(self._gate, task, sight, self.last_sights.get(task)):
             return by_its_word and not self.is_unseen(task)
         if sight not in (Sight.PASSED, Sight.UNREAD) and self.now >= order.said_moved_at + SLIDE_S:
             order.is_refuted = True

@@ -35,6 +35,8 @@ from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Belt, Label, NodeContext
 from skerry.model.strategy import Auctioneer
 
+_OTHERS_TURN_S = 3.0
+
 
 class BeltQueue:
     def __init__(
@@ -242,6 +244,8 @@ class BeltQueue:
             self._recorder.count("parcel_absent")
             if not self._context.equipment.is_fifo:  # those that are there go first
                 loading.parcel.arrived_at = now
+                for parcel in self.parcels.values():
+                    parcel.rest_s = max(parcel.rest_s, _OTHERS_TURN_S) if parcel.absences else 0.0
         for task in self.parcels:  # or the robots would keep coming back for what they can't be given
             self._hold_back(task, now)
 

@@ -24,7 +24,7 @@ import msgspec
 from skerry.model.node_names import NodeId
 from skerry.model.ports import FAULT_CHARS, TRANSFER_POLL_S, UNKNOWN_PARCEL, Label
 from skerry.runtime.drivers.interfaces import Clock, node_clock
-from skerry.transfer.hardware import Monitor
+from skerry.transfer.hardware import SLIDE_S, Monitor
 
 log = logging.getLogger(__name__)
 
@@ -191,6 +191,9 @@ class ThreadedHardware(Monitor):
         sees_parcels = hasattr(self._driver, "is_waiting") or hasattr(self._driver, "scan")
         return sees_parcels and hasattr(self._driver, "close")
 
+    def lag_s(self) -> float:
+        return super().lag_s() if hasattr(self._driver, "is_waiting") else SLIDE_S
+
     def takes_back(self) -> bool:
         return hasattr(self._driver, "close") or hasattr(self._driver, "divert")
 
@@ -267,7 +270,7 @@ class ThreadedHardware(Monitor):
                 is_waiting = False if has_passed else is_waiting
                 if reading.scan is not None and not (has_passed or hasattr(driver, "is_waiting")):
                     is_scanned = any(label.task == task for label in reading.scan)
-                    is_waiting = is_scanned and (has_passed is False or None)
+                    is_waiting = (is_scanned and has_passed is False) or None  # a scanner may miss a parcel
                 watch.had_passed |= bool(has_passed) and not watch.is_read
                 has_passed = None if watch.had_passed else has_passed
                 is_news |= not watch.is_read or has_passed != watch.has_passed
