@@ -11,7 +11,7 @@ owner has a handover and an intake. They all react to the ledger's changes, one 
 
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
-from itertools import chain
+from itertools import chain, islice
 from math import inf
 
 from msgspec.structs import replace
@@ -20,6 +20,7 @@ from skerry.induct.chutes.belt_routing import BeltRouting
 from skerry.induct.chutes.states import ChuteStates
 from skerry.induct.config import InductConfig
 from skerry.induct.loading.handover import HandoverControl
+from skerry.induct.outcomes.carrier_search import CarrierSearch
 from skerry.induct.outcomes.delivery import Delivery
 from skerry.induct.outcomes.inherited_waits import InheritedWaits, StoredWaits
 from skerry.induct.outcomes.overdue import OverdueTracker
@@ -39,7 +40,7 @@ from skerry.model.requests import NumberedOutcome, Query
 from skerry.model.strategy import Auctioneer
 from skerry.model.task_id import TaskId, parse_task
 from skerry.model.tasks import State, TaskRequest, TaskStatus
-from skerry.net.wire.messages import Wire
+from skerry.net.wire.messages import CarrierSeen, Wire
 
 _SORTED_ANEW = 512  # tasks, which is quicker than to look for them among all
 _HEARTBEAT_S = 5.0
@@ -158,12 +159,14 @@ class HeldLedger:
     def listed(self, query: Query) -> Iterator[TaskStatus]:
         """As this replica has them. A client is told only with the evidence that it does not lag."""
         commits, kinds = self.ledger.commits, query.outcomes()
-        groups = [commits.by_outcome[kind] for kind in kinds]
+        rows = commits.rows
         # The console lists the open tasks every 2 s, and most rows have ended.
-        among = chain(*groups) if sum(map(len, groups)) <= _SORTED_ANEW else None
-        for task in self.ledger.index.listed(query.after, among):
-            row = commits.rows.get(task)
-            if row and row.end.kind in kinds and query.matches(status := self.status(task), row.carrier):
+        of_those_kinds = chain.from_iterable(commits.by_outcome[kind] for kind in kinds)
+        few = list(islice((task for task in of_those_kinds if query.may_match(rows[task])), _SORTED_ANEW + 1))
+        for task in self.ledger.index.listed(query.after, few if len(few) <= _SORTED_ANEW else None):
+            if (row := rows.get(task)) is None or row.end.kind not in kinds or not query.may_match(row):
+                continue
+            if query.matches(status := self.status(task), row.carrier):
                 yield status
 
     def outcomes(self, after: int, limit: int) -> tuple[NumberedOutcome, ...]:
@@ -204,8 +207,15 @@ class HeldLedger:
             self.heartbeat_at = now + _HEARTBEAT_S
             self.ledger.watch_leader(now)
 
-    def track_overdue(self, now: float, halted: bool) -> float:
-        return self.role.overdue_tracker.step(now, halted) if isinstance(self.role, Primary) else inf
+    def on_carrier_seen(self, seen: CarrierSeen, now: float) -> None:
+        """The sequencer keeps the carriers' leases, and may be cut off from the station that hears one."""
+        if self.overdue_tracker:
+            self.overdue_tracker.on_sighting(seen, now)
+        elif (sequencer := self.ledger.sequencer) in self.ledger.peers:
+            self._wire.send(sequencer, seen)
+
+    def track_overdue(self, now: float, halted: bool, search: CarrierSearch) -> float:
+        return self.role.overdue_tracker.step(now, halted, search) if isinstance(self.role, Primary) else inf
 
     def _role_is_out_of_date(self) -> bool:
         ledger, role = self.ledger, self.role
