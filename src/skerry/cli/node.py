@@ -1,8 +1,10 @@
 """`skerry robot`, `induct`, `eject` and `mirror`: one node of a site. `skerry init` writes their files."""
 
 import errno
+import fcntl
 import itertools
 import logging
+import os
 import re
 import signal
 import socket
@@ -20,12 +22,14 @@ from skerry.admin.plan_review import SINGLE_COPY
 from skerry.admin.protection import protection_in_words
 from skerry.admin.site_folder import SiteFolder
 from skerry.cli.lif_options import lif_options
-from skerry.model.errors import BadInput, RunFailed
+from skerry.model.errors import BadInput, MustStop, RunFailed
 from skerry.model.formats import FORMAT
 from skerry.model.lif import LifOptions
 from skerry.runtime.config_files import kind_in_file
 from skerry.runtime.drivers import deferred_sigterm
+from skerry.runtime.drivers.sqlite_disk import DiskLocked
 from skerry.runtime.launch import OnPlanFile, launch_eject, launch_induct, launch_mirror, launch_robot
+from skerry.runtime.logs import end_log
 from skerry.site_plan import SignedPlan, describe
 
 log = logging.getLogger("skerry.node")
@@ -78,18 +82,34 @@ def _restartable() -> Iterator[None]:
         raise
 
 
+def _is_running_already(config: Path) -> bool:
+    """A node locks its file until its process ends. A tool that has opened the node's disk does not."""
+    try:
+        fcntl.flock(os.open(config, os.O_RDONLY | os.O_NONBLOCK), fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except OSError as error:
+        return isinstance(error, BlockingIOError)
+    return False
+
+
 @_restartable()
 def _run(launch: Callable[[Path, OnPlanFile], None], config: Path) -> None:
     # Whatever a node has promised is on its disk already, so being killed is the one way to stop.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     deferred_sigterm.install()
+    is_second_copy = _is_running_already(config)
     try:
         launch(config, _warn_of_unapplied_edits)
+    except DiskLocked:
+        if is_second_copy:
+            raise MustStop(f"{config}: this node is running already. Leave this second copy off") from None
+        raise
     except (BadInput, RunFailed):
         raise
     except Exception as error:
         log.critical("crashed", exc_info=True)
         raise RunFailed(f"the node stopped: {error!r}") from None
+    finally:
+        end_log()
 
 
 @click.command()

@@ -1,16 +1,20 @@
 """Structured logs: one JSON object a line on standard error, and the recorder that a real site uses.
 
 A node keeps no log file; whoever collects its standard error rotates that. It bounds the rate instead, since
-a stranger's bad requests or a vehicle's errors could otherwise fill the collector's disk.
+a stranger's bad requests or a vehicle's errors could otherwise fill the collector's disk. Lines are also
+dropped while the collector is too far behind.
 """
 
 import json
 import logging
+import sys
 import time
 from collections import Counter
+from collections.abc import Callable
 from datetime import UTC, datetime
 
 from skerry.model.node_names import NodeId
+from skerry.runtime.log_writer import LogWriter
 
 log = logging.getLogger("skerry.node")
 
@@ -41,8 +45,9 @@ class _JsonLines(logging.Formatter):
 class _RateLimit(logging.Filter):
     """Limits each level apart, so that warnings can't hide an error. The next line counts those dropped."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_full: Callable[[], bool]) -> None:
         super().__init__()
+        self._is_full = is_full
         self._lines: Counter[int] = Counter()
         self._minute = self._dropped = 0
 
@@ -50,7 +55,8 @@ class _RateLimit(logging.Filter):
         if (minute := int(time.monotonic() // 60)) != self._minute:
             self._minute, self._lines = minute, Counter()
         self._lines[record.levelno] += 1
-        if record.levelno > logging.DEBUG and self._lines[record.levelno] > LINES_A_MINUTE:
+        is_flood = record.levelno > logging.DEBUG and self._lines[record.levelno] > LINES_A_MINUTE
+        if is_flood or self._is_full():
             self._dropped += 1
             return False
         if self._dropped:
@@ -59,11 +65,21 @@ class _RateLimit(logging.Filter):
 
 
 def log_as(node: str, level: str = "info") -> None:
-    handler = logging.StreamHandler()
-    handler.addFilter(_RateLimit())
+    handler: logging.Handler
+    try:
+        handler = LogWriter(sys.stderr.fileno())
+    except (AttributeError, OSError):  # standard error is closed, or is only in memory
+        handler = logging.StreamHandler()
+    handler.addFilter(_RateLimit(handler.is_full if isinstance(handler, LogWriter) else bool))
     handler.setFormatter(_JsonLines(node))
     logging.basicConfig(level=level.upper(), handlers=[handler], force=True)
     logging.getLogger("uvicorn").setLevel(logging.WARNING)
+
+
+def end_log() -> None:
+    for handler in logging.root.handlers:
+        if isinstance(handler, LogWriter):
+            handler.give_up_if_stalled()
 
 
 class LogRecorder:

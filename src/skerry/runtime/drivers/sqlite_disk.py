@@ -6,6 +6,7 @@ not survive one that is half believed.
 
 SQLite reports some failed reads as corruption. So a file is set aside only if every byte of it can be read,
 and it then shows the same damage again. Any other failure ends the start, and the node is started again.
+A running node that meets damage ends too, so that its next start can judge the file.
 
 SQLite takes a damaged log for one that a crash has cut short, and a file of no bytes for a new one. So each
 commit stores its number, and once it is synced, that number is also written to a *count file* beside it.
@@ -78,6 +79,10 @@ class _Corrupt(Exception):
     pass
 
 
+class DiskLocked(RunFailed):
+    """Another process has the file open."""
+
+
 class SqliteDisk:
     """A node's `Disk`, in one SQLite file."""
 
@@ -98,9 +103,20 @@ class SqliteDisk:
                 self._begin_counting()
             self.follows_corrupt_file = bool(_files_set_aside(path))
         except (OSError, sqlite3.Error, _Corrupt) as error:
-            hint = " (is this node running already?)" if "locked" in str(error) else ""
-            failure = BadInput if isinstance(error, _WRONG_PATH) else RunFailed
+            hint = " (is this node running already?)" if _code_of(error) == sqlite3.SQLITE_BUSY else ""
+            failure = DiskLocked if hint else BadInput if isinstance(error, _WRONG_PATH) else RunFailed
             raise failure(f"{path}: can't open the node's disk: {error}{hint}") from None
+
+    def follows_corrupt_file_of(self, site: str) -> bool:
+        """A corrupt file can't say whose it was, so it counts unless its note names another site."""
+        return any(_site_of(aside) in ("", site) for aside in _files_set_aside(self._path))
+
+    def note_site(self, site: str) -> None:
+        """Notes it beside each corrupt file that has no note yet."""
+        for aside in _files_set_aside(self._path):
+            if not _site_of(aside):
+                with suppress(OSError):
+                    Path(f"{aside}-site").write_text(f"{site}\n")
 
     def load(self) -> Mapping[str, bytes]:
         """A node calls it as it starts, and must not take a read that failed for an empty disk."""
@@ -171,6 +187,8 @@ class SqliteDisk:
         except sqlite3.Error as error:
             with suppress(sqlite3.Error):
                 db.rollback()
+            if _code_of(error) in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB):
+                raise RunFailed(f"{self._path}: the node's disk seems damaged: {error}") from None
             raise DiskError(str(error)) from error
 
     def _write_count(self, *, sync: bool) -> None:
@@ -329,10 +347,18 @@ def _files_set_aside(path: Path) -> list[Path]:
     return sorted(path.parent.glob(f"{glob.escape(path.name)}.corrupt-*[0-9]"))
 
 
+def _site_of(aside: Path) -> str:
+    """Empty if its note is missing or torn."""
+    with suppress(OSError, UnicodeDecodeError):
+        if (note := Path(f"{aside}-site").read_text()).endswith("\n"):
+            return note.strip()
+    return ""
+
+
 def _set_aside(path: Path) -> Path:
     for old in _files_set_aside(path)[: 1 - _KEPT_ASIDE]:
-        Path(f"{old}-wal").unlink(missing_ok=True)
-        old.unlink()
+        for suffix in ("-wal", "", "-site"):
+            Path(f"{old}{suffix}").unlink(missing_ok=True)
     # The log goes last: without it the file might pass for sound. Beside a new file, SQLite ignores it.
     aside = path.rename(path.with_name(f"{path.name}.corrupt-{time.time_ns()}"))
     with suppress(FileNotFoundError):
