@@ -188,6 +188,26 @@ def test_an_eject_station_cannot_stop_a_node_by_calling_it_an_old_copy(victim: N
     assert site.outcome("p") == "delivered"
 
 
+def test_nor_can_a_sites_only_one_stop_its_lone_induct_station() -> None:
+    """Bug 1167."""
+    site = FakeSite(1, chutes="S")
+    site.nodes[EJECT]._wire._emit(HOME, _SUPERSEDED, site.nodes[HOME]._wire.incarnation, 0, 0)
+    site.run(2)
+    assert site.nodes[HOME].plan_confirmation.confirmed
+
+
+def test_a_lone_station_that_really_is_an_old_copy_lets_no_client_in() -> None:
+    site = FakeSite(1, chutes="S")
+    site.run(2)
+    confirmation, peer = site.nodes[HOME].plan_confirmation, site.nodes[EJECT]._wire._peer(HOME)
+    assert confirmation.confirmed
+    site.nodes[EJECT]._wire._accept_incarnation(HOME, peer, peer.incarnation + 1)
+    site.call(HOME, lambda node, now: node._wire.send(EJECT, wired.Ping()))
+    for _ in range(600):
+        site.run(0.1)
+        assert not confirmation.confirmed
+
+
 def carried_to(site: FakeSite, eject: NodeId) -> Label:
     site.submit("p", eject)
     site.run(1)

@@ -1,15 +1,24 @@
 """A node neither hangs nor misjudges when its log is not read, or its file is damaged or locked."""
 
 import json
+import shutil
 import subprocess
 import sys
 from contextlib import closing
+from unittest.mock import Mock
 
 import pytest
 
-from skerry.model.errors import RunFailed
+from skerry.admin.disk_export import exported_tasks
+from skerry.model.errors import BadInput, RunFailed
+from skerry.model.tasks import StatusCode
+from skerry.model.write_behind import WriteBehindDisk
+from skerry.runtime.drivers.bare_stand import BareStand
 from skerry.runtime.drivers.sqlite_disk import SqliteDisk
+from skerry.transfer.gated_conveyor import GatedConveyor
+from tests.induct.fake_site import EJECT, HOME
 from tests.runtime.bench import ENV, bench, eventually, skerry
+from tests.runtime.transfer_site import Memory, Site
 
 LINES = 3000
 CHATTER = f"""
@@ -56,6 +65,47 @@ def test_damage_to_an_open_file_ends_the_node_and_its_next_start_sets_the_file_a
             disk.commit(dict.fromkeys(keys, b"1"))
     with closing(SqliteDisk(path)) as disk:
         assert (disk.load(), disk.follows_corrupt_file) == ({}, True)
+
+
+def test_a_disk_that_has_lost_commits_is_not_exported(tmp_path):
+    """Bug 1344."""
+    with closing(SqliteDisk(tmp_path / "d")) as disk:
+        disk.commit({"a": b"1"})
+    with closing(SqliteDisk(tmp_path / "d")) as disk:
+        disk.commit({"a": b"2"})
+        for suffix in ("", "-count"):
+            shutil.copyfile(tmp_path / f"d{suffix}", tmp_path / f"crashed{suffix}")
+    with pytest.raises(BadInput, match="is damaged"):
+        exported_tasks(tmp_path / "crashed")
+
+
+def test_a_station_that_cannot_write_its_belts_file_says_so_and_takes_no_task(monkeypatch):
+    """Bug 1343."""
+
+    def offload(wait_s, work, done):
+        site.at(site.now + wait_s, lambda: done(work()))
+
+    file = WriteBehindDisk(memory := Memory(), offload, Mock())
+    monkeypatch.setattr(Site, "stand", lambda site, _: GatedConveyor(BareStand(), file, file))
+    site = Site(monkeypatch, inducts=1, late=[EJECT + 1])
+    site.confirm_plan(HOME)
+    memory.failing = "unwritten"
+    file.commit({"a": b"1"})
+    site.run(1)
+    health = site.get(HOME, "health")
+    assert (health.ready, "its belt's file" in health.fault) == (False, True)
+    assert site.submit("P") is StatusCode.UNAVAILABLE
+    memory.failing = ""
+    site.run(1)
+    assert site.submit("P") is StatusCode.SAVED
+
+
+def test_the_diversion_of_an_unknown_parcel_does_not_wait_for_that_file():
+    file, conveyor = WriteBehindDisk(Memory(), Mock(), Mock()), Mock()
+    file.commit({"a": b"1"})
+    for task in ("P", ""):
+        GatedConveyor(conveyor, file, file).divert(task)
+    conveyor.divert.assert_called_once_with("")
 
 
 def state_of(site):

@@ -236,7 +236,6 @@ def test_a_robot_in_an_aisle_that_is_closed_keeps_its_old_plan_until_it_is_out()
     [
         *((name, ["induct-1"], signed(induct_1=9)) for name in ("induct-0", "eject-1", "robot-0")),
         *((name, ["eject-2", "eject-0"], SECOND) for name in ("induct-0", "eject-1", "robot-0")),
-        ("induct-0", ["eject-0"], signed(eject_1=False)),
     ],
 )
 def test_stations_stop_a_copy_that_has_been_superseded(name, names, plan):

@@ -81,6 +81,14 @@ def test_later_plans_still_tell_of_a_revocation_and_a_rotation_is_none() -> None
         assert revoked.radio_revoked_in == later.radio_revoked_in == revoked.version
 
 
+def test_a_plan_that_ends_the_radios_key_at_once_is_told_from_one_that_does_not() -> None:
+    """Bug 1340."""
+    first = planned()
+    for urgent in (with_new_radio_key(first, [OTHER]), with_new_radio_key(first, [], now=True)):
+        gentle = urgent._replace(revokes_radio_key=False)
+        assert successor(urgent, [first]).identity() != successor(gentle, [first]).identity()
+
+
 def test_an_induct_stations_key_that_leaves_the_plan_loses_the_radio_at_once() -> None:
     first = planned()
     assert planned(first, without=OTHER).radio_revoked_in == 0

@@ -86,8 +86,9 @@ def _entries_of(path: Path) -> Mapping[str, bytes]:
         copy = Path(folder) / "disk"
         try:
             shutil.copyfile(path, copy)
-            with suppress(FileNotFoundError):
-                shutil.copyfile(f"{path}-wal", f"{copy}-wal")
+            for suffix in ("-wal", "-count"):
+                with suppress(FileNotFoundError):
+                    shutil.copyfile(f"{path}{suffix}", f"{copy}{suffix}")
             with closing(SqliteDisk(copy)) as disk:
                 if not disk.follows_corrupt_file:
                     return entries_as_labelled(disk)

@@ -16,6 +16,7 @@ from skerry.model.requests import AnyAnswer
 from skerry.model.tasks import StatusCode
 
 DISK_FAILING = "the disk is full or failing"
+BELT_FILE_FAILING = f"its belt's file can't be written: {DISK_FAILING}"
 HELD_MAX = 8192
 PROBE_S = 1.0
 

@@ -14,7 +14,8 @@ An earlier incarnation that is still running is a second copy of the node. A sta
 incarnation that it has seen superseded: it tells that copy to stop, and the copy raises `MustStop`. A robot
 only reports a second copy of a station, since it may have met the two in the wrong order, and no robot may
 stop a station. Nor may one stolen key of an eject station stop any node. So a copy stops at the word of an
-induct station, of two eject stations, or of the only other station that the site has.
+induct station, or of two eject stations. If one eject station is all that the site has besides, a copy that
+it has *disowned* only serves no client until that station hears it again.
 
 On a site each pair of nodes has a key of its own, so no node can speak as another. The key is also derived
 from the plan, so only nodes that hold the same one understand each other.
@@ -23,6 +24,7 @@ A packet between two induct stations also measures their round trip (`round_trip
 """
 
 import struct
+from collections.abc import Callable
 from dataclasses import dataclass
 from hashlib import blake2b
 from hmac import compare_digest
@@ -103,6 +105,7 @@ class Channel(Generic[M]):
         self.incarnation = self._fresh()
         self.now = 0.0
         self.round_trips = RoundTrips()
+        self.on_disowned: Callable[[], None] = _ignore
 
     def __len__(self) -> int:
         return len(self._peers)
@@ -198,7 +201,9 @@ class Channel(Generic[M]):
         if incarnation != self.incarnation or kind_of(sender) is Kind.ROBOT:
             return self._drop("stale")
         self._gone_over.add(sender)
-        if kind_of(sender) is Kind.EJECT and len(self._gone_over) < 2 and self._has_station_besides(sender):
+        if kind_of(sender) is Kind.EJECT and len(self._gone_over) < 2:
+            if not self._has_station_besides(sender):
+                self.on_disowned()
             difference = f"{name_of(sender)} has gone over to a second copy of {name_of(self._me)}"
             self._complain("second_copy", difference, "switch the old one off, if there is one")
             return self._drop("stale")
@@ -267,6 +272,10 @@ class Channel(Generic[M]):
     def _drop(self, why: str) -> Received[M] | None:
         self._recorder.count(f"{self._name}_{why}")
         return None
+
+
+def _ignore() -> None:
+    pass
 
 
 def _first_time(peer: _Peer, counter: int) -> bool:

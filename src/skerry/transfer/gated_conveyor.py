@@ -8,8 +8,8 @@ from collections.abc import Iterable, Sequence
 from functools import partial
 
 from skerry.model.node_names import NodeId
-from skerry.model.ports import Label
-from skerry.model.write_behind import WriteBehindDisk
+from skerry.model.ports import UNKNOWN_PARCEL, Label
+from skerry.model.write_behind import BELT_FILE_FAILING, WriteBehindDisk
 from skerry.transfer.hardware import Conveyor, Monitor, monitor_of
 
 
@@ -28,7 +28,9 @@ class GatedConveyor(Monitor):
             self._disk.then(lambda: self._conveyor.admit(self._coming.pop(label.task)))
 
     def divert(self, task: str) -> None:
-        if task not in self._going:
+        if task == UNKNOWN_PARCEL.task:  # no file lists it, and later another may stand in its place
+            self._conveyor.divert(task)
+        elif task not in self._going:
             self._going.add(task)
             self._file.then(partial(self._take_off, task))
 
@@ -79,7 +81,7 @@ class GatedConveyor(Monitor):
         self._monitor.withdraw(task)
 
     def fault(self) -> str:
-        return self._monitor.fault()
+        return self._monitor.fault() if self._file.is_writable() else BELT_FILE_FAILING
 
     def on_listed(self, labels: Iterable[Label]) -> None:
         self._monitor.on_listed(labels)

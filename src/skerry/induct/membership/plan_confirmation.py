@@ -24,7 +24,7 @@ _ASK_EVERY_S = 0.1
 
 
 class PlanConfirmation:
-    """Once confirmed, a station stays so: a command that can't give it the next plan says so."""
+    """Once confirmed, a plan stays so while it is this station's: a command that can't replace it says so."""
 
     def __init__(
         self, context: NodeContext, wire: Wire, retired: Set[NodeId], is_greeting: Callable[[], bool]
@@ -37,6 +37,11 @@ class PlanConfirmation:
         self._roll_calls = [RollCall(context.me, _PINGS_AT_ONCE) for _ in (Kind.INDUCT, Kind.EJECT)]
         self._ask_at = -inf
         self._confirmed = False
+        wire.on_disowned = self._doubt_anew
+
+    def _doubt_anew(self) -> None:
+        """The only witness says that a second copy has taken this station's place."""
+        self._confirmed, self._heard = False, {self._context.me}
 
     @property
     def confirmed(self) -> bool:

@@ -14,7 +14,7 @@ from skerry.model.ledger_rows import Row, ServiceMode
 from skerry.model.node_names import NodeId, in_words, is_mirror, name_of
 from skerry.model.ports import Disk
 from skerry.model.requests import DRAINED, Health, LedgerHealth, Protection
-from skerry.model.write_behind import DISK_FAILING
+from skerry.model.write_behind import BELT_FILE_FAILING, DISK_FAILING
 
 RETIRED = "this station has been retired; its mirrors answer for its tasks"
 
@@ -74,7 +74,7 @@ class Readiness:
             return "the ledger is at its bound"
         if ledger.disk_failing or not ledger.in_touch:
             return self.trouble(self._own)
-        return None
+        return DISK_FAILING if self._own.fault == BELT_FILE_FAILING else None
 
     def trouble(self, held: HeldLedger) -> str:
         """Why a request about this ledger could not be answered."""
