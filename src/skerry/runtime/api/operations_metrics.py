@@ -59,8 +59,10 @@ class OperationsMetrics:
 
     def collect(self) -> Iterator[Metric]:
         """Prometheus's client calls this for the gauges."""
-        if self._backend.health().waiting is not None:  # or else it has yet to catch up
+        if (health := self._backend.health()).waiting is not None:  # or else it has yet to catch up
             yield from self._open_tasks()
+        if health.phase == "retired":  # it hears nothing more of the site, and stale gauges would mute alerts
+            return
         yield from self._robots()
         yield from self._ejects()
         station = self._backend.station
