@@ -160,7 +160,7 @@ class OperatorRequests(Answering):
             if stamp is not None and self._registry.about(node) != known:
                 yield STALE  # another station has taken a request that this one's client may have made since
             else:
-                yield from self._drains.write(node, on)
+                yield from self._drains.write(node, on, now + ACTS_WITHIN_S)
                 yield from once_saved
 
         def tell(answer: TaskResponse) -> None:

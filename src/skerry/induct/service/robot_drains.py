@@ -11,6 +11,9 @@ A write settles, and then posts the next version and settles that, *twice*. An e
 with that, and the second outranks it. A write that hears of another stops, since it may be the older.
 Of two first posts that tie, at most one is settled (`ServiceState.join`).
 
+A state that one station knows spreads as soon as it can, which may be long after its request has ended. So
+a station keeps its own post only once another has taken it, and none takes it after the request's time is up.
+
 A station that starts may have missed drains, and so may its mirrors. Every other station tells it all states
 (`service_registry.py`), and answers its read about itself only once it has echoed them. So when that read
 ends, it knows every drain. Until then it saves tasks, but loads nobody. The answer to a greeting says as
@@ -64,6 +67,7 @@ class RobotDrains:
         self._pending = pending
         self._numbers = count()
         self._replies: dict[int, dict[NodeId, _States]] = {}  # by nonce, while its request waits
+        self._clock_ahead_s: dict[NodeId, float] = {}  # by at least so much, as of each voter's last reply
         self._checked_at: dict[NodeId, float] = {}
         self.overruled: dict[NodeId, int] = {}  # robots, each with its lost version, until it is told
         self._catching_up = self.read(me)
@@ -92,16 +96,29 @@ class RobotDrains:
         """As far as this station knows."""
         return self._registry.about(robot).service is not ServiceMode.IN_SERVICE
 
-    def write(self, robot: NodeId, drained: bool) -> Iterator[None]:
+    def write(self, robot: NodeId, drained: bool, until: float) -> Iterator[None]:
         """The state has to be settled first. If another write gets in between the posts, this never ends."""
         service = ServiceMode.DRAINED if drained else ServiceMode.IN_SERVICE
-        self._registry.post(robot, service)
-        posted = self._registry.about(robot)
+        posted = self._registry.about(robot).followed_by(service, self._me)
+        yield from self._offer(posted, until)
         yield from self.settle(robot)
         while self._registry.about(robot) != posted:
             yield
         self._registry.post(robot, service)
         yield from self.settle(robot)
+
+    def _offer(self, state: ServiceState, until: float) -> Iterator[None]:
+        """It ends once this station has heard of a change."""
+        before, offer_at = self._registry.about(state.node), -inf
+        if self.voters <= {self._me}:
+            self._registry.learn(state)
+        while self._registry.about(state.node) == before:
+            if self._wire.now >= offer_at:
+                offer_at = self._wire.now + max(ASK_AGAIN_S, self._wire.round_trips.repeat_s())
+                for voter in sorted(self.voters & self._clock_ahead_s.keys()):
+                    lapses_at = until + self._clock_ahead_s[voter]
+                    self._wire.send(voter, ShareServiceState(False, 0, state, at=lapses_at))
+            yield
 
     def on_ready(self, robot: NodeId, ready: Ready, now: float) -> None:
         def overrule() -> Steps:
@@ -117,15 +134,20 @@ class RobotDrains:
 
     def on_share(self, sender: NodeId, message: ShareServiceState) -> None:
         registry, nodes = self._registry, [state.node for state in message.states]
+        if not message.is_reply and message.at and self._wire.now >= message.at:
+            return
         for state in message.states:
             registry.learn(state)
         if message.is_reply:
+            self._clock_ahead_s[sender] = message.at - self._wire.now
             self._replies.get(message.nonce, {})[sender] = message.states
         elif sender in nodes and not registry.is_in_step(sender):
             return
         elif registry.write() and self._ledgers.own.generation:
             states = tuple(map(registry.about, nodes))
-            self._wire.send(sender, ShareServiceState(True, message.nonce, states[0], states[1:]))
+            self._wire.send(
+                sender, ShareServiceState(True, message.nonce, states[0], states[1:], self._wire.now)
+            )
 
     def settle(self, robot: NodeId) -> Iterator[None]:
         return self._share((robot,), quorum_size)

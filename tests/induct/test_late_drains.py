@@ -1,0 +1,30 @@
+"""The undoing of a drain that one station could not pass on in time never acts. Bug 1342."""
+
+import pytest
+
+from skerry.induct.service.robot_drains import RobotDrains
+from skerry.model.tasks import StatusCode
+from tests.induct.fake_site import HOME
+from tests.ledger.test_slow_replica import SlowDiskSite
+
+
+def stall_its_disk(site):
+    site.sync_s = 10.0
+    site.nodes[HOME]._disk.commit({"other": b""})
+
+
+@pytest.mark.parametrize("inducts", [2, 6])
+@pytest.mark.parametrize("fault", [stall_its_disk, lambda site: site.cut.add(HOME)])
+def test_a_robot_stays_drained_when_that_station_recovers(monkeypatch, inducts, fault):
+    site, write = SlowDiskSite(slow=[HOME], inducts=inducts), RobotDrains.write
+    site.vehicles[0] = None  # the plan has it, and it is switched off
+    assert site.ask(HOME, "drain_robot", 0, True).code is StatusCode.OK
+    with monkeypatch.context() as patch:
+        patch.setattr(RobotDrains, "write", lambda *given: fault(site) or write(*given))
+        assert site.ask(HOME, "drain_robot", 0, False).code is StatusCode.UNAVAILABLE
+    site.run(5)
+    site.sync_s = 0.0
+    site.cut.clear()
+    site.run(60)
+    assert all(list(site.nodes[station].drained_robots()) == [0] for station in site.inducts)
+    assert site.ask(HOME, "drain_robot", 0, False).code is StatusCode.OK
