@@ -7,7 +7,7 @@ The tester of the connectors cut a first-in, first-out belt's link just before i
 An order must take effect once. Every failed order was repeated, which is safe only if it names its parcel. The diversion of an unknown head names none.
 
 ## Fix
-For every driver, that order now lapses at any failure, after 3 s, or if the last reading shows no unknown head. The station orders it anew if the stray stays.
+For every driver, that order now lapses at any failure, after 3 s, or if the last reading shows no unknown head. The station orders it anew if the stray stays. Nor does it wait for the belt's file any more, behind which it could be held for any time.
 A Modbus write can still come late. So it carries the controller's count of the parcels that have come to the head, and diverts nothing if that has changed.
 
 ## Test

@@ -14,9 +14,7 @@ from tests.runtime.bench import ENV, SKERRY, bench, eventually
 BLOCK_BYTES = 4096
 
 
-@pytest.mark.parametrize(
-    "damaged", [False, pytest.param(True, marks=known_issue(1153, "corruption is taken for a full disk"))]
-)
+@pytest.mark.parametrize("damaged", [False, True])
 def test_a_file_that_is_damaged_in_use_is_not_tried_again_for_ever(tmp_path, damaged):
     """A node repeats a commit after a `DiskError`. `RunFailed` ends it, and its next start mends the file."""
     path, entries = tmp_path / "node.db", {f"row-{number:05}": bytes(100) for number in range(10_000)}
@@ -44,7 +42,8 @@ def test_a_file_that_is_damaged_in_use_is_not_tried_again_for_ever(tmp_path, dam
 
 
 @pytest.mark.parametrize(
-    "left_over", [False, pytest.param(True, marks=known_issue(1166, "any file set aside counts as a loss"))]
+    "left_over",
+    [False, pytest.param(True, marks=known_issue(1166, "a file with no note of its site counts"))],
 )
 def test_a_new_site_serves_beside_a_file_that_an_earlier_site_set_aside(tmp_path, left_over):
     with bench(tmp_path, inducts=1) as site:
@@ -63,7 +62,7 @@ def test_a_new_site_serves_beside_a_file_that_an_earlier_site_set_aside(tmp_path
     "log",
     [
         pytest.param(subprocess.DEVNULL, id="read"),
-        pytest.param(subprocess.PIPE, id="unread", marks=known_issue(1154, "the logic waits for its log")),
+        pytest.param(subprocess.PIPE, id="unread"),
     ],
 )
 def test_a_station_saves_while_nobody_reads_its_log(tmp_path, log):

@@ -1,0 +1,20 @@
+# 1342. A drain was undone long after its request had got 503
+
+## How it showed
+The tester of the operator's tools filled a station's disk, and asked it to undo a robot's drain. Room was made 40 s later, and the robot was then loaded. A cut at that moment did the same.
+
+## Cause
+Such a request must do nothing later than 5 s after it was sent. The station noted the new state first, and whatever a station has noted spreads with no deadline.
+
+## Fix
+A station offers the new state to the others, and keeps it only once one of them has. The offer lapses with the request, by each receiver's own clock, which their replies now carry.
+A state still spreads late if every station that took it in time is cut off or stalled before it has told anybody. On a site of two that is one station. No exchange of messages avoids that, since whoever decides can fail just afterwards. A later request that succeeds outranks such a state.
+
+## Test
+`tests/induct/test_late_drains.py`, whose four cases were seen to fail without the fix.
+
+## Cost
+One more round trip for each drain or its undoing, and nine bytes in each message that shares a service state.
+
+## What was tried and failed
+Nothing failed. Retirements were not examined.
