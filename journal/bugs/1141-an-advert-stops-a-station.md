@@ -12,7 +12,8 @@ Ids of standing by count down from the last id, by the station's number, so no p
 Chargers are still numbered by their place in the floor's list. So news that a dead robot holds one can pass to another as a plan changes, for ten minutes at most.
 
 ## Test
-`tests/auction/test_stray_adverts.py`. Its eight cases fail without the fix. Six of them give a running fleet 1,500 random adverts each, under the ids of three plans. Sixty such seeds found no other crash. The decoders of the docks and the wire were not fuzzed in this way.
+`tests/auction/test_stray_adverts.py`. Its eight cases fail without the fix. Six of them give a running fleet 1,500 random adverts each, under the ids of three plans. Sixty such seeds found no other crash.
+`tests/net/test_stray_messages.py` does the like for the docks, the wire and the interlock, and found no crash. Random messages alone missed the faults that were planted to try it, so it also puts strangers into true messages. That showed three planted crashes. It changes no plan while it runs.
 
 ## Cost
 None: adverts are as long as before. The radio's format changes.

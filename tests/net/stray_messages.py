@@ -1,7 +1,7 @@
 """Has the nodes of a busy site say, under their own keys, things that only another plan could explain.
 
 Each *stray* is a message of a random type. Its parts are taken from the site's true messages, or name nodes
-and cells that this plan lacks or that are of another kind.
+and cells that this plan lacks or that are of another kind. Their true messages sometimes name those too.
 """
 
 from collections import defaultdict
@@ -45,10 +45,15 @@ def carry(link, to, packet):
 class Strays:
     def __init__(self, monkeypatch, seed):
         self.random, self.heard = Random(seed), defaultdict(list)
+        self._garbled, self._share = None, self.random.choice([0.05, 0.3])
         self._send, seal = Channel.send, interlock.seal
-        monkeypatch.setattr(Channel, "send", lambda own, to, said: self._send(own, to, self.hear(said)))
+        monkeypatch.setattr(
+            Channel, "send", lambda own, to, said: self._send(own, to, self.garble(own._name, own._me, said))
+        )
         for module in (station_end, vehicle_end):
-            monkeypatch.setattr(module, "seal", lambda said, *more: seal(self.hear(said), *more))
+            monkeypatch.setattr(
+                module, "seal", lambda said, own, to: seal(self.garble("interlock", own.me, said), own, to)
+            )
         signal = Socket.send
         monkeypatch.setattr(
             Socket, "send", lambda own, to, data: to in own.site.vehicles and signal(own, to, data)
@@ -58,6 +63,23 @@ class Strays:
         monkeypatch.setattr(FakeLink, "send", carry)
         monkeypatch.setattr(fake_site, "parse_floor", with_a_removed_chute)
         self.site = Site(monkeypatch, inducts=self.random.choice([1, 3, 6]), chutes="SSS")
+
+    def garble(self, link, sender, said):
+        self.hear(said)
+        if (link, kind_of(sender)) != self._garbled:
+            return said
+        return self.estrange(said, next(one for one in TYPES[link] if one.cls is type(said)))
+
+    def estrange(self, said, shape):
+        """A true message, in which some nodes are strangers."""
+        if isinstance(shape, inspect.StructType | inspect.NamedTupleType):
+            return shape.cls(**{f.name: self.estrange(getattr(said, f.name), f.type) for f in shape.fields})
+        if isinstance(shape, inspect.VarTupleType):
+            return tuple(self.estrange(one, shape.item_type) for one in said)
+        is_a_node = isinstance(shape, inspect.IntType) and shape.le == 0xFFFF
+        return (
+            int(self.random.choice(STRANGERS)) if is_a_node and self.random.random() < self._share else said
+        )
 
     def hear(self, said):
         if isinstance(said, Struct) or hasattr(said, "_fields"):
@@ -144,11 +166,13 @@ class Strays:
             site.signal(to, interlock.seal(stray, site.context(sender), to))
 
     def play(self, link, speakers, count):
+        self._garbled, every = (link, speakers), self.random.choice([1, 5, 50])
         for number in range(count):
             if number % 100 == 0:
                 self.site.submit(f"P{number}", overflow=OTHER_EJECT)
                 self.look()
-            self.say_one(link, speakers)
+            if number % every == 0:
+                self.say_one(link, speakers)
             self.site.run(self.random.choice([0.01, 0.01, 0.1]))
         self.site.run(45)
         self.look()

@@ -13,7 +13,7 @@ SPEAKERS = [(link, kind) for link in TYPES for kind in Kind if (link, kind) != (
 
 @pytest.mark.parametrize("seed", range(2))
 @pytest.mark.parametrize(("link", "speakers"), SPEAKERS)
-def test_every_node_outlives_a_thousand_strays(monkeypatch, link, speakers, seed):
+def test_every_node_outlives_the_strays(monkeypatch, link, speakers, seed):
     """Except that an induct station is believed if it says that a second copy has taken a ledger over."""
     strays = Strays(monkeypatch, seed)
     with suppress(*[MustStop] * ((link, speakers) == ("wire", Kind.INDUCT))):
