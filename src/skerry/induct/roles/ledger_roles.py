@@ -2,7 +2,7 @@
 
     Recovering --> Mirror <--> TakingOver --> Primary
         ^            |                           |
-        '------------'<--------------------------'   another sequencer, another volume, or an evacuation
+        '------------'<--------------------------'   another sequencer or volume, an evacuation, or lost disks
 
 Every replica that has recovered permits unloadings and commits receipts. The generation's first replica is
 also the sequencer: it commits a new epoch, and is then the primary, which tracks overdue parcels. Only the
@@ -225,16 +225,19 @@ class HeldLedger:
             return ledger.recovered
         if isinstance(role, Mirror):
             return not ledger.recovered or ledger.sequencer == self._context.me
-        return role.sequencer.deposed or (isinstance(role, TakingOver) and role.sequencer.in_office)
+        is_over = role.sequencer.deposed or role.sequencer.is_doubted
+        return is_over or (isinstance(role, TakingOver) and role.sequencer.in_office)
 
     def _next_role(self, now: float) -> Role:
         ledger, config = self.ledger, self._config
         if self._fresh_starts != ledger.fresh_starts:
             self._fresh_starts = ledger.fresh_starts
-            if self._handover:
-                self._handover.forget_belt(now)
-            return Recovering()
+            return self._start_afresh(now)
         match self.role:
+            case TakingOver(sequencer) | Primary(sequencer) if sequencer.is_doubted:
+                for task in ledger.take_changes():  # the stream may have passed the outcomes that came back
+                    sequencer.on_change(task)
+                return self._start_afresh(now)
             case Mirror() if ledger.recovered:
                 if self._disk_was_lost and not ledger.header.epoch:  # no mirror had a copy
                     ledger.write_header(marked_damaged(ledger.header, gap=True))
@@ -250,11 +253,17 @@ class HeldLedger:
                 )
         return Mirror() if ledger.recovered else Recovering()
 
+    def _start_afresh(self, now: float) -> Recovering:
+        if self._handover:
+            self._handover.forget_belt(now)
+        return Recovering()
+
     def _take_over(self, sequencer: Sequencer, now: float) -> Primary:
         ledger, handover, intake = self.ledger, self._handover, None
         self._context.recorder.event("epoch", induct=name_of(ledger.owner), epoch=sequencer.epoch)
         refusals = Refusals(ledger, sequencer, now)
         if handover:
+            sequencer.is_kept = handover.awaits_diversion
             for label in (strays := handover.open(sequencer.epoch, now)):
                 self._adopt(sequencer, label)
             if strays or ledger.header.has_gap:
@@ -343,6 +352,6 @@ def _status_of(ledger: Replica, task: str, floor: Floor, claimant: NodeId | None
 def _state(row: Row, claimant: NodeId | None) -> State:
     if not row.open:
         return row.end.kind.state
-    if row.picked:
+    if row.picked and not row.needs_a_sensor:
         return State.PICKED_UP
     return State.WAITING if claimant in (None, NOBODY) else State.CLAIMED

@@ -65,6 +65,8 @@ class ReplicaStatus(Struct, frozen=True, array_like=True):
     write_offs_served: int = 0  # how many it knew of when it last worked in a generation
     committed_upto: int = 0  # the serials and cursors in its rows are committed up to this number
     newcomers: frozenset[NodeId] = frozenset()  # a recovery has waited for them to tell of a later generation
+    # Its `committed_upto` may then be a migration's guess, and two of three replicas may have been a quorum.
+    is_from_earlier_release: bool = False
 
 
 Position = tuple[int, int]
@@ -83,6 +85,7 @@ class HelloReply(_Message, frozen=True, tag=51):
     knows_your_ledger: bool
     has_told_you_all: bool = True  # the greeter has echoed every drain and retirement that this one knows of
     has_own_ledger: bool = False
+    has_history: bool = False  # and that ledger has not had to begin again from nothing
 
 
 class _About(_Message, frozen=True):
@@ -186,3 +189,10 @@ ReplicaMessage = (
     Poll | Polled | Prepare | Promise | Install | FetchRows | RowPage | Replicate | Compare | Compared
 )
 LedgerMessage = Hello | HelloReply | ReplicaMessage
+
+
+def is_answer(message: ReplicaMessage) -> bool:
+    """It shows that its sender hears the addressee."""
+    if isinstance(message, Replicate):
+        return message.purpose is Purpose.REPLY
+    return not isinstance(message, Poll | Compare)
