@@ -11,7 +11,7 @@ A thread of its own writes the lines. Whoever logs waits for that write for at m
 A node that has to end gives a stalled log up after a second. Otherwise its last message would keep it from being restarted.
 
 ## Test
-`test_a_log_that_nobody_reads_holds_nothing_up_and_counts_what_it_drops` in `tests/runtime/test_troubled_machines.py`, which was seen to fail without the fix. The test after it holds the node's end.
+`test_a_log_that_nobody_reads_holds_nothing_up_and_counts_what_it_drops` in `tests/runtime/test_troubled_files.py`, which was seen to fail without the fix. The test after it holds the node's end.
 
 ## Cost
 One more thread, and up to 1 MiB. A line to a file took 81 µs, against 16 before, in a loop of 20,000.

@@ -11,7 +11,7 @@ Once its new disk has opened, a station notes its site beside each corrupt file.
 One with no note still does. So the file of an earlier release has to be removed by hand, unless its own site has started on this one.
 
 ## Test
-`test_a_corrupt_file_counts_against_its_own_site_and_no_other` in `tests/runtime/test_troubled_machines.py`, which was seen to fail without the fix.
+`test_a_corrupt_file_counts_against_its_own_site_and_no_other` in `tests/runtime/test_troubled_files.py`, which was seen to fail without the fix.
 
 ## Cost
 One small file beside each corrupt one.

@@ -10,7 +10,7 @@ Status must never say that nothing is wrong while a belt stands. Only the state 
 That failure is a fault of the belt, and the station answers new tasks 503 while it lasts.
 
 ## Test
-`test_a_station_that_cannot_write_its_belts_file_says_so_and_takes_no_task` in `tests/runtime/test_troubled_machines.py`, which was seen to fail without the fix.
+`test_a_station_that_cannot_write_its_belts_file_says_so_and_takes_no_task` in `tests/runtime/test_troubled_files.py`, which was seen to fail without the fix.
 
 ## Cost
 Each submission asks for the belt's fault, which was not measured.

@@ -10,7 +10,7 @@ A file that holds fewer commits than its count file says is corrupt. The export 
 It copies the count file too, and so refuses such a disk.
 
 ## Test
-`test_a_disk_that_has_lost_commits_is_not_exported` in `tests/runtime/test_troubled_machines.py`, which was seen to fail without the fix.
+`test_a_disk_that_has_lost_commits_is_not_exported` in `tests/runtime/test_troubled_files.py`, which was seen to fail without the fix.
 
 ## Cost
 Nothing: one more small file is copied.

@@ -1,149 +1,164 @@
-"""A node neither hangs nor misjudges when its log is not read, or its file is damaged or locked."""
+"""Nodes on a machine whose name service, disk or files fail."""
 
-import json
-import shutil
-import subprocess
+import re
+import resource
 import sys
-from contextlib import closing
-from unittest.mock import Mock
+import time
 
-import pytest
-
-from skerry.admin.disk_export import exported_tasks
-from skerry.model.errors import BadInput, RunFailed
-from skerry.model.tasks import StatusCode
-from skerry.model.write_behind import WriteBehindDisk
-from skerry.runtime.drivers.bare_stand import BareStand
+from skerry.model.telemetry import EJECT_STATUS_EVERY_S
 from skerry.runtime.drivers.sqlite_disk import SqliteDisk
-from skerry.transfer.gated_conveyor import GatedConveyor
-from tests.induct.fake_site import EJECT, HOME
-from tests.runtime.bench import ENV, bench, eventually, skerry
-from tests.runtime.transfer_site import Memory, Site
+from tests.runtime.bench import ROOT, bench, eventually, skerry
 
-LINES = 3000
-CHATTER = f"""
-import sys
-from skerry.runtime import logs
-logs.log_as("induct-0", "debug")
-for _ in range({LINES}):
-    logs.log.debug("x" * 1000)
-print("logged", flush=True)
+WITH_A_NAME_SERVICE = """
+import pathlib, socket, sys
+from skerry.cli import main
+
+hosts = pathlib.Path(sys.argv.pop(1))
+
+def through_the_file(look_up):
+    def patched(host, *more, **options):
+        if host == "chute" and not hosts.exists():
+            raise socket.gaierror(socket.EAI_AGAIN, "Temporary failure in name resolution")
+        return look_up(hosts.read_text() if host == "chute" else host, *more, **options)
+    return patched
+
+socket.gethostbyname = through_the_file(socket.gethostbyname)
+socket.getaddrinfo = through_the_file(socket.getaddrinfo)
+main()
 """
+"""Runs a node for which the name `chute` has the address in a file, and none while that file is missing."""
 
 
-def chatter(then):
-    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
-    return subprocess.Popen(["timeout", "60", sys.executable, "-c", CHATTER + then], env=ENV, **pipes)
+def start_with_names(site, name, hosts):
+    config = site.folder / f"{name}.toml"
+    site.spawn(name, [sys.executable, "-c", WITH_A_NAME_SERVICE, str(hosts), "node", str(config)])
 
 
-def test_a_log_that_nobody_reads_holds_nothing_up_and_counts_what_it_drops():
-    """Bug 1154."""
-    then = "writer, = logs.logging.root.handlers\nwhile writer._lines: writer.flush()\n"
-    with chatter(then + "logs.log.info('last'); input()") as node:
-        assert node.stdout.readline() == b"logged\n"
-        lines = [json.loads(node.stderr.readline())]
-        while lines[-1]["ev"] != "last":
-            lines.append(json.loads(node.stderr.readline()))
-    assert len(lines) - 1 + lines[-1]["lines_dropped"] == LINES
+def name_the_chute(site):
+    with site.editing("site") as config:
+        eject = config["nodes"]["eject-0"]
+        eject["wire"] = eject["wire"].replace(site.host, "chute")
 
 
-def test_nor_does_it_keep_a_node_from_ending():
-    with chatter("logs.end_log(); print('x' * 9000, file=sys.stderr); sys.exit(3)") as node:
-        assert node.wait() == 3
+def comes_true(look, within_s):
+    deadline = time.monotonic() + within_s
+    while not (seen := look()) and time.monotonic() < deadline:
+        time.sleep(0.1)
+    return seen
 
 
-def test_damage_to_an_open_file_ends_the_node_and_its_next_start_sets_the_file_aside(tmp_path):
-    """Bug 1153."""
-    path, keys = tmp_path / "d", [f"{number:05}" for number in range(10_000)]
-    with closing(SqliteDisk(path)) as disk:
-        disk.commit(dict.fromkeys(keys, bytes(80)))
-    with closing(SqliteDisk(path)) as disk:
-        with path.open("r+b") as file:
-            file.seek(4096)
-            file.write(bytes(200_000))
-        with pytest.raises(RunFailed, match="seems damaged"):
-            disk.commit(dict.fromkeys(keys, b"1"))
-    with closing(SqliteDisk(path)) as disk:
-        assert (disk.load(), disk.follows_corrupt_file) == ({}, True)
-
-
-def test_a_disk_that_has_lost_commits_is_not_exported(tmp_path):
-    """Bug 1344."""
-    with closing(SqliteDisk(tmp_path / "d")) as disk:
-        disk.commit({"a": b"1"})
-    with closing(SqliteDisk(tmp_path / "d")) as disk:
-        disk.commit({"a": b"2"})
-        for suffix in ("", "-count"):
-            shutil.copyfile(tmp_path / f"d{suffix}", tmp_path / f"crashed{suffix}")
-    with pytest.raises(BadInput, match="is damaged"):
-        exported_tasks(tmp_path / "crashed")
-
-
-def test_a_station_that_cannot_write_its_belts_file_says_so_and_takes_no_task(monkeypatch):
-    """Bug 1343."""
-
-    def offload(wait_s, work, done):
-        site.at(site.now + wait_s, lambda: done(work()))
-
-    file = WriteBehindDisk(memory := Memory(), offload, Mock())
-    monkeypatch.setattr(Site, "stand", lambda site, _: GatedConveyor(BareStand(), file, file))
-    site = Site(monkeypatch, inducts=1, late=[EJECT + 1])
-    site.confirm_plan(HOME)
-    memory.failing = "unwritten"
-    file.commit({"a": b"1"})
-    site.run(1)
-    health = site.get(HOME, "health")
-    assert (health.ready, "its belt's file" in health.fault) == (False, True)
-    assert site.submit("P") is StatusCode.UNAVAILABLE
-    memory.failing = ""
-    site.run(1)
-    assert site.submit("P") is StatusCode.SAVED
-
-
-def test_the_diversion_of_an_unknown_parcel_does_not_wait_for_that_file():
-    file, conveyor = WriteBehindDisk(Memory(), Mock(), Mock()), Mock()
-    file.commit({"a": b"1"})
-    for task in ("P", ""):
-        GatedConveyor(conveyor, file, file).divert(task)
-    conveyor.divert.assert_called_once_with("")
-
-
-def state_of(site):
-    with site.editing("induct-0") as node:
-        path = site.folder / node["disk"]
-    path.parent.mkdir(exist_ok=True)
-    return path
-
-
-def phase_at_a_start(site):
-    def settled():
-        phase = site.ask("GET", "/v1/station").json().get("phase")
-        return phase in ("lost", "serving") and phase
-
-    site.start("induct-0", "eject-0")
-    phase = eventually(settled)
-    site.kill("induct-0", "eject-0")
-    return phase
-
-
-def test_a_corrupt_file_counts_against_its_own_site_and_no_other(tmp_path):
-    """Bug 1166."""
-    with bench(tmp_path / "old", inducts=1) as old, bench(tmp_path / "new", inducts=1) as new:
-        (state := state_of(old)).write_bytes(b"damaged" * 999)
-        for _ in range(2):
-            assert phase_at_a_start(old) == "lost"
-            for path in set(state.parent.iterdir()) - set(state.parent.glob("*.corrupt-*")):
-                path.unlink()
-        state.parent.rename(state_of(new).parent)
-        assert phase_at_a_start(new) == "serving"
-
-
-def test_a_second_copy_stays_off_but_one_whose_disk_a_tool_has_open_is_started_again(tmp_path):
-    """Bug 1324."""
+def test_an_eject_station_is_reached_once_its_name_can_be_looked_up(tmp_path):
     with bench(tmp_path, inducts=1) as site:
-        with closing(SqliteDisk(state_of(site))):
-            assert skerry("node", site.folder / "induct-0.toml").returncode == 3
+        name_the_chute(site)
+        (working := tmp_path / "working").write_text(site.host)
+        start_with_names(site, "eject-0", working)
+        start_with_names(site, "induct-0", late := tmp_path / "late")
+        eventually(lambda: "peer_unresolved" in site.log("induct-0") and "started" in site.log("eject-0"))
+        late.write_text(site.host)
+        eventually(lambda: site.ask("GET", "/healthz").is_success)
+
+        def is_heard():
+            ejects = site.ask("GET", "/v1/ejects").json().get("ejects", ())
+            return any(eject["age_s"] is not None for eject in ejects)
+
+        assert comes_true(is_heard, 1.5 * EJECT_STATUS_EVERY_S), "induct-0 has never heard eject-0"
+
+
+def test_a_robot_is_loaded_at_a_station_whose_name_could_not_be_looked_up_at_its_start(tmp_path):
+    with bench(tmp_path, inducts=1) as site:
+        with site.editing("site") as config:
+            induct = config["nodes"]["induct-0"]
+            induct["dock"] = induct["dock"].replace(site.host, "chute")
+        (working := tmp_path / "working").write_text(site.host)
+        for name in ("induct-0", "eject-0"):
+            start_with_names(site, name, working)
+        start_with_names(site, "robot-0", late := tmp_path / "late")
+        eventually(lambda: "started" in site.log("robot-0"))
+        assert "peer_unresolved" in site.log("robot-0")
+        late.hardlink_to(working)
+        site.await_ready()
+        assert site.submit("a").is_success
+        site.await_state("a", "picked_up", "delivered")
+
+
+def test_a_failed_lookup_of_its_own_name_does_not_stop_a_node_for_good(tmp_path):
+    with bench(tmp_path, inducts=1) as site:
+        name_the_chute(site)
+        start_with_names(site, "eject-0", tmp_path / "missing")
+        eventually(lambda: "chute" in site.log("eject-0"))
+        status = comes_true(site.running["eject-0"].poll, 30)
+        site.kill("eject-0")
+        assert status != 2, site.log("eject-0")
+
+
+def test_a_node_runs_on_the_plan_on_its_disk_if_its_plan_file_is_damaged(tmp_path):
+    with bench(tmp_path, inducts=1) as site:
+
+        def starts():
+            return site.log("eject-0").count('"started"')
+
+        site.start("eject-0")
+        eventually(starts)
+        site.kill("eject-0")
+        (site.folder / "site.plan").write_bytes(b"")
+        site.start("eject-0")
+        eventually(lambda: starts() == 2 or site.running["eject-0"].poll() is not None)
+        site.kill("eject-0")
+        assert starts() == 2, site.log("eject-0")
+
+
+def test_a_node_that_can_open_no_file_adopts_a_new_plan(tmp_path):
+    """Bug 226."""
+    with bench(tmp_path, inducts=1) as site:
         site.start("induct-0", "eject-0")
         site.await_ready()
-        second = skerry("node", site.folder / "induct-0.toml")
-        assert (second.returncode, "running already" in second.stderr) == (2, True)
+        chute = site.running["eject-0"]
+        resource.prlimit(chute.pid, resource.RLIMIT_NOFILE, (3, 3))
+        with site.editing("site") as config:
+            config["handling_s"] = 0.4
+        assert skerry("plan", "apply", "--yes", "--site", site.folder).returncode == 0
+        eventually(lambda: "plan_changed" in site.log("eject-0") or chute.poll())
+        site.check_alive()
+
+
+def test_a_small_sites_damaged_plan_file_revives_no_token(tmp_path):
+    """The file was all that knew of the revocation, so the station's witnesses have the old plan too."""
+    with bench(tmp_path, inducts=1) as site:
+        site.start("induct-0", "eject-0")
+        site.await_ready()
+        site.kill("induct-0", "eject-0")
+        with site.editing("site") as config:
+            config["tokens"] = {}
+        (site.folder / "site.plan").write_bytes(b"")
+        site.start("induct-0", "eject-0")
+        station = site.running["induct-0"]
+        eventually(lambda: station.poll() or site.http.get(site.urls["induct-0"] + "/v1/floor").is_success)
+        site.kill("induct-0")
+        assert station.returncode == 2 and "site.plan" in site.log("induct-0").splitlines()[-1]
+
+
+def test_sigterm_stops_a_station_whose_disk_is_full(tmp_path):
+    with bench(tmp_path, inducts=1) as site:
+        site.start("induct-0", "eject-0")
+        site.await_ready()
+        assert site.submit("a").is_success
+        station, room_for_its_log = site.running["induct-0"], len(site.log("induct-0")) + 8000
+        resource.prlimit(station.pid, resource.RLIMIT_FSIZE, (room_for_its_log, room_for_its_log))
+        site.start("robot-0")
+        eventually(lambda: "disk_not_written" in site.log("induct-0"))
+        station.terminate()
+        has_stopped = comes_true(lambda: station.poll() is not None, 10)
+        site.kill("induct-0")
+        assert has_stopped, "it still runs 10 s after SIGTERM"
+
+
+def test_a_robots_files_stay_within_the_documented_bound(tmp_path):
+    bound_mb = re.search(r"^\| robot \|.*\| ([\d.]+) MB \|$", (ROOT / "docs/bounds.md").read_text(), re.M)[1]
+    disks = [SqliteDisk(tmp_path / name) for name in ("robot-0.db", "robot-0.deck")]
+    for number in range(300):
+        for disk in disks:
+            disk.commit({"key": number.to_bytes(2)})
+    size_mb = sum(path.stat().st_size for path in tmp_path.iterdir()) / 1e6
+    for disk in disks:
+        disk.close()
+    assert size_mb <= float(bound_mb), f"{size_mb:.1f} MB"
