@@ -12,6 +12,8 @@ A late copy must not undo a later request. A change made earlier stamps stale wh
 
 A redirect or a priority marks its barcode at the moment at which it takes effect, whether or not it writes.
 
+The same tester read that the repeat of a redirect could get 409 while its first try was still proposed, and so might yet take effect. The repeat now waits for that proposal as the first try did.
+
 ## Test
 
 `tests/induct/test_changes_that_write_nothing.py`.

@@ -12,7 +12,7 @@ A late copy must not undo an answer. An answer about the newest attempt says tha
 
 A change that names no attempt first commits a refusal of the barcode's newer attempts.
 
-The manual also said that a write which names another attempt settles a bare submission. That was corrected and not built: its answer says nothing of other attempts, and the late copy is byte for byte the ordinary next use of the barcode. Refusing it would give 428 to every barcode that comes again.
+Half of the bug is still open: a write that names another attempt is to settle a bare submission too, and does not. The late copy is byte for byte the ordinary next use of the barcode, so the only fix that was found gives 428 to every bare barcode that comes again within ten minutes. It was not built.
 
 ## Test
 

@@ -12,13 +12,15 @@ What is unknown is not to be told as 0. Only two of the gauges of tasks were lef
 
 All of them are.
 
+The same tester saw outcomes go uncounted that were pruned between two scrapes. They are now counted every second.
+
 ## Test
 
 `tests/runtime/test_gauges_while_catching_up.py`.
 
 ## Cost
 
-None.
+One look at the end of the stream each second, which was not measured.
 
 ## What was tried and failed
 

@@ -32,6 +32,9 @@ class _Record:
 
 
 _Listening = Annotated[float, _doc("Seconds since this station started. It knows nothing older.")]
+_Added = Annotated[
+    dict[str, float], _doc("In place of `listening_s`, for each node that a plan has added since.")
+]
 _Pending = Annotated[bool, _doc("The chute has yet to store its last drain, or the undoing of it.")]
 _Deliveries = Annotated[dict[str, int], _doc("Of this station's parcels, since it started.")]
 _Time = datetime | None
@@ -215,6 +218,7 @@ class RobotList(_Record):
     floor_version: Annotated[str, _doc("The `version` of `/v1/floor`.")]
     robots: list[RobotSighting]
     drained: Annotated[list[str], _doc("All robots that an operator has drained, heard here or not.")]
+    added_s: _Added = field(default_factory=dict)
 
 
 class EjectSighting(_Record):

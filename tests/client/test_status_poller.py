@@ -212,3 +212,21 @@ def test_it_is_a_problem_if_an_eject_station_reports_only_to_retired_stations():
     assert hub.poller.status().problems[0].text.startswith("may be down")
     hub.overrides["induct-1", "/v1/ejects"] = {"ejects": [{"name": "eject-0", "age_s": 1, "queue": 0}]}
     assert hub.at(210) == []
+
+
+def test_a_mirror_has_no_radio_and_so_finds_no_robot_silent():
+    """Bug 1192."""
+    hub = Hub()
+    hub.started, hub.down = {"induct-0": 0.0, "mirror-0": 0.0}, {"induct-0"}
+    hub.heard["mirror-0"] = {}
+    for now in (100, 200):
+        hub.at(now)
+        assert [robot.silent for robot in hub.poller.status().robots] == [False, False]
+
+
+def test_a_node_that_a_plan_has_just_added_is_not_silent_even_for_a_new_poller():
+    """Bug 1193."""
+    hub = Hub()
+    hub.overrides = {(name, "/v1/robots"): {"added_s": {"robot-1": 1, "eject-0": 1}} for name in hub.started}
+    assert {kind for kind, _ in hub.at(100, ["robot-0"])} == {"not_heard_yet"}
+    assert {kind for kind, _ in hub.at(151, ["robot-0"])} == {"robot_silent", "eject_silent"}

@@ -2,10 +2,11 @@
 
 import pytest
 
-from skerry.model.task_id import NEWEST
 from skerry.model.tasks import BARE, StatusCode, TaskRequest
-from tests.induct.fake_site import EJECT, HOME, OTHER_EJECT
+from tests.induct.chute_site import FAR, MIDDLE, NEAR
+from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT
 from tests.induct.test_evacuation import with_parcels
+from tests.induct.test_late_redirects import on_its_way
 
 
 @pytest.mark.parametrize(
@@ -35,11 +36,20 @@ def test_nor_does_it_redirect_a_parcel_that_is_being_carried():
     assert (site.outcome("p"), site.status("p").task_request.eject) == ("picked_up", EJECT)
 
 
-@pytest.mark.parametrize(("attempt", "code"), [(NEWEST, StatusCode.NEEDS_STAMP), (1, StatusCode.SAVED)])
-def test_an_answer_about_the_newest_attempt_stops_a_bare_copy_of_a_higher_one(attempt, code):
+def test_an_answer_about_the_newest_attempt_stops_a_bare_copy_of_a_higher_one():
     """Bug 1319."""
     site = with_parcels("p")
-    assert site.ask(HOME, "cancel", "p", attempt=attempt, stamp=BARE).code is StatusCode.OK
+    assert site.ask(HOME, "cancel", "p", stamp=BARE).code is StatusCode.OK
     site.restart(HOME)
     site.run(5)
-    assert site.ask(HOME, "submit", TaskRequest("p", EJECT, attempt=2), stamp=BARE).code is code
+    assert (
+        site.ask(HOME, "submit", TaskRequest("p", EJECT, attempt=2), stamp=BARE).code
+        is StatusCode.NEEDS_STAMP
+    )
+
+
+def test_the_repeat_of_a_redirect_that_is_still_proposed_is_not_refused():
+    site = on_its_way(NEAR)
+    listed_by_a_mirror = site.row(FIRST).with_permit(NEAR, 1, 1)
+    site.call(FIRST, lambda node, now: node._held[HOME].ledger.write(listed_by_a_mirror))
+    assert [site.ask(HOME, "redirect", "p", chute).code for chute in (FAR, FAR, MIDDLE)] == [503, 503, 409]

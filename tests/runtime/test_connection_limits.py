@@ -7,7 +7,7 @@ import resource
 import socket
 import ssl
 import weakref
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 
 import pytest
 from starlette.requests import Request
@@ -360,3 +360,29 @@ def test_a_connection_that_has_ended_is_freed_without_the_garbage_collector(monk
         talk(story)
     finally:
         gc.enable()
+
+
+def test_only_so_many_clients_with_a_token_may_leave_an_answer_unread(monkeypatch):
+    """Bug 1203."""
+    monkeypatch.setattr(connection_limits, "_STALLED_CLIENTS", 2, raising=False)
+
+    async def main():
+        listener = socket.create_server(("127.0.0.1", 0))
+        begun = []
+
+        async def with_token(scope, receive, send):
+            note_token(scope)
+            begun.append(scope)
+            await app(scope, receive, send)
+
+        serving = asyncio.create_task(HttpServer(with_token, listener).serve_until_cancelled())
+        with ExitStack() as clients:
+            clients.callback(serving.cancel)
+            for _ in range(5):
+                client = clients.enter_context(socket.create_connection(listener.getsockname()))
+                client.sendall(REQUEST.replace(b"/ ", b"/torrent "))
+            await asyncio.wait_for(until(lambda: (len(begun), len(running)) == (5, 2)), 60)
+        with suppress(asyncio.CancelledError), listener:
+            await serving
+
+    asyncio.run(main())

@@ -18,7 +18,7 @@ from skerry.api_schema import Chute, EjectList, FloorPlan, Place, RobotList, Sta
 from skerry.client.replies import Refused, Unknown
 from skerry.client.site_problems import Eject, Problem, Robot, Trouble, problems_of
 from skerry.client.transport import Transport
-from skerry.model.node_names import id_of
+from skerry.model.node_names import id_of, is_mirror
 from skerry.model.telemetry import (
     EJECT_STATUS_EVERY_S,
     REPORT_EVERY_S,
@@ -51,6 +51,10 @@ class _Answers(NamedTuple):
     robots_at: float
     ejects: EjectList
     ejects_at: float
+
+    def listens_for(self, node: str) -> float:
+        """Since when."""
+        return self.robots_at - self.robots.added_s.get(node, self.robots.listening_s)
 
 
 @dataclass(slots=True)
@@ -106,9 +110,14 @@ class StatusPoller:
         self._refresh_floor(heard)
         if self.floor is None:
             return
-        # A robot that a later plan adds has been expected only from now on.
-        since = min(a.robots_at - a.robots.listening_s for a in heard.values()) if is_first else self._clock()
-        self._expected_since = {name: self._expected_since.get(name, since) for name in self.floor.robots}
+        for name in self.floor.robots:
+            if name not in self._expected_since:  # one that a later plan adds is expected only from now on
+                began = (
+                    one.listens_for(name)
+                    for one in heard.values()
+                    if is_first and _has_radio(one.station.name)
+                )
+                self._expected_since[name] = min(began, default=self._clock())
         # A retired station is told of no drain or undoing, and may not even know that it is retired.
         if in_service := [heard[name] for name in heard.keys() - self._retired - said_retired]:
             self._drained = {robot for answer in in_service for robot in answer.robots.drained}
@@ -136,7 +145,7 @@ class StatusPoller:
         now, stations = self._clock(), list(self._stations.values())
         robots, ejects, unasked = [], [], []
         if self.floor is not None:
-            checked_at = max(self.answered_at.values())
+            checked_at = max((at for name, at in self.answered_at.items() if _has_radio(name)), default=-inf)
             robots = [self._robot(name, now, checked_at) for name in self.floor.robots]
             ejects = [self._eject(name, now, name in self.floor.closed) for name in self.floor.ejects]
             unasked = sorted(
@@ -204,7 +213,7 @@ class StatusPoller:
     def _learn_ejects(self, answer: _Answers) -> None:
         for seen in answer.ejects.ejects:
             watch = self._ejects.setdefault(seen.name, _EjectWatch())
-            watch.since = min(watch.since, answer.ejects_at - answer.ejects.listening_s)
+            watch.since = min(watch.since, answer.listens_for(seen.name))
             watch.checked_at = max(watch.checked_at, answer.ejects_at)
             if seen.age_s is not None and answer.ejects_at - seen.age_s > watch.heard_at:
                 watch.heard_at, watch.queue = answer.ejects_at - seen.age_s, seen.queue or 0
@@ -255,3 +264,7 @@ class StatusPoller:
             fault=max((chute.fault for chute in told), default=""),
             delivered=self._by_chute[name],
         )
+
+
+def _has_radio(station: str) -> bool:
+    return not is_mirror(id_of(station))

@@ -29,6 +29,7 @@ _PIPELINED = 32
 _PIPELINED_BYTES = 32_768
 _UNSENT_BYTES = 4096  # above this, the next part of an answer waits
 _STALLED_STRANGERS = 32  # connections with no token on which an answer waits to be read
+_STALLED_CLIENTS = 64  # likewise, with a token. Each may hold two pages of a list, of up to 300 kB
 _PIECE_BYTES = 256
 _REQUEST_S = 10.0  # the first request's time includes the TLS handshake
 _IDLE_S = 75.0  # longer than clients' pools keep a connection, so that it is they who close it
@@ -144,9 +145,13 @@ class BoundedConnection(HttpToolsProtocol):
     def pause_writing(self) -> None:
         super().pause_writing()
         stalled = [
-            one for one in self.connections if isinstance(one, BoundedConnection) and one._is_stalled()
+            one
+            for one in self.connections
+            if isinstance(one, BoundedConnection)
+            and one._is_stalled()
+            and one.caller.has_token == self.caller.has_token
         ]
-        if len(stalled) > _STALLED_STRANGERS:
+        if len(stalled) > (_STALLED_CLIENTS if self.caller.has_token else _STALLED_STRANGERS):
             min(stalled, key=lambda one: one._progress_at).drop()
 
     def resume_writing(self) -> None:
@@ -208,7 +213,7 @@ class BoundedConnection(HttpToolsProtocol):
             self.transport.close()
 
     def _is_stalled(self) -> bool:
-        return not self.caller.has_token and self.flow is not None and self.flow.write_paused
+        return self.flow is not None and self.flow.write_paused
 
     def _parse(self) -> None:
         # In pieces, since the parser doesn't say where in a piece one request ends and the next begins.

@@ -32,6 +32,8 @@ class Telemetry:
         self._auctioneer = auctioneer
         self._robots: dict[NodeId, Sighting] = {}
         self._ejects: dict[NodeId, HeardEject | None] = dict.fromkeys(self._collected())
+        self._planned_robots = frozenset(context.robots)
+        self._added_at: dict[NodeId, float] = {}  # when a plan made this station listen for each node
         self._hand_over_at = inf
         self._started_at = inf
         self._collect_at = self._carrier_reported_at = -inf
@@ -50,6 +52,10 @@ class Telemetry:
     def listening_s(self, now: float) -> float:
         return max(0.0, now - self._started_at)
 
+    def added_s(self, now: float) -> dict[NodeId, float]:
+        """In place of `listening_s`, for the nodes that a plan has added since this station started."""
+        return {node: now - added_at for node, added_at in self._added_at.items()}
+
     def hears_of_a_carrier(self, now: float) -> bool:
         """A robot waits with a parcel for a berth here, so it has come to ask about its task."""
         return now < self._carrier_reported_at + _IN_LINE_S
@@ -61,6 +67,9 @@ class Telemetry:
         self._robots = {robot: seen for robot, seen in self._robots.items() if robot in context.robots}
         known = {eject: seen for eject, seen in self._ejects.items() if context.floor.has(eject)}
         self._ejects = dict.fromkeys(self._collected()) | known
+        added = {*context.robots, *self._ejects} - self._planned_robots - known.keys()
+        self._added_at |= dict.fromkeys(sorted(added), now)
+        self._planned_robots = frozenset(context.robots)
         self._hand_over_at = now + SILENT_AFTER_S
 
     def step(self, now: float) -> None:

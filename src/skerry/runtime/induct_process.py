@@ -14,6 +14,7 @@ from skerry.runtime.api.app import build_app, warm_up
 from skerry.runtime.api.backend import Backend
 from skerry.runtime.api.metrics import Metrics
 from skerry.runtime.api.middleware import CLIENT_HOST, CLIENT_TOKEN, CLIENT_VOUCHES, shown_hash
+from skerry.runtime.api.operations_metrics import COUNT_EVERY_S
 from skerry.runtime.assembly import Assembly
 from skerry.runtime.async_station import AsyncStation
 from skerry.runtime.drivers.interfaces import Clock, LinkDriver, RadioDriver, node_clock
@@ -96,6 +97,7 @@ class InductProcess:
                 station.plan_confirmation.confirm()
             backend.runner.start(station, radio, [Feed(dock, station.on_dock), Feed(wire, station.on_wire)])
             backend.runner.every(PROBE_S, disk.probe)
+            backend.runner.every(COUNT_EVERY_S, self.app.state.operations_metrics.count_outcomes)
             await warm_up(self.app)
             try:
                 await asyncio.gather(backend.runner.failure, server.serve_until_cancelled())

@@ -13,7 +13,7 @@ from skerry.induct.outcomes.permit_recall import PermitRecall
 from skerry.induct.saving.amendments import NewRoute
 from skerry.induct.saving.intake import STALE, Admit
 from skerry.ledger.replica import Replica
-from skerry.model.ledger_rows import OutcomeKind
+from skerry.model.ledger_rows import OutcomeKind, Row
 from skerry.model.node_names import name_of
 from skerry.model.ports import NodeContext
 from skerry.model.task_routes import Route
@@ -35,7 +35,9 @@ class LateRedirect:
         while rows[task].open and not rows[task].void:
             if rows[task].proposed:  # an earlier request must not take effect after this one
                 has_answered = yield from self._recall.open_proposed_route(task)
-                if rows[task].proposed and rows[task].holders:
+                if (waiting := rows[task].proposed) and rows[task].holders:
+                    if waiting == _proposal(change, rows[task]):  # an earlier try may yet take effect
+                        yield from self._once_open(task, waiting)
                     yield from self._held(task, has_answered)
                 continue
             route = rows[task].route
@@ -51,7 +53,7 @@ class LateRedirect:
             if row.open and not row.void and not row.proposed and row.route == route:
                 if not admit():
                     yield from repeat(STALE)
-                proposed = replace(change.applied_to(row).route, requires=(), is_late=True)
+                proposed = _proposal(change, row)
                 self._ledger.write(replace(row, proposed=proposed))
                 yield from self._once_open(task, proposed)
 
@@ -80,3 +82,7 @@ class LateRedirect:
     def _conflict(self, task: str, detail: str) -> Iterator[TaskResponse]:
         while True:
             yield TaskResponse(StatusCode.CONFLICT, self._status(task), detail)
+
+
+def _proposal(change: NewRoute, row: Row) -> Route:
+    return replace(change.applied_to(row).route, requires=(), is_late=True)

@@ -93,6 +93,7 @@ async def list_robots(
         floor_version=_floor_plan(backend).version,
         robots=robots,
         drained=[] if is_retired else [name_of(robot) for robot in backend.station.drained_robots()],
+        added_s={name_of(node): round(s, 2) for node, s in backend.station.telemetry.added_s(now).items()},
     )
 
 

@@ -1,7 +1,7 @@
 """The metrics of the work itself: outcomes, belt wait, cutoffs, and the robots and eject stations heard.
 
-They are worked out when the page is asked for, so they cost nothing otherwise. They cover the station's own
-ledger, and those of retired stations that it leads.
+Outcomes are counted every second, and the gauges are read when the page is asked for. They cover
+the station's own ledger, and those of retired stations that it leads.
 A station has heard only some of the robots lately. The hub's figure for a robot is the least silence that any
 station reports, as in deploy/alerts.yml.
 """
@@ -19,6 +19,7 @@ from skerry.model.tasks import OUTCOMES, State, TaskStatus
 from skerry.model.telemetry import SILENT_AFTER_S, Activity
 from skerry.runtime.api.backend import Backend
 
+COUNT_EVERY_S = 1.0
 _BATCHES_A_PAGE = 4  # bounds how long a page holds up the station; the next page counts the rest
 
 
@@ -46,6 +47,11 @@ class OperationsMetrics:
         registry.register(self)
 
     def page(self) -> bytes:
+        self.count_outcomes()
+        return generate_latest(self._registry)
+
+    def count_outcomes(self) -> None:
+        """Call it every `COUNT_EVERY_S`, or a task could be pruned before a page is asked for."""
         for _ in range(_BATCHES_A_PAGE):
             for outcome in self._backend.station.own_outcomes(self._cursor, PAGE_MAX):
                 self._cursor = outcome.cursor
@@ -55,7 +61,6 @@ class OperationsMetrics:
                     self._inherited_cursors[owner] = outcome.cursor
                     if outcome.cursor >> EPOCH_SHIFT == held.ledger.header.epoch:  # else it was another's
                         self._count(outcome.status)
-        return generate_latest(self._registry)
 
     def collect(self) -> Iterator[Metric]:
         """Prometheus's client calls this for the gauges."""
@@ -119,12 +124,14 @@ class OperationsMetrics:
         telemetry, now = self._backend.station.telemetry, self._backend.now()
         silence = GaugeMetricFamily(
             "skerry_eject_silence_seconds",
-            "Since this station last heard an open eject station that reports to it, or since it started.",
+            "Since this station last heard an open eject station that reports to it, or began to listen.",
             labels=["eject"],
         )
+        added_s = telemetry.added_s(now)
         for eject, sighting in telemetry.ejects.items():
             if eject not in self._context.floor.closed:
-                silence_s = telemetry.listening_s(now) if sighting is None else now - sighting.heard_at
+                listening_s = added_s.get(eject, telemetry.listening_s(now))
+                silence_s = listening_s if sighting is None else now - sighting.heard_at
                 silence.add_metric([name_of(eject)], round(silence_s, 1))
         yield silence
 
