@@ -4,7 +4,6 @@ import json
 
 import pytest
 
-from tests.known_issues import expect, known_issue
 from tests.runtime.bench import Bench, bench, eventually, running, skerry
 
 pytestmark = pytest.mark.full
@@ -22,20 +21,18 @@ def called_silent(site):
     return [problem["node"] for problem in problems if problem["kind"] in ("robot_silent", "eject_silent")]
 
 
-@known_issue(1192, "mirrors count as listeners, though they have no radio")
 def test_a_robot_is_not_silent_as_soon_as_the_only_induct_station_is_down(tmp_path):
     with running(Bench(tmp_path / "site", 1, 1, 1, zones=[""] * 3)) as site:
         assert len(site.urls) > 1, "the site has no mirror"
         start_and_listen_for_a_minute(site)
         site.kill("induct-0")
-        expect("robot-0" not in called_silent(site), "it is called silent")
+        assert "robot-0" not in called_silent(site), "it is called silent"
 
 
-@known_issue(1193, "silence is counted from the station's start")
 def test_a_node_is_not_silent_as_soon_as_it_is_added(tmp_path):
     with bench(tmp_path, inducts=1) as site:
         start_and_listen_for_a_minute(site)
         for command in (("add", "robot", "--at", 1, 1), ("apply", "--yes")):
             done = skerry("plan", *command, "--site", site.folder)
             assert done.returncode == 0, done.stderr
-        expect("robot-1" not in called_silent(site), "it is called silent")
+        assert "robot-1" not in called_silent(site), "it is called silent"

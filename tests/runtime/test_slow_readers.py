@@ -8,16 +8,13 @@ import httpx
 import psutil
 import pytest
 
-from tests.known_issues import expect, known_issue
 from tests.runtime.bench import bench
 
 CONNECTIONS_BYTES = 64e6
 
 
 @pytest.mark.full
-@pytest.mark.parametrize(
-    "pages_read", [2, pytest.param(0, marks=known_issue(1203, "each page is held whole until it is read"))]
-)
+@pytest.mark.parametrize("pages_read", [2, 0])
 def test_500_clients_that_ask_for_two_long_pages_stay_within_the_bound(tmp_path, pages_read):
     with bench(tmp_path, inducts=1) as site, ExitStack() as clients:
         site.start("induct-0", "eject-0")
@@ -37,4 +34,4 @@ def test_500_clients_that_ask_for_two_long_pages_stay_within_the_bound(tmp_path,
                     answers.readline()
                     answers.read(int(http.client.parse_headers(answers)["content-length"]))
         grown = station.memory_full_info().uss - before
-        expect(grown <= CONNECTIONS_BYTES, f"{grown / 1e6:.0f} MB")
+        assert grown <= CONNECTIONS_BYTES, f"{grown / 1e6:.0f} MB"
