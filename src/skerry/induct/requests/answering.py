@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator, Mapping
 from skerry.induct.chutes.states import ChuteStates
 from skerry.induct.config import InductConfig
 from skerry.induct.membership.plan_confirmation import PlanConfirmation
+from skerry.induct.membership.relayed_pings import RelayedPings
 from skerry.induct.membership.station_retirement import LedgerCensus
 from skerry.induct.pending_requests import PendingRequests, Steps
 from skerry.induct.requests.denials import Denials
@@ -76,6 +77,7 @@ class Answering:
             lambda: wire.now,
         )
         self.denials = Denials(wire, self._own, self.stamps, pending)
+        self.relayed_pings = RelayedPings(context.me, wire, census)
         self.client_vouches: Callable[[], bool] = lambda: True
         """False while the request is from the station's own computer, or has come by a second network."""
 

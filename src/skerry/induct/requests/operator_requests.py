@@ -48,7 +48,10 @@ class OperatorRequests(Answering):
                 accept_loss=accept_loss,
                 preview=preview,
             )
-            self._ask(now, reply, self._polled(retirement.poll), None, ACTS_WITHIN_S)
+            answers = self.relayed_pings.during(
+                self._polled(retirement.poll), induct, self._census.in_service()
+            )
+            self._ask(now, reply, answers, None, ACTS_WITHIN_S)
         else:
             reply(TaskResponse(StatusCode.INVALID, detail=f"there is no induct station {name_of(induct)}"))
 
@@ -65,7 +68,7 @@ class OperatorRequests(Answering):
             reply(EvacuationReport(stale(stamp).code, detail=stale(stamp).detail))
         else:
             request = Evacuation(self._wire, self._census, held, now, now + ACTS_WITHIN_S)
-            answers = self._polled(request.poll)
+            answers = self.relayed_pings.during(self._polled(request.poll), induct, held.ledger.peers)
             self._answer(now, reply, answers, request.evidence, EvacuationReport, ACTS_WITHIN_S)
 
     def accept_loss(self, now: float, reply: Reply, stamp: str | None = None) -> None:
