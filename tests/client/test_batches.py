@@ -256,3 +256,14 @@ def test_the_refusals_in_a_batch_are_counted_for_the_alerts(site, hub):
     results = hub.submit_many(Submission(one, "induct-0", "eject-0") for one in new_ids(QUEUE + 3))
     assert metric(site, refusals) - before >= sum(isinstance(one, Full) for one in results) == 3
     assert metric(site, 'skerry_http_answers_total{code="401",method="GET"}') == 0
+
+
+def test_the_command_takes_what_leaves_nothing_to_guess(site, hub, tmp_path):
+    """Bug 1354."""
+    text = (
+        'barcode,eject,cutoff\n"7E+12",eject-0,2040-07-31 18:00:00+01\nz,eject-0,2040-07-31T13:30:00-0330\n'
+    )
+    assert run_batch(site, tmp_path, "submit", text)[0] == 0
+    assert {hub.task(one, "induct-0").cutoff for one in ("7E+12", "z")} == {
+        datetime(2040, 7, 31, 17, tzinfo=UTC)
+    }

@@ -42,6 +42,7 @@ _SYNONYMS = {
     "scannedat": "scanned_at",
 }
 _ROUNDED = re.compile(r"[0-9]([.,][0-9]+)?E\+[0-9]{2}")  # what a spreadsheet makes of a long number
+_SHORT_OFFSET = re.compile(r"([+-][0-9]{2})([0-9]{2})?$")  # as PostgreSQL and strftime write a zone
 _WITH_SPACES = "with_spaces"  # in a change's line: the barcode, if the spaces around it are no strays
 
 _Line = dict[str, Any]
@@ -145,8 +146,11 @@ def _read_lines(
 def _barcodes_in(cell: WrittenCell, action: Action) -> _Line:
     """A barcode may begin or end with a space. Within quotes it does, and elsewhere that is unlikely."""
     barcode = cell.text if cell.is_quoted else cell.text.strip()
-    if _ROUNDED.fullmatch(barcode):
-        raise BadInput(f"barcode: {barcode!r}: a spreadsheet has rounded it. Format that column as text")
+    if not cell.is_quoted and _ROUNDED.fullmatch(barcode):
+        raise BadInput(
+            f"barcode: {barcode!r}: a spreadsheet has rounded it. Format that column as text, "
+            "or put a barcode that is meant in double quotes"
+        )
     may_be_another = action != "submit" and barcode != cell.text and is_barcode(cell.text)
     return {"barcode": barcode, _WITH_SPACES: cell.text} if may_be_another else {"barcode": barcode}
 
@@ -172,7 +176,7 @@ def _value(column: str, cell: str) -> object:
                     raise ValueError("expected a whole number")
                 return int(cell)
             case "cutoff" | "scanned_at":
-                return datetime.fromisoformat(checked_time(cell).upper())
+                return datetime.fromisoformat(checked_time(_SHORT_OFFSET.sub(_in_full, cell)).upper())
             case "eject" | "requires":
                 return names_in(cell)
             case "induct" | "overflow":
@@ -180,3 +184,7 @@ def _value(column: str, cell: str) -> object:
     except ValueError as error:
         raise BadInput(f"{column}: {cell[:80]!r}: {error}") from None
     return cell
+
+
+def _in_full(offset: re.Match[str]) -> str:
+    return f"{offset[1]}:{offset[2] or '00'}"

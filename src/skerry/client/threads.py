@@ -28,7 +28,10 @@ def in_background(call: Callable[[], T]) -> Future[T]:
 
 
 def side_by_side(call: Callable[[Item], T], items: Sequence[Item], at_once: int) -> list[T]:
-    """The result for each item, in their order."""
+    """The result for each item, in their order.
+
+    An interruption is raised only once the calls that have begun are over, or they would write after it.
+    """
     waiting, results = deque(enumerate(items)), dict[int, T]()
 
     def work() -> None:
@@ -39,10 +42,13 @@ def side_by_side(call: Callable[[Item], T], items: Sequence[Item], at_once: int)
                 return
             results[place] = call(item)
 
+    workers: list[Future[None]] = []
     try:
-        wait(workers := [in_background(work) for _ in items[:at_once]])
+        workers.extend(in_background(work) for _ in items[:at_once])
+        wait(workers)
     finally:
-        waiting.clear()  # after an interruption, no further call begins
+        waiting.clear()
+        wait(workers)
     for worker in workers:
         worker.result()
     return [results[place] for place in range(len(items))]

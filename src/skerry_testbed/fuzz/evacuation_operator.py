@@ -24,7 +24,6 @@ from skerry_testbed.fuzz.side_requests import ask
 from skerry_testbed.history import events
 from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.timeline import ms_of
-from skerry_testbed.world.load_client import ANSWER_S
 from skerry_testbed.world.scenario import FaultKind, FaultSpec, StationsSpec
 
 EVACUATION_SEEDS = range(700_000_000, 800_000_000)
@@ -115,11 +114,12 @@ class EvacuationOperator:
                 self._asked_for.add(arrival.task)
                 simulation.writer.write(events.Cancel(arrival.task))
 
+        node = simulation.hosts[mirror].node
+        stamp = node.requests.stamps.latest if isinstance(node, InductNode) else NO_STAMP
+
         def request(station: InductNode, now: float, reply: Callable[[EvacuationReport], None]) -> None:
-            """As over HTTP, the first try only brings a stamp. A caller that has gone doesn't repeat it."""
-            station.requests.evacuate(induct, now, lambda _: None, NO_STAMP)
-            if simulation.timeline.now < sent_s + ANSWER_S:
-                station.requests.evacuate(induct, now, reply, station.requests.stamps.latest)
+            """However late it comes, it is for the station to find that its stamp has expired."""
+            station.requests.evacuate(induct, now, reply, stamp)
 
         def on_report(report: EvacuationReport | None) -> None:
             self._counts[f"evacuation: {report.code if report else 'no answer'}"] += 1
