@@ -35,6 +35,7 @@ The end of a lease only lets the sequencer void the token. The void, the chute's
 - Extending a lease after every silence of 4 s let a chute that keeps restarting put `unconfirmed` off past 720 s. A short silence is within the grace, so only one of 30 s counts.
 - A robot that forgot, whenever it left the berth, that its chute could not reach the ledger never left a chute that was both full and unplugged.
 - Renewals put the outcome off by 270 s after a robot had given its chute up. So its report of the reject lane takes them back.
+- A tester found that two kinds of sighting were no evidence of progress: [reports about a later parcel](bugs/1381-later-parcels-kept-a-lost-one-open.md), and [repeated questions whose answer is always to go back](bugs/1382-a-dead-dock-link-held-its-carriers.md).
 
 ## Numbers
 | | before | after |

@@ -11,7 +11,7 @@ A delivery also replaces a tombstone that says `unconfirmed`. The task gets a ro
 Any other outcome still does not. It is true only if the parcel has made no trip since, and a tombstone has no trace of that.
 
 ## Test
-The last test of `tests/ledger/test_receipt_at_the_written_off.py` fails without the fix.
+The test of a delivery that is brought back, in `tests/ledger/test_receipt_at_the_written_off.py`, fails without the fix. That of a cancellation is marked as a known issue.
 
 ## Cost
 None: this runs only when written-off stations return.

@@ -8,6 +8,8 @@ from skerry.api_schema import Station
 from skerry.client.site_problems import problems_of
 from skerry.model.floor import Floor
 from skerry.model.tasks import StatusCode
+from skerry.model.telemetry import Activity, RobotReport
+from skerry.robot import RobotConfig
 from tests.induct.chute_site import FAR, MIDDLE, NEAR, ChuteSite
 from tests.induct.fake_site import HOME
 
@@ -178,6 +180,33 @@ def test_a_carrier_in_a_jam_is_waited_for_while_any_station_hears_its_reports(re
     vehicle.drive(vehicle.goal)
     site.run(20)
     assert site.outcome("p") == outcome
+
+
+def test_a_robots_later_parcels_do_not_keep_a_lost_one_open():
+    site = on_its_way(NEAR)
+    site.crash(0)
+    for at_s in range(0, 320, 10):
+        report = RobotReport(0, 10 * at_s, 1, None, 5, at_s % 70 != 0, Activity.DRIVING)
+        site.auctioneers[HOME + 2].reports.append(report.pack())
+        site.run(10)
+    assert site.outcome("p") == "carrier_lost"
+
+
+def test_a_carrier_tries_its_own_chute_again_before_it_sets_off_for_a_far_one():
+    site = on_its_way(NEAR, MIDDLE, chutes="SSSS" + "." * 700 + "S")
+    for chute in range(NEAR, NEAR + 4):
+        site.crash(chute)
+    site.run(30, until=lambda: site.counts["robot_asked_next_door"])
+    site.start(NEAR)
+    assert site.counts["robot_asked_next_door"]
+    assert goes_down(site, 100) == NEAR
+
+
+def test_a_carrier_that_is_only_ever_sent_back_to_a_dead_dock_link_is_not_waited_for():
+    site = on_its_way(NEAR, robot_config=RobotConfig(eject_patience_s=3600.0))
+    site.fate = lambda at: math.inf if {at.node, at.to} == {0, NEAR} else 0.0
+    site.run(420)
+    assert (site.outcome("p"), site.rejected) == ("carrier_lost", ["p"])
 
 
 def test_a_carrier_that_a_jammed_chute_keeps_is_a_problem_though_it_is_not_overdue():

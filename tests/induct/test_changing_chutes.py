@@ -246,3 +246,31 @@ def test_a_carrier_that_knows_of_no_other_chute_still_leaves_one_that_is_cut_off
     site.cut.add(NEAR)
     site.run(100)
     assert site.went_down("p") == FAR
+
+
+def test_a_chute_that_is_stopped_in_order_and_left_off_is_passed_over():
+    site = ChuteSite()
+    site.hold_with_a_permit("p", NEAR, FAR)
+    site.call(NEAR, lambda node, now: node.close(now))
+    site.crash(NEAR)
+    site.run(30)
+    assert site.went_down("p") == FAR
+
+
+def test_one_cut_link_sends_no_parcel_to_the_overflow():
+    site = ChuteSite()
+    site.parted.add(frozenset((HOME, NEAR)))
+    site.run(100)
+    site.sort("p", NEAR, overflow=FAR)
+    site.run(25)
+    assert site.went_down("p") == NEAR
+
+
+@pytest.mark.parametrize("outage_s", [18, 24, 100])
+def test_nor_does_a_time_in_which_the_ledger_cannot_commit(outage_s):
+    site = ChuteSite()
+    site.sort("p", NEAR, overflow=MIDDLE)
+    site.run(5)
+    site.crash(FIRST, for_s=outage_s)
+    site.run(outage_s + 25)
+    assert site.went_down("p") == NEAR

@@ -1,6 +1,7 @@
 """Written-off stations acknowledge a receipt for a task of the new volume, which they take to be pruned."""
 
 from tests.induct.fake_site import EJECT, HOME
+from tests.known_issues import expect, known_issue
 from tests.ledger.write_offs import ROBOT, WriteOff
 
 
@@ -61,3 +62,19 @@ def test_a_delivery_that_the_written_off_bring_back_corrects_a_task_that_has_bee
     site.run(120)
     assert (story.read("p"), site.counts["task_taken_back"]) == ("delivered", 1)
     story.check()
+
+
+@known_issue(1128, "a tombstone has no trace of trips, so only a delivery may correct it")
+def test_so_does_a_cancellation() -> None:
+    story = WriteOff(retention_s=15.0)
+    site = story.site
+    assert story.save("p") == "waiting"
+    site.run(10)
+    story.cut()
+    assert story.cancel("p") == "cancelled"
+    story.write_off()
+    story.accept_loss()
+    site.run(120)
+    assert story.read("p") == "unconfirmed"
+    story.heal()
+    expect(story.read("p") == "cancelled", story.read("p"))

@@ -214,7 +214,6 @@ def test_it_does_not_vouch_for_a_reject_that_the_chute_forestalled() -> None:
         site.run(20)
     with patch.object(site.vehicles[0], "reject", side_effect=lambda task: site.vehicles[0].handle(None)):
         site.run(800)
-    site.run(300)  # `give_up_s` counts from when the carrier last asked the way next door
     assert site.outcome("p") == "unconfirmed"
 
 

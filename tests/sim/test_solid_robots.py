@@ -196,6 +196,7 @@ def test_a_battery_lasts_for_the_way_round_a_ring_that_the_layout_makes_one_way(
     site.run(1)
     travel = site.simulation.hosts[0].node._context.travel
     assert travel.to_chargers_s(setup.floor.cell_of(Kind.EJECT), 1.0).min() > 80  # the map has 15 m
+    assert travel.between_s(*setup.floor.inducts, *setup.floor.ejects, 1.0) > 80
     for barcode in "abc":
         site.save(barcode)
     site.run(2400, lambda: site.physics.flat or site.has_ended("c"), step_s=20)

@@ -14,6 +14,7 @@ from skerry.eject.berth_queue import BerthQueue
 from skerry.eject.chute_state import ChuteCondition
 from skerry.eject.receipt_store import ReceiptStore
 from skerry.eject.visit import LAST_RETRY_S, LATELY_S, Visit
+from skerry.ledger.placement import EVERYWHERE
 from skerry.model import guard
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry.model.ports import (
@@ -84,7 +85,9 @@ class Unloading:
     def close(self, now: float) -> bool:
         self._is_closed = True
         for robot in sorted(self.visits, key=lambda robot: self.visits[robot].number):
+            label = self.visits[robot].label
             self.end_visit(robot, now)
+            self._tell_replicas(label, wired.Released(label, self._receipts[label].unused), EVERYWHERE)
         return not any(self.is_unloading(label, now) for label in self.doubts)
 
     def on_arrived(self, robot: NodeId, incarnation: int, arrived: said.Arrived, now: float) -> None:

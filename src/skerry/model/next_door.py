@@ -19,7 +19,7 @@ class PlacesToAsk(NamedTuple):
     near: list[NodeId]
     """The nearest other chute, the task's own others, and the next two nearest."""
     far: list[NodeId]
-    """If those are dead too: the 4th nearest, the 8th, the 16th and so on, and the farthest."""
+    """If those are dead too, after a wait of `ASK_NEXT_DOOR_S`: the 4th nearest, the 8th and so on."""
 
 
 def places_to_ask(floor: Floor, chute: NodeId, own: Iterable[NodeId]) -> PlacesToAsk:

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from skerry.model.equipment import Equipment
 from skerry.model.floor import Cell, Field, Floor
-from skerry.model.layout.lane_distances import battery_distances
+from skerry.model.layout.lane_distances import battery_distances, battery_drive_m
 from skerry.model.node_names import Kind, NodeId
 
 Seconds = NDArray[np.float64]
@@ -70,7 +70,10 @@ class TravelTimes:
 
     def between_s(self, origin: Cell, goal: Cell, speed_m_s: float) -> float:
         """For any two cells. No table has the legs of such a way, so it allows for a usual number."""
-        drive_s = self._floor.drive_m(origin=origin, goal=goal) / speed_m_s
+        if self._steps is self._floor:
+            drive_s = self._floor.drive_m(origin=origin, goal=goal) / speed_m_s
+        else:
+            drive_s = battery_drive_m(self._floor, self._equipment, origin, goal) / speed_m_s
         legs_s = _USUAL_LEGS * self._equipment.leg_overhead_s(speed_m_s) if drive_s else 0.0
         return (drive_s + legs_s) * self._equipment.traffic_factor
 

@@ -28,7 +28,7 @@ from skerry.model.strategy import Bidder, ChuteNews
 from skerry.net.dock import AVOID_MAX, Directions
 from skerry.robot import spare_charge
 from skerry.robot.crowds import Crowds
-from skerry.robot.dock_session import DockSession
+from skerry.robot.dock_session import SILENT_S, DockSession
 from skerry.robot.store import RobotStore
 
 _PASS_OVER_S = 10.0  # in place of `ASK_NEXT_DOOR_S`, the first time, if the task has other chutes
@@ -65,6 +65,7 @@ class Course:
         self._asks_in_vain = 0  # which of the near places it tries first
         self._untried: list[NodeId] = []  # where it goes on to, if the neighbour is silent
         self._neighbour_is_silent = False
+        self._is_silent = True  # its own chute was, when it left. If not, the fault may be the ledger's
 
     @property
     def needs_charge(self) -> bool:
@@ -166,7 +167,8 @@ class Course:
         self._asked_after_s, self._unanswered_since = session.silent_s, inf
         near, far = places_to_ask(floor, self.chute, self._store.chutes(self.label.task))
         first = self._asks_in_vain % max(len(near), 1)
-        self._untried = [*near[first:], *near[:first], *far]
+        self._untried = [*near[first:], *near[:first], *(far if in_vain_s >= ASK_NEXT_DOOR_S else ())]
+        self._is_silent = session.silent_s >= SILENT_S
         if leaves := self._asks_further(state, now):
             self._left = session
         return leaves
@@ -273,7 +275,7 @@ class Course:
         """Its own chute can't tell it the way."""
         self._head_for(neighbour, state, now)
         self._asks += 1
-        self._avoid = (*self.avoid(self.chute, now), self.chute)[-AVOID_MAX:]
+        self._avoid = (*self.avoid(self.chute, now), *[self.chute] * self._is_silent)[-AVOID_MAX:]
         self._avoids_until = self._turn_back_at + _AVOIDED_S
 
     def _head_for(self, neighbour: NodeId, state: VehicleState, now: float) -> None:

@@ -15,13 +15,14 @@ hands, and a station may fail again and again, so each of these has a limit that
 from math import inf
 
 from skerry.induct.config import InductConfig
-from skerry.induct.outcomes.carrier_search import CarrierSearch
+from skerry.induct.outcomes.carrier_search import CarrierSearch, is_on_its_way
 from skerry.induct.outcomes.carrier_timer import ASK_AHEAD_S, CarrierTimer
 from skerry.induct.outcomes.dead_ends import DeadEnds
 from skerry.induct.outcomes.eject_monitor import EjectMonitor
 from skerry.induct.outcomes.trip_allowances import TripAllowances
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import Row
+from skerry.model.next_door import NEXT_DOOR_STAY_S
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
 
@@ -84,12 +85,18 @@ class CarrierLeases:
             timer.way, timer.reach_s = way, None
             self._renew(timer, self.trips.first_timer(row, now), is_on_time=True)
         if timer and row.rejected:
-            timer.renewed_until = -inf
+            timer.renewed_until = timer.reported_until = -inf
 
     def on_sighting(self, row: Row, station: NodeId, now: float, *, is_on_time: bool) -> bool:
-        """True if that has renewed the lease. `is_on_time`: the carrier waits where it should."""
+        """True if that has renewed the lease. `is_on_time`: the carrier waits where it should.
+
+        One that asks elsewhere again and again, and is only sent back, is getting no nearer to an unloading.
+        """
         timer = self.timers[row.task]
         timer.on_sighting(now)
+        is_sent_back = not is_on_time and station not in self.places(row) and row.told_chute == row.eject
+        if is_sent_back and timer.held_s >= NEXT_DOOR_STAY_S:
+            return False
         return self._renew(timer, self.trips.timer_from(station, row, now), is_on_time=is_on_time)
 
     def on_return(self, row: Row, silent_s: float, now: float) -> None:
@@ -133,14 +140,20 @@ class CarrierLeases:
                 timer.reach_s = self.trips.reach_s(row)
 
     def look_for_the_late(self, search: CarrierSearch, now: float) -> None:
-        config = self._config
+        """A report does not name its parcel. So once one has counted, the robot is watched all the time."""
         for task, timer in self.timers.items():
-            if now < max(timer.overdue_at, timer.void_at - _LOOK_AHEAD_S):
+            is_due = timer.reported_until > -inf or now >= timer.void_at - _LOOK_AHEAD_S
+            if now < timer.overdue_at or not is_due or timer.was_reported_empty:
                 continue
-            row, has_time = self._ledger.rows.get(task), timer.missed_s < config.standstill_max_s
-            if row and has_time and row.carrier in self._context.robots and not (row.void or row.rejected):
-                seen_at = search.last_on_its_way_at(row.carrier, now)
-                timer.renewed_until = max(timer.renewed_until, seen_at + config.give_up_s)
+            row = self._ledger.rows.get(task)
+            if not row or row.void or row.rejected or row.carrier not in self._context.robots:
+                continue
+            if (seen := search.fresh_sighting(row.carrier, now)) is None or seen.made_by < timer.overdue_at:
+                continue
+            if not seen.report.loaded:
+                timer.reported_until, timer.was_reported_empty = -inf, True
+            elif is_on_its_way(seen.report) and timer.missed_s < self._config.standstill_max_s:
+                timer.reported_until = seen.made_by + self._config.give_up_s
 
     def may_be_unheard(self, row: Row, now: float) -> bool:
         """Whether its carrier, which is not at its chute, may be waiting at one that can't say so.

@@ -9,10 +9,15 @@ from math import inf
 from skerry.induct.fleet_sightings import Telemetry
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
-from skerry.model.telemetry import SILENT_AFTER_S, Activity
+from skerry.model.telemetry import SILENT_AFTER_S, Activity, RobotReport, Sighting
 from skerry.net.wire.messages import AskRobotReport, PassedOnReport, Wire
 
 _ASK_EVERY_S = 10.0
+
+
+def is_on_its_way(report: RobotReport) -> bool:
+    is_busy = report.held_up or report.activity in (Activity.DRIVING, Activity.CHARGING)
+    return is_busy and report.fault is None and report.activity is not Activity.FLAT
 
 
 class CarrierSearch:
@@ -23,21 +28,18 @@ class CarrierSearch:
         self._asked: set[NodeId] = set()
         self._ask_again_at = -inf
 
-    def last_on_its_way_at(self, robot: NodeId, now: float) -> float:
-        """If its latest report is fresh, and says so. Call it again for what the other stations have."""
+    def fresh_sighting(self, robot: NodeId, now: float) -> Sighting | None:
+        """Call it again for what the other stations have."""
         self._ask(robot, now)
-        if (
-            sighting := self._telemetry.robots.get(robot)
-        ) is None or now >= sighting.made_by + SILENT_AFTER_S:
-            return -inf
-        report = sighting.report
-        is_busy = report.held_up or report.activity in (Activity.DRIVING, Activity.CHARGING)
-        is_sound = report.fault is None and report.activity is not Activity.FLAT
-        return sighting.made_by if report.loaded and is_busy and is_sound else -inf
+        return self._fresh_here(robot, now)
 
     def on_ask(self, station: NodeId, ask: AskRobotReport, now: float) -> None:
-        if (sighting := self._telemetry.robots.get(ask.robot)) and now < sighting.made_by + SILENT_AFTER_S:
+        if sighting := self._fresh_here(ask.robot, now):
             self._wire.send(station, PassedOnReport(sighting.report.pack(), max(0.0, now - sighting.made_by)))
+
+    def _fresh_here(self, robot: NodeId, now: float) -> Sighting | None:
+        sighting = self._telemetry.robots.get(robot)
+        return sighting if sighting and now < sighting.made_by + SILENT_AFTER_S else None
 
     def _ask(self, robot: NodeId, now: float) -> None:
         if now >= self._ask_again_at:

@@ -40,6 +40,8 @@ class CarrierTimer:
     first_seen_at: float = inf  # on its way to this chute
     held_s: float = 0.0  # from then to its latest sighting
     renewed_until: float = -inf
+    reported_until: float = -inf  # by its carrier's status reports
+    was_reported_empty: bool = False  # so any later report is about another parcel
     reach_s: float | None = None  # its longest trip to ask the way, which is worked out once it is late
 
     def renew(self, fresh: "CarrierTimer", *, is_on_time: bool) -> None:
@@ -50,7 +52,7 @@ class CarrierTimer:
         self.renewed_until = max(self.renewed_until, fresh.void_from)
 
     def on_sighting(self, now: float) -> None:
-        self.first_seen_at = min(self.first_seen_at, now)
+        self.first_seen_at, self.was_reported_empty = min(self.first_seen_at, now), False
         self.waited_s, self.held_s = self.waited_s or 0.0, now - self.first_seen_at
 
     def on_another_chute(self) -> None:
@@ -104,4 +106,9 @@ class CarrierTimer:
 
     @property
     def void_at(self) -> float:
-        return max(self.late_at + self.halted_s + (self.reach_s or 0.0), self.void_from, self.renewed_until)
+        return max(
+            self.late_at + self.halted_s + (self.reach_s or 0.0),
+            self.void_from,
+            self.renewed_until,
+            self.reported_until,
+        )

@@ -7,7 +7,7 @@ silence throughout which the ledger could commit decides an outcome, or a far lo
 A station with no mirrors may hear nobody at all. Its caller says after how long it goes on without a witness.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from math import inf
 
@@ -98,10 +98,15 @@ class EjectMonitor:
         """On a wire that works, even an idle station hears an eject station answer a probe once a round."""
         return now < self._wire_heard_at + ROUND_S + _URGENT_S
 
-    def needs_relay(self, eject: NodeId) -> bool:
-        """Whether to ask it by way of the mirrors too, since only the path from here may be cut."""
+    def relays_for(self, eject: NodeId, mirrors: Sequence[NodeId]) -> Sequence[NodeId]:
+        """Those by way of which to ask it too, since only the path from here may be cut.
+
+        While it has no task that is one at a time, since every station may be asking a dead chute for days.
+        """
         watch = self._watches.get(eject)
-        return watch is not None and not watch.probe_only and (watch.missed or watch.relayed)
+        if not (watch and mirrors and (watch.missed or watch.relayed)):
+            return ()
+        return [mirrors[int(watch.silent_s / _URGENT_S) % len(mirrors)]] if watch.probe_only else mirrors
 
     def heard(self, eject: NodeId, *, relayed: bool) -> bool:
         """True if it had been silent."""

@@ -387,7 +387,7 @@ class OverdueTracker:
 
     def _send(self, eject: NodeId, question: Inquiry | Void) -> None:
         self._wire.send(eject, question)
-        for mirror in self._ledger.peers if self.eject_monitor.needs_relay(eject) else ():
+        for mirror in self.eject_monitor.relays_for(eject, self._ledger.peers):
             self._wire.send(mirror, RelayQuestion(eject, question))
 
     def _has_become_overdue(self, row: Row, now: float) -> bool:

@@ -33,16 +33,39 @@ def battery_distances(floor: Floor, equipment: Equipment) -> Distances | Floor:
     return _by_the_lanes(floor, equipment) if equipment.is_solid and equipment.battery else floor
 
 
+def battery_drive_m(floor: Floor, equipment: Equipment, origin: Cell, goal: Cell) -> float:
+    """For any two cells. It searches the lanes only on a floor on which they make some long detour."""
+    drive_m, tables = floor.drive_m(origin=origin, goal=goal), battery_distances(floor, equipment)
+    if tables is floor or (tables.to_inducts is floor.to_inducts and tables.to_chargers is floor.to_chargers):
+        return drive_m
+    steps = float(_steps_to(floor, equipment, goal)[origin])
+    return max(drive_m, steps * floor.cell_m) if steps < UNREACHABLE else drive_m
+
+
+@lru_cache(maxsize=8)
+def _steps_to(floor: Floor, equipment: Equipment, goal: Cell) -> NDArray[np.float32]:
+    backwards = floor.ground.backwards(_usual_moves(floor, equipment))
+    return _uncovered(_steps_from(floor, backwards, [goal]), equipment).ravel()
+
+
+def _usual_moves(floor: Floor, equipment: Equipment) -> NDArray[np.bool_]:
+    layout = layout_of(floor, equipment)
+    return layout.lanes | (layout.costs < AGAINST_A_LANE)
+
+
+def _uncovered(steps: NDArray[np.float32], equipment: Equipment) -> NDArray[np.float32]:
+    return (steps - np.float32(_COVERED_STEPS)) / np.float32(equipment.traffic_factor)
+
+
 @lru_cache(maxsize=2)
 def _by_the_lanes(floor: Floor, equipment: Equipment) -> Distances:
-    layout = layout_of(floor, equipment)
-    is_usual = layout.lanes | (layout.costs < AGAINST_A_LANE)
+    is_usual = _usual_moves(floor, equipment)
 
     def lengthened(shortest: Field, allowed: NDArray[np.bool_], ends: Sequence[Cell]) -> Field:
         table = shortest.copy()
         for first in range(0, len(ends), _GOALS_AT_ONCE):
             some = slice(first, first + _GOALS_AT_ONCE)
-            steps = (_steps_from(floor, allowed, ends[some]) - _COVERED_STEPS) / equipment.traffic_factor
+            steps = _uncovered(_steps_from(floor, allowed, ends[some]), equipment)
             np.copyto(table[:, some], steps, "unsafe", (table[:, some] < steps) & (steps < UNREACHABLE))
         return shortest if np.array_equal(table, shortest) else table
 
