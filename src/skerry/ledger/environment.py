@@ -1,11 +1,11 @@
 """What all the replicas on one station share."""
 
 from collections.abc import Set
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from skerry.ledger.failure_detector import FailureDetector
 from skerry.ledger.placement import REPLICAS, Placement
-from skerry.ledger.quorum import can_commit, is_outgrown
+from skerry.ledger.quorum import LOST_DISKS_BORNE, can_commit, is_outgrown
 from skerry.ledger.witnesses import PlanWitnesses
 from skerry.model.node_names import NodeId, name_of, number_of
 from skerry.model.ports import NodeContext
@@ -24,6 +24,7 @@ class ReplicaEnvironment:
     plan_witnesses: PlanWitnesses
     retired: set[NodeId]  # only `LocalReplicas` adds to it
     written_off: set[NodeId]  # likewise: those of the retired whose loss an operator has accepted
+    with_history: set[NodeId] = field(default_factory=set)  # likewise: see `Replica.has_history`
 
     @property
     def me(self) -> NodeId:
@@ -56,6 +57,7 @@ class ReplicaEnvironment:
     def has_lost_all_witnesses(self, owner: NodeId) -> bool:
         """Whether every station that could say that this ledger has existed may be written off.
 
+        A mirror that has no ledger of its own either may be on a new disk, and so can't say.
         A plan forgets the hosts of the stations that it removes. Unless it says that some were shared, each
         had its own. On a site that has had zones, or only two hosts, any five may have been the mirrors.
         """
@@ -72,7 +74,14 @@ class ReplicaEnvironment:
         places = (
             self._before_the_write_offs(owner, Placement({**kept, **removed})) for kept in (hosts, as_old)
         )
-        return any(len(replicas) > 1 and set(replicas) - {owner} <= self.written_off for replicas in places)
+        witnesses = self.with_history - self.written_off - {owner}
+        return any(witnesses.isdisjoint(one) and self._may_be_written_off(owner, one) for one in places)
+
+    def _may_be_written_off(self, owner: NodeId, replicas: tuple[NodeId, ...]) -> bool:
+        """More empty disks than the bound allows are taken to be new, if the owner came after the lost."""
+        gone, plan = self.written_off.intersection(replicas), self.context.plan_port
+        is_within_bound = bool(gone) and len(replicas) - len(gone) <= LOST_DISKS_BORNE
+        return is_within_bound or any(owner in plan.inducts_as_old_as(station) for station in gone)
 
     def _before_the_write_offs(self, owner: NodeId, placement: Placement) -> tuple[NodeId, ...]:
         gone = self.retired - self.written_off
