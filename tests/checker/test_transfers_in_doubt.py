@@ -86,6 +86,13 @@ def test_a_vehicle_needs_no_record_of_a_loading_whose_parcel_the_belt_sees(kind:
     assert loading(*crashed(0, 21, 22, "empty"), *fault(kind, 21, 21.001)) == UNCONFIRMED | FETCHABLE
 
 
+def test_a_robot_that_stays_away_excuses_no_robot_only_at_a_belt_that_sees_and_cannot_withdraw() -> None:
+    down = crashed(0, 21, 100)
+    assert loading(*down, reason="no_robot") == set()
+    assert loading(BLIND_BELT, *down, reason="no_robot") == FETCHABLE
+    assert loading(Note(INDUCT, "withdrawing_belt", {}, t=0), *down, reason="no_robot") == FETCHABLE
+
+
 def test_a_loading_that_was_settled_excuses_nothing_unless_a_restart_has_reopened_it() -> None:
     lost = (Settled("a", t=20.5), *crashed(0, 21, 100))
     assert loading(*lost) == UNCONFIRMED | FETCHABLE

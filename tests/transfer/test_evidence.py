@@ -34,6 +34,14 @@ def test_one_that_never_comes_holds_up_no_other_and_ends(monkeypatch):
     assert (site.follow("P", for_s=60), site.places["P"], site.lifts) == (["no_robot"], "diverted", 2)
 
 
+def test_it_ends_in_the_same_way_if_its_station_restarts_and_cannot_withdraw_it(monkeypatch):
+    site = TrackingSite(monkeypatch, equipment=Equipment(berths=2))
+    site.submit_early("P", inf)
+    site.run(2)
+    site.restart(HOME)
+    assert (site.follow("P", for_s=60), site.places["P"]) == (["no_robot"], "diverted")
+
+
 def test_it_can_be_cancelled(monkeypatch):
     site = TrackingSite(monkeypatch)
     site.submit_early("P", inf)

@@ -164,7 +164,7 @@ class InterlockedBelt:
 
     def divert(self, task: str) -> None:
         place, is_fifo = self._line.places.get(task, 0), self._context.equipment.is_fifo
-        if self._end.is_seen_waiting(task):
+        if self.still_has(task) or self._end.is_seen_waiting(task):
             self.call_off(task)
         if task in self._waiting:
             self._note_diversion(task)

@@ -164,10 +164,13 @@ class StationEnd:
         return sight
 
     def is_unmoved(self, task: str) -> bool:
-        """No lift is under way, and a sensor sees the parcel where it was."""
+        """No lift is under way, and the sensors show that none has moved the parcel."""
         if (order := self.orders.get(task)) is None:
             return False
-        return (order.state is OrderState.MOVED or not order.go.begun) and self.is_seen_waiting(task)
+        if order.state is OrderState.MOVED:
+            return self.is_seen_waiting(task)
+        is_unpicked = self.is_seen_waiting(task) or shows_no_pick(self.sight(task), order.state)
+        return is_unpicked and not order.go.begun
 
     def is_abandoned(self, task: str) -> bool:
         """Its vehicle has long given no sign of a lift, and the sensors show that it has made none."""

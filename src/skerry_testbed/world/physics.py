@@ -65,8 +65,8 @@ class Physics:
         self.bodies: Bodies = self.motion
         self.parcels = Parcels()
         self.lifts = Lifts()
-        self.lift_fails: Callable[[NodeId], bool] = lambda robot: False
         self.withdraws: Callable[[NodeId], bool] = lambda induct: False
+        self.lift_fails: Callable[[NodeId], bool] = lambda robot: False
         """Asked as each lift ends."""
         self.full_chutes: set[NodeId] = set()
         self.stops: Counter[NodeId] = Counter()
@@ -323,7 +323,9 @@ class Physics:
             self.lifts.on_made(robot)
 
     def _presents(self, induct: NodeId, task: str) -> bool:
-        return task in self.lifts.awaited and task in self.parcels.belts[induct]
+        """Also one that has left already, so that the checker sees a second pickup that was ordered."""
+        has_come = task in self.parcels.belts[induct] or (induct, task) in self.parcels.passed
+        return has_come and task in self.lifts.awaited
 
     def _sense_chute(self, eject: NodeId, now: float) -> None:
         self.wake(eject, self._chutes.emptied_at.get(eject, math.inf))

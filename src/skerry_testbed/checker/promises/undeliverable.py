@@ -242,14 +242,17 @@ class UndeliverableCauses:
         return any(self._never_told(one) for one in agreed if one.t >= latest)
 
     def left_waiting(self) -> bool:
-        """Its loading was left in doubt, but the belt saw that the parcel had not moved."""
-        return not self._has_a_blind_belt() and self.left_in_doubt()
+        """Its loading was left in doubt, but the belt saw that the parcel had not moved.
+        One that can withdraw it has to give it to another robot."""
+        return self._is_seen_on_the_belt() and not self._has_a("withdrawing_belt") and self.left_in_doubt()
 
     def never_came(self) -> bool:
         """The world kept it off its belt, and its station has waited for it."""
+        return self._is_kept_off() and self._by - self._submit.t >= self._patience_s
+
+    def _is_kept_off(self) -> bool:
         notes = (note for note in self._evidence.history.of(Note) if note.what == "never_comes")
-        is_kept_off = any(note.fields["task"] == self._parcel.task for note in notes)
-        return is_kept_off and self._by - self._submit.t >= self._patience_s
+        return any(note.fields["task"] == self._parcel.task for note in notes)
 
     def _never_told(self, agreed: Agreed) -> bool:
         loading = agreed.at == self._submit.induct
@@ -269,7 +272,7 @@ class UndeliverableCauses:
         sent_by = min((crash.start for crash in crashes), default=agreed.t)
         faults = [f for f in self._outages.during(agreed.robot, sent_by, self._by) if f.kind != "drain"]
         never_picked, no_sensor = loading and lifted == math.inf, any(f.kind == "no_sensor" for f in faults)
-        is_seen_waiting = never_picked and not self._has_a_blind_belt()
+        is_seen_waiting = never_picked and self._is_seen_on_the_belt()
         if never_picked and no_sensor and not is_seen_waiting:
             return True  # it has restarted, and nothing bears out its record that it lifted nothing
         gone = common(asking, [span for span in union(self._gone(agreed.robot)) if span[1] >= self._since])
@@ -292,10 +295,13 @@ class UndeliverableCauses:
             able_from = min(given_up, default=math.inf)
         return bool(faults) and self._told_by(agreed, able_from) >= self._since
 
-    def _has_a_blind_belt(self) -> bool:
-        """Any other sees that a parcel still waits, and tells a vehicle that has forgotten its loading."""
+    def _is_seen_on_the_belt(self) -> bool:
+        """If so, the belt tells a vehicle that has forgotten its loading that the parcel still waits."""
+        return not (self._is_kept_off() or self._has_a("blind_belt"))
+
+    def _has_a(self, kind_of_belt: str) -> bool:
         notes = self._evidence.history.of(Note)
-        return any((note.node, note.what) == (self._submit.induct, "blind_belt") for note in notes)
+        return any((note.node, note.what) == (self._submit.induct, kind_of_belt) for note in notes)
 
     def _stayed_away(self, agreed: Agreed) -> bool:
         """A fault had interrupted the loading, and its robot was drained whenever it could have come back.
