@@ -30,6 +30,8 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [250](250-what-a-cold-step-costs.md) What a cold step costs.
 - [251](251-backlogs-take-turns.md) A tally of floods, backlogs that take turns, and the last robots of a burst.
 - [170](170-spreading-a-radio-key.md) A new radio key: both for a minute, or a clean break.
+- [360](360-crowds-anywhere.md) A crowd is known by what a robot meets.
+- [361](361-catching-up-in-a-crowd.md) A restarted robot in a busy crowd.
 
 **Rebalancing and charging**
 - [64](64-intents.md) Intents that stand until they are due.
@@ -67,6 +69,8 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [280](280-evacuation.md) Evacuating a silent station.
 - [281](281-mirrors-stream.md) Mirrors stream a dead station's outcomes.
 - [282](282-races-and-batches.md) Racing reads, and batches.
+- [436](436-the-causes-of-bug-664.md) The causes of bug 664.
+- [460](460-a-carriers-lease.md) A carrier's lease.
 
 **Sorting to chutes**
 - [184](184-one-chute-holds-permits.md) Changing chutes and late redirects: one chute holds permits at a time.
@@ -78,6 +82,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [221](221-breaking-the-new-work.md) Trying to break write-offs, write-behind disks and chutes.
 - [225](225-rounds-of-permits.md) Rounds of permits.
 - [240](240-carriers-that-are-kept.md) Carriers that charge, crowds at full chutes, and docks that load nothing.
+- [370](370-crowds-at-full-chutes.md) Crowds at full chutes.
 
 **The floor**
 - [125](125-a-directed-floor.md) One-way aisles, and distances that name their direction.
@@ -192,6 +197,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [135](135-one-migration.md) One migration, and the end of the first release's protocols.
 - [136](136-small-sites-are-safe-by-default.md) Small sites are safe by default.
 - [137](137-the-room-in-format-3.md) The room in format 3, and how a field is added.
+- [470](470-taking-over-refused-work.md) Taking over the work that CI refused.
 
 **The code**
 - [94](94-one-vocabulary.md) One vocabulary and two packages, with a table of old and new names.
