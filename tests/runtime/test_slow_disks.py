@@ -11,6 +11,7 @@ import httpx
 import pytest
 
 from skerry.model.node_names import NOBODY, id_of
+from skerry.model.ports import LEASE_S
 from skerry.model.tasks import StatusCode, TaskRequest
 from skerry.runtime.async_station import AsyncStation
 from skerry.runtime.drivers import sqlite_disk
@@ -25,11 +26,14 @@ from tests.runtime.transfer_site import Memory
 
 WITH_A_DISK_THAT_STALLS = """
 import os, sys, time
+from contextlib import suppress
 from skerry.cli import main
 
 stall, sync = sys.argv.pop(1), os.fsync
 
 def slow_sync(*arguments):
+    with suppress(FileNotFoundError), open(stall, "r+") as file:
+        file.write("stalled")
     while os.path.exists(stall):
         time.sleep(0.01)
     return sync(*arguments)
@@ -37,7 +41,7 @@ def slow_sync(*arguments):
 os.fsync = slow_sync
 main()
 """
-"""Runs a node whose syncs don't return while a file exists."""
+"""Runs a node whose syncs don't return while a file exists. It writes into that file as it begins to wait."""
 
 
 @pytest.mark.parametrize("owners", [[HOME], [HOME, FIRST]], ids=["one ledger", "two ledgers"])
@@ -163,5 +167,8 @@ def test_a_robot_renews_its_claim_while_its_sync_does_not_return(tmp_path):
         eventually(lambda: site.submit("a").is_success)
         eventually(lambda: last_claimant(site) == id_of("robot-0"))
         stall.touch()
-        time.sleep(25)  # it reaches the dock, writes its cell, and a lease goes by
-        expect(last_claimant(site) == id_of("robot-0"), "its claim has lapsed")
+        eventually(stall.read_text)  # it has reached the dock, and writes its cell
+        deadline = time.monotonic() + 6 * LEASE_S
+        while time.monotonic() < deadline:
+            expect(last_claimant(site) == id_of("robot-0"), "its claim has lapsed")
+            time.sleep(0.1)

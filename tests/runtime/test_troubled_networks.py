@@ -90,6 +90,14 @@ def outlives_many_resets():
     return logged.getvalue().split()
 
 
+def next_datagrams(link):
+    """Nothing is sent twice, so no wait can make up for a datagram that was dropped."""
+    deadline = time.monotonic() + 30
+    while not (heard := link.drain()) and time.monotonic() < deadline:
+        time.sleep(0.01)
+    return heard
+
+
 def reaches_a_mirror_after_many_dead_hosts():
     make_interface()
     mirror = UdpLink(bind_udp((OWN, 9001)), {})
@@ -98,12 +106,10 @@ def reaches_a_mirror_after_many_dead_hosts():
     for eject in 5 * list(dead):
         wire.send(eject, bytes(100))
     wire.send(Kind.INDUCT + 1, b"row")
-    time.sleep(1)
-    if (heard := mirror.drain()) != [b"row"]:
+    if (heard := next_datagrams(mirror)) != [b"row"]:
         return False
     heard[0].reply(b"stored")
-    time.sleep(0.1)
-    return wire.drain() == [b"stored"]
+    return next_datagrams(wire) == [b"stored"]
 
 
 def test_a_radio_works_again_after_its_interface_is_made_anew():
