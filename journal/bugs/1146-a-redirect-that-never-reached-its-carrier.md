@@ -16,4 +16,5 @@ The three tests of redirects at unplugged and removed chutes in `tests/induct/te
 In a split of the wire, every waiting carrier now drives next door once a minute, if its battery affords that.
 
 ## What was tried and failed
-Nothing failed. Asking next door would not be enough alone, since neighbours may share the dead switch.
+At first a robot that came back from an induct station left for next door at once, without trying its own chute. `test_a_robot_that_cannot_be_cleared_does_not_block_the_queue` showed that.
+Asking next door would not be enough alone, since neighbours may share the dead switch.

@@ -154,6 +154,10 @@ class Course:
             self._unanswered_since = min(self._unanswered_since, now)
         self._is_unanswered, self._neighbour_is_silent = is_unanswered, False
 
+    def on_asking_elsewhere(self) -> None:
+        """An induct station can tell it the way too. Back from there, it first tries its own chute again."""
+        self._unanswered_since, self._is_unanswered = inf, False
+
     def leaves_to_ask(self, session: DockSession, state: VehicleState, now: float) -> bool:
         """Called while it waits at a chute. True if it now sets off to ask the way."""
         floor, has_others = self._context.floor, self._store.has_other_chutes(self.label.task)
