@@ -1,4 +1,4 @@
-"""Whatever a broker sends, the robot connects again and names the right cause."""
+"""Whatever a broker sends, the robot connects again and names the right cause. It leaves in good order."""
 
 import socket
 import time
@@ -9,7 +9,9 @@ from unittest.mock import Mock
 import pytest
 
 from skerry.runtime.config_files import Vda5050
+from skerry.runtime.drivers import deferred_sigterm
 from skerry.runtime.drivers.vda5050.mqtt import MqttChassis
+from skerry.transfer.hardware import Lift, Pose
 from tests.runtime.bench import own_address
 from tests.runtime.transfer_site import Memory
 from tests.vehicles.test_routes import AISLE
@@ -86,3 +88,19 @@ def test_only_a_refusal_of_the_user_is_called_one(broker, caplog, code, fault):
         connection.sendall(connack(code))
         named = broker.until(lambda: [one for one in caplog.records if "doesn't answer" not in one.why])
     assert named[0].fault == fault
+
+
+def test_sigterm_lets_a_pick_finish_and_no_other_begin(broker, monkeypatch):
+    """Bug 1370."""
+    fresh = {"_is_stopping": False, "_deferred_until": 0.0, "_tidy_s": 0.0, "_tidy_until": 0.0}
+    fakes = {"signal": (signal := Mock(SIGTERM=15)), "os": Mock(), "time": Mock(monotonic=lambda: 100.0)}
+    for name, value in (fresh | fakes).items():
+        monkeypatch.setattr(deferred_sigterm, name, value)
+    chassis, pursue = broker.chassis, Mock(side_effect=[Pose(0, False), Pose(0, True)])
+    chassis._context.handling_s = 3.0
+    monkeypatch.setattr(chassis._pilot, "pursue", pursue)
+    for has_ended in (False, True):
+        chassis.pursue(Lift("1", "pick", 0, "induct-0"), 0.0)
+        deferred_sigterm._terminate(0, None)
+        assert signal.raise_signal.called == has_ended
+    assert chassis.pursue(Lift("2", "pick", 0, "induct-0"), 0.0) is None

@@ -37,9 +37,8 @@ class PlanConfirmation:
         self._roll_calls = [RollCall(context.me, _PINGS_AT_ONCE) for _ in (Kind.INDUCT, Kind.EJECT)]
         self._ask_at = -inf
         self._confirmed = False
-        wire.on_disowned = self._doubt_anew
 
-    def _doubt_anew(self) -> None:
+    def on_disowned(self) -> None:
         """The only witness says that a second copy has taken this station's place."""
         self._confirmed, self._heard = False, {self._context.me}
 

@@ -25,15 +25,17 @@ from skerry.model.ports import Disk, NodeContext, Route
 from skerry.model.vehicle_faults import VehicleFault
 from skerry.model.waypoints import node_at
 from skerry.runtime.config_files import Vda5050, address_of, read_secret
+from skerry.runtime.drivers import deferred_sigterm
 from skerry.runtime.drivers.vda5050.diagnosis import Finding
 from skerry.runtime.drivers.vda5050.paho_client import Client
 from skerry.runtime.drivers.vda5050.pilot import Pilot
 from skerry.runtime.drivers.vda5050.writer import Body, Topic
-from skerry.transfer.hardware import Aim, Pose
+from skerry.transfer.hardware import Aim, Lift, Pose
 
 log = logging.getLogger(__name__)
 
 _KEEP_ALIVE_S = 5
+_PICK_SPARE_S = 5.0
 _RENEW_S = 2.0
 _OF_THE_LOGIN = ("Bad user name or password", "Not authorized")
 _BACKLOG = 256  # if a state is lost, that costs time or leaves a lift in doubt
@@ -69,6 +71,8 @@ class MqttChassis:
     ) -> None:
         self._config = config
         self._wake = wake
+        self._context = context
+        self._is_picking = False
         major = config.version.partition(".")[0]
         interface = config.interface or ("uagv" if major == "2" else "vda5050")
         self._prefix = f"{interface}/v{major}/{config.manufacturer}/{config.serial_number}/"
@@ -100,6 +104,7 @@ class MqttChassis:
     def close(self) -> None:
         """Stops the vehicle, since the broker sends no last will after an orderly disconnection."""
         self._publish("instantActions", self._pilot.cancellation())
+        self._put_off_a_stop(is_picking=False)
         self._disconnect()
 
     def on_plan(self, context: NodeContext) -> None:
@@ -112,11 +117,26 @@ class MqttChassis:
 
     def pursue(self, aim: Aim, now: float) -> Pose | None:
         self._pass_on(now)
-        return self._pilot.pursue(aim, now)
+        is_pick = isinstance(aim, Lift) and aim.action == "pick"
+        if is_pick and deferred_sigterm.is_stopping() and not self._is_picking:
+            return None  # it is left to the next start
+        pose = self._pilot.pursue(aim, now)
+        self._put_off_a_stop(is_picking=is_pick and not (pose and pose.done))
+        return pose
 
     def follow(self, route: Route, now: float) -> Pose | None:
         self._pass_on(now)
+        self._put_off_a_stop(is_picking=False)
         return self._pilot.follow(route, now)
+
+    def _put_off_a_stop(self, *, is_picking: bool) -> None:
+        """The last will cancels a pick, and only a load sensor could then tell what came of it."""
+        if is_picking and not self._is_picking:
+            deferred_sigterm.tidy_first(self._context.handling_s + _PICK_SPARE_S)
+        elif self._is_picking and not is_picking:
+            deferred_sigterm.tidy_first(0.0)
+            deferred_sigterm.has_tidied()
+        self._is_picking = is_picking
 
     def _pass_on(self, now: float) -> None:
         while self._heard:
