@@ -16,7 +16,6 @@ from skerry.induct.requests.request_stamps import Stamps
 from skerry.induct.saving.intake import Intake
 from skerry.ledger.generation_proposer import Proposer
 from skerry.ledger.replica import Replica
-from skerry.ledger.replication import Commits
 from skerry.ledger.state_transfer import Snapshot
 from skerry.model.node_names import NOBODY, Kind, kind_of
 from skerry.model.ports import Sight, Transfer
@@ -88,7 +87,7 @@ def a_lease_that_never_ends(patch):
 def answering_from_an_old_disk(patch):
     """Whoever proposes a view takes its own disk for the initial state."""
     patch.setattr(Proposer, "_judged", lambda self, state: Snapshot(state.header, self._own_rows().rows))
-    patch.setattr(Commits, "all_in", lambda self, *_: True)
+    patch.setattr(Replica, "_is_contradicted", lambda self, *_: False)
 
 
 def a_silent_drop_on_a_full_queue(patch):
