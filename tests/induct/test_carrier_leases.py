@@ -205,7 +205,11 @@ def test_a_carrier_tries_its_own_chute_again_before_it_sets_off_for_a_far_one():
 def test_a_carrier_that_is_only_ever_sent_back_to_a_dead_dock_link_is_not_waited_for():
     site = on_its_way(NEAR, robot_config=RobotConfig(eject_patience_s=3600.0))
     site.fate = lambda at: math.inf if {at.node, at.to} == {0, NEAR} else 0.0
-    site.run(420)
+    for at_s in range(0, 420, 10):
+        site.run(10)
+        site.auctioneers[HOME].reports.append(
+            RobotReport(0, 10 * at_s, 1, None, 22, True, Activity.DRIVING).pack()
+        )
     assert (site.outcome("p"), site.rejected) == ("carrier_lost", ["p"])
 
 

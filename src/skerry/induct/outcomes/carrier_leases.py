@@ -96,6 +96,7 @@ class CarrierLeases:
         timer.on_sighting(now)
         is_sent_back = not is_on_time and station not in self.places(row) and row.told_chute == row.eject
         if is_sent_back and timer.held_s >= NEXT_DOOR_STAY_S:
+            timer.ignore_reports()
             return False
         return self._renew(timer, self.trips.timer_from(station, row, now), is_on_time=is_on_time)
 
@@ -143,7 +144,7 @@ class CarrierLeases:
         """A report does not name its parcel. So once one has counted, the robot is watched all the time."""
         for task, timer in self.timers.items():
             is_due = timer.reported_until > -inf or now >= timer.void_at - _LOOK_AHEAD_S
-            if now < timer.overdue_at or not is_due or timer.was_reported_empty:
+            if now < timer.overdue_at or not is_due or timer.ignores_reports:
                 continue
             row = self._ledger.rows.get(task)
             if not row or row.void or row.rejected or row.carrier not in self._context.robots:
@@ -151,7 +152,7 @@ class CarrierLeases:
             if (seen := search.fresh_sighting(row.carrier, now)) is None or seen.made_by < timer.overdue_at:
                 continue
             if not seen.report.loaded:
-                timer.reported_until, timer.was_reported_empty = -inf, True
+                timer.ignore_reports()
             elif is_on_its_way(seen.report) and timer.missed_s < self._config.standstill_max_s:
                 timer.reported_until = seen.made_by + self._config.give_up_s
 

@@ -41,7 +41,7 @@ class CarrierTimer:
     held_s: float = 0.0  # from then to its latest sighting
     renewed_until: float = -inf
     reported_until: float = -inf  # by its carrier's status reports
-    was_reported_empty: bool = False  # so any later report is about another parcel
+    ignores_reports: bool = False  # they are about another parcel, or about drives that lead nowhere
     reach_s: float | None = None  # its longest trip to ask the way, which is worked out once it is late
 
     def renew(self, fresh: "CarrierTimer", *, is_on_time: bool) -> None:
@@ -52,8 +52,11 @@ class CarrierTimer:
         self.renewed_until = max(self.renewed_until, fresh.void_from)
 
     def on_sighting(self, now: float) -> None:
-        self.first_seen_at, self.was_reported_empty = min(self.first_seen_at, now), False
+        self.first_seen_at, self.ignores_reports = min(self.first_seen_at, now), False
         self.waited_s, self.held_s = self.waited_s or 0.0, now - self.first_seen_at
+
+    def ignore_reports(self) -> None:
+        self.reported_until, self.ignores_reports = -inf, True
 
     def on_another_chute(self) -> None:
         self.waited_s, self.first_seen_at, self.held_s = None, inf, 0.0
