@@ -52,6 +52,21 @@ def test_nor_does_it_keep_a_node_from_ending():
         assert node.wait() == 3
 
 
+def test_a_planned_stop_lets_the_collector_catch_up():
+    """Bug 1400."""
+    then = """
+from skerry.runtime import log_writer
+from skerry.runtime.drivers import deferred_sigterm as stop
+log_writer._FLUSH_S = 50.0
+stop.install()
+print(len(logs.logging.root.handlers[0]._lines), flush=True)
+stop.signal.raise_signal(stop.signal.SIGTERM)
+"""
+    with chatter(then) as node:
+        _, backlog = node.stdout.readline(), int(node.stdout.readline())
+        assert len(node.stderr.readlines()) >= backlog > 500
+
+
 def test_damage_to_an_open_file_ends_the_node_and_its_next_start_sets_the_file_aside(tmp_path):
     """Bug 1153."""
     path, keys = tmp_path / "d", [f"{number:05}" for number in range(10_000)]
