@@ -236,14 +236,22 @@ def test_no_station_waits_or_gives_up_without_a_cause(seed):
 
 @pytest.mark.full
 @pytest.mark.parametrize(
-    ("seed", "clause"),
+    ("seeds", "clause"),
     [
-        pytest.param(22_700_418, "unconfirmed", marks=known_issue(664, "a pushed robot tells no station")),
-        pytest.param(500_810_333, "no outcome", marks=known_issue(1168, "a dead robot holds the charger")),
-        pytest.param(861_408, "needless 503", marks=known_issue(1245, "the checker counts a false witness")),
+        pytest.param(
+            [790_086, 22_700_418], "unconfirmed", marks=known_issue(664, "a pushed robot is silent")
+        ),
+        pytest.param([500_810_333], "no outcome", marks=known_issue(1168, "a dead robot holds the charger")),
     ],
 )
-def test_a_seed_that_shows_an_open_bug_passes(seed, clause):
-    failures = run_trial(seed, STRATEGY, site_changes=True, late_copies=True).failures
+def test_the_seeds_of_an_open_bug_pass(seeds, clause):
+    """Histories shift with each change, so any one of them may be the one that shows it."""
+    trials = [run_trial(seed, STRATEGY, site_changes=True, late_copies=True) for seed in seeds]
+    failures = [failure for trial in trials for failure in trial.failures]
     assert {failure.clause for failure in failures} <= {clause}
     expect(not failures, failures)
+
+
+@pytest.mark.full
+def test_no_503_is_needless_with_an_old_disk_after_a_change_of_hosts():
+    assert not run_trial(861_408, STRATEGY, site_changes=True, late_copies=True).failures

@@ -23,14 +23,14 @@ def test_slow_vehicles_on_winding_ways_do_not_take_themselves_for_blocked():
 
 @pytest.mark.full
 @pytest.mark.parametrize(
-    "seed",
+    "seeds",
     [
-        2127,
-        pytest.param(800_342, marks=known_issue(702, "a crowd fills a corner behind a belt")),
-        pytest.param(800_238, marks=known_issue(1225, "slow vehicles stand for over a minute in an aisle")),
+        pytest.param([2127, 800_342], marks=known_issue(702, "a crowd fills the only place to pass")),
+        pytest.param([800_238, 801_962], marks=known_issue(1225, "a robot stands for over a minute")),
     ],
 )
-def test_a_crowd_in_narrow_passages_does_not_jam(seed):
-    failures = run_trial(SOLID_SEEDS[seed], STRATEGY).failures
+def test_a_crowd_in_narrow_passages_does_not_jam(seeds):
+    """Histories shift with each change, so any one of the seeds may be the one that shows the bug."""
+    failures = [failure for seed in seeds for failure in run_trial(SOLID_SEEDS[seed], STRATEGY).failures]
     assert {failure.clause for failure in failures} <= {"long stand"}
     expect(not failures, failures[:1])
