@@ -107,6 +107,13 @@ def test_a_belt_with_two_berths_withdraws_no_loading(monkeypatch):
     assert (site.follow("P", for_s=60), site.lifts) == (["no_robot"], 0)
 
 
+def test_nor_does_one_whose_driver_has_not_said_that_it_can(monkeypatch):
+    site = TrackingSite(monkeypatch, robots=2, late=[1])
+    del site.threads[HOME]._driver.withdraws
+    lose_a_robot_unheard(site, "kill", inf)
+    assert (site.follow("P", for_s=60), site.lifts) == (["no_robot"], 0)
+
+
 @pytest.mark.parametrize("sensors", [(), ("has_passed",), EVERY_SENSOR])
 @pytest.mark.parametrize("how", ["kill", "pause", "halt"])
 def test_a_pick_that_was_given_up_takes_no_parcel_from_the_other_berth(monkeypatch, how, sensors):

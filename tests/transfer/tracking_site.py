@@ -9,12 +9,14 @@ from skerry.model.task_id import barcode_of
 from tests.drivers.test_blind_hardware import BlindSite
 from tests.induct.fakes import HOME
 
-ORDERS = ("is_clear", "open", "close", "divert")
+ORDERS = ("is_clear", "open", "close", "divert", "withdraws")
 EVERY_SENSOR = ("is_waiting", "has_passed")
 
 
 class TrackingBelt:
     """A parcel's place is also "coming", or "diverted"."""
+
+    withdraws = True
 
     def __init__(self, site):
         self.site = site

@@ -188,8 +188,8 @@ class ThreadedHardware(Monitor):
         return watch.is_waiting and (is_fresh or None)
 
     def withdraws(self) -> bool:
-        sees_parcels = hasattr(self._driver, "is_waiting") or hasattr(self._driver, "scan")
-        return sees_parcels and hasattr(self._driver, "close")
+        """Only the driver knows whether its `close` keeps a parcel from every vehicle."""
+        return getattr(self._driver, "withdraws", False) is True and hasattr(self._driver, "close")
 
     def lag_s(self) -> float:
         return super().lag_s() if hasattr(self._driver, "is_waiting") else SLIDE_S

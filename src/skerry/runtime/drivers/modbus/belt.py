@@ -51,6 +51,7 @@ class Settings(controller.Settings, frozen=True, kw_only=True):
 
 
 class ModbusBelt(controller.Controller):
+    withdraws = True
     map_id = 21_202
     former_map_ids = (21_201,)
     status_registers = _PRESENTED + 1
