@@ -17,4 +17,4 @@ It is the question of [1143](1143-a-loading-has-no-way-back.md). A vehicle that 
 That of 1143.
 
 ## What was tried and failed
-Nothing failed.
+At first a robot whose sensor showed that the pick was made asked again at once, and so spun in the berth for as long as its station did not agree. The fuzzer found that, with seed 140002001.

@@ -145,3 +145,18 @@ def test_a_pick_that_was_given_up_takes_no_parcel_from_the_other_berth(monkeypat
     site.submit("Q")
     site.start(1)
     assert (site.follow("Q", for_s=60), site.when) == ([D], None)
+
+
+@pytest.mark.parametrize("station", ["is down", "has given it up"])
+def test_a_robot_whose_sensor_shows_the_pick_needs_no_leave_to_end_it(monkeypatch, station):
+    site = TrackingSite(monkeypatch, (), load_sensor=True, inducts=6)
+
+    def strike(site):
+        if station == "is down":
+            site.kill(HOME, for_s=inf)
+        site.kill(0, for_s=40)
+
+    site.once(HOME, "lifted", strike)
+    site.submit("P")
+    site.run(80)
+    assert site.places["P"] == ("eject-0" if station == "is down" else "reject")

@@ -262,7 +262,8 @@ class ChassisVehicle:
                 self._salvage(pose, knows_every_lift=True)
         elif lift and end.recheck:
             if pose.loaded:  # the pick was made
-                end.recheck, self.due_at = None, now
+                end.resume()
+                self.due_at = now
             elif pose.done and end.recheck.has_failed(now):
                 self._context.recorder.count("pick_abandoned")
                 self._file.note(deck_checks.undone(deck, lift, pose))

@@ -162,7 +162,7 @@ class VehicleEnd:
                 return Confirmed(signal.nonce)
             case Resume() if self.recheck and self.recheck.nonce == signal.nonce:
                 if signal.is_ordered:
-                    self._cleared_at, self.recheck = self._now, None
+                    self.resume()
                 else:
                     self.recheck.is_denied = True
             case Ask() if is_here and signal.robot == self._context.me:
@@ -178,6 +178,9 @@ class VehicleEnd:
         deck = self._file.deck
         if deck.lift and deck.lift.action == "pick" and deck.may_be_withdrawn:
             self.recheck = Recheck(self.random_name(), self._now)
+
+    def resume(self) -> None:
+        self._cleared_at, self.recheck = self._now, None
 
     def ask_to_resume(self) -> float:
         """If that is due. Says when to be called again."""
