@@ -10,7 +10,7 @@ The fixes of bugs 1117 and 1118 refused more than what has to be guessed.
 
 ## Fix
 
-Short offsets are written out before the time is checked, and a quoted barcode is never taken for a rounded number.
+Short offsets are written out before the time is checked, and a quoted barcode with no fraction is not taken for a rounded number.
 
 ## Test
 
@@ -22,4 +22,4 @@ None.
 
 ## What was tried and failed
 
-Nothing.
+At first every quoted barcode passed. The tester of the last fixes showed that a spreadsheet with a decimal comma quotes `4,00638E+12` by itself.

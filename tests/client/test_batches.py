@@ -267,3 +267,8 @@ def test_the_command_takes_what_leaves_nothing_to_guess(site, hub, tmp_path):
     assert {hub.task(one, "induct-0").cutoff for one in ("7E+12", "z")} == {
         datetime(2040, 7, 31, 17, tzinfo=UTC)
     }
+
+
+def test_a_rounded_barcode_is_refused_though_its_decimal_comma_has_it_quoted(site, tmp_path):
+    status, said = run_batch(site, tmp_path, "submit", 'barcode,eject\n"4,00638E+12",eject-0\n')
+    assert status == 2 and "a spreadsheet has rounded it" in said

@@ -6,7 +6,7 @@ Each story runs twice: without its trigger, and with it.
 import pytest
 
 from skerry.model.tasks import StatusCode
-from tests.induct.fake_site import FIRST, HOME, FakeSite
+from tests.induct.fake_site import FIRST, HOME, SECOND, FakeSite
 from tests.known_issues import expect, known_issue
 from tests.ledger.test_changed_sites import retire, site_of
 from tests.ledger.test_old_volume_goes_on import save
@@ -90,4 +90,20 @@ def test_added_stations_that_have_all_lost_their_disks_do_not_deny_a_task():
     assert retire(site, HOME, FIRST, accept_loss=True).code is StatusCode.OK
     site.run(10)
     told = in_a_word(site.ask(FIRST, "read", FIRST, "p"))
+    expect(told in TRUE_OR_REFUSED, told)
+
+
+@pytest.mark.parametrize(
+    "third_disk",
+    ["kept", pytest.param("old", marks=known_issue(1131, "any one of three replicas is taken to be whole"))],
+)
+def test_a_third_replica_that_was_behind_is_not_believed_once_the_other_two_are_lost(third_disk):
+    site = FakeSite(3, robots=0)
+    site.run(5)
+    site.back_up()
+    save_and_cancel(site, "p")
+    for station, disk in ((HOME, "empty"), (FIRST, "empty"), (SECOND, third_disk)):
+        site.crash(station, disk, for_s=1)
+    site.run(30)
+    told = read(site, HOME, "p")
     expect(told in TRUE_OR_REFUSED, told)

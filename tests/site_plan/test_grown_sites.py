@@ -141,6 +141,11 @@ def test_a_ledger_that_went_on_under_an_old_plan_never_outranks_the_true_one():
     assert site.read("P").code is StatusCode.OK, "the true ledger was deleted"
 
 
+def test_nor_does_it_without_the_check_that_would_bring_the_rows_back(monkeypatch):
+    monkeypatch.setattr("skerry.ledger.replica.has_all_upto", lambda *_: True)
+    test_a_ledger_that_went_on_under_an_old_plan_never_outranks_the_true_one()
+
+
 @pytest.mark.parametrize("ejects", [1, 3], ids=["the added stations run", "one eject station of three runs"])
 def test_a_restored_site_hears_of_its_growth_from_any_station_that_runs_before_it_answers(ejects):
     site = GrowingSite(ejects)

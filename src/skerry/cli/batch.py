@@ -146,10 +146,11 @@ def _read_lines(
 def _barcodes_in(cell: WrittenCell, action: Action) -> _Line:
     """A barcode may begin or end with a space. Within quotes it does, and elsewhere that is unlikely."""
     barcode = cell.text if cell.is_quoted else cell.text.strip()
-    if not cell.is_quoted and _ROUNDED.fullmatch(barcode):
+    rounded = _ROUNDED.fullmatch(barcode)
+    if rounded and (rounded[1] or not cell.is_quoted):  # a spreadsheet may quote a fraction by itself
+        way_out = "" if rounded[1] else ", or put a barcode that is meant in double quotes"
         raise BadInput(
-            f"barcode: {barcode!r}: a spreadsheet has rounded it. Format that column as text, "
-            "or put a barcode that is meant in double quotes"
+            f"barcode: {barcode!r}: a spreadsheet has rounded it. Format that column as text{way_out}"
         )
     may_be_another = action != "submit" and barcode != cell.text and is_barcode(cell.text)
     return {"barcode": barcode, _WITH_SPACES: cell.text} if may_be_another else {"barcode": barcode}
