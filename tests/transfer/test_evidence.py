@@ -236,3 +236,24 @@ def test_a_dead_robots_vehicle_takes_no_parcel_from_the_other_berth(monkeypatch)
     site.start(1)
     site.run(120)
     expect(site.outcome("Q") != "delivered" or site.places["Q"] == "eject-0", site.places["Q"])
+
+
+def test_a_parcel_that_comes_late_does_not_starve_behind_absent_urgent_ones(monkeypatch):
+    """Bug 1366."""
+    site = TrackingSite(monkeypatch, give_up_s=270.0)
+    site.submit_early("G", 10)
+    site.run(1)
+    for parcel in "ABCD":
+        site.places[parcel] = "coming"
+        site.submit(parcel, priority=1)
+    assert site.follow("G", for_s=150) == ["delivered"]
+
+
+@known_issue(1367, "a pick that no sensor has seen reads as not made")
+def test_a_parcel_in_its_chute_does_not_read_waiting(monkeypatch):
+    site = TrackingSite(monkeypatch, give_up_s=270.0)
+    site.once(HOME, "Begun", lambda site: setattr(site, "has_lost_track", True))
+    site.submit("P")
+    site.run(60)
+    assert site.places["P"] == "eject-0"
+    expect(site.outcome("P") != "waiting", "it reads waiting")

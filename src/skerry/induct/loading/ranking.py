@@ -15,6 +15,7 @@ from skerry.model.ports import NodeContext
 from skerry.model.strategy import TIE_S
 
 _LEAST_GAP_S = 0.001  # between two arrivals
+_TRIES_WITH_A_LEAD = 3  # a parcel that its belt keeps lacking then takes turns with the others
 
 
 class Ranking:
@@ -44,7 +45,7 @@ class Ranking:
 
     def rank_s(self, row: Row, parcel: Parcel, wall: float) -> float:
         lead_s = row.level * self._config.priority_s + self._urgency_s(row, wall)
-        return self._spread(parcel.arrived_at - lead_s)
+        return self._spread(parcel.arrived_at - (lead_s if parcel.absences < _TRIES_WITH_A_LEAD else 0.0))
 
     def has_become_first(self, parcels: Mapping[str, Parcel]) -> tuple[str, float] | None:
         """The parcel whose cutoff has drawn near enough since it was offered, with its new rank."""
