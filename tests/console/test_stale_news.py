@@ -8,7 +8,7 @@ from playwright.sync_api import expect
 from skerry.client import Client
 from tests.console.browser import chromium_page
 from tests.console.test_page import follow
-from tests.runtime.bench import FOUR_INDUCTS, SKERRY, bench, eventually
+from tests.runtime.bench import FOUR_INDUCTS, NO_STAMP, SKERRY, STAMP_HEADER, bench, eventually
 
 pytestmark = pytest.mark.full
 
@@ -84,9 +84,11 @@ def test_a_parcel_is_found_in_a_ledger_that_can_not_be_listed(site, hub, page):
     for barcode in ("cancelled", "wanted"):
         hub.submit(barcode, "induct-2", "eject-0")
     site.kill("induct-0")
+    headers = {STAMP_HEADER: NO_STAMP}
 
     def is_unlisted():
-        hub.transport.ask("induct-2", "POST", "/v1/tasks/cancelled/cancel")
+        answer = site.ask("POST", "/v1/tasks/cancelled/cancel?attempt=1", "induct-2", headers=headers)
+        headers[STAMP_HEADER] = answer.headers.get(STAMP_HEADER, NO_STAMP)
         return hub.transport.ask("induct-2", "GET", "/v1/tasks?open=true").status == 503
 
     eventually(is_unlisted)

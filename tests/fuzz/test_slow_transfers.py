@@ -39,5 +39,5 @@ def test_seeds_that_have_failed(seed):
 
 @pytest.mark.full
 def test_a_fixed_sample_passes_and_reaches_the_rare_paths():
-    tally = tally_of([FIRST_SEED + number for number in (*range(41), 56, 57, 70, 217)], jobs=4)
+    tally = tally_of([FIRST_SEED + number for number in (*range(41), 56, 57, 66, 70, 119, 217)], jobs=4)
     assert not [path for path in RARE_PATHS if not tally.reached[path]]

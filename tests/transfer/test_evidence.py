@@ -257,3 +257,31 @@ def test_a_parcel_in_its_chute_does_not_read_waiting(monkeypatch):
     site.run(60)
     assert site.places["P"] == "eject-0"
     expect(site.outcome("P") != "waiting", "it reads waiting")
+
+
+@known_issue(1368, "a station remembers an absence only while it runs")
+def test_an_absence_stands_after_a_power_cut_of_belt_and_station(monkeypatch):
+    site = TrackingSite(monkeypatch)
+    site.submit_early("P", inf)
+    site.run(2)
+    for sensor in ("is_waiting", "has_passed"):
+        monkeypatch.setattr(f"tests.transfer.tracking_site.TrackingBelt.{sensor}", lambda *_: None)
+    site.restart(HOME)
+    site.run(120)
+    assert site.places["P"] in ("coming", "diverted")
+    expect(site.outcome("P") != "delivered", "it reads delivered")
+
+
+@pytest.mark.parametrize(
+    "open_s", [1.0, pytest.param(4.0, marks=known_issue(1369, "a gate that is slow to open counts as full"))]
+)
+def test_a_chute_that_is_slow_to_open_never_counts_as_full(monkeypatch, open_s):
+    site = SensingSite(monkeypatch, give_up_s=270.0)
+    gate, open_it = site.threads[EJECT], site.threads[EJECT].open
+    gate.open = lambda *order: (setattr(site, "hangs_until", site.now + open_s), open_it(*order))
+    site.submit("P")
+    site.run(1)
+    for _ in range(200):
+        site.run(0.2)
+        expect(not gate.is_full(), "its parcels would go to their overflow")
+    assert site.outcome("P") == "delivered"
