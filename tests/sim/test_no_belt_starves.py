@@ -3,16 +3,13 @@
 import pytest
 
 from skerry.model.tasks import State, TaskRequest
-from tests.known_issues import expect, known_issue
 from tests.sim.sim_site import EJECT, HOME, SimSite
 from tests.world.floors import fleet_setup_of
 
 FAR = HOME + 1
 
 
-@pytest.mark.parametrize(
-    "chute_x", [10, pytest.param(4, marks=known_issue(1159, "a robot on very short trips never searches"))]
-)
+@pytest.mark.parametrize("chute_x", [10, 4, 2])
 def test_a_busy_belt_does_not_starve_one_that_is_out_of_radio_reach(chute_x):
     letters = {(1, 0): "E", (38, 0): "E", (chute_x, 4): "S"}
     rows = ["".join(letters.get((x, y), ".") for x in range(40)) for y in range(6)]
@@ -26,4 +23,4 @@ def test_a_busy_belt_does_not_starve_one_that_is_out_of_radio_reach(chute_x):
             site.save("far", at=FAR)
         site.run(10)
     state = site.ask(FAR, "read", FAR, "far").status.state
-    expect(state in (State.PICKED_UP, State.DELIVERED), state)
+    assert state in (State.PICKED_UP, State.DELIVERED)
