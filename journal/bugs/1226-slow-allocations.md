@@ -1,0 +1,17 @@
+# 1226. Allocations take over a second, and real runs agree late
+
+This bug is open.
+
+## How it shows
+A reader of the journal collected its cases ([331](../331-season-and-stations-in-real-time.md), [251](../251-backlogs-take-turns.md)). Real runs of season.toml and sorter.toml have broken promises 3 and 4.
+On virtual time, a burst of 300 parcels at 8 s after the start of 600 robots has a median allocation of 1.7 s.
+
+## Cause
+The burst is traced. Each station lists one parcel every 0.5 s, and nearly every parcel is allocated as soon as it is listed: 239 of 243 never changed their claimant.
+So the time is spent in `Admission._paced_until_s`, which makes stations take turns just after a fleet's start. That pacing is the fix of [bug 65](65-a-fleets-start-breaks-promise-4.md), and keeps promise 4.
+It delays no pickup, since a robot in a berth is loaded whether or not the parcel is listed. The emergency stop in the test plays no part in it.
+
+The real runs are not traced.
+
+## Test
+`test_a_frozen_fleet_of_600_allocates_a_burst_within_a_second` is expected to fail for a burst at 8 s.
