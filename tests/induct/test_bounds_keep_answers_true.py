@@ -7,6 +7,7 @@ import pytest
 
 from skerry.model.tasks import BARE, StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, UNIX_S, FakeSite
+from tests.induct.test_late_copies import stamp
 from tests.induct.test_tombstones import P, end, overwrite_tombstones, with_a_pruned_task
 from tests.known_issues import expect, known_issue
 
@@ -15,8 +16,17 @@ NEW = TaskRequest("new", EJECT)
 
 @pytest.mark.parametrize(
     "wrapped",
-    [False, pytest.param(True, marks=known_issue(1123, "a forgotten barcode passes for a new one"))],
+    [False, pytest.param(True, marks=known_issue(1123, "a new stamp passes for a new task"))],
 )
+def test_an_undated_repeat_with_a_new_stamp_is_never_saved_again(monkeypatch, wrapped):
+    site = with_a_pruned_task()
+    if wrapped:
+        overwrite_tombstones(site, monkeypatch)
+    answer = site.ask(HOME, "submit", P, stamp=stamp(site))
+    expect(answer.code is not StatusCode.SAVED, answer.code)
+
+
+@pytest.mark.parametrize("wrapped", [False, True])
 def test_a_bare_repeat_is_never_saved_again(monkeypatch, wrapped):
     site = with_a_pruned_task()
     if wrapped:
@@ -25,9 +35,7 @@ def test_a_bare_repeat_is_never_saved_again(monkeypatch, wrapped):
     expect(answer.code in (StatusCode.GONE, StatusCode.NEEDS_STAMP), answer.code)
 
 
-@pytest.mark.parametrize(
-    "wrapped", [False, pytest.param(True, marks=known_issue(1204, "tombstones are taken to last over a day"))]
-)
+@pytest.mark.parametrize("wrapped", [False, True])
 def test_a_parcel_that_was_scanned_just_now_is_saved(monkeypatch, wrapped):
     site = with_a_pruned_task()
     if wrapped:

@@ -2,19 +2,10 @@
 
 import pytest
 
-from skerry.model.tasks import BARE, StatusCode, TaskRequest
-from tests.induct.fake_site import EJECT, FIRST, HOME, FakeSite
-from tests.induct.test_evacuation import with_parcels
+from skerry.model.tasks import StatusCode
+from tests.induct.fake_site import FIRST, HOME, FakeSite
 from tests.induct.test_tombstones import end
 from tests.known_issues import expect, known_issue
-
-
-@known_issue(1319, "a write that names another attempt settles no bare submission")
-def test_a_write_about_any_attempt_stops_the_late_copy_of_a_bare_submission():
-    site = with_parcels("p")
-    assert site.ask(HOME, "cancel", "p", attempt=1, stamp=BARE).code is StatusCode.OK
-    late = site.ask(HOME, "submit", TaskRequest("p", EJECT, attempt=2), stamp=BARE)
-    expect(late.code is StatusCode.NEEDS_STAMP, late)
 
 
 @known_issue(1321, "a mirror with too few peers withholds final outcomes from plain reads and the stream")

@@ -1,6 +1,6 @@
 """A station has overwritten its tombstones within a day, by which a scanner's clock may be ahead."""
 
-from skerry.induct.roles.gone_tasks import CLOCKS_DIFFER_S
+from skerry.ledger.forgotten_tasks import CLOCKS_DIFFER_S
 from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, UNIX_S
 from tests.induct.test_tombstones import P, overwrite_tombstones, with_a_pruned_task

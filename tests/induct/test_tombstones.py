@@ -5,7 +5,7 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from skerry.induct.roles.gone_tasks import CLOCKS_DIFFER_S
+from skerry.ledger.forgotten_tasks import CLOCKS_DIFFER_S
 from skerry.ledger.tombstones import PAGE_PREFIX, PER_PAGE, Tombstone
 from skerry.model.ledger_rows import OutcomeKind, RowOutcome
 from skerry.model.tasks import BARE, GoneTask, State, StatusCode, TaskRequest
@@ -59,12 +59,17 @@ def overwrite_tombstones(site, monkeypatch):
     ],
 )
 @pytest.mark.parametrize("stamp", [None, BARE, "an old one"])
-def test_every_request_about_a_pruned_task_gets_its_outcome_and_the_next_attempt(request_, stamp):
+def test_every_request_about_a_pruned_task_gets_its_outcome_and_the_next_attempt(
+    monkeypatch, request_, stamp
+):
     site = with_a_pruned_task()
     answer = site.ask(HOME, *request_, stamp=stamp)
     assert (answer.code, answer.gone) == (StatusCode.GONE, CANCELLED)
     assert not site.hardware[HOME].parcels
-    assert site.ask(HOME, "submit", TaskRequest("p", EJECT, attempt=2), stamp=BARE).code is StatusCode.SAVED
+    again = TaskRequest("p", EJECT, attempt=2)
+    assert site.ask(HOME, "submit", again, stamp=BARE).code is StatusCode.NEEDS_STAMP  # it may be a late copy
+    monkeypatch.setattr("skerry.induct.saving.recent_writes.LATE_S", 0.0)
+    assert site.ask(HOME, "submit", again, stamp=BARE).code is StatusCode.SAVED
     assert site.ask(HOME, "read", HOME, "p", attempt=1).gone.next_attempt == 3
 
 

@@ -7,14 +7,15 @@ from typing import Any
 import pytest
 from msgspec import msgpack
 
-from skerry.ledger.quorum import can_commit
+from skerry.ledger.quorum import can_commit, commit_size
 from skerry.ledger.replica import Replica
 from skerry.ledger.replication import Replication
 from skerry.ledger.storage import LedgerStorage
+from skerry.model.ledger_rows import Row
 from skerry.model.node_names import NodeId
 from skerry.model.tasks import TaskRequest
 from skerry.net.authenticated_channel import Channel
-from skerry.net.wire.replication import Replicate
+from skerry.net.wire.replication import Purpose, Replicate
 from tests.induct.fake_site import EJECT, HOME, FakeSite
 from tests.ledger.random_faults import RandomFaults
 
@@ -29,17 +30,23 @@ class Batches(RandomFaults):
         self._written: set[tuple[NodeId, bytes]] = set()
         send, count, flush = Channel.send, Replication._count, LedgerStorage.flush
 
+        def holders_of(row: Row) -> list[NodeId]:
+            value = msgpack.encode(row)
+            return [node for node in self.site.inducts if (node, value) in self._written]
+
         def send_if_written(wire: Any, to: NodeId, message: object) -> None:
             if isinstance(message, Replicate):
                 for row in message.rows:
-                    assert (wire._me, msgpack.encode(row)) in self._written, "sent before it was written"
+                    # A replica that has written a later value may announce one that a quorum has written.
+                    is_committed = len(holders_of(row)) >= commit_size(len(self.site.inducts))
+                    is_announced = message.purpose is Purpose.COMMITTED and is_committed
+                    assert is_announced or wire._me in holders_of(row), "sent before it was written"
             send(wire, to, message)
 
         def count_if_written(replication: Replication, task: str, now: float) -> None:
             count(replication, task, now)
             if task not in replication._pending and (row := replication._storage.rows.get(task)):
-                holders = [node for node in self.site.inducts if (node, msgpack.encode(row)) in self._written]
-                assert can_commit(replication.generation, holders), "committed before it was written"
+                assert can_commit(replication.generation, holders_of(row)), "committed before it was written"
 
         def flush_and_note(storage: LedgerStorage, *others: LedgerStorage) -> bool:
             disk: Any = storage._disk

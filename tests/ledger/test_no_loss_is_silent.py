@@ -77,7 +77,6 @@ def test_the_intact_disk_tells_of_a_lost_change_of_an_open_task():
     expect(site.status("p").task_request.priority == 7 or site.get(HOME, "health").phase == "lost", "silence")
 
 
-@known_issue(1349, "three added stations with empty disks are taken to be new")
 def test_added_stations_that_have_all_lost_their_disks_do_not_deny_a_task():
     site = site_of(1, room_for=4)
     grow(site, 3)

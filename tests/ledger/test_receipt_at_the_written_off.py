@@ -1,7 +1,7 @@
 """Written-off stations acknowledge a receipt for a task of the new volume, which they take to be pruned."""
 
 from tests.induct.fake_site import EJECT, HOME
-from tests.known_issues import expect, known_issue
+from tests.known_issues import expect
 from tests.ledger.write_offs import ROBOT, WriteOff
 
 
@@ -64,7 +64,6 @@ def test_a_delivery_that_the_written_off_bring_back_corrects_a_task_that_has_bee
     story.check()
 
 
-@known_issue(1128, "a tombstone has no trace of trips, so only a delivery may correct it")
 def test_so_does_a_cancellation() -> None:
     story = WriteOff(retention_s=15.0)
     site = story.site
@@ -78,3 +77,37 @@ def test_so_does_a_cancellation() -> None:
     assert story.read("p") == "unconfirmed"
     story.heal()
     expect(story.read("p") == "cancelled", story.read("p"))
+
+
+def test_so_does_a_cancellation_if_the_survivors_have_pruned_the_task() -> None:
+    story = WriteOff(owner_is_far=False, retention_s=15.0)
+    site = story.site
+    assert story.save("p") == "waiting"
+    site.run(10)
+    story.cut()
+    site.run(3)
+    assert site.ask(story.far[0], "evacuate", HOME).cancelled
+    story.write_off()
+    story.accept_loss()
+    site.run(120)
+    assert site.ask(HOME, "read", HOME, "p").gone and story.read("p") == "unconfirmed"
+    story.heal(8)
+    assert story.read("p") == story.follow_stream()["p"] == "cancelled"
+    story.check()
+
+
+def test_so_does_a_delivery_that_the_written_off_have_pruned() -> None:
+    story = WriteOff(retention_s=15.0)
+    site = story.site
+    assert story.save("p") == "waiting"
+    site.run(10)
+    story.cut()
+    site.parted |= {frozenset((EJECT, station)) for station in story.near}
+    site.start(ROBOT)
+    story.write_off()
+    story.accept_loss()
+    site.run(150)
+    assert site.ask(HOME, "read", HOME, "p").gone and story.read("p") == "unconfirmed"
+    story.heal()
+    assert story.read("p") == story.follow_stream()["p"] == "delivered"
+    story.check()

@@ -109,7 +109,9 @@ def test_the_header_keeps_its_key_on_the_disk() -> None:
 def test_the_largest_batch_of_rows_fits_one_message_in_a_later_volume() -> None:
     number, members = 300 << 32, range(Kind.INDUCT, Kind.INDUCT + 2 * REPLICAS)
     ballot, version = Ballot(300 * BALLOTS_A_VOLUME, 2**63), DiskVersion(300 * BALLOTS_A_VOLUME, 2**31)
-    header = LedgerHeader(300, number, 300, 300, 300, 2**63, 300, 300, 200, 200, 300)
+    header = LedgerHeader(
+        300, number, 300, 300, 300, 2**63, 300, 300, 200, 200, 300, 300, 86_400, 2**31, 2**31
+    )
     seen = dict.fromkeys(members, version)
     message = Replicate(members[0], ballot, Purpose.COMMITTED, version, header, (), 0, (), seen, number)
     assert len(msgpack.encode(message)) + state_transfer._ROW_BYTES_A_MESSAGE <= BODY_BYTES

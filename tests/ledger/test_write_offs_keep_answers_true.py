@@ -24,9 +24,7 @@ def test_a_repeat_is_not_saved_again_with_the_written_off(new_disk):
     expect(answer.code is not StatusCode.SAVED, answer)
 
 
-@pytest.mark.parametrize(
-    "healed", [True, pytest.param(False, marks=known_issue(1125, "the written-off answer from behind a cut"))]
-)
+@pytest.mark.parametrize("healed", [True, False])
 def test_the_written_off_do_not_deny_a_task_that_was_saved_without_them(healed):
     story = WriteOff(owner_is_far=False)
     story.cut()

@@ -18,6 +18,7 @@ from skerry.model.ledger_rows import (
     RowOutcome,
     ServiceMode,
     ServiceState,
+    page_row,
 )
 from skerry.model.node_names import NOBODY, Kind
 from skerry.model.permits import INCARNATIONS_MAX, PermitOwner, PermitOwners, join_permits
@@ -131,6 +132,8 @@ def test_the_largest_messages_fit() -> None:
     )
     undelivered = replace(row, votes=(), proposed=replace(route, requires=()))
     assert len(msgpack.encode(undelivered)) < len(msgpack.encode(row)) <= _ROW_BYTES_A_MESSAGE
+    trip_note = page_row(f"trips/{'0' * 16}", big, msgpack.encode(replace(row, votes=())))
+    assert len(msgpack.encode(trip_note)) <= _ROW_BYTES_A_MESSAGE
     header = LedgerHeader(count, big, count, count, count, big, count)
     ballot = Ballot(count, big)
     version = DiskVersion(count, big)

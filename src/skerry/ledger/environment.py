@@ -78,10 +78,11 @@ class ReplicaEnvironment:
         return any(witnesses.isdisjoint(one) and self._may_be_written_off(owner, one) for one in places)
 
     def _may_be_written_off(self, owner: NodeId, replicas: tuple[NodeId, ...]) -> bool:
-        """More empty disks than the bound allows are taken to be new, if the owner came after the lost."""
+        """More empty disks than the bound allows are taken to be new, if the owner came after the lost, to a
+        site that has kept its history."""
         gone, plan = self.written_off.intersection(replicas), self.context.plan_port
-        is_within_bound = bool(gone) and len(replicas) - len(gone) <= LOST_DISKS_BORNE
-        return is_within_bound or any(owner in plan.inducts_as_old_as(station) for station in gone)
+        may_be_new = len(replicas) - len(gone) > LOST_DISKS_BORNE and self.with_history - self.written_off
+        return any(not may_be_new or owner in plan.inducts_as_old_as(station) for station in gone)
 
     def _before_the_write_offs(self, owner: NodeId, placement: Placement) -> tuple[NodeId, ...]:
         gone = self.retired - self.written_off

@@ -60,12 +60,15 @@ class Located(NamedTuple):
 class Tombstones:
     """Finds the tombstones on one replica's pages."""
 
-    def __init__(self) -> None:
+    def __init__(self, rows: Iterable[Row] = ()) -> None:
         self._pages: dict[int, bytes] = {}  # by their places in the ring
         # For each place on a page. An empty place has attempt 0.
         self._starts = np.zeros(0, np.uint32)
         self._attempts = np.zeros(0, np.uint32)
         self._numbers = np.zeros(0, np.uint32)  # for each page
+        for row in rows:
+            if row.is_page and row.task.startswith(PAGE_PREFIX):
+                self.put(row.task, row.salt)
 
     def __len__(self) -> int:
         return int(np.count_nonzero(self._attempts))

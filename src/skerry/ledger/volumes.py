@@ -23,7 +23,7 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from skerry.ledger.state_transfer import Snapshot
-from skerry.ledger.tombstones import PAGE_PREFIX, Tombstone, Tombstones
+from skerry.ledger.tombstones import Tombstone, Tombstones
 from skerry.model.ledger_rows import OutcomeKind, Row, RowOutcome, page_row
 from skerry.model.node_names import NodeId
 from skerry.net.wire.replication import Generation
@@ -59,10 +59,8 @@ def as_sealed(row: Row, committed_upto: int, wall: float) -> Row | None:
 
 def sealed(state: Snapshot, committed_upto: int, wall: float) -> Snapshot:
     rows: dict[str, Row] = {}
-    tombstones, unknown = Tombstones(), []
+    tombstones, unknown = Tombstones(state.rows.values()), []
     for task, row in state.rows.items():
-        if row.is_page and task.startswith(PAGE_PREFIX):
-            tombstones.put(task, row.salt)
         if kept := as_sealed(row, committed_upto, wall):
             rows[task] = kept
         elif tombstone := Tombstone.of(row):

@@ -4,8 +4,8 @@ An `AnswerWitness` expects every answer to follow all earlier ones, which two si
 task may read `unconfirmed` on one side while the other knows better. But it has at most one other outcome,
 which the world bears out, and at most one pickup, and nobody denies it once it has been shown.
 
-Nobody can know two things (docs/known-issues.md). The written-off may deny a task that was saved since the
-cut. And a station that joins them with another disk has forgotten its tasks, and may save a repeat again.
+One bug is excused (1125 in docs/known-issues.md). A station that joins the written-off with another disk has
+forgotten its tasks, so it may deny one, or save a repeat again.
 """
 
 from collections import Counter, defaultdict
@@ -129,14 +129,14 @@ class WriteOffWitness:
             self._send(self._tasks[name].submission)
 
     def _read(self, name: TaskId, to: NodeId, answers: list[TaskResponse]) -> None:
-        sent_s = self._simulation.timeline.now
+        sent_s, may_write = self._simulation.timeline.now, bool(to % 2)
 
         def on_answer(answer: TaskResponse | None) -> None:
             self._hear(name, to, sent_s, answer)
             answers.extend(filter(None, [answer]))
 
         def request(station: InductNode, now: float, reply: Reply) -> None:
-            station.requests.read(name.induct, name.barcode, now, reply, name.attempt)
+            station.requests.read(name.induct, name.barcode, now, reply, name.attempt, may_write=may_write)
 
         ask(self._simulation, to, request, on_answer)
 
@@ -184,17 +184,13 @@ class WriteOffWitness:
         elif answer.code in (StatusCode.NOT_FOUND, StatusCode.FULL):
             task.was_refused |= answer.code is StatusCode.FULL
             was_shown = task.shown_at_s is not None and task.shown_at_s < sent_s
-            if was_shown and not self._cannot_know(name, by, sent_s):
+            if was_shown and not self._cannot_know(name, sent_s):
                 story = f"{name.name}: {name_of(by)} said {answer.code:d} at {now:.1f} s: {dict(task.words)}"
                 self.complaints.append(("denied once shown", story))
 
-    def _cannot_know(self, name: TaskId, by: NodeId, sent_s: float) -> bool:
-        operator = self._operator
-        if sent_s >= self._parted_until_s + _SETTLES_S:
-            return False
-        if name.induct == operator.deserter:
-            return self._tasks[name].is_newer
-        return self._tasks[name].is_newer and by in (*operator.far, operator.deserter)
+    def _cannot_know(self, name: TaskId, sent_s: float) -> bool:
+        is_parted = sent_s < self._parted_until_s + _SETTLES_S
+        return is_parted and name.induct == self._operator.deserter and self._tasks[name].is_newer
 
     def _contradictions(self, name: TaskId, task: _Task, pickups: int, is_delivered: bool) -> Iterator[str]:
         uids = task.words.keys() - {""}

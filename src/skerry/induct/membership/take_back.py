@@ -10,9 +10,10 @@ kinds of evidence:
 
 Either only fills in what the ledger doesn't know: a task that it lacks, or the outcome of one that has none
 but `unconfirmed`. Nothing comes back open. An outcome gets a new cursor, so the stream tells of it.
+Either side may have pruned the task by then. The copy has its tombstone, and the ledger its note.
 """
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from functools import reduce
 from itertools import count
 from math import inf
@@ -21,10 +22,12 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from skerry.induct.roles.ledger_roles import HeldLedger, Primary
+from skerry.ledger import trip_notes
 from skerry.ledger.quorum import can_recover, lost_disks
 from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
 from skerry.ledger.state_transfer import Snapshot, Transfer
+from skerry.ledger.tombstones import Tombstones
 from skerry.ledger.volumes import ALL_COMMITTED, as_sealed
 from skerry.model.ledger_rows import EPOCH_SHIFT, LedgerHeader, OutcomeKind, Row, RowOutcome
 from skerry.model.node_names import NOBODY, NodeId
@@ -152,7 +155,7 @@ class _ClosedVolume:
             if transfer.result:
                 del self._fetching[key]
                 self._fetched[key] = transfer.result
-                self._fill(transfer.result.rows.values(), status.committed_upto)
+                self._fill(transfer.result.rows, status.committed_upto)
                 self._check_for_a_later_epoch(status)
                 continue
             if now >= transfer.due:
@@ -192,13 +195,12 @@ class _ClosedVolume:
         copies = [self._fetch(node, status) for node, status in quorum.items() if status.installed == latest]
         if all(copies):
             self._context.recorder.count("closed_volume_recovered")
-            self._fill(reduce(Snapshot.join, filter(None, copies)).rows.values(), ALL_COMMITTED)
+            self._fill(reduce(Snapshot.join, filter(None, copies)).rows, ALL_COMMITTED)
             self._awaits_quorum = False
 
-    def _fill(self, rows: Iterable[Row], committed_upto: int) -> None:
-        wall = self._context.wall()
-        for held in sorted(rows, key=lambda row: row.position):
-            row = as_sealed(held, committed_upto, wall)
+    def _fill(self, copy: Mapping[str, Row], committed_upto: int) -> None:
+        wall, held = self._context.wall(), sorted(copy.values(), key=lambda row: row.position)
+        for row in (*self._pruned_from(copy), *(as_sealed(one, committed_upto, wall) for one in held)):
             if row is None or row.end.kind is OutcomeKind.SUPERSEDED:
                 continue
             if row.end.kind is OutcomeKind.INDUCT_RETIRED and not self._ledger.owner_is_retired:
@@ -207,6 +209,32 @@ class _ClosedVolume:
             if self._correct(known, row) if known else self._add(row):
                 self._context.recorder.count("task_taken_back")
                 self._written.add(row.task)
+
+    def _pruned_from(self, copy: Mapping[str, Row]) -> Iterator[Row]:
+        """This ledger's `unconfirmed` tasks, with the outcomes that the copy's tombstones give them.
+
+        Only a committed outcome is pruned. If the copy's volume was the one to be sealed, it knew of every
+        trip of theirs. Otherwise it is taken to have known of none.
+        """
+        ledger, tombstones = self._ledger, Tombstones(copy.values())
+        tasks = {row.task: row for row in (*trip_notes.all_noted(ledger), *ledger.rows.values())}
+        for task, row in sorted(tasks.items()):
+            is_older = row.serial >> EPOCH_SHIFT <= self._closed_in
+            if row.end.kind is not OutcomeKind.UNCONFIRMED or task in copy or not is_older:
+                continue
+            if (parts := parse_task(task)) and (found := tombstones.find(parts.barcode, parts.attempt)):
+                _, _, kind, chute = found.tombstone
+                if kind is OutcomeKind.DELIVERED:
+                    row = replace(row, picked=True)
+                elif not ledger.header.has_sealed(self._number):
+                    row = replace(row, carrier=NOBODY, permits=())
+                yield row.with_end(RowOutcome(kind), chute)
+
+    @property
+    def _closed_in(self) -> int:
+        """The ledger's epoch when the volume was closed."""
+        header = self._ledger.header
+        return header.volume_epoch if self._number else header.first_volume_epoch
 
     def _correct(self, known: Row, row: Row) -> bool:
         if not corrects(row, known):
@@ -225,11 +253,9 @@ class _ClosedVolume:
         if parts is None or ledger.index.find(parts.barcode, parts.attempt):
             return False
         if found := ledger.index.tombstones.find(parts.barcode, parts.attempt):
-            # Any other outcome may ignore a trip, of which a tombstone has no trace.
-            is_corrected = (found.tombstone.kind, row.end.kind) == (
-                OutcomeKind.UNCONFIRMED,
-                OutcomeKind.DELIVERED,
-            )
+            known = trip_notes.noted(row.task, ledger)
+            is_true = corrects(row, known) if known else row.end.kind is OutcomeKind.DELIVERED
+            is_corrected = found.tombstone.kind is OutcomeKind.UNCONFIRMED and is_true
             if found.tombstone.kind is not OutcomeKind.OPEN and not is_corrected:
                 return False
         elif self._was_pruned_without_a_trace(row):
@@ -251,9 +277,7 @@ class _ClosedVolume:
 
     def _check_for_a_later_epoch(self, status: ReplicaStatus) -> None:
         """An owner that has lost its disk knows of no write-off, and may have gone on in the old volume."""
-        header = self._ledger.header
-        closed_in = header.volume_epoch if self._number else header.first_volume_epoch
-        has_gone_on = status.committed_upto >> EPOCH_SHIFT > closed_in
+        has_gone_on = status.committed_upto >> EPOCH_SHIFT > self._closed_in
         if has_gone_on and status.generation and self._ledger.owner in status.generation.members:
             self._mark_gap()
 

@@ -2,12 +2,17 @@
 
 Only a ledger's owner can stop such a copy. So a mirror tells it, and holds the answer back until the owner
 agrees. The owner agrees once the refusal is committed, and not while it has a row, even an uncommitted one.
+
+A 404 that has no copy to stop needs no commit, and yet needs the owner's word: a silent owner may have
+written its mirrors off, and saved the task without them. It does not answer the written-off.
 """
 
 from collections.abc import Callable, Iterator
 from functools import partial
 from itertools import count
 from math import inf
+
+from msgspec.structs import replace
 
 from skerry.induct.pending_requests import PendingRequests, Steps
 from skerry.induct.requests.request_stamps import Stamps
@@ -41,15 +46,14 @@ class Denials:
         return partial(self.once_committed, client=self.client_name())
 
     def once_committed(
-        self, refusal: TaskResponse, barcode: str | None, subject: str = "", client: str = ""
+        self, refusal: TaskResponse, barcode: str, subject: str = "", client: str = ""
     ) -> TaskResponse | None:
         """Of the station's own ledger. Call it until it gives the answer that may be told.
 
         It stops the stamped copies that are about `barcode`, and the bare ones about `subject`, or else that.
         """
-        if barcode:
-            self._stamps.mark(barcode)
-            subject = subject or barcode
+        self._stamps.mark(barcode)
+        subject = subject or barcode
         if (refusals := self._own.refusals) is None:
             return None
         if not refusals.has_room(subject, client):
@@ -59,7 +63,7 @@ class Denials:
     def may_include(self, subject: str) -> bool:
         return self._own.refusals is None or self._own.refusals.may_include(subject)
 
-    def tell_owner(self, task: TaskId) -> Iterator[bool]:
+    def tell_owner(self, task: TaskId, *, binds: bool) -> Iterator[bool]:
         """Yields whether the owner has agreed."""
         nonce, ask_at = self._wire.incarnation ^ next(self._numbers), -inf
         self._awaited.add(key := (task.induct, nonce))
@@ -67,7 +71,7 @@ class Denials:
             while True:
                 if key in self._awaited and self._wire.now >= ask_at:
                     ask_at = self._wire.now + _ASK_AGAIN_S
-                    self._wire.send(task.induct, SaidUnknown(False, nonce, task.barcode, task.attempt))
+                    self._wire.send(task.induct, SaidUnknown(False, nonce, task.barcode, task.attempt, binds))
                 yield key not in self._awaited
         finally:
             self._awaited.discard(key)
@@ -75,6 +79,9 @@ class Denials:
     def on_message(self, sender: NodeId, message: SaidUnknown) -> None:
         if message.is_reply:
             self._awaited.discard((sender, message.nonce))
+        elif not message.binds:
+            if self._own.intake is not None:
+                self._wire.send(sender, replace(message, is_reply=True))
         elif is_barcode(message.barcode):
             self._pending.start(self._agree(sender, message), self._wire.now + _ASK_AGAIN_S)
 
@@ -82,4 +89,4 @@ class Denials:
         while not (answer := self.once_committed(_NOT_FOUND, said.barcode, client=name_of(mirror))):
             yield
         if answer is _NOT_FOUND and self._own.ledger.index.look_up(said.barcode, said.attempt) is None:
-            self._wire.send(mirror, SaidUnknown(True, said.nonce, said.barcode, said.attempt))
+            self._wire.send(mirror, replace(said, is_reply=True))

@@ -52,7 +52,7 @@ def stale(stamp: str | None) -> TaskResponse:
 
 def is_final(answer: TaskResponse) -> bool:
     """Its request need not be repeated."""
-    return answer.code not in (StatusCode.STALE, StatusCode.UNAVAILABLE)
+    return answer.code not in (StatusCode.STALE, StatusCode.NEEDS_STAMP, StatusCode.UNAVAILABLE)
 
 
 class Stamps:

@@ -42,18 +42,19 @@ class TaskReads(Answering):
             return
         evidence = Evidence(held, wanted, with_earlier=uid is None)
         once_committed = self.denials.for_this_client()
-        owner_agrees = self.denials.tell_owner(wanted)
+        binds = may_write and not uid
+        owner_agrees = self.denials.tell_owner(wanted, binds=binds)
         away_at = now + _OWNER_HAS * self._config.answer_s * waits
 
         def poll(now: float) -> TaskResponse | None:
             answer = read(held, wanted)
             # If every read were marked, a client that polls a task could keep others from changing it.
             if answer and answer.code is StatusCode.NOT_FOUND and evidence.supports(answer, now):
-                if uid or not may_write:
+                if not binds:
                     self.stamps.mark(barcode)
-                elif held is self._own:
-                    return once_committed(answer, barcode)
-                elif induct not in self._registry.retired and not next(owner_agrees) and stamp is not None:
+                if held is self._own:
+                    return once_committed(answer, barcode) if binds else answer
+                if induct not in self._registry.retired and not next(owner_agrees):
                     return _OWNER_IS_AWAY if now >= away_at else None
             return answer
 

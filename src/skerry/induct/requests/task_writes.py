@@ -7,6 +7,7 @@ about a task of that retired station (see `inherited_writes`).
 
 from collections.abc import Callable
 from functools import partial
+from math import inf
 
 from msgspec.structs import replace
 
@@ -21,13 +22,26 @@ from skerry.induct.saving.amendments import Amendment, NewPriority, NewRoute
 from skerry.induct.saving.intake import STALE
 from skerry.induct.saving.late_redirect import LateRedirect
 from skerry.induct.saving.validation import PRIORITIES, fault_in, fault_in_route
+from skerry.ledger.forgotten_tasks import commit_lead, forgotten_until
 from skerry.model.node_names import NodeId
 from skerry.model.requests import Reply
 from skerry.model.task_id import NEWEST, TaskId, parse_task
-from skerry.model.tasks import BARE, MAY_BE_FORGOTTEN, Redirect, StatusCode, TaskRequest, TaskResponse
+from skerry.model.tasks import (
+    BARE,
+    MAY_BE_FORGOTTEN,
+    STAMP_HEADER,
+    Redirect,
+    StatusCode,
+    TaskRequest,
+    TaskResponse,
+)
 
 _MAY_BE_FORGOTTEN = TaskResponse(StatusCode.UNAVAILABLE, detail=MAY_BE_FORGOTTEN)
-_NO_NEWER = "{}\nnewer attempts"  # as the subject of a refusal
+_UNDATED = TaskResponse(
+    StatusCode.NEEDS_STAMP,
+    detail="this station has forgotten old tasks, and this may repeat one, so nothing changed: add "
+    f"scanned_at. Or, if the task is new, repeat it with this answer's {STAMP_HEADER}",
+)
 _BEING_LOADED = "the parcel is being loaded, but that may yet be called off; try again"
 
 
@@ -62,8 +76,11 @@ class TaskWrites(InheritedWrites):
         refusal: TaskResponse | None = None  # it stands while it is being committed, though room may come
 
         def needs_stamp() -> bool:
-            subjects = barcode, to_this_eject, task.name, _NO_NEWER.format(barcode)
-            return stamp == BARE and any(map(self.denials.may_include, subjects))
+            if stamp != BARE:
+                return False
+            is_recent = self._intake.recent_writes.may_include(barcode, self._wire.now)
+            was_refused = any(map(self.denials.may_include, (barcode, to_this_eject, task.name)))
+            return was_refused or (is_recent and ledger.index.newest_attempt(barcode) > 0)
 
         def admit() -> bool:
             evidence.saved = (
@@ -73,10 +90,16 @@ class TaskWrites(InheritedWrites):
 
         def decide(now: float) -> TaskResponse | None:
             if not ledger.index.find(barcode, task_request.attempt):
-                if too_late := refusal_to_save(ledger, task_request, scanned_at, self._context.wall()):
+                wall = self._context.wall()
+                if too_late := refusal_to_save(ledger, task_request, scanned_at, wall):
                     return too_late
                 if position is not None and position < ledger.header.horizon:
                     return _MAY_BE_FORGOTTEN
+                is_undated = position is None and scanned_at is None
+                if stamp == BARE and is_undated and forgotten_until(ledger, wall) > -inf:
+                    return _UNDATED
+                if scanned_at is not None and not commit_lead(ledger, scanned_at - wall):
+                    return None
             return self._intake.submit(task_request, now, self._readiness.obstacle(), admit)
 
         def poll(now: float) -> TaskResponse | None:
@@ -102,7 +125,7 @@ class TaskWrites(InheritedWrites):
 
         def tell(answer: TaskResponse) -> None:
             if self._own.intake:
-                self._own.intake.on_answered(task_request, answer)
+                self._own.intake.on_answered(task_request, answer, self._wire.now)
             reply(answer)
 
         if fault := fault_in(task_request):
@@ -252,13 +275,9 @@ class TaskWrites(InheritedWrites):
 
         def while_committed() -> Answers:
             nonlocal task
+            self._intake.recent_writes.add(barcode, self._wire.now)
             while (task := row_of(self._own, wanted)) is None:
                 yield deny(wanted)
-            # To answer about the newest attempt is to say that no higher one is saved.
-            while wanted.attempt == NEWEST and stamp is not None:
-                if (noted := once_committed(NO_SUCH_ID, None, _NO_NEWER.format(barcode))) is NO_SUCH_ID:
-                    break
-                yield noted
             answers = act(task)
             while task in ledger.rows:
                 yield next(answers) if task in ledger.committed else None

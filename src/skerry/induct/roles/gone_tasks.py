@@ -1,5 +1,6 @@
 """The 410 answers: about a task that has only a tombstone left, or of which even that may be gone."""
 
+from skerry.ledger.forgotten_tasks import forgotten_until, latest_forgotten_scan
 from skerry.ledger.replica import Replica
 from skerry.ledger.tombstones import Located, Tombstone
 from skerry.model.ledger_rows import OutcomeKind
@@ -13,17 +14,14 @@ from skerry.model.tasks import (
     TaskResponse,
 )
 
-CLOCKS_DIFFER_S = 86_400.0
-"""A scanner's clock may be ahead of its station's by this much."""
-
 _LOST = "this task may have been saved, and was lost with stations that were written off"
 _TOO_OLD = (
     "scanned_at is older than the tasks that this station remembers, so this may repeat one that has ended. "
     "If the parcel still waits, scan it again"
 )
 _TOO_BUSY = (
-    "this station has ended so many tasks that it remembers less than a day of them, and a scanner's clock "
-    "may be a day ahead. It can't tell whether this is a repeat. If it is none, leave scanned_at out"
+    "this station has forgotten a task whose scanner's clock may have been ahead, and have shown this very "
+    "time. It can't tell whether this is a repeat. If it is none, leave scanned_at out"
 )
 
 
@@ -58,9 +56,9 @@ def refusal_to_save(
         if isinstance(ledger.index.look_up(barcode), Located):  # or else a row says so
             detail = f"this id has been saved as attempt {newest.tombstone.attempt}"
             return TaskResponse(StatusCode.CONFLICT, detail=detail)
-    if scanned_at is None or scanned_at - CLOCKS_DIFFER_S > (dropped_until := tombstones.dropped_until(wall)):
+    if scanned_at is None or scanned_at > (latest := latest_forgotten_scan(ledger, wall)):
         return None
-    if wall - CLOCKS_DIFFER_S <= dropped_until < scanned_at:  # a new scan would fare no better
+    if wall <= latest and forgotten_until(ledger, wall) < scanned_at:  # a new scan would fare no better
         return TaskResponse(StatusCode.UNAVAILABLE, detail=_TOO_BUSY)
     gone = GoneTask(barcode, ledger.owner, attempt, reason=SCANNED_TOO_LONG_AGO)
     return TaskResponse(StatusCode.GONE, detail=_TOO_OLD, gone=gone)

@@ -269,7 +269,7 @@ class HeldLedger:
             if strays or ledger.header.has_gap:
                 refusals.include_any(now)
             intake = Intake(
-                self._context, ledger, sequencer, handover, self._chutes, self._config, self.status
+                self._context, ledger, sequencer, handover, self._chutes, self._config, self.status, now
             )
         else:
             self._context.recorder.count("ledger_inherited")

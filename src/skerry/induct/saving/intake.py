@@ -14,6 +14,7 @@ from skerry.induct.chutes.states import ChuteStates
 from skerry.induct.config import InductConfig
 from skerry.induct.loading.handover import HandoverControl
 from skerry.induct.saving.amendments import Amendment, NewRoute
+from skerry.induct.saving.recent_writes import RecentWrites
 from skerry.induct.saving.validation import fault_by_plan, fault_in_chutes
 from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
@@ -44,6 +45,7 @@ class Intake:
         chutes: ChuteStates,
         config: InductConfig,
         status: Callable[[str], TaskStatus],
+        now: float,
     ) -> None:
         self._context = context
         self._recorder = context.recorder
@@ -56,6 +58,7 @@ class Intake:
         # Rows that may need a place on the belt; those whose clients haven't been told, with since when.
         self._saving = {task for task, row in ledger.rows.items() if row.open and not row.picked}
         self._untold: dict[str, float] = {}
+        self.recent_writes = RecentWrites(now)
 
     @property
     def size(self) -> int:
@@ -100,8 +103,12 @@ class Intake:
             self._untold[task] = now
         return None
 
-    def on_answered(self, task_request: TaskRequest, answer: TaskResponse) -> None:
+    def on_answered(self, task_request: TaskRequest, answer: TaskResponse, now: float) -> None:
         """`submit` may be asked many times before there is the evidence for its answer. Now it is given."""
+        if answer.code is StatusCode.SAVED and task_request.attempt == 1:
+            self.recent_writes.on_first_saved(task_request.barcode)
+        elif answer.code in (StatusCode.OK, StatusCode.CONFLICT, StatusCode.GONE):
+            self.recent_writes.add(task_request.barcode, now)
         if answer.status and answer.code is StatusCode.SAVED:
             del self._untold[answer.status.task]
         elif answer.status and answer.status.task_request.attempt != task_request.attempt:

@@ -1,0 +1,53 @@
+"""How old the tasks are of which a ledger has no trace left, so that their repeats can be told by their age.
+
+A task is *forgotten* if its tombstone has been overwritten, or if a release before 0.3.0 pruned it and left
+none. Its repeat has the same `scanned_at`, by a clock that may have a *lead* over the station's. So the
+header keeps a bound on the leads of all the tasks that the ledger has saved.
+"""
+
+from math import ceil, inf
+
+from skerry.ledger.replica import Replica
+from skerry.model.ledger_rows import LedgerHeader
+
+CLOCKS_DIFFER_S = 86_400
+"""No lead is taken to be greater."""
+
+_USUAL_LEAD_S = 30  # so much is always allowed for, and the bound rises by no less
+_KEPT_BY_EARLIER_RELEASES_S = 60  # an outcome, before they pruned it
+_NEVER = 1  # as a Unix time, since 0 is the default of earlier releases' headers
+
+
+def first_note(ledger: Replica, wall: float) -> LedgerHeader:
+    """What a new sequencer adds to the header. The first of this release notes what the earlier ones left."""
+    if ledger.header.unmeasured_until:
+        return LedgerHeader()
+    has_pruned = ledger.header.horizon > 0
+    return LedgerHeader(
+        unmeasured_until=ceil(wall) if has_pruned or ledger.task_count else _NEVER,
+        untraced_until=ceil(wall) * (has_pruned and not ledger.index.tombstones.page_count),
+    )
+
+
+def commit_lead(ledger: Replica, lead_s: float) -> bool:
+    """Call it before a task is saved, until it says that the header allows for that task's lead."""
+    beyond_s = min(ceil(lead_s), CLOCKS_DIFFER_S) - _USUAL_LEAD_S
+    if beyond_s > ledger.header.scan_lead_s and ledger.can_write:
+        ledger.write_header(LedgerHeader(scan_lead_s=beyond_s + _USUAL_LEAD_S))
+    return beyond_s <= ledger.committed_header.scan_lead_s
+
+
+def forgotten_until(ledger: Replica, wall: float) -> float:
+    """No forgotten task was saved after this Unix time."""
+    untraced_until = (ledger.header.untraced_until or -inf) - _KEPT_BY_EARLIER_RELEASES_S
+    return max(untraced_until, ledger.index.tombstones.dropped_until(wall))
+
+
+def latest_forgotten_scan(ledger: Replica, wall: float) -> float:
+    """Nor had any a later `scanned_at`. Where that refuses no recent scan, it allows for any lead."""
+    header = ledger.header
+    lead_s = min(_USUAL_LEAD_S + header.scan_lead_s, CLOCKS_DIFFER_S)
+    any_lead_until = max(header.unmeasured_until, wall - 2 * CLOCKS_DIFFER_S)
+    # The releases that left no tombstones took no `scanned_at` either.
+    with_any_lead = min(ledger.index.tombstones.dropped_until(wall), any_lead_until) + CLOCKS_DIFFER_S
+    return max(forgotten_until(ledger, wall) + lead_s, with_any_lead)
