@@ -18,6 +18,7 @@ Listing every row that the survivors hold was considered. That is the planted bu
 
 ## Test
 `test_a_sealed_ledger_keeps_an_acknowledged_task_that_its_survivors_hold` in `tests/ledger/test_write_offs_keep_answers_true.py`.
+The test before it runs the two histories, and shows that the survivors' disks are the same byte for byte.
 
 ## What failed
 A retirement or evacuation that was asked for in the very instant of a crash then heard the announcement, and was refused. A message in a request's first 10 ms no longer counts as a sign of life.

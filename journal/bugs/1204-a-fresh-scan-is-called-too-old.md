@@ -1,7 +1,5 @@
 # 1204. A fresh scan is called too old
 
-The false answer is fixed. The refusal is [open](../../docs/known-issues.md).
-
 ## How it showed
 The tester of the ledger ended 262,400 tasks at one station within a day. A new barcode that was scanned just then got 410 and "scan it again", which a client takes to mean that an earlier try was saved.
 
@@ -9,13 +7,14 @@ The tester of the ledger ended 262,400 tasks at one station within a day. A new 
 A scanner's clock may be a day ahead, and the tombstones were taken to last longer than that.
 
 ## Fix
-Where a new scan would be refused too, the answer is 503, and says that the station can't tell, and why.
-
-## What is left to try
-To save the task, the station must rule out a repeat from a scanner whose clock is ahead. The header could keep the greatest lead of any `scanned_at` that was saved, in place of the day. That was not built. Ledgers of earlier releases have no such record.
+The header keeps a bound on how far ahead any saved `scanned_at` was, and a recent scan is held against that in place of the day (`ledger/forgotten_tasks.py`). A greater lead is committed before its task is saved.
+The day still holds for tasks that an earlier release or another volume saved, or whose station's clock has been set back since. Where a new scan would be refused too, the answer is 503 and not 410.
 
 ## Test
-`tests/induct/test_scans_at_a_busy_station.py`.
+`test_a_parcel_that_was_scanned_just_now_is_saved` in `tests/induct/test_bounds_keep_answers_true.py`, `tests/induct/test_scans_at_a_busy_station.py` and `tests/ledger/test_forgotten_tasks.py`.
 
 ## Cost
-Nothing, since only a refusal has changed.
+Three numbers in the header, which take 3 to 15 bytes. A submission takes one more commit if its scanner is over 30 s further ahead than any before it.
+
+## What was tried and failed
+The first fix only turned the 410 into a 503, which left the station refusing every scan for a day.

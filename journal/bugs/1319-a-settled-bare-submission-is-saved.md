@@ -10,18 +10,18 @@ A late copy must not undo an answer. An answer about the newest attempt says tha
 
 ## Fix
 
-A change that names no attempt first commits a refusal of the barcode's newer attempts.
+A station remembers for ten minutes the barcodes about which it has answered a change or a repeat, whatever attempt that named (`induct/saving/recent_writes.py`). A bare submission of such a barcode's next attempt gets 428. The table is in memory, so for ten minutes after a start that holds for every barcode which has a task or a tombstone.
 
-Half of the bug is still open: a write that names another attempt is to settle a bare submission too, and does not. The late copy is byte for byte the ordinary next use of the barcode, so the only fix that was found gives 428 to every bare barcode that comes again within ten minutes. It was not built.
+A 201 does not count. A bare submission that follows the 201 of a lower attempt is the ordinary next use of a tote, and a first submission by plain `curl` is promised to work.
 
 ## Test
 
-`test_an_answer_about_the_newest_attempt_stops_a_bare_copy_of_a_higher_one` in `tests/induct/test_changes_that_write_nothing.py`.
+`tests/induct/test_recent_writes.py`.
 
 ## Cost
 
-A change that names no attempt takes one more commit, and the next bare submission of that barcode gets 428. The client, the commands and the console always name the attempt.
+A bare client that uses a barcode again within those ten minutes pays a second round trip. The table has up to 4,096 entries.
 
 ## What was tried and failed
 
-Nothing.
+The first fix committed a refusal before each change that named no attempt. It missed the other writes, and covering those in that way would have added a commit to every cancel.

@@ -10,11 +10,11 @@ An empty disk is no witness that a ledger never existed, but a founding was doub
 Once any of a ledger's replicas is written off, only a mirror that has a ledger with a history of its own is a witness (`has_lost_all_witnesses`).
 Without one, the ledger is founded sealed, in a later volume. So it says `lost`, never says 404, and takes its outcomes back if the written-off station returns.
 
-## What is left
-Stations that were added after the written-off one still found their ledgers without doubt if three or more of them have empty disks. That is how a growth begins, and so many lost disks are beyond the bound.
+Three or more empty disks of stations that were added after the written-off one are taken to be new, but only if some station in service still has its history.
+Without that exception, three stations that are added in the place of three written-off ones would say `lost` at their first start.
 
 ## Test
-`tests/ledger/test_only_copy_written_off.py`, on sites of two, three and four.
+`tests/ledger/test_only_copy_written_off.py`, on sites of two, three and four, and the test of added stations in `tests/ledger/test_no_loss_is_silent.py`.
 
 ## Cost
 One flag in the answer to a greeting. A new site says `lost` if a station is written off before any has had a ledger, and then answers 410 in place of 404 for good. Its disks look just like replaced ones.

@@ -5,6 +5,8 @@ Each story runs twice: without its trigger, and with it.
 
 import pytest
 
+from skerry.induct.roles.quorum_read import GAP
+from skerry.model.requests import Query
 from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME
 from tests.known_issues import expect, known_issue
@@ -37,16 +39,25 @@ def test_the_written_off_do_not_deny_a_task_that_was_saved_without_them(healed):
     expect(told != "NOT_FOUND", told)
 
 
-@known_issue(1126, "the written-off may be the only ones that know of a commit")
-def test_a_sealed_ledger_keeps_a_task_that_was_acknowledged_behind_the_cut():
-    story = WriteOff()
-    story.cut()
-    assert story.save("p") == "waiting"
-    story.write_off()
-    story.accept_loss()
-    told = story.read("p")
-    assert told in ("unconfirmed", "written_off")
-    expect(told == "unconfirmed", told)
+def test_survivors_that_cannot_know_of_a_task_say_lost_and_never_deny_it():
+    """Their disks are the same, whether or not the written-off have saved it behind the cut."""
+    disks = []
+    for is_saved in (True, False):
+        story = WriteOff()
+        site = story.site
+        story.cut()
+        answers = site.send(HOME, "submit", TaskRequest("p", EJECT)) if is_saved else []
+        site.run(5)
+        assert [answer.code for answer in answers] == [StatusCode.SAVED] * is_saved
+        disks.append([site.hardware[station].table for station in story.near])
+        story.write_off()
+        listing = site.get(story.near[0], "page", Query(induct=HOME))
+        assert (story.read("p"), listing.detail) == ("UNAVAILABLE", GAP)
+        story.accept_loss()
+        assert story.read("p") == "written_off"
+        story.heal()
+        assert story.read("p") == ("unconfirmed" if is_saved else "written_off")
+    assert disks[0] == disks[1]
 
 
 @pytest.mark.parametrize("before_cut_s", [10, 0])
