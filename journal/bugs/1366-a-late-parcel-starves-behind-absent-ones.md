@@ -16,4 +16,4 @@ A parcel that its belt has lacked three times loses the lead of its priority and
 An urgent parcel that comes more than about 20 s late, while a robot waits, takes its turn like any other.
 
 ## What was tried and failed
-Nothing failed.
+This fix caused [1513](1513-a-late-parcel-lost-its-priority.md), and has been replaced.

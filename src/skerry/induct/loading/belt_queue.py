@@ -35,8 +35,6 @@ from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Belt, Label, NodeContext
 from skerry.model.strategy import Auctioneer
 
-_OTHERS_TURN_S = 3.0
-
 
 class BeltQueue:
     def __init__(
@@ -233,7 +231,14 @@ class BeltQueue:
     def take(self, task: str, now: float) -> Parcel:
         """Out of the queue, so that no robot can be given it and no client can change it."""
         self._hold_back(task, now)
-        return self.parcels.pop(task)
+        taken = self.parcels.pop(task)
+        for other, parcel in list(self.parcels.items()):
+            if parcel.turns_to_wait == 1:
+                parcel.least_rank_s = -inf
+                self._hold_back(other, now)
+                self._follow_row(other, now)
+            parcel.turns_to_wait = max(parcel.turns_to_wait - 1, 0)
+        return taken
 
     def put_back(self, loading: Loading, now: float) -> None:
         """The next loading would wait for its carrier to be committed, and so for this call-off to be."""
@@ -242,10 +247,8 @@ class BeltQueue:
         loading.parcel.on_called_off(loading.sight)
         if loading.sight.lacks_the_parcel:
             self._recorder.count("parcel_absent")
-            if not self._context.equipment.is_fifo:  # those that are there go first
-                loading.parcel.arrived_at = now
-                for parcel in self.parcels.values():
-                    parcel.rest_s = max(parcel.rest_s, _OTHERS_TURN_S) if parcel.absences else 0.0
+            if not self._context.equipment.is_fifo:
+                self._ranking.send_to_the_back(loading.task, self.parcels, now)
         for task in self.parcels:  # or the robots would keep coming back for what they can't be given
             self._hold_back(task, now)
 

@@ -1,6 +1,7 @@
 """What an induct station knows of one parcel that is on its belt, or is being loaded."""
 
 from dataclasses import dataclass
+from math import inf
 from typing import NamedTuple
 
 from skerry.induct.config import InductConfig
@@ -34,6 +35,8 @@ class Parcel:
     since_absent_s: float = 0.0  # since the first of them
     seen_absent_s: float = 0.0  # from the first to the latest
     rest_s: float = 0.0  # until it is offered again
+    turns_to_wait: int = 0  # for so many loadings of others, it stays at the back of the line
+    least_rank_s: float = -inf  # which is here
     may_have_left: bool = False  # on a vehicle
     # On a first-in, first-out belt:
     empty_head_s: float = 0.0  # for how long the head has been empty on end, while it was to come

@@ -15,7 +15,6 @@ from skerry.model.ports import NodeContext
 from skerry.model.strategy import TIE_S
 
 _LEAST_GAP_S = 0.001  # between two arrivals
-_TRIES_WITH_A_LEAD = 3  # a parcel that its belt keeps lacking then takes turns with the others
 
 
 class Ranking:
@@ -45,7 +44,14 @@ class Ranking:
 
     def rank_s(self, row: Row, parcel: Parcel, wall: float) -> float:
         lead_s = row.level * self._config.priority_s + self._urgency_s(row, wall)
-        return self._spread(parcel.arrived_at - (lead_s if parcel.absences < _TRIES_WITH_A_LEAD else 0.0))
+        return max(self._spread(parcel.arrived_at - lead_s), parcel.least_rank_s)
+
+    def send_to_the_back(self, task: str, parcels: Mapping[str, Parcel], now: float) -> None:
+        """The belt has lacked it. Whatever their priorities, each of the others now has a turn before it."""
+        rows, wall, parcel = self._ledger.rows, self._context.wall(), parcels[task]
+        others = [other for other in parcels if other != task and other in rows]
+        last_s = max((self.rank_s(rows[other], parcels[other], wall) for other in others), default=-inf)
+        parcel.arrived_at, parcel.least_rank_s, parcel.turns_to_wait = now, last_s + 2 * TIE_S, len(others)
 
     def has_become_first(self, parcels: Mapping[str, Parcel]) -> tuple[str, float] | None:
         """The parcel whose cutoff has drawn near enough since it was offered, with its new rank."""

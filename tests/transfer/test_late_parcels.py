@@ -1,0 +1,44 @@
+"""Parcels that the belt has lacked take turns with the others, so that neither kind starves."""
+
+from functools import partial
+
+from tests.transfer.test_evidence import TrackingSite
+
+
+def test_a_steady_flow_of_late_parcels_is_loaded_as_it_comes(monkeypatch):
+    """Bug 1512."""
+    site = TrackingSite(monkeypatch, robots=3, give_up_s=270.0)
+    site.run(5)
+    for number in range(10):
+        site.submit_early(f"P{number}", 8)
+        site.run(5 - (site.now - 5) % 5)
+    assert sum(site.outcome(f"P{number}") == "delivered" for number in range(10)) >= 4
+
+
+def test_a_late_parcel_keeps_its_priority(monkeypatch):
+    """Bug 1513. It must not wait behind the one that has none either."""
+    site = TrackingSite(monkeypatch, give_up_s=270.0)
+    site.places["G"] = "coming"
+    site.at(site.now + 120, partial(site.places.update, G="stand"))
+    site.submit("G", priority=9)
+    waiting = []
+    for number in range(200):
+        waiting = [parcel for parcel in waiting if site.places[parcel] == "stand"]
+        if len(waiting) < 3:
+            waiting.append(f"P{number}")
+            site.submit(waiting[-1], priority=5)
+        if number == 10:
+            site.submit("least")
+        site.run(1)
+    assert (site.places["least"], site.places["G"]) == ("stand", "eject-0")
+
+
+def test_absent_urgent_parcels_let_each_of_the_others_go_between_two_tries(monkeypatch):
+    site = TrackingSite(monkeypatch, give_up_s=270.0)
+    for parcel in "ABCD":
+        site.places[parcel] = "coming"
+        site.submit(parcel, priority=9)
+    for parcel in "PQRS":
+        site.submit(parcel)
+    site.run(70)
+    assert {site.places[parcel] for parcel in "PQRS"} == {"eject-0"}
