@@ -53,6 +53,12 @@ def note_token(scope: Scope) -> None:
 class _TlsLayer(SSLProtocol):
     max_size = 16_384  # the size of each connection's buffer, which is otherwise 256 kB
 
+    def pause_writing(self) -> None:
+        """It has handed a whole answer to TCP, and so tells the connection of no stall by itself."""
+        super().pause_writing()
+        if isinstance(self._app_protocol, BoundedConnection):
+            self._app_protocol.limit_stalls()
+
 
 class BoundedConnection(HttpToolsProtocol):
     """One client's connection, which is refused or dropped as soon as it passes a bound."""
@@ -144,6 +150,9 @@ class BoundedConnection(HttpToolsProtocol):
 
     def pause_writing(self) -> None:
         super().pause_writing()
+        self.limit_stalls()
+
+    def limit_stalls(self) -> None:
         stalled = [
             one
             for one in self.connections
@@ -213,7 +222,8 @@ class BoundedConnection(HttpToolsProtocol):
             self.transport.close()
 
     def _is_stalled(self) -> bool:
-        return self.flow is not None and self.flow.write_paused
+        is_paused = self.flow is not None and self.flow.write_paused
+        return is_paused or (self._tcp is not None and self._tcp.get_write_buffer_size() > _UNSENT_BYTES)
 
     def _parse(self) -> None:
         # In pieces, since the parser doesn't say where in a piece one request ends and the next begins.
