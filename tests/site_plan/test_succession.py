@@ -9,7 +9,7 @@ from skerry.model.api_tokens import ApiToken, Role
 from skerry.model.errors import BadInput
 from skerry.model.node_names import id_of
 from skerry.site_plan import Member, SignedPlan, describe, successor
-from skerry.site_plan.succession import check_acceptable, draft_of
+from skerry.site_plan.succession import check_acceptable, draft_of, with_new_radio_key
 from tests.site_plan.sites import FIRST, OTHER_KEY, signed
 
 
@@ -109,3 +109,13 @@ def test_a_station_takes_no_plan_that_was_made_from_a_rival_of_its_own():
         check_acceptable(id_of("eject-0"), mine.plan, later.plan)
         later = signed(later)
     assert len(later.plan.replaces) == 32
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_joining_rivals_brings_back_no_radio_key_that_one_of_them_has_ended(order):
+    """Bug 1521."""
+    rotated = successor(with_new_radio_key(FIRST.plan, (), now=True), [FIRST.plan])
+    other = signed(FIRST, eject_2=3).plan
+    joined = successor(draft_of(other), [rotated, other][::order])
+    assert joined.radio_key_id != FIRST.plan.radio_key_id == other.radio_key_id
+    assert joined.radio_revoked_in == joined.version
