@@ -10,7 +10,7 @@ An orderly restart must leave no doubt behind. The last will cancelled the pick,
 SIGTERM waits for a pick that has been ordered, and no other is ordered after it. A kill in such a pick still ends `unconfirmed`, unless the belt sees the parcel.
 
 ## Test
-`test_sigterm_lets_a_pick_finish_and_no_other_begin` in `tests/vehicles/test_brokers.py`, which was seen to fail without the wait.
+`test_sigterm_lets_a_lift_finish_and_no_other_begin` in `tests/vehicles/test_brokers.py`, which was seen to fail without the wait.
 
 ## Cost
 A stop takes up to `handling_s` and 5 s longer.

@@ -67,6 +67,22 @@ stop.signal.raise_signal(stop.signal.SIGTERM)
         assert len(node.stderr.readlines()) >= backlog > 500
 
 
+def test_a_repeated_sigterm_does_not_begin_that_wait_anew():
+    """Bug 1523."""
+    then = """
+from skerry.runtime.drivers import deferred_sigterm as stop
+def wait_for_the_collector():
+    print("waits", flush=True)
+    stop.signal.raise_signal(stop.signal.SIGTERM)
+    print("has waited", flush=True)
+stop.end_log = wait_for_the_collector
+stop.install()
+stop.signal.raise_signal(stop.signal.SIGTERM)
+"""
+    with chatter(then) as node:
+        assert node.communicate()[0] == b"logged\nwaits\nhas waited\n"
+
+
 def test_damage_to_an_open_file_ends_the_node_and_its_next_start_sets_the_file_aside(tmp_path):
     """Bug 1153."""
     path, keys = tmp_path / "d", [f"{number:05}" for number in range(10_000)]

@@ -90,8 +90,9 @@ def test_only_a_refusal_of_the_user_is_called_one(broker, caplog, code, fault):
     assert named[0].fault == fault
 
 
-def test_sigterm_lets_a_pick_finish_and_no_other_begin(broker, monkeypatch):
-    """Bug 1370."""
+@pytest.mark.parametrize("action", ["pick", "drop"])
+def test_sigterm_lets_a_lift_finish_and_no_other_begin(broker, monkeypatch, action):
+    """Bugs 1370 and 1518."""
     fresh = {"_is_stopping": False, "_deferred_until": 0.0, "_tidy_s": 0.0, "_tidy_until": 0.0}
     fakes = {"signal": (signal := Mock(SIGTERM=15)), "os": Mock(), "time": Mock(monotonic=lambda: 100.0)}
     for name, value in (fresh | fakes).items():
@@ -100,7 +101,7 @@ def test_sigterm_lets_a_pick_finish_and_no_other_begin(broker, monkeypatch):
     chassis._context.handling_s = 3.0
     monkeypatch.setattr(chassis._pilot, "pursue", pursue)
     for has_ended in (False, True):
-        chassis.pursue(Lift("1", "pick", 0, "induct-0"), 0.0)
+        chassis.pursue(Lift("1", action, 0, "induct-0"), 0.0)
         deferred_sigterm._terminate(0, None)
         assert signal.raise_signal.called == has_ended
-    assert chassis.pursue(Lift("2", "pick", 0, "induct-0"), 0.0) is None
+    assert chassis.pursue(Lift("2", action, 0, "induct-0"), 0.0) is None

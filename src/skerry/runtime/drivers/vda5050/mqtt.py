@@ -35,7 +35,7 @@ from skerry.transfer.hardware import Aim, Lift, Pose
 log = logging.getLogger(__name__)
 
 _KEEP_ALIVE_S = 5
-_PICK_SPARE_S = 5.0
+_LIFT_SPARE_S = 5.0
 _RENEW_S = 2.0
 _OF_THE_LOGIN = ("Bad user name or password", "Not authorized")
 _BACKLOG = 256  # if a state is lost, that costs time or leaves a lift in doubt
@@ -72,7 +72,7 @@ class MqttChassis:
         self._config = config
         self._wake = wake
         self._context = context
-        self._is_picking = False
+        self._is_lifting = False
         major = config.version.partition(".")[0]
         interface = config.interface or ("uagv" if major == "2" else "vda5050")
         self._prefix = f"{interface}/v{major}/{config.manufacturer}/{config.serial_number}/"
@@ -104,7 +104,7 @@ class MqttChassis:
     def close(self) -> None:
         """Stops the vehicle, since the broker sends no last will after an orderly disconnection."""
         self._publish("instantActions", self._pilot.cancellation())
-        self._put_off_a_stop(is_picking=False)
+        self._put_off_a_stop(is_lifting=False)
         self._disconnect()
 
     def on_plan(self, context: NodeContext) -> None:
@@ -117,26 +117,26 @@ class MqttChassis:
 
     def pursue(self, aim: Aim, now: float) -> Pose | None:
         self._pass_on(now)
-        is_pick = isinstance(aim, Lift) and aim.action == "pick"
-        if is_pick and deferred_sigterm.is_stopping() and not self._is_picking:
+        is_lift = isinstance(aim, Lift)
+        if is_lift and deferred_sigterm.is_stopping() and not self._is_lifting:
             return None  # it is left to the next start
         pose = self._pilot.pursue(aim, now)
-        self._put_off_a_stop(is_picking=is_pick and not (pose and pose.done))
+        self._put_off_a_stop(is_lifting=is_lift and not (pose and pose.done))
         return pose
 
     def follow(self, route: Route, now: float) -> Pose | None:
         self._pass_on(now)
-        self._put_off_a_stop(is_picking=False)
+        self._put_off_a_stop(is_lifting=False)
         return self._pilot.follow(route, now)
 
-    def _put_off_a_stop(self, *, is_picking: bool) -> None:
-        """The last will cancels a pick, and only a load sensor could then tell what came of it."""
-        if is_picking and not self._is_picking:
-            deferred_sigterm.tidy_first(self._context.handling_s + _PICK_SPARE_S)
-        elif self._is_picking and not is_picking:
+    def _put_off_a_stop(self, *, is_lifting: bool) -> None:
+        """The last will cancels a lift, and only a load sensor could then tell what came of it."""
+        if is_lifting and not self._is_lifting:
+            deferred_sigterm.tidy_first(self._context.handling_s + _LIFT_SPARE_S)
+        elif self._is_lifting and not is_lifting:
             deferred_sigterm.tidy_first(0.0)
             deferred_sigterm.has_tidied()
-        self._is_picking = is_picking
+        self._is_lifting = is_lifting
 
     def _pass_on(self, now: float) -> None:
         while self._heard:
