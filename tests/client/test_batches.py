@@ -242,7 +242,7 @@ def test_the_spaces_of_a_barcode_never_lead_the_command_to_another_task(site, hu
 def test_the_command_guesses_no_time(site, hub, tmp_path):
     """Bug 1118."""
     text = "barcode,eject,cutoff\ntimed,eject-0,{}\n"
-    for cutoff in ("2040-07-31 17:00:00", "2040-07-31", "0001-01-01T00:00:00Z"):
+    for cutoff in ("2040-07-31 17:00:00", "2040-07-31", "0001-01-01T00:00:00Z", "2040-07-31T17:00:00+0175"):
         status, said = run_batch(site, tmp_path, "submit", text.format(cutoff))
         assert status == 2 and f"tasks.csv:2: cutoff: {cutoff!r}: expected" in said
     assert run_batch(site, tmp_path, "submit", text.format("2040-07-31 18:00:00+01:00"))[0] == 0
@@ -267,6 +267,13 @@ def test_the_command_takes_what_leaves_nothing_to_guess(site, hub, tmp_path):
     assert {hub.task(one, "induct-0").cutoff for one in ("7E+12", "z")} == {
         datetime(2040, 7, 31, 17, tzinfo=UTC)
     }
+
+
+@pytest.mark.parametrize("barcode", ["3.40123451234568E+017", "3.40123451234568e+17"])
+def test_a_rounded_barcode_is_refused_however_its_exponent_is_written(site, tmp_path, barcode):
+    """Bug 1519."""
+    status, said = run_batch(site, tmp_path, "submit", f"barcode,eject\n{barcode},eject-0\n")
+    assert status == 2 and "a spreadsheet has rounded it" in said
 
 
 def test_a_rounded_barcode_is_refused_though_its_decimal_comma_has_it_quoted(site, tmp_path):

@@ -41,7 +41,7 @@ _SYNONYMS = {
     "ejects": "eject",
     "scannedat": "scanned_at",
 }
-_ROUNDED = re.compile(r"[0-9]([.,][0-9]+)?E\+[0-9]{2}")  # what a spreadsheet makes of a long number
+_ROUNDED = re.compile(r"[0-9]([.,][0-9]+)?[Ee]\+[0-9]{2,3}")  # what a spreadsheet makes of a long number
 _SHORT_OFFSET = re.compile(r"([+-][0-9]{2})([0-9]{2})?$")  # as PostgreSQL and strftime write a zone
 _WITH_SPACES = "with_spaces"  # in a change's line: the barcode, if the spaces around it are no strays
 
