@@ -23,6 +23,7 @@ from skerry.induct.saving.intake import Intake
 from skerry.induct.service.robot_drains import RobotDrains
 from skerry.induct.service.service_registry import ServiceRegistry
 from skerry.ledger.local_replicas import LocalReplicas
+from skerry.ledger.quorum import can_read
 from skerry.model.node_names import NodeId, is_mirror, name_of
 from skerry.model.ports import NodeContext
 from skerry.model.requests import AnyAnswer, Reply
@@ -90,6 +91,12 @@ class Answering:
     def _held_for(self, owner: NodeId) -> HeldLedger | None:
         """A mirror's own ledger is empty, and no client's business."""
         return self._held[owner] if self._ledgers.belongs_here(owner) and not is_mirror(owner) else None
+
+    def _is_cut_off(self, held: HeldLedger) -> bool:
+        """This replica works, but so many others are silent that it can't ask a read quorum."""
+        ledger = held.ledger
+        answering = {self._context.me, *ledger.peers}.difference(ledger.silent_peers)
+        return bool(ledger.recovered and ledger.generation and not can_read(ledger.generation, answering))
 
     def _no_mirror_of(self, induct: NodeId | None) -> str:
         if induct is None:

@@ -1,19 +1,21 @@
 """A client's reads of a ledger's stream of outcomes, at the ledger's sequencer or at a mirror."""
 
 from collections.abc import Callable
-from itertools import islice
+from itertools import islice, takewhile
 
 from skerry.induct.requests.answering import Answering
 from skerry.induct.roles.ledger_roles import HeldLedger, Mirror, Primary
 from skerry.induct.roles.quorum_read import GAP, Evidence
 from skerry.ledger.cursors import first_cursor
 from skerry.ledger.mirrored_outcomes import Told
-from skerry.model.ledger_rows import EPOCH_SHIFT
+from skerry.ledger.quorum import commit_size
+from skerry.model.ledger_rows import EPOCH_SHIFT, OutcomeKind, Row
 from skerry.model.node_names import NodeId
 from skerry.model.requests import PAGE_MAX, NumberedOutcome, OutcomeListing
 from skerry.model.tasks import StatusCode
 
 _NO_MORE = OutcomeListing(StatusCode.OK)  # it needs the most evidence
+_EARLY_MAX = 1024  # without a quorum, since a reader has to remember each until it comes again
 _SKIPS = "outcomes after this cursor are no longer kept. To go on without them, ask with Last-Event-ID: {}"
 
 
@@ -41,9 +43,10 @@ class OutcomeReads(Answering):
         def poll(now: float) -> OutcomeListing | None:
             held.react(now)
             if isinstance(held.role, Mirror):
-                if not evidence.supports(_NO_MORE, now):
-                    return None
-                return _at_a_mirror(held, after, upto_in_volume.get(ledger.installed.volume, 0), limit, told)
+                upto = upto_in_volume.get(ledger.installed.volume, 0)
+                if evidence.supports(_NO_MORE, now):
+                    return _at_a_mirror(held, after, upto, limit, told)
+                return _without_a_quorum(held, after, upto, limit, told) if self._is_cut_off(held) else None
             is_sequencer = ledger.generation and ledger.generation.replicas[0] == self._context.me
             if not (is_sequencer and isinstance(held.role, Primary)):
                 return OutcomeListing(StatusCode.UNAVAILABLE, detail=self._readiness.trouble(held))
@@ -82,6 +85,30 @@ def _at_a_mirror(held: HeldLedger, after: int, upto: int, limit: int, told: Told
     return _listing(
         held, (*outcomes, *(NumberedOutcome(cursor, held.status(row.task), True) for row in early))
     )
+
+
+def _without_a_quorum(
+    held: HeldLedger, after: int, upto: int, limit: int, told: Told
+) -> OutcomeListing | None:
+    """The final outcomes that a mirror has. It never says that there are no more.
+
+    They move the reader's cursor only if no commit can do without this mirror, so that it has missed none.
+    """
+    stream, generation, first = held.mirrored_outcomes, held.ledger.generation, first_cursor(held.ledger)
+    if generation is None or 0 < after < first or not stream.knows(after):
+        return None
+    has_all = commit_size(len(generation.members)) == len(generation.members) and not generation.previous
+    rows = list(takewhile(_is_final, stream.in_turn(after, upto, limit) or ())) if has_all else []
+    outcomes = [NumberedOutcome(row.end.cursor, held.status(row.task)) for row in rows]
+    if not outcomes:
+        early = islice(filter(_is_final, stream.early(after, ())), _EARLY_MAX)
+        new = (row.task for row in early if (row.task, row.end.kind.reason) not in told)
+        outcomes = [NumberedOutcome(after or first, held.status(task), True) for task in islice(new, limit)]
+    return _listing(held, tuple(outcomes)) if outcomes else None
+
+
+def _is_final(row: Row) -> bool:
+    return row.end.kind > OutcomeKind.UNCONFIRMED and not row.is_withheld
 
 
 def _listing(held: HeldLedger, outcomes: tuple[NumberedOutcome, ...]) -> OutcomeListing:

@@ -5,13 +5,26 @@ from itertools import islice
 
 from skerry.induct.requests.answering import NO_SUCH_ID, Answering
 from skerry.induct.roles.quorum_read import GAP, Evidence, meant, read
+from skerry.model.ledger_rows import OutcomeKind
 from skerry.model.node_names import NodeId
 from skerry.model.requests import PAGE_MAX, Query, Reply, TaskListing
 from skerry.model.task_id import NEWEST, is_barcode
-from skerry.model.tasks import NOT_SAVED_SO_FAR, StatusCode, TaskResponse
+from skerry.model.tasks import NOT_SAVED_SO_FAR, OUTCOMES, StatusCode, TaskResponse, TaskStatus
 
 _OWNER_HAS = 0.75  # of the time for an answer, in which to agree to a mirror's 404
 _OWNER_IS_AWAY = TaskResponse(StatusCode.UNAVAILABLE, detail=NOT_SAVED_SO_FAR)
+
+
+def _newest_known(status: TaskStatus) -> TaskResponse | None:
+    """A final outcome is true of its attempt, but only a quorum can say that there is no newer one."""
+    if status.state not in OUTCOMES or status.reason == OutcomeKind.UNCONFIRMED.reason:
+        return None
+    attempt = status.task_request.attempt
+    detail = (
+        f"attempt {attempt} ended as {status.state}, but too few replicas of the ledger answer to say "
+        f"whether there is a newer one: ask for attempt {attempt}"
+    )
+    return TaskResponse(StatusCode.UNAVAILABLE, detail=detail)
 
 
 class TaskReads(Answering):
@@ -56,6 +69,9 @@ class TaskReads(Answering):
                     return once_committed(answer, barcode) if binds else answer
                 if induct not in self._registry.retired and not next(owner_agrees):
                     return _OWNER_IS_AWAY if now >= away_at else None
+            if answer and answer.status and wanted.attempt == NEWEST and self._is_cut_off(held):
+                is_in_vain = now >= away_at and not evidence.supports(answer, now)
+                return _newest_known(answer.status) if is_in_vain else answer
             return answer
 
         if held is self._own:
