@@ -5,8 +5,18 @@ import pytest
 from skerry.admin.site_edits import write_draft
 from skerry.admin.site_folder import SiteFolder
 from skerry.model.errors import BadInput
-from skerry.site_plan.succession import check_succession, describe
-from tests.known_issues import expect, known_issue
+from skerry.model.node_names import Kind
+from skerry.site_plan.succession import (
+    cells_left,
+    check_acceptable,
+    check_succession,
+    describe,
+    draft_of,
+    needs_restart,
+    successor,
+    with_new_radio_key,
+)
+from tests.known_issues import expect
 from tests.lif.layouts import RACETRACK, own, triangle
 from tests.runtime.bench import bench, eventually, skerry
 
@@ -117,7 +127,6 @@ def test_a_running_site_delivers_and_takes_a_new_track_with_a_new_chute(tmp_path
         assert site.insist("GET", "/v1/floor").json()["ejects"]["eject-1"] == {"x": 15.5, "y": -2}
 
 
-@known_issue(1350, "both plans have given the same numbers to different cells")
 def test_rival_plans_that_both_add_a_track_can_be_joined(folder):
     rivals = []
     for name, at in (("WEST", -9 + 9j), ("FAR", -12 + 12j)):
@@ -128,3 +137,30 @@ def test_rival_plans_that_both_add_a_track_can_be_joined(folder):
     except BadInput as refusal:
         expect("edited from another plan" not in str(refusal), refusal)
         raise
+
+
+def rival_with_a_chute(folder, name, at):
+    draft = folder.draft_file.read_text()
+    (sketch := two_belts()).track("C", sketch.node(at, name), "A")
+    (folder.path / "floor.lif").write_text(sketch.text())
+    succeeds("plan", "add", "eject", "--node", name, "--site", folder.path)
+    rival = folder.sign(next_plan(folder), folder.plan().site)
+    folder.draft_file.write_text(draft)
+    return rival
+
+
+def test_a_name_that_rivals_gave_to_chutes_on_their_own_tracks_has_to_be_removed(folder):
+    far, west = (rival_with_a_chute(folder, *one).plan for one in (("FAR", -12 + 12j), ("WEST", -9 + 9j)))
+    (chute,) = west.nodes.keys() - folder.plan().plan.nodes.keys()
+    assert far.nodes[chute].cell == west.nodes[chute].cell
+    with pytest.raises(BadInput, match="a rival plan has it at node 'FAR'"):
+        successor(draft_of(west), [far, west])
+    joined = successor(with_new_radio_key(west, [chute]), [far, west])
+    check_acceptable(Kind.INDUCT, far, joined)
+    assert "close the node 'FAR'" in describe(far, joined)
+    assert [needs_restart(Kind.INDUCT, old, joined) for old in (far, west)] == [True, False]
+    at_far, left = far.nodes[chute].cell, cells_left(far, joined)  # a robot there has to drive off first
+    way_out = far.floor().nearest_plain_cell(at_far, among=left)
+    assert not left[at_far] and far.floor().xy(way_out) == joined.floor().xy(way_out)
+    with pytest.raises(BadInput, match="edited from another plan"):
+        successor(with_new_radio_key(west, [chute]), [far])

@@ -8,9 +8,9 @@ from skerry.model.ground import Cell
 _NAMED = 8
 
 
-def keeps_the_cells(old: Tracks, new: Tracks) -> bool:
-    """Whether every cell of the old tracks is the same place in the new ones."""
-    return _places(old).items() <= _places(new).items()
+def lost_cells(old: Tracks | None, new: Tracks | None) -> list[Cell]:
+    """The cells of the old tracks that are not the same place in the new ones."""
+    return sorted(cell for cell, _ in _places(old).items() - _places(new).items()) if old and new else []
 
 
 def changes_of(old: Tracks, new: Tracks) -> Iterator[str]:

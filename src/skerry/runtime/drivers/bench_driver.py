@@ -15,7 +15,7 @@ def _open(vehicle: Bench, place: Place) -> BenchChassis:
 
 
 def bench_cell(floor: Floor, vehicle: Bench, last: Cell | None, plan_version: int) -> Cell:
-    if last is None:
+    if last is None or last >= floor.free.size:  # only a rival plan had that cell
         last = floor.ground.cell_at(vehicle.start)
         if plan_version == 1 and not floor.reachable[last]:  # a later plan may have closed its aisle
             expected = "a floor cell from which the stations can be reached"
