@@ -308,7 +308,7 @@ def the_one_meant(found: Found) -> Task | Reply:
 def _none(found: Found) -> Reply:
     if found.unanswered:
         detail = f"the tasks of {', '.join(found.unanswered)} can't be read. If it is elsewhere, use --induct"
-        return Reply.problem(503, detail)
+        return Reply.problem(503, f"{detail}\n{found.why_unanswered}".strip())
     if gone := to_builtins(found.gone):
         problem = Reply.problem(410, "\n".join(all_gone_in_words(gone)))
         return Reply(410, problem.body | gone[0] | {"gone": gone})

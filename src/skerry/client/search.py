@@ -38,6 +38,8 @@ class Found(_Pair):
     """For each station that no longer keeps the newest attempt, what is left of it."""
     away: Sequence[str] = ()
     """Silent stations that have saved no such task so far, if one was found elsewhere."""
+    why_unanswered: str = ""
+    """What was said about the first of the `unanswered`."""
 
 
 def search(
@@ -88,6 +90,7 @@ def _found_in(replies: dict[str, Reply], *, are_all: bool) -> Found:
             found.away = (*found.away, induct)
         elif reply.unknown:
             found.unanswered.append(induct)
+            found.why_unanswered = found.why_unanswered or reply.detail
         elif reply.status == HTTPStatus.GONE:
             found.gone = (*found.gone, gone := reply.body_as(GoneTask))
             found.tasks.extend(gone.earlier)

@@ -21,8 +21,11 @@ def changes_of(old: Tracks, new: Tracks) -> Iterator[str]:
 
 
 def _places(tracks: Tracks) -> dict[Cell, object]:
-    inner = {cell: frozenset((edge.start, edge.end)) for edge in tracks.edges for cell in edge.inner}
-    return {**inner, **{node.cell: node.id for node in tracks.nodes}}
+    ids = {node.cell: node.id for node in tracks.nodes}
+    inner = {
+        cell: frozenset((ids[edge.start], ids[edge.end])) for edge in tracks.edges for cell in edge.inner
+    }
+    return {**inner, **ids}
 
 
 def _changes(kind: str, old: Sequence[Node | Edge], new: Sequence[Node | Edge]) -> Iterator[str]:
