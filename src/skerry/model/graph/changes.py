@@ -8,9 +8,9 @@ from skerry.model.ground import Cell
 _NAMED = 8
 
 
-def keeps_the_cells(old: Tracks, new: Tracks) -> bool:
-    """Whether every cell of the old tracks is the same place in the new ones."""
-    return _places(old).items() <= _places(new).items()
+def lost_cells(old: Tracks | None, new: Tracks | None) -> list[Cell]:
+    """The cells of the old tracks that are not the same place in the new ones."""
+    return sorted(cell for cell, _ in _places(old).items() - _places(new).items()) if old and new else []
 
 
 def changes_of(old: Tracks, new: Tracks) -> Iterator[str]:
@@ -21,8 +21,11 @@ def changes_of(old: Tracks, new: Tracks) -> Iterator[str]:
 
 
 def _places(tracks: Tracks) -> dict[Cell, object]:
-    inner = {cell: frozenset((edge.start, edge.end)) for edge in tracks.edges for cell in edge.inner}
-    return {**inner, **{node.cell: node.id for node in tracks.nodes}}
+    ids = {node.cell: node.id for node in tracks.nodes}
+    inner = {
+        cell: frozenset((ids[edge.start], ids[edge.end])) for edge in tracks.edges for cell in edge.inner
+    }
+    return {**inner, **ids}
 
 
 def _changes(kind: str, old: Sequence[Node | Edge], new: Sequence[Node | Edge]) -> Iterator[str]:
