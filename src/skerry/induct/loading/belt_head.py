@@ -9,7 +9,7 @@ Parcels need not stand in the order of their requests, so the station goes by a 
     has nowhere to go                 given up once it has had nowhere for `blocked_head_s`
     is a *stray*                      diverted after standing there for `blocked_head_s`
     is absent                         if that lasts, each parcel is missing until it or one ahead of it comes
-    was saved long after another      a sign that the other is not there, which ends it if that goes on
+    was saved long after another      a sign that the other is not there, which ends it once that is `give_up_s`
 
 A stray can't be read, or has no open task: its request was refused or has yet to come, or its task has ended.
 
@@ -103,6 +103,7 @@ class BeltHead:
             else:
                 parcel.empty_head_s = parcel.empty_head_s if parcel.never_came else 0.0
                 parcel.overtaken_s += gap_s if self._stood_s < _TRAVEL_S else 0.0
+                parcel.overtaken_by_s = max(parcel.overtaken_by_s, head.arrived_at - parcel.arrived_at)
             has_changed |= parcel.never_came != (parcel.empty_head_s >= _TRAVEL_S)
             parcel.never_came = parcel.empty_head_s >= _TRAVEL_S
         if has_changed:
