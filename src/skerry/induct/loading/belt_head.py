@@ -9,7 +9,7 @@ Parcels need not stand in the order of their requests, so the station goes by a 
     has nowhere to go                 given up once it has had nowhere for `blocked_head_s`
     is a *stray*                      diverted after standing there for `blocked_head_s`
     is absent                         if that lasts, each parcel is missing until it or one ahead of it comes
-    was saved long after another      a sign that the other is not there, which ends it once that is `give_up_s`
+    was saved long after another      a sign that the other is not there, and proof from `give_up_s` on
 
 A stray can't be read, or has no open task: its request was refused or has yet to come, or its task has ended.
 
