@@ -77,6 +77,13 @@ class ReplicaEnvironment:
         witnesses = self.with_history - self.written_off - {owner}
         return any(witnesses.isdisjoint(one) and self._may_be_written_off(owner, one) for one in places)
 
+    def would_be_known(self, owner: NodeId) -> bool:
+        """Whether some station in service would know of this retired station's ledger, had it existed."""
+        removed = {station: name_of(station) for station in self.written_off - self.placement.hosts.keys()}
+        replicas = self._before_the_write_offs(owner, Placement({**self.placement.hosts, **removed}))
+        gone = self.written_off.intersection(replicas) - {owner}
+        return len(gone) <= LOST_DISKS_BORNE and not self.has_lost_all_witnesses(owner)
+
     def _may_be_written_off(self, owner: NodeId, replicas: tuple[NodeId, ...]) -> bool:
         """More empty disks than the bound allows are taken to be new, if the owner came after the lost, to a
         site that has kept its history."""

@@ -184,16 +184,16 @@ class LocalReplicas:
             self._inherit_lost_ledgers()
 
     def _inherit_lost_ledgers(self) -> None:
-        """A ledger that may have gone with the written-off begins again, sealed, or nobody would say so."""
+        """After a write-off, nobody can take a missing ledger for one that never existed. So each retired
+        station's begins again if no copy is left: sealed, unless it is known to have had no task."""
         env = self._env
         if self._awaited:
             return
         if self.own.has_history:
             env.with_history.add(env.me)
-        for owner in sorted(env.written_off):
-            is_known = owner in self._replicas and self._replicas[owner].generation is not None
-            if not is_mirror(owner) and (is_known or env.has_lost_all_witnesses(owner)):
-                self._allow_inheriting(owner, Generation(NO_BALLOT, (owner,)))
+        for owner in sorted(env.retired) if env.written_off else ():
+            if not is_mirror(owner):
+                self._allow_inheriting(owner, Generation(NO_BALLOT, (min(env.written_off),)))
 
     def _allow_inheriting(self, owner: NodeId, former: Generation) -> None:
         if self._env.inherits(owner, former):
