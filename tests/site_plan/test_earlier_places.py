@@ -226,6 +226,9 @@ def test_added_stations_wait_for_the_only_one_that_knows_the_drains(then):
         site.start(HOME)
     else:
         assert retire(site, HOME, FIRST, accept_loss=True).code is StatusCode.OK
+        site.run(3)
+        assert site.get(FIRST, "health").phase == "lost"  # their disks look like replaced ones
+        assert site.ask(FIRST, "accept_loss").code is StatusCode.OK
     site.run(3)
     assert saves(site, FIRST) and knows_the_drain(site, FIRST) == (then == "returns")
 
