@@ -4,12 +4,10 @@ import pytest
 
 from tests.induct.chute_site import FAR, NEAR, ChuteSite
 from tests.induct.fake_site import FIRST, HOME
-from tests.known_issues import expect, known_issue
+from tests.known_issues import expect
 
 
-@pytest.mark.parametrize(
-    "sent_on", [False, pytest.param(True, marks=known_issue(1060, "the outcome names the latest chute"))]
-)
+@pytest.mark.parametrize("sent_on", [False, True])
 def test_it_names_the_chute_that_had_a_permit_and_lost_its_disk(sent_on):
     site = ChuteSite()
     site.hold_with_a_permit("p", NEAR, FAR)

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from skerry.ledger.state_transfer import _ROW_BYTES_A_MESSAGE, in_batches
 from skerry.model.delivery_times import Times, Vote, join_votes
+from skerry.model.evidence import Evidence
 from skerry.model.ledger_rows import (
     CarrierStatus,
     LedgerHeader,
@@ -73,6 +74,7 @@ rows = st.builds(
     is_stranded=st.booleans(),
     permit_round=st.integers(0, 4),
     was_unseen=st.booleans(),
+    evidence=st.sampled_from(Evidence),
 ).map(lambda row: replace(row, proposed=row.join(row).proposed))
 headers = st.builds(LedgerHeader, *[small] * len(LedgerHeader.__struct_fields__))
 service_states = st.builds(ServiceState, st.just(1), small, st.sampled_from(ServiceMode))

@@ -4,14 +4,12 @@ import pytest
 
 from skerry.eject import unloading
 from tests.induct.fake_site import EJECT
-from tests.known_issues import expect, known_issue
+from tests.known_issues import expect
 from tests.runtime.test_transfers_with_two_faults import revoke
 from tests.runtime.transfer_site import Site
 
 
-@pytest.mark.parametrize(
-    "room", [2, pytest.param(1, marks=known_issue(1131, "a chute forgets a revoked robot's untold doubt"))]
-)
+@pytest.mark.parametrize("room", [2, 1])
 def test_the_last_drop_of_a_revoked_robot_does_not_end_carrier_lost(monkeypatch, room):
     monkeypatch.setattr(unloading, "_DOUBTS_MAX", room)
     site = Site(monkeypatch, late=[1], give_up_s=270.0)

@@ -10,7 +10,7 @@ from tests.drivers.test_blind_hardware import BlindSite
 from tests.drivers.test_sensors import SensingSite
 from tests.induct.fake_site import EJECT, FIRST, OTHER_EJECT
 from tests.induct.fakes import HOME
-from tests.known_issues import expect, known_issue
+from tests.known_issues import expect
 from tests.transfer.test_barred_chute import fill
 from tests.transfer.test_sensors_overrule import lift_in_vain
 from tests.transfer.tracking_site import EVERY_SENSOR, TrackingSite
@@ -209,7 +209,6 @@ def test_a_scanner_alone_neither_forbids_nor_soon_refutes_a_pick(monkeypatch, fl
     assert site.follow("P", for_s=60) == ["delivered"]
 
 
-@known_issue(1355, "only a running station notes that its belt has not seen a pick")
 def test_a_missed_pick_is_not_delivered_if_its_station_dies_in_it(monkeypatch):
     site = TrackingSite(monkeypatch, inducts=6)
 
@@ -224,7 +223,6 @@ def test_a_missed_pick_is_not_delivered_if_its_station_dies_in_it(monkeypatch):
     expect(site.outcome("P") != "delivered", "it reads delivered")
 
 
-@known_issue(1356, "a belt with two berths moves on while a vehicle may still lift by itself")
 def test_a_dead_robots_vehicle_takes_no_parcel_from_the_other_berth(monkeypatch):
     site = TrackingSite(monkeypatch, robots=2, late=[1], equipment=Equipment(berths=2))
     site.once(HOME, "Begun", lambda site: site.kill(0, for_s=inf))
@@ -249,7 +247,6 @@ def test_a_parcel_that_comes_late_does_not_starve_behind_absent_urgent_ones(monk
     assert site.follow("G", for_s=150) == ["delivered"]
 
 
-@known_issue(1367, "a pick that no sensor has seen reads as not made")
 def test_a_parcel_in_its_chute_does_not_read_waiting(monkeypatch):
     site = TrackingSite(monkeypatch, give_up_s=270.0)
     site.once(HOME, "Begun", lambda site: setattr(site, "has_lost_track", True))
@@ -259,7 +256,6 @@ def test_a_parcel_in_its_chute_does_not_read_waiting(monkeypatch):
     expect(site.outcome("P") != "waiting", "it reads waiting")
 
 
-@known_issue(1368, "a station remembers an absence only while it runs")
 def test_an_absence_stands_after_a_power_cut_of_belt_and_station(monkeypatch):
     site = TrackingSite(monkeypatch)
     site.submit_early("P", inf)
@@ -272,9 +268,7 @@ def test_an_absence_stands_after_a_power_cut_of_belt_and_station(monkeypatch):
     expect(site.outcome("P") != "delivered", "it reads delivered")
 
 
-@pytest.mark.parametrize(
-    "open_s", [1.0, pytest.param(4.0, marks=known_issue(1369, "a gate that is slow to open counts as full"))]
-)
+@pytest.mark.parametrize("open_s", [1.0, 4.0])
 def test_a_chute_that_is_slow_to_open_never_counts_as_full(monkeypatch, open_s):
     site = SensingSite(monkeypatch, give_up_s=270.0)
     gate, open_it = site.threads[EJECT], site.threads[EJECT].open

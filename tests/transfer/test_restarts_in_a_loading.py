@@ -117,10 +117,11 @@ def test_nor_does_one_whose_driver_has_not_said_that_it_can(monkeypatch):
 @pytest.mark.parametrize("sensors", [(), ("has_passed",), EVERY_SENSOR])
 @pytest.mark.parametrize("how", ["kill", "pause", "halt"])
 def test_a_pick_that_was_given_up_takes_no_parcel_from_the_other_berth(monkeypatch, how, sensors):
-    """Bug 1308."""
+    """Bug 1308. Only the chute can show which vehicle had the second parcel."""
     site = TrackingSite(
-        monkeypatch, sensors, robots=2, late=[1], equipment=Equipment(berths=2), standstill_max_s=10.0
+        monkeypatch, sensors, counts=True, robots=2, late=[1], berths=2, standstill_max_s=10.0
     )
+    site.run(70)  # a chute's counter can't tell at first
     vehicle = site.vehicles[0]
 
     def halt(robot):

@@ -27,10 +27,9 @@ def test_a_vehicle_whose_sensor_and_drop_both_fail_takes_no_second_parcel(monkey
     expect("pick" not in orders, "it was told to pick with a parcel aboard")
 
 
-@known_issue(1122, "with no sensor anywhere, the vehicle's word counts")
 def test_a_pick_of_nothing_is_not_delivered_where_no_sensor_can_tell(monkeypatch):
     lift_in_vain(monkeypatch, "pick")
-    site = Site(monkeypatch, sensor=False, robots=1)
+    site = Site(monkeypatch, sensor=False, robots=1, settings={})
     site.submit("P")
     site.run(120)
     expect(site.outcome("P") != "delivered", "it reads delivered, and is on its belt")

@@ -94,4 +94,4 @@ class Accounts:
     def receipt(self, label: Label, robot: NodeId, now: float) -> wired.Receipt:
         entry = self._receipts[label]
         account = self.account(label, now) if entry.reported_by_robot else None
-        return wired.Receipt(label, robot, entry.reported_by_robot, entry.taken_at, account)
+        return wired.Receipt(label, robot, entry.reported_by_robot, entry.taken_at, account, entry.evidence)

@@ -18,6 +18,7 @@ from math import inf
 from msgspec import DecodeError, Struct, msgpack
 from msgspec.structs import replace
 
+from skerry.model.evidence import Evidence
 from skerry.model.node_names import NodeId
 from skerry.model.permits import UnloadPermits
 from skerry.model.ports import DISK_NEW, Disk, DiskError, Label, Recorder
@@ -43,6 +44,7 @@ class ReceiptEntry(Struct, frozen=True, array_like=True):
     unused: UnloadPermits = ()
     taken_at: float = 0.0  # Unix time; 0 for a robot's report
     is_unmatched: bool = False  # whoever acknowledged it had no such task
+    evidence: Evidence = Evidence.SEEN  # an earlier release stored only the drops that counted
 
     def is_taken_for(self, robot: NodeId) -> bool:
         """Whether this robot has nothing left to unload. Another robot's report is no proof of that."""
@@ -65,7 +67,7 @@ class ReceiptStore:
         self.retention_s = retention_s
         self._incarnation = incarnation
         self.disk_is_new = False
-        self.forgotten = 0  # no pruned receipt is for a later request of this incarnation
+        self.forgotten = 0  # no pruned receipt or doubt is for a later request of this incarnation
         self._taken_by: dict[Label, int] = {}  # the latest request at the time of each of its unloadings
         self._write_vouch_at = -inf
         self._unwritten: dict[str, bytes | None] = {}
@@ -105,14 +107,21 @@ class ReceiptStore:
             self._write()
 
     def take(
-        self, label: Label, robot: NodeId, now: float, *, taken_at: float | None, request: int = 0
+        self,
+        label: Label,
+        robot: NodeId,
+        now: float,
+        *,
+        taken_at: float | None,
+        request: int = 0,
+        evidence: Evidence = Evidence.NONE,
     ) -> None:
         """A robot's report has no time, and no request."""
         if request:
             self._taken_by[label] = request
         self.uncommitted[label] = _Uncommitted(robot)
         taken = replace(self[label], taken_from=robot, reported_by_robot=taken_at is None, committed=False)
-        self._put(replace(taken, taken_at=taken_at or 0.0), now)
+        self._put(replace(taken, taken_at=taken_at or 0.0, evidence=evidence), now)
         self._write()
 
     def on_committed(self, label: Label, robot: NodeId, now: float, *, is_unmatched: bool = False) -> None:
@@ -189,7 +198,7 @@ class ReceiptStore:
 
     def _forget_report(self, label: Label, now: float) -> None:
         del self.uncommitted[label]
-        entry = replace(self[label], taken_from=None, reported_by_robot=False)
+        entry = ReceiptEntry(label, void=self[label].void, unused=self[label].unused)
         if entry == ReceiptEntry(label):
             del self._entries[label]
             self._undecided_until.pop(label, None)

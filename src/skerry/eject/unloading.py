@@ -97,6 +97,7 @@ class Unloading:
         if visit := self._arrived(robot, arrived.label, arrived.token, unproven_in, now):
             visit.echoed |= arrived.visit == visit.number
             visit.battery_low, visit.avoid = arrived.battery_low, arrived.avoid
+            visit.evidence = arrived.evidence
             visit.may_charge, visit.bound_for = arrived.may_charge, arrived.bound_for
             visit.away_s = min(max(0.0, arrived.away_s), _AWAY_MAX_S)
         elif not arrived.battery_low:
@@ -119,7 +120,6 @@ class Unloading:
         elif not answer.granted:
             self._turn_away(robot, visit.label, "voided_token" if answer.void else "uncleared_parcel", now)
         elif self._condition.knows_drain and not visit.is_blocked:
-            visit.needs_a_sensor |= answer.needs_a_sensor
             self._on_granted(visit, now)
 
     def give_up_permits(self, label: Label, now: float) -> None:
@@ -239,6 +239,7 @@ class Unloading:
             visit.may_charge,
             visit.bound_for,
             self._receipts[visit.label].unused,
+            visit.evidence,
         )
         self._tell_replicas(visit.label, request, visit.backoff.tries)
         visit.ask_at = now + visit.backoff.count_try()
@@ -279,7 +280,7 @@ class Unloading:
         assert self.visits[robot].permitted, "no parcel is unloaded without a permit"
         assert not self._condition.is_blocked, "nor at a chute that is full or drained"
         has_room = not self._receipts.full and self._make_room_for_doubt()
-        if not (has_room and self._chute.take(label.task, robot, self.visits[robot].needs_a_sensor)):
+        if not (has_room and self._chute.take(label.task, robot)):
             if not self._chute.awaits_answer(robot):
                 self._recorder.count("chute_refused")
             return False
@@ -296,7 +297,7 @@ class Unloading:
             spare = (label for label, one in self.doubts.items() if one.told or one.robot not in robots)
             if (oldest := next(spare, None)) is None:
                 return False
-            del self.doubts[oldest]
+            self._receipts.forgotten = max(self._receipts.forgotten, self.doubts.pop(oldest).number)
         return True
 
     def _settle(self, now: float) -> float:
@@ -315,7 +316,10 @@ class Unloading:
             if (visit := self.visits.get(doubt.robot)) and visit.label == label:
                 self.end_visit(doubt.robot, now)  # while the doubt keeps its permit from counting as unused
             del self.doubts[label]
-            self._receipts.take(label, doubt.robot, now, taken_at=self._context.wall(), request=self.requests)
+            at, evidence = self._context.wall(), self._chute.evidence(label.task)
+            self._receipts.take(
+                label, doubt.robot, now, taken_at=at, request=self.requests, evidence=evidence
+            )
             self._dock.send(doubt.robot, said.ReceiptStored(label.task))
         return wake
 

@@ -3,6 +3,7 @@
 from dataclasses import dataclass, field
 from math import inf
 
+from skerry.model.evidence import Evidence
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import (
     Label,
@@ -32,7 +33,7 @@ class Visit:
     backoff: Backoff = field(default_factory=lambda: Backoff(_FIRST_RETRY_S, LAST_RETRY_S))
     echoed: bool = False  # the robot has answered since the visit began
     permitted: bool = False
-    needs_a_sensor: bool = False  # by its permit
+    evidence: Evidence = Evidence.NONE  # the vehicle's
     withdrawn: bool = False  # the request is repeated only to learn when the ledger can commit
     recalled: tuple[int, ...] = ()  # its latest requests that were; a refusal of one still stands
     battery_low: bool = False

@@ -21,6 +21,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 from msgspec.msgpack import Decoder
 
+from skerry.model.evidence import Evidence
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Label, Link, NodeContext
 from skerry.net.authenticated_channel import Channel
@@ -85,6 +86,7 @@ class Arrived(_Message, frozen=True, tag=6):
     avoid: Annotated[tuple[NodeId, ...], Meta(max_length=AVOID_MAX)] = ()  # chutes that it has found silent
     may_charge: bool = False  # if it is sent on or told to wait, it may have to go to a charger first
     bound_for: NodeId = NOBODY  # its own chute, if it has come only to ask the way
+    evidence: Evidence = Evidence.NONE  # as in its `VehicleState`
 
 
 class Hold(_Message, frozen=True, tag=7):

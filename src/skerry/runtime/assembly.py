@@ -153,7 +153,14 @@ class Assembly:
         return self._unpacked.strategy
 
     def robot(
-        self, radio: Radio, dock: Link, chassis: Chassis, deck_file: LabelledDisk, *, bench: bool = False
+        self,
+        radio: Radio,
+        dock: Link,
+        chassis: Chassis,
+        deck_file: LabelledDisk,
+        *,
+        bench: bool = False,
+        trust_lifts: bool = False,
     ) -> tuple[RobotNode, ChassisVehicle]:
         """The caller wakes the vehicle when the chassis has news. On a `bench` nothing is really carried."""
         context, computer = self.context, self._computer
@@ -165,6 +172,7 @@ class Assembly:
             deck_file,
             computer.defer_stop,
             bench=bench,
+            trust_lifts=trust_lifts,
             unused_holds=computer.unused_holds,
         )
         self.on_plan.append(vehicle.on_plan)

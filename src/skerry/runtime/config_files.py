@@ -162,6 +162,10 @@ class RobotFile(NodeFile, frozen=True, kw_only=True):
     radio_interface: str
     deck_memory: Path
     vehicle: DriverTable
+    # On, a parcel that no sensor has seen ends `delivered`, and not `unconfirmed`. It is off because a lift
+    # of nothing then reads `delivered` too. Turn it on only if neither the vehicle nor the belts nor the
+    # chutes have sensors, and you accept that. See journal/bugs/1122-no-sensor-anywhere.md.
+    trust_lifts: bool = False
     dock: DriverTable | None = None
     radio: DriverTable | None = None
 

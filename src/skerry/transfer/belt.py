@@ -7,6 +7,10 @@ A vehicle's "not moved" is never believed, since a late signal or a lie could st
 a loading that has been ordered stays with its vehicle until it is done, unless the conveyor can withdraw the
 parcel (`withdrawal.py`).
 
+A vehicle whose robot has died in a pick may finish it at any time, and with several berths it may then get
+another's parcel. Until its robot is back or removed it is a *rival*, and that a parcel has left the belt
+does not show which vehicle has it.
+
 A file, unlike a belt, can come back old.
 So a loading is held back until the station has had its ledger record the carrier. A ledger that has
 no mirror may be as old as the file, and no file shows whether it had one. So without a scanner, a start
@@ -18,6 +22,7 @@ from collections.abc import Mapping, Sequence
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
+from skerry.model.evidence import Evidence
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Disk, DiskError, Label, Link, NodeContext, Sight, Transfer
 from skerry.transfer.belt_order import BeltOrder
@@ -28,6 +33,7 @@ from skerry.transfer.states import OrderState
 from skerry.transfer.station_end import StationEnd
 
 _REMEMBERED = 4096  # parcels handed over, and as many diverted, so that none is admitted again
+_RIVALS = ""  # their key in the file, which no task has
 
 
 class _Entry(Struct, frozen=True, array_like=True):
@@ -40,6 +46,7 @@ class _Entry(Struct, frozen=True, array_like=True):
     is_diverted: bool = False
     place: int = 0  # in the order in which parcels came onto the belt; an earlier release noted none
     backlog: int = 0  # of a diversion: how many of those before it the conveyor had yet to make
+    is_absent: bool = False  # when a sensor last told
 
 
 class InterlockedBelt:
@@ -59,7 +66,9 @@ class InterlockedBelt:
         self._monitor = monitor_of(conveyor)
         self._end = StationEnd(context, conveyor, dock, defer_stop)
         self._memory = memory
-        entries = [msgpack.decode(value, type=_Entry) for value in memory.load().values()]
+        stored = memory.load()
+        self._rivals = msgpack.decode(stored[_RIVALS], type=set[NodeId]) if _RIVALS in stored else set()
+        entries = [msgpack.decode(value, type=_Entry) for key, value in stored.items() if key != _RIVALS]
         entries.sort(key=lambda entry: (entry.handover, entry.serial))
         self._waiting = {entry.label.task: entry.label for entry in entries if not entry.handover}
         self._serials = {one.label.task: one.serial for one in entries if one.hold or not one.handover}
@@ -68,8 +77,9 @@ class InterlockedBelt:
         self._gone = {one.label.task: one.robot for one in entries if one.handover and not one.is_diverted}
         self._diverted = dict.fromkeys(one.label.task for one in entries if one.is_diverted)
         self._doubts = {entry.label.task: entry for entry in entries if entry.hold}
-        for task, entry in self._doubts.items():
-            self._end.follow(task, entry.robot, entry.hold or b"", entry.label)
+        for task in self._doubts:
+            self._take_up(task)
+        self._end.last_sights |= {one.label.task: Sight.ABSENT for one in entries if one.is_absent}
         self._unwritten: dict[str, bytes | None] = {}
         self._handovers = entries[-1].handover if entries else 0
         self._roll_call: RollCaller | None = None
@@ -154,8 +164,8 @@ class InterlockedBelt:
             self._write({label.task: msgpack.encode(self._on_the_belt(label))})
             self._waiting[label.task] = label
         elif (entry := self._doubts.get(label.task)) and entry.label != label:
-            self._doubts[label.task] = entry = replace(entry, label=label)
-            self._end.follow(label.task, entry.robot, entry.hold or b"", label)
+            self._doubts[label.task] = replace(entry, label=label)
+            self._follow(label.task)
 
     def serial_of(self, task: str) -> int | None:
         """A scanner that has yet to be read shows all that the file lists, however old that is."""
@@ -234,14 +244,48 @@ class InterlockedBelt:
             self._conveyor.close(task)
             return False
         self._end.take_berth()
-        self._end.follow(task, robot, hold, label)
+        self._note_rivals(self._rivals - {robot})
+        self._follow(task)
         return True
+
+    def _follow(self, task: str) -> None:
+        entry = self._doubts[task]
+        has_a_rival = any(one in self._context.robots for one in self._rivals - {entry.robot})
+        self._end.follow(task, entry.robot, entry.hold or b"", entry.label, has_a_rival=has_a_rival)
+
+    def _take_up(self, task: str) -> None:
+        """An earlier incarnation may have seen the parcel, so a sensor that can't tell now is not blind."""
+        self._follow(task)
+        if self.has_a_sensor():
+            self._end.last_sights.setdefault(task, Sight.UNPASSED)
+
+    def beware_of(self, robot: NodeId) -> None:
+        if self._context.equipment.berths > 1:
+            self._note_rivals({one for one in (*self._rivals, robot) if one in self._context.robots})
+
+    def _note_rivals(self, rivals: set[NodeId]) -> None:
+        if rivals != self._rivals:
+            self._rivals = rivals
+            self._write({_RIVALS: msgpack.encode(sorted(rivals))})
 
     def awaits_answer(self, robot: NodeId) -> bool:
         return self._end.awaits_answer(robot)
 
     def sight(self, task: str) -> Sight:
-        return self._end.sight(task)
+        sight, entry = self._end.sight(task), self._doubts.get(task)
+        if entry and entry.is_absent != self._is_absent(task):
+            self._doubts[task] = entry = replace(entry, is_absent=not entry.is_absent)
+            self._write({task: msgpack.encode(entry)})
+        return sight
+
+    def _is_absent(self, task: str) -> bool:
+        return self._end.last_sights.get(task, Sight.BLIND).lacks_the_parcel
+
+    def has_a_sensor(self) -> bool:
+        return self._monitor.has_a_sensor()
+
+    def evidence(self, task: str) -> Evidence:
+        return self._end.evidence(task)
 
     def is_unseen(self, task: str) -> bool:
         return task in self._end.orders and self._end.is_unseen(task)
@@ -276,7 +320,7 @@ class InterlockedBelt:
         label, hold = self._waiting[task], self._end.loading_hold(task, robot)
         if ordered := self._order(label, robot, hold):
             self._conveyor.open(task, robot, "")
-            self._end.follow(task, robot, hold, label)
+            self._take_up(task)
         return ordered
 
     def _order(self, label: Label, robot: NodeId, hold: bytes, *, is_past: bool = False) -> bool:
@@ -330,7 +374,8 @@ class InterlockedBelt:
         self._write({task: msgpack.encode(gone)})
 
     def _on_the_belt(self, label: Label) -> _Entry:
-        return _Entry(label, serial=self._serials[label.task], place=self._line.places[label.task])
+        serial, place = self._serials[label.task], self._line.places[label.task]
+        return _Entry(label, serial=serial, place=place, is_absent=self._is_absent(label.task))
 
     def _write(self, changes: Mapping[str, bytes | None]) -> bool:
         was_failing = bool(self._unwritten)

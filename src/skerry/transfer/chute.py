@@ -3,6 +3,7 @@
 from math import inf
 from typing import NamedTuple
 
+from skerry.model.evidence import Evidence
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Link, NodeContext, Sight, Transfer
 from skerry.transfer.hardware import SLIDE_S, FullSensor, Gate, monitor_of
@@ -62,13 +63,13 @@ class InterlockedChute:
     def may_yet_begin(self) -> bool:
         return any(map(self._may_be_held, self._end.orders))
 
-    def take(self, task: str, robot: NodeId, needs_a_sensor: bool = False) -> bool:
+    def take(self, task: str, robot: NodeId) -> bool:
         end = self._end
         if (hold := self._open(task, robot)) is None or end.sight(task) is Sight.UNREAD:
             return False
         self._opening = None
         end.take_berth()
-        end.follow(task, robot, hold, None, needs_a_sensor=needs_a_sensor)
+        end.follow(task, robot, hold, None)
         end.result(task)
         if len(end.orders) > _FOLLOWED:
             end.forget(oldest := next(iter(end.orders)))
@@ -109,6 +110,9 @@ class InterlockedChute:
         if self._opening and self._is_opening_for(robot):
             self._opening = self._opening._replace(hold=None)
         self._end.ask_afresh(robot)
+
+    def evidence(self, task: str) -> Evidence:
+        return self._end.evidence(task)
 
     def lacks(self, task: str) -> bool:
         return self._end.is_unseen(task)

@@ -13,7 +13,8 @@ that, and nothing else in this package reads a sensor about a transfer.
     UNREAD     no                 counts only if no sensor would tell
 
 A pick whose "moved" does not count may still have been made, since a sensor can miss a parcel. Its carrier is
-unloaded all the same, but only a sensor can then make that a delivery: the vehicle's or the chute's.
+unloaded all the same, but only a sensor can then make that a delivery: the vehicle's or the chute's. The same
+holds at a blind belt, unless the operator trusts the vehicle's lifts (`model/evidence.py`).
 """
 
 from skerry.model.ports import Sight
@@ -52,6 +53,11 @@ def shows_no_pick(sight: Sight, state: OrderState) -> bool:
     if state is OrderState.LAPSED:
         return sight in (Sight.WAITING, Sight.ABSENT)
     return state in (OrderState.ORDERED, OrderState.LIFTING) and sight is Sight.WAITING
+
+
+def shows_a_move(sight: Sight, *, was_waiting: bool) -> bool:
+    """`was_waiting`: the parcel was there until the lift."""
+    return sight is Sight.PASSED or (sight is Sight.GONE and was_waiting)
 
 
 def takes_the_vehicles_word(gate: Gate, task: str, sight: Sight, last: Sight | None) -> bool:

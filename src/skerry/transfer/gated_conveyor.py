@@ -68,6 +68,9 @@ class GatedConveyor(Monitor):
     def is_ready_for(self, task: str) -> bool:
         return self._monitor.is_ready_for(task)
 
+    def has_a_sensor(self) -> bool:
+        return self._monitor.has_a_sensor()
+
     def is_waiting(self, task: str) -> bool | None:
         return self._monitor.is_waiting(task)
 

@@ -3,8 +3,8 @@
 A *chassis* is the part of a vehicle that moves and lifts. It is told again and again what is wanted, never
 what to do next, so that a lost message or a restart on either side needs no recovery of its own.
 
-Every sensor is optional, and one that is missing answers None. The vehicle's word then stands in for it.
-Calls return at once.
+Every sensor is optional, and one that is missing answers None. A delivery needs at least one
+(`model/evidence.py`). Calls return at once.
 """
 
 from collections.abc import Iterable, Sequence
@@ -75,6 +75,10 @@ class Monitor:
     def is_ready_for(self, task: str) -> bool:
         """Whether it has carried out `open` for this parcel, and has lately read its sensor since."""
         return True
+
+    def has_a_sensor(self) -> bool:
+        """Whether it has one that may show a pick."""
+        return False
 
     def is_waiting(self, task: str) -> bool | None:
         """Whether this parcel, for which it is open, is on the belt now. None if no sensor can tell.

@@ -36,6 +36,7 @@ from hashlib import blake2b
 
 from msgspec import DecodeError, Struct, msgpack
 
+from skerry.model.evidence import Evidence
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Label, NodeContext
 
@@ -108,7 +109,7 @@ class Ended(Struct, frozen=True, tag=True, array_like=True):
     moved: bool
     ticket: bytes = b""  # for renewing a hold that is unused
     will_come: bool = False  # it is fit to take the order up, once it has done what it is doing
-    was_loaded: bool = False  # its own sensor showed a load as its last lift began
+    evidence: Evidence = Evidence.NONE  # that a lift which it has made has moved anything
 
 
 class MayResume(Struct, frozen=True, tag=True, array_like=True):

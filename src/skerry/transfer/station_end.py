@@ -13,10 +13,11 @@ from math import inf
 
 from msgspec.structs import replace
 
+from skerry.model.evidence import Evidence
 from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.ports import LIFT_PATIENCE_S, Label, Link, NodeContext, Sight, Transfer
 from skerry.transfer.dock_delays import DockDelays
-from skerry.transfer.evidence import shows_no_pick, sight_at, takes_the_vehicles_word
+from skerry.transfer.evidence import shows_a_move, shows_no_pick, sight_at, takes_the_vehicles_word
 from skerry.transfer.hardware import SLIDE_S, Gate, monitor_of
 from skerry.transfer.interlock import (
     ANSWER_S,
@@ -73,7 +74,9 @@ class _Order:
     is_refuted: bool = False  # nor had it long after the vehicle's "moved", which no longer counts
     may_withdraw: bool = False
     is_withdrawn: bool = False
-    needs_a_sensor: bool = False  # nothing has shown that the vehicle has anything to drop
+    evidence: Evidence = Evidence.NONE  # the vehicle's
+    was_blind: bool = False  # a `Go` has allowed the lift, though the parcel had not been seen to wait
+    has_a_rival: bool = False  # another vehicle may take the parcel
 
     @property
     def is_loading(self) -> bool:
@@ -95,6 +98,7 @@ class StationEnd:
         self._busy_until: list[float] = []  # of the berths that are in use
         self.orders: dict[str, _Order] = {}
         self.last_sights: dict[str, Sight] = {}  # of a belt's parcels, through all their loadings
+        self._last_moved: dict[str, Evidence] = {}
         self.now = 0.0
 
     def hold(self, task: str, robot: NodeId, *, loading: bool) -> bytes | None:
@@ -138,13 +142,13 @@ class StationEnd:
         self._busy_until.append(self.now + self._context.handling_s)
 
     def follow(
-        self, task: str, robot: NodeId, hold: bytes, deck: Label | None, *, needs_a_sensor: bool = False
+        self, task: str, robot: NodeId, hold: bytes, deck: Label | None, *, has_a_rival: bool = False
     ) -> None:
         """Takes up an order. It is `result` that sends the `Go`."""
         monitor = self._monitor
         may_move_on = monitor.takes_back() or self._context.equipment.is_fifo
         go = Go(self.nonce(), hold, deck, task, may_withdraw=deck is not None and may_move_on)
-        self.orders[task] = _Order(robot, go, may_withdraw=monitor.withdraws(), needs_a_sensor=needs_a_sensor)
+        self.orders[task] = _Order(robot, go, may_withdraw=monitor.withdraws(), has_a_rival=has_a_rival)
 
     def forget(self, task: str) -> None:
         self.orders.pop(task, None)
@@ -194,8 +198,17 @@ class StationEnd:
         """Whether a sensor has yet to bear this transfer out, so that the vehicle's word does not count."""
         sight, order = self.sight(task), self.orders.get(task)
         if takes_the_vehicles_word(self._gate, task, sight, self.last_sights.get(task)):
-            return order is not None and (order.is_refuted or order.needs_a_sensor)
+            return order is not None and order.is_refuted
         return sight is not Sight.PASSED
+
+    def evidence(self, task: str) -> Evidence:
+        """Of an order, or of the one that has just ended."""
+        if (order := self.orders.get(task)) is None:
+            return self._last_moved.get(task, Evidence.NONE)
+        if order.has_a_rival:
+            return order.evidence | Evidence.UNVOUCHED
+        is_seen = shows_a_move(self.sight(task), was_waiting=not (order.was_blind or order.is_refuted))
+        return Evidence.SEEN if is_seen else order.evidence
 
     def awaits_the_sensor(self) -> bool:
         """Whether a parcel has been moved, by its vehicle's word, and may be on its way to the sensor."""
@@ -217,12 +230,13 @@ class StationEnd:
             if self.sight(task) is not Sight.UNREAD:
                 self._start(task, order)
         elif self._has_moved(task, order):
+            self._last_moved = {task: self.evidence(task)}
             self.forget(task)
             return Transfer.MOVED
         elif order.state is not OrderState.MOVED and self.now >= order.due:
             self._send_go(order)
         elif order.is_loading and self.now >= order.said_moved_at + _USUAL_LAG_S:
-            return Transfer.REFUTED if self.is_unmoved(task) else Transfer.UNSEEN
+            return Transfer.REFUTED if self.is_unmoved(task) else Transfer.IN_DOUBT
         is_expected = order.is_loading and order.calls_back and self.now < order.expected_until
         return (
             Transfer.PUT_OFF if is_expected and not self.sight(task).lacks_the_parcel else Transfer.IN_DOUBT
@@ -262,6 +276,7 @@ class StationEnd:
         order.due = self.now + (_REPEAT_S if is_urgent else _REMIND_S)
         task = order.go.task
         may_begin = self._may_begin(order)
+        order.was_blind |= may_begin and self.last_sights.get(task) is not Sight.WAITING
         go = replace(order.go, is_waiting=self.is_seen_waiting(task), may_begin=may_begin)
         self.send(go if order.calls_back and may_begin else replace(go, ticket=b""), order.robot)
 
@@ -312,7 +327,7 @@ class StationEnd:
             case Ended(moved=True):
                 order.note(Event.MOVED)
                 order.said_moved_at = min(order.said_moved_at, self.now)
-                order.needs_a_sensor &= not answer.was_loaded
+                order.evidence = answer.evidence
             case Ended():
                 order.note(Event.NOT_MOVED)
                 order.said_unmoved_at = self.now

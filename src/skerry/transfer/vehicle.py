@@ -50,9 +50,10 @@ class ChassisVehicle:
         defer_stop: DeferStop = never_defer,
         *,
         bench: bool = False,
+        trust_lifts: bool = False,
         unused_holds: set[bytes] | None = None,
     ) -> None:
-        """On a `bench` the deck's file stands for the parcel."""
+        """On a `bench` the deck's file stands for the parcel, so `trust_lifts` goes without saying."""
         self.due_at = -inf
         self._context = context
         self._floor = context.floor
@@ -63,7 +64,14 @@ class ChassisVehicle:
         self._file = DeckFile(memory, context.recorder)
         unused_holds = set() if unused_holds is None else unused_holds
         self.end = VehicleEnd(
-            context, self._file, dock, defer_stop, unused_holds, lambda: chassis.speed_m_s, bench=bench
+            context,
+            self._file,
+            dock,
+            defer_stop,
+            unused_holds,
+            lambda: chassis.speed_m_s,
+            bench=bench,
+            is_trusted=bench or trust_lifts,
         )
         self._inherits_lift = self._file.deck.lift is not None
         self._first_heard_at, self._stepped_at = inf, -inf
@@ -163,7 +171,8 @@ class ChassisVehicle:
         can_lift, held = end.can_lift and not is_in_vain, end.hold is not None
         is_routed = goal is not None and not (held or deck.lift) and pose.to_go_m is not None
         halt, route = (pose.halted, pose.stalled), (goal, is_routed, pose.stop_cell, pose.sight)
-        report = (route, deck.label, deck.lift, halt, pose.docking, can_lift, held, pose.charge > 0)
+        load = deck.label, deck.lift, bool(pose.loaded and not deck.lift)
+        report = (route, load, halt, pose.docking, can_lift, held, pose.charge > 0)
         if report == self._reported:
             if pose.cell == deck.cell and pose.charge == self._reported_charge:
                 return _NO_STATES
@@ -195,6 +204,7 @@ class ChassisVehicle:
             stop_cell=pose.stop_cell,
             sight=pose.sight,
             recalled_to=self._recalled_to(pose),
+            evidence=end.evidence(pose.loaded),
         )
         if is_first and dropped:  # the robot may be the only witness, so it is shown the drop's end again
             return replace(state, deck=dropped, handling=True), state

@@ -21,6 +21,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from skerry.model import guard
+from skerry.model.evidence import Evidence
 from skerry.model.floor import Cell
 from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
 from skerry.model.ports import Datagram, Docking, Label, Link, NodeContext
@@ -83,6 +84,7 @@ class VehicleEnd:
         speed_m_s: Callable[[], float],
         *,
         bench: bool,
+        is_trusted: bool,
     ) -> None:
         """`unused_holds` are those that this process has given, and not used. They outlast its restart for a
         new plan."""
@@ -102,6 +104,7 @@ class VehicleEnd:
         self._defer_stop = defer_stop
         self._speed_m_s = speed_m_s
         self._bench = bench
+        self._bare_word = Evidence.NONE if is_trusted else Evidence.UNVOUCHED
         self._now = 0.0
         # An old disk may list as unused a hold that an earlier incarnation did use.
         self._inherited = set(dict(deck.holds)) - unused_holds
@@ -133,6 +136,9 @@ class VehicleEnd:
         if pose is None or pose.halted or self._file.deck.lift or self.has_goal:
             return None
         return pose.cell if _is_settled(pose) else None
+
+    def evidence(self, loaded: bool | None) -> Evidence:
+        return Evidence.SEEN if loaded else self._bare_word
 
     def on_signal(self, datagram: bytes) -> None:
         if (opened := unseal(datagram, self._context)) is None:
@@ -309,7 +315,10 @@ class VehicleEnd:
         return pose.charge >= min(battery.used(working_s) + allowance, _NEARLY_FULL)
 
     def _moved(self, go: Go) -> Ended:
-        return Ended(go.nonce, True, was_loaded=self._file.deck.was_loaded)
+        deck = self._file.deck
+        is_aboard = deck.carries(go.task) and self.pose is not None and self.pose.loaded
+        was_aboard = deck.was_loaded and deck.used_holds[-1] == go.hold
+        return Ended(go.nonce, True, evidence=self.evidence(is_aboard or was_aboard))
 
     def _take_up(self, hold: bytes) -> bool:
         """Writes down a hold that the file has lost. Only the belt's word shows that it is unused."""

@@ -120,7 +120,7 @@ class SimFleet:
             syncs.station, _ = assembly.induct(self._radio(me), dock, wire, conveyor, file, syncs.offload)
             return syncs.station
         chassis, file = hardware.chassis(me), LabelledDisk(hardware.files[me], site, me, "deck")
-        robot, vehicle = assembly.robot(self._radio(me), dock, chassis, file)
+        robot, vehicle = assembly.robot(self._radio(me), dock, chassis, file, trust_lifts=True)
         hardware.report_to(me, vehicle, chassis)
         return robot
 

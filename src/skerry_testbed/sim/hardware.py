@@ -65,7 +65,9 @@ class SimHardware:
     def conveyor(self, induct: NodeId) -> EmulatedConveyor:
         cable = self._cables[induct] = _Cable()
         return EmulatedConveyor(
-            partial(self._ask, induct, "belt", cable), tracks=self.world.sensors[induct].tracks
+            partial(self._ask, induct, "belt", cable),
+            tracks=self.world.sensors[induct].tracks,
+            senses=self.world.sensors[induct].gate,
         )
 
     def chute(self, eject: NodeId) -> EmulatedChute:

@@ -47,9 +47,12 @@ class EmulatedChassis:
 class EmulatedConveyor(Monitor):
     """An induct station's conveyor."""
 
-    def __init__(self, ask: Callable[[StationCall], Answer], *, tracks: bool = False) -> None:
+    def __init__(
+        self, ask: Callable[[StationCall], Answer], *, tracks: bool = False, senses: bool = True
+    ) -> None:
         self._ask = ask
         self._tracks = tracks
+        self._senses = senses
 
     def is_clear(self) -> bool:
         return bool(self._ask(hardware.IsClear()).yes)
@@ -59,6 +62,9 @@ class EmulatedConveyor(Monitor):
 
     def has_passed(self, task: str) -> bool | None:
         return self._ask(hardware.HasPassed(task)).yes
+
+    def has_a_sensor(self) -> bool:
+        return self._senses or self._tracks
 
     def is_waiting(self, task: str) -> bool | None:
         return self._ask(hardware.IsWaiting(task)).yes

@@ -79,7 +79,7 @@ class HandoverControl:
         self.doubts = loadings.in_doubt
         self.robots = berths.robots
         self.still_has = belt.still_has
-        self.may_be_picked_in_vain, self.is_unseen = belt.may_be_picked_in_vain, belt.is_unseen
+        self.may_be_picked_in_vain = belt.may_be_picked_in_vain
         self.undecided = False  # a berth is free, with robots and parcels, but the auctioneer named no pair
         self.hears_of_a_stop = False  # from a robot that need not be at any dock
         self.on_the_wire = True  # some station has been heard lately
@@ -314,6 +314,7 @@ class HandoverControl:
             parcel.on_pickup(loading.rank_s)
         grant = Grant(row.task, row.token(loading.robot), len(row.chutes) > 1, row.chutes)
         self._dock.send(loading.robot, grant)
-        row = replace(row, picked=True, carrier=loading.robot, speed_m_s=loading.speed_m_s)
+        evidence = row.evidence | self._belt.evidence(row.task)
+        row = replace(row, picked=True, carrier=loading.robot, speed_m_s=loading.speed_m_s, evidence=evidence)
         # A mirror may have told the outcome of a task that has ended, and its times have to stand.
         self._ledger.write(replace(row, picked_up_at=self._context.wall()) if row.open else row)

@@ -106,10 +106,18 @@ class Loadings:
         is_over = row.picked or (committed is not None and not committed.open)
         was_rejected = row.rejected and not self._belt.is_unseen(row.task)  # or its robot had nothing aboard
         if is_over or was_rejected:
+            loading, evidence = self.in_doubt[row.task], row.evidence | self._belt.evidence(row.task)
+            has_left = row.picked or was_rejected
+            if (
+                not has_left
+                and loading.stage is not Stage.HELD
+                and self._belt.may_be_picked_in_vain(row.task)
+            ):
+                self._belt.beware_of(loading.robot)
             self._belt.divert(row.task)
-            self._on(self.in_doubt[row.task], Event.ROW_SETTLED)
-            if was_rejected and not row.picked:
-                self._ledger.write(replace(row, picked=True))
+            self._on(loading, Event.ROW_SETTLED)
+            if has_left and (carried := replace(row, picked=True, evidence=evidence)) != row:
+                self._ledger.write(carried)
 
     def follow(self, loading: Loading, now: float, *, is_excused: bool) -> None:
         """Takes a loading as far as it can go now. `is_excused`: the vehicle's silence is not its fault."""
@@ -130,8 +138,6 @@ class Loadings:
             self._context.recorder.count("loading_withdrawn")
             self._call_off(loading, Event.BELT_HAS_WITHDRAWN_IT)
         else:
-            if result is Transfer.UNSEEN:
-                self._note_unseen(loading.task)
             self._count_doubt(loading, gap_s, is_put_off=is_excused or loading.is_put_off)
             self._allow_for_a_late_lift(loading)
 
@@ -139,12 +145,6 @@ class Loadings:
         ledger, row = self._ledger, self._ledger.rows.get(loading.task)
         is_untouched = row is not None and row.open and not (row.void or row.permits)
         return is_untouched and loading.stage is Stage.LIFTING and ledger.in_touch and not ledger.disk_failing
-
-    def _note_unseen(self, task: str) -> None:
-        """In the ledger, since a mirror may be the one that permits its unloading."""
-        if (row := self._ledger.rows.get(task)) and not row.was_unseen:
-            self._context.recorder.count("pick_unseen")
-            self._ledger.write(replace(row, was_unseen=True))
 
     def _allow_for_a_late_lift(self, loading: Loading) -> None:
         """While the belt sees the parcel wait, nothing is in doubt. So the wait begins anew after that."""
@@ -198,6 +198,7 @@ class Loadings:
             self._on(loading, Event.MAY_HAVE_LEFT)
             loading.waited_s = inf
         elif row.carrier == NOBODY:
+            row = replace(row, was_unseen=self._belt.has_a_sensor())  # the station may die in the pick
             self._ledger.write(replace(row, carrier=loading.robot, speed_m_s=loading.speed_m_s))
         elif committed and committed.carrier != NOBODY and committed.call_offs == row.call_offs:
             if committed.carrier != loading.robot:

@@ -22,6 +22,7 @@ from skerry.induct.outcomes.directions import Director
 from skerry.induct.outcomes.permit_recall import PermitRecall
 from skerry.induct.pending_requests import PendingRequests, Steps
 from skerry.ledger.replica import Replica
+from skerry.model.evidence import Evidence
 from skerry.model.ledger_rows import EPOCH_SHIFT, OutcomeKind, Row, RowOutcome
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.permits import INCARNATIONS_MAX
@@ -102,7 +103,8 @@ class Delivery:
             self._start(report.label, partial(self._commit_rejection, report, acknowledge), now, probe=True)
         else:
             known = self._ledger.rows.get(report.label.task)
-            probe = report.reported_by_robot or not (known and report.label.eject in known.holders)
+            is_enough = known and report.label.eject in known.holders and _is_borne_out(known, report)
+            probe = report.reported_by_robot or not is_enough
             self._start(report.label, partial(self._commit_receipt, report, acknowledge), now, probe=probe)
 
     def tell_outcome(
@@ -193,7 +195,7 @@ class Delivery:
         if overtaken or (len(permits) >= INCARNATIONS_MAX and incarnation > permits[-1][0]):
             self._ledger.probe(row.task, partial(self._grant_unlisted, incarnation, request, row))
         elif row.deliverable:
-            self._ledger.write(self._as_carried(row, request.robot).with_permit(request.label.eject, *asked))
+            self._ledger.write(self._as_carried(row, request).with_permit(request.label.eject, *asked))
         committed = yield from self._until_committed(
             row, lambda row: not row.deliverable or asked in row.permits
         )
@@ -206,23 +208,25 @@ class Delivery:
                 self._recorder.count("cleared_by_mirror")
             yield from self._grant(incarnation, request)
 
-    def _as_carried(self, row: Row, robot: NodeId) -> Row:
-        is_known = row.picked or self._belts_carrier(row) == robot
-        was_unseen = row.was_unseen or (self._handover is not None and self._handover.is_unseen(row.task))
-        return replace(row, picked=True, carrier=robot, was_unseen=was_unseen) if is_known else row
+    def _as_carried(self, row: Row, request: UnloadRequest) -> Row:
+        """A pickup that clients may have been shown is not put in doubt again."""
+        is_known = row.picked or self._belts_carrier(row) == request.robot
+        evidence = request.evidence & Evidence.SEEN if row.picked_up_at else request.evidence
+        row = replace(row, evidence=row.evidence | evidence)
+        return replace(row, picked=True, carrier=request.robot) if is_known else row
 
     def _send_on(self, incarnation: int, request: UnloadRequest, row: Row, chute: NodeId | None) -> Steps:
         """The new heading is committed first, since the carrier's timer goes by it."""
         asker = request.label.eject
         if chute is None:  # a vehicle may forget a reject, so there must be no permit after it
             self._recorder.count("clearance_for_no_chute")
-            self._ledger.write(replace(self._as_carried(row, request.robot), void=True))
+            self._ledger.write(replace(self._as_carried(row, request), void=True))
             yield from self._until_committed(row, lambda later: later.void)
             self._refuse(incarnation, request)
             return
         goes_back = chute == row.eject and chute in (request.bound_for, *request.avoid)
         origin = row.origin if goes_back else asker
-        sent = self._as_carried(row, request.robot).bound_for(chute, origin, may_charge=request.may_charge)
+        sent = self._as_carried(row, request).bound_for(chute, origin, may_charge=request.may_charge)
         if sent != row:
             self._recorder.count("chute_changed_on_the_way", chute != row.eject)
             self._ledger.write(sent)
@@ -280,12 +284,9 @@ class Delivery:
 
     def _grant(self, incarnation: int, request: UnloadRequest) -> Steps:
         chute, service = request.label.eject, None
-        needs_a_sensor = self._ledger.rows[request.label.task].needs_a_sensor
         while request.asks_drain and (service := self._chutes.read_drain(chute, incarnation)) is None:
             yield
-        self._wire.send(
-            chute, UnloadPermit(incarnation, request.number, True, False, service, needs_a_sensor)
-        )
+        self._wire.send(chute, UnloadPermit(incarnation, request.number, True, False, service))
 
     def _refuse(self, incarnation: int, request: UnloadRequest, *, void: bool = False) -> None:
         self._wire.send(request.label.eject, UnloadPermit(incarnation, request.number, False, void))
@@ -301,6 +302,9 @@ class Delivery:
                 row = None
         if row is None or not self._credible(row, receipt):
             self._recorder.count("receipt_unmatched")
+        elif not _is_borne_out(row, receipt):  # the sequencer ends it `unconfirmed`
+            self._ledger.write(replace(row, evidence=row.evidence | Evidence.DROPPED))
+            yield from self._until_committed(row, lambda row: Evidence.DROPPED in row.evidence)
         else:
             if row.end.kind is not OutcomeKind.DELIVERED:
                 # Several replicas may get the receipt, so none of them writes its own time.
@@ -370,6 +374,10 @@ class Delivery:
         if not row.open:
             late = row.end.kind is OutcomeKind.UNCONFIRMED
             self._recorder.count("unconfirmed_corrected" if late else "receipt_contradicts_outcome")
+
+
+def _is_borne_out(row: Row, receipt: Receipt) -> bool:
+    return not replace(row, evidence=row.evidence | receipt.evidence).needs_a_sensor
 
 
 def _may_be_bound_for(row: Row, chutes: tuple[NodeId, ...]) -> bool:

@@ -19,6 +19,7 @@ The *carrier* is the robot that has the parcel. The parcel's state is in its row
     loading, in doubt  unconfirmed    the vehicle has not said for `give_up_s` that it has it, or is revoked
     loading, in doubt  void           likewise, but the belt sees the parcel wait; then no_robot
     off the belt       void           it has waited too long over several starts (`_end_inherited`)
+    carried            unconfirmed    its drop has been made, and no sensor has seen the parcel
     carried or later   delivered      a receipt comes (`delivery.py`)
 
 The void is committed first, so no unload permit is granted after it, and all earlier ones show in the row.
@@ -50,6 +51,7 @@ from skerry.induct.outcomes.permit_recall import PermitRecall
 from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
 from skerry.model import ledger_rows
+from skerry.model.evidence import Evidence
 from skerry.model.ledger_rows import CarrierStatus, OutcomeKind, Row
 from skerry.model.node_names import NOBODY, NodeId, name_of
 from skerry.model.ports import Label, NodeContext
@@ -149,7 +151,10 @@ class OverdueTracker:
         if self._can_decide:
             self._end_inherited(tick_s, now)
             for row in self.open_rows():
-                self._end_if_stranded(row, is_at_a_chute=False)
+                if Evidence.DROPPED in row.evidence:
+                    self._end_unseen(row)
+                else:
+                    self._end_if_stranded(row, is_at_a_chute=False)
             in_vain = self._handover.count_waiting(tick_s, now, halted=halted) if self._handover else {}
             for task, kind in in_vain.items():
                 if task in self._open and not self._is_hearsay(kind, self._ledger.rows[task].eject):
@@ -257,6 +262,8 @@ class OverdueTracker:
             self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_eject_restarted")
         elif row.serial >> ledger_rows.EPOCH_SHIFT <= self._ledger.header.doubt_epoch:
             self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_ledger_damaged")
+        elif row.picked and row.needs_a_sensor:
+            self._end_unseen(row)
         elif row.is_stranded:
             self._end(row, OutcomeKind.CHUTE_FULL, "chute_full")
         elif row.picked:
@@ -270,6 +277,12 @@ class OverdueTracker:
         if is_renewed and is_on_time and (overdue or (station == row.eject and not at_eject)):
             self._write_status(row, overdue=False, at_eject=at_eject or station == row.eject)
         return is_renewed
+
+    def _end_unseen(self, row: Row) -> None:
+        remedy = "look for the parcel. If this robot's path has no sensor, fit one, or set its trust_lifts"
+        robot = None if row.carrier == NOBODY else name_of(row.carrier)
+        self._recorder.event("parcel_unseen", task=row.task, robot=robot, remedy=remedy)
+        self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_unseen")
 
     def _end_if_stranded(self, row: Row, *, is_at_a_chute: bool) -> None:
         is_on_the_belt = self._handover is not None and row.task in self._handover.parcels
@@ -412,6 +425,8 @@ class OverdueTracker:
         if row.proposed and row.is_free_to_change:  # a mirror may have opened that route already
             return
         self._recorder.count(counter)
+        if row.open and row.holders and row.eject not in row.holders and kind is OutcomeKind.UNCONFIRMED:
+            self._ledger.write(row := row.bound_for(min(row.holders)))  # where a person has to look
         if row.open and row.eject in row.holders and not row.carrier_status.at_eject:
             self._write_status(row, overdue=row.carrier_status.overdue, at_eject=True)
         self._sequencer.end(row.task, kind)

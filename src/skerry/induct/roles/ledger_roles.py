@@ -344,7 +344,7 @@ def _status_of(ledger: Replica, task: str, floor: Floor, claimant: NodeId | None
         reason=None if row.open else row.end.kind.reason,
         task=task,
         saved_at=row.saved_at or None,
-        picked_up_at=times.picked_up_at or None,
+        picked_up_at=None if row.open and row.needs_a_sensor else times.picked_up_at or None,
         ended_at=times.ended_at or None,
     )
 

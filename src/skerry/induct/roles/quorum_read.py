@@ -172,7 +172,8 @@ def _statuses_in(answer: Answer) -> Iterable[TaskStatus]:
 def _shown(row: Row) -> tuple[object, ...]:
     _, overdue, at_eject = row.carrier_status
     way = row.route, row.eject, row.origin
-    return row.end.kind, way, row.priority, row.picked, row.carrier, overdue, at_eject, row.times
+    pickup = row.picked, row.picked and row.needs_a_sensor, row.carrier
+    return row.end.kind, way, row.priority, pickup, overdue, at_eject, row.times
 
 
 def meant(barcode: str, attempt: int, induct: NodeId, uid: str | None) -> TaskId | None:

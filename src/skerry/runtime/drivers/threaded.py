@@ -29,6 +29,7 @@ from skerry.transfer.hardware import SLIDE_S, Monitor
 log = logging.getLogger(__name__)
 
 STALE_S = 3.0
+_SLOW_GATE_S = 15.0  # a chute may take so long over its orders before it counts as stuck
 _JUST_NOW_S = 1.5
 _IDLE_POLL_S = 0.2
 _ORDERS_S = 0.2  # between two readings
@@ -152,7 +153,12 @@ class ThreadedHardware(Monitor):
 
     def is_full(self) -> bool:
         """A chute whose driver is stuck takes no parcel, so they had better go to another."""
-        return self._reading.is_full or bool(self.fault())
+        return self._reading.is_full or (bool(self.fault()) and not self._may_be_slow())
+
+    def _may_be_slow(self) -> bool:
+        with self._lock:
+            is_busy = bool(self._orders) or not all(watch.is_read for watch in self._watches.values())
+            return is_busy and not self._error and self._clock() < self._reading.at + _SLOW_GATE_S
 
     def has_passed(self, task: str) -> bool | None:
         watch = self._watches.get(task)
@@ -186,6 +192,9 @@ class ThreadedHardware(Monitor):
             return None
         is_fresh = self._clock() < self._reading.at + _JUST_NOW_S and self.is_ready_for(task)
         return watch.is_waiting and (is_fresh or None)
+
+    def has_a_sensor(self) -> bool:
+        return hasattr(self._driver, "has_passed") or hasattr(self._driver, "is_waiting")
 
     def withdraws(self) -> bool:
         """Only the driver knows whether its `close` keeps a parcel from every vehicle."""
