@@ -14,7 +14,7 @@ And a pick that the belt's sensor had not seen counted as soon as its carrier ca
 - A pick that the belt's sensor has not seen is noted in its row, which then does not read `picked_up`. Its permit then tells the chute that only a sensor shows a delivery: the chute's, or the vehicle's. The field is last and false by default, so old rows read as before.
 - The fuzzer's seeds from 140,000,000 have belts that track their parcels, and parcels that come late or never.
 
-One gap is left, as bug 1355. If the belt takes the parcel back in the lift, and the station also dies before it has noted that, a mirror permits the unloading on the vehicle's word.
+One gap was left, as [bug 1355](1355-evidence-was-lost-with-a-stations-memory.md). If the belt takes the parcel back in the lift, and the station also dies before it has noted that, a mirror permits the unloading on the vehicle's word.
 Marking the row with its carrier would close it, and has not been tried: every pick in which the station dies would then need a second sensor.
 
 ## Test

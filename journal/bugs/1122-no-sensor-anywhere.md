@@ -1,18 +1,26 @@
-# 1122. With no sensor anywhere, a pick of nothing reads `delivered` (open)
+# 1122. With no sensor anywhere, a pick of nothing read `delivered`
 
 ## How it showed
 The reviewer of the documents found it among the things that no node can know.
 
 ## Cause
-A vehicle that lifts a parcel and one that lifts nothing send the same signals, if neither it nor the belt nor the chute has a sensor. The vehicle's word counts.
+A vehicle that lifts a parcel and one that lifts nothing send the same signals, if neither it nor the belt nor the chute has a sensor. The rule is to say only what is true in both cases, but the vehicle's word counted.
 
 ## Fix
-None for a path with no sensor at all. One sensor anywhere is now enough: see [1101](1101-a-parcel-that-has-not-come-is-lifted.md).
+The belt, the vehicle and the chute each say what they have seen, and the task's row keeps that (`model/evidence.py`). The vehicle tells its belt, and tells the ledger again with the request for a permit, in case the belt's station has died.
+`Row.needs_a_sensor` alone decides. While it holds, the task does not read `picked_up`, and neither a receipt nor a lost carrier gives any outcome but `unconfirmed`.
+
+An operator who accepts the risk sets `trust_lifts` in a robot's file. A bench vehicle carries nothing real, so it is trusted, and the README's site works as before.
+A parcel that an earlier release had loaded has no such mark, and ends as it would have.
+
+A belt's sensor shows only the pick. A parcel that then falls off a vehicle with no load sensor still goes unnoticed at a chute with none.
 
 ## Test
-`tests/vehicles/test_what_no_sensor_shows.py`, as an expected failure.
+`tests/vehicles/test_what_no_sensor_shows.py` and `tests/transfer/test_what_shows_a_delivery.py`. The fake sites and the simulator set `trust_lifts`, so that their stories about vehicles with no sensor still demand `delivered`.
+
+## Cost
+One byte in a row and in four messages, and no further commit. Sites with no sensor need an upgrade step. Where only the chute has one, a carried parcel reads `waiting` and is never shown as overdue, unless `trust_lifts` is set.
 
 ## What was tried and failed
-Every unloading was made to need a sensor. Then no parcel of a vehicle without one is ever `delivered` at a chute without one: 8 of the 16 cases with no fault in `test_restarts_in_a_loading.py` failed, and the README's first site is such a site.
-
-What is left to try is a refusal: a real vehicle with no load sensor gets no parcel at a blind belt unless the plan accepts that. That needs a new field of the plan, and an upgrade step for such sites.
+Every unloading was made to need a sensor, with no exception. Then the README's first site delivered nothing.
+A refusal to load was considered. It would stop a site at its upgrade, and a vehicle that leaves `loads` out while empty can't be told from one with no sensor before its first pick.

@@ -38,6 +38,7 @@ def test_a_site_delivers_on_its_own_chute_dock_radio_and_vehicle(site):
     for name in site.names:
         with site.editing(name) as node:
             node |= {port: tables[port] for port in ports[name].split()}
+            node |= {"trust_lifts": True} if name == "robot-0" else {}
         checked = skerry("driver", "check", site.folder / f"{name}.toml", *["--move"] * (name == "robot-0"))
         assert checked.stdout.count("Passed.") == len(ports[name].split()), checked.stdout + checked.stderr
     site.start(*site.names)

@@ -279,3 +279,11 @@ def test_a_chute_that_is_slow_to_open_never_counts_as_full(monkeypatch, open_s):
         site.run(0.2)
         expect(not gate.is_full(), "its parcels would go to their overflow")
     assert site.outcome("P") == "delivered"
+
+
+def test_one_that_hangs_as_it_opens_does(monkeypatch):
+    site = SensingSite(monkeypatch, give_up_s=270.0)
+    site.once(EJECT, "Held", lambda site: setattr(site, "hangs_until", inf))
+    site.submit("P")
+    site.run(30)
+    assert site.threads[EJECT].is_full()

@@ -6,7 +6,7 @@ from operator import attrgetter
 from skerry.ledger.evacuation import was_open_when_evacuated
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import EPOCH_SHIFT, OutcomeKind, Row
-from skerry.model.node_names import NodeId
+from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Belt, Recorder
 
 _LATEST = 64
@@ -23,6 +23,9 @@ def correct_belt_list(belt: Belt, ledger: Replica, followed: Container[str], rec
     for label, robot in belt.in_doubt().items():
         if label.task not in followed and _ledger_knows_better(belt, ledger, label.task, robot):
             belt.call_off(label.task)
+    for row in filter(has_ended_on_the_belt, ledger.rows.values()):
+        if row.void and row.carrier != NOBODY and not belt.has_handed_over(row.task):
+            belt.beware_of(row.carrier)
 
 
 def forgotten_diversions(belt: Belt, ledger: Replica, *, is_fifo: bool) -> set[str]:

@@ -1,0 +1,115 @@
+"""A task reads `picked_up` or `delivered` only on evidence, which outlasts every node's memory."""
+
+from math import inf
+
+import pytest
+from msgspec import msgpack
+
+from skerry.eject.receipt_store import ReceiptEntry
+from skerry.model.evidence import Evidence
+from skerry.model.ledger_rows import Row
+from skerry.model.ports import Label
+from skerry.model.task_routes import Terms
+from tests.induct.fake_site import EJECT, FIRST
+from tests.induct.fakes import HOME
+from tests.transfer.tracking_site import EVERY_SENSOR, TrackingBelt, TrackingSite
+
+PATHS = {
+    "none": {"sensors": ()},
+    "belt": {"sensors": EVERY_SENSOR},
+    "presence": {"sensors": ("is_waiting",)},
+    "vehicle": {"sensors": (), "load_sensor": True},
+    "chute": {"sensors": (), "counts": True},
+}
+
+
+@pytest.mark.parametrize("trust_lifts", [False, True])
+@pytest.mark.parametrize("path", PATHS)
+def test_a_delivery_takes_one_sensor_or_the_operators_trust(monkeypatch, path, trust_lifts):
+    """Bug 1122."""
+    site = TrackingSite(monkeypatch, **PATHS[path], settings={"trust_lifts": trust_lifts}, give_up_s=270.0)
+    site.run(70)  # a chute's counter can't tell at first
+    site.submit("P")
+    site.run(4)
+    is_shown = trust_lifts or path not in ("none", "chute")
+    assert (site.places["P"], site.read("P")) == (0, "picked_up" if is_shown else "waiting")
+    site.submit("Q")
+    outcome = "delivered" if trust_lifts or path != "none" else "unconfirmed"
+    assert (site.follow("P", "Q", for_s=25), site.places["Q"]) == ([outcome] * 2, "eject-0")
+
+
+@pytest.mark.parametrize("load_sensor", [False, True])
+def test_a_carrier_is_lost_only_with_a_parcel_that_was_seen(monkeypatch, load_sensor):
+    site = TrackingSite(monkeypatch, (), load_sensor=load_sensor, settings={})
+    site.once(HOME, "Ended", lambda site: site.at(site.now + 1, lambda: site.crash(0)))
+    site.submit("P")
+    assert site.follow("P", for_s=80) == ["carrier_lost" if load_sensor else "unconfirmed"]
+
+
+def test_what_a_vehicle_has_seen_outlasts_both_of_its_stations(monkeypatch):
+    site = TrackingSite(monkeypatch, load_sensor=True, inducts=6, settings={})
+
+    def cut_the_power(site):
+        site.once(EJECT, "lifted", lambda site: site.kill(EJECT, for_s=5))
+        site.kill(HOME, for_s=inf)
+
+    site.once(HOME, "Begun", cut_the_power)
+    site.submit("P")
+    assert (site.follow("P", for_s=40, at=FIRST), site.when) == (["delivered"], None)
+
+
+def test_a_belt_that_cannot_tell_after_a_power_cut_in_a_pick_is_not_blind(monkeypatch):
+    """Bug 1368."""
+    site = TrackingSite(monkeypatch)
+
+    def cut_the_power(site):
+        site.opened = None
+        for method in (*EVERY_SENSOR, "open"):
+            monkeypatch.setattr(TrackingBelt, method, lambda *_: None)
+        site.kill(HOME, for_s=1)
+
+    site.once(HOME, "Begun", cut_the_power)
+    site.submit("P")
+    assert (site.follow("P", for_s=60), site.lifts) == (["unconfirmed"], 2)
+
+
+def test_an_absence_outlasts_a_restart_between_two_tries(monkeypatch):
+    """Bug 1368."""
+    site = TrackingSite(monkeypatch)
+    site.submit_early("P", inf)
+    site.run(10, until=lambda: site.counts["loading_called_off"])
+    for sensor in EVERY_SENSOR:
+        monkeypatch.setattr(TrackingBelt, sensor, lambda *_: None)
+    site.restart(HOME)
+    assert (site.follow("P", for_s=60), site.lifts) == (["no_robot"], 0)
+
+
+@pytest.mark.parametrize("belt_file", ["kept", "lost"])
+def test_a_belt_shows_no_pick_until_the_robot_that_died_in_one_is_back(monkeypatch, belt_file):
+    """Bug 1356."""
+    site = TrackingSite(monkeypatch, robots=2, late=[1], berths=2)
+    site.once(HOME, "Begun", lambda site: site.kill(0, for_s=inf))
+    site.submit("P")
+    assert site.follow("P", for_s=50) == ["unconfirmed"]
+    if belt_file == "lost":
+        site.belt_memory.table = {}
+    site.restart(HOME)
+    site.start(1)
+    site.run(5)
+    site.submit("Q")
+    assert (site.follow("Q", for_s=30), site.places["Q"]) == (["unconfirmed"], "eject-0")
+    site.crash(1)
+    site.start(0)
+    site.run(30)
+    site.submit("R")
+    assert site.follow("R", for_s=30) == ["delivered"]
+    site.crash(0)
+    site.start(1)
+    site.submit("S")
+    assert site.follow("S", for_s=30) == ["delivered"]
+
+
+def test_records_that_an_earlier_release_wrote_count_as_they_did():
+    row = msgpack.decode(msgpack.encode(["P", Terms(EJECT), 1, b"salt"]), type=Row)
+    receipt = msgpack.decode(msgpack.encode([Label("P", HOME, EJECT), 0]), type=ReceiptEntry)
+    assert (row.needs_a_sensor, receipt.evidence) == (False, Evidence.SEEN)
