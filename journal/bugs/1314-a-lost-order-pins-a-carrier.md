@@ -4,14 +4,16 @@
 The tester of the core cut a dock link for a second at a chute's `Go`, and filled the chute meanwhile. The carrier stayed, though its other chute was free, and the task ended `unconfirmed`.
 
 ## Cause
-A full chute neither repeats an order nor dropped it, so that doubt had no way out.
+A full chute neither repeated an order nor dropped it, so that doubt had no way out.
 
 ## Fix
-A barred chute renews no hold. So once any lift would have shown, the vehicle says that it has made none, and the chute's sensor agrees, the unloading is called off and its permit counts as unused.
-Without a sensor the doubt stays, since a robot's word alone must not free a permit.
+A barred chute renews no hold. So once any lift would have shown, and the vehicle says that it has made none, the unloading is called off and its permit counts as unused.
+
+If no sensor agrees, the robot may be lying. The chute stores that with the permit, and the row learns it with the release. The task can then still be delivered, but never ends `carrier_lost` or `chute_full`.
+A liar gains nothing: at a chute with no sensor it could always claim a drop.
 
 ## Test
-`test_a_carrier_goes_on_if_its_chute_fills_while_the_order_is_lost`.
+`test_a_carrier_goes_on_if_its_chute_fills_while_the_order_is_lost`, and two tests in `tests/runtime/test_interrupted_transfers.py`.
 
 ## Cost
 None without that fault. The carrier waits for 19 s.

@@ -269,10 +269,10 @@ def test_a_late_permit_for_an_earlier_parcel_leaves_no_later_request_standing() 
     assert site.outcome("q") == "carrier_lost"
 
 
-@known_issue(390, "a row lists only four incarnations")
 def test_unused_permits_of_four_incarnations_cast_no_doubt() -> None:
+    """Bug 390."""
     site = loaded()
-    site.hardware[EJECT].busy_until = math.inf
+    site.hardware[EJECT].busy_until, site.hardware[EJECT].is_clear = math.inf, lambda: False
     site.run(15)
     for _ in range(3):
         site.restart(EJECT)

@@ -75,6 +75,7 @@ rows = st.builds(
     permit_round=st.integers(0, 4),
     was_unseen=st.booleans(),
     evidence=st.sampled_from(Evidence),
+    hold=st.binary(max_size=1),
 ).map(lambda row: replace(row, proposed=row.join(row).proposed))
 headers = st.builds(LedgerHeader, *[small] * len(LedgerHeader.__struct_fields__))
 service_states = st.builds(ServiceState, st.just(1), small, st.sampled_from(ServiceMode))

@@ -821,7 +821,6 @@ def order_of_pickups(monkeypatch, delay_s):
     return sorted("PQR", key=lambda task: site.status(task).picked_up_at)
 
 
-@known_issue(611, "a later parcel overtakes one whose loading a slow dock link holds up")
 def test_a_slow_dock_link_keeps_the_order_of_parcels(monkeypatch):
     orders = ["".join(order_of_pickups(monkeypatch, delay_s)) for delay_s in (0.8, 0.85, 0.9)]
     expect(set(orders) == {"PQR"}, orders)

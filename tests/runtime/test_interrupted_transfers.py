@@ -1,20 +1,17 @@
-"""A transfer that a fault has interrupted gives no sound parcel up.
+"""A transfer that a fault has interrupted gives no sound parcel up."""
 
-Each story runs twice: without its trigger, and with it.
-"""
+from math import inf
 
 import pytest
 
 from tests.induct.fake_site import EJECT, OTHER_EJECT
 from tests.induct.fakes import HOME
-from tests.known_issues import expect, known_issue
+from tests.known_issues import expect
 from tests.runtime import transfer_site
 from tests.runtime.transfer_site import Site
 
 
-@pytest.mark.parametrize(
-    "new_key", [False, pytest.param(True, marks=known_issue(1346, "a hold is named by its station's key"))]
-)
+@pytest.mark.parametrize("new_key", [False, True])
 def test_a_replaced_station_resumes_its_loading(monkeypatch, new_key):
     site, keys = Site(monkeypatch, robots=1), transfer_site.Keys
 
@@ -28,9 +25,7 @@ def test_a_replaced_station_resumes_its_loading(monkeypatch, new_key):
     expect((outcome := site.follow("P")) == ["delivered"], outcome)
 
 
-@pytest.mark.parametrize(
-    "drains", [False, pytest.param(True, marks=known_issue(1314, "a blocked chute never ends its doubt"))]
-)
+@pytest.mark.parametrize("drains", [False, True])
 def test_a_carrier_that_missed_the_order_to_drop_is_not_kept_at_a_blocked_chute(monkeypatch, drains):
     site = Site(monkeypatch, robots=1)
 
@@ -43,3 +38,22 @@ def test_a_carrier_that_missed_the_order_to_drop_is_not_kept_at_a_blocked_chute(
     site.submit("P", overflow=OTHER_EJECT)
     site.run(120)
     expect(site.outcome("P") == "delivered", site.outcome("P"))
+
+
+@pytest.mark.parametrize("fate", ["runs", "loses its disk"])
+def test_a_drop_that_only_its_vehicle_denies_never_ends_carrier_lost(monkeypatch, fate):
+    site = Site(monkeypatch, robots=1, give_up_s=90.0)
+
+    def deny(site):
+        site.vehicles[0].denies = [EJECT]
+        site.fate = lambda point: inf if point.node == 0 else 0.0
+        site.at(site.now + 0.5, lambda: site.send(HOME, "drain_chute", EJECT, True))
+
+    site.once(EJECT, "Held", deny)
+    site.submit("P")
+    site.run(40)
+    assert site.counts["unloading_called_off"] == 1
+    if fate == "loses its disk":
+        site.ask(HOME, "redirect", "P", OTHER_EJECT)
+        site.restart(EJECT, "empty")
+    assert (site.follow("P", for_s=400), site.places["P"]) == (["unconfirmed"], "eject-0")

@@ -5,6 +5,7 @@ from random import Random
 
 import pytest
 
+from skerry.model.vehicle_faults import VehicleFault
 from tests.vehicles import habits
 from tests.vehicles.habits import HABITS, having
 from tests.vehicles.rigs import AgvSite
@@ -201,7 +202,8 @@ class CannotDropNothing(Agv):
 @pytest.mark.parametrize("restarts", [False, True])
 def test_one_whose_parcel_has_vanished_and_that_cannot_drop_waits_for_a_person(monkeypatch, restarts):
     """Bug 1121. It looks like one whose sensor and lift have both failed."""
-    site = site_with(monkeypatch, having(CannotDropNothing, how="FAILED", version=3), "P")
+    kind = having(CannotDropNothing, how="FAILED", version=3, settings={"load_sensor": True})
+    site = site_with(monkeypatch, kind, "P")
     site.run(200, lambda: site.agv.aboard and site.agv.at.real > 3)
     site.agv.aboard, site.places["P"] = 0, "floor"
     if restarts:
@@ -210,10 +212,23 @@ def test_one_whose_parcel_has_vanished_and_that_cannot_drop_waits_for_a_person(m
     site.run(1200, lambda: site.vehicles[0].driver.end.jammed)
     assert site.follow("Q", for_s=100)[0] in ("waiting", "claimed")
     site.kill_the_robot()
+    assert site.follow("Q", for_s=100)[0] in ("waiting", "claimed")
+    give_it_a_box(site)
     assert site.follow("Q") == ["delivered"]
 
 
+def give_it_a_box(site):
+    site.agv.aboard = 1
+    site.kill_the_robot()
+
+
+@pytest.mark.parametrize("remedy", ["load_sensor", "a box"])
 @pytest.mark.parametrize("how", ["FAILED", "RETRIABLE", "refuses", "waits"])
-def test_a_new_vehicle_that_cannot_drop_nothing_gets_past_the_reject_lane(monkeypatch, how):
-    site = site_with(monkeypatch, having(CannotDropNothing, how=how, version=3))
+def test_a_new_vehicle_that_cannot_drop_nothing_gets_past_the_reject_lane(monkeypatch, how, remedy):
+    settings = {"load_sensor": remedy == "load_sensor"}
+    site = site_with(monkeypatch, having(CannotDropNothing, how=how, version=3, settings=settings))
+    if remedy == "a box":
+        site.run(100)
+        assert (site.agv.lifts, site.vehicles[0].driver.fault()) == ([], VehicleFault.LIFT_GIVEN_UP)
+        give_it_a_box(site)
     assert site.follow("P", "Q") == ["delivered"] * 2

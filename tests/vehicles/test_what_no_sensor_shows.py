@@ -1,6 +1,6 @@
-"""Wrong answers that are left where every sensor is missing or lies."""
+"""No wrong answer is given where every sensor is missing or lies."""
 
-from tests.known_issues import expect, known_issue
+from tests.known_issues import expect
 from tests.runtime.transfer_site import Site
 from tests.transfer.test_sensors_overrule import lift_in_vain
 from tests.vehicles import habits
@@ -8,7 +8,6 @@ from tests.vehicles.habits import having
 from tests.vehicles.test_habits_on_a_site import forget_everything, site_with
 
 
-@known_issue(1121, "with its files lost too, it looks like a new vehicle that can't drop nothing")
 def test_a_vehicle_whose_sensor_and_drop_both_fail_takes_no_second_parcel(monkeypatch):
     site = site_with(monkeypatch, having(habits.AlwaysEmpty), "P")
     site.run(20)

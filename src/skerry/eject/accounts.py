@@ -42,7 +42,7 @@ class Accounts:
     def release(self, replica: NodeId, recall: wired.Recall, now: float) -> None:
         label = recall.label
         self._unloading.give_up_permits(label, now)
-        self._wire.send(replica, wired.Released(label, self._receipts[label].unused, recall.listed))
+        self._wire.send(replica, self._unloading.released(label, recall.listed))
 
     def report(self, sequencer: NodeId, inquiry: wired.Inquiry, state: wired.ChuteState, now: float) -> None:
         waiting = self._unloading.waiting(now)
@@ -78,8 +78,9 @@ class Accounts:
             self._recorder.event("void", task=label.task)
         if doubt := self._unloading.doubts.get(label):
             doubt.told = True
-        unused, forgotten = self._receipts[label].unused, self._receipts.forgotten
-        self._wire.send(sequencer, wired.Voided(label, unused, doubt is not None, forgotten))
+        entry, forgotten = self._receipts[label], self._receipts.forgotten
+        is_in_doubt = doubt is not None or entry.is_denied
+        self._wire.send(sequencer, wired.Voided(label, entry.unused, is_in_doubt, forgotten))
 
     def account(self, label: Label, now: float) -> wired.Account:
         """A robot's word is to be checked, so this is only what the station knows by itself."""

@@ -45,6 +45,7 @@ class ReceiptEntry(Struct, frozen=True, array_like=True):
     taken_at: float = 0.0  # Unix time; 0 for a robot's report
     is_unmatched: bool = False  # whoever acknowledged it had no such task
     evidence: Evidence = Evidence.SEEN  # an earlier release stored only the drops that counted
+    is_denied: bool = False  # one of those permits is unused only by its vehicle's word
 
     def is_taken_for(self, robot: NodeId) -> bool:
         """Whether this robot has nothing left to unload. Another robot's report is no proof of that."""
@@ -137,12 +138,12 @@ class ReceiptStore:
         self._put(replace(self[label], void=True), now)
         self._write()
 
-    def leave_unused(self, label: Label, number: int, now: float) -> None:
+    def leave_unused(self, label: Label, number: int, now: float, *, is_denied: bool = False) -> None:
         if (entry := self[label]).taken_from is None or entry.reported_by_robot:
             latest = dict(entry.unused)
             latest[self._incarnation] = max(number, latest.get(self._incarnation, 0))
             unused = tuple(latest.items())[-_INCARNATIONS_KEPT:]
-            self._put(replace(entry, unused=unused), now)
+            self._put(replace(entry, unused=unused, is_denied=entry.is_denied or is_denied), now)
             self._write()
 
     def due(self, now: float) -> Iterator[tuple[Label, NodeId, int]]:
@@ -198,7 +199,7 @@ class ReceiptStore:
 
     def _forget_report(self, label: Label, now: float) -> None:
         del self.uncommitted[label]
-        entry = ReceiptEntry(label, void=self[label].void, unused=self[label].unused)
+        entry = replace(self[label], taken_from=None, reported_by_robot=False, evidence=Evidence.SEEN)
         if entry == ReceiptEntry(label):
             del self._entries[label]
             self._undecided_until.pop(label, None)

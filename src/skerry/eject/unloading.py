@@ -2,8 +2,9 @@
 
 The ledger lists a request before it can answer it. So a request that stays unanswered is *withdrawn*: the
 station records that it will never use that permit, and asks for another once the answer has come.
-It does the same when the ledger recalls a permit, and when its chute becomes blocked. While that is blocked
-it asks only where each robot is to go, and sends the robot there, or away to wait.
+It does the same when the ledger recalls a permit, when its gate stays shut, and when its chute becomes
+blocked. While that is blocked it asks only where each robot is to go, and sends the robot there, or away to
+wait.
 """
 
 from collections.abc import Callable
@@ -17,6 +18,7 @@ from skerry.eject.visit import LAST_RETRY_S, LATELY_S, Visit
 from skerry.ledger.placement import EVERYWHERE
 from skerry.model import guard
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
+from skerry.model.permits import UnloadPermits
 from skerry.model.ports import (
     LIFT_PATIENCE_S,
     TRANSFER_POLL_S,
@@ -35,6 +37,8 @@ _RECALLS_KEPT = 16
 _ASK_AHEAD_S = 0.05  # the unload permit is here when the dock comes free
 _TURN_S = 0.3  # a robot that can't be served holds up those behind it for this long
 _CHUTE_RETRY_S = 0.02
+_SHUT_S = 1.0  # a permit is kept no longer at a gate that is not clear, since a crash would leave it in doubt
+_SHUT_RETRY_S = 5.0  # the ledger may have another chute for the parcel by then
 _ASKS_FOR_A_LOW_BATTERY = 6  # they take 3.5 s, which is within a robot's turn in the berth
 _KEPT_WAITING_S = 900.0  # no ledger tells of a doubt whose task had already ended
 _AWAY_MAX_S = 1800.0
@@ -87,7 +91,7 @@ class Unloading:
         for robot in sorted(self.visits, key=lambda robot: self.visits[robot].number):
             label = self.visits[robot].label
             self.end_visit(robot, now)
-            self._tell_replicas(label, wired.Released(label, self._receipts[label].unused), EVERYWHERE)
+            self._tell_replicas(label, self.released(label), EVERYWHERE)
         return not any(self.is_unloading(label, now) for label in self.doubts)
 
     def on_arrived(self, robot: NodeId, incarnation: int, arrived: said.Arrived, now: float) -> None:
@@ -129,6 +133,9 @@ class Unloading:
                 visit.recalled = (*visit.recalled, visit.number)[-_RECALLS_KEPT:]
                 self._ask_anew(visit, now)
                 visit.ask_at = now + _TURN_S  # whoever has recalled the permit has to be first
+
+    def released(self, label: Label, listed: UnloadPermits = ()) -> wired.Released:
+        return wired.Released(label, self._receipts[label].unused, listed, self._receipts[label].is_denied)
 
     def waiting(self, now: float) -> set[tuple[NodeId, Label]]:
         """The robots that are here or are due back, each with its parcel."""
@@ -190,7 +197,9 @@ class Unloading:
             if not visit.echoed:  # its messages may have lain in a buffer since before it died
                 continue
             visit.turn_at = min(visit.turn_at, now)
-            if not visit.permitted:
+            if now < visit.rests_until and not self._chute.is_clear():
+                wake = min(wake, now + _CHUTE_RETRY_S)
+            elif not visit.permitted:
                 wake = min(wake, self._ask(robot, visit, now))
             elif now < self._free_at:
                 return self._free_at
@@ -240,6 +249,7 @@ class Unloading:
             visit.bound_for,
             self._receipts[visit.label].unused,
             visit.evidence,
+            self._receipts[visit.label].is_denied,
         )
         self._tell_replicas(visit.label, request, visit.backoff.tries)
         visit.ask_at = now + visit.backoff.count_try()
@@ -282,13 +292,19 @@ class Unloading:
         has_room = not self._receipts.full and self._make_room_for_doubt()
         if not (has_room and self._chute.take(label.task, robot)):
             if not self._chute.awaits_answer(robot):
-                self._recorder.count("chute_refused")
+                self._on_refused(self.visits[robot], now)
             return False
         self._free_at = now + self._context.handling_s
         self._condition.on_unloading(now)
         visit = self.visits.pop(robot)
         self.doubts[label] = _Doubt(robot, visit.number, self._free_at + LATELY_S, visit.unproven_in)
         return True
+
+    def _on_refused(self, visit: Visit, now: float) -> None:
+        self._recorder.count("chute_refused")
+        if now >= max(visit.turn_at, self._free_at) + _SHUT_S and not self._chute.is_clear():
+            self._ask_anew(visit, now)
+            visit.rests_until = now + _SHUT_RETRY_S
 
     def _make_room_for_doubt(self) -> bool:
         """No ledger asks about a task that has ended, so a robot can leave doubts that are never told."""
@@ -304,8 +320,8 @@ class Unloading:
         """Asks the chute about each unloading in doubt, and says when to ask again."""
         wake = inf
         for label, doubt in list(self.doubts.items()):
-            if (result := self._chute.result(label.task)) is Transfer.CALLED_OFF:
-                self._call_off(label, now)
+            if (result := self._chute.result(label.task)) in (Transfer.CALLED_OFF, Transfer.DENIED):
+                self._call_off(label, now, is_denied=result is Transfer.DENIED)
                 continue
             if result is not Transfer.MOVED:
                 if now < doubt.usual_until + LIFT_PATIENCE_S:  # its vehicle may still be in the berth
@@ -323,10 +339,10 @@ class Unloading:
             self._dock.send(doubt.robot, said.ReceiptStored(label.task))
         return wake
 
-    def _call_off(self, label: Label, now: float) -> None:
+    def _call_off(self, label: Label, now: float, *, is_denied: bool) -> None:
         """Its permit is free again, so the carrier can be sent on when it next speaks."""
         self._recorder.count("unloading_called_off")
-        self._receipts.leave_unused(label, self.doubts.pop(label).number, now)
+        self._receipts.leave_unused(label, self.doubts.pop(label).number, now, is_denied=is_denied)
 
     def has_ledger(self, label: Label) -> bool:
         return kind_of(label.induct) is Kind.INDUCT and self._context.floor.knows(label.induct)

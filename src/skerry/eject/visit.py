@@ -33,6 +33,7 @@ class Visit:
     backoff: Backoff = field(default_factory=lambda: Backoff(_FIRST_RETRY_S, LAST_RETRY_S))
     echoed: bool = False  # the robot has answered since the visit began
     permitted: bool = False
+    rests_until: float = -inf  # no permit is asked for before this, unless the gate comes clear
     evidence: Evidence = Evidence.NONE  # the vehicle's
     withdrawn: bool = False  # the request is repeated only to learn when the ledger can commit
     recalled: tuple[int, ...] = ()  # its latest requests that were; a refusal of one still stands

@@ -316,8 +316,11 @@ class InterlockedBelt:
         self._conveyor.open(task, order.robot, "")
         return False
 
-    def resume(self, task: str, robot: NodeId) -> bool:
-        label, hold = self._waiting[task], self._end.loading_hold(task, robot)
+    def hold_of(self, task: str) -> bytes:
+        return (entry.hold if (entry := self._doubts.get(task)) else None) or b""
+
+    def resume(self, task: str, robot: NodeId, hold: bytes = b"") -> bool:
+        label, hold = self._waiting[task], hold or self._end.loading_hold(task, robot)
         if ordered := self._order(label, robot, hold):
             self._conveyor.open(task, robot, "")
             self._take_up(task)

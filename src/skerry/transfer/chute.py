@@ -55,6 +55,9 @@ class InterlockedChute:
     def is_full(self) -> bool:
         return self._sensor is not None and self._sensor.is_full()
 
+    def is_clear(self) -> bool:
+        return self._gate.is_clear()
+
     def bar(self, on: bool) -> None:
         self._barred_at = min(self._barred_at, self._end.now) if on else inf
         for order in self._end.orders.values():
@@ -125,21 +128,21 @@ class InterlockedChute:
 
     def result(self, task: str) -> Transfer:
         result = Transfer.IN_DOUBT if self._may_be_held(task) else self._end.result(task)
-        if self._was_never_made(task):
+        if self._is_denied(task) and (sight := self._end.sight(task)) in (Sight.UNPASSED, Sight.BLIND):
             self._end.forget(task)
-            result = Transfer.CALLED_OFF
-        if result in (Transfer.MOVED, Transfer.CALLED_OFF):
+            result = Transfer.DENIED if sight is Sight.BLIND else Transfer.CALLED_OFF
+        if result is not Transfer.IN_DOUBT:
             self._monitor.on_settled(task)
         return result
 
-    def _was_never_made(self, task: str) -> bool:
-        """Its vehicle says so when any lift would long have shown, and the sensor agrees. While the chute is
+    def _is_denied(self, task: str) -> bool:
+        """Its vehicle says that it has made no lift, when any would long have shown. While the chute is
         barred it renews no hold, so no lift can begin later."""
         order = self._end.orders.get(task)
         if order is None or order.state is not OrderState.LAPSED:
             return False
         shown_by = max(self._barred_at, order.stirred_at) + 2 * HOLD_S + self._context.handling_s + SLIDE_S
-        return order.said_unmoved_at >= shown_by and self._end.sight(task) is Sight.UNPASSED
+        return order.said_unmoved_at >= shown_by
 
     def _may_be_held(self, task: str) -> bool:
         """The question about an order would start it, so a barred chute asks only once no hold is left."""

@@ -30,7 +30,7 @@ class Deck(Struct, frozen=True):
     last_lift: str = ""  # the vehicle's, when this was written
     was_loaded: bool = False  # by the vehicle's sensor, as the last lift that a station ordered began
     may_be_withdrawn: bool = False  # that lift
-    has_vanished: bool = False  # the sensor has lost a parcel that no drop has taken, and that may be aboard
+    has_vanished: bool = False  # if the sensor says "empty", it has lost a load that no drop has taken
 
     @property
     def used_holds(self) -> tuple[bytes, ...]:

@@ -62,7 +62,7 @@ def salvaged(deck: Deck, pose: Pose, *, knows_every_lift: bool) -> Deck:
     under_way = deck.lift and deck.lift.id
     others = ((one, begun) for one, begun in deck.holds if one.hex() != under_way)
     holds = tuple((one, begun) for one, begun in others if begun or knows_every_lift)
-    vanished = has_vanished(deck, pose)
+    vanished = has_vanished(deck, pose) or bool(pose.loaded)
     is_empty = pose.loaded is False and not (pose.may_hide_a_load or vanished)
     label = None if is_empty else pose.label or UNKNOWN_PARCEL
     return Deck(label, None, deck.cell, deck.rejected, holds, dropped=deck.dropped, has_vanished=vanished)
@@ -73,4 +73,5 @@ def undone(deck: Deck, lift: Lift, pose: Pose) -> Deck:
     label = None if lift.action == "pick" else deck.label or pose.label or UNKNOWN_PARCEL
     label = UNKNOWN_PARCEL if pose.loaded is None else label
     holds = tuple((one, begun and one.hex() != lift.id) for one, begun in deck.holds)
-    return replace(deck, label=label, lift=None, holds=holds, has_vanished=False)
+    needs_a_drop = lift.station == "reject" and bool(deck.has_vanished or pose.loaded)
+    return replace(deck, label=label, lift=None, holds=holds, has_vanished=needs_a_drop)

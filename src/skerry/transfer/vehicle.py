@@ -292,10 +292,8 @@ class ChassisVehicle:
         """Ends a lift that is done, or gives up one that keeps failing. The sensor can overrule either."""
         end, deck, picks = self.end, self._file.deck, lift.action == "pick"
         patience_s = self._context.handling_s + LIFT_PATIENCE_S
-        # Some vehicles refuse a drop of nothing, or never end it.
-        is_needless = lift.station == "reject" and pose.loaded is False and not lift.is_forced
-        has_none_to_reject = is_needless and self._lifting_s > patience_s
-        if (pose.done or has_none_to_reject) and not end.jammed and pose.loaded in (None, picks):
+        rejects = lift.station == "reject"  # only a drop that has finished shows that the deck is clear
+        if pose.done and not end.jammed and pose.loaded in (None, picks):
             label, dropped = (deck.label, None) if picks else (None, deck.label)
             ended = replace(deck, label=label, lift=None, dropped=dropped, has_vanished=False)
             self._file.note(replace(ended, load_id=pose.load_id))
@@ -306,10 +304,10 @@ class ChassisVehicle:
                 end.jammed = False
         elif not (pose.halted or pose.docking is Docking.WAITING_FOR_BERTH):
             self._lifting_s += gap_s
-            end.jammed = self._lifting_s > patience_s and (pose.loaded != picks or lift.is_forced)
+            end.jammed = self._lifting_s > patience_s and (pose.loaded != picks or rejects)
             if pose.done and end.jammed:  # it has come to rest
                 where = {"action": lift.action, "at": lift.station}
-                remedy = f"{'clear its deck' if lift.is_forced else 'mend the lift'}, and restart the robot"
+                remedy = f"mend the lift{', or give it a box to drop' * rejects}, and restart the robot"
                 self._context.recorder.event("lift_given_up", **where, remedy=remedy)
                 self._file.note(deck_checks.undone(deck, lift, pose))
 

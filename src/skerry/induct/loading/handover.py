@@ -260,7 +260,7 @@ class HandoverControl:
             return inf
         if now < (not_before := max(berths.next_free_at, self._pairing.rests_until)):
             return not_before
-        if not (candidates := berths.candidates(now, self._pairing.has_a_parcel_for)):
+        if not (candidates := berths.candidates(now, self._pairing.may_load)):
             return inf
         if not halted:
             queue.bring_forward(candidates, now)
@@ -272,7 +272,7 @@ class HandoverControl:
 
     def _still_stands(self, award: Award, now: float) -> bool:
         is_awaited = award.robot in self.robots and self._belt.awaits_answer(award.robot)
-        is_tried = is_awaited or self._berths.is_still_tried(award, now, self._pairing.has_a_parcel_for)
+        is_tried = is_awaited or self._berths.is_still_tried(award, now, self._pairing.may_load)
         is_claimant = self._auctioneer.claimant(award.task) == award.robot
         return is_tried and is_claimant and self._pairing.allows(award.task, award.robot)
 

@@ -77,7 +77,8 @@ class Loadings:
 
     def resume(self, row: Row, parcel: Parcel, now: float) -> None:
         """A loading that the ledger has, and that the belt has forgotten."""
-        resumed = not parcel.has_waited_in_vain(self._config) and self._belt.resume(row.task, row.carrier)
+        is_in_time = not parcel.has_waited_in_vain(self._config)
+        resumed = is_in_time and self._belt.resume(row.task, row.carrier, row.hold)
         if not resumed:
             self._belt.divert(row.task)
         stage = Stage.BOUND if resumed else Stage.LOST
@@ -99,7 +100,7 @@ class Loadings:
             self._free_of_its_carrier(row)
 
     def _free_of_its_carrier(self, row: Row) -> None:
-        self._ledger.write(replace(row, carrier=NOBODY, speed_m_s=0.0, call_offs=row.call_offs + 1))
+        self._ledger.write(replace(row, carrier=NOBODY, speed_m_s=0.0, hold=b"", call_offs=row.call_offs + 1))
 
     def on_change(self, row: Row) -> None:
         committed = self._ledger.committed.get(row.task)
@@ -198,7 +199,8 @@ class Loadings:
             self._on(loading, Event.MAY_HAVE_LEFT)
             loading.waited_s = inf
         elif row.carrier == NOBODY:
-            row = replace(row, was_unseen=self._belt.has_a_sensor())  # the station may die in the pick
+            # The station may die in the pick, and lose all that it has.
+            row = replace(row, was_unseen=self._belt.has_a_sensor(), hold=self._belt.hold_of(task))
             self._ledger.write(replace(row, carrier=loading.robot, speed_m_s=loading.speed_m_s))
         elif committed and committed.carrier != NOBODY and committed.call_offs == row.call_offs:
             if committed.carrier != loading.robot:

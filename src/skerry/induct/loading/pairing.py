@@ -15,6 +15,7 @@ from skerry.model.ports import NodeContext
 from skerry.model.strategy import Auctioneer
 
 _AFTER_OVERRULING_S = 0.5  # each award, and each end of one, is news for the whole fleet
+_ORDER_ARRIVES_S = 4.0  # two round trips, if its hold has to be renewed
 
 
 class Pairing:
@@ -41,6 +42,12 @@ class Pairing:
 
     def has_a_parcel_for(self, robot: NodeId) -> bool:
         return any(self.allows(task, robot) for task in self._queue.parcels)
+
+    def may_load(self, robot: NodeId) -> bool:
+        """On a slow link its last order may still be on its way, and a later parcel must not overtake it."""
+        its_loadings = (one for one in self._in_doubt.values() if one.robot == robot)
+        is_ordered = any(one.waited_s + one.put_off_s < _ORDER_ARRIVES_S for one in its_loadings)
+        return not is_ordered and self.has_a_parcel_for(robot)
 
     def needs_another_robot(self, robot: NodeId) -> bool:
         """A parcel could leave, but this robot can take none, so one that can may be waiting behind it.

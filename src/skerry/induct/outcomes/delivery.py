@@ -176,7 +176,7 @@ class Delivery:
             self._refuse(incarnation, request)
             return
         if request.unused and row.deliverable:
-            row = self.recall.release(row, request.label.eject, request.unused)
+            row = self.recall.release(row, request.label.eject, request.unused, is_denied=request.is_denied)
         if row.deliverable and not self._director.is_welcome(row, request):
             chute = yield from self._director.chute_for(request)
             row = self._ledger.rows[row.task]

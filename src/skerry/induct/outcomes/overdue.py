@@ -247,7 +247,7 @@ class OverdueTracker:
                 return
         remembered = (one for one in row.permits if one[0] == incarnation and one[1] > voided.forgotten)
         unused = (*voided.unused, *remembered)
-        if voided.in_doubt:
+        if voided.in_doubt or Evidence.DENIED in row.evidence:
             self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_unloading")
         elif row.may_have_used_a_permit(unused):
             if (timer := self._timers.get(row.task)) and not row.rejected:

@@ -11,6 +11,7 @@ from math import inf
 from msgspec.structs import replace
 
 from skerry.ledger.replica import Replica
+from skerry.model.evidence import Evidence
 from skerry.model.ledger_rows import Row
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.permits import INCARNATIONS_MAX, UnloadPermits
@@ -35,7 +36,7 @@ class PermitRecall:
         label = released.label
         self._refused_at = {old: at for old, at in self._refused_at.items() if now < at + _LATELY_S}
         if self._ledger.recovered and (row := self._ledger.rows.get(label.task)):
-            row = self.release(row, label.eject, released.unused)
+            row = self.release(row, label.eject, released.unused, is_denied=released.is_denied)
             asked_about = tuple(permit for permit in row.permits if permit in released.listed)
             if (
                 len(released.listed) >= INCARNATIONS_MAX
@@ -43,9 +44,10 @@ class PermitRecall:
             ):
                 self._refused_at[label] = now
 
-    def release(self, row: Row, chute: NodeId, unused: UnloadPermits) -> Row:
+    def release(self, row: Row, chute: NodeId, unused: UnloadPermits, *, is_denied: bool) -> Row:
         if (later := row.with_released(chute, unused)) != row:
             self._recorder.count("permit_released")
+            later = replace(later, evidence=row.evidence | Evidence.DENIED) if is_denied else later
             self._ledger.write(later)
         return later
 
