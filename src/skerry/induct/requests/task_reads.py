@@ -5,13 +5,26 @@ from itertools import islice
 
 from skerry.induct.requests.answering import NO_SUCH_ID, Answering
 from skerry.induct.roles.quorum_read import GAP, Evidence, meant, read
+from skerry.model.ledger_rows import OutcomeKind
 from skerry.model.node_names import NodeId
 from skerry.model.requests import PAGE_MAX, Query, Reply, TaskListing
 from skerry.model.task_id import NEWEST, is_barcode
-from skerry.model.tasks import NOT_SAVED_SO_FAR, StatusCode, TaskResponse
+from skerry.model.tasks import NOT_SAVED_SO_FAR, OUTCOMES, StatusCode, TaskResponse, TaskStatus
 
 _OWNER_HAS = 0.75  # of the time for an answer, in which to agree to a mirror's 404
 _OWNER_IS_AWAY = TaskResponse(StatusCode.UNAVAILABLE, detail=NOT_SAVED_SO_FAR)
+
+
+def _newest_known(status: TaskStatus) -> TaskResponse | None:
+    """A final outcome is true of its attempt, but only a quorum can say that there is no newer one."""
+    if status.state not in OUTCOMES or status.reason == OutcomeKind.UNCONFIRMED.reason:
+        return None
+    attempt = status.task_request.attempt
+    detail = (
+        f"attempt {attempt} ended as {status.state}, but too few replicas of the ledger answer to say "
+        f"whether there is a newer one: ask for attempt {attempt}"
+    )
+    return TaskResponse(StatusCode.UNAVAILABLE, detail=detail)
 
 
 class TaskReads(Answering):
@@ -42,19 +55,23 @@ class TaskReads(Answering):
             return
         evidence = Evidence(held, wanted, with_earlier=uid is None)
         once_committed = self.denials.for_this_client()
-        owner_agrees = self.denials.tell_owner(wanted)
+        binds = may_write and not uid
+        owner_agrees = self.denials.tell_owner(wanted, binds=binds)
         away_at = now + _OWNER_HAS * self._config.answer_s * waits
 
         def poll(now: float) -> TaskResponse | None:
             answer = read(held, wanted)
             # If every read were marked, a client that polls a task could keep others from changing it.
             if answer and answer.code is StatusCode.NOT_FOUND and evidence.supports(answer, now):
-                if uid or not may_write:
+                if not binds:
                     self.stamps.mark(barcode)
-                elif held is self._own:
-                    return once_committed(answer, barcode)
-                elif induct not in self._registry.retired and not next(owner_agrees) and stamp is not None:
+                if held is self._own:
+                    return once_committed(answer, barcode) if binds else answer
+                if induct not in self._registry.retired and not next(owner_agrees):
                     return _OWNER_IS_AWAY if now >= away_at else None
+            if answer and answer.status and wanted.attempt == NEWEST and self._is_cut_off(held):
+                is_in_vain = now >= away_at and not evidence.supports(answer, now)
+                return _newest_known(answer.status) if is_in_vain else answer
             return answer
 
         if held is self._own:
