@@ -7,7 +7,7 @@ The tester of the connectors gave all parcels priority 5, and let one of priorit
 The fix of [1366](1366-a-late-parcel-starves-behind-absent-ones.md) ranked a parcel as priority 0 after three absences. That is 50 minutes behind priority 5.
 
 ## Fix
-That of [1512](1512-late-parcels-stopped-a-belt.md). The place at the back lasts only for one round, or a parcel of low priority that waits for long would hold the late one behind it.
+That of [1512](1512-late-parcels-stopped-a-belt.md). The place at the back lasts only for a few pickups, or a parcel of low priority that waits for long would hold the late one behind it.
 
 ## Test
 `test_a_late_parcel_keeps_its_priority`.

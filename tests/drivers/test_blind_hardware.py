@@ -105,6 +105,22 @@ def test_a_parcel_that_fell_off_is_not_delivered_by_the_count_of_the_next(monkey
     assert site.follow("P", "Q") == ["unconfirmed", "delivered"]
 
 
+@pytest.mark.parametrize("fallen", "PQ")
+def test_the_next_drop_waits_for_one_that_takes_longer_than_planned(monkeypatch, fallen):
+    """Bug 1534."""
+    site = BlindSite(monkeypatch, robots=2, give_up_s=90.0)
+    site.run(70)  # a chute's counter can't tell at first
+    site.fate = lambda point: 0.4 if point.to == EJECT and point.node in (0, 1) else 0.0
+    site.slide_s = 1.5
+    site.pause(EJECT)
+    site.at(site.now + 15, lambda: site.resume(EJECT))
+    site.submit("P")
+    site.submit("Q")
+    site.run(10, until=lambda: site.places[fallen] != "stand")
+    site.places[fallen] = "floor"
+    assert site.follow(*"PQ", for_s=300) == ["unconfirmed" if one == fallen else "delivered" for one in "PQ"]
+
+
 def test_nor_is_one_on_a_dead_robot_by_what_a_person_puts_down_the_chute_later(monkeypatch):
     site = BlindSite(monkeypatch)
     site.once(EJECT, "Begun", lambda site: site.kill(site.robot, for_s=inf))

@@ -228,13 +228,14 @@ def test_a_task_whose_parcel_never_comes_ends_though_the_head_is_never_empty(sit
     assert site.read("a") == "no_robot"
 
 
-def test_a_parcel_is_not_given_up_behind_a_slow_line_of_later_ones(monkeypatch):
+@pytest.mark.parametrize("first", ["a", ""])
+def test_a_parcel_is_not_given_up_behind_a_slow_line_of_later_ones(monkeypatch, first):
     """Bug 1533."""
     site = FifoSite(monkeypatch, give_up_s=60.0)
-    site.put_on("a", submitted="ap")
+    site.put_on(first, submitted=f"{first}p")
     site.run(35)
     site.put_on("bcdep", submitted="bcde")
-    for parcel in "abcde":
+    for parcel in f"{first}bcde":
         site.ask(HOME, "cancel", parcel)
         site.run(25)
     site.start_robots()

@@ -42,3 +42,17 @@ def test_absent_urgent_parcels_let_each_of_the_others_go_between_two_tries(monke
         site.submit(parcel)
     site.run(70)
     assert {site.places[parcel] for parcel in "PQRS"} == {"eject-0"}
+
+
+def test_an_urgent_parcel_that_comes_late_does_not_wait_for_the_whole_belt(monkeypatch):
+    """Bug 1541."""
+    site = TrackingSite(monkeypatch, give_up_s=270.0)
+    others = [f"P{number}" for number in range(12)]
+    for parcel in others:
+        site.submit(parcel)
+    site.places["G"] = "coming"
+    site.submit("G", priority=9)
+    site.run(60, until=lambda: site.counts["parcel_absent"])
+    site.places["G"] = "stand"
+    site.run(200, until=lambda: site.places["G"] != "stand")
+    assert sum(site.places[parcel] == "stand" for parcel in others) >= 9

@@ -82,6 +82,9 @@ class _Order:
     def is_loading(self) -> bool:
         return self.go.deck is not None
 
+    def is_under_way(self, now: float) -> bool:
+        return self.state in (OrderState.ORDERED, OrderState.LIFTING) and now < self.lifted_by + SLIDE_S
+
     def note(self, event: Event) -> None:
         self.state = ORDER_TRANSITIONS[self.state].get(event, self.state)
 
@@ -211,9 +214,9 @@ class StationEnd:
         return Evidence.SEEN if is_seen else order.evidence
 
     def awaits_the_sensor(self) -> bool:
-        """Whether a parcel has been moved, by its vehicle's word, and may be on its way to the sensor."""
+        """Whether a parcel is being moved, or has been, and may be on its way to the sensor."""
         return any(
-            order.state is OrderState.MOVED
+            (order.state is OrderState.MOVED or order.is_under_way(self.now))
             and not order.is_refuted
             and self.sight(task) in (Sight.UNPASSED, Sight.UNREAD)
             for task, order in self.orders.items()

@@ -97,13 +97,14 @@ class BeltHead:
         for parcel in self._queue.parcels.values():
             if self.task is None:
                 parcel.empty_head_s += gap_s
+                parcel.late_by_s = now - parcel.arrived_at if self._stood_s >= _TRAVEL_S else parcel.late_by_s
             elif head is None or head.arrived_at < parcel.arrived_at + _TRAVEL_S:
                 parcel.empty_head_s = 0.0
                 parcel.overtaken_s = 0.0 if head else parcel.overtaken_s
             else:
                 parcel.empty_head_s = parcel.empty_head_s if parcel.never_came else 0.0
                 parcel.overtaken_s += gap_s if self._stood_s < _TRAVEL_S else 0.0
-                parcel.overtaken_by_s = max(parcel.overtaken_by_s, head.arrived_at - parcel.arrived_at)
+                parcel.late_by_s = max(parcel.late_by_s, head.arrived_at - parcel.arrived_at)
             has_changed |= parcel.never_came != (parcel.empty_head_s >= _TRAVEL_S)
             parcel.never_came = parcel.empty_head_s >= _TRAVEL_S
         if has_changed:

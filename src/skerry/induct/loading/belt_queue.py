@@ -231,14 +231,16 @@ class BeltQueue:
     def take(self, task: str, now: float) -> Parcel:
         """Out of the queue, so that no robot can be given it and no client can change it."""
         self._hold_back(task, now)
-        taken = self.parcels.pop(task)
+        return self.parcels.pop(task)
+
+    def on_pickup(self, rank_s: float, now: float) -> None:
         for other, parcel in list(self.parcels.items()):
+            parcel.on_pickup(rank_s)
             if parcel.turns_to_wait == 1:
                 parcel.least_rank_s = -inf
                 self._hold_back(other, now)
                 self._follow_row(other, now)
             parcel.turns_to_wait = max(parcel.turns_to_wait - 1, 0)
-        return taken
 
     def put_back(self, loading: Loading, now: float) -> None:
         """The next loading would wait for its carrier to be committed, and so for this call-off to be."""

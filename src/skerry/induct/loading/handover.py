@@ -304,14 +304,13 @@ class HandoverControl:
         self._loadings.follow(loading, now, is_excused=halted or is_cut_off)
         if loading.stage is Stage.MOVED:
             self._record_pickup(loading)
+            self._queue.on_pickup(loading.rank_s, now)
         elif loading.has_freed_its_parcel:
             self._queue.put_back(loading, now)
 
     def _record_pickup(self, loading: Loading) -> None:
         if (row := self._ledger.rows.get(loading.task)) is None:
             return
-        for parcel in self.parcels.values():
-            parcel.on_pickup(loading.rank_s)
         grant = Grant(row.task, row.token(loading.robot), len(row.chutes) > 1, row.chutes)
         self._dock.send(loading.robot, grant)
         evidence = row.evidence | self._belt.evidence(row.task)

@@ -35,13 +35,13 @@ class Parcel:
     since_absent_s: float = 0.0  # since the first of them
     seen_absent_s: float = 0.0  # from the first to the latest
     rest_s: float = 0.0  # until it is offered again
-    turns_to_wait: int = 0  # for so many loadings of others, it stays at the back of the line
+    turns_to_wait: int = 0  # for so many pickups of others, it stays at the back of the line
     least_rank_s: float = -inf  # which is here
     may_have_left: bool = False  # on a vehicle
     # On a first-in, first-out belt:
     empty_head_s: float = 0.0  # for how long the head has been empty on end, while it was to come
     overtaken_s: float = 0.0  # for how long only much later parcels have come by
-    overtaken_by_s: float = 0.0  # how much later than it the latest of those was saved
+    late_by_s: float = 0.0  # it is known not to have come so long after it was saved
     never_came: bool = False
     # Since it came, or since a robot fetched a parcel that was ahead of it:
     unvisited_s: float = 0.0  # the time in which no robot was to be expected
@@ -78,7 +78,7 @@ class Parcel:
         self.unvisited_s, self.put_off_s = 0.0, 0.0 if is_behind else self.put_off_s + self.unvisited_s
 
     def has_waited_in_vain(self, config: InductConfig) -> bool:
-        late_s = min(self.overtaken_s, self.overtaken_by_s)  # it may stand right behind the latest
-        if max(self.missing_s or 0.0, self.seen_absent_s, late_s) >= config.give_up_s:
+        missing_s = min(self.missing_s or 0.0, self.late_by_s if self.never_came else inf)
+        if max(missing_s, self.seen_absent_s, min(self.overtaken_s, self.late_by_s)) >= config.give_up_s:
             return True
         return max(self.unvisited_s, self.put_off_s - config.standstill_max_s) >= config.no_robot_s

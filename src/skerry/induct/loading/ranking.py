@@ -15,6 +15,7 @@ from skerry.model.ports import NodeContext
 from skerry.model.strategy import TIE_S
 
 _LEAST_GAP_S = 0.001  # between two arrivals
+_TURNS_MAX = 4  # pickups between two tries of a parcel that its belt lacks
 
 
 class Ranking:
@@ -47,11 +48,13 @@ class Ranking:
         return max(self._spread(parcel.arrived_at - lead_s), parcel.least_rank_s)
 
     def send_to_the_back(self, task: str, parcels: Mapping[str, Parcel], now: float) -> None:
-        """The belt has lacked it. Whatever their priorities, each of the others now has a turn before it."""
+        """The belt has lacked it. So others go first, whatever their priorities, and more each time."""
         rows, wall, parcel = self._ledger.rows, self._context.wall(), parcels[task]
         others = [other for other in parcels if other != task and other in rows]
         last_s = max((self.rank_s(rows[other], parcels[other], wall) for other in others), default=-inf)
-        parcel.arrived_at, parcel.least_rank_s, parcel.turns_to_wait = now, last_s + 2 * TIE_S, len(others)
+        parcel.arrived_at, parcel.least_rank_s = now, last_s + 2 * TIE_S
+        as_urgent = sum(task in rows and rows[other].level >= rows[task].level for other in others)
+        parcel.turns_to_wait = min(parcel.absences + as_urgent, _TURNS_MAX)  # those may be absent too
 
     def has_become_first(self, parcels: Mapping[str, Parcel]) -> tuple[str, float] | None:
         """The parcel whose cutoff has drawn near enough since it was offered, with its new rank."""
