@@ -84,7 +84,8 @@ def test_a_receipt_outlasts_a_restart_and_is_pruned_once_it_is_committed() -> No
     site.run(2)
     assert site.outcome("p0") == "delivered"
     site.run(901)
-    assert (len(site.nodes[EJECT]._receipts), list(site.hardware[EJECT].table)) == (0, [])
+    assert len(site.nodes[EJECT]._receipts) == 0
+    assert list(site.hardware[EJECT].table) == [f"chute/checkpoint/{HOME}"]
     assert site.nodes[EJECT].step(0.0, ()) == site.nodes[EJECT]._telemetry._send_at  # its only timer
 
 

@@ -10,6 +10,7 @@ from skerry.model.requests import Protection, Query
 from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, FakeSite
 from tests.induct.fakes import DiskFate
+from tests.ledger.no_keepers import keep_no_checkpoints
 
 A, B, C, D, E, F = (HOME + number for number in range(1, 7))
 
@@ -400,7 +401,9 @@ class TestRetirement:
         assert site.outcome("p", B) == "induct_retired"
 
 
-def test_a_lone_station_with_a_new_disk_streams_its_outcomes_to_a_client_with_an_old_cursor() -> None:
+def test_a_lone_station_with_a_new_disk_streams_its_outcomes_to_a_client_with_an_old_cursor(monkeypatch):
+    keep_no_checkpoints(monkeypatch)
+
     def end(*barcodes: str) -> None:
         for barcode in barcodes:
             site.submit(barcode)

@@ -9,11 +9,17 @@ from skerry.model.ledger_rows import LedgerHeader, OutcomeKind, Row, RowOutcome
 from skerry.model.task_routes import Terms
 from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import EJECT, HOME, SECOND, FakeSite
+from tests.ledger.no_keepers import keep_no_checkpoints
 from tests.ledger.test_generations import replicas, restart_all
 from tests.ledger.test_old_volume_goes_on import save
 from tests.ledger.write_offs import read
 
 INTACT = HOME + 5
+
+
+@pytest.fixture(autouse=True)
+def only_the_intact_disk_can_tell(monkeypatch):
+    keep_no_checkpoints(monkeypatch)
 
 
 def restored_without_one(stations=6, *, starts_before=0, starts_after=1, saves=True, cancels=True):
@@ -48,11 +54,12 @@ def test_both_histories_keep_their_tasks_and_no_station_stops(before, after):
     site.start(INTACT)
     site.run(10)
     told = [read(site, HOME, barcode) for barcode in ("cancelled", "saved", "since", "unknown")]
-    assert (phase(site), told) == ("lost", ["cancelled", "cancelled", "waiting", "UNAVAILABLE"])
+    assert (phase(site), told) == ("lost", ["cancelled", "cancelled", "UNAVAILABLE", "UNAVAILABLE"])
     assert site.ask(HOME, "accept_loss").code is StatusCode.OK
     restart_all(site)
     site.run(5)
     assert (phase(site), site.submit("next")) == ("serving", StatusCode.SAVED)
+    assert read(site, HOME, "since") == "waiting"
 
 
 @pytest.mark.parametrize("lost", [{"saves": False}, {"cancels": False}])

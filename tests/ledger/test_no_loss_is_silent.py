@@ -43,14 +43,7 @@ def test_five_restored_stations_do_not_overwrite_the_one_intact_disk(intact_star
     assert told in TRUE_OR_REFUSED
 
 
-@pytest.mark.parametrize(
-    "disk",
-    [
-        "kept",
-        pytest.param("old", marks=known_issue(1127, "nobody witnesses how far a single copy had come")),
-        pytest.param("empty", marks=known_issue(1127, "a single copy that is lost looks like a new site")),
-    ],
-)
+@pytest.mark.parametrize("disk", ["kept", "old", "empty"])
 def test_a_lone_station_does_not_deny_a_saved_task(disk):
     site = FakeSite(1, robots=0)
     site.run(5)
@@ -62,7 +55,6 @@ def test_a_lone_station_does_not_deny_a_saved_task(disk):
     expect(told in TRUE_OR_REFUSED, told)
 
 
-@known_issue(1120, "a disk does not show whether a change that has no number was committed")
 def test_the_intact_disk_tells_of_a_lost_change_of_an_open_task():
     site = FakeSite(6, robots=0)
     *restored, intact = site.inducts
@@ -74,7 +66,7 @@ def test_the_intact_disk_tells_of_a_lost_change_of_an_open_task():
     for station in site.inducts:
         site.crash(station, "old" if station in restored else "kept", for_s=10 if station == intact else 1)
     site.run(20)
-    expect(site.status("p").task_request.priority == 7 or site.get(HOME, "health").phase == "lost", "silence")
+    expect(site.get(HOME, "health").phase == "lost" or site.status("p").task_request.priority == 7, "silence")
 
 
 @known_issue(1349, "three added stations with empty disks are taken to be new")
@@ -93,10 +85,7 @@ def test_added_stations_that_have_all_lost_their_disks_do_not_deny_a_task():
     expect(told in TRUE_OR_REFUSED, told)
 
 
-@pytest.mark.parametrize(
-    "third_disk",
-    ["kept", pytest.param("old", marks=known_issue(1131, "any one of three replicas is taken to be whole"))],
-)
+@pytest.mark.parametrize("third_disk", ["kept", "old"])
 def test_a_third_replica_that_was_behind_is_not_believed_once_the_other_two_are_lost(third_disk):
     site = FakeSite(3, robots=0)
     site.run(5)

@@ -9,6 +9,7 @@ from skerry.ledger.storage import LedgerStorage
 from skerry.net.wire.replication import Generation
 from tests.ledger import test_changed_sites as changes
 from tests.ledger import test_generations as stories
+from tests.ledger.no_keepers import keep_no_checkpoints
 
 
 def test_quorums_of_a_bare_majority(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -39,12 +40,14 @@ def test_keeping_rows_that_the_new_generation_left_out(monkeypatch: pytest.Monke
 
 
 def test_an_acceptance_of_loss_that_needs_no_word_from_the_others(monkeypatch: pytest.MonkeyPatch) -> None:
+    keep_no_checkpoints(monkeypatch)
     monkeypatch.setattr(ReplicaEnvironment, "in_service", lambda self: {self.me})
     with pytest.raises(AssertionError, match="it went on alone"):
         changes.TestOldDisks().test_from_before_the_other_stations_were_replaced(2, 1)
 
 
 def test_trusting_a_generation_that_the_site_has_outgrown(monkeypatch: pytest.MonkeyPatch) -> None:
+    keep_no_checkpoints(monkeypatch)
     monkeypatch.setattr(quorum, "is_outgrown", lambda *_: False)
     with pytest.raises(AssertionError, match="it went on alone"):
         changes.TestOldDisks().test_from_before_the_site_grew(2, 4, 2)

@@ -5,12 +5,10 @@ import pytest
 from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, FakeSite
 from tests.induct.fakes import FakeHardware
-from tests.known_issues import expect, known_issue
+from tests.known_issues import expect
 
 
-@pytest.mark.parametrize(
-    "restored", [2, pytest.param(6, marks=known_issue(1401, "a disk is judged ledger by ledger"))]
-)
+@pytest.mark.parametrize("restored", [2, 6])
 def test_a_restored_station_of_seven_never_says_that_a_saved_task_is_unknown(restored):
     site = FakeSite(7, robots=0)
     site.run(5)

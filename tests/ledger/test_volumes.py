@@ -15,6 +15,7 @@ from skerry.model.ledger_rows import LedgerHeader, OutcomeKind, Row, RowOutcome
 from skerry.model.task_routes import Terms
 from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, OTHER_EJECT, FakeSite
+from tests.ledger.no_keepers import keep_no_checkpoints
 from tests.ledger.test_changed_sites import cut, grow, retire, site_of
 from tests.ledger.test_saved_retirements import losing_service_states
 from tests.ledger.write_offs import ROBOT, WriteOff, read
@@ -606,8 +607,9 @@ class TestTheStreamOfARunningSequencer:
         story.accept_loss()
         assert story.follow_stream() == {"near": "cancelled", "far": "cancelled"}
 
-    def test_it_tells_of_an_outcome_that_a_mirror_brings_with_an_earlier_cursor(self):
+    def test_it_tells_of_an_outcome_that_a_mirror_brings_with_an_earlier_cursor(self, monkeypatch):
         """Five disks go back. The sixth station has kept running, and knows that the cancel was committed."""
+        keep_no_checkpoints(monkeypatch)
         story = WriteOff(6, 1, owner_is_far=False)
         site = story.site
         site.back_up()

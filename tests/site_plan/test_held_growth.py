@@ -9,9 +9,15 @@ import pytest
 
 from skerry.model.tasks import StatusCode, TaskRequest
 from skerry_testbed.world.scenario import FaultSpec
+from tests.ledger.no_keepers import keep_no_checkpoints
 from tests.site_plan.test_on_virtual_time import EJECT, HOME, Site
 
 STATIONS = [HOME + number for number in range(5)]
+
+
+@pytest.fixture(autouse=True)
+def no_eject_station_shows_the_restore(monkeypatch):
+    keep_no_checkpoints(monkeypatch)
 
 
 class HeldSite(Site):

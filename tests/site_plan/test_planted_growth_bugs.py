@@ -4,8 +4,10 @@ import pytest
 
 from skerry.induct.membership.plan_confirmation import PlanConfirmation
 from skerry.ledger import environment, generation_proposer
+from skerry.ledger.checkpoints import Checkpoints
 from skerry.ledger.witnesses import PlanWitnesses
 from skerry.site_plan import labelled_disk
+from tests.ledger.no_keepers import keep_no_checkpoints
 from tests.site_plan import test_grown_sites as stories
 
 
@@ -17,6 +19,7 @@ def the_wait_to_recover_times_out(patch):
         return awaited(self) if now <= 0 or now < since.setdefault(self, now) + 5 else []
 
     patch.setattr(PlanWitnesses, "awaited_to_start", for_five_seconds)
+    patch.setattr(Checkpoints, "awaited", ())
 
 
 def the_wait_for_eject_stations_times_out(patch):
@@ -65,6 +68,7 @@ def test_moving_before_the_eject_stations_know(monkeypatch):
 
 
 def test_adopting_a_growth_in_place(monkeypatch):
+    keep_no_checkpoints(monkeypatch)
     monkeypatch.setattr(labelled_disk, "needs_restart", lambda *_: False)
     with pytest.raises(AssertionError, match="it went on alone"):
         stories.test_a_station_that_was_wrongly_let_start_stops_answering_when_the_newer_plan_comes()

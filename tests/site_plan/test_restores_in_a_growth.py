@@ -3,16 +3,13 @@
 import pytest
 
 from skerry.model.tasks import StatusCode
-from tests.known_issues import expect, known_issue
+from tests.known_issues import expect
 from tests.ledger.write_offs import in_a_word
 from tests.site_plan.test_held_growth import HeldSite
 from tests.site_plan.test_on_virtual_time import EJECT
 
 # The ledgers move once that eject station is back, which is before the restore or after it.
-pytestmark = pytest.mark.parametrize(
-    "eject_off_s",
-    [1, pytest.param(100, marks=known_issue(1124, "nobody witnesses a ledger that has yet to move"))],
-)
+pytestmark = pytest.mark.parametrize("eject_off_s", [1, 100])
 
 
 def told_after_a_restore(site):

@@ -28,6 +28,8 @@ from skerry.net.wire.replication import (
     Generation,
     Hello,
     HelloReply,
+    KeepCheckpoint,
+    KeptCheckpoint,
     LedgerMessage,
     ReplicaStatus,
     Replicate,
@@ -235,7 +237,9 @@ class LocalReplicas:
 
     def on_message(self, sender: NodeId, incarnation: int, message: LedgerMessage, now: float) -> None:
         env = self._env
-        if sender not in self.placement.hosts:
+        if isinstance(message, KeptCheckpoint) and message.owner in self._replicas:
+            self._replicas[message.owner].on_checkpoint_kept(sender, message)
+        if sender not in self.placement.hosts or isinstance(message, KeepCheckpoint | KeptCheckpoint):
             return
         if isinstance(message, Hello):
             self._on_hello(sender)

@@ -146,11 +146,11 @@ class PlanWitnesses:
     def listens_until(self, now: float) -> float:
         """Most eject stations may have gone back too, so at a start any station gets a moment to speak up."""
         if self._listen_until is None:
-            self._listen_until = now + _LISTEN_S * self._are_needed()
+            self._listen_until = now + _LISTEN_S * self.are_needed()
         return self._listen_until
 
     def awaited_to_start(self) -> list[NodeId]:
-        if not (self._unheard and self._are_needed()):
+        if not (self._unheard and self.are_needed()):
             return []
         ejects, unheard = set(self._context.floor.eject_ids), self._unheard.keys()
         most_answer = 2 * len(unheard - self._on_new_disks) < len(ejects)
@@ -168,7 +168,7 @@ class PlanWitnesses:
     def _earlier_ejects(self) -> list[set[NodeId]]:
         return ejects_by_plan(self._context.floor.eject_ids, self._context.plan_port.earlier_eject_counts)
 
-    def _are_needed(self) -> bool:
+    def are_needed(self) -> bool:
         if self.confirmed_by_operator:
             return False
         in_use: set[str] = set()

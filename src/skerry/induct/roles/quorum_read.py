@@ -199,6 +199,8 @@ def read(held: HeldLedger, wanted: TaskId) -> TaskResponse | None:
     if (task := row_of(held, wanted)) is None:
         answer = without_a_row(held, wanted)
         attempt = (answer.gone.attempt or 0) if answer.gone else 0
+    elif ledger.header.has_gap and ledger.rows[task].open:  # a lost history may have ended it
+        return TaskResponse(StatusCode.UNAVAILABLE, detail=GAP)
     elif task in ledger.committed:
         answer = TaskResponse(StatusCode.OK, status := held.status(task))
         attempt = status.task_request.attempt

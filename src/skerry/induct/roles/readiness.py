@@ -89,6 +89,11 @@ class Readiness:
                 f"{in_words(ejects)}. Start them. If you can't, or their disks are new, "
                 "POST /v1/station/confirm-plan?version=N, where N is the version of the site's newest plan"
             )
+        if ejects := ledger.awaited_keepers:
+            return (
+                f"catching up: waiting for {in_words(ejects)} to say how far the ledger had come. "
+                "If they can't be started, see 'Confirm a plan' in the runbook"
+            )
         if held is not self._own and not ledger.is_member:
             return f"catching up: the ledger of {name_of(ledger.owner)} is on its way here"
         if ledger.generation is None:

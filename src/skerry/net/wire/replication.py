@@ -69,6 +69,22 @@ class ReplicaStatus(Struct, frozen=True, array_like=True):
     is_from_earlier_release: bool = False
 
 
+class Checkpoint(Struct, frozen=True, array_like=True):
+    """A committed row, without its salt, and its place among the commits (`ledger/checkpoints.py`)."""
+
+    epoch: int
+    highest_number: int  # of the serials and cursors that were committed by then
+    ballot: Ballot  # of its generation
+    count: int  # rises within a generation
+    row: Row
+
+    def follows(self, other: "Checkpoint | None") -> bool:
+        return other is None or self._place() > other._place()
+
+    def _place(self) -> tuple[int, int, int, Ballot, int]:
+        return self.ballot.volume, self.epoch, self.highest_number, self.ballot, self.count
+
+
 Position = tuple[int, int]
 """A row's place in a transfer: its serial and a hash of its task."""
 
@@ -185,10 +201,21 @@ class Compared(_About, frozen=True, tag=69):
     page: RowPage
 
 
+class KeepCheckpoint(_About, frozen=True, tag=70):
+    """To an eject station: store this unless you have a later one, and say which you have."""
+
+    checkpoint: Checkpoint | None
+
+
+class KeptCheckpoint(_About, frozen=True, tag=71):
+    asker: int  # its incarnation
+    checkpoint: Checkpoint | None
+
+
 ReplicaMessage = (
     Poll | Polled | Prepare | Promise | Install | FetchRows | RowPage | Replicate | Compare | Compared
 )
-LedgerMessage = Hello | HelloReply | ReplicaMessage
+LedgerMessage = Hello | HelloReply | KeepCheckpoint | KeptCheckpoint | ReplicaMessage
 
 
 def is_answer(message: ReplicaMessage) -> bool:

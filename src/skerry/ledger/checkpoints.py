@@ -1,0 +1,191 @@
+"""How a ledger finds out that it has gone back in time, when no replica is left that could tell.
+
+A *checkpoint* is the row that a ledger committed last. The sequencer has it kept by some eject stations, the
+ledger's *keepers*. Each replica asks them for it when it starts. Every generation's initial state has all
+that was committed before, so a state that lacks a checkpoint has lost something, and its proposer marks it.
+A replica that hears of such a checkpoint later proposes a generation for that purpose.
+
+    replicas    keepers              a commit waits
+    1 or 2      every eject station  for half of the keepers
+    3 or more   three of them        for none: they are told once a second
+
+A start waits for most of the keepers. Neither waits for those that are silent, since a task must get its
+outcome though every chute is dead, except that a site of one or two stations never starts without them. One
+stolen key must not stop a site, so a ledger of three or more takes two keepers' word, if it has two.
+"""
+
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from math import inf
+
+from msgspec.structs import replace
+
+from skerry.ledger.environment import ReplicaEnvironment
+from skerry.ledger.quorum import LOST_DISKS_BORNE
+from skerry.ledger.storage import LedgerStorage
+from skerry.model.ledger_rows import EPOCH_SHIFT, LedgerHeader, Row
+from skerry.model.node_names import NodeId, number_of
+from skerry.net.wire.replication import Checkpoint, KeepCheckpoint, KeptCheckpoint
+
+_KEEPERS = 3
+_TELL_EVERY_S = 1.0
+_ASK_THE_SILENT_S = 1.0
+_REFRESH_S = 60.0  # a keeper may have lost its disk
+_EPOCH_MAX = 1 << 20  # no ledger starts so often, and a forged epoch must not use up its numbers
+
+
+@dataclass(slots=True)
+class _Keeper:
+    has_answered: bool = False  # it is told nothing before that, or its evidence would be overwritten
+    kept: Checkpoint | None = None
+    sent: Checkpoint | None = None
+    sent_at: float = -inf
+    owes_since: float = inf
+
+
+def missing_from(
+    checkpoints: Iterable[Checkpoint], header: LedgerHeader, rows: Mapping[str, Row], volume: int
+) -> list[Checkpoint]:
+    """Those that this state lacks, unless it has admitted that already, or they are another volume's."""
+
+    def is_missing(row: Row) -> bool:
+        found = rows.get(row.task)
+        return found.join(row) != found if found else row.position >= header.horizon
+
+    admitted = min(header.gap_epoch, header.doubt_epoch)
+    return [
+        one
+        for one in checkpoints
+        if admitted < one.epoch and header.sealed <= one.ballot.volume <= volume and is_missing(one.row)
+    ]
+
+
+class Checkpoints:
+    """One replica's dealings with its ledger's keepers."""
+
+    def __init__(self, env: ReplicaEnvironment, owner: NodeId, storage: LedgerStorage) -> None:
+        self._env = env
+        self._owner = owner
+        self._storage = storage
+        self._keepers: dict[NodeId, _Keeper] = {}
+        self._unjudged: list[Checkpoint] = []
+        self._latest: Checkpoint | None = None
+        self._count = 0
+        self.choose_keepers()
+
+    def choose_keepers(self) -> None:
+        """Call it when the plan or the generation has changed."""
+        env, generation = self._env, self._storage.metadata.generation
+        replicas = generation.replicas if generation else env.planned_replicas(self._owner)
+        self._is_small = len(replicas) <= LOST_DISKS_BORNE
+        ejects = sorted(env.context.floor.eject_ids)
+        if len(ejects) > _KEEPERS and not self._is_small:  # the ledgers on one station share most of theirs
+            ejects = [ejects[(number_of(self._owner) + turn) % len(ejects)] for turn in range(_KEEPERS)]
+        self._keepers = {eject: self._keepers.get(eject) or _Keeper() for eject in ejects}
+
+    # At a start.
+
+    @property
+    def awaited(self) -> list[NodeId]:
+        """The keepers without whose answers no generation may be formed from disks alone."""
+        unheard = [eject for eject, keeper in self._keepers.items() if not keeper.has_answered]
+        if 2 * len(unheard) < len(self._keepers) or self._env.plan_witnesses.confirmed_by_operator:
+            return []
+        if self._is_small and self._env.plan_witnesses.are_needed():
+            return unheard
+        return [eject for eject in unheard if not self._is_silent(self._keepers[eject])]
+
+    def evidence(self) -> "Evidence":
+        return Evidence(tuple(self._unjudged), 1 if self._is_small else min(2, len(self._keepers)))
+
+    def suggest_a_loss(self) -> bool:
+        """For a replica that works in a generation. It may only be behind, so this proves nothing."""
+        if not self._unjudged:
+            return False
+        storage, installed = self._storage, self._storage.metadata.installed
+        others = (one for one in self._unjudged if one.ballot != installed)
+        self._unjudged = missing_from(others, storage.header, storage.rows, installed.volume)
+        return len(self._unjudged) >= self.evidence().needed
+
+    # At the sequencer.
+
+    def begin(self, committed: Iterable[Row]) -> None:
+        """A generation is established. The last commit before it may have reached no keeper."""
+        if row := max(committed, key=_number, default=None):
+            self._offer(row, _number(row) >> EPOCH_SHIFT, _number(row), 0)
+
+    def add(self, row: Row, epoch: int, highest_number: int) -> Checkpoint:
+        """A quorum holds this row."""
+        self._count += 1
+        return self._offer(row, epoch, max(highest_number, _number(row)), self._count)
+
+    def holds_back(self, checkpoint: Checkpoint) -> bool:
+        """Whether its row must not count as committed yet."""
+        if not self._is_small:
+            return False
+        behind = [keeper for keeper in self._keepers.values() if checkpoint.follows(keeper.kept)]
+        return 2 * len(behind) > len(self._keepers) and not all(map(self._is_silent, behind))
+
+    def _offer(self, row: Row, epoch: int, highest_number: int, count: int) -> Checkpoint:
+        ballot = self._storage.metadata.installed
+        checkpoint = Checkpoint(epoch, highest_number, ballot, count, replace(row, salt=b""))
+        if checkpoint.follows(self._latest):
+            self._latest = checkpoint
+        return checkpoint
+
+    # On the wire.
+
+    def on_kept(self, eject: NodeId, answer: KeptCheckpoint) -> None:
+        if (keeper := self._keepers.get(eject)) is None or answer.asker != self._env.wire.incarnation:
+            return
+        if (kept := answer.checkpoint) and kept.epoch <= _EPOCH_MAX:
+            if not keeper.has_answered:
+                self._unjudged.append(kept)
+            if kept.follows(keeper.kept):
+                keeper.kept = kept
+        keeper.has_answered = True
+        if not (keeper.sent and keeper.sent.follows(kept)):
+            keeper.owes_since = inf
+
+    def step(self, now: float) -> float:
+        wake = inf
+        for eject, keeper in self._keepers.items():
+            if now >= self._due(keeper):
+                keeper.sent = self._latest if keeper.has_answered else None
+                keeper.sent_at, keeper.owes_since = now, min(keeper.owes_since, now)
+                self._env.wire.send(eject, KeepCheckpoint(self._owner, keeper.sent))
+            wake = min(wake, self._due(keeper))
+        return wake
+
+    def _due(self, keeper: _Keeper) -> float:
+        if keeper.owes_since < inf:
+            repeat_s = self._env.wire.round_trips.repeat_s(keeper.sent_at - keeper.owes_since)
+            is_given_up = self._is_silent(keeper) and not self._is_small
+            return keeper.sent_at + max(repeat_s, _ASK_THE_SILENT_S * is_given_up)
+        if not keeper.has_answered:
+            return -inf
+        if self._latest is None:
+            return inf
+        if not self._latest.follows(keeper.kept):
+            return keeper.sent_at + _REFRESH_S
+        return -inf if self._is_small else keeper.sent_at + _TELL_EVERY_S
+
+    def _is_silent(self, keeper: _Keeper) -> bool:
+        return self._env.wire.now >= keeper.owes_since + self._env.detector.silent_s
+
+
+@dataclass(frozen=True, slots=True)
+class Evidence:
+    """The checkpoints that a proposer knew of before anybody promised, and how many prove a loss."""
+
+    checkpoints: tuple[Checkpoint, ...] = ()
+    needed: int = 1
+
+    def lost_epoch(self, header: LedgerHeader, rows: Mapping[str, Row], volume: int) -> int:
+        """The last epoch of the history that this state has lost, or 0."""
+        missing = missing_from(self.checkpoints, header, rows, volume)
+        return max((one.epoch for one in missing), default=0) if len(missing) >= self.needed else 0
+
+
+def _number(row: Row) -> int:
+    return max(row.serial, row.end.cursor)
