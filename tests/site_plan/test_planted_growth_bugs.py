@@ -46,6 +46,7 @@ def test_taking_the_word_of_one_eject_station(monkeypatch):
         return awaited(self) if len(self._unheard) == len(self._context.floor.eject_ids) else []
 
     monkeypatch.setattr(PlanWitnesses, "awaited_to_start", any_one)
+    monkeypatch.setattr(Checkpoints, "awaited", ())
     with pytest.raises(AssertionError, match="it went on alone"):
         stories.test_one_eject_station_of_two_that_has_the_old_plan_too_is_no_proof()
 

@@ -30,13 +30,13 @@ from skerry.net.wire.replication import Checkpoint, KeepCheckpoint, KeptCheckpoi
 _KEEPERS = 3
 _TELL_EVERY_S = 1.0
 _ASK_THE_SILENT_S = 1.0
-_REFRESH_S = 60.0  # a keeper may have lost its disk
 _EPOCH_MAX = 1 << 20  # no ledger starts so often, and a forged epoch must not use up its numbers
 
 
 @dataclass(slots=True)
 class _Keeper:
     has_answered: bool = False  # it is told nothing before that, or its evidence would be overwritten
+    incarnation: int = 0  # in which it last answered
     kept: Checkpoint | None = None
     sent: Checkpoint | None = None
     sent_at: float = -inf
@@ -135,7 +135,14 @@ class Checkpoints:
 
     # On the wire.
 
-    def on_kept(self, eject: NodeId, answer: KeptCheckpoint) -> None:
+    def on_heard(self, eject: NodeId, incarnation: int) -> bool:
+        """True if it has to be told again, since it has restarted and may have lost its disk."""
+        if (keeper := self._keepers.get(eject)) and keeper.kept and keeper.incarnation != incarnation:
+            keeper.kept = None
+            return True
+        return False
+
+    def on_kept(self, eject: NodeId, incarnation: int, answer: KeptCheckpoint) -> None:
         if (keeper := self._keepers.get(eject)) is None or answer.asker != self._env.wire.incarnation:
             return
         if (kept := answer.checkpoint) and kept.epoch <= _EPOCH_MAX:
@@ -143,7 +150,7 @@ class Checkpoints:
                 self._unjudged.append(kept)
             if kept.follows(keeper.kept):
                 keeper.kept = kept
-        keeper.has_answered = True
+        keeper.has_answered, keeper.incarnation = True, incarnation
         if not (keeper.sent and keeper.sent.follows(kept)):
             keeper.owes_since = inf
 
@@ -164,10 +171,8 @@ class Checkpoints:
             return keeper.sent_at + max(repeat_s, _ASK_THE_SILENT_S * is_given_up)
         if not keeper.has_answered:
             return -inf
-        if self._latest is None:
+        if not (self._latest and self._latest.follows(keeper.kept)):
             return inf
-        if not self._latest.follows(keeper.kept):
-            return keeper.sent_at + _REFRESH_S
         return -inf if self._is_small else keeper.sent_at + _TELL_EVERY_S
 
     def _is_silent(self, keeper: _Keeper) -> bool:

@@ -219,7 +219,8 @@ class LocalReplicas:
             replica.close()
         return all(storage.flush() for storage in self._storages.values())
 
-    def on_heard(self, station: NodeId, *, disk_is_new: bool) -> None:
+    def on_heard(self, station: NodeId, incarnation: int, *, disk_is_new: bool) -> None:
+        self.own.on_heard(station, incarnation)
         if self._env.plan_witnesses.on_heard(station, disk_is_new=disk_is_new):
             self._consider_founding()
 
@@ -238,7 +239,7 @@ class LocalReplicas:
     def on_message(self, sender: NodeId, incarnation: int, message: LedgerMessage, now: float) -> None:
         env = self._env
         if isinstance(message, KeptCheckpoint) and message.owner in self._replicas:
-            self._replicas[message.owner].on_checkpoint_kept(sender, message)
+            self._replicas[message.owner].on_checkpoint_kept(sender, incarnation, message)
         if sender not in self.placement.hosts or isinstance(message, KeepCheckpoint | KeptCheckpoint):
             return
         if isinstance(message, Hello):

@@ -1,0 +1,137 @@
+"""The eject stations keep each ledger's last commit, so a ledger that has gone back on every disk says so."""
+
+import math
+
+import pytest
+
+from skerry.model.tasks import StatusCode
+from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite, on_time
+from tests.known_issues import expect, known_issue
+from tests.ledger.write_offs import read
+
+
+def saved_since_the_backup(site, barcode="p"):
+    """It is cancelled too, or the parcel on the belt would show the loss."""
+    site.run(5)
+    site.back_up()
+    assert site.submit(barcode) is StatusCode.SAVED
+    assert site.ask(HOME, "cancel", barcode).code is StatusCode.OK
+    return site
+
+
+def restore(site, disk="old"):
+    for station in site.inducts:
+        site.crash(station, disk, for_s=1)
+    site.run(10)
+
+
+def phase(site):
+    return site.get(HOME, "health").phase
+
+
+@pytest.mark.parametrize("stations", [1, 2])
+def test_a_small_ledger_tells_nothing_before_its_keepers_have_it(stations):
+    site = FakeSite(stations, robots=0)
+    site.run(5)
+    assert site.submit("p") is StatusCode.SAVED
+    site.back_up()
+    site.cut = {EJECT, OTHER_EJECT}
+    answers = site.send(HOME, "prioritise", "p", 7)
+    site.run(0.5)
+    assert not answers
+    site.cut = set()
+    site.run(1, until=lambda: answers)
+    assert answers[0].code is StatusCode.OK
+    restore(site)
+    assert phase(site) == "lost"
+
+
+@pytest.mark.parametrize("stations", [1, 2, 3, 6])
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_no_answer_slips_out_before_the_loss_is_found(stations, disk):
+    site = saved_since_the_backup(FakeSite(stations, robots=0))
+    site.run(2)
+    site.fate = lambda point: 0.2 * (point.what == "wire" and point.node in (EJECT, OTHER_EJECT))
+    for station in site.inducts:
+        site.crash(station, disk, for_s=0)
+    for _ in range(20):
+        site.run(0.05)
+        assert read(site, HOME, "p") == "UNAVAILABLE"
+    assert phase(site) == "lost"
+
+
+@pytest.mark.parametrize("stations", [1, 2, 6])
+def test_a_backup_that_lacks_only_restarts_is_no_loss(stations):
+    site = saved_since_the_backup(FakeSite(stations, robots=0))
+    site.run(2)
+    site.back_up()
+    restore(site, "kept")
+    restore(site)
+    assert (phase(site), read(site, HOME, "p")) == ("serving", "cancelled")
+
+
+@pytest.mark.parametrize("stations", [1, 6])
+def test_a_loss_is_told_once_and_the_next_is_told_too(stations):
+    site = FakeSite(stations, robots=0)
+    for barcode in "pq":
+        saved_since_the_backup(site, barcode).run(2)
+        restore(site)
+        assert phase(site) == "lost"
+        assert site.ask(HOME, "accept_loss").code is StatusCode.OK
+        restore(site, "kept")
+        assert phase(site) == "serving"
+        site.run(600)
+
+
+def test_a_large_site_starts_without_its_keepers_and_says_lost_when_they_come():
+    site = saved_since_the_backup(FakeSite(6, robots=0))
+    site.run(2)
+    site.cut = {EJECT, OTHER_EJECT}
+    restore(site)
+    assert phase(site) == "serving"
+    site.cut = {EJECT}
+    site.run(5)
+    assert phase(site) == "serving", "one eject station's word has stopped it"
+    site.cut = set()
+    site.run(5)
+    assert phase(site) == "lost"
+
+
+def test_restored_mirrors_do_not_undo_an_outcome_while_the_intact_owner_is_off():
+    site = FakeSite(6, robots=0)
+    assert site.submit("p") is StatusCode.SAVED
+    site.run(5)
+    site.back_up()
+    assert site.ask(HOME, "cancel", "p").code is StatusCode.OK
+    site.run(2)
+    site.crash(HOME)
+    for station in site.inducts[1:]:
+        site.crash(station, "old", for_s=1)
+    site.run(10)
+    assert site.ask(FIRST, "read", HOME, "p").code is StatusCode.UNAVAILABLE
+    site.start(HOME)
+    site.run(10)
+    assert read(site, HOME, "p") == "cancelled"
+
+
+@pytest.mark.parametrize("disk", ["kept", "empty"])
+def test_keepers_that_were_dead_or_have_lost_their_disks_are_told_when_they_return(disk):
+    site = FakeSite(1, robots=0)
+    site.run(5)
+    site.cut = {EJECT, OTHER_EJECT} if disk == "kept" else set()
+    saved_since_the_backup(site).cut = set()
+    for eject in (EJECT, OTHER_EJECT):
+        site.restart(eject, disk)
+    site.run(5)
+    restore(site)
+    assert phase(site) == "lost"
+
+
+@known_issue(1127, "a site that goes back on every disk looks as after a power cut")
+def test_a_lone_station_that_is_restored_with_its_eject_stations_does_not_deny_a_saved_task():
+    site = saved_since_the_backup(FakeSite(1, robots=0))
+    for eject in (EJECT, OTHER_EJECT):
+        site.crash(eject, "old", for_s=1)
+    restore(site)
+    told = read(site, HOME, "p")
+    expect(told in ("cancelled", "UNAVAILABLE"), told)
