@@ -97,19 +97,22 @@ def test_a_lone_station_that_finds_that_it_has_lost_its_disk_takes_no_bare_submi
     site.submit("q")
     assert bare(site, "submit", P) is StatusCode.FULL
     site.restart(HOME, "empty")
+    assert site.ask(HOME, "accept_loss").code is StatusCode.OK
     assert site.ask(HOME, "cancel", "q").code is StatusCode.OK
     assert bare(site, "submit", P) is StatusCode.NEEDS_STAMP
     site.run(refusals.LATE_S)
     assert bare(site, "submit", TaskRequest("new", EJECT)) is StatusCode.SAVED
 
 
-@pytest.mark.parametrize(("inducts", "answer"), [(1, StatusCode.SAVED), (2, StatusCode.NEEDS_STAMP)])
-def test_a_404_outlasts_a_lost_disk_only_if_there_is_a_mirror(inducts: int, answer: StatusCode) -> None:
-    """A lone station with an empty disk and an empty belt is just as at its first start."""
+@pytest.mark.parametrize("inducts", [1, 2])
+def test_a_404_outlasts_a_lost_disk(inducts: int) -> None:
     site = FakeSite(inducts, robots=0)
     assert site.ask(HOME, "read", HOME, "p").code is StatusCode.NOT_FOUND
     site.restart(HOME, "empty")
-    assert bare(site, "submit", P) is answer
+    if inducts == 1:
+        assert bare(site, "submit", P) is StatusCode.UNAVAILABLE
+        assert site.ask(HOME, "accept_loss").code is StatusCode.OK
+    assert bare(site, "submit", P) is StatusCode.NEEDS_STAMP
 
 
 def test_refusals_take_no_room_from_tasks() -> None:

@@ -26,6 +26,8 @@ def test_a_429_stays_true_and_the_parcel_may_be_submitted_anew(inducts: int, dis
     site.ask(HOME, "cancel", "q")
     if disk:
         site.restart(HOME, disk)
+    if inducts == 1 and disk in ("old", "empty"):
+        assert site.ask(HOME, "accept_loss").code is StatusCode.OK
     site.run(300)
     assert site.ask(HOME, "submit", P, stamp=sent_with).code is StatusCode.STALE
     assert not site.hardware[HOME].belt

@@ -1,11 +1,9 @@
 """The eject stations keep each ledger's last commit, so a ledger that has gone back on every disk says so."""
 
-import math
-
 import pytest
 
 from skerry.model.tasks import StatusCode
-from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite, on_time
+from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite
 from tests.known_issues import expect, known_issue
 from tests.ledger.write_offs import read
 
