@@ -16,9 +16,8 @@ And a disk that had gone back was no longer looked at once it had recovered, eve
 
 A disk of an earlier release is not checked at its first start, since the migration from 0.2.0 only guesses how far it is committed.
 
-## What is left
-A lost pickup or priority has no number, so one disk can't show that it was committed. It is noticed only if a task, an outcome or an epoch was lost too, or if the intact disk has the higher ballot.
-Until the intact station starts, the others look just as after a power cut, and serve.
+A lost pickup or priority has no number, so one disk can't show that it was committed. And until the intact station starts, the others look just as after a power cut.
+The checkpoints of [bug 1127](1127-a-single-copy-went-back-in-silence.md) show both of those losses.
 
 ## Test
 `tests/ledger/test_last_good_copy.py` has both orders of ballots, a replaced mirror, and an uncommitted write, which must raise no alarm. No model was extended: they end at the failure bound, and no rule of commit or recovery has changed.

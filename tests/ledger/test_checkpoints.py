@@ -125,6 +125,19 @@ def test_keepers_that_were_dead_or_have_lost_their_disks_are_told_when_they_retu
     assert phase(site) == "lost"
 
 
+def test_no_parcel_is_loaded_on_the_word_of_old_files_until_the_loss_is_accepted():
+    site = FakeSite(1, late=[0])
+    site.run(5)
+    assert site.submit("p") is StatusCode.SAVED
+    restore(saved_since_the_backup(site, "q"))
+    site.start(0)
+    site.run(30)
+    assert (read(site, HOME, "p"), site.handovers) == ("UNAVAILABLE", [])
+    assert site.ask(HOME, "accept_loss").code is StatusCode.OK
+    site.run(60)
+    assert site.outcome("p") == "delivered"
+
+
 @known_issue(1127, "a site that goes back on every disk looks as after a power cut")
 def test_a_lone_station_that_is_restored_with_its_eject_stations_does_not_deny_a_saved_task():
     site = saved_since_the_backup(FakeSite(1, robots=0))

@@ -8,8 +8,8 @@ from skerry.ledger.state_transfer import Snapshot
 from skerry.model.ledger_rows import LedgerHeader, OutcomeKind, Row, RowOutcome
 from skerry.model.task_routes import Terms
 from skerry.model.tasks import StatusCode
-from tests.induct.fake_site import EJECT, HOME, SECOND, FakeSite
 from tests.ledger.no_keepers import keep_no_checkpoints
+from tests.induct.fake_site import EJECT, HOME, SECOND, FakeSite
 from tests.ledger.test_generations import replicas, restart_all
 from tests.ledger.test_old_volume_goes_on import save
 from tests.ledger.write_offs import read
@@ -54,12 +54,11 @@ def test_both_histories_keep_their_tasks_and_no_station_stops(before, after):
     site.start(INTACT)
     site.run(10)
     told = [read(site, HOME, barcode) for barcode in ("cancelled", "saved", "since", "unknown")]
-    assert (phase(site), told) == ("lost", ["cancelled", "cancelled", "UNAVAILABLE", "UNAVAILABLE"])
+    assert (phase(site), told) == ("lost", ["cancelled", "cancelled", "waiting", "UNAVAILABLE"])
     assert site.ask(HOME, "accept_loss").code is StatusCode.OK
     restart_all(site)
     site.run(5)
     assert (phase(site), site.submit("next")) == ("serving", StatusCode.SAVED)
-    assert read(site, HOME, "since") == "waiting"
 
 
 @pytest.mark.parametrize("lost", [{"saves": False}, {"cancels": False}])

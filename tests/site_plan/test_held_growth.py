@@ -159,7 +159,6 @@ def test_what_was_saved_under_the_old_plan_since_is_kept(first):
     saved = site.request("submit", TaskRequest("OPEN", EJECT, priority=3)).status
     site.run(50)
     assert site.deployment.plan_of(HOME) == site.plans[-1]
-    assert site.request("accept_loss").code is StatusCode.OK
     assert site.read("OPEN").status == saved
     assert site.state("ENDED") == "cancelled"
 
@@ -254,7 +253,6 @@ def test_a_task_that_is_submitted_again_to_the_restored_station_is_not_cancelled
     assert site.submit("P", EJECT) is StatusCode.SAVED
     saved = site.read("P").status
     site.run(50)
-    assert site.request("accept_loss").code is StatusCode.OK
     assert site.deployment.plan_of(HOME) == site.plans[-1] and site.read("P").status == saved
 
 

@@ -219,8 +219,7 @@ class LocalReplicas:
             replica.close()
         return all(storage.flush() for storage in self._storages.values())
 
-    def on_heard(self, station: NodeId, incarnation: int, *, disk_is_new: bool) -> None:
-        self.own.on_heard(station, incarnation)
+    def on_heard(self, station: NodeId, *, disk_is_new: bool) -> None:
         if self._env.plan_witnesses.on_heard(station, disk_is_new=disk_is_new):
             self._consider_founding()
 

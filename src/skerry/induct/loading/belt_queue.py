@@ -69,10 +69,11 @@ class BeltQueue:
         """A task whose call-off is not yet committed. Meanwhile nothing is on offer."""
         self.knows_drains = False
         """Nor is anything until the station has learned which robots were drained before its start."""
+        self._is_undone = False  # nor while a lost history may have loaded or cancelled these parcels
 
     @property
     def is_paused(self) -> bool:
-        return self.called_off is not None or not self.knows_drains
+        return self.called_off is not None or not self.knows_drains or self._is_undone
 
     @property
     def has_offers(self) -> bool:
@@ -99,7 +100,7 @@ class BeltQueue:
 
     def open(self, epoch: int, now: float) -> Sequence[Label]:
         """Takes in what the belt has at the start of an epoch, and returns it. Serials give the order."""
-        self._epoch = epoch
+        self._epoch, self._is_undone = epoch, self._ledger.header.is_undone
         self._withholding.forget_silences()
         self._unlisted = forgotten_diversions(
             self._belt, self._ledger, is_fifo=self._context.equipment.is_fifo
@@ -258,7 +259,7 @@ class BeltQueue:
     def resume_if_due(self, now: float, *, knows_drains: bool, halted: bool) -> None:
         if not self.is_paused:
             return
-        self.knows_drains = knows_drains
+        self.knows_drains, self._is_undone = knows_drains, self._ledger.header.is_undone
         if (task := self.called_off) is not None:
             row, committed = self._ledger.rows.get(task), self._ledger.committed.get(task)
             if row is None or (committed and committed.call_offs >= row.call_offs):

@@ -27,7 +27,7 @@ from msgspec.structs import replace
 from skerry.induct.roles.gone_tasks import pruned, written_off
 from skerry.induct.roles.ledger_roles import HeldLedger
 from skerry.ledger.tombstones import Located
-from skerry.model.ledger_rows import LedgerHeader, OutcomeKind, Row
+from skerry.model.ledger_rows import OutcomeKind, Row
 from skerry.model.node_names import NodeId
 from skerry.model.requests import Answer, EvacuationReport, OutcomeListing, TaskListing
 from skerry.model.task_id import NEWEST, TaskId, parse_task
@@ -199,7 +199,7 @@ def read(held: HeldLedger, wanted: TaskId) -> TaskResponse | None:
     if (task := row_of(held, wanted)) is None:
         answer = without_a_row(held, wanted)
         attempt = (answer.gone.attempt or 0) if answer.gone else 0
-    elif _may_have_ended_unseen(ledger.header, ledger.rows[task]):
+    elif ledger.header.is_undone and _may_have_gone_on(ledger.rows[task]):
         return TaskResponse(StatusCode.UNAVAILABLE, detail=GAP)
     elif task in ledger.committed:
         answer = TaskResponse(StatusCode.OK, status := held.status(task))
@@ -212,10 +212,9 @@ def read(held: HeldLedger, wanted: TaskId) -> TaskResponse | None:
     return replace(answer, earlier=tuple(map(held.status, reversed(earlier[-EARLIER_MAX:]))))
 
 
-def _may_have_ended_unseen(header: LedgerHeader, row: Row) -> bool:
-    """In a history that has been lost. A seal says just that, by ending the task `unconfirmed`."""
-    is_undecided = row.open or (row.end.kind is OutcomeKind.UNCONFIRMED and not header.sealed)
-    return header.has_gap and is_undecided
+def _may_have_gone_on(row: Row) -> bool:
+    """Unless its outcome is final, or it is a lost task's parcel that was found on the belt and given up."""
+    return row.end.kind <= OutcomeKind.UNCONFIRMED and not (row.adopted and row.void)
 
 
 def without_a_row(held: HeldLedger, wanted: TaskId) -> TaskResponse:
