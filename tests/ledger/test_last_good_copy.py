@@ -8,8 +8,8 @@ from skerry.ledger.state_transfer import Snapshot
 from skerry.model.ledger_rows import LedgerHeader, OutcomeKind, Row, RowOutcome
 from skerry.model.task_routes import Terms
 from skerry.model.tasks import StatusCode
-from tests.ledger.no_keepers import keep_no_checkpoints
 from tests.induct.fake_site import EJECT, HOME, SECOND, FakeSite
+from tests.ledger.no_keepers import keep_no_checkpoints
 from tests.ledger.test_generations import replicas, restart_all
 from tests.ledger.test_old_volume_goes_on import save
 from tests.ledger.write_offs import read

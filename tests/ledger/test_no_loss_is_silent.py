@@ -7,7 +7,7 @@ import pytest
 
 from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import FIRST, HOME, SECOND, FakeSite
-from tests.known_issues import expect, known_issue
+from tests.known_issues import expect
 from tests.ledger.test_changed_sites import retire, site_of
 from tests.ledger.test_old_volume_goes_on import save
 from tests.ledger.write_offs import in_a_word, read
