@@ -27,6 +27,7 @@ from skerry.transfer.station_end import StationEnd
 from skerry_testbed.fuzz import run_trial
 from skerry_testbed.fuzz.transfer_nemesis import FIRST_SEED
 from skerry_testbed.sim.http import START_UNIX_S
+from tests.ledger.no_keepers import keep_no_checkpoints
 
 MOST_SEEDS = 300
 
@@ -87,6 +88,7 @@ def a_lease_that_never_ends(patch):
 def answering_from_an_old_disk(patch):
     """Whoever proposes a view takes its own disk for the initial state."""
     patch.setattr(Proposer, "_judged", lambda self, state: Snapshot(state.header, self._own_rows().rows))
+    keep_no_checkpoints(patch)
     patch.setattr(Replica, "_is_contradicted", lambda self, *_: False)
 
 

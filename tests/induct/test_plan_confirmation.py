@@ -29,5 +29,11 @@ def test_these_witnesses_are_enough_and_no_fewer(inducts, heard_inducts, heard_e
     assert not (heard_ejects and is_confirmed(inducts, heard_inducts, heard_ejects - 1))
 
 
+@pytest.mark.parametrize(("inducts", "heard_inducts"), [(9, 5), (10, 5), (12, 6), (40, 20)])
+def test_most_of_the_others_are_enough_with_most_of_the_eject_stations(inducts, heard_inducts):
+    """Bug 1345."""
+    test_these_witnesses_are_enough_and_no_fewer(inducts, heard_inducts, 2)
+
+
 def test_a_retired_station_is_not_waited_for():
     assert is_confirmed(3, 0, 2, retired=2)

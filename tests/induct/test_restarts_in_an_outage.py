@@ -10,9 +10,7 @@ from tests.induct.fake_site import EJECT, HOME, FakeSite
 from tests.known_issues import expect, known_issue
 
 
-@pytest.mark.parametrize(
-    "dead", [2, pytest.param(3, marks=known_issue(1345, "two zones of three are too few witnesses"))]
-)
+@pytest.mark.parametrize("dead", [2, 3])
 def test_a_station_confirms_its_plan_while_a_third_of_the_site_is_down(dead):
     site = FakeSite(9, robots=0)
     site.run(5)

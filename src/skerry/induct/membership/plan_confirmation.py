@@ -6,6 +6,7 @@ is heard on the wire holds the same plan, and one with a newer plan gives that i
 
 Each other induct station in service is a witness, and a majority of the eject stations is one more. It takes
 as many as a vote on a plan does (`site_plan/plan_vote.py`), and never fewer than two on a site that has two.
+Most of the other induct stations and most of the eject stations are always enough, so a zone may be down.
 An eject station on a new disk is not heard until its plan has been vouched for (`ledger/witnesses.py`).
 """
 
@@ -19,7 +20,7 @@ from skerry.net.wire.messages import Ping, Wire
 from skerry.site_plan.plan_vote import majority, needed_to_catch_up
 
 _PINGS_AT_ONCE = 64
-_FEW_LACKING = 5  # while more are, the eject stations are not asked, since all of them make only one witness
+_FEW_LACKING = 4  # while more would be, even with the eject stations, those are not asked
 _ASK_EVERY_S = 0.1
 
 
@@ -47,12 +48,14 @@ class PlanConfirmation:
         if not self._confirmed:
             ejects = self._context.floor.eject_ids
             ejects_agree = len(self._heard.intersection(ejects)) >= majority(len(ejects))
-            self._confirmed = self._inducts_lacking() <= ejects_agree
+            self._confirmed = self._inducts_lacking(ejects_agree=ejects_agree) <= 0
         return self._confirmed
 
-    def _inducts_lacking(self) -> int:
+    def _inducts_lacking(self, *, ejects_agree: bool) -> int:
         inducts = self._other_inducts()
         needed = max(needed_to_catch_up(len(inducts) + 1), 2 if inducts else 1)
+        if ejects_agree:
+            needed = min(needed - 1, majority(len(inducts)))
         return needed - len(self._heard.intersection(inducts))
 
     def confirm(self) -> None:
@@ -79,7 +82,8 @@ class PlanConfirmation:
             self._ask_at = now + max(_ASK_EVERY_S, self._wire.round_trips.repeat_s())
             if self._is_greeting():
                 return self._ask_at
-            ejects = self._context.floor.eject_ids if self._inducts_lacking() <= _FEW_LACKING else ()
+            is_near = self._inducts_lacking(ejects_agree=True) <= _FEW_LACKING
+            ejects = self._context.floor.eject_ids if is_near else ()
             kinds = self._other_inducts(), ejects
             for roll_call, stations in zip(self._roll_calls, kinds, strict=True):
                 for station in roll_call.next_round(set(stations) - self._heard):

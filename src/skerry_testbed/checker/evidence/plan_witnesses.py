@@ -183,8 +183,12 @@ class PlanWaits:
 
 
 def _are_enough(others: Set[NodeId], ejects: Collection[NodeId], heard: Set[NodeId]) -> bool:
-    """Each of the `others` induct stations in service is one witness, and most of the `ejects` are one."""
+    """Each of the `others` induct stations in service is one witness, and most of the `ejects` are one.
+
+    Most of both kinds are always enough.
+    """
     stations = len(others) + 1
     disks_lost = max(2, stations // 3)
     needed = max(min(len(others), (stations - 1) // 2 + disks_lost), 2 if others else 1)
-    return len(others & heard) + (2 * len(heard & set(ejects)) > len(ejects)) >= needed
+    inducts, most_ejects = len(others & heard), 2 * len(heard & set(ejects)) > len(ejects)
+    return inducts + most_ejects >= needed or (most_ejects and 2 * inducts > len(others))
