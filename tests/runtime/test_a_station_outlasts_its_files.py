@@ -8,7 +8,7 @@ import pytest
 from skerry.model.errors import RunFailed
 from skerry.model.ports import DiskError
 from skerry.runtime.drivers.sqlite_disk import SqliteDisk
-from tests.known_issues import expect, known_issue
+from tests.known_issues import expect
 from tests.runtime.bench import ENV, SKERRY, bench, eventually
 
 BLOCK_BYTES = 4096
@@ -41,10 +41,7 @@ def test_a_file_that_is_damaged_in_use_is_not_tried_again_for_ever(tmp_path, dam
     expect(not all(asks_for_a_repeat() for _ in range(10)), "each repeat fails in the same way")
 
 
-@pytest.mark.parametrize(
-    "left_over",
-    [False, pytest.param(True, marks=known_issue(1166, "a file with no note of its site counts"))],
-)
+@pytest.mark.parametrize("left_over", [False, True])
 def test_a_new_site_serves_beside_a_file_that_an_earlier_site_set_aside(tmp_path, left_over):
     with bench(tmp_path, inducts=1) as site:
         if left_over:

@@ -149,6 +149,7 @@ class SitePlan(Struct, frozen=True, kw_only=True, dict=True):
     inducts_began_small: int = 0  # the first so many were in an earlier plan that had one or two hosts
     mirror_counts: tuple[tuple[int, int], ...] = ()  # how many belts and mirrors, in each version with those
     has_had_zones: bool = False
+    first_format: int = 0  # that of the site's first plan; 0 if that was before version 0.4.0
 
     def identity(self) -> tuple[int, bytes]:
         """Its version, and a hash that tells it from any other plan of that version."""

@@ -111,6 +111,12 @@ class SqliteDisk:
         """A corrupt file can't say whose it was, so it counts unless its note names another site."""
         return any(_site_of(aside) in ("", site) for aside in _files_set_aside(self._path))
 
+    def disown_files_of_earlier_releases(self) -> None:
+        """For a site that none of them has run. Only they set a file aside without even an empty note."""
+        for aside in _files_set_aside(self._path):
+            with suppress(OSError), Path(f"{aside}-site").open("x") as note:
+                note.write("an earlier site\n")
+
     def note_site(self, site: str) -> None:
         """Notes it beside each corrupt file that has no note yet."""
         for aside in _files_set_aside(self._path):
@@ -359,8 +365,10 @@ def _set_aside(path: Path) -> Path:
     for old in _files_set_aside(path)[: 1 - _KEPT_ASIDE]:
         for suffix in ("-wal", "", "-site"):
             Path(f"{old}{suffix}").unlink(missing_ok=True)
+    aside = path.with_name(f"{path.name}.corrupt-{time.time_ns()}")
+    Path(f"{aside}-site").touch()
     # The log goes last: without it the file might pass for sound. Beside a new file, SQLite ignores it.
-    aside = path.rename(path.with_name(f"{path.name}.corrupt-{time.time_ns()}"))
+    path.rename(aside)
     with suppress(FileNotFoundError):
         Path(f"{path}-wal").rename(f"{aside}-wal")
     _count_file(path).unlink(missing_ok=True)  # SQLite syncs the folder when it makes the new file's log
