@@ -17,4 +17,7 @@ A state still spreads late if every station that took it in time is cut off or s
 One more round trip for each drain or its undoing, and nine bytes in each message that shares a service state.
 
 ## What was tried and failed
-Nothing failed. Retirements were not examined.
+Retirements were not examined. Two more designs were thought through for what is left, and not built, since each only moves the late effect.
+
+- The asked station could retract its offer when it gives up. But it may be the one that is cut off, after all the others have taken the state. Its retraction would then act when it returns.
+- The others could hold the offer without effect until the asked station has decided. A 503 would then be final. But if that station dies just as it decides, the state acts at its next start. On a site of six, that takes one fault where it now takes several.

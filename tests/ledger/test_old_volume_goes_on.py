@@ -38,11 +38,12 @@ def save(site: FakeSite, owner: int, barcode: str, *, cancel: bool = True) -> No
     site.run(2)
 
 
-def fork(site: FakeSite, *, plan: str = "the same") -> None:
+def fork(site: FakeSite, *, plan: str = "the same", hears_keepers: bool = False) -> None:
     """`LEFT` gets its new disk. The stations in service have had no chance to form a generation since."""
     site.crash(LEFT, "empty")
     site.parted.clear()
     cut(site, [*FAR, LEFT])
+    site.parted |= {frozenset((LEFT, eject)) for eject in site.floor.eject_ids if not hears_keepers}
     site.plan.version += plan != "the same"
     site.plan.hosts_since += plan == "other hosts"
     site.start(LEFT)

@@ -571,7 +571,10 @@ def test_a_write_off_on_a_backup_with_an_old_plan_costs_the_grown_site_no_task(a
 
 
 @pytest.mark.parametrize("added", [3, 6])
-def test_both_sides_keep_their_tasks_though_a_new_plan_moves_the_old_volume_to_new_stations(added):
+def test_both_sides_keep_their_tasks_though_a_new_plan_moves_the_old_volume_to_new_stations(
+    added, monkeypatch
+):
+    keep_no_checkpoints(monkeypatch)
     site, far, owner = site_of(6, room_for=12), [HOME + 3, HOME + 4, HOME + 5], HOME
     near = [HOME + 1, HOME + 2]
     cut(site, far)

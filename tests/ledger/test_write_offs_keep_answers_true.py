@@ -3,6 +3,8 @@
 Each story runs twice: without its trigger, and with it.
 """
 
+from functools import partial
+
 import pytest
 
 from skerry.induct.roles.quorum_read import GAP
@@ -10,20 +12,47 @@ from skerry.model.requests import Query
 from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME
 from tests.known_issues import expect, known_issue
+from tests.ledger.test_changed_sites import cut
 from tests.ledger.test_old_volume_goes_on import LEFT, fork, save, three_written_off
 from tests.ledger.write_offs import WriteOff, in_a_word
 
 
 @pytest.mark.parametrize(
-    "new_disk", [False, pytest.param(True, marks=known_issue(1125, "a new disk knows of no write-off"))]
+    ("new_disk", "hears_keepers"),
+    [
+        (False, True),
+        (True, True),
+        pytest.param(True, False, marks=known_issue(1125, "nobody in reach knows of the write-off")),
+    ],
 )
-def test_a_repeat_is_not_saved_again_with_the_written_off(new_disk):
+def test_a_repeat_is_not_saved_again_with_the_written_off(new_disk, hears_keepers):
     site = three_written_off()
     save(site, LEFT, "p")
     if new_disk:
-        fork(site)
+        fork(site, hears_keepers=hears_keepers)
     answer = site.ask(LEFT, "submit", TaskRequest("p", EJECT))
     expect(answer.code is not StatusCode.SAVED, answer)
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+@pytest.mark.parametrize("written_off", [4, 5])
+def test_nor_in_the_moment_in_which_the_written_off_let_its_station_in(written_off, disk):
+    story = WriteOff(far=written_off, owner_is_far=False)
+    site = story.site
+    site.back_up()
+    story.cut()
+    story.write_off()
+    assert (story.save("p"), story.cancel("p")) == ("waiting", "cancelled")
+    site.run(2)
+    site.crash(HOME, disk)
+    site.parted.clear()
+    cut(site, [*story.far, HOME])
+    for eject in site.floor.eject_ids:  # they answer, but later than the mirrors
+        site.pause(eject)
+        site.at(site.now + 0.8, partial(site.resume, eject))
+    site.start(HOME)
+    assert [site.submit("p") for _ in range(3)] == [StatusCode.UNAVAILABLE] * 3
+    assert site.get(HOME, "health").phase == "lost"
 
 
 @pytest.mark.parametrize("healed", [True, False])

@@ -3,7 +3,8 @@
 A *checkpoint* is the row that a ledger committed last. The sequencer has it kept by some eject stations, the
 ledger's *keepers*. Each replica asks them for it when it starts. Every generation's initial state has all
 that was committed before, so a state that lacks a checkpoint has lost something, and its proposer marks it.
-A replica that hears of such a checkpoint later proposes a generation for that purpose.
+A replica that hears of such a checkpoint later proposes a generation for that purpose. One that others
+have let in does not become the sequencer until it has judged its own keepers' word.
 
     replicas    keepers              a commit waits
     1 or 2      every eject station  for half of the keepers
@@ -46,7 +47,10 @@ class _Keeper:
 def missing_from(
     checkpoints: Iterable[Checkpoint], header: LedgerHeader, rows: Mapping[str, Row], volume: int
 ) -> list[Checkpoint]:
-    """Those that this state lacks, unless it has admitted that already, or they are another volume's."""
+    """Those that this state lacks, unless it has admitted that already, or they are a sealed volume's.
+
+    It lacks any of a later volume: its replicas have been written off, or have forgotten a write-off.
+    """
 
     def is_missing(row: Row) -> bool:
         found = rows.get(row.task)
@@ -56,7 +60,9 @@ def missing_from(
     return [
         one
         for one in checkpoints
-        if admitted < one.epoch and header.sealed <= one.ballot.volume <= volume and is_missing(one.row)
+        if admitted < one.epoch
+        and header.sealed <= one.ballot.volume
+        and (one.ballot.volume > volume or is_missing(one.row))
     ]
 
 

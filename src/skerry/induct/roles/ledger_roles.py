@@ -224,7 +224,8 @@ class HeldLedger:
         if isinstance(role, Recovering):
             return ledger.recovered
         if isinstance(role, Mirror):
-            return not ledger.recovered or ledger.sequencer == self._context.me
+            is_chosen = ledger.sequencer == self._context.me
+            return not ledger.recovered or (is_chosen and not ledger.may_have_gone_back())
         is_over = role.sequencer.deposed or role.sequencer.is_doubted
         return is_over or (isinstance(role, TakingOver) and role.sequencer.in_office)
 
