@@ -7,6 +7,8 @@ from types import SimpleNamespace
 from skerry.model.ports import Docking, NodeContext
 from skerry.robot.berth_yielding import Turns
 from skerry.robot.traffic import TrafficNavigator
+from skerry_testbed.world.fleet_setup import FleetSetup
+from skerry_testbed.world.scenario import parse_scenario
 from skerry_testbed.world.solid_physics import SolidPhysics
 from tests.world.floors import fleet_setup_of
 
@@ -62,9 +64,11 @@ class Robot:
 
 
 class Fleet:
+    _set_up = staticmethod(fleet_setup_of)
+
     def __init__(self, rows, starts, toml="[traffic]", seed=0, turn_s=0.5):
         body = f"fleet.accel_m_s2 = 2\nfleet.turn_s = {turn_s}"
-        self.setup = fleet_setup_of(rows, f"seed = {seed}\n{body}\n{toml}", starts)
+        self.setup = self._set_up(rows, f"seed = {seed}\n{body}\n{toml}", starts)
         self.floor, self.layout = self.setup.floor, self.setup.layout
         self.physics = SolidPhysics(self.setup, lambda fact: None)
         self.now = 0.0
@@ -101,3 +105,13 @@ class Fleet:
 
         self.run(for_s, serve)
         return list(longest_s.values())
+
+
+class FleetOnTracks(Fleet):
+    """It takes a LIF layout's floor in place of rows, and cells as starts."""
+
+    @staticmethod
+    def _set_up(floor, toml, starts):
+        setup = FleetSetup(parse_scenario(f"fleet.robots = {len(starts)}\n{toml}"), floor)
+        setup.start_cells = starts
+        return setup

@@ -9,6 +9,7 @@ blocks       who backs out of such a passage
 depths       how far each cramped cell is from open floor
 jams         when a robot gives up its place in a crowd
 driver       follows one route, notices when it is blocked, and finds a way round
+obstacles    which robots in its way it takes to stay there
 trail        since when a robot has got nowhere
 road_map     what all robots of a process derive from one floor
 tolls        what keeps routes in single file before a passage, and leads them out of a jam

@@ -8,6 +8,7 @@ So whoever comes out has the right of way. A stream of robots keeps a door until
 first from the other side meets it before half way.
 """
 
+from collections.abc import Iterator
 from math import inf
 
 from skerry.model.floor import Cell
@@ -46,13 +47,24 @@ def way_back(driver: Driver, block: Block) -> Mouth | None:
     assert driver.blocker is not None
     if road_map.block_at.get(driver.here) is not block:
         return road_map.mouths.get(driver.blocker)
-    reached: list[Cell] = [driver.here]
+    return next((road_map.mouths[cell] for cell in _behind(driver, block) if cell in road_map.mouths), None)
+
+
+def place_to_make_way(driver: Driver, block: Block) -> Cell | None:
+    """For one that has no way back. On a graph its cell may touch another track, and so hold up the very
+    robot that is in its way. This is the nearest cell behind it that doesn't, or else the farthest."""
+    cells, touching = list(_behind(driver, block)), driver.road_map.ground.touching
+    clear = next((cell for cell in cells if all(one in cells for one in touching.get(cell, ()))), cells[-1])
+    return None if clear == driver.here else clear
+
+
+def _behind(driver: Driver, block: Block) -> Iterator[Cell]:
+    """The cells of the block on its own side of the robot in its way, the nearest first."""
+    road_map, reached = driver.road_map, [driver.here]
     known = {driver.here, driver.blocker}
     for cell in reached:
-        if cell in road_map.mouths:
-            return road_map.mouths[cell]
+        yield cell
         for onward in road_map.floor.ways_out(cell):
             if onward not in known and road_map.block_at.get(onward) is block:
                 known.add(onward)
                 reached.append(onward)
-    return None

@@ -3,7 +3,8 @@
 A robot sees only that a cell beside it is taken. It can't tell one that is about to drive on from one that is
 dead, except by waiting. So a cell on which it has seen a robot stand for t seconds costs a route 3 + 5t
 seconds, which fade once that cell is out of sight. It plans again and again while it is blocked. So it
-first waits, then changes lanes, and in the end backs out against a lane.
+first waits, then changes lanes, and in the end backs out against a lane. Once `obstacles` says that the
+other stays, any way round it is better, whatever that costs.
 Random waits keep two robots from mirroring each other for ever.
 """
 
@@ -18,6 +19,7 @@ from skerry.model.floor import Cell
 from skerry.model.ground import ANY_HEADING
 from skerry.model.layout import BARRED, STEP_COST, Role
 from skerry.model.ports import Route, Vehicle, VehicleState
+from skerry.robot.traffic.obstacles import Obstacles
 from skerry.robot.traffic.road_map import RoadMap
 from skerry.robot.traffic.trail import Trail
 
@@ -52,6 +54,7 @@ class Driver:
         self.saw_life_at = -inf
         """When a robot last came or left beside it as it stood."""
         self.trail = Trail(road_map.floor.apart_m, state.cell, now)
+        self.obstacles = Obstacles()
         self.crowded: Collection[Cell] = ()
         self.due = inf
         self._vehicle = vehicle
@@ -165,6 +168,7 @@ class Driver:
                 }
                 self._stopped_at[blocker] = now
             self._plan_at = now + self._patience_s * self.random.uniform(0.5, 1.5)
+        self.obstacles.observe(blocker, now)
         self._remember(state.sight if blocker is None else (*state.sight, blocker))
 
     def head_for(self, goal: Cell, line: Sequence[Cell] = (), barred: Cell | None = None) -> None:
@@ -241,8 +245,9 @@ class Driver:
 
     def _remember(self, taken: Sequence[Cell]) -> None:
         now, seen, cell = self.now, self._seen, self.state.cell
-        if seen:
+        if seen or self.obstacles:
             beside = [cell, *self.road_map.ground.neighbours(cell)]
+            self.obstacles.forget(one for one in beside if one not in taken)
             for gone in [
                 one
                 for one, (_, last_at) in seen.items()
@@ -261,6 +266,7 @@ class Driver:
         tolls = dict.fromkeys(self.crowded, _CROWDED_COST) | {
             cell: min(BARRED - 1, int(per_s * min(_DEAREST_S, cost_s))) for cell, cost_s in costs_s.items()
         }
+        tolls |= {cell: BARRED - 1 for cell in self.obstacles.staying if cell != self._goal}
         return tolls | dict.fromkeys(self._forbidden, BARRED) if self._forbidden else tolls
 
     @property
@@ -291,8 +297,10 @@ class Driver:
         cells = cells or self._search(first, heading, tolls) or first
         for place in range(max(1, len(first) - 1) if len(cells) > 1 else 0, len(cells)):
             if cells[place] in self._line:
-                cells[place:] = self._line[self._line.index(cells[place]) :]
-                break
+                along = self._line[self._line.index(cells[place]) :]
+                if place == len(cells) - 1 or self.obstacles.staying.isdisjoint(along[:-1]):
+                    cells[place:] = along
+                    break
         self._follow(tuple(cells))
 
     def _search(self, first: list[Cell], heading: int, tolls: Mapping[Cell, int]) -> list[Cell]:

@@ -96,11 +96,13 @@ class Gate(Manoeuvre):
         if driver.here == way[-1]:
             return self._at_the_head()
         if driver.blocker not in way:
+            if driver.blocker in driver.obstacles.staying:  # no way leads round it to the queue
+                return self._open()
             driver.get_round()
         elif driver.here in driver.road_map.block_at:  # nobody may wait there
             return LeaveJam(driver)
         elif driver.here in way or driver.blocker == way[0]:
-            return self._behind(self.mouth.waiting.index(driver.blocker) + 1)
+            return self._behind(driver.blocker)
         elif driver.is_past(driver.blocked_at + _AT_THE_SIDE_S):
             driver.head_for(way[0], way, barred=driver.blocker)
         return None
@@ -136,9 +138,10 @@ class Gate(Manoeuvre):
             _LONGEST_STAND_S, max(_SERVED_BY_S - _LEGS_TO_GO_IN * self._driver.road_map.pace.leg_s, _STALE_S)
         )
 
-    def _behind(self, robots: int) -> Manoeuvre | None:
-        driver = self._driver
-        if driver.is_past(driver.moved_at + (self._behind_s or _STREAM_S) + _OVERSTAY_S + robots):
+    def _behind(self, place: Cell) -> Manoeuvre | None:
+        driver, robots = self._driver, self.mouth.waiting.index(place) + 1
+        still_since = min(driver.moved_at, driver.now - driver.obstacles.watched_s(place))
+        if driver.is_past(still_since + (self._behind_s or _STREAM_S) + _OVERSTAY_S + robots):
             return self._open()
         if driver.here not in self._way and driver.is_past(driver.moved_at + _OVERSTAY_S):
             return self._try_later()  # it may stand in the way out

@@ -13,6 +13,7 @@ from math import inf
 from msgspec.structs import replace
 
 from skerry.model.floor import Cell
+from skerry.model.layout import Block
 from skerry.model.ports import Docking, NodeContext, Vehicle, VehicleState
 from skerry.model.telemetry import REPORT_EVERY_S
 from skerry.robot.berth_yielding import Turns
@@ -153,6 +154,7 @@ class TrafficNavigator:
                 driver.hurry_off()
             if driver.state.deck:
                 self._expects_a_line = before.met_a_backlog
+        driver.obstacles.begin_a_trip()
         first = self._first_manoeuvre(driver, target, turns)
         unfinished = [manoeuvre for manoeuvre in self._stack if manoeuvre.makes_room]
         if (
@@ -204,8 +206,7 @@ class TrafficNavigator:
         if (block := blocks.block_ahead(driver)) is None:
             return None
         if (mouth := blocks.way_back(driver, block)) is None:
-            driver.get_round()  # a way may lead across a charger
-            return None
+            return self._out_of_a_standoff(driver, block)
         patience_s = blocks.patience_s(driver, is_backing_out=isinstance(self._stack[-1], DriveOff))
         if not driver.is_past(driver.blocked_at + self._jitter * patience_s):
             return None
@@ -220,6 +221,16 @@ class TrafficNavigator:
         if self._road_map.block_at.get(driver.here) is block:
             return DriveOff(driver, mouth.exit, barred=driver.blocker)
         return self._stack.pop()  # which starts it anew
+
+    def _out_of_a_standoff(self, driver: Driver, block: Block) -> Manoeuvre | None:
+        """It is shut in a dead end."""
+        cell = blocks.place_to_make_way(driver, block)
+        patience_s = self._jitter * blocks.patience_s(driver, is_backing_out=True)
+        if cell is not None and driver.is_past(driver.blocked_at + patience_s):
+            self._jitter = driver.random.uniform(*_JITTER)
+            return DriveOff(driver, cell, barred=driver.blocker)
+        driver.get_round()  # a way may lead across a charger
+        return None
 
     def _into_a_queue(self, driver: Driver) -> Manoeuvre | None:
         """It doesn't drive round those that wait for a block through which it wants to go too."""

@@ -80,6 +80,8 @@ class Visit(Errand):
         elif self._may_cut_in and self.turns.awaited:
             self._cut_in()
         else:
+            if self.turns.awaited and self._way[0] in driver.obstacles.staying:
+                self._aim(tries_the_head=True)
             driver.head_for(self._entry, self._way, barred=self._way[0] if self._passes_the_line else None)
         return None
 
@@ -127,11 +129,13 @@ class Visit(Errand):
         if not driver.is_past(driver.blocked_at + _AT_THE_TAIL_S):
             return None
         # A dead robot may stand in a full line, with nobody ahead of it.
-        tries_the_head = self.turns.awaited and self.refusals % _TRIES_PER_PASS == _TRIES_PER_PASS - 1
+        self._aim(self.turns.awaited and self.refusals % _TRIES_PER_PASS == _TRIES_PER_PASS - 1)
+        return self.try_later()
+
+    def _aim(self, tries_the_head: bool) -> None:
         self._passes_the_line = tries_the_head and len(self._bay.line) == 1  # whose head is its tail
         head = self._way[-1] if self._passes_the_line else self._way[-2:][0]
-        self._entry = head if tries_the_head else tail
-        return self.try_later()
+        self._entry = head if tries_the_head else self._way[0]
 
     def _wait_in_line(self) -> None:
         driver = self._driver
