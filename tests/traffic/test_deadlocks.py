@@ -5,7 +5,7 @@ import pytest
 from skerry.model.routes import route
 from skerry_testbed.fuzz.lif_sketch import Sketch
 from tests.lif.layouts import cells
-from tests.traffic.drivers import Fleet, FleetOnTracks
+from tests.traffic.drivers import FleetOnTracks
 
 
 def ring():
