@@ -10,6 +10,7 @@ from skerry.migration.old_disk import OldDisk
 from skerry.model.ledger_rows import Row, ServiceMode, ServiceState
 from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import FIRST, HOME, FakeSite
+from tests.ledger.no_keepers import keep_no_checkpoints
 from tests.ledger.test_saved_retirements import losing_service_states
 
 EARLIER_FIELDS = 18
@@ -42,7 +43,8 @@ def upgraded_after_a_pickup_that_no_row_shows() -> FakeSite:
     return site
 
 
-def test_its_parcel_is_not_taken_to_be_on_the_belt() -> None:
+def test_its_parcel_is_not_taken_to_be_on_the_belt(monkeypatch) -> None:
+    keep_no_checkpoints(monkeypatch)  # nor did that release
     site = upgraded_after_a_pickup_that_no_row_shows()
     site.start(HOME)
     site.run(3)

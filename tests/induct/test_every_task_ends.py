@@ -379,6 +379,7 @@ def test_a_lone_station_on_an_old_disk_learns_of_a_pickup_from_its_belts_record(
     site.start(0)
     site.run(5)
     site.restart(HOME, "old")
+    assert site.ask(HOME, "accept_loss").code is StatusCode.OK
     assert site.outcome("p") == "picked_up"
     site.run(60)
     assert site.outcome("p") == "delivered"

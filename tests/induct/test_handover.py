@@ -6,6 +6,7 @@ from itertools import pairwise
 import pytest
 
 from skerry.model.strategy import TIE_S
+from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import FIRST, HANDLING_S, HOME, SECOND, UNIX_S, FakeSite
 from tests.induct.fakes import PowerCut
 from tests.runtime.transfer_site import Site
@@ -140,6 +141,7 @@ def test_a_lone_station_that_has_lost_its_ledger_takes_the_order_from_its_belt(
         site.submit(task)
     site.belt_memory.table = dict(sorted(site.belt_memory.table.items()))
     site.restart(HOME, "empty")
+    assert site.ask(HOME, "accept_loss").code is StatusCode.OK
     site.run(5)
     assert offered(site) == list("cadb")
 
@@ -205,6 +207,7 @@ def test_parcels_whose_times_are_lost_are_not_tied_once_they_have_one_priority(
     for task in "cadb":
         site.submit(task)
     site.restart(HOME, "empty")
+    assert site.ask(HOME, "accept_loss").code is StatusCode.OK
     site.run(5)
     for task in "abcd":
         site.ask(HOME, "prioritise", task, 1)

@@ -221,6 +221,7 @@ def test_a_lone_station_with_an_empty_disk_adopts_the_parcels_on_its_belt() -> N
     site = FakeSite(inducts=1, late=[0])
     site.submit("p", cutoff=2e9)
     site.restart(HOME, "empty")
+    assert site.ask(HOME, "accept_loss").code is StatusCode.OK
     assert site.submit("p", cutoff=2e9) is StatusCode.OK
     site.start(0)
     site.run(15)

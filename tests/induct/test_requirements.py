@@ -119,6 +119,7 @@ def test_a_parcel_whose_only_row_was_lost_goes_to_a_robot_that_can_take_anything
     site = FakeSite(1, robots=2, late=[BIG], capabilities=Capabilities(BITS, {BIG: OVERSIZE}))
     site.submit("p", requires=OVERSIZE)
     site.restart(HOME, "empty")
+    assert site.ask(HOME, "accept_loss").code is StatusCode.OK
     site.run(30)
     assert site.counts["parcel_adopted"] and not carriers(site)
     site.start(BIG)

@@ -9,6 +9,7 @@ from skerry.model.tasks import BARE, StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, UNIX_S, FakeSite
 from tests.induct.test_late_copies import stamp
 from tests.induct.test_tombstones import P, await_pruning, overwrite_tombstones, with_a_pruned_task
+from tests.ledger.no_keepers import keep_no_checkpoints
 
 NEW = TaskRequest("new", EJECT)
 REFUSED = (StatusCode.GONE, StatusCode.UNAVAILABLE)
@@ -61,7 +62,8 @@ def test_an_earlier_release_may_have_saved_a_task_with_any_lead(monkeypatch):
     assert site.ask(HOME, "submit", P, scanned_at=UNIX_S + 3600).code in REFUSED
 
 
-def test_a_task_that_was_pruned_before_there_were_tombstones_is_not_saved_again():
+def test_a_task_that_was_pruned_before_there_were_tombstones_is_not_saved_again(monkeypatch):
+    keep_no_checkpoints(monkeypatch)  # nor did that release
     site = with_a_pruned_task()
     site.run(60)
     upgrade(site, had_tombstones=False)
