@@ -35,3 +35,21 @@ def test_a_chute_unloads_while_most_stations_are_down(restarts):
         site.restart(EJECT)
     site.run(100)
     expect(site.delivered == ["p"], site.outcome("p"))
+
+
+def test_but_not_if_those_stations_had_drained_it_behind_a_cut():
+    """From its restart on, no running node can tell this story from the last."""
+    site = FakeSite(16, trip_m=100)
+    near, far = site.inducts[:6], site.inducts[6:]
+    site.run(10)
+    assert site.submit("p") is StatusCode.SAVED
+    site.run(10)
+    site.back_up()
+    site.parted = {frozenset((one, other)) for one in near for other in (*far, EJECT)}
+    assert site.ask(far[0], "drain_chute", EJECT, True).code is StatusCode.OK
+    for station in far:
+        site.crash(station)
+    site.restart(EJECT, "old")
+    site.parted = set()
+    site.run(100)
+    assert site.handovers and not site.delivered

@@ -138,6 +138,17 @@ def test_no_parcel_is_loaded_on_the_word_of_old_files_until_the_loss_is_accepted
     assert site.outcome("p") == "delivered"
 
 
+def test_nor_is_its_task_changed_or_shown_to_a_repeat():
+    site = FakeSite(1, robots=0)
+    site.run(5)
+    assert site.submit("p") is StatusCode.SAVED
+    restore(saved_since_the_backup(site, "q"))
+    codes = site.submit("p"), site.ask(HOME, "prioritise", "p", 1).code, site.ask(HOME, "cancel", "p").code
+    assert set(codes) == {StatusCode.UNAVAILABLE}
+    assert site.ask(HOME, "accept_loss").code is StatusCode.OK
+    assert site.outcome("p") == "waiting"
+
+
 @known_issue(1127, "a site that goes back on every disk looks as after a power cut")
 def test_a_lone_station_that_is_restored_with_its_eject_stations_does_not_deny_a_saved_task():
     site = saved_since_the_backup(FakeSite(1, robots=0))

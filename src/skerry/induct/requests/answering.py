@@ -17,7 +17,7 @@ from skerry.induct.pending_requests import PendingRequests, Steps
 from skerry.induct.requests.denials import Denials
 from skerry.induct.requests.request_stamps import Stamps
 from skerry.induct.roles.ledger_roles import HeldLedger
-from skerry.induct.roles.quorum_read import OUT_OF_DATE, Evidence
+from skerry.induct.roles.quorum_read import GAP, OUT_OF_DATE, Evidence
 from skerry.induct.roles.readiness import RETIRED, Readiness
 from skerry.induct.saving.intake import Intake
 from skerry.induct.service.robot_drains import RobotDrains
@@ -121,6 +121,9 @@ class Answering:
 
         def steps() -> Steps:
             while not self._readiness.retired:
+                if evidence and evidence.is_undone:
+                    reply(kind(StatusCode.UNAVAILABLE, detail=GAP))
+                    return
                 answer = None if self._ledgers.is_listening else next(answers)
                 if answer and (evidence is None or evidence.supports(answer, self._wire.now)):
                     reply(answer)

@@ -66,6 +66,15 @@ class Evidence:
         self._round = self._ledger.next_read_repair
         self._owed: list[Row] | None = None  # the rows that were not committed when that round had ended
 
+    @property
+    def is_undone(self) -> bool:
+        """A lost history may have taken its task further, unless that has a final outcome, or is a lost
+        task's parcel that was found on the belt and given up."""
+        if not (self._ledger.header.is_undone and self._about and (task := row_of(self.held, self._about))):
+            return False
+        row = self._ledger.rows[task]
+        return row.end.kind <= OutcomeKind.UNCONFIRMED and not (row.adopted and row.void)
+
     def supports(self, answer: Answer, now: float) -> bool:
         """Whether the answer may be given now. If not, it asks for what is lacking."""
         tasks = [status.task for status in _statuses_in(answer)]
@@ -200,8 +209,6 @@ def read(held: HeldLedger, wanted: TaskId) -> TaskResponse | None:
     if (task := row_of(held, wanted)) is None:
         answer = without_a_row(held, wanted)
         attempt = (answer.gone.attempt or 0) if answer.gone else 0
-    elif ledger.header.is_undone and _may_have_gone_on(ledger.rows[task]):
-        return TaskResponse(StatusCode.UNAVAILABLE, detail=GAP)
     elif task in ledger.committed:
         answer = TaskResponse(StatusCode.OK, status := held.status(task))
         attempt = status.task_request.attempt
@@ -211,11 +218,6 @@ def read(held: HeldLedger, wanted: TaskId) -> TaskResponse | None:
     attempts = {} if wanted.nonce else ledger.index.attempts(wanted.barcode)
     earlier = [other for lower, other in attempts.items() if lower < attempt and other in ledger.committed]
     return replace(answer, earlier=tuple(map(held.status, reversed(earlier[-EARLIER_MAX:]))))
-
-
-def _may_have_gone_on(row: Row) -> bool:
-    """Unless its outcome is final, or it is a lost task's parcel that was found on the belt and given up."""
-    return row.end.kind <= OutcomeKind.UNCONFIRMED and not (row.adopted and row.void)
 
 
 def without_a_row(held: HeldLedger, wanted: TaskId) -> TaskResponse:
