@@ -12,7 +12,7 @@ The sequencer has eject stations keep the row that it committed last, its *check
 One place judges: the proposer of a generation, with the checkpoints that it knew before anybody promised. A whole ledger's initial state contains those, so there is no false alarm.
 A replica that hears of a checkpoint later, and lacks it, only proposes a generation.
 
-A ledger that lacks its checkpoint says `lost`. Until that is accepted it loads nothing, and shows no old task that lacks a final outcome.
+A ledger that lacks its checkpoint says `lost`. Until that is accepted it loads nothing, and neither shows nor changes an old task that lacks a final outcome.
 
 ## What is left
 The eject stations may have no later checkpoint than the backup. Then no disk on the site differs from one after a power cut at the time of the backup.
@@ -27,9 +27,17 @@ The eject stations may have no later checkpoint than the backup. Then no disk on
 On one or two replicas, each commit takes one more round trip and one more sync, and costs every eject station a sync. The first commit after most of them have died waits for 1 s.
 A larger ledger waits for nothing, and costs three eject stations a sync a second while it is busy. An idle ledger sends nothing. A station that has lost its only copy now needs an operator's acceptance.
 
+These are the medians of 200 saves in a row over HTTP, in ms, with real processes as plain Python and two eject stations, on four shared cores and one disk. The runs alternated.
+
+| induct stations | before (ccd95330) | after |
+| --- | --- | --- |
+| 1 | 12.3, 11.1, 10.7 | 17.9, 19.3, 20.2 |
+| 2 | 24.1, 18.8, 20.4 | 23.2, 22.8, 27.8 |
+
 ## What was tried and failed
 - A count of commits in the header was dropped on paper. The header would change at every write, and a late keeper's count can't be compared across two histories without a list of all epochs. A row can: the ledger either contains it or does not.
 - Waiting without a limit for the keepers of every small ledger stopped a growth while one eject station of two was off. Only sites on one or two hosts wait so, as they already did for their plan.
 - Withholding the open tasks of every ledger that says `lost` hid tasks that an intact disk had brought back. Only a checkpoint's proof does that now.
+- At first only reads were withheld, so a cancel could get 200 for a parcel that the lost history had delivered.
 - A refresh of the checkpoint every minute made idle stations send. It is now sent again when a keeper is heard in a new incarnation.
 - Joining the checkpoint's row back into the ledger was rejected, since one stolen key of an eject station could then forge any task.
