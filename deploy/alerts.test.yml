@@ -14,6 +14,18 @@ tests:
         exp_alerts:
           - exp_labels: {instance: stuck, severity: page}
             exp_annotations: {summary: "stuck can't save tasks. GET /readyz says why."}
+  - name: unless it has lost tasks, or its disk is full
+    interval: 1m
+    input_series:
+      - {series: 'skerry_ready{instance="lost"}', values: 0x5}
+      - {series: 'skerry_drained{instance="lost"}', values: 1x5}
+      - {series: 'skerry_unfit{instance="lost"}', values: 1x5}
+    alert_rule_test:
+      - alertname: StationNotReady
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {instance: lost, severity: page}
+            exp_annotations: {summary: "lost can't save tasks. GET /readyz says why."}
   - name: the first refusal pages
     interval: 1m
     input_series:

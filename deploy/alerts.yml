@@ -10,7 +10,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} doesn't answer. Its mirrors answer reads, but its belt stands still."
       - alert: StationNotReady
-        expr: skerry_ready == 0 and skerry_drained == 0
+        expr: skerry_ready == 0 and (skerry_drained == 0 or skerry_unfit == 1)
         for: 1m
         labels: {severity: page}
         annotations:

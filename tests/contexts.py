@@ -14,7 +14,7 @@ class FixedPlan:
     version = hosts_since = inducts_regrouped = inducts_began_small = 0
     earlier_eject_counts = ()
     zones = MappingProxyType({})
-    has_had_zones = False
+    has_had_zones = hears_rival = False
     due_at = idle_until = inf
 
     def has(self, node):

@@ -154,6 +154,7 @@ class Station(_Record):
     written_off: Annotated[tuple[str, ...], _doc("Those of them whose loss was accepted.")] = ()
     zone: Annotated[str | None, _doc("The computers that it may fail together with.")] = None
     needs_zones: Annotated[tuple[str, ...], _doc("Other zones whose loss would now stop its belt.")] = ()
+    hears_rival_plan: Annotated[bool, _doc("A node that it has lately heard by radio holds one.")] = False
 
     @property
     def is_full(self) -> bool:

@@ -66,3 +66,14 @@ def test_a_station_that_is_catching_up_does_not_say_that_its_belt_is_empty() -> 
     site.start(FIRST)
     site.run(10)
     assert site.get(HOME, "health").waiting == 1
+
+
+def test_a_drain_does_not_hide_a_full_disk_from_the_alerts() -> None:
+    site = FakeSite(robots=0)
+    site.run(2)
+    assert site.ask(HOME, "drain", True).code is StatusCode.OK
+    metrics = Metrics(Mock(me=HOME, plan_port=FixedPlan()), site.config)
+    assert b"skerry_unfit 0.0" in metrics.page(site.get(HOME, "health"), {})
+    site.hardware[HOME].failing = "unwritten"
+    site.run(5)
+    assert b"skerry_unfit 1.0" in metrics.page(site.get(HOME, "health"), {})

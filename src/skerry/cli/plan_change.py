@@ -15,7 +15,7 @@ The folder is not written to before `save`. From `retire` on, a failure can't sa
 import os
 import sys
 import time
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from functools import cached_property, partial, wraps
 from http import HTTPStatus
@@ -163,7 +163,8 @@ class SiteChange:
             _fail(UNFINISHED, "too few stations answered in time. The change may yet take effect: repeat it")
         if chosen is None:
             _fail(REFUSED, "too few stations answered in time, and the plan was not changed: repeat it")
-        if own.plan.identity() not in (chosen.plan.identity(), *chosen.plan.replaces):
+        has_edit = own.plan.identity() in (chosen.plan.identity(), *chosen.plan.replaces)
+        if not has_edit or chosen.plan.format != own.plan.format:  # an earlier release may have left it
             self.spread(chosen)
             theirs = "; ".join(describe(self.running.plan, chosen.plan))
             why = f"another command came first, with version {chosen.version} ({theirs})"
@@ -289,7 +290,16 @@ class SiteChange:
             )
             _refuse_if_any(objections, UNFINISHED if own_was_proposed else REFUSED)
 
-    def _find_task(self, inducts: Collection[NodeId], states: Sequence[str], only: Mapping[str, str]) -> str:
+    def _find_task(
+        self,
+        inducts: Collection[NodeId],
+        states: Sequence[str],
+        only: Mapping[str, str],
+        capable: Collection[Set[str]] = (),
+    ) -> str:
+        def fits(task: Mapping[str, Any]) -> bool:
+            return task["state"] in states and not any({*task.get("requires", ())} <= one for one in capable)
+
         held = self._transport.held_ledgers(self._answering())
         for induct in map(name_of, inducts):
             is_gone = not self.running.plan.has(id_of(induct)) and held.are_all and induct not in held.inducts
@@ -307,7 +317,7 @@ class SiteChange:
                     raise BadInput(f"the tasks of {induct} can't be read: {reply.detail}")
                 if not reply.ok:
                     return f"the tasks of {induct} can't be read"
-                if found := [task for task in reply.body["tasks"] if task["state"] in states]:
+                if found := list(filter(fits, reply.body["tasks"])):
                     return f"{found[0]['id']} of {induct}"
                 after = reply.body["next"]
         return ""

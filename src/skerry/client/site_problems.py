@@ -67,6 +67,7 @@ class Trouble(StrEnum):
     STATION_DOWN = "station_down"
     STATION_NOT_READY = "station_not_ready"
     HARDWARE_FAULT = "hardware_fault"
+    RIVAL_PLAN = "rival_plan"
     STATION_FULL = "station_full"
     PARCELS_UNFETCHED = "parcels_unfetched"
     EJECT_SILENT = "eject_silent"
@@ -133,6 +134,9 @@ def _of_station(station: Station) -> Iterator[Problem]:
         yield Problem(Trouble.REPLICA_BEHIND, name, text)
     if station.fault:
         yield Problem(Trouble.HARDWARE_FAULT, name, f"has a fault: {station.fault}")
+    if station.hears_rival_plan:
+        text = "has heard a node on a rival plan, which can't work with it: run `skerry plan apply`"
+        yield Problem(Trouble.RIVAL_PLAN, name, text)
     if station.is_full:
         yield Problem(Trouble.STATION_FULL, name, "is full, and turns parcels away")
     if station.unfetched:

@@ -16,6 +16,7 @@ from skerry.model.errors import BadInput, MustStop
 from skerry.model.formats import FORMAT
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry.model.ports import DISK_LOST, DISK_NEW, Disk, DiskError
+from skerry.site_plan.rivals import RIVAL_REMEDY
 from skerry.site_plan.signed_plan import SignedPlan
 from skerry.site_plan.succession import check_acceptable, needs_restart
 
@@ -134,7 +135,7 @@ def choose_plan(node: NodeId, disk: LabelledDisk, given: SignedPlan) -> SignedPl
         except BadInput as error:
             raise MustStop(
                 f"plan version {given.version} does not follow from the one on the disk ({error}). "
-                "Start this node with its old plan file, and run `skerry plan apply` while it can be reached"
+                f"Start this node with its old plan file, and {RIVAL_REMEDY}"
             ) from None
         stored = given
     if node not in stored.plan.nodes:

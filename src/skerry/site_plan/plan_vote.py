@@ -98,6 +98,12 @@ class PlanAcceptor:
         self._ask_at = -inf
         self._roll_call = RollCall(me, _ASKED_AT_ONCE)
 
+    @property
+    def accepted(self) -> int:
+        """The version of the last plan that it has accepted, or 0."""
+        ballot = self._disk.ballots[1]
+        return seal.seal_of(ballot).version if seal.is_sealed(ballot) else 0
+
     def catching_up(self, running: SignedPlan) -> bool:
         if self._caught_up_for != running.digest:
             voters = running.plan.existing(Kind.INDUCT).keys()

@@ -26,7 +26,7 @@ from skerry.site_plan import transfer
 from skerry.site_plan.plan_vote import PlanBallot, SignedBallot
 from skerry.site_plan.signed_plan import SignedPlan, SitePlan, read_body
 from skerry.site_plan.succession import descends_from
-from skerry.site_plan.transfer import Downloads, PlanStamp, Vote
+from skerry.site_plan.transfer import Downloads, PlanStamp, Vote, VoterStamp
 
 REPEAT_S = 0.2
 SURVEY_S = 2.0
@@ -108,20 +108,34 @@ class Rollout:
     def catching_up(self) -> set[NodeId]:
         return {node for node, stamp in self.stamps.items() if stamp.catching_up}
 
+    def has_unfinished_change(self) -> bool:
+        """Whether a station has accepted a plan that would follow the newest."""
+        voters = (stamp for stamp in self.stamps.values() if isinstance(stamp, VoterStamp))
+        return any(stamp.has_accepted and stamp.digest == self.heads()[0].digest for stamp in voters)
+
     def heads(self) -> list[SignedPlan]:
-        """The known plans that no other replaces, the newest first. More than one are rivals."""
-        known = sorted(self.plans.values(), key=lambda signed: -signed.version)
+        """The known plans that no other replaces. More than one are rivals.
+
+        The newest is first, but those that only robots hold come last.
+        """
+        of_robots = {*self._rivals().values()} - {stamp.digest for stamp in self.stamps.values()}
+        known = sorted(self.plans.values(), key=lambda signed: (signed.digest in of_robots, -signed.version))
         return [one for one in known if not any(descends_from(other.plan, one.plan) for other in known)]
 
     def survey(self) -> Exchanges[None]:
-        """Ends when every station has answered and its plan has been fetched. It changes nothing."""
+        """Ends when every station has answered and its plans have been fetched. It changes nothing."""
 
         def is_complete() -> bool:
-            return self.answering() >= self.heads()[0].plan.existing(Kind.INDUCT, Kind.EJECT).keys()
+            stations = self.heads()[0].plan.existing(Kind.INDUCT, Kind.EJECT).keys()
+            return self.answering() >= stations and self.plans.keys() >= {*self._rivals().values()}
 
         for _ in _repeats(SURVEY_S):
             awaited = self._stations(Kind.INDUCT, Kind.EJECT) - (self.answering() - self.catching_up())
-            yield Round(dict.fromkeys(sorted(awaited), (self._question,)), is_complete)
+            datagrams = {station: [self._question] for station in sorted(awaited)}
+            for station, rival in self._rivals().items():
+                if rival not in self.plans:
+                    datagrams.setdefault(station, []).append(transfer.encode(self._downloads.resume(rival)))
+            yield Round(datagrams, is_complete)
             if is_complete():
                 return
 
@@ -242,6 +256,11 @@ class Rollout:
             self.unproven[stamp.node] = stamp
             if stamp.site == self._site and stamp.digest not in self.plans:
                 reply(transfer.encode(self._downloads.resume(stamp.digest)))
+
+    def _rivals(self) -> dict[NodeId, bytes]:
+        """The digest of the one that each station has heard of by radio."""
+        voters = (stamp for stamp in self.stamps.values() if isinstance(stamp, VoterStamp))
+        return {stamp.node: stamp.rival for stamp in voters if stamp.rival}
 
     def _stations(self, *kinds: Kind) -> set[NodeId]:
         return {node for signed in self.plans.values() for node in signed.plan.existing(*kinds)}

@@ -9,7 +9,7 @@ Whatever they do, one version is one plan, each plan differs from the one before
 operator made, nothing that was revoked comes back, and no plan is made by a minority of the induct stations.
 """
 
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Sequence
 from functools import partial
 
 from skerry.admin.plan_review import SINGLE_COPY, review
@@ -284,5 +284,5 @@ def _differences(before: Draft, after: Draft) -> set[str]:
     return {name for name, _ in _contents(before).items() ^ _contents(after).items()}
 
 
-def _unreadable(inducts: Collection[NodeId], states: Sequence[str], only: Mapping[str, str]) -> str:
+def _unreadable(*_query: object) -> str:
     return "these operators read no ledger"

@@ -19,7 +19,7 @@ from prometheus_client import (
 from skerry.induct import InductConfig
 from skerry.model.node_names import prefix_of
 from skerry.model.ports import NodeContext
-from skerry.model.requests import Health
+from skerry.model.requests import DRAINED, Health
 
 MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 
@@ -27,6 +27,7 @@ _METHODS = frozenset({"GET", "POST", "PUT", "PATCH", "DELETE"})  # bounds the la
 _GAUGES = {
     "ready": "1 if the station can save a task, given room.",
     "drained": "1 if an operator has drained the station.",
+    "unfit": "1 if something other than its drain or retirement keeps the station from saving a task.",
     "epoch": "Rises at every start.",
     "queue_limit": "Waiting parcels at which the station refuses.",
     "tasks_overdue": "Carried parcels whose robot has been silent for too long.",
@@ -105,6 +106,7 @@ class Metrics:
         readings = {
             "ready": health.ready,
             "drained": health.drained,
+            "unfit": not (health.ready or health.detail.startswith(DRAINED) or health.phase == "retired"),
             "epoch": health.epoch,
             "tasks_overdue": health.overdue,
             "tasks_unfetched": health.unfetched,

@@ -69,7 +69,7 @@ async def read_station(backend: GivenBackend) -> Station:
     ]
     fields: dict[str, Any] = asdict(health)
     fields.update({key: tuple(map(name_of, fields[key])) for key in ("mirrors", "retired", "written_off")})
-    fields.update(ledgers=tuple(ledgers))
+    fields.update(ledgers=tuple(ledgers), hears_rival_plan=backend.context.plan_port.hears_rival)
     time = datetime.fromtimestamp(backend.context.wall(), UTC)
     me = backend.context.me
     queue, zone = 0 if is_mirror(me) else backend.config.queue, backend.context.plan_port.zones.get(me)
