@@ -1,4 +1,4 @@
-"""Bug 225. An induct station goes on while it syncs, and every node makes few syncs."""
+"""Bug 225. An induct station and a robot's bidder go on during a sync, and every node makes few syncs."""
 
 import asyncio
 import json
@@ -18,7 +18,7 @@ from skerry.runtime.drivers import sqlite_disk
 from skerry.transfer.deck import read_deck
 from tests.induct.fake_site import EJECT, FIRST, SECOND, FakeSite
 from tests.induct.fakes import HOME
-from tests.known_issues import expect, known_issue
+from tests.known_issues import expect
 from tests.runtime.bench import bench, eventually
 from tests.runtime.test_event_loop import link
 from tests.runtime.test_vehicle_on_chassis import FLOOR, Rig
@@ -153,7 +153,6 @@ def test_and_its_view_of_the_claims_keeps_up(tmp_path):
 
 
 @pytest.mark.full
-@known_issue(225, "a robot's logic does nothing else while it syncs")
 def test_a_robot_renews_its_claim_while_its_sync_does_not_return(tmp_path):
     with bench(tmp_path, inducts=1) as site:
         with site.editing("induct-0") as node:

@@ -32,7 +32,7 @@ from skerry.model.ports import (
     Recorder,
     WallClock,
 )
-from skerry.model.strategy import Auctioneer, Strategy
+from skerry.model.strategy import Auctioneer, Bidder, Strategy
 from skerry.model.write_behind import GatedLink, Offload, WriteBehindDisk
 from skerry.robot import RobotConfig, RobotNode
 from skerry.robot.traffic import road_map_of
@@ -153,7 +153,14 @@ class Assembly:
         return self._unpacked.strategy
 
     def robot(
-        self, radio: Radio, dock: Link, chassis: Chassis, deck_file: LabelledDisk, *, bench: bool = False
+        self,
+        radio: Radio,
+        dock: Link,
+        chassis: Chassis,
+        deck_file: LabelledDisk,
+        *,
+        bench: bool = False,
+        bidder: Bidder | None = None,
     ) -> tuple[RobotNode, ChassisVehicle]:
         """The caller wakes the vehicle when the chassis has news. On a `bench` nothing is really carried."""
         context, computer = self.context, self._computer
@@ -168,7 +175,7 @@ class Assembly:
             unused_holds=computer.unused_holds,
         )
         self.on_plan.append(vehicle.on_plan)
-        bidder = self.strategy.bidder(context, radio)
+        bidder = bidder or self.strategy.bidder(context, radio)
         node = RobotNode(context, bidder, vehicle, dock, computer.disk, self.robot_config, vehicle.fault)
         return node, vehicle
 
