@@ -46,7 +46,7 @@ def test_a_lost_carrier_s_parcel_gets_its_outcome_once_its_dead_station_is_retir
 def test_a_forgetful_vehicle_that_loses_every_second_order_is_named_and_its_parcel_ends(monkeypatch):
     kind = habits.having(habits.LosesMessages, habits.ForgetsEndedOrders)
     site = site_with(monkeypatch, kind, "P")
-    site.config.no_robot_s = 120.0
+    site.config.no_robot_s = site.config.standstill_max_s = 60.0
     assert site.follow("P", for_s=200) == ["no_robot"]
     assert (site.places["P"], site.wired.pilot.fault()) == ("stand", "lifts_untold")
 
@@ -81,10 +81,15 @@ def test_a_site_on_a_slow_and_lossy_wire_starts_within_six_seconds():
 
 def test_a_parcel_whose_lift_has_ended_unheard_keeps_its_place_only_until_that_is_heard(monkeypatch):
     site = Site(monkeypatch, sensor=False, robots=1, queue=1)
-    site.once(HOME, "Begun", lambda _: (site.silence(15), site.kill(HOME, for_s=1)))
+
+    def strike(_):
+        site.silence(15)
+        site.fate = lambda point: math.inf if point.what == "dock" and site.now < site.silent_until else 0.0
+        site.kill(HOME, for_s=1)
+
+    site.once(HOME, "Begun", strike)
     site.submit("P")
     site.run(10)
-    print(site.places, site.read("P"), site.now, site.deaf_until)
     assert (site.places["P"] != "stand", site.submit("Q")) == (True, StatusCode.FULL)
     assert site.follow("P") == ["delivered"] and site.submit("R") is StatusCode.SAVED
 

@@ -18,6 +18,7 @@ from math import inf
 from msgspec import DecodeError, Struct, msgpack
 from msgspec.structs import replace
 
+from skerry.model.evidence import Evidence
 from skerry.model.node_names import NodeId
 from skerry.model.permits import UnloadPermits
 from skerry.model.ports import DISK_NEW, Disk, DiskError, Label, Recorder
@@ -43,6 +44,8 @@ class ReceiptEntry(Struct, frozen=True, array_like=True):
     unused: UnloadPermits = ()
     taken_at: float = 0.0  # Unix time; 0 for a robot's report
     is_unmatched: bool = False  # whoever acknowledged it had no such task
+    evidence: Evidence = Evidence.SEEN  # an earlier release stored only the drops that counted
+    is_denied: bool = False  # one of those permits is unused only by its vehicle's word
 
     def is_taken_for(self, robot: NodeId) -> bool:
         """Whether this robot has nothing left to unload. Another robot's report is no proof of that."""
@@ -65,7 +68,7 @@ class ReceiptStore:
         self.retention_s = retention_s
         self._incarnation = incarnation
         self.disk_is_new = False
-        self.forgotten = 0  # no pruned receipt is for a later request of this incarnation
+        self.forgotten = 0  # no pruned receipt or doubt is for a later request of this incarnation
         self._taken_by: dict[Label, int] = {}  # the latest request at the time of each of its unloadings
         self._write_vouch_at = -inf
         self._unwritten: dict[str, bytes | None] = {}
@@ -105,14 +108,21 @@ class ReceiptStore:
             self._write()
 
     def take(
-        self, label: Label, robot: NodeId, now: float, *, taken_at: float | None, request: int = 0
+        self,
+        label: Label,
+        robot: NodeId,
+        now: float,
+        *,
+        taken_at: float | None,
+        request: int = 0,
+        evidence: Evidence = Evidence.NONE,
     ) -> None:
         """A robot's report has no time, and no request."""
         if request:
             self._taken_by[label] = request
         self.uncommitted[label] = _Uncommitted(robot)
         taken = replace(self[label], taken_from=robot, reported_by_robot=taken_at is None, committed=False)
-        self._put(replace(taken, taken_at=taken_at or 0.0), now)
+        self._put(replace(taken, taken_at=taken_at or 0.0, evidence=evidence), now)
         self._write()
 
     def on_committed(self, label: Label, robot: NodeId, now: float, *, is_unmatched: bool = False) -> None:
@@ -128,12 +138,12 @@ class ReceiptStore:
         self._put(replace(self[label], void=True), now)
         self._write()
 
-    def leave_unused(self, label: Label, number: int, now: float) -> None:
+    def leave_unused(self, label: Label, number: int, now: float, *, is_denied: bool = False) -> None:
         if (entry := self[label]).taken_from is None or entry.reported_by_robot:
             latest = dict(entry.unused)
             latest[self._incarnation] = max(number, latest.get(self._incarnation, 0))
             unused = tuple(latest.items())[-_INCARNATIONS_KEPT:]
-            self._put(replace(entry, unused=unused), now)
+            self._put(replace(entry, unused=unused, is_denied=entry.is_denied or is_denied), now)
             self._write()
 
     def due(self, now: float) -> Iterator[tuple[Label, NodeId, int]]:
@@ -189,7 +199,7 @@ class ReceiptStore:
 
     def _forget_report(self, label: Label, now: float) -> None:
         del self.uncommitted[label]
-        entry = replace(self[label], taken_from=None, reported_by_robot=False)
+        entry = replace(self[label], taken_from=None, reported_by_robot=False, evidence=Evidence.SEEN)
         if entry == ReceiptEntry(label):
             del self._entries[label]
             self._undecided_until.pop(label, None)
@@ -225,7 +235,7 @@ class ReceiptStore:
                 if key == DISK_NEW:
                     self.disk_is_new = True
                     self._recorder.event("disk_is_new")
-                elif key != DRAIN_KEY:
+                elif not key.startswith("chute/"):  # those are other modules' entries
                     yield msgpack.decode(value, type=ReceiptEntry)
             except (DecodeError, UnicodeDecodeError):
                 self._recorder.count("disk_unreadable")

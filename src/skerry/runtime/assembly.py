@@ -161,6 +161,7 @@ class Assembly:
         *,
         bench: bool = False,
         bidder: Bidder | None = None,
+        trust_lifts: bool = False,
     ) -> tuple[RobotNode, ChassisVehicle]:
         """The caller wakes the vehicle when the chassis has news. On a `bench` nothing is really carried."""
         context, computer = self.context, self._computer
@@ -172,6 +173,7 @@ class Assembly:
             deck_file,
             computer.defer_stop,
             bench=bench,
+            trust_lifts=trust_lifts,
             unused_holds=computer.unused_holds,
         )
         self.on_plan.append(vehicle.on_plan)

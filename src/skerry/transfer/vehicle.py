@@ -50,9 +50,10 @@ class ChassisVehicle:
         defer_stop: DeferStop = never_defer,
         *,
         bench: bool = False,
+        trust_lifts: bool = False,
         unused_holds: set[bytes] | None = None,
     ) -> None:
-        """On a `bench` the deck's file stands for the parcel."""
+        """On a `bench` the deck's file stands for the parcel, so `trust_lifts` goes without saying."""
         self.due_at = -inf
         self._context = context
         self._floor = context.floor
@@ -63,7 +64,14 @@ class ChassisVehicle:
         self._file = DeckFile(memory, context.recorder)
         unused_holds = set() if unused_holds is None else unused_holds
         self.end = VehicleEnd(
-            context, self._file, dock, defer_stop, unused_holds, lambda: chassis.speed_m_s, bench=bench
+            context,
+            self._file,
+            dock,
+            defer_stop,
+            unused_holds,
+            lambda: chassis.speed_m_s,
+            bench=bench,
+            is_trusted=bench or trust_lifts,
         )
         self._inherits_lift = self._file.deck.lift is not None
         self._first_heard_at, self._stepped_at = inf, -inf
@@ -163,7 +171,8 @@ class ChassisVehicle:
         can_lift, held = end.can_lift and not is_in_vain, end.hold is not None
         is_routed = goal is not None and not (held or deck.lift) and pose.to_go_m is not None
         halt, route = (pose.halted, pose.stalled), (goal, is_routed, pose.stop_cell, pose.sight)
-        report = (route, deck.label, deck.lift, halt, pose.docking, can_lift, held, pose.charge > 0)
+        load = deck.label, deck.lift, bool(pose.loaded and not deck.lift)
+        report = (route, load, halt, pose.docking, can_lift, held, pose.charge > 0)
         if report == self._reported:
             if pose.cell == deck.cell and pose.charge == self._reported_charge:
                 return _NO_STATES
@@ -195,6 +204,7 @@ class ChassisVehicle:
             stop_cell=pose.stop_cell,
             sight=pose.sight,
             recalled_to=self._recalled_to(pose),
+            evidence=end.evidence(pose.loaded),
         )
         if is_first and dropped:  # the robot may be the only witness, so it is shown the drop's end again
             return replace(state, deck=dropped, handling=True), state
@@ -282,10 +292,8 @@ class ChassisVehicle:
         """Ends a lift that is done, or gives up one that keeps failing. The sensor can overrule either."""
         end, deck, picks = self.end, self._file.deck, lift.action == "pick"
         patience_s = self._context.handling_s + LIFT_PATIENCE_S
-        # Some vehicles refuse a drop of nothing, or never end it.
-        is_needless = lift.station == "reject" and pose.loaded is False and not lift.is_forced
-        has_none_to_reject = is_needless and self._lifting_s > patience_s
-        if (pose.done or has_none_to_reject) and not end.jammed and pose.loaded in (None, picks):
+        rejects = lift.station == "reject"  # only a drop that has finished shows that the deck is clear
+        if pose.done and not end.jammed and pose.loaded in (None, picks):
             label, dropped = (deck.label, None) if picks else (None, deck.label)
             ended = replace(deck, label=label, lift=None, dropped=dropped, has_vanished=False)
             self._file.note(replace(ended, load_id=pose.load_id))
@@ -296,10 +304,10 @@ class ChassisVehicle:
                 end.jammed = False
         elif not (pose.halted or pose.docking is Docking.WAITING_FOR_BERTH):
             self._lifting_s += gap_s
-            end.jammed = self._lifting_s > patience_s and (pose.loaded != picks or lift.is_forced)
+            end.jammed = self._lifting_s > patience_s and (pose.loaded != picks or rejects)
             if pose.done and end.jammed:  # it has come to rest
                 where = {"action": lift.action, "at": lift.station}
-                remedy = f"{'clear its deck' if lift.is_forced else 'mend the lift'}, and restart the robot"
+                remedy = f"mend the lift{', or give it a box to drop' * rejects}, and restart the robot"
                 self._context.recorder.event("lift_given_up", **where, remedy=remedy)
                 self._file.note(deck_checks.undone(deck, lift, pose))
 

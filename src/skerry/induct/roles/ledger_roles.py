@@ -224,7 +224,8 @@ class HeldLedger:
         if isinstance(role, Recovering):
             return ledger.recovered
         if isinstance(role, Mirror):
-            return not ledger.recovered or ledger.sequencer == self._context.me
+            is_chosen = ledger.sequencer == self._context.me
+            return not ledger.recovered or (is_chosen and not ledger.may_have_gone_back())
         is_over = role.sequencer.deposed or role.sequencer.is_doubted
         return is_over or (isinstance(role, TakingOver) and role.sequencer.in_office)
 
@@ -344,7 +345,7 @@ def _status_of(ledger: Replica, task: str, floor: Floor, claimant: NodeId | None
         reason=None if row.open else row.end.kind.reason,
         task=task,
         saved_at=row.saved_at or None,
-        picked_up_at=times.picked_up_at or None,
+        picked_up_at=None if row.open and row.needs_a_sensor else times.picked_up_at or None,
         ended_at=times.ended_at or None,
     )
 

@@ -172,7 +172,8 @@ def _statuses_in(answer: Answer) -> Iterable[TaskStatus]:
 def _shown(row: Row) -> tuple[object, ...]:
     _, overdue, at_eject = row.carrier_status
     way = row.route, row.eject, row.origin
-    return row.end.kind, way, row.priority, row.picked, row.carrier, overdue, at_eject, row.times
+    pickup = row.picked, row.picked and row.needs_a_sensor, row.carrier
+    return row.end.kind, way, row.priority, pickup, overdue, at_eject, row.times
 
 
 def meant(barcode: str, attempt: int, induct: NodeId, uid: str | None) -> TaskId | None:
@@ -199,6 +200,8 @@ def read(held: HeldLedger, wanted: TaskId) -> TaskResponse | None:
     if (task := row_of(held, wanted)) is None:
         answer = without_a_row(held, wanted)
         attempt = (answer.gone.attempt or 0) if answer.gone else 0
+    elif ledger.header.is_undone and _may_have_gone_on(ledger.rows[task]):
+        return TaskResponse(StatusCode.UNAVAILABLE, detail=GAP)
     elif task in ledger.committed:
         answer = TaskResponse(StatusCode.OK, status := held.status(task))
         attempt = status.task_request.attempt
@@ -208,6 +211,11 @@ def read(held: HeldLedger, wanted: TaskId) -> TaskResponse | None:
     attempts = {} if wanted.nonce else ledger.index.attempts(wanted.barcode)
     earlier = [other for lower, other in attempts.items() if lower < attempt and other in ledger.committed]
     return replace(answer, earlier=tuple(map(held.status, reversed(earlier[-EARLIER_MAX:]))))
+
+
+def _may_have_gone_on(row: Row) -> bool:
+    """Unless its outcome is final, or it is a lost task's parcel that was found on the belt and given up."""
+    return row.end.kind <= OutcomeKind.UNCONFIRMED and not (row.adopted and row.void)
 
 
 def without_a_row(held: HeldLedger, wanted: TaskId) -> TaskResponse:
