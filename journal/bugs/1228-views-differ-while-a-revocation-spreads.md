@@ -13,10 +13,10 @@ Each row is one run of the scenario of `test_a_large_fleet_agrees_while_a_revoca
 | None. | 330 | 12101 | broken, 2.5 s |
 | Frames carry a tag under the revoked key too, which their sender no longer accepts. | 330 | 12101 | broken, 2.5 s |
 | The plan gets 40% of the air instead of 10%, and is asked for every 30 ms instead of 80. | 330 | 12101 and 12103 | kept |
-| The same. | 330 | 12102 | broken, 3.8 s |
+| The same. | 330 | 12102 and 12104 | broken, 3.8 and 2.5 s |
 | The same. | 600 | 12101 | broken, 4.2 s |
 
-The faster spread would pass the test, but only for its seed, and would let a stranger draw four times as much of the air. So neither change was kept.
+The faster spread would pass the test, but fails on other seeds, and would let a stranger draw four times as much of the air. So neither change was kept.
 A fix has to make the key's time of travel independent of the plan's size. One way is to send each node only its own wrapped key first, signed by itself. That was not built.
 
 Bug 721's test could be passed by itself, if a node with the new plan closed the removed station's listings for the others. But on a site such a removal is a revocation, so the others would not hear it.

@@ -255,8 +255,7 @@ class OverdueTracker:
                 # If it is not heard there it has to drive back, and an emergency stop may hold it up.
                 timer.on_answer(incarnation, now)
                 timer.ignored_s = 0.0
-                round_trip_s = self._trips.drive_s(row, back=True) + self._trips.drive_s(row)
-                wait_s = round_trip_s + self._config.overdue_s + timer.halted_s
+                wait_s = self._trips.report_s(row) + self._config.overdue_s + timer.halted_s
                 if not timer.has_been_answered_for(wait_s, now):
                     return
             self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_eject_restarted")

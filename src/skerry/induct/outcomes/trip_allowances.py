@@ -52,11 +52,21 @@ class TripAllowances:
         return self._lease(row, self._between_s(row, station, row.eject) if has_a_way else 0.0, now)
 
     def _lease(self, row: Row, drive_s: float, now: float) -> CarrierTimer:
-        context, timer = self._context, self.timer(drive_s, now)
+        timer = self.timer(drive_s, now)
         if row.heading.may_charge and not self.has_lost_its_carrier(row):
-            top_up_s = guard.longest_top_up_s(context.floor, context.equipment.battery, len(context.robots))
-            timer.void_from = timer.void_at + top_up_s
+            timer.void_from = timer.void_at + self._top_up_s
         return timer
+
+    def report_s(self, row: Row) -> float:
+        """For its carrier to take word of a drop to a dock, and back. It may have to charge first."""
+        if self.has_lost_its_carrier(row):
+            return 0.0
+        return self._top_up_s + self.drive_s(row, back=True) + self.drive_s(row)
+
+    @property
+    def _top_up_s(self) -> float:
+        context = self._context
+        return guard.longest_top_up_s(context.floor, context.equipment.battery, len(context.robots))
 
     def reach_s(self, row: Row) -> float:
         """From its chute to any at which its carrier may ask the way, and back.
