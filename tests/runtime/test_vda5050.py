@@ -123,7 +123,7 @@ class Carrier(Talk):
         self.memory.commit({"deck": msgpack.encode(deck)})
         context = Mock(floor=FLOOR, handling_s=1.0)
         self.now, self.decks = 0.0, []
-        self.vehicle = ChassisVehicle(context, self.pilot, Mock(), self.memory)
+        self.vehicle = ChassisVehicle(context, self.pilot, Mock(), self.memory, trust_lifts=True)
 
     def hear(self, **state):
         """The ids of the orders that it then gives."""

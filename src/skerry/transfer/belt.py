@@ -47,6 +47,7 @@ class _Entry(Struct, frozen=True, array_like=True):
     place: int = 0  # in the order in which parcels came onto the belt; an earlier release noted none
     backlog: int = 0  # of a diversion: how many of those before it the conveyor had yet to make
     is_absent: bool = False  # when a sensor last told
+    salt: bytes = b""  # for the names of its holds, once a loading has been withdrawn
 
 
 class InterlockedBelt:
@@ -80,6 +81,7 @@ class InterlockedBelt:
         for task in self._doubts:
             self._take_up(task)
         self._end.last_sights |= {one.label.task: Sight.ABSENT for one in entries if one.is_absent}
+        self._end.salts = {one.label.task: one.salt for one in entries if one.salt}
         self._unwritten: dict[str, bytes | None] = {}
         self._handovers = entries[-1].handover if entries else 0
         self._roll_call: RollCaller | None = None
@@ -90,11 +92,11 @@ class InterlockedBelt:
             if not any(label.task in known for known in (self._gone, self._diverted, self._waiting)):
                 self._waiting[label.task], self._serials[label.task] = label, 0
                 self._line.admit(label.task)
+        for task, entry in self._doubts.items():  # first, since its carrier may soon be at its chute
+            conveyor.open(task, entry.robot, "")
         self._monitor.on_listed(sorted(self._waiting.values(), key=lambda one: self._line.places[one.task]))
         for task in self._waiting:  # a crash may have come between the conveyor's part and the file's
             conveyor.close(task)
-        for task, entry in self._doubts.items():
-            conveyor.open(task, entry.robot, "")
         if not self._has_scanner and (self._waiting or self._doubts):
             self._roll_call = RollCaller(self._end, sorted(context.robots))
 
@@ -129,7 +131,7 @@ class InterlockedBelt:
         if is_ordered and order:
             order.stirred_at = self._end.now
         if any(task in known for known in (self._gone, self._diverted, self._waiting)):
-            self._end.send(Resume(question.nonce, is_ordered), robot)
+            self._end.send(Resume(question.nonce, is_ordered, has_left=order is None), robot)
 
     def is_ready(self) -> bool:
         if self._roll_call and self._roll_call.is_over():
@@ -199,7 +201,7 @@ class InterlockedBelt:
         entry = _Entry(label, self._handovers, is_diverted=True, place=place, backlog=self._monitor.backlog())
         self._write({task: msgpack.encode(entry), **dict.fromkeys(forgotten)})
         self._diverted[task] = None
-        self._end.last_sights.pop(task, None)
+        self._end.on_left(task)
         del self._serials[task]
         for old in forgotten:
             del self._diverted[old]
@@ -311,6 +313,7 @@ class InterlockedBelt:
         if not order.is_withdrawn or self.sight(task) is Sight.UNREAD:
             return False
         if self._end.is_abandoned(task):
+            self._end.salts[task] = self._end.nonce()  # a vehicle makes no lift twice under one name
             return True
         order.is_withdrawn = order.may_withdraw = False  # it may have been picked at the last moment
         self._conveyor.open(task, order.robot, "")
@@ -320,8 +323,8 @@ class InterlockedBelt:
         return (entry.hold if (entry := self._doubts.get(task)) else None) or b""
 
     def resume(self, task: str, robot: NodeId, hold: bytes = b"") -> bool:
-        label, hold = self._waiting[task], hold or self._end.loading_hold(task, robot)
-        if ordered := self._order(label, robot, hold):
+        label, hold = self._waiting.get(task), hold or self._end.loading_hold(task, robot)
+        if ordered := label is not None and self._order(label, robot, hold):
             self._conveyor.open(task, robot, "")
             self._take_up(task)
         return ordered
@@ -369,7 +372,7 @@ class InterlockedBelt:
 
     def _end_doubt(self, task: str, picker: NodeId) -> None:
         self._gone[task] = picker
-        self._end.last_sights.pop(task, None)
+        self._end.on_left(task)
         self._conveyor.close(task)
         entry = self._doubts.pop(task)
         del self._serials[task]

@@ -7,7 +7,7 @@ from skerry.model.evidence import Evidence
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Link, NodeContext, Sight, Transfer
 from skerry.transfer.hardware import SLIDE_S, FullSensor, Gate, monitor_of
-from skerry.transfer.interlock import HOLD_S, MARK, DeferStop, never_defer, unseal
+from skerry.transfer.interlock import HOLD_S, MARK, DeferStop, MayResume, Resume, never_defer, unseal
 from skerry.transfer.states import OrderState
 from skerry.transfer.station_end import StationEnd
 
@@ -48,8 +48,11 @@ class InterlockedChute:
         if not datagram.startswith(MARK):
             return False
         self.advance(now)
-        if opened := unseal(datagram, self._context):
-            self._end.on_signal(*opened)
+        match unseal(datagram, self._context):
+            case robot, MayResume(nonce):
+                self._end.send(Resume(nonce, is_ordered=self._barred_at == inf), robot)
+            case robot, signal:
+                self._end.on_signal(robot, signal)
         return True
 
     def is_full(self) -> bool:

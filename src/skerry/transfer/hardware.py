@@ -162,6 +162,8 @@ class Pose(Struct, frozen=True):
     stop_cell: Cell | None = None  # of a solid vehicle, as in `VehicleState`
     sight: tuple[Cell, ...] = ()  # likewise
     may_hide_a_load: bool = False  # its sensor has been slow, or has never shown one
+    is_unheard: bool = False  # the vehicle is switched off, or its link is down
+    failed_drop: str = ""  # the id of one that it has given up, and would begin anew if that were its aim
 
 
 class Chassis(Protocol):

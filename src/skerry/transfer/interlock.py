@@ -113,7 +113,7 @@ class Ended(Struct, frozen=True, tag=True, array_like=True):
 
 
 class MayResume(Struct, frozen=True, tag=True, array_like=True):
-    """The only signal that a vehicle begins: is the pick that it had begun still ordered?"""
+    """The only signal that a vehicle begins: is the lift that it had begun still ordered?"""
 
     nonce: bytes
     task: str
@@ -122,6 +122,7 @@ class MayResume(Struct, frozen=True, tag=True, array_like=True):
 class Resume(Struct, frozen=True, tag=True, array_like=True):
     nonce: bytes
     is_ordered: bool
+    has_left: bool = False  # the parcel has, and the belt has moved on, so the pick must not be tried again
 
 
 class RollCall(Struct, frozen=True, tag=True, array_like=True):

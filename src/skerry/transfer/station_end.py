@@ -98,6 +98,7 @@ class StationEnd:
         self._busy_until: list[float] = []  # of the berths that are in use
         self.orders: dict[str, _Order] = {}
         self.last_sights: dict[str, Sight] = {}  # of a belt's parcels, through all their loadings
+        self.salts: dict[str, bytes] = {}  # likewise
         self._last_moved: dict[str, Evidence] = {}
         self.now = 0.0
 
@@ -135,8 +136,8 @@ class StationEnd:
         self._asking.pop(robot, None)
 
     def loading_hold(self, task: str, robot: NodeId) -> bytes:
-        key = self._context.keyring.own_key()
-        return blake2b(robot.to_bytes(2) + task.encode(), key=key, digest_size=8).digest()
+        key, salt = self._context.keyring.own_key(), self.salts.get(task, b"")
+        return blake2b(robot.to_bytes(2) + task.encode(), key=key, salt=salt, digest_size=8).digest()
 
     def take_berth(self) -> None:
         self._busy_until.append(self.now + self._context.handling_s)
@@ -152,6 +153,11 @@ class StationEnd:
 
     def forget(self, task: str) -> None:
         self.orders.pop(task, None)
+
+    def on_left(self, task: str) -> None:
+        """The parcel has left its belt for good."""
+        self.last_sights.pop(task, None)
+        self.salts.pop(task, None)
 
     def confirm(self, task: str) -> bool:
         order = self.orders[task]
@@ -286,7 +292,13 @@ class StationEnd:
     def _has_moved(self, task: str, order: _Order) -> bool:
         """A parcel that had passed before this order may have left with another vehicle."""
         by_its_word = order.state is OrderState.MOVED
-        if not (by_its_word or (order.was_unsensed and self.now >= order.lifted_by)):
+        # A vehicle that has fumbled its parcel tries again, and must not be presented the next.
+        over_by = (
+            order.stirred_at + QUIET_S + self._context.handling_s
+            if order.go.may_withdraw
+            else order.lifted_by
+        )
+        if not (by_its_word or (order.was_unsensed and self.now >= over_by)):
             return False
         sight = self.sight(task)
         if takes_the_vehicles_word(self._gate, task, sight, self.last_sights.get(task)):

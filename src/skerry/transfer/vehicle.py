@@ -32,7 +32,7 @@ from skerry.transfer.deck import DeckFile
 from skerry.transfer.hardware import Chassis, FaultFinder, Lift, Pose, RouteFollower
 from skerry.transfer.interlock import MARK, DeferStop, never_defer
 from skerry.transfer.vehicle_end import VehicleEnd
-from skerry.transfer.withdrawal import PAUSE_S
+from skerry.transfer.withdrawal import PAUSE_S, Recheck
 
 _REPORT_S = 0.9  # of its headway; a chassis that speaks once a second must not be just too early
 _WATCH_LIFT_S = 1.0  # a longer gap between two steps was a pause, in which the lift was not tried
@@ -267,22 +267,32 @@ class ChassisVehicle:
             self._inherits_lift, self.due_at = False, now
             if pose.loaded == (lift.action == "drop"):  # only a station that still waits can order it again
                 self._file.note(deck_checks.undone(deck, lift, pose))
+            elif lift.delivers and pose.loaded is None and pose.failed_drop == lift.id:
+                end.ask_before_dropping_again()
         elif lift and self._has_lost_its_belt(lift):
             if pose.done:  # it has come to rest
                 self._salvage(pose, knows_every_lift=True)
         elif lift and end.recheck:
-            if pose.loaded:  # the pick was made
-                end.resume()
-                self.due_at = now
-            elif pose.done and end.recheck.has_failed(now):
-                self._context.recorder.count("pick_abandoned")
-                self._file.note(deck_checks.undone(deck, lift, pose))
+            self._await_leave(lift, end.recheck, pose, now)
         elif lift:
             self._follow(lift, pose, min(now - self._pursued_at, _WATCH_LIFT_S))
         elif pose.done and not hold:
             self._goal, end.has_goal = None, False
         self._pursued_at = now
         return pose
+
+    def _await_leave(self, lift: Lift, recheck: Recheck, pose: Pose, now: float) -> None:
+        """A lift needs none if it has been made, nor from a chute that is down."""
+        if lift.delivers:
+            goes_on = not (recheck.is_denied or recheck.expects_an_answer(now))
+        else:
+            goes_on = bool(pose.loaded) or (recheck.has_left and pose.done and pose.loaded is None)
+        if goes_on:
+            self.end.resume()
+            self.due_at = now
+        elif pose.done and (recheck.has_left or recheck.has_failed(now)):
+            self._context.recorder.count(f"{lift.action}_abandoned")
+            self._file.note(deck_checks.undone(self._file.deck, lift, pose))
 
     def _has_lost_its_belt(self, lift: Lift) -> bool:
         """Whether it is a pick at a station that has been removed. Another may stand on that cell by now."""

@@ -137,6 +137,11 @@ class VehicleEnd:
             return None
         return pose.cell if _is_settled(pose) else None
 
+    @property
+    def _has_lost_touch(self) -> bool:
+        """With its vehicle, in a pick that is late. It falls silent, so that the belt can withdraw that."""
+        return self.recheck is not None and self.pose is not None and self.pose.is_unheard
+
     def evidence(self, loaded: bool | None) -> Evidence:
         return Evidence.SEEN if loaded else self._bare_word
 
@@ -167,10 +172,12 @@ class VehicleEnd:
             case Confirm() if self._confirms(signal.hold):
                 return Confirmed(signal.nonce)
             case Resume() if self.recheck and self.recheck.nonce == signal.nonce:
-                if signal.is_ordered:
-                    self.resume()
-                else:
+                if not signal.is_ordered:
                     self.recheck.is_denied = True
+                elif signal.has_left:
+                    self.recheck.has_left = True
+                else:
+                    self.resume()
             case Ask() if is_here and signal.robot == self._context.me:
                 return self._on_ask(signal)
             case Go():
@@ -185,6 +192,9 @@ class VehicleEnd:
         if deck.lift and deck.lift.action == "pick" and deck.may_be_withdrawn:
             self.recheck = Recheck(self.random_name(), self._now)
 
+    def ask_before_dropping_again(self) -> None:
+        self.recheck = Recheck(self.random_name(), self._now)
+
     def resume(self) -> None:
         self._cleared_at, self.recheck = self._now, None
 
@@ -194,7 +204,7 @@ class VehicleEnd:
             self.recheck = None
         elif not self.recheck and self._now >= self._cleared_at + self._context.handling_s + QUIET_S:
             self.on_interrupted()
-        if lift and self.recheck and self.recheck.is_due(self._now):
+        if lift and self.recheck and self.recheck.is_due(self._now) and not self._has_lost_touch:
             station = id_of(lift.station)
             if sealed := seal(MayResume(self.recheck.nonce, lift.task), self._context, station):
                 self._dock.send(station, sealed)
@@ -276,7 +286,8 @@ class VehicleEnd:
         """What became of a hold. It starts no lift, so it may be asked wherever the vehicle is."""
         deck, pose = self._file.deck, self.pose
         begun = dict(deck.holds).get(go.hold)
-        if pose is None or (begun is None and not go.is_waiting):  # its disk is old or empty
+        is_unknown = begun is None and not go.is_waiting  # its disk is old or empty
+        if pose is None or is_unknown or self._has_lost_touch:
             return None
         if begun:
             is_lifting = deck.lift and deck.lift.id == go.hold.hex()

@@ -30,12 +30,13 @@ _PROMPT_S = 1.0
 
 @dataclass(slots=True)
 class Recheck:
-    """A vehicle's question whether the pick that it had begun is still ordered."""
+    """A vehicle's question whether the lift that it had begun is still ordered."""
 
     nonce: bytes
     since: float
     due: float = -inf
     is_denied: bool = False
+    has_left: bool = False  # as in `Resume`
 
     def is_due(self, now: float) -> bool:
         if is_due := now >= self.due:
@@ -44,7 +45,7 @@ class Recheck:
 
     def expects_an_answer(self, now: float) -> bool:
         """Until then the lift is not cancelled, since a vehicle may forget what came of one that is."""
-        return not self.is_denied and now < self.since + _PROMPT_S
+        return not (self.is_denied or self.has_left) and now < self.since + _PROMPT_S
 
     def has_failed(self, now: float) -> bool:
         return self.is_denied or now >= self.since + LIFT_PATIENCE_S

@@ -76,6 +76,7 @@ class _Watch:
     has_passed: bool | None = False
     is_waiting: bool | None = None
     is_read = False
+    is_withdrawn = False  # so no vehicle can take it after a reading
     had_passed = False  # at the first reading, so perhaps with another vehicle
 
 
@@ -127,6 +128,8 @@ class ThreadedHardware(Monitor):
 
     def withdraw(self, task: str) -> None:
         self._order("close", task, task)
+        if watch := self._watches.get(task):
+            watch.is_withdrawn = True
 
     def divert(self, task: str) -> None:
         if task == UNKNOWN_PARCEL.task:
@@ -190,8 +193,8 @@ class ThreadedHardware(Monitor):
         """A yes lapses with its reading. A no stands until the next, since it only holds a lift back."""
         if (watch := self._watches.get(task)) is None:
             return None
-        is_fresh = self._clock() < self._reading.at + _JUST_NOW_S and self.is_ready_for(task)
-        return watch.is_waiting and (is_fresh or None)
+        is_fresh = watch.is_withdrawn or self._clock() < self._reading.at + _JUST_NOW_S
+        return watch.is_waiting and ((is_fresh and self.is_ready_for(task)) or None)
 
     def has_a_sensor(self) -> bool:
         return hasattr(self._driver, "has_passed") or hasattr(self._driver, "is_waiting")

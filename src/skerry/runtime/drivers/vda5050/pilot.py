@@ -136,6 +136,7 @@ class Pilot:
             pose, finding = self._steer(aim, route, cell, state, now)
         else:
             pose, finding = self._unsettled(halted=True), self.unheard_why
+            pose = pose and replace(pose, is_unheard=state is None)
             if state:
                 is_on_the_map = self._chart.has_the_map_of(state)
                 finding = diagnosis.of_its_position(state, self._config.map_id, is_on_the_map=is_on_the_map)
@@ -254,6 +255,7 @@ class Pilot:
 
     def _with_its_load(self, pose: Pose, aim: Aim, state: State) -> Pose:
         has_forgotten = state.own_kind is None and state.loads is None
+        failed = (a.own_lift for a in state.own(Kind.DROP) if a.action_status == "FAILED")
         return replace(
             pose,
             loaded=None if state.loads is None else bool(state.loads),
@@ -262,6 +264,7 @@ class Pilot:
             drove_on=state.own_kind is Kind.DRIVE or (has_forgotten and UNKNOWN_LIFT not in pose.last_lift),
             handled_elsewhere=isinstance(aim, Lift) and self._was_handled_elsewhere(aim, pose.cell, state),
             finished_picks=tuple(a.own_lift for a in state.own(Kind.PICK) if a.action_status == "FINISHED"),
+            failed_drop=next(failed, ""),
         )
 
     def _was_handled_elsewhere(self, lift: Lift, cell: Cell, state: State) -> bool:

@@ -1,0 +1,131 @@
+"""A lift that fails or is cut short takes no other parcel, and stops neither its belt nor its robot."""
+
+from math import inf
+
+import pytest
+from msgspec.structs import replace
+
+from skerry.model.ports import Label
+from skerry.runtime.drivers.bare_stand import BareStand
+from skerry.runtime.drivers.threaded import ThreadedHardware
+from skerry.transfer import InterlockedBelt
+from tests.induct.fake_site import EJECT
+from tests.induct.fakes import HOME
+from tests.runtime.transfer_site import Site
+from tests.transfer.tracking_site import TrackingBelt, TrackingSite
+from tests.vehicles import habits
+from tests.vehicles.habits import having
+from tests.vehicles.test_habits_on_a_site import since_the_first_pick, site_with
+
+
+@pytest.mark.parametrize("unheard_s", [0, 40])
+def test_a_pick_that_is_tried_again_never_gets_the_next_parcel(monkeypatch, unheard_s):
+    """Bug 1511."""
+    site = TrackingSite(monkeypatch, load_sensor=True, robots=2, late=[1], berths=2, give_up_s=90.0)
+    vehicle = site.vehicles[0]
+
+    def try_again(aim, now):
+        vehicle.lifted = vehicle.lifted if vehicle.load else set()
+        return type(vehicle).pursue(vehicle, aim, now)
+
+    def fumble(site):
+        site.places["P"], vehicle.pursue, until = "floor", try_again, site.now + unheard_s
+        vehicle.on_signal = lambda signal, now: site.now < until or vehicle.driver.on_signal(signal, now)
+        dock, send = vehicle.driver.end._dock, vehicle.driver.end._dock.send
+        dock.send = lambda *signal: site.now < until or send(*signal)
+
+    site.once(HOME, "Begun", fumble)
+    site.submit("P")
+    site.run(1)
+    site.submit("Q")
+    site.start(1)
+    assert site.follow("P", "Q", for_s=200) == ["carrier_lost", "delivered"]
+
+
+def test_a_loading_is_withdrawn_from_a_vehicle_that_its_robot_no_longer_hears(monkeypatch):
+    """Bug 1515."""
+    site = TrackingSite(monkeypatch, load_sensor=True, robots=2, late=[1], give_up_s=270.0)
+    vehicle = site.vehicles[0]
+
+    def switch_off(site):
+        pose = replace(vehicle.driver.end.pose, done=False, halted=True, loaded=None, is_unheard=True)
+        vehicle.pursue = lambda aim, now: pose
+        site.at(site.now + 1, lambda: site.start(1))
+
+    site.once(HOME, "Begun", switch_off)
+    site.submit("P")
+    assert site.follow("P", for_s=120) == ["delivered"]
+
+
+def test_a_robot_can_pick_a_parcel_that_was_withdrawn_from_it(monkeypatch):
+    """Bug 1516."""
+    site = TrackingSite(monkeypatch, give_up_s=270.0)
+    vehicle = site.vehicles[0]
+    site.once(HOME, "Begun", lambda site: site.kill(0, for_s=inf))
+    site.submit("P")
+    site.run(100)
+    assert site.counts["loading_withdrawn"] == 1
+    vehicle._lift(vehicle.driver._file.deck.lift)
+    site.restart(HOME)
+    site.start(0)
+    assert site.follow("P", for_s=60) == ["delivered"]
+
+
+def test_a_slow_belt_still_shows_a_parcel_that_it_has_withdrawn():
+    """Bug 1532."""
+
+    class Belt:
+        now = 0.0
+
+        def is_waiting(self, task):
+            self.now += 1.6
+            return True
+
+    belt = Belt()
+    hardware = ThreadedHardware(belt, "belt", clock=lambda: belt.now)
+    hardware.open("P", 0, "")
+    hardware.take_a_turn()
+    assert hardware.is_waiting("P") is None
+    hardware.withdraw("P")
+    hardware.take_a_turn()
+    assert hardware.is_waiting("P") is True
+
+
+def test_a_belt_that_restarts_looks_first_at_the_parcel_that_is_in_doubt(monkeypatch):
+    """Bug 1535."""
+    site, orders = TrackingSite(monkeypatch), []
+    site.once(HOME, "Begun", lambda site: site.kill(HOME, for_s=inf))
+    site.pause(0)
+    for parcel in "PQR":
+        site.submit(parcel)
+    site.resume(0)
+    site.run(5, until=lambda: site.when is None)
+    for order in ("open", "close"):
+        monkeypatch.setattr(TrackingBelt, order, lambda *_, order=order: orders.append(order))
+    site.start(HOME)
+    site.run(0.1)
+    assert orders == ["open", "close", "close"]
+
+
+def test_a_belt_resumes_no_loading_of_a_parcel_that_it_does_not_list(monkeypatch):
+    site = Site(monkeypatch)
+    belt = InterlockedBelt(site.context(HOME), BareStand(), None, site.belt_memory)
+    belt.admit(Label("P", HOME, EJECT))
+    belt.divert("P")
+    assert not belt.resume("P", 0)
+
+
+@pytest.mark.parametrize(
+    ("chute", "place"), [("open", "eject-0"), ("down", "eject-0"), ("drained", "reject")]
+)
+def test_a_restarted_robot_begins_no_drop_anew_at_a_drained_chute(monkeypatch, chute, place):
+    """Bug 1514."""
+    site = site_with(monkeypatch, having(habits.NoSensor), "P")
+    site.run(200, lambda: site.agv.lift and len(since_the_first_pick(site)) == 1)
+    site.crash(0, for_s=20)
+    if chute == "drained":
+        site.send(HOME, "drain_chute", EJECT, True)
+    elif chute == "down":
+        site.crash(EJECT, for_s=40)
+    outcome = site.follow("P", for_s=400)
+    assert (outcome, site.places["P"]) == (["unconfirmed" if place == "reject" else "delivered"], place)
