@@ -23,6 +23,10 @@ PATHS = {
 }
 
 
+def fault_of(site):
+    return site.nodes[HOME]._own.fault
+
+
 @pytest.mark.parametrize("trust_lifts", [False, True])
 @pytest.mark.parametrize("path", PATHS)
 def test_a_delivery_takes_one_sensor_or_the_operators_trust(monkeypatch, path, trust_lifts):
@@ -36,6 +40,7 @@ def test_a_delivery_takes_one_sensor_or_the_operators_trust(monkeypatch, path, t
     site.submit("Q")
     outcome = "delivered" if trust_lifts or path != "none" else "unconfirmed"
     assert (site.follow("P", "Q", for_s=25), site.places["Q"]) == ([outcome] * 2, "eject-0")
+    assert ("no sensor saw it" in fault_of(site)) == (outcome == "unconfirmed")
 
 
 @pytest.mark.parametrize("load_sensor", [False, True])
@@ -98,6 +103,7 @@ def test_a_belt_shows_no_pick_until_the_robot_that_died_in_one_is_back(monkeypat
     site.run(5)
     site.submit("Q")
     assert (site.follow("Q", for_s=30), site.places["Q"]) == (["unconfirmed"], "eject-0")
+    assert "robot-0 may still be in a pick" in fault_of(site)
     site.crash(1)
     site.start(0)
     site.run(30)

@@ -17,6 +17,7 @@ from skerry.eject.receipt_store import ReceiptStore
 from skerry.eject.visit import LAST_RETRY_S, LATELY_S, Visit
 from skerry.ledger.placement import EVERYWHERE
 from skerry.model import guard
+from skerry.model.evidence import Evidence
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry.model.permits import UnloadPermits
 from skerry.model.ports import (
@@ -101,7 +102,7 @@ class Unloading:
         if visit := self._arrived(robot, arrived.label, arrived.token, unproven_in, now):
             visit.echoed |= arrived.visit == visit.number
             visit.battery_low, visit.avoid = arrived.battery_low, arrived.avoid
-            visit.evidence = arrived.evidence
+            visit.evidence = arrived.evidence & Evidence.OF_A_VEHICLE
             visit.may_charge, visit.bound_for = arrived.may_charge, arrived.bound_for
             visit.away_s = min(max(0.0, arrived.away_s), _AWAY_MAX_S)
         elif not arrived.battery_low:

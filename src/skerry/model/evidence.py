@@ -14,3 +14,5 @@ class Evidence(Flag):
     UNVOUCHED = 2  # the vehicle's bare word does not count
     DROPPED = 4  # its vehicle has made its drop, and still nothing has seen it
     DENIED = 8  # only its vehicle's word shows that a drop which was ordered has not been made
+
+    OF_A_VEHICLE = SEEN | UNVOUCHED  # all that a robot may tell

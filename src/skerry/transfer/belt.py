@@ -252,7 +252,7 @@ class InterlockedBelt:
 
     def _follow(self, task: str) -> None:
         entry = self._doubts[task]
-        has_a_rival = any(one in self._context.robots for one in self._rivals - {entry.robot})
+        has_a_rival = bool(self.rivals() - {entry.robot})
         self._end.follow(task, entry.robot, entry.hold or b"", entry.label, has_a_rival=has_a_rival)
 
     def _take_up(self, task: str) -> None:
@@ -263,7 +263,10 @@ class InterlockedBelt:
 
     def beware_of(self, robot: NodeId) -> None:
         if self._context.equipment.berths > 1:
-            self._note_rivals({one for one in (*self._rivals, robot) if one in self._context.robots})
+            self._note_rivals(self.rivals() | {robot})
+
+    def rivals(self) -> set[NodeId]:
+        return {one for one in self._rivals if one in self._context.robots}
 
     def _note_rivals(self, rivals: set[NodeId]) -> None:
         if rivals != self._rivals:
@@ -381,7 +384,8 @@ class InterlockedBelt:
 
     def _on_the_belt(self, label: Label) -> _Entry:
         serial, place = self._serials[label.task], self._line.places[label.task]
-        return _Entry(label, serial=serial, place=place, is_absent=self._is_absent(label.task))
+        is_absent, salt = self._is_absent(label.task), self._end.salts.get(label.task, b"")
+        return _Entry(label, serial=serial, place=place, is_absent=is_absent, salt=salt)
 
     def _write(self, changes: Mapping[str, bytes | None]) -> bool:
         was_failing = bool(self._unwritten)

@@ -339,7 +339,7 @@ class StationEnd:
             case Ended(moved=True):
                 order.note(Event.MOVED)
                 order.said_moved_at = min(order.said_moved_at, self.now)
-                order.evidence = answer.evidence
+                order.evidence = answer.evidence & Evidence.OF_A_VEHICLE
             case Ended():
                 order.note(Event.NOT_MOVED)
                 order.said_unmoved_at = self.now

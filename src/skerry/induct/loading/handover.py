@@ -42,6 +42,7 @@ _IDLE_S = 30.0
 _UNWATCHED_S = 3.0
 _STUCK_S = 10.0  # a loading that is this late is named as a fault
 _LONG_S = 60.0  # and so is a wait for a vehicle that is to come back, or for a parcel
+_UNSEEN_NAMED_S = 900.0  # a parcel that no sensor has seen is named for so long
 
 
 class HandoverControl:
@@ -67,6 +68,7 @@ class HandoverControl:
         self._drains = drains
         self._chutes = chutes
         self._counted_at = inf
+        self._unseen, self._unseen_at = "", -inf
         self._config = config
         self._berths = berths = Berths(context)
         self._loadings = loadings = Loadings(context, belt, ledger, drains, berths, config)
@@ -121,6 +123,13 @@ class HandoverControl:
         for task, parcel in (self.parcels | {task: one.parcel for task, one in self.doubts.items()}).items():
             if max(parcel.seen_absent_s, parcel.overtaken_s) >= _LONG_S:
                 yield f"its belt does not show {barcode_of(task)}, which is saved"
+        if self._unseen:
+            rivals = ", ".join(map(name_of, sorted(self._belt.rivals())))
+            why = f"{rivals} may still be in a pick" if rivals else "no sensor saw it"
+            yield f"its parcel {barcode_of(self._unseen)} has ended unconfirmed, since {why}"
+
+    def on_ended_unseen(self, task: str, now: float) -> None:
+        self._unseen, self._unseen_at = task, now
 
     def is_out_of_date(self, task: str) -> bool:
         """Its row says that it waits, but it was picked up before the station's files went back in time."""
@@ -181,6 +190,8 @@ class HandoverControl:
 
     def load(self, now: float, *, halted: bool = False) -> float:
         """Follows the loadings in doubt, starts another if one can start, and says when to look again."""
+        if now >= self._unseen_at + _UNSEEN_NAMED_S:
+            self._unseen = ""
         knows_drains = self._drains.catch_up()
         self._loadings.watch_for_a_cut(now)
         for loading in list(self.doubts.values()):

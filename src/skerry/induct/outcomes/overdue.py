@@ -282,6 +282,8 @@ class OverdueTracker:
         remedy = "look for the parcel. If this robot's path has no sensor, fit one, or set its trust_lifts"
         robot = None if row.carrier == NOBODY else name_of(row.carrier)
         self._recorder.event("parcel_unseen", task=row.task, robot=robot, remedy=remedy)
+        if self._handover:
+            self._handover.on_ended_unseen(row.task, self._wire.now)
         self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_unseen")
 
     def _end_if_stranded(self, row: Row, *, is_at_a_chute: bool) -> None:
