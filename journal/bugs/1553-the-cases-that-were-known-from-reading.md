@@ -16,7 +16,7 @@ The ledger allowed the witness a drive to a dock and back, and no time at a char
 | --- | --- | --- |
 | Six zones split in halves. | Every station answers 503, and saves again within 5 s of the healing. | Each half has three of a ledger's six copies. If both saved, two sides would decide a task. |
 | A carrier is lost while its induct station is down. | The task reads `picked_up`, and ends `carrier_lost` once the station is retired. | Promise 1 gives a dead station's tasks their outcomes by its retirement. |
-| A vehicle forgets ended orders, and loses every second one. | Its robot stops with the fault `lifts_untold`, which `skerry status` lists. The parcel ends `unconfirmed` on its belt. | A lost order looks like a lift that was made and forgotten, so another try could lift twice. Promise 1 gives that outcome where the vehicle never tells. With `load_sensor` set, such a vehicle delivered five parcels of five. |
+| A vehicle forgets ended orders, and loses every second one. | Its robot stops with the fault `lifts_untold`, which `skerry status` lists. The parcel ends `unconfirmed` on its belt, after 35 minutes. | A lost order looks like a lift that was made and forgotten, so another try could lift twice. Promise 1 gives that outcome where the vehicle never tells. With `load_sensor` set, such a vehicle delivered five parcels of five. |
 | A chute returns for 2 s, just while the induct station is cut off. | Its two silences are added. After a cut of 3 s the count began anew. A station with no mirror adds them across any cut. | The chute was out of the ledger's reach for all of `give_up_s`, and is down when the parcel is given up. |
 | Six stations start on a wire with 20% loss and delays of up to 0.1 s. | In 30 starts, full protection took 2.4 to 3.9 s. | A station can't save safely before its ledger is founded, so promise 6 asks for the 503. The limit of 3 s is the checker's estimate, and it can still object to such a start. |
 | A station is killed in a lift, and the vehicle's word is lost. | The parcel keeps its place until the lift's end is heard, so the last place can get 429. | The parcel may still be on the belt, and `docs/bounds.md` counts it towards `queue`. |

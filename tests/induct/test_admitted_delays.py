@@ -46,6 +46,7 @@ def test_a_lost_carrier_s_parcel_gets_its_outcome_once_its_dead_station_is_retir
 def test_a_forgetful_vehicle_that_loses_every_second_order_is_named_and_its_parcel_ends(monkeypatch):
     kind = habits.having(habits.LosesMessages, habits.ForgetsEndedOrders)
     site = site_with(monkeypatch, kind, "P")
+    site.config.standstill_max_s = 60.0
     assert site.follow("P", for_s=400) == ["unconfirmed"]
     assert (site.places["P"], site.wired.pilot.fault()) == ("stand", "lifts_untold")
 
