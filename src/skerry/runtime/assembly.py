@@ -32,7 +32,7 @@ from skerry.model.ports import (
     Recorder,
     WallClock,
 )
-from skerry.model.strategy import Auctioneer, Strategy
+from skerry.model.strategy import Auctioneer, Bidder, Strategy
 from skerry.model.write_behind import GatedLink, Offload, WriteBehindDisk
 from skerry.robot import RobotConfig, RobotNode
 from skerry.robot.traffic import road_map_of
@@ -160,6 +160,7 @@ class Assembly:
         deck_file: LabelledDisk,
         *,
         bench: bool = False,
+        bidder: Bidder | None = None,
         trust_lifts: bool = False,
     ) -> tuple[RobotNode, ChassisVehicle]:
         """The caller wakes the vehicle when the chassis has news. On a `bench` nothing is really carried."""
@@ -176,7 +177,7 @@ class Assembly:
             unused_holds=computer.unused_holds,
         )
         self.on_plan.append(vehicle.on_plan)
-        bidder = self.strategy.bidder(context, radio)
+        bidder = bidder or self.strategy.bidder(context, radio)
         node = RobotNode(context, bidder, vehicle, dock, computer.disk, self.robot_config, vehicle.fault)
         return node, vehicle
 
