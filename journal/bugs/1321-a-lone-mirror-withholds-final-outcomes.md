@@ -12,10 +12,10 @@ A mirror that finds too many others silent streams the final outcomes that it ha
 A plain read still gets 503, whose `detail` now gives the outcome and its attempt. A 200 would say that this is the newest attempt. The mirror holds the same whether or not a newer one was saved behind the cut, so that could go back on an answer.
 
 ## Test
-`tests/induct/test_mirrors_without_a_quorum.py`, whose last test runs both histories.
+`tests/induct/test_mirrors_without_a_quorum.py`, whose third test runs both histories.
 
 ## Cost
 None while a read quorum answers.
 
 ## What was tried and failed
-Nothing.
+At first such a mirror answered at once. The tester of the answers found that the client then stayed with it, though sound mirrors had newer outcomes (bug 1545). So it now waits a second.

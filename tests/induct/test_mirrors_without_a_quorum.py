@@ -50,3 +50,13 @@ def test_a_read_of_the_newest_attempt_is_told_the_outcome_but_not_that_it_is_the
     answer = site.ask(FIRST, "read", HOME, "p")
     assert answer.code is StatusCode.UNAVAILABLE and "attempt 1 ended as cancelled" in answer.detail
     assert site.ask(FIRST, "read", HOME, "p", attempt=1).code is StatusCode.OK
+
+
+def test_its_stream_leaves_the_other_mirrors_time_to_answer_first():
+    site = FakeSite(6, robots=0)
+    end(site, "p")
+    site.run(6)
+    cut(site, [FIRST])
+    streamed(site)
+    asked_at = site.now
+    assert streamed(site)[1] and 1 <= site.now - asked_at < 1.5

@@ -3,7 +3,7 @@
 import pytest
 
 from skerry.induct.saving import recent_writes
-from skerry.induct.saving.refusals import LATE_S
+from skerry.induct.saving.recent_writes import LATE_S
 from skerry.model.tasks import BARE, StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, OTHER_EJECT, FakeSite
 from tests.induct.test_bare_writes import bare
@@ -25,7 +25,7 @@ def test_a_write_about_any_attempt_stops_the_late_copy_of_a_bare_submission():
 )
 def test_it_does_so_for_as_long_as_a_copy_may_be_late(monkeypatch, write, then):
     monkeypatch.setattr(recent_writes, "BARCODES_KEPT", 2)
-    site = FakeSite(1, robots=0)
+    site = FakeSite(1, robots=0, no_robot_s=4 * LATE_S)
     site.submit("p")
     site.run(LATE_S)
     assert site.ask(HOME, *write, stamp=stamp(site)).status

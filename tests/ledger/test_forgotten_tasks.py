@@ -3,6 +3,7 @@
 import pytest
 from msgspec import msgpack
 
+from skerry.induct.requests.saving_order import SavingOrder
 from skerry.ledger.forgotten_tasks import CLOCKS_DIFFER_S
 from skerry.ledger.tombstones import PAGE_PREFIX
 from skerry.model.tasks import BARE, StatusCode, TaskRequest
@@ -17,6 +18,8 @@ FIELDS_OF_AN_EARLIER_HEADER = 12
 
 def upgrade(site, *, had_tombstones):
     """Restarts the site on disks as an earlier release would have left them."""
+    for eject in site.floor.eject_ids:  # they kept no checkpoints
+        site.crash(eject, "empty", for_s=1)
     for station in site.inducts:
         site.crash(station, for_s=1)
         table = site.hardware[station].table
@@ -78,3 +81,19 @@ def test_an_upgraded_ledger_that_has_forgotten_nothing_takes_a_bare_submission()
     site = with_a_pruned_task()
     upgrade(site, had_tombstones=True)
     assert site.ask(HOME, "submit", NEW, stamp=BARE).code is StatusCode.SAVED
+
+
+def test_a_scanner_that_is_ahead_since_the_upgrade_shuts_no_other_out():
+    site = with_a_pruned_task()
+    upgrade(site, had_tombstones=False)
+    for barcode, lead_s in (("ahead", 3600), ("right", 0)):
+        answer = site.ask(HOME, "submit", TaskRequest(barcode, EJECT), scanned_at=UNIX_S + site.now + lead_s)
+        assert answer.code is StatusCode.SAVED
+
+
+def test_nor_does_it_hold_up_the_rest_of_its_batch():
+    site, order = FakeSite(robots=0), SavingOrder(["p", "new"])
+    first = site.send(HOME, "submit", P, scanned_at=UNIX_S + 3600, batch=order)
+    second = site.send(HOME, "submit", NEW, scanned_at=UNIX_S, batch=order)
+    site.run(3)
+    assert [answer.code for answer in (*first, *second)] == [StatusCode.SAVED] * 2

@@ -55,10 +55,27 @@ def test_nor_in_the_moment_in_which_the_written_off_let_its_station_in(written_o
     assert site.get(HOME, "health").phase == "lost"
 
 
-@pytest.mark.parametrize("healed", [True, False])
-def test_the_written_off_do_not_deny_a_task_that_was_saved_without_them(healed):
+def test_a_dead_stations_mirror_says_404_to_a_reader_on_the_word_of_all_its_keepers():
+    site = WriteOff().site
+    site.crash(HOME)
+    assert site.ask(HOME + 1, "read", HOME, "p", may_write=False).code is StatusCode.NOT_FOUND
+    site.crash(EJECT)
+    assert site.ask(HOME + 1, "read", HOME, "p", may_write=False).code is StatusCode.UNAVAILABLE
+
+
+@pytest.mark.parametrize(
+    ("healed", "keepers_miss_it"),
+    [
+        (True, False),
+        (False, False),
+        pytest.param(False, True, marks=known_issue(1125, "no keeper knows of the write-off")),
+    ],
+)
+def test_the_written_off_do_not_deny_a_task_that_was_saved_without_them(healed, keepers_miss_it):
     story = WriteOff(owner_is_far=False)
     story.cut()
+    for eject in story.site.floor.eject_ids if keepers_miss_it else ():
+        story.site.hardware[eject].failing = "unwritten"
     story.write_off()
     story.accept_loss()
     assert story.save("p") == "waiting"

@@ -89,6 +89,10 @@ class Checkpoints:
             ejects = [ejects[(number_of(self._owner) + turn) % len(ejects)] for turn in range(_KEEPERS)]
         self._keepers = {eject: self._keepers.get(eject) or _Keeper() for eject in ejects}
 
+    @property
+    def keepers(self) -> list[NodeId]:
+        return list(self._keepers)
+
     # At a start.
 
     @property

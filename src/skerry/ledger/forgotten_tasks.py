@@ -29,12 +29,11 @@ def first_note(ledger: Replica, wall: float) -> LedgerHeader:
     )
 
 
-def commit_lead(ledger: Replica, lead_s: float) -> bool:
-    """Call it before a task is saved, until it says that the header allows for that task's lead."""
+def note_lead(ledger: Replica, lead_s: float) -> None:
+    """Call it before a task is saved. The header goes with its row, to every disk."""
     beyond_s = min(ceil(lead_s), CLOCKS_DIFFER_S) - _USUAL_LEAD_S
-    if beyond_s > ledger.header.scan_lead_s and ledger.can_write:
+    if beyond_s > ledger.header.scan_lead_s:
         ledger.write_header(LedgerHeader(scan_lead_s=beyond_s + _USUAL_LEAD_S))
-    return beyond_s <= ledger.committed_header.scan_lead_s
 
 
 def forgotten_until(ledger: Replica, wall: float) -> float:
@@ -49,5 +48,6 @@ def latest_forgotten_scan(ledger: Replica, wall: float) -> float:
     lead_s = min(_USUAL_LEAD_S + header.scan_lead_s, CLOCKS_DIFFER_S)
     any_lead_until = max(header.unmeasured_until, wall - 2 * CLOCKS_DIFFER_S)
     # The releases that left no tombstones took no `scanned_at` either.
-    with_any_lead = min(ledger.index.tombstones.dropped_until(wall), any_lead_until) + CLOCKS_DIFFER_S
-    return max(forgotten_until(ledger, wall) + lead_s, with_any_lead)
+    dropped_until = ledger.index.tombstones.dropped_until(wall)
+    with_any_lead = min(dropped_until, any_lead_until) + CLOCKS_DIFFER_S
+    return max(forgotten_until(ledger, wall) + _USUAL_LEAD_S, dropped_until + lead_s, with_any_lead)

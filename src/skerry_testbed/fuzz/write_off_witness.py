@@ -129,14 +129,14 @@ class WriteOffWitness:
             self._send(self._tasks[name].submission)
 
     def _read(self, name: TaskId, to: NodeId, answers: list[TaskResponse]) -> None:
-        sent_s, may_write = self._simulation.timeline.now, bool(to % 2)
+        sent_s = self._simulation.timeline.now
 
         def on_answer(answer: TaskResponse | None) -> None:
             self._hear(name, to, sent_s, answer)
             answers.extend(filter(None, [answer]))
 
         def request(station: InductNode, now: float, reply: Reply) -> None:
-            station.requests.read(name.induct, name.barcode, now, reply, name.attempt, may_write=may_write)
+            station.requests.read(name.induct, name.barcode, now, reply, name.attempt)
 
         ask(self._simulation, to, request, on_answer)
 

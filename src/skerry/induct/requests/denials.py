@@ -3,13 +3,13 @@
 Only a ledger's owner can stop such a copy. So a mirror tells it, and holds the answer back until the owner
 agrees. The owner agrees once the refusal is committed, and not while it has a row, even an uncommitted one.
 
-A 404 that has no copy to stop needs no commit, and yet needs the owner's word: a silent owner may have
-written its mirrors off, and saved the task without them. It does not answer the written-off.
+A 404 that has no copy to stop needs no commit, but a silent owner may have written its mirrors off, and
+saved the task in a later volume. So it takes the word of the owner, or else of all the ledger's keepers.
 """
 
 from collections.abc import Callable, Iterator
 from functools import partial
-from itertools import count
+from itertools import count, repeat
 from math import inf
 
 from msgspec.structs import replace
@@ -17,10 +17,11 @@ from msgspec.structs import replace
 from skerry.induct.pending_requests import PendingRequests, Steps
 from skerry.induct.requests.request_stamps import Stamps
 from skerry.induct.roles.ledger_roles import HeldLedger
+from skerry.ledger.replica import Replica
 from skerry.model.node_names import NodeId, name_of
 from skerry.model.task_id import TaskId, is_barcode
 from skerry.model.tasks import StatusCode, TaskResponse
-from skerry.net.wire.messages import SaidUnknown, Wire
+from skerry.net.wire.messages import AskVolume, SaidUnknown, Wire
 
 _ASK_AGAIN_S = 0.2
 _NOT_FOUND = TaskResponse(StatusCode.NOT_FOUND)
@@ -63,7 +64,7 @@ class Denials:
     def may_include(self, subject: str) -> bool:
         return self._own.refusals is None or self._own.refusals.may_include(subject)
 
-    def tell_owner(self, task: TaskId, *, binds: bool) -> Iterator[bool]:
+    def tell_owner(self, task: TaskId) -> Iterator[bool]:
         """Yields whether the owner has agreed."""
         nonce, ask_at = self._wire.incarnation ^ next(self._numbers), -inf
         self._awaited.add(key := (task.induct, nonce))
@@ -71,16 +72,32 @@ class Denials:
             while True:
                 if key in self._awaited and self._wire.now >= ask_at:
                     ask_at = self._wire.now + _ASK_AGAIN_S
-                    self._wire.send(task.induct, SaidUnknown(False, nonce, task.barcode, task.attempt, binds))
+                    self._wire.send(task.induct, SaidUnknown(False, nonce, task.barcode, task.attempt))
                 yield key not in self._awaited
         finally:
             self._awaited.discard(key)
 
-    def on_message(self, sender: NodeId, message: SaidUnknown) -> None:
+    def ask_about_volume(self, ledger: Replica) -> Iterator[bool]:
+        """Yields whether this mirror is known to be in the ledger's latest volume."""
+        nonce, ask_at = self._wire.incarnation ^ next(self._numbers), -inf
+        owner, keepers = (ledger.owner, nonce), {(keeper, nonce) for keeper in ledger.keepers}
+        self._awaited |= {owner, *keepers}
+        try:
+            while owner in self._awaited and keepers & self._awaited:
+                if self._wire.now >= ask_at:
+                    for node, _ in (owner, *(sorted(keepers & self._awaited) if ask_at > -inf else ())):
+                        self._wire.send(node, AskVolume(False, nonce, ledger.owner, ledger.installed.volume))
+                    ask_at = self._wire.now + _ASK_AGAIN_S
+                yield False
+            yield from repeat(True)
+        finally:
+            self._awaited -= {owner, *keepers}
+
+    def on_message(self, sender: NodeId, message: SaidUnknown | AskVolume) -> None:
         if message.is_reply:
             self._awaited.discard((sender, message.nonce))
-        elif not message.binds:
-            if self._own.intake is not None:
+        elif isinstance(message, AskVolume):
+            if self._own.intake is not None and self._own.ledger.installed.volume <= message.volume:
                 self._wire.send(sender, replace(message, is_reply=True))
         elif is_barcode(message.barcode):
             self._pending.start(self._agree(sender, message), self._wire.now + _ASK_AGAIN_S)

@@ -16,6 +16,7 @@ from skerry.model.tasks import StatusCode
 
 _NO_MORE = OutcomeListing(StatusCode.OK)  # it needs the most evidence
 _EARLY_MAX = 1024  # without a quorum, since a reader has to remember each until it comes again
+_OTHERS_TURN_S = 1.0  # a client takes the first mirror that answers, so one without a quorum waits
 _SKIPS = "outcomes after this cursor are no longer kept. To go on without them, ask with Last-Event-ID: {}"
 
 
@@ -39,6 +40,7 @@ class OutcomeReads(Answering):
         ledger, limit, evidence = held.ledger, min(limit, PAGE_MAX), Evidence(held)
         # The evidence covers only what was committed before this moment.
         upto_in_volume = {ledger.installed.volume: ledger.committed_upto}
+        others_turn_ends = now + _OTHERS_TURN_S
 
         def poll(now: float) -> OutcomeListing | None:
             held.react(now)
@@ -46,7 +48,8 @@ class OutcomeReads(Answering):
                 upto = upto_in_volume.get(ledger.installed.volume, 0)
                 if evidence.supports(_NO_MORE, now):
                     return _at_a_mirror(held, after, upto, limit, told)
-                return _without_a_quorum(held, after, upto, limit, told) if self._is_cut_off(held) else None
+                is_due = now >= others_turn_ends and self._is_cut_off(held)
+                return _without_a_quorum(held, after, upto, limit, told) if is_due else None
             is_sequencer = ledger.generation and ledger.generation.replicas[0] == self._context.me
             if not (is_sequencer and isinstance(held.role, Primary)):
                 return OutcomeListing(StatusCode.UNAVAILABLE, detail=self._readiness.trouble(held))

@@ -56,7 +56,7 @@ class TaskReads(Answering):
         evidence = Evidence(held, wanted, with_earlier=uid is None)
         once_committed = self.denials.for_this_client()
         binds = may_write and not uid
-        owner_agrees = self.denials.tell_owner(wanted, binds=binds)
+        may_deny = self.denials.tell_owner(wanted) if binds else self.denials.ask_about_volume(held.ledger)
         away_at = now + _OWNER_HAS * self._config.answer_s * waits
 
         def poll(now: float) -> TaskResponse | None:
@@ -67,7 +67,7 @@ class TaskReads(Answering):
                     self.stamps.mark(barcode)
                 if held is self._own:
                     return once_committed(answer, barcode) if binds else answer
-                if induct not in self._registry.retired and not next(owner_agrees):
+                if induct not in self._registry.retired and not next(may_deny):
                     return _OWNER_IS_AWAY if now >= away_at else None
             if answer and answer.status and wanted.attempt == NEWEST and self._is_cut_off(held):
                 is_in_vain = now >= away_at and not evidence.supports(answer, now)

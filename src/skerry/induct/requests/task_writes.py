@@ -22,7 +22,7 @@ from skerry.induct.saving.amendments import Amendment, NewPriority, NewRoute
 from skerry.induct.saving.intake import STALE
 from skerry.induct.saving.late_redirect import LateRedirect
 from skerry.induct.saving.validation import PRIORITIES, fault_in, fault_in_route
-from skerry.ledger.forgotten_tasks import commit_lead, forgotten_until
+from skerry.ledger.forgotten_tasks import forgotten_until, note_lead
 from skerry.model.node_names import NodeId
 from skerry.model.requests import Reply
 from skerry.model.task_id import NEWEST, TaskId, parse_task
@@ -86,6 +86,8 @@ class TaskWrites(InheritedWrites):
             evidence.saved = (
                 order.is_next(barcode) and not needs_stamp() and self.stamps.admit(barcode, since)
             )
+            if evidence.saved and scanned_at is not None:
+                note_lead(ledger, scanned_at - self._context.wall())
             return evidence.saved
 
         def decide(now: float) -> TaskResponse | None:
@@ -98,8 +100,6 @@ class TaskWrites(InheritedWrites):
                 is_undated = position is None and scanned_at is None
                 if stamp == BARE and is_undated and forgotten_until(ledger, wall) > -inf:
                     return _UNDATED
-                if scanned_at is not None and not commit_lead(ledger, scanned_at - wall):
-                    return None
             return self._intake.submit(task_request, now, self._readiness.obstacle(), admit)
 
         def poll(now: float) -> TaskResponse | None:

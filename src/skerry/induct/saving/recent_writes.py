@@ -9,9 +9,8 @@ Only a 201 doesn't count. Attempts are submitted in their order, and a lower one
 from collections import OrderedDict
 from math import inf
 
-from skerry.induct.saving.refusals import LATE_S
-
 BARCODES_KEPT = 4096
+LATE_S = 1800.0  # twice as long as TCP goes on trying by default
 
 
 class RecentWrites:

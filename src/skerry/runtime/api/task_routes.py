@@ -18,7 +18,7 @@ from skerry.model import requests
 from skerry.model.node_names import NodeId, id_of, is_mirror, name_of
 from skerry.model.requests import PAGE_MAX
 from skerry.model.task_id import ATTEMPT_MAX, ID_CHARS, NEWEST
-from skerry.model.tasks import BARE, NO_WAIT, STAMP_HEADER, State, StatusCode, TaskResponse
+from skerry.model.tasks import BARE, NO_WAIT, NOT_SAVED_SO_FAR, STAMP_HEADER, State, StatusCode, TaskResponse
 from skerry.runtime.api.backend import Backend, GivenBackend
 from skerry.runtime.api.errors import documented, require
 from skerry.runtime.api.middleware import MAY_WRITE
@@ -144,7 +144,9 @@ async def list_tasks(
 
 def _rank(answer: TaskResponse) -> int:
     """Among several ledgers' answers. After a 503 the task may be there, so any lower would be a guess."""
-    return {StatusCode.OK: 3, StatusCode.UNAVAILABLE: 2, StatusCode.GONE: 1}.get(answer.code, 0)
+    if answer.detail == NOT_SAVED_SO_FAR:
+        return 1
+    return {StatusCode.OK: 4, StatusCode.UNAVAILABLE: 3, StatusCode.GONE: 2}.get(answer.code, 0)
 
 
 @router.get("/tasks/{id:path}", responses=documented(404, 410))
