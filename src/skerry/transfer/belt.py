@@ -47,6 +47,7 @@ class _Entry(Struct, frozen=True, array_like=True):
     place: int = 0  # in the order in which parcels came onto the belt; an earlier release noted none
     backlog: int = 0  # of a diversion: how many of those before it the conveyor had yet to make
     is_absent: bool = False  # when a sensor last told
+    salt: bytes = b""  # for the names of its holds, once a loading has been withdrawn
 
 
 class InterlockedBelt:
@@ -80,6 +81,7 @@ class InterlockedBelt:
         for task in self._doubts:
             self._take_up(task)
         self._end.last_sights |= {one.label.task: Sight.ABSENT for one in entries if one.is_absent}
+        self._end.salts = {one.label.task: one.salt for one in entries if one.salt}
         self._unwritten: dict[str, bytes | None] = {}
         self._handovers = entries[-1].handover if entries else 0
         self._roll_call: RollCaller | None = None
@@ -90,11 +92,11 @@ class InterlockedBelt:
             if not any(label.task in known for known in (self._gone, self._diverted, self._waiting)):
                 self._waiting[label.task], self._serials[label.task] = label, 0
                 self._line.admit(label.task)
+        for task, entry in self._doubts.items():  # first, since its carrier may soon be at its chute
+            conveyor.open(task, entry.robot, "")
         self._monitor.on_listed(sorted(self._waiting.values(), key=lambda one: self._line.places[one.task]))
         for task in self._waiting:  # a crash may have come between the conveyor's part and the file's
             conveyor.close(task)
-        for task, entry in self._doubts.items():
-            conveyor.open(task, entry.robot, "")
         if not self._has_scanner and (self._waiting or self._doubts):
             self._roll_call = RollCaller(self._end, sorted(context.robots))
 
@@ -129,7 +131,7 @@ class InterlockedBelt:
         if is_ordered and order:
             order.stirred_at = self._end.now
         if any(task in known for known in (self._gone, self._diverted, self._waiting)):
-            self._end.send(Resume(question.nonce, is_ordered), robot)
+            self._end.send(Resume(question.nonce, is_ordered, has_left=order is None), robot)
 
     def is_ready(self) -> bool:
         if self._roll_call and self._roll_call.is_over():
@@ -199,7 +201,7 @@ class InterlockedBelt:
         entry = _Entry(label, self._handovers, is_diverted=True, place=place, backlog=self._monitor.backlog())
         self._write({task: msgpack.encode(entry), **dict.fromkeys(forgotten)})
         self._diverted[task] = None
-        self._end.last_sights.pop(task, None)
+        self._end.on_left(task)
         del self._serials[task]
         for old in forgotten:
             del self._diverted[old]
@@ -250,7 +252,7 @@ class InterlockedBelt:
 
     def _follow(self, task: str) -> None:
         entry = self._doubts[task]
-        has_a_rival = any(one in self._context.robots for one in self._rivals - {entry.robot})
+        has_a_rival = bool(self.rivals() - {entry.robot})
         self._end.follow(task, entry.robot, entry.hold or b"", entry.label, has_a_rival=has_a_rival)
 
     def _take_up(self, task: str) -> None:
@@ -261,7 +263,10 @@ class InterlockedBelt:
 
     def beware_of(self, robot: NodeId) -> None:
         if self._context.equipment.berths > 1:
-            self._note_rivals({one for one in (*self._rivals, robot) if one in self._context.robots})
+            self._note_rivals(self.rivals() | {robot})
+
+    def rivals(self) -> set[NodeId]:
+        return {one for one in self._rivals if one in self._context.robots}
 
     def _note_rivals(self, rivals: set[NodeId]) -> None:
         if rivals != self._rivals:
@@ -311,6 +316,7 @@ class InterlockedBelt:
         if not order.is_withdrawn or self.sight(task) is Sight.UNREAD:
             return False
         if self._end.is_abandoned(task):
+            self._end.salts[task] = self._end.nonce()  # a vehicle makes no lift twice under one name
             return True
         order.is_withdrawn = order.may_withdraw = False  # it may have been picked at the last moment
         self._conveyor.open(task, order.robot, "")
@@ -320,8 +326,8 @@ class InterlockedBelt:
         return (entry.hold if (entry := self._doubts.get(task)) else None) or b""
 
     def resume(self, task: str, robot: NodeId, hold: bytes = b"") -> bool:
-        label, hold = self._waiting[task], hold or self._end.loading_hold(task, robot)
-        if ordered := self._order(label, robot, hold):
+        label, hold = self._waiting.get(task), hold or self._end.loading_hold(task, robot)
+        if ordered := label is not None and self._order(label, robot, hold):
             self._conveyor.open(task, robot, "")
             self._take_up(task)
         return ordered
@@ -369,7 +375,7 @@ class InterlockedBelt:
 
     def _end_doubt(self, task: str, picker: NodeId) -> None:
         self._gone[task] = picker
-        self._end.last_sights.pop(task, None)
+        self._end.on_left(task)
         self._conveyor.close(task)
         entry = self._doubts.pop(task)
         del self._serials[task]
@@ -378,7 +384,8 @@ class InterlockedBelt:
 
     def _on_the_belt(self, label: Label) -> _Entry:
         serial, place = self._serials[label.task], self._line.places[label.task]
-        return _Entry(label, serial=serial, place=place, is_absent=self._is_absent(label.task))
+        is_absent, salt = self._is_absent(label.task), self._end.salts.get(label.task, b"")
+        return _Entry(label, serial=serial, place=place, is_absent=is_absent, salt=salt)
 
     def _write(self, changes: Mapping[str, bytes | None]) -> bool:
         was_failing = bool(self._unwritten)
