@@ -16,6 +16,8 @@ A checkpoint of a later volume now proves a loss, so an owner that joins the wri
 ## Test
 The first four tests of `tests/ledger/test_write_offs_keep_answers_true.py`. The fuzzer reads as a writer does, and no longer excuses a denial by the written-off.
 
+The fix shifted a random history of `tests/ledger/test_group_commit.py`, in which a mirror then announced a committed value that it had written only as part of a later one. The test wrongly called that unwritten. It now accepts it if a commit quorum has that value, and the sender the later one.
+
 ## Cost
 A mirror's 404 takes one more round trip, and 0.2 s more while the owner is down. While a keeper is down too, the answer is 503.
 A station that restarts while most of its keepers are silent serves a second later.

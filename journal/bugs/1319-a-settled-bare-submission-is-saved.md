@@ -16,7 +16,7 @@ A 201 does not count. A bare submission that follows the 201 of a lower attempt 
 
 ## Test
 
-`tests/induct/test_recent_writes.py`.
+`tests/induct/test_recent_writes.py`. A test in `test_tombstones.py` had demanded that a bare next attempt be saved right after a write's 410, which is this bug. It now demands 428 first.
 
 ## Cost
 

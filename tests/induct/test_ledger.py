@@ -7,7 +7,7 @@ import pytest
 from skerry.model.ports import DISK_LOST
 from skerry.model.requests import Protection, Query
 from skerry.model.task_id import barcode_of
-from skerry.model.tasks import NOT_SAVED_SO_FAR, StatusCode, TaskRequest, TaskResponse
+from skerry.model.tasks import StatusCode, TaskRequest, TaskResponse
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, SECOND, FakeSite
 from tests.induct.fakes import DiskFate, Point
 
@@ -151,7 +151,7 @@ def test_mirrors_clear_file_and_answer_while_the_station_is_down() -> None:
     assert site.outcome("p", FIRST) == "picked_up"
     site.run(14)
     assert [site.outcome("p", mirror) for mirror in (FIRST, SECOND)] == ["delivered"] * 2
-    assert site.ask(FIRST, "read", HOME, "other").detail == NOT_SAVED_SO_FAR
+    assert site.ask(FIRST, "read", HOME, "other", may_write=False).code is StatusCode.NOT_FOUND
 
 
 def test_a_station_that_wakes_does_not_go_back_on_what_its_mirrors_said() -> None:

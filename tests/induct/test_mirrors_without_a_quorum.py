@@ -6,6 +6,7 @@ from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import FIRST, HOME, FakeSite
 from tests.induct.test_tombstones import end
 from tests.ledger.test_changed_sites import cut
+from tests.ledger.test_only_copy_written_off import write_off
 
 
 def streamed(site, after=0, told=(), at=FIRST):
@@ -40,12 +41,16 @@ def test_one_that_may_have_missed_some_moves_no_cursor():
 
 
 @pytest.mark.parametrize("has_come_again", [False, True])
-def test_a_read_of_the_newest_attempt_is_told_the_outcome_but_not_that_it_is_the_newest(has_come_again):
-    site = FakeSite(6, robots=0)
+@pytest.mark.parametrize("stations", [2, 6])
+def test_a_plain_read_is_told_the_outcome_but_not_that_it_is_the_newest(stations, has_come_again):
+    site = FakeSite(stations, robots=0)
+    site.run(2)
     end(site, "p")
     site.run(3)
     cut(site, [FIRST])
     if has_come_again:
+        if stations == 2:
+            write_off(site, FIRST)
         assert site.submit("p", attempt=2) is StatusCode.SAVED
     answer = site.ask(FIRST, "read", HOME, "p")
     assert answer.code is StatusCode.UNAVAILABLE and "attempt 1 ended as cancelled" in answer.detail

@@ -7,7 +7,7 @@ import pytest
 
 from skerry.model.node_names import NodeId
 from skerry.model.requests import Protection, Query
-from skerry.model.tasks import NOT_SAVED_SO_FAR, StatusCode, TaskRequest
+from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, FakeSite
 from tests.induct.fakes import DiskFate
 from tests.ledger.no_keepers import keep_no_checkpoints
@@ -56,7 +56,7 @@ class TestOneDeadStation:
         site.run(2)
         assert all_take_tasks(site, "new")
         assert [site.outcome(task, D) for task in ("done", "moving")] == ["delivered", "picked_up"]
-        assert site.ask(D, "read", HOME, "never").detail == NOT_SAVED_SO_FAR
+        assert site.ask(D, "read", HOME, "never", may_write=False).code is StatusCode.NOT_FOUND
         site.run(15)
         assert [site.outcome("moving", mirror) for mirror in (A, B, C, D)] == ["delivered"] * 4
 

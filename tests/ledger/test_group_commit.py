@@ -7,7 +7,7 @@ from typing import Any
 import pytest
 from msgspec import msgpack
 
-from skerry.ledger.quorum import can_commit, commit_size
+from skerry.ledger.quorum import can_commit
 from skerry.ledger.replica import Replica
 from skerry.ledger.replication import Replication
 from skerry.ledger.storage import LedgerStorage
@@ -38,9 +38,13 @@ class Batches(RandomFaults):
             if isinstance(message, Replicate):
                 for row in message.rows:
                     # A replica that has written a later value may announce one that a quorum has written.
-                    is_committed = len(holders_of(row)) >= commit_size(len(self.site.inducts))
-                    is_announced = message.purpose is Purpose.COMMITTED and is_committed
-                    assert is_announced or wire._me in holders_of(row), "sent before it was written"
+                    ledger = self.site.nodes[wire._me]._ledgers.replicas[message.owner]
+                    values = [row]
+                    if message.purpose is Purpose.COMMITTED and can_commit(
+                        ledger.generation, holders_of(row)
+                    ):
+                        values.append(row.join(ledger.rows[row.task]))
+                    assert any(wire._me in holders_of(one) for one in values), "sent before it was written"
             send(wire, to, message)
 
         def count_if_written(replication: Replication, task: str, now: float) -> None:
