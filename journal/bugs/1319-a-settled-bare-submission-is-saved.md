@@ -10,7 +10,7 @@ A late copy must not undo an answer. An answer about the newest attempt says tha
 
 ## Fix
 
-A station remembers for half an hour the barcodes about which it has answered a change or a repeat, whatever attempt that named (`induct/saving/recent_writes.py`). A bare submission of such a barcode's next attempt gets 428. The table is in memory, so for half an hour after a start that holds for every barcode which has a task or a tombstone.
+A station remembers the last 4,096 barcodes about which it has answered a change or a repeat, whatever attempt that named (`induct/saving/recent_writes.py`). A bare submission of such a barcode's next attempt gets 428. The table is in memory, so for half an hour after a start that holds for every barcode which has a task or a tombstone. A change that names no attempt also commits a refusal, since its answer says that there is no newer one.
 
 A 201 does not count. A bare submission that follows the 201 of a lower attempt is the ordinary next use of a tote, and a first submission by plain `curl` is promised to work.
 
@@ -20,10 +20,10 @@ A 201 does not count. A bare submission that follows the 201 of a lower attempt 
 
 ## Cost
 
-A bare client that uses a barcode again within that time pays a second round trip. The table has up to 4,096 entries.
+A bare client that uses a barcode again after such an answer pays a second round trip. A change that names no attempt takes one more commit. The table has up to 4,096 entries.
 
 ## What was tried and failed
 
 The first fix committed a refusal before each change that named no attempt. It missed the other writes, and covering those in that way would have added a commit to every cancel.
 
-A memory of ten minutes was too short, since TCP can hold a copy for longer.
+A memory of ten minutes in place of that refusal was too short: the tester of the answers held a copy for longer, as TCP can (bug 1548).

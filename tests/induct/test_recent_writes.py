@@ -36,7 +36,16 @@ def test_it_does_so_for_as_long_as_a_copy_may_be_late(monkeypatch, write, then):
     site.run(LATE_S - 10)
     assert bare(site, "submit", NEXT) is StatusCode.NEEDS_STAMP
     site.run(20)
-    assert bare(site, "submit", NEXT) is StatusCode.SAVED
+    assert bare(site, "submit", NEXT) is (StatusCode.NEEDS_STAMP if then == "nothing" else StatusCode.SAVED)
+
+
+def test_an_answer_about_the_newest_attempt_stays_true_long_after_a_restart():
+    site = FakeSite(1, robots=0)
+    site.submit("p")
+    assert bare(site, "cancel", "p") is StatusCode.OK
+    site.restart(HOME)
+    site.run(LATE_S + 10)
+    assert bare(site, "submit", NEXT) is StatusCode.NEEDS_STAMP
 
 
 def test_a_parcel_that_was_only_submitted_and_delivered_comes_again_with_no_stamp():

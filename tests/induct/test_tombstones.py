@@ -69,6 +69,7 @@ def test_every_request_about_a_pruned_task_gets_its_outcome_and_the_next_attempt
     again = TaskRequest("p", EJECT, attempt=2)
     assert site.ask(HOME, "submit", again, stamp=BARE).code is StatusCode.NEEDS_STAMP  # it may be a late copy
     monkeypatch.setattr("skerry.induct.saving.recent_writes.LATE_S", 0.0)
+    site.restart(HOME)
     assert site.ask(HOME, "submit", again, stamp=BARE).code is StatusCode.SAVED
     assert site.ask(HOME, "read", HOME, "p", attempt=1).gone.next_attempt == 3
 

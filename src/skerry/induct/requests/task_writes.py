@@ -37,6 +37,7 @@ from skerry.model.tasks import (
 )
 
 _MAY_BE_FORGOTTEN = TaskResponse(StatusCode.UNAVAILABLE, detail=MAY_BE_FORGOTTEN)
+_NO_NEWER = "{}\nnewer attempts"  # as the subject of a refusal
 _UNDATED = TaskResponse(
     StatusCode.NEEDS_STAMP,
     detail="this station has forgotten old tasks, and this may repeat one, so nothing changed: add "
@@ -79,7 +80,8 @@ class TaskWrites(InheritedWrites):
             if stamp != BARE:
                 return False
             is_recent = self._intake.recent_writes.may_include(barcode, self._wire.now)
-            was_refused = any(map(self.denials.may_include, (barcode, to_this_eject, task.name)))
+            subjects = barcode, to_this_eject, task.name, _NO_NEWER.format(barcode)
+            was_refused = any(map(self.denials.may_include, subjects))
             return was_refused or (is_recent and ledger.index.newest_attempt(barcode) > 0)
 
         def admit() -> bool:
@@ -278,6 +280,11 @@ class TaskWrites(InheritedWrites):
             self._intake.recent_writes.add(barcode, self._wire.now)
             while (task := row_of(self._own, wanted)) is None:
                 yield deny(wanted)
+            # To answer about the newest attempt is to say that no higher one is saved.
+            while wanted.attempt == NEWEST and stamp is not None:
+                if (noted := once_committed(NO_SUCH_ID, None, _NO_NEWER.format(barcode))) is NO_SUCH_ID:
+                    break
+                yield noted
             answers = act(task)
             while task in ledger.rows:
                 yield next(answers) if task in ledger.committed else None

@@ -1,7 +1,7 @@
 """The barcodes about which a write has been answered lately.
 
 Such an answer tells its client that no write which it had given up will act any more, whatever attempt that
-named. So the barcode's next attempt needs a stamp, for as long as a late copy may come.
+named. So the barcode's next attempt needs a stamp. The latest are kept however old they are.
 
 Only a 201 doesn't count. Attempts are submitted in their order, and a lower one is refused anyway.
 """
@@ -21,7 +21,9 @@ class RecentWrites:
         self._others_at = now
 
     def may_include(self, barcode: str, now: float) -> bool:
-        return now < self._answered_at.get(barcode, self._others_at) + LATE_S
+        if barcode in self._answered_at:
+            return self._answered_at[barcode] > -inf
+        return now < self._others_at + LATE_S
 
     def add(self, barcode: str, now: float) -> None:
         self._answered_at[barcode] = now
