@@ -28,7 +28,8 @@ def test_it_does_so_for_as_long_as_a_copy_may_be_late(monkeypatch, write, then):
     site = FakeSite(1, robots=0, no_robot_s=4 * LATE_S)
     site.submit("p")
     site.run(LATE_S)
-    assert site.ask(HOME, *write, stamp=stamp(site)).status
+    named = {} if write[0] == "submit" else {"attempt": 1}
+    assert site.ask(HOME, *write, stamp=stamp(site), **named).status
     if then == "a restart":
         site.restart(HOME)
     for barcode in "qrs" if then == "other barcodes" else ():
