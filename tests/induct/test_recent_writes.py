@@ -3,7 +3,7 @@
 import pytest
 
 from skerry.induct.saving import recent_writes
-from skerry.induct.saving.refusals import LATE_S
+from skerry.induct.saving.recent_writes import LATE_S
 from skerry.model.tasks import BARE, StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, OTHER_EJECT, FakeSite
 from tests.induct.test_bare_writes import bare
@@ -25,10 +25,11 @@ def test_a_write_about_any_attempt_stops_the_late_copy_of_a_bare_submission():
 )
 def test_it_does_so_for_as_long_as_a_copy_may_be_late(monkeypatch, write, then):
     monkeypatch.setattr(recent_writes, "BARCODES_KEPT", 2)
-    site = FakeSite(1, robots=0)
+    site = FakeSite(1, robots=0, no_robot_s=4 * LATE_S)
     site.submit("p")
     site.run(LATE_S)
-    assert site.ask(HOME, *write, stamp=stamp(site)).status
+    named = {} if write[0] == "submit" else {"attempt": 1}
+    assert site.ask(HOME, *write, stamp=stamp(site), **named).status
     if then == "a restart":
         site.restart(HOME)
     for barcode in "qrs" if then == "other barcodes" else ():
@@ -36,7 +37,16 @@ def test_it_does_so_for_as_long_as_a_copy_may_be_late(monkeypatch, write, then):
     site.run(LATE_S - 10)
     assert bare(site, "submit", NEXT) is StatusCode.NEEDS_STAMP
     site.run(20)
-    assert bare(site, "submit", NEXT) is StatusCode.SAVED
+    assert bare(site, "submit", NEXT) is (StatusCode.NEEDS_STAMP if then == "nothing" else StatusCode.SAVED)
+
+
+def test_an_answer_about_the_newest_attempt_stays_true_long_after_a_restart():
+    site = FakeSite(1, robots=0)
+    site.submit("p")
+    assert bare(site, "cancel", "p") is StatusCode.OK
+    site.restart(HOME)
+    site.run(LATE_S + 10)
+    assert bare(site, "submit", NEXT) is StatusCode.NEEDS_STAMP
 
 
 def test_a_parcel_that_was_only_submitted_and_delivered_comes_again_with_no_stamp():
