@@ -13,7 +13,7 @@ A belt that has a sensor marks the row together with its carrier, before any lif
 `test_a_missed_pick_is_not_delivered_if_its_station_dies_in_it`, and `test_what_a_vehicle_has_seen_outlasts_both_of_its_stations`.
 
 ## Cost
-No further commit. Where the belt has the only sensor, a sound pick ends `unconfirmed` if its station is down until the carrier has reached its chute.
+No further commit. Where the belt has the only sensor, the outcome waits for the station. That gives its belt 4 s to show the pick, and otherwise ends the task `unconfirmed`.
 
 ## What was tried and failed
 Nothing failed.

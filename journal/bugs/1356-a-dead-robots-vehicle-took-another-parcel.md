@@ -17,4 +17,5 @@ Nothing in Skerry can keep that vehicle from taking the parcel, but the task the
 Where the belt has the only sensor, all its parcels end `unconfirmed` meanwhile.
 
 ## What was tried and failed
+At first this also held at belts with no sensor, where it overruled `trust_lifts`. The fuzzer found that, as bug 1490.
 Stopping the belt was considered. One dead robot would then hold up every parcel, also on sites whose other sensors can tell.

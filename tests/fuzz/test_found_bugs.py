@@ -238,13 +238,11 @@ def test_no_station_waits_or_gives_up_without_a_cause(seed):
 @pytest.mark.parametrize(
     ("seeds", "clause"),
     [
-        pytest.param(
-            [790_086, 22_700_418], "unconfirmed", marks=known_issue(664, "a pushed robot is silent")
-        ),
+        ([790_086, 22_700_418], "unconfirmed"),
         pytest.param([500_810_333], "no outcome", marks=known_issue(1168, "a dead robot holds the charger")),
     ],
 )
-def test_the_seeds_of_an_open_bug_pass(seeds, clause):
+def test_the_seeds_of_a_bug_pass(seeds, clause):
     """Histories shift with each change, so any one of them may be the one that shows it."""
     trials = [run_trial(seed, STRATEGY, site_changes=True, late_copies=True) for seed in seeds]
     failures = [failure for trial in trials for failure in trial.failures]

@@ -25,6 +25,19 @@ def test_a_replaced_station_resumes_its_loading(monkeypatch, new_key):
     expect((outcome := site.follow("P")) == ["delivered"], outcome)
 
 
+def test_so_does_one_whose_new_belt_file_fails_at_first(monkeypatch):
+    """Bug 1492."""
+    site = Site(monkeypatch, robots=1)
+
+    def replace_it(site):
+        site.fail(site.belt_memory, "unwritten")
+        site.swap(HOME, site.belt_memory, 0)
+
+    site.once(HOME, "before Go", replace_it)
+    site.submit("P")
+    assert site.follow("P") == ["delivered"]
+
+
 @pytest.mark.parametrize("drains", [False, True])
 def test_a_carrier_that_missed_the_order_to_drop_is_not_kept_at_a_blocked_chute(monkeypatch, drains):
     site = Site(monkeypatch, robots=1)

@@ -42,6 +42,13 @@ def test_it_ends_in_the_same_way_if_its_station_restarts_and_cannot_withdraw_it(
     assert (site.follow("P", for_s=60), site.places["P"]) == (["no_robot"], "diverted")
 
 
+def test_so_it_does_at_a_belt_that_only_sees_parcels_wait(monkeypatch):
+    """Bug 1491."""
+    site = TrackingSite(monkeypatch, ("is_waiting",))
+    site.submit_early("P", inf)
+    assert site.follow("P", for_s=60) == ["no_robot"]
+
+
 def test_it_can_be_cancelled(monkeypatch):
     site = TrackingSite(monkeypatch)
     site.submit_early("P", inf)

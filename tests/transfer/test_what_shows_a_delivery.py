@@ -4,6 +4,7 @@ from math import inf
 
 import pytest
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from skerry.eject.receipt_store import ReceiptEntry
 from skerry.model.evidence import Evidence
@@ -63,6 +64,28 @@ def test_what_a_vehicle_has_seen_outlasts_both_of_its_stations(monkeypatch):
     assert (site.follow("P", for_s=40, at=FIRST), site.when) == (["delivered"], None)
 
 
+def test_a_belt_still_shows_the_pick_if_its_station_returns_after_the_drop(monkeypatch):
+    site = TrackingSite(monkeypatch, inducts=6, settings={})
+    site.once(HOME, "Begun", lambda site: site.kill(HOME, for_s=40))
+    site.submit("P")
+    assert site.follow("P", for_s=60, at=FIRST) == ["delivered"]
+
+
+def test_a_scanner_on_the_deck_shows_a_pick_that_the_robot_has_forgotten(monkeypatch):
+    """Bug 664."""
+    site = TrackingSite(monkeypatch, (), load_sensor=True)
+    vehicle = site.vehicles[0]
+
+    def forget(site):
+        label = vehicle.driver._file.deck.label
+        vehicle.pursue = lambda aim, now: replace(type(vehicle).pursue(vehicle, None, now), label=label)
+        site.swap(0, vehicle.memory, 0)
+
+    site.once(HOME, "lifted", forget)
+    site.submit("P")
+    assert site.follow("P", for_s=10) == ["picked_up"]
+
+
 def test_a_belt_that_cannot_tell_after_a_power_cut_in_a_pick_is_not_blind(monkeypatch):
     """Bug 1368."""
     site = TrackingSite(monkeypatch)
@@ -113,6 +136,17 @@ def test_a_belt_shows_no_pick_until_the_robot_that_died_in_one_is_back(monkeypat
     site.start(1)
     site.submit("S")
     assert site.follow("S", for_s=30) == ["delivered"]
+
+
+def test_a_trusted_vehicle_stays_so_at_a_belt_with_no_sensor(monkeypatch):
+    """Bug 1490."""
+    site = TrackingSite(monkeypatch, (), robots=2, late=[1], berths=2)
+    site.once(HOME, "Begun", lambda site: site.kill(0, for_s=inf))
+    site.submit("P")
+    assert site.follow("P", for_s=50) == ["unconfirmed"]
+    site.start(1)
+    site.submit("Q")
+    assert site.follow("Q", for_s=30) == ["delivered"]
 
 
 def test_records_that_an_earlier_release_wrote_count_as_they_did():

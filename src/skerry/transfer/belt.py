@@ -148,7 +148,7 @@ class InterlockedBelt:
                 # Its task may have ended long ago, so it must not read `picked_up`. Under a hold that no
                 # vehicle knows, the loading stays in doubt until the parcel reaches its chute.
                 self._end.forget(task)
-                self._order(label, pickers[0], self._end.nonce(), is_past=True)
+                self._order(label, pickers[0], self._end.nonce(), is_new=False, is_past=True)
 
     def admit(self, label: Label, serial: int = 0) -> None:
         if label.task in self._doubts or not (label.task in self._gone or label.task in self._diverted):
@@ -242,7 +242,7 @@ class InterlockedBelt:
         # A vehicle that has picked this parcel before gives a hold of another name, which starts no lift.
         is_past = hold != self._end.loading_hold(task, robot)
         self._conveyor.open(task, robot, token)
-        if not self._order(label, robot, hold, is_past=is_past):
+        if not self._order(label, robot, hold, is_new=not is_past, is_past=is_past):
             self._conveyor.close(task)
             return False
         self._end.take_berth()
@@ -252,7 +252,7 @@ class InterlockedBelt:
 
     def _follow(self, task: str) -> None:
         entry = self._doubts[task]
-        has_a_rival = bool(self.rivals() - {entry.robot})
+        has_a_rival = self.has_a_sensor() and bool(self.rivals() - {entry.robot})
         self._end.follow(task, entry.robot, entry.hold or b"", entry.label, has_a_rival=has_a_rival)
 
     def _take_up(self, task: str) -> None:
@@ -326,21 +326,23 @@ class InterlockedBelt:
         return (entry.hold if (entry := self._doubts.get(task)) else None) or b""
 
     def resume(self, task: str, robot: NodeId, hold: bytes = b"") -> bool:
-        label, hold = self._waiting.get(task), hold or self._end.loading_hold(task, robot)
-        if ordered := label is not None and self._order(label, robot, hold):
+        if label := self._waiting.get(task):
+            self._order(label, robot, hold or self._end.loading_hold(task, robot), is_new=False)
             self._conveyor.open(task, robot, "")
             self._take_up(task)
-        return ordered
+        return label is not None
 
-    def _order(self, label: Label, robot: NodeId, hold: bytes, *, is_past: bool = False) -> bool:
-        """Writes a loading down as in doubt. False if the disk fails, unless it has already taken place."""
+    def _order(
+        self, label: Label, robot: NodeId, hold: bytes, *, is_new: bool, is_past: bool = False
+    ) -> bool:
+        """Writes a loading down as in doubt. False if it is a new one, and the disk fails."""
         task = label.task
         oldest = next((old for old in self._gone if old not in self._doubts), "")
         forgotten = [oldest] if len(self._gone) >= _REMEMBERED else []
         entry = replace(
             self._on_the_belt(label), handover=self._handovers + 1, robot=robot, hold=hold, is_past=is_past
         )
-        if not self._write({task: msgpack.encode(entry), **dict.fromkeys(forgotten)}) and not is_past:
+        if not self._write({task: msgpack.encode(entry), **dict.fromkeys(forgotten)}) and is_new:
             # A failed commit may have been written.
             self._unwritten[task] = msgpack.encode(self._on_the_belt(label))
             return False

@@ -4,7 +4,8 @@ What it answers to a `Go` follows from the deck's file, and so outlasts a restar
 
     the hold is         the answer is
     not in the file     none, since the file may be old or empty. But if the belt sees the parcel wait, the
-                        hold can't have been used, and counts as lapsed
+                        hold can't have been used, and counts as lapsed. If the deck's scanner reads the
+                        parcel, it counts as used
     unused, in force    the lift is written down and starts, if the vehicle stands in the berth; `Begun`
     unused, lapsed      `Ended`, not moved. With a fresh ticket the hold is renewed, and the vehicle returns,
                         but not for a pick if it is drained, or has to charge first
@@ -286,6 +287,8 @@ class VehicleEnd:
         """What became of a hold. It starts no lift, so it may be asked wherever the vehicle is."""
         deck, pose = self._file.deck, self.pose
         begun = dict(deck.holds).get(go.hold)
+        if begun is None and go.deck and pose and pose.label and pose.label.task == go.task:
+            begun = True  # its scanner shows the pick that its file has lost
         is_unknown = begun is None and not go.is_waiting  # its disk is old or empty
         if pose is None or is_unknown or self._has_lost_touch:
             return None
@@ -328,7 +331,7 @@ class VehicleEnd:
     def _moved(self, go: Go) -> Ended:
         deck = self._file.deck
         is_aboard = deck.carries(go.task) and self.pose is not None and self.pose.loaded
-        was_aboard = deck.was_loaded and deck.used_holds[-1] == go.hold
+        was_aboard = deck.was_loaded and go.hold in deck.used_holds[-1:]
         return Ended(go.nonce, True, evidence=self.evidence(is_aboard or was_aboard))
 
     def _take_up(self, hold: bytes) -> bool:

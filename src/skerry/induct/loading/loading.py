@@ -85,6 +85,7 @@ class Loading:
     is_put_off: bool = False  # its vehicle says that it has yet to come back for it
     was_seen_waiting: bool = False  # by the belt, while its vehicle had not spoken of a lift
     has_waited_anew: bool = False
+    unread_s: float = 0.0  # for the belt's sensor, since its carrier has got to a chute
     # These count only while it is `HELD`:
     call_off_at: float = inf
     committed_at: float = inf  # its carrier

@@ -14,9 +14,9 @@ from skerry.induct.loading.loading import Event, Loading, Stage
 from skerry.induct.loading.parcel import Parcel
 from skerry.induct.service.robot_drains import RobotDrains
 from skerry.ledger.replica import Replica
-from skerry.model.ledger_rows import Row
+from skerry.model.ledger_rows import EPOCH_SHIFT, Row
 from skerry.model.node_names import NOBODY, NodeId
-from skerry.model.ports import Belt, Label, NodeContext, Transfer
+from skerry.model.ports import Belt, Label, NodeContext, Sight, Transfer
 
 _COMMIT_S = 3.0  # for a carrier; it doubles with each call-off, so that a slow ledger still loads
 _DOUBLINGS_MAX = 6
@@ -106,7 +106,7 @@ class Loadings:
         committed = self._ledger.committed.get(row.task)
         is_over = row.picked or (committed is not None and not committed.open)
         was_rejected = row.rejected and not self._belt.is_unseen(row.task)  # or its robot had nothing aboard
-        if is_over or was_rejected:
+        if (is_over or was_rejected) and not self._awaits_a_reading(row):
             loading, evidence = self.in_doubt[row.task], row.evidence | self._belt.evidence(row.task)
             has_left = row.picked or was_rejected
             if (
@@ -120,9 +120,19 @@ class Loadings:
             if has_left and (carried := replace(row, picked=True, evidence=evidence)) != row:
                 self._ledger.write(carried)
 
+    def _awaits_a_reading(self, row: Row) -> bool:
+        """Its carrier has got to a chute before the belt's sensor was read, as after a restart."""
+        is_wanted = row.picked and row.open and row.needs_a_sensor
+        is_in_time = self.in_doubt[row.task].unread_s < _SHOW_S
+        return is_wanted and is_in_time and self._belt.sight(row.task) is Sight.UNREAD
+
     def follow(self, loading: Loading, now: float, *, is_excused: bool) -> None:
         """Takes a loading as far as it can go now. `is_excused`: the vehicle's silence is not its fault."""
         gap_s, loading.asked_at = min(now - loading.asked_at, _LONGEST_POLL_S), now
+        if (row := self._ledger.rows.get(loading.task)) and row.picked and row.needs_a_sensor:
+            loading.unread_s += gap_s
+            self.on_change(row)
+            return
         if loading.stage is Stage.HELD and now >= loading.call_off_at:
             self._call_off(loading, Event.TOO_LATE)
         if loading.waits_for_ledger:
@@ -184,9 +194,15 @@ class Loadings:
         if row and not row.picked and row.carrier == loading.robot:
             self._on(loading, why)
             self._context.recorder.count("loading_called_off")
-            loading.sight = self._belt.sight(loading.task)
+            loading.sight = self._sight_before_any_lift(row)
             self._belt.call_off(loading.task)
             self._free_of_its_carrier(row)
+
+    def _sight_before_any_lift(self, row: Row) -> Sight:
+        """A parcel that is gone can't have passed, if mirrors vouch that no vehicle has been given it."""
+        sight, ledger = self._belt.sight(row.task), self._ledger
+        is_intact = ledger.peers and row.serial >> EPOCH_SHIFT > ledger.header.doubt_epoch and not row.adopted
+        return Sight.ABSENT if sight is Sight.GONE and is_intact and not self._belt.rivals() else sight
 
     def _commit_carrier(self, loading: Loading, now: float) -> None:
         """Has the ledger record the robot of a loading that is held back, and then ends that wait."""

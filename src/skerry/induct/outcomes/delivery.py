@@ -302,7 +302,7 @@ class Delivery:
                 row = None
         if row is None or not self._credible(row, receipt):
             self._recorder.count("receipt_unmatched")
-        elif not _is_borne_out(row, receipt):  # the sequencer ends it `unconfirmed`
+        elif not _is_borne_out(row, receipt):  # the sequencer ends it
             self._ledger.write(replace(row, evidence=row.evidence | Evidence.DROPPED))
             yield from self._until_committed(row, lambda row: Evidence.DROPPED in row.evidence)
         else:

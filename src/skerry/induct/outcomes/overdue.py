@@ -52,7 +52,7 @@ from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
 from skerry.model import ledger_rows
 from skerry.model.evidence import Evidence
-from skerry.model.ledger_rows import CarrierStatus, OutcomeKind, Row
+from skerry.model.ledger_rows import CarrierStatus, OutcomeKind, Row, RowOutcome
 from skerry.model.node_names import NOBODY, NodeId, name_of
 from skerry.model.ports import Label, NodeContext
 from skerry.net.wire.messages import (
@@ -152,7 +152,7 @@ class OverdueTracker:
             self._end_inherited(tick_s, now)
             for row in self.open_rows():
                 if Evidence.DROPPED in row.evidence:
-                    self._end_unseen(row)
+                    self._end_dropped(row)
                 else:
                     self._end_if_stranded(row, is_at_a_chute=False)
             in_vain = self._handover.count_waiting(tick_s, now, halted=halted) if self._handover else {}
@@ -277,6 +277,13 @@ class OverdueTracker:
         if is_renewed and is_on_time and (overdue or (station == row.eject and not at_eject)):
             self._write_status(row, overdue=False, at_eject=at_eject or station == row.eject)
         return is_renewed
+
+    def _end_dropped(self, row: Row) -> None:
+        """A station that was down may have read its belt's sensor only after the receipt had come."""
+        if row.needs_a_sensor or row.holders != {row.eject}:
+            self._end_unseen(row)
+        else:
+            self._ledger.write(row.with_end(RowOutcome(OutcomeKind.DELIVERED)))
 
     def _end_unseen(self, row: Row) -> None:
         remedy = "look for the parcel. If this robot's path has no sensor, fit one, or set its trust_lifts"
