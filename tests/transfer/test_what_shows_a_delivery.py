@@ -71,6 +71,19 @@ def test_a_belt_still_shows_the_pick_if_its_station_returns_after_the_drop(monke
     assert site.follow("P", for_s=60, at=FIRST) == ["delivered"]
 
 
+def test_or_if_its_sensor_is_slower_than_the_trip(monkeypatch):
+    """Bug 1493."""
+    site = TrackingSite(monkeypatch, ("has_passed",), settings={})
+
+    def lag(site):
+        site.has_lost_track = True
+        site.at(site.now + 9, lambda: setattr(site, "has_lost_track", False))
+
+    site.once(HOME, "Begun", lag)
+    site.submit("P")
+    assert site.follow("P", for_s=30) == ["delivered"]
+
+
 def test_a_scanner_on_the_deck_shows_a_pick_that_the_robot_has_forgotten(monkeypatch):
     """Bug 664."""
     site = TrackingSite(monkeypatch, (), load_sensor=True)

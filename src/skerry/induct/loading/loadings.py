@@ -22,6 +22,8 @@ _COMMIT_S = 3.0  # for a carrier; it doubles with each call-off, so that a slow 
 _DOUBLINGS_MAX = 6
 _SHOW_S = 4.0  # for the belt, once the carrier is committed
 _CONFIRM_S = 1.0  # for the vehicle, after that; twice that after a call-off
+_SENSOR_LAG_S = 10.0
+_MAY_YET_PASS = (Sight.UNREAD, Sight.WAITING, Sight.UNPASSED)
 _NEWS_S = 5.0  # after a cut, for the drains that the station has missed to reach it
 _LONGEST_POLL_S = 1.0  # a longer gap was a pause, in which the vehicle was not asked
 
@@ -121,10 +123,10 @@ class Loadings:
                 self._ledger.write(carried)
 
     def _awaits_a_reading(self, row: Row) -> bool:
-        """Its carrier has got to a chute before the belt's sensor was read, as after a restart."""
+        """Its carrier has got to a chute before the belt's sensor has had time to show the pick."""
         is_wanted = row.picked and row.open and row.needs_a_sensor
-        is_in_time = self.in_doubt[row.task].unread_s < _SHOW_S
-        return is_wanted and is_in_time and self._belt.sight(row.task) is Sight.UNREAD
+        is_in_time = self.in_doubt[row.task].unread_s < _SENSOR_LAG_S
+        return is_wanted and is_in_time and self._belt.sight(row.task) in _MAY_YET_PASS
 
     def follow(self, loading: Loading, now: float, *, is_excused: bool) -> None:
         """Takes a loading as far as it can go now. `is_excused`: the vehicle's silence is not its fault."""
