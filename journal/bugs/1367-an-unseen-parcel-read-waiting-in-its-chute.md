@@ -7,7 +7,7 @@ The tester of the last fixes restarted a belt's controller in a pick. It had the
 A task should end once no more evidence can come. The chute judged the drop itself, and kept it in doubt with no word to the ledger, which waited for the carrier's lease to end.
 
 ## Fix
-The chute sends a receipt that says what was seen. If that is not enough, the replica notes the drop in the row, and the sequencer ends the task `unconfirmed` within a second.
+The chute sends a receipt that says what was seen. If that is not enough, the replica notes the drop in the row, and the sequencer ends the task `unconfirmed` once its belt has had 10 s to show the pick.
 It can't be `delivered`, since a controller that restarts may also have taken the parcel back.
 
 ## Test
