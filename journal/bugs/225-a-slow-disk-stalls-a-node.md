@@ -1,6 +1,6 @@
 # 225. A slow disk stalls the whole node
 
-This bug is narrower than it was, and still [open](../../README.md#known-issues).
+It was fixed in steps. The last section has the last, for robots.
 
 ## How it showed
 In the audit's story `slow-disks`, with 0.4 s a sync, a station answered none of 15 requests within 4.5 s, and views differed for up to 6 s. No answer was wrong.
@@ -73,10 +73,19 @@ A shorter switch interval for Python's threads gained nothing there, and was und
 
 A tester then found five bugs that the thread had caused. All were fixed: [512](512-a-stream-falls-behind.md), [513](513-strangers-lock-clients-out.md), [514](514-a-flood-ends-a-station-at-its-restart.md), [515](515-ended-connections-wait-for-the-collector.md) and [516](516-a-token-counts-late.md).
 
-## What is still open
+## What was still open then
 The views lag as before: that run broke B5 and B6. A robot or a station would have to hear the radio and change its table during a sync, so either its logic would have two threads, or every commit would become asynchronous. Neither was tried.
 
 A stalled station can't check a token or a body, so a request that it would refuse gets the 503 too. The audit did not judge such a probe while it got no answer.
 It now reports 22 of them in that run, under C19, C22, S2 and R1. Its checks were left as they are.
 
 The test bed's stations still serve HTTP in the thread of their logic, since the new one has not been measured with 600 robots. Only sites, the audit and `tests/runtime` use the new thread.
+
+## A robot's bidder goes on
+Induct stations have since come to write behind. A robot could not simply do the same: its vehicle's holds and lifts go by whether a commit has succeeded, and by how long it took.
+Nothing rests on a claim, though. So a robot's commits now run in another thread, and the logic's own thread steps the bidder every 50 ms until the commit returns (`runtime/slow_syncs.py`). The vehicle and the dock link wait exactly as before.
+
+A robot whose sync never returns must not keep a parcel from the others. So its bidder counts it as busy for as long again as the sync has taken, and another robot outbids it.
+
+`test_a_robot_renews_its_claim_while_its_sync_does_not_return` was an expected failure. `tests/runtime/test_slow_syncs.py` holds the rest on explicit time.
+It costs a thread in each robot, two switches of thread for each commit, and one more call for each call of the bidder. The test bed's robots are built without it, so no simulated history changes.
