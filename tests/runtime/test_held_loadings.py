@@ -19,6 +19,7 @@ from skerry.transfer.interlock import HOLD_S, Ask, Go
 from tests.induct.fake_site import EJECT, FIRST
 from tests.induct.fakes import HOME, FakeAuctioneer
 from tests.known_issues import expect, known_issue
+from tests.ledger.no_keepers import keep_no_checkpoints
 from tests.ledger.test_saved_retirements import losing_service_states
 from tests.runtime import transfer_site
 from tests.runtime.test_vehicle_on_chassis import INDUCT, LABEL, LOAD, ROBOT, Rig
@@ -452,6 +453,7 @@ def test_nor_does_one_that_restarts_during_a_longer_hold(monkeypatch):
 
 def test_a_vehicle_that_has_picked_the_parcel_before_has_no_loading_called_off(monkeypatch):
     """Bug 382. Its station has forgotten that pick, and would give the parcel to another robot."""
+    keep_no_checkpoints(monkeypatch)
     site = Site(monkeypatch, inducts=1, late=[0, 1])
     site.submit("P")
     site.back_up(HOME)
@@ -710,6 +712,7 @@ def test_no_other_robot_fetches_a_parcel_whose_robot_is_kept_at_a_chute_with_ano
 )
 def test_a_pickup_that_only_a_vehicles_held_has_shown_is_not_forgotten_again(monkeypatch, then):
     """Bug 560. The carrier was off when the restored station called the roll."""
+    keep_no_checkpoints(monkeypatch)
     site = Site(monkeypatch, inducts=1, late=[0, 1])
     site.submit("P")
     site.back_up(HOME)

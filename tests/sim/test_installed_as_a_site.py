@@ -54,7 +54,7 @@ def test_the_nodes_of_one_process_share_what_they_derive_from_the_plan():
 
 
 def test_a_station_that_restarts_lets_no_client_in_until_it_has_heard_its_witnesses():
-    """Its ledger is whole, but of twelve stations it takes nine witnesses, and eight are there."""
+    """Its ledger is whole, but it takes six of the eleven other stations, and five are there."""
     toml = "fleet.robots = 3\nduration_s = 70\nburst = [{at_s = 20, tasks = 60}]"
     simulation = Simulation(fleet_setup_of(["E" * 12 + "..S"], toml), STRATEGY, MemoryWriter)
     others = [
@@ -63,7 +63,7 @@ def test_a_station_that_restarts_lets_no_client_in_until_it_has_heard_its_witnes
 
     def faults(second):
         if second == 10:
-            simulation.inject(FaultSpec(kind="crash", for_s=50), others[:4])
+            simulation.inject(FaultSpec(kind="crash", for_s=50), others[:6])
             simulation.inject(FaultSpec(kind="crash", for_s=1), [HOME])
         if second == 40:
             host = simulation.hosts[HOME]
