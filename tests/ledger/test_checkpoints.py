@@ -5,6 +5,7 @@ import pytest
 from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite
 from tests.known_issues import expect, known_issue
+from tests.ledger.test_changed_sites import retire
 from tests.ledger.write_offs import read
 
 
@@ -147,6 +148,93 @@ def test_nor_is_its_task_changed_or_shown_to_a_repeat():
     assert set(codes) == {StatusCode.UNAVAILABLE}
     assert site.ask(HOME, "accept_loss").code is StatusCode.OK
     assert site.outcome("p") == "waiting"
+
+
+def test_a_ledger_that_has_lost_its_write_off_gives_its_keepers_checkpoints_again():
+    """Bug 1571."""
+    pair = FakeSite(2, robots=0)
+    pair.run(5)
+    pair.crash(FIRST)
+    assert retire(pair, FIRST, HOME, accept_loss=True).code is StatusCode.OK
+    saved_since_the_backup(pair)
+    site = FakeSite(1, robots=0, late=[HOME, EJECT, OTHER_EJECT])
+    for eject in (EJECT, OTHER_EJECT):
+        site.hardware[eject].table = pair.hardware[eject].table
+        site.start(eject)
+    restore(site, "empty")
+    assert phase(site) == "lost"
+    assert site.ask(HOME, "accept_loss").code is StatusCode.OK
+    restore(saved_since_the_backup(site, "q"))
+    assert phase(site) == "lost"
+
+
+@pytest.mark.parametrize("stations", [1, 6])
+def test_a_restart_does_not_replace_the_checkpoint_with_an_older_row(stations):
+    """Bug 1572."""
+    site = FakeSite(stations, robots=0)
+    site.run(5)
+    assert site.submit("a") is site.submit("b") is StatusCode.SAVED
+    site.run(2)
+    site.back_up()
+    assert site.ask(HOME, "redirect", "a", OTHER_EJECT).code is StatusCode.OK
+    site.run(2)
+    restore(site, "kept")
+    restore(site)
+    assert phase(site) == "lost"
+
+
+@pytest.mark.parametrize("outcome", ["cancelled", "delivered"])
+def test_what_mirrors_commit_without_the_owner_has_a_checkpoint(outcome):
+    """Bug 1573."""
+    site = FakeSite(6, robots=int(outcome == "delivered"), trip_m=60)
+    assert site.submit("p") is StatusCode.SAVED
+    site.run(10)
+    site.crash(HOME)
+    site.back_up()
+    if outcome == "cancelled":
+        site.send(FIRST, "evacuate", HOME)
+    site.run(60)
+    assert site.outcome("p", FIRST) == outcome
+    restore(site)
+    assert phase(site) == "lost"
+
+
+def test_a_ledger_that_is_marked_for_its_lost_disks_still_heeds_its_keepers():
+    """Bug 1574."""
+    site = FakeSite(4, robots=0)
+    assert site.submit("p") is StatusCode.SAVED
+    site.run(5)
+    site.back_up()
+    assert site.ask(HOME, "redirect", "p", OTHER_EJECT).code is StatusCode.OK
+    site.run(2)
+    for station in site.inducts:
+        site.crash(station, "old" if station == FIRST else "empty", for_s=1)
+    site.run(10)
+    assert (phase(site), read(site, HOME, "p")) == ("lost", "UNAVAILABLE")
+
+
+@pytest.mark.parametrize(("disk", "then"), [("kept", "serving"), ("old", "lost")])
+def test_a_stations_drain_has_a_checkpoint(disk, then):
+    """Bug 1575."""
+    site = FakeSite(1, robots=0)
+    site.run(5)
+    site.back_up()
+    assert site.ask(HOME, "drain", True).code is StatusCode.OK
+    restore(site, disk)
+    assert (phase(site), site.submit("p")) == (then, StatusCode.UNAVAILABLE)
+
+
+def test_no_backlog_of_syncs_builds_up_at_a_slow_keeper():
+    site, syncs = FakeSite(1, robots=0), []
+    site.run(5)
+    site.pause(EJECT)
+    for barcode in "abcdefgh":
+        assert site.submit(barcode) is StatusCode.SAVED
+        site.run(0.1)
+    site.hardware[EJECT].commit = syncs.append
+    site.resume(EJECT)
+    site.run(5)
+    assert len(syncs) == 2
 
 
 @known_issue(1127, "a site that goes back on every disk looks as after a power cut")

@@ -1,6 +1,6 @@
 """How a ledger finds out that it has gone back in time, when no replica is left that could tell.
 
-A *checkpoint* is the row that a ledger committed last. The sequencer has it kept by some eject stations, the
+A *checkpoint* is the row that a ledger committed last. Its writer has it kept by some eject stations, the
 ledger's *keepers*. Each replica asks them for it when it starts. Every generation's initial state has all
 that was committed before, so a state that lacks a checkpoint has lost something, and its proposer marks it.
 A replica that hears of such a checkpoint later proposes a generation for that purpose. One that others
@@ -21,8 +21,10 @@ from math import inf
 
 from msgspec.structs import replace
 
+from skerry.ledger.commits import Commits
 from skerry.ledger.environment import ReplicaEnvironment
 from skerry.ledger.quorum import LOST_DISKS_BORNE
+from skerry.ledger.state_transfer import Snapshot
 from skerry.ledger.storage import LedgerStorage
 from skerry.model.ledger_rows import EPOCH_SHIFT, LedgerHeader, Row
 from skerry.model.node_names import NodeId, number_of
@@ -52,17 +54,19 @@ def missing_from(
     It lacks any of a later volume: its replicas have been written off, or have forgotten a write-off.
     """
 
-    def is_missing(row: Row) -> bool:
+    def is_missing(row: Row | None) -> bool:
+        if row is None:
+            return False
         found = rows.get(row.task)
         return found.join(row) != found if found else row.position >= header.horizon
 
-    admitted = min(header.gap_epoch, header.doubt_epoch)
+    admitted = max(header.undone_epoch, min(header.accepted_epoch, header.doubt_epoch))
     return [
         one
         for one in checkpoints
         if admitted < one.epoch
         and header.sealed <= one.ballot.volume
-        and (one.ballot.volume > volume or is_missing(one.row))
+        and (one.ballot.volume > volume or one.drain_version > header.drain_version or is_missing(one.row))
     ]
 
 
@@ -76,7 +80,7 @@ class Checkpoints:
         self._keepers: dict[NodeId, _Keeper] = {}
         self._unjudged: list[Checkpoint] = []
         self._latest: Checkpoint | None = None
-        self._count = 0
+        self._count = self._turn = 0
         self.choose_keepers()
 
     def choose_keepers(self) -> None:
@@ -117,17 +121,19 @@ class Checkpoints:
         self._unjudged = missing_from(others, storage.header, storage.rows, installed.volume)
         return len(self._unjudged) >= self.evidence().needed
 
-    # At the sequencer.
+    # At a commit.
 
-    def begin(self, committed: Iterable[Row]) -> None:
+    def begin(self, initial: Snapshot) -> None:
         """A generation is established. The last commit before it may have reached no keeper."""
-        if row := max(committed, key=_number, default=None):
-            self._offer(row, _number(row) >> EPOCH_SHIFT, _number(row), 0)
+        if row := max(initial.rows.values(), key=_number, default=None):
+            self._offer(row, _number(row) >> EPOCH_SHIFT, _number(row), 0, initial.header.drain_version)
 
-    def add(self, row: Row, epoch: int, highest_number: int) -> Checkpoint:
-        """A quorum holds this row."""
-        self._count += 1
-        return self._offer(row, epoch, max(highest_number, _number(row)), self._count)
+    def add(self, row: Row | None, commits: Commits) -> Checkpoint:
+        """A quorum holds this row, or else the header. Only their clocks order two replicas' commits."""
+        self._count = max(self._count + 1, int(self._env.context.wall() * 1000))
+        header = commits.header if row else self._storage.header
+        highest_number = max(commits.highest_number, _number(row) if row else 0)
+        return self._offer(row, self._storage.header.epoch, highest_number, self._count, header.drain_version)
 
     def holds_back(self, checkpoint: Checkpoint) -> bool:
         """Whether its row must not count as committed yet."""
@@ -136,12 +142,21 @@ class Checkpoints:
         behind = [keeper for keeper in self._keepers.values() if checkpoint.follows(keeper.kept)]
         return 2 * len(behind) > len(self._keepers) and not all(map(self._is_silent, behind))
 
-    def _offer(self, row: Row, epoch: int, highest_number: int, count: int) -> Checkpoint:
-        ballot = self._storage.metadata.installed
-        checkpoint = Checkpoint(epoch, highest_number, ballot, count, replace(row, salt=b""))
+    def _offer(self, row: Row | None, epoch: int, number: int, count: int, drain_version: int) -> Checkpoint:
+        ballot, unsalted = self._storage.metadata.installed, row and replace(row, salt=b"")
+        checkpoint = Checkpoint(epoch, number, ballot, count, unsalted, drain_version, self._next_turn())
         if checkpoint.follows(self._latest):
             self._latest = checkpoint
         return checkpoint
+
+    def _next_turn(self) -> int:
+        """High enough to replace every kept checkpoint that has nothing more to tell."""
+        storage, volume = self._storage, self._storage.metadata.installed.volume
+        for kept in filter(None, (keeper.kept for keeper in self._keepers.values())):
+            turn = kept.turn + (kept.ballot.volume > volume and not storage.header.is_undone)
+            if turn > self._turn and not missing_from([kept], storage.header, storage.rows, volume):
+                self._turn = turn
+        return self._turn
 
     # On the wire.
 
@@ -155,7 +170,7 @@ class Checkpoints:
     def on_kept(self, eject: NodeId, incarnation: int, answer: KeptCheckpoint) -> None:
         if (keeper := self._keepers.get(eject)) is None or answer.asker != self._env.wire.incarnation:
             return
-        if (kept := answer.checkpoint) and kept.epoch <= _EPOCH_MAX:
+        if (kept := answer.checkpoint) and max(kept.epoch, kept.turn) <= _EPOCH_MAX:
             if not keeper.has_answered:
                 self._unjudged.append(kept)
             if kept.follows(keeper.kept):
@@ -168,7 +183,8 @@ class Checkpoints:
         wake = inf
         for eject, keeper in self._keepers.items():
             if now >= self._due(keeper):
-                keeper.sent = self._latest if keeper.has_answered else None
+                if keeper.has_answered and keeper.owes_since == inf:  # a repeat must cost it no further sync
+                    keeper.sent = self._latest
                 keeper.sent_at, keeper.owes_since = now, min(keeper.owes_since, now)
                 self._env.wire.send(eject, KeepCheckpoint(self._owner, keeper.sent))
             wake = min(wake, self._due(keeper))
@@ -183,7 +199,7 @@ class Checkpoints:
             return -inf
         if not (self._latest and self._latest.follows(keeper.kept)):
             return inf
-        return -inf if self._is_small else keeper.sent_at + _TELL_EVERY_S
+        return -inf if self.holds_back(self._latest) else keeper.sent_at + _TELL_EVERY_S
 
     def _is_silent(self, keeper: _Keeper) -> bool:
         return self._env.wire.now >= keeper.owes_since + self._env.detector.silent_s

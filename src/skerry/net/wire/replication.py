@@ -75,14 +75,17 @@ class Checkpoint(Struct, frozen=True, array_like=True):
     epoch: int
     highest_number: int  # of the serials and cursors that were committed by then
     ballot: Ballot  # of its generation
-    count: int  # rises within a generation
-    row: Row
+    count: int  # rises within a generation; 0 if the row is only the highest of its initial state
+    row: Row | None  # None if the commit was the header's
+    drain_version: int
+    turn: int  # rises when the loss of a later volume is accepted, whose checkpoints would else stay for ever
 
     def follows(self, other: "Checkpoint | None") -> bool:
         return other is None or self._place() > other._place()
 
-    def _place(self) -> tuple[int, int, int, Ballot, int]:
-        return self.ballot.volume, self.epoch, self.highest_number, self.ballot, self.count
+    def _place(self) -> tuple[int, ...]:
+        numbers = self.turn, self.ballot.volume, self.epoch, self.highest_number
+        return *numbers, self.count > 0, *self.ballot, self.count
 
 
 Position = tuple[int, int]
