@@ -3,7 +3,7 @@ BIN := .venv/bin
 READY := .venv/.ready
 # Unlike pytest's `-n auto`, nproc counts only the cores that this process may use.
 WORKERS ?= $(shell OMP_THREAD_LIMIT=12 nproc)
-PYTEST := $(BIN)/pytest -q --dist worksteal --durations=15
+PYTEST := $(BIN)/pytest -q --dist worksteal --durations=15 --hypothesis-profile=repeatable
 
 .PHONY: compile demo test test-full test-virtual-time test-real-time bench lint requirements
 

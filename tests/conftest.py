@@ -1,4 +1,7 @@
-"""No test may depend on speed or chance, so Hypothesis has no deadline, and draws fixed examples."""
+"""No test may depend on speed, so Hypothesis has no deadline.
+
+Nor may a run of `make` depend on chance, so its profile draws fixed examples. Plain pytest draws new ones.
+"""
 
 import os
 
@@ -9,10 +12,9 @@ import skerry
 import skerry_testbed
 from skerry.compiled import COMPILED, SWITCH
 
-settings.register_profile(
-    "repeatable", deadline=None, derandomize=True, suppress_health_check=[HealthCheck.too_slow]
-)
-settings.load_profile("repeatable")
+settings.register_profile("fresh", deadline=None, suppress_health_check=[HealthCheck.too_slow])
+settings.register_profile("repeatable", settings.get_profile("fresh"), derandomize=True)
+settings.load_profile("fresh")
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:

@@ -21,6 +21,7 @@ from skerry_testbed.history.events import (
     Note,
     OutcomeRead,
     Positions,
+    Prioritise,
     Redirect,
     Redirected,
     Refuse,
@@ -186,6 +187,17 @@ def test_nor_do_later_parcels_keep_going_first(ejects, clauses):
     for t in (50, 60, 70):
         story.on_belt(f"at {t}", t, (C,)).loaded(f"at {t}", t + 1)
     assert story.clauses() == clauses
+
+
+@pytest.mark.parametrize(
+    ("task", "priority", "t", "is_excused"),
+    [("at 60", 1, 60.5, True), ("at 60", 0, 60.5, False), ("at 60", 1, 62, False), ("a", 1, 2, False)],
+)
+def test_unless_they_had_been_given_a_priority(task, priority, t, is_excused):
+    story = Sorting(*full(A, 0), Prioritise(task, priority, t=t)).on_belt(ejects=(A, B))
+    for at in (50, 60, 70):
+        story.on_belt(f"at {at}", at, (C,)).loaded(f"at {at}", at + 1)
+    assert story.clauses() == (set() if is_excused else {"passed over"})
 
 
 @pytest.mark.parametrize(

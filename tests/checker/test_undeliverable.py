@@ -629,6 +629,12 @@ def test_nor_is_an_emergency_stop_up_to_its_own_limit(stop_s: int, due_s: int) -
     assert not unfetched(due_s + 20, *stop)
 
 
+def test_a_stop_that_no_robot_outlasts_takes_no_time_from_a_parcel() -> None:
+    stop = Freeze(True, t=10), Freeze(False, t=1010), *fleet_down(900)
+    assert not unfetched(3620, *stop)
+    assert unfetched(3500, *stop) == unfetched(3620, *stop, Up(0, t=3615)) == FETCHABLE
+
+
 def test_no_robot_is_untrue_while_a_sound_robot_is_idle() -> None:
     assert unfetched(3700, *fleet_down(0.5)[1:]) == FETCHABLE
     assert not unfetched(3700, *fleet_down(0.5))

@@ -16,6 +16,7 @@ from skerry.model.task_id import NEWEST
 from skerry.model.tasks import BARE, Redirect, StatusCode, TaskResponse
 from skerry_testbed.fuzz.barcode_reuse import BarcodeReuse
 from skerry_testbed.fuzz.task_operator import TaskOperator
+from skerry_testbed.history import events
 from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.http import deliver
 from skerry_testbed.sim.node_process import Call
@@ -110,6 +111,7 @@ class LateCopies:
                 self.undone.append(arrival.task)
 
         if self._simulation.physics.active_faults.wired(arrival.induct):
+            self._simulation.writer.write(events.Prioritise(arrival.task, 2))
             self._simulation.hosts[arrival.induct].call(ask)
 
     def _hold(self, induct: NodeId, call: Call) -> None:

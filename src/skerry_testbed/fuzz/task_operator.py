@@ -49,6 +49,7 @@ class TaskOperator:
         priority = self._rng.randint(0, 9)
         self.hurried.add(arrival.task)
         if self._reachable(arrival.induct):
+            self._simulation.writer.write(events.Prioritise(arrival.task, priority))
             barcode, attempt = arrival.barcode, arrival.attempt
             call = self._simulation.hosts[arrival.induct].call
             call(lambda station, now: station.requests.prioritise(barcode, priority, now, _ignore, attempt))

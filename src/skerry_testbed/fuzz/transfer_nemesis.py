@@ -75,12 +75,6 @@ class TransferNemesis(Nemesis):
             kind, port = rng.choice(_STEPS)
             at_ms = rng.randrange(ms_of(fleet_setup.scenario.duration_s))
             simulation.timeline.after(at_ms, partial(self.set_trap, fleet_setup.of_kind[kind], port))
-        for induct in fleet_setup.of_kind[Kind.INDUCT]:
-            sensors = simulation.fleet.hardware.world.sensors[induct]
-            if sensors.tracks and fleet_setup.equipment.berths == 1:
-                simulation.writer.write(events.Note(induct, "withdrawing_belt", {}))
-            elif not sensors.see_a_parcel_wait:
-                simulation.writer.write(events.Note(induct, "blind_belt", {}))
 
     def touch(self, node: NodeId, port: Port) -> None:
         """A deck's file is also written as the vehicle drives, which is no step of a transfer."""

@@ -1,4 +1,4 @@
-"""One seed, run and judged. It fails if a promise is broken, a node raises, or the run never drains."""
+"""One seed, run and judged. It fails if a promise is broken, a node raises, or the site never recovers."""
 
 import time
 import traceback
@@ -29,6 +29,7 @@ from skerry_testbed.fuzz.nemesis import Nemesis, plan_wire_split
 from skerry_testbed.fuzz.plan_command_operator import CommandOperator, uses_commands
 from skerry_testbed.fuzz.plan_confirmer import PlanConfirmer
 from skerry_testbed.fuzz.random_scenario import Case
+from skerry_testbed.fuzz.recovery import Recovery
 from skerry_testbed.fuzz.rerouter import Rerouter
 from skerry_testbed.fuzz.site_operator import SiteOperator, changes_the_site
 from skerry_testbed.fuzz.stream_witness import StreamWitness
@@ -191,9 +192,14 @@ def run_trial(
             for finding in judgement.findings
             for what, count in finding.judged.items()
         }
-    cpu_s = time.process_time() - started_s
     virtual_s, settled = simulation.timeline.now, simulation.client.settled
     overran = open_at_s >= usual_end_s
+    if settled and not failures:
+        try:
+            failures = [Failure(*found) for found in Recovery(simulation, history, watch).complaints()]
+        except NodeFailed as error:
+            failures = [_exception(error, out)]
+    cpu_s = time.process_time() - started_s
     measured = seed, failures, dict(reached), judged, virtual_s, cpu_s, settled
     return Trial(*measured, overran=overran, ran_on=run_on, combined=combined)
 

@@ -200,6 +200,13 @@ class Cancel(Event):
     task: str
 
 
+class Prioritise(Event):
+    """Recorded before the request is sent."""
+
+    task: str
+    priority: int
+
+
 class Redirect(Event):
     """Recorded before the request is sent."""
 

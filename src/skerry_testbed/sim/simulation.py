@@ -7,6 +7,8 @@ tick, the client, then radio frames and timers. Nodes take no time to think and 
 from collections.abc import Callable
 from functools import partial
 
+from msgspec.structs import replace
+
 from skerry.model.floor import Floor
 from skerry.model.node_names import NodeId
 from skerry.model.strategy import Strategy
@@ -97,6 +99,7 @@ class Simulation:
 
     def start(self) -> None:
         self._world_recorder.start(self._strategy.name, "sim", self.fleet.site.induct_config)
+        self._record_belts()
         self.fleet.deployment.start()
         self._world_recorder.batteries(self.physics, 0.0)
         self._tick()
@@ -126,6 +129,10 @@ class Simulation:
     def inject(self, fault: FaultSpec, nodes: list[NodeId]) -> None:
         """A fault that is not in the scenario, now, on nodes that are running."""
         self._apply_fault(self._faults.inject(fault, nodes, self.timeline.now))
+
+    def end(self, fault: FaultChange) -> None:
+        """Ends a fault that has no end of its own."""
+        self._apply_fault(replace(fault, t=self.timeline.now, on=False))
 
     def split_wire(self, side: list[NodeId], for_s: float) -> None:
         """Parts these stations from the others. Clients and docks are not affected. One split at a time."""
@@ -166,6 +173,15 @@ class Simulation:
         mesh = self._links.at(self.timeline.now)
         self._network.air.tune(mesh)
         self._world_recorder.groups(mesh)
+
+    def _record_belts(self) -> None:
+        """Those that differ from a scenario's, which see their parcels and can't withdraw them."""
+        for induct in self.fleet_setup.inducts:
+            sensors = self.fleet.hardware.world.sensors[induct]
+            if sensors.tracks and self.fleet_setup.equipment.berths == 1:
+                self.writer.write(events.Note(induct, "withdrawing_belt", {}))
+            elif not sensors.see_a_parcel_wait:
+                self.writer.write(events.Note(induct, "blind_belt", {}))
 
     def _record_amounts(self) -> None:
         self._world_recorder.driven(self.physics, self.timeline.now)

@@ -193,6 +193,15 @@ class LoadClient:
     def saved(self, arrival: Arrival) -> bool:
         return arrival.task in self._tasks and self._tasks[arrival.task].saved
 
+    def outcome(self, arrival: Arrival) -> tuple[str, str | None]:
+        """The state and the reason that it last read of a saved task. The state is empty while it is open."""
+        task = self._tasks[arrival.task]
+        return task.told[:2] if task.finished_s < math.inf else ("", None)
+
+    def resume(self) -> None:
+        """After the last reading, it takes tasks again, and polls for their outcomes."""
+        self._last_readings, self._config = None, replace(self._config, polls=True)
+
     def read_all(self, now: float) -> None:
         """Drops whatever else it meant to do, and starts the last reading."""
         self._agenda.clear()

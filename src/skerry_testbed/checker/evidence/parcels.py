@@ -28,6 +28,7 @@ class Parcel:
     admit: events.Admit | None = None
     divert: events.Divert | None = None
     label: NodeId | None = None  # the eject station on the parcel's last label
+    hurried_at: float = math.inf  # when a client first asked for a priority above the usual
     redirects: list[events.Redirect | events.Redirected] = field(default_factory=list)
     agreed: list[events.Agreed] = field(default_factory=list)
     settled: events.Settled | None = None  # the last
@@ -141,6 +142,8 @@ class Parcel:
                 self.refuse = self.refuse or event
             case events.Cancel():
                 self.cancel = self.cancel or event
+            case events.Prioritise() if event.priority:
+                self.hurried_at = min(self.hurried_at, event.t)
             case events.Divert():
                 self.divert = self.divert or event
             case events.Agreed():

@@ -142,12 +142,12 @@ class ChuteDelays:
                 yield agreed.t, settled.t if settled and settled.t >= agreed.t else math.inf
 
     def _overtakers(self, parcel: Parcel, submit: Submit, start: float, end: float) -> list[str]:
-        """Those that no cutoff put first."""
+        """Those that no cutoff or priority put first."""
         return [
             other.task
             for other in self._evidence.belt_order.belts[submit.induct]
             if (later := other.submit) and (handover := other.handover) and not later.outside
-            if start + NOTICE_S < handover.began < end
+            if start + NOTICE_S < handover.began < min(end, other.hurried_at)
             if later.t >= submit.t + _MUCH_LATER_S and _cutoff(later) >= _cutoff(submit)
             if parcel.is_met_by(self._evidence.start.capabilities.get(handover.robot, ()))
             if set(later.requires) <= set(submit.requires)  # scarce robots may go to those that need them

@@ -156,9 +156,10 @@ class UndeliverableCauses:
         stops = [outage.span for outage in self._outages.of(self._submit.induct) if outage.kind in STOPS]
         splits = [(start + NOTICE_S, end) for start, end in self._quorums.split_spans()]
         working = gaps([*stops, *splits])
-        # A stop holds up only a robot that can drive.
-        gone = common(*(self._gone(robot) for robot in self._robots))
-        freezes = [(start + NOTICE_S, end) for start, end in common(self._evidence.freezes, gaps(gone))]
+        # A stop holds up only a robot that can drive, and costs nothing if none is left to drive after it.
+        able = gaps(common(*(self._gone(robot) for robot in self._robots)))
+        costly = (stop for stop in self._evidence.freezes if able and min(stop[1], by) < able[-1][1])
+        freezes = [(start + NOTICE_S, end) for start, end in common(costly, able)]
         stopped_s = covered_s(common(working, freezes), since, by)
         return covered_s(working, since, by) - min(stopped_s, self._evidence.start.standstill_max_s)
 
