@@ -110,10 +110,10 @@ def test_a_site_on_slow_disks_gets_over_a_restart_and_repeats_few_rows(
         sent.clear()
         formed = site.counts["generation_formed"]
         site.crash(HOME + 2, for_s=1)
-        site.load(round(3 + 8 * 4 * commit_s))  # eight round trips, with up to two commits at each end
+        site.load(round(3 + 15 * commit_s))
         assert all(codes.keys() == {StatusCode.SAVED} for codes in site.load(5).values())
         assert site.counts["generation_formed"] - formed == 6
-        seconds = round(8 + 8 * 4 * commit_s)
+        seconds = round(8 + 15 * commit_s)
         return sum(sent) // seconds, len(sent) // seconds
 
     for slow, quick in zip(messages_through_a_restart(commit_s), messages_through_a_restart(0), strict=True):

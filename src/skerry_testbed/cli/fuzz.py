@@ -13,11 +13,13 @@ from skerry_testbed.fuzz import CampaignTotals, campaign, run_trial
 from skerry_testbed.fuzz.belt_cases import with_belt_cases
 from skerry_testbed.fuzz.campaign import followed_up
 from skerry_testbed.fuzz.chute_cases import with_chutes
+from skerry_testbed.fuzz.distant_cases import with_distant_cases
 from skerry_testbed.fuzz.evacuation_operator import with_evacuations
 from skerry_testbed.fuzz.harsh_cases import with_harsh_cases
 from skerry_testbed.fuzz.one_way_floors import on_one_way_floors
 from skerry_testbed.fuzz.solid_cases import with_solid_cases
 from skerry_testbed.fuzz.transfer_nemesis import with_slow_transfers
+from skerry_testbed.fuzz.upkeep_cases import with_upkeep_cases
 from skerry_testbed.fuzz.write_off_operator import with_write_offs
 from skerry_testbed.fuzz.zone_cases import with_zones
 from skerry_testbed.history.integrity import seal
@@ -71,6 +73,8 @@ def fuzz(
     Those from 500,000,000 on sort to chutes that fill, and change routes. One is run for every two.
     Those from 600,000,000 on have mirrors and zones, and one is run for every four.
     Those from 700,000,000 on evacuate silent stations, and one is run for every eight.
+    Those from 800,000,000 on have controllers, orderly restarts and cut links. One is run for every four.
+    Those from 900,000,000 on have slow robots and distant chutes, and one is run for every eight.
     """
     chosen, tally = any_strategy(strategy), CampaignTotals()
     flag = " --fixed-site" * fixed_site + " --no-late-copies" * no_late_copies
@@ -85,6 +89,8 @@ def fuzz(
         chosen_seeds = with_zones(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_evacuations(chosen_seeds, range(first, first + seeds))
         chosen_seeds = with_belt_cases(chosen_seeds, range(first, first + seeds))
+        chosen_seeds = with_upkeep_cases(chosen_seeds, range(first, first + seeds))
+        chosen_seeds = with_distant_cases(chosen_seeds, range(first, first + seeds))
         for trial in campaign(chosen_seeds, strategy, jobs, not fixed_site, not no_late_copies):
             tally.add(trial)
             if failures := trial.later_failures or trial.failures:

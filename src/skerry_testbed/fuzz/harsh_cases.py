@@ -16,6 +16,8 @@ from 350,000,000   as those, and the operator's plans also change the radio's ke
 from 500,000,000   parcels are sorted (see `chute_cases`), with any of the above up to 300,000,000
 from 600,000,000   sites have mirrors and zones (see `zone_cases`), and some are cross-examined
 from 700,000,000   stations are evacuated (see `evacuation_operator`), and every answer is cross-examined
+from 800,000,000   controllers, orderly restarts and single cut links (see `upkeep_cases`)
+from 900,000,000   slow robots and distant chutes (see `distant_cases`)
 """
 
 import dataclasses
@@ -26,12 +28,14 @@ from msgspec.structs import replace
 
 from skerry_testbed.fuzz.belt_cases import BELT_SEEDS, for_the_belts
 from skerry_testbed.fuzz.chute_cases import CHUTE_SEEDS, draw_chute_case
+from skerry_testbed.fuzz.distant_cases import DISTANT_SEEDS, draw_distant_case
 from skerry_testbed.fuzz.evacuation_operator import EVACUATION_SEEDS, draw_evacuation_case
 from skerry_testbed.fuzz.lif_cases import LIF_SEEDS, on_a_lif_layout
 from skerry_testbed.fuzz.one_way_floors import FIRST_ONE_WAY_SEED
 from skerry_testbed.fuzz.random_scenario import SHORT_RETENTION_S, Case, draw_case, draw_floor
 from skerry_testbed.fuzz.solid_cases import SOLID_SEEDS, with_solid_robots
 from skerry_testbed.fuzz.transfer_nemesis import FIRST_SEED
+from skerry_testbed.fuzz.upkeep_cases import UPKEEP_SEEDS, for_the_upkeep
 from skerry_testbed.fuzz.zone_cases import ZONE_SEEDS, draw_zone_case
 from skerry_testbed.world.scenario import FaultKind, FaultSpec, Target
 
@@ -71,7 +75,11 @@ def draw_any_case(seed: int) -> Case:
     if seed in EVACUATION_SEEDS:
         case = _cross_examined(draw_evacuation_case(seed), rng)
         return _pruning(case, rng) if rng.random() < 0.2 else case
+    if seed in DISTANT_SEEDS:
+        return draw_distant_case(seed)
     case = draw_case(seed)
+    if seed in UPKEEP_SEEDS:
+        return for_the_upkeep(case, rng)
     if seed in BELT_SEEDS:
         return for_the_belts(case, rng)
     if seed in LIF_SEEDS:

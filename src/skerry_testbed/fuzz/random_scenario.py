@@ -67,6 +67,7 @@ class Case:
     slow_transfers: bool = False
     has_deadline: bool = True  # its tasks have to end within the scenario's `drain_s`
     cross_examined: bool = False  # by an `AnswerWitness` and a `DrainOperator`
+    keeps_its_plan: bool = False  # no operator changes the site
     prunes: bool = False  # soon, whatever its faults
     judged_in_full: bool = False  # on every promise, even while the site is changed
     changes_radio_key: bool = False  # with half of the operator's plans

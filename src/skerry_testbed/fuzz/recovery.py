@@ -33,6 +33,7 @@ class Recovery:
         self._gone = {retire.node for retire in history.of(events.Retire)}
         self._gone.update(*(fault.nodes for fault in history.of(events.Fault) if fault.kind == "removed"))
         self._tasks: dict[NodeId, Arrival] = {}
+        self._filled: set[NodeId] = set()  # chutes that have had to be emptied, which may take any time
 
     def complaints(self) -> Iterator[tuple[str, str]]:
         """Runs the simulation on, and gives a clause and a story for each failure."""
@@ -51,8 +52,11 @@ class Recovery:
             state, reason = client.outcome(arrival)
             if not state:
                 yield "never ends", f"{arrival.task} is open after {ENDS_S} s without a fault"
-            elif state != State.DELIVERED and arrival in self._tasks.values():
+            elif state != State.DELIVERED and self._must_arrive(arrival):
                 yield "not delivered", f"{arrival.task} came after the last fault, but is {state} ({reason})"
+
+    def _must_arrive(self, arrival: Arrival) -> bool:
+        return arrival in self._tasks.values() and arrival.eject not in self._filled
 
     def _has_each_saved(self) -> bool:
         """A station that has refused its task gets another."""
@@ -73,4 +77,5 @@ class Recovery:
                 return True
             self._simulation.run_until(second)
             self._each_second(second)
+            self._filled |= self._simulation.physics.full_chutes
         return condition()

@@ -20,6 +20,7 @@ from skerry_testbed.fuzz.backup_operator import BackupOperator, restores_backups
 from skerry_testbed.fuzz.barcode_reuse import BarcodeReuse
 from skerry_testbed.fuzz.belt_cases import BELT_SEEDS, BeltNemesis
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
+from skerry_testbed.fuzz.distant_cases import DISTANT_SEEDS, ArrivalNemesis
 from skerry_testbed.fuzz.drain_operator import DrainOperator
 from skerry_testbed.fuzz.evacuation_operator import EVACUATION_SEEDS, EvacuationOperator
 from skerry_testbed.fuzz.full_ledgers import FullLedgers
@@ -35,6 +36,7 @@ from skerry_testbed.fuzz.site_operator import SiteOperator, changes_the_site
 from skerry_testbed.fuzz.stream_witness import StreamWitness
 from skerry_testbed.fuzz.task_operator import TaskOperator
 from skerry_testbed.fuzz.transfer_nemesis import TransferNemesis
+from skerry_testbed.fuzz.upkeep_cases import UPKEEP_SEEDS, UpkeepNemesis
 from skerry_testbed.fuzz.write_off_operator import is_write_off
 from skerry_testbed.fuzz.write_off_trial import WriteOffTrial
 from skerry_testbed.history import FileWriter, History, MemoryWriter, events, read_history
@@ -43,6 +45,12 @@ from skerry_testbed.sim.node_process import NodeFailed
 
 _KEPT = (1, 2, 6, 8)
 """The promises that are judged while a site is changed, unless the case is `judged_in_full`."""
+
+_NEMESES: dict[range, type[Nemesis]] = {
+    BELT_SEEDS: BeltNemesis,
+    UPKEEP_SEEDS: UpkeepNemesis,
+    DISTANT_SEEDS: ArrivalNemesis,
+}
 
 _LINGER_S = 5
 """When the last fault ends, a task whose client was told "unknown" may yet turn out to have been saved."""
@@ -93,12 +101,12 @@ def run_trial(
     started_s = time.process_time()
     case = draw_any_case(seed)
     run_on |= not case.has_deadline
-    site_changes &= not (case.cross_examined or case.scenario.traffic)  # a solid world keeps its floor
+    site_changes &= not (case.cross_examined or case.keeps_its_plan)
+    site_changes &= not case.scenario.traffic  # a solid world keeps its floor
     if restoring := site_changes and restores_backups(case):
         case = with_time_to_rebuild(case)
-    kind_of_nemesis = (
-        BeltNemesis if seed in BELT_SEEDS else TransferNemesis if case.slow_transfers else Nemesis
-    )
+    usual_nemesis = TransferNemesis if case.slow_transfers else Nemesis
+    kind_of_nemesis = next((kind for seeds, kind in _NEMESES.items() if seed in seeds), usual_nemesis)
     nemesis = kind_of_nemesis(case.scenario.rng("gremlins"))
     writer = partial(FileWriter, out, "sim") if out else MemoryWriter
     simulation = Simulation(case.fleet_setup(), strategy, writer, case.config, nemesis)

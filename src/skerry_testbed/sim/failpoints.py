@@ -6,7 +6,9 @@ from typing import Literal
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Label
 from skerry.model.tasks import TaskResponse
+from skerry.transfer.hardware import Conveyor
 from skerry_testbed.world.client_requests import Request
+from skerry_testbed.world.emulated_hardware import EmulatedConveyor
 from skerry_testbed.world.hardware import Sensors
 from skerry_testbed.world.physical_events import FaultChange
 from skerry_testbed.world.scenario import OLD_DISK_S, DiskFate, FaultSpec
@@ -87,6 +89,17 @@ class Failpoints:
     def sensors(self, node: NodeId) -> Sensors:
         """Asked once for each node."""
         return Sensors()
+
+    def driver(self, station: NodeId, hardware: EmulatedConveyor) -> Conveyor:
+        """Through what a new incarnation reaches its belt or its chute."""
+        return hardware
+
+    def defer_stop(self, node: NodeId, for_s: float) -> None:
+        """The node asks that an orderly stop wait for so long."""
+
+    def is_cut(self, sender: NodeId, to: NodeId) -> bool:
+        """Whether the wire loses all that this one station sends to that one."""
+        return False
 
     def on_signal(self, sender: NodeId, to: NodeId) -> None:
         """Called before the signal's `touch`."""

@@ -1,6 +1,7 @@
 """Builds each incarnation of each node, and stops and starts their simulated processes as faults demand."""
 
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 from random import Random
 from types import SimpleNamespace
@@ -104,7 +105,7 @@ class SimFleet:
     def _build(self, me: NodeId, rng: Random) -> Steps:
         plan_file, recorder = self.deployment.plan_file(me), self._recorders[me]
         computer = self.site.computer(me, plan_file, self.disks[me], rng, self._wall(me), recorder)
-        assembly = Assembly(me, computer)
+        assembly = Assembly(me, replace(computer, defer_stop=partial(self._failpoints.defer_stop, me)))
         dock, wire = self.deployment.connect(
             assembly,
             SimLink(me, "dock", self._failpoints, self._network.dock),
@@ -112,11 +113,11 @@ class SimFleet:
         )
         hardware, site = self.hardware, assembly.signed.site
         if kind_of(me) is Kind.EJECT:
-            return assembly.eject(dock, wire, hardware.chute(me))
+            return assembly.eject(dock, wire, self._failpoints.driver(me, hardware.chute(me)))
         if kind_of(me) is Kind.INDUCT:
             file = LabelledDisk(hardware.files[me], site, me, "belt")
             syncs = SimSyncs(me, self._network.hosts[me], self._timeline, self._failpoints)
-            conveyor = BareStand() if is_mirror(me) else hardware.conveyor(me)
+            conveyor = BareStand() if is_mirror(me) else self._failpoints.driver(me, hardware.conveyor(me))
             syncs.station, _ = assembly.induct(self._radio(me), dock, wire, conveyor, file, syncs.offload)
             return syncs.station
         chassis, file = hardware.chassis(me), LabelledDisk(hardware.files[me], site, me, "deck")

@@ -65,7 +65,7 @@ class Network(RadioNetwork):
             if active_faults.wired(to) and (sender in self.far_side) == (to in self.far_side):
                 self.hosts[to].call(lambda node, now: node.on_wire(message, now))
 
-        if active_faults.wired(sender):
+        if active_faults.wired(sender) and not self._failpoints.is_cut(sender, to):
             for delay_ms in self._failpoints.delays_ms("wire"):
                 self._timeline.after(delay_ms, deliver)
 

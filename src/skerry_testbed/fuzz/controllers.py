@@ -1,0 +1,82 @@
+"""A belt's or a chute's controller, which takes time, falls silent and restarts.
+
+Its station reaches it as on a site, through `ThreadedHardware`, whose turns are here taken on virtual time.
+Like a Modbus controller, one that restarts keeps its parcels, but no longer vouches for the transfers that
+were open.
+"""
+
+import math
+from collections.abc import Callable, Sequence
+from functools import partial
+from types import SimpleNamespace
+from typing import Any
+
+from skerry.model.node_names import Kind, NodeId, kind_of
+from skerry.model.ports import TRANSFER_POLL_S, Label
+from skerry.runtime.drivers.threaded import ThreadedHardware
+from skerry_testbed.sim import Simulation
+from skerry_testbed.sim.timeline import ms_of
+from skerry_testbed.world.emulated_hardware import EmulatedConveyor
+
+
+class Controller:
+    def __init__(self, simulation: Simulation, station: NodeId, lag_s: float, roll_s: float) -> None:
+        """It answers after `lag_s`. On a first-in, first-out belt, a parcel takes `roll_s` to move up."""
+        self.silent_until_s = 0.0
+        self._simulation = simulation
+        self._station = station
+        self._lag_s = lag_s
+        self._roll_s = roll_s if simulation.fleet_setup.equipment.is_fifo else 0.0
+        self._is_belt = kind_of(station) is Kind.INDUCT
+        self._opened: set[str] = set()  # since it last started
+        self._head, self._head_at_s = "", -math.inf
+
+    def restart(self, for_s: float) -> None:
+        self.silent_until_s = max(self.silent_until_s, self._simulation.timeline.now + for_s)
+        self._opened.clear()
+
+    def connect(self, hardware: EmulatedConveyor) -> ThreadedHardware:
+        """For a new incarnation of its station."""
+        self._hardware, sensors = hardware, self._simulation.fleet.hardware.world.sensors[self._station]
+        names = ["is_clear", "open", *["has_passed"] * sensors.gate]
+        if self._is_belt:
+            names += ["admit", "close", "divert", *["is_waiting"] * sensors.tracks]
+            names += ["scan", "scan_head"] * sensors.scanner
+        else:
+            names += ["is_full"]
+        calls = {name: partial(self._call, getattr(self, name, getattr(hardware, name))) for name in names}
+        driver = SimpleNamespace(withdraws=sensors.tracks, **calls)
+        noun, timeline = "belt" if self._is_belt else "chute", self._simulation.timeline
+        self._thread = ThreadedHardware(driver, noun, clock=timeline.clock)
+        timeline.after(1, partial(self._take_a_turn, self._thread))
+        return self._thread
+
+    def open(self, task: str, robot: NodeId, token: str) -> None:
+        self._opened.add(task)
+        self._hardware.open(task, robot, token)
+
+    def has_passed(self, task: str) -> bool | None:
+        is_known = task in self._opened or self._hardware.withdraws()
+        return self._hardware.has_passed(task) if is_known else None
+
+    def is_waiting(self, task: str) -> bool | None:
+        return self._hardware.is_waiting(task) and (task in self._opened or None)
+
+    def scan_head(self) -> Sequence[Label]:
+        head, now = self._hardware.scan_head() or (), self._simulation.timeline.now
+        if head and head[0].task != self._head:
+            self._head, self._head_at_s = head[0].task, now + self._roll_s
+        return head if now >= self._head_at_s else ()
+
+    def _call(self, method: Callable[..., object], *arguments: Any) -> object:
+        if self._simulation.timeline.now < self.silent_until_s:
+            raise TimeoutError("its controller does not answer")
+        return method(*arguments)
+
+    def _take_a_turn(self, thread: ThreadedHardware) -> None:
+        host = self._simulation.hosts[self._station]
+        if thread is self._thread and host.node:
+            if not host.paused:
+                host.call(lambda *_: thread.take_a_turn())
+            rest_ms = ms_of(TRANSFER_POLL_S + self._lag_s)
+            self._simulation.timeline.after(rest_ms, partial(self._take_a_turn, thread))
