@@ -47,8 +47,15 @@ class RandomChanges:
         self._cut_the_power(restored=None if disk_is_lost or not self._settle() else self._some_first())
         for owner, barcode in self.saved:
             assert any(site.ask(owner, "read", owner, barcode).code is StatusCode.OK for _ in range(5)), (
-                f"{barcode} can't be read"
+                f"{barcode} {self._why_unread(owner, barcode)}"
             )
+
+    def _why_unread(self, owner: NodeId, barcode: str) -> str:
+        """A station that suspects a loss refuses to answer, until an operator has accepted that."""
+        self.site.ask(owner, "accept_loss")
+        self.site.run(5)
+        code = self.site.ask(owner, "read", owner, barcode).code
+        return "was lost" if code in (StatusCode.NOT_FOUND, StatusCode.GONE) else "can't be read"
 
     def _retire(self, many: int) -> None:
         for station in self.rng.sample(self.first, many):

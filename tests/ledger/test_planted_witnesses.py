@@ -34,7 +34,7 @@ def retired_stations_count_at_a_founding(patch: pytest.MonkeyPatch) -> None:
     [
         (a_mirror_stays_in_step_through_its_restart, "an empty mirror", 66),
         (former_mirrors_with_empty_disks_count, "was lost", 99),
-        (retired_stations_count_at_a_founding, "can't be read", 10),
+        (retired_stations_count_at_a_founding, "was lost", 10),
     ],
 )
 def test_random_changes_catch(plant: Callable[[pytest.MonkeyPatch], None], sign: str, first: int) -> None:

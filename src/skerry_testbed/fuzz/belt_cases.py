@@ -83,7 +83,7 @@ class BeltNemesis(TransferNemesis):
         may_be_late = sensors.tracks and (sensors.scanner or not simulation.fleet_setup.equipment.is_fifo)
         if not may_be_late or rng.random() < 0.7:
             return 0
-        if rng.random() < 0.85:
+        if rng.random() < 0.85 or not self.loses_parcels:
             self.counts["a parcel came late"] += 1
             return rng.randrange(15_000)
         self.counts["a parcel never came"] += 1

@@ -1,10 +1,11 @@
 """A belt's or a chute's controller, which takes time, falls silent and restarts.
 
 Its station reaches it as on a site, through `ThreadedHardware`, whose turns are here taken on virtual time.
-Like a Modbus controller, one that restarts keeps its parcels, but no longer vouches for the transfers that
-were open.
+Like a Modbus controller, one that restarts keeps its parcels, but gives none to a vehicle meanwhile, and no
+longer vouches for the transfers that were open.
 """
 
+import logging
 import math
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -14,25 +15,53 @@ from typing import Any
 from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.ports import TRANSFER_POLL_S, Label
 from skerry.runtime.drivers.threaded import ThreadedHardware
+from skerry_testbed.history import events
 from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.timeline import ms_of
 from skerry_testbed.world.emulated_hardware import EmulatedConveyor
 
 
+logging.getLogger(ThreadedHardware.__module__).addHandler(logging.NullHandler())
+
+
+class _Thread(ThreadedHardware):
+    """The history has a transfer's beginning and end when the station decides on them, as in any run."""
+
+    hardware: EmulatedConveyor
+
+    def open(self, task: str, robot: NodeId, token: str) -> None:
+        self.hardware.open(task, robot, token)
+        super().open(task, robot, token)
+
+    def close(self, task: str) -> None:
+        self.hardware.close(task)
+        super().close(task)
+
+    def withdraw(self, task: str) -> None:
+        self.hardware.withdraw(task)
+        super().withdraw(task)
+
+
 class Controller:
     def __init__(self, simulation: Simulation, station: NodeId, lag_s: float, roll_s: float) -> None:
         """It answers after `lag_s`. On a first-in, first-out belt, a parcel takes `roll_s` to move up."""
-        self.silent_until_s = 0.0
         self._simulation = simulation
         self._station = station
         self._lag_s = lag_s
         self._roll_s = roll_s if simulation.fleet_setup.equipment.is_fifo else 0.0
         self._is_belt = kind_of(station) is Kind.INDUCT
+        self._silent_until_s = self._rests_until_s = 0.0
         self._opened: set[str] = set()  # since it last started
+        self._presented: set[str] = set()
+        self._to_present: set[str] = set()  # again, once it is back
+        simulation.physics.presented[station] = self._presented
+        simulation.writer.write(events.Note(station, "controller", {"lag_s": lag_s, "roll_s": self._roll_s}))
         self._head, self._head_at_s = "", -math.inf
 
     def restart(self, for_s: float) -> None:
-        self.silent_until_s = max(self.silent_until_s, self._simulation.timeline.now + for_s)
+        self._silent_until_s = max(self._silent_until_s, self._simulation.timeline.now + for_s)
+        self._to_present |= self._presented
+        self._presented.clear()
         self._opened.clear()
 
     def connect(self, hardware: EmulatedConveyor) -> ThreadedHardware:
@@ -47,13 +76,18 @@ class Controller:
         calls = {name: partial(self._call, getattr(self, name, getattr(hardware, name))) for name in names}
         driver = SimpleNamespace(withdraws=sensors.tracks, **calls)
         noun, timeline = "belt" if self._is_belt else "chute", self._simulation.timeline
-        self._thread = ThreadedHardware(driver, noun, clock=timeline.clock)
+        self._thread = _Thread(driver, noun, clock=timeline.clock)
+        self._thread.hardware = hardware
         timeline.after(1, partial(self._take_a_turn, self._thread))
         return self._thread
 
     def open(self, task: str, robot: NodeId, token: str) -> None:
         self._opened.add(task)
-        self._hardware.open(task, robot, token)
+        self._presented.add(task)
+
+    def close(self, task: str) -> None:
+        self._presented.discard(task)
+        self._to_present.discard(task)
 
     def has_passed(self, task: str) -> bool | None:
         is_known = task in self._opened or self._hardware.withdraws()
@@ -69,14 +103,19 @@ class Controller:
         return head if now >= self._head_at_s else ()
 
     def _call(self, method: Callable[..., object], *arguments: Any) -> object:
-        if self._simulation.timeline.now < self.silent_until_s:
+        if self._simulation.timeline.now < self._silent_until_s:
             raise TimeoutError("its controller does not answer")
+        self._presented |= self._to_present
         return method(*arguments)
 
     def _take_a_turn(self, thread: ThreadedHardware) -> None:
-        host = self._simulation.hosts[self._station]
+        host, timeline = self._simulation.hosts[self._station], self._simulation.timeline
+
+        def take(*_: object) -> None:
+            self._rests_until_s = timeline.now + thread.take_a_turn() - TRANSFER_POLL_S / 2
+
         if thread is self._thread and host.node:
-            if not host.paused:
-                host.call(lambda *_: thread.take_a_turn())
-            rest_ms = ms_of(TRANSFER_POLL_S + self._lag_s)
-            self._simulation.timeline.after(rest_ms, partial(self._take_a_turn, thread))
+            has_work = timeline.now >= self._rests_until_s or not thread.is_clear()
+            if has_work and not host.paused:
+                host.call(take)
+            timeline.after(ms_of(TRANSFER_POLL_S + self._lag_s), partial(self._take_a_turn, thread))

@@ -74,6 +74,7 @@ class Nemesis(Failpoints):
         self.evacuations: EvacuationOperator | None = None
         self.ages_s: Sequence[float] = ()
         self.belt_delay_ms = 0
+        self.loses_parcels = True  # if it is of a kind that does
         self._shaken_until_ms = 0
         self._rng = rng
         self._longest_sync_ms = self._saves_to_blackout = 0

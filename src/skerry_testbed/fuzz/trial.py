@@ -203,6 +203,7 @@ def run_trial(
     virtual_s, settled = simulation.timeline.now, simulation.client.settled
     overran = open_at_s >= usual_end_s
     if settled and not failures:
+        nemesis.loses_parcels = False
         try:
             failures = [Failure(*found) for found in Recovery(simulation, history, watch).complaints()]
         except NodeFailed as error:

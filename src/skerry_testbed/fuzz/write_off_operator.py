@@ -20,7 +20,6 @@ from skerry.model.node_names import NodeId
 from skerry.model.requests import Reply
 from skerry.model.tasks import StatusCode, TaskResponse
 from skerry_testbed.fuzz.chute_cases import CHUTE_SEEDS
-from skerry_testbed.fuzz.evacuation_operator import EVACUATION_SEEDS
 from skerry_testbed.fuzz.random_scenario import SHORT_RETENTION_S, Case, draw_case, draw_floor
 from skerry_testbed.fuzz.side_requests import ask
 from skerry_testbed.fuzz.zone_cases import MIRROR_WRITE_OFF_SEEDS, ZONE_SEEDS
@@ -38,7 +37,7 @@ _OTHER_DISKS: tuple[DiskFate, ...] = ("empty", "old")
 def is_write_off(seed: int) -> bool:
     if seed in ZONE_SEEDS:
         return seed in MIRROR_WRITE_OFF_SEEDS
-    return seed >= FIRST_WRITE_OFF_SEED and not (seed in CHUTE_SEEDS or seed in EVACUATION_SEEDS)
+    return FIRST_WRITE_OFF_SEED <= seed < CHUTE_SEEDS.start
 
 
 def with_write_offs(seeds: Sequence[int], among: range) -> list[int]:

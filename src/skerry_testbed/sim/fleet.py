@@ -121,9 +121,15 @@ class SimFleet:
             syncs.station, _ = assembly.induct(self._radio(me), dock, wire, conveyor, file, syncs.offload)
             return syncs.station
         chassis, file = hardware.chassis(me), LabelledDisk(hardware.files[me], site, me, "deck")
-        robot, vehicle = assembly.robot(self._radio(me), dock, chassis, file, trust_lifts=True)
+        robot, vehicle = assembly.robot(self._radio(me), dock, chassis, file, trust_lifts=self._is_blind(me))
         hardware.report_to(me, vehicle, chassis)
         return robot
+
+    def _is_blind(self, robot: NodeId) -> bool:
+        """At some belt, no sensor shows what came of its pick."""
+        sensors = self.hardware.world.sensors
+        belts = (sensors[induct] for induct in self._fleet_setup.inducts)
+        return not (sensors[robot].load or all(belt.gate or belt.tracks for belt in belts))
 
     def _radio(self, node: NodeId) -> SimRadio:
         network, dispatcher, spec = self._network, self._dispatcher, self._fleet_setup.scenario.radio

@@ -66,6 +66,8 @@ class Physics:
         self.parcels = Parcels()
         self.lifts = Lifts()
         self.withdraws: Callable[[NodeId], bool] = lambda induct: False
+        self.presented: dict[NodeId, Container[str]] = {}
+        """The parcels for which a belt is open, if it has a controller that lags behind its station."""
         self.lift_fails: Callable[[NodeId], bool] = lambda robot: False
         """Asked as each lift ends."""
         self.full_chutes: set[NodeId] = set()
@@ -325,7 +327,7 @@ class Physics:
     def _presents(self, induct: NodeId, task: str) -> bool:
         """Also one that has left already, so that the checker sees a second pickup that was ordered."""
         has_come = task in self.parcels.belts[induct] or (induct, task) in self.parcels.passed
-        return has_come and task in self.lifts.awaited
+        return has_come and task in self.presented.get(induct, self.lifts.awaited)
 
     def _sense_chute(self, eject: NodeId, now: float) -> None:
         self.wake(eject, self._chutes.emptied_at.get(eject, math.inf))

@@ -34,7 +34,9 @@ class Chutes:
         return [*self.full.get(eject, ()), *self.drained.get(eject, ())]
 
     def possibly_closed(self, eject: NodeId) -> list[Span]:
-        return [*self.full.get(eject, ()), *self._possibly_drained.get(eject, ())]
+        """A chute whose controller is silent counts as full."""
+        silences = (outage.span for outage in self._outages.of(eject) if outage.kind == "controller_down")
+        return [*self.full.get(eject, ()), *self._possibly_drained.get(eject, ()), *silences]
 
     def unusable(self, eject: NodeId, viewers: Sequence[NodeId] = ()) -> list[Span]:
         """When it was possibly closed, or its station could not answer one of these."""

@@ -158,6 +158,8 @@ class Quorums:
 
         no_quorum = self._too_few(TO_RECOVER, away)
         hindered = [*self._outages.away(replica), *self._plan_waits.for_ejects(replica), *no_quorum]
+        # A member that fails in the middle of a recovery makes it begin again, even if enough are left.
+        hindered += [(t, t) for node in self.nodes for t, _ in self._outages.away(node, [replica])]
         restarts = [outage.end for outage in self._outages.of(replica) if outage.kind == "crash"]
         return [self._founding, *((start, first_chance(hindered, start)) for start in restarts)]
 
@@ -214,7 +216,8 @@ class Quorums:
             groups, retired = self._groups_at(t), self._retired(t)
             if sizes is TO_COMMIT and self._zones:
                 gone = gone - self._misplaced(max(since for since, _ in self._generations if since <= t))
-            reached = all(len(set(group) - gone - retired) >= sizes[len(group)] for group in groups)
+            useless = gone | retired | (self._without_a_say(t) if sizes is TO_RECOVER else set())
+            reached = all(len(set(group) - useless) >= sizes[len(group)] for group in groups)
             if reached and not (sizes is TO_RECOVER and self._outgrown(groups[0], gone)):
                 return False
             missed = {node for node in retired if self._written_off_s.get(node, math.inf) > t}
@@ -227,6 +230,15 @@ class Quorums:
         changes += [*self._retired_s.values(), *self._written_off_s.values(), *self._granted_s.values()]
         changes += [t for t, _ in self._signed_plans]
         return when(short, {node: out(node) for node in {*self.nodes, *self._stations}}, changes)
+
+    def _without_a_say(self, t: float) -> set[NodeId]:
+        """The members that have lost their disks since the generation was formed, if the site's hosts have
+        changed since then too. For all they know, the ledger has left them."""
+        formed_s = max(since for since, _ in self._generations if since <= t)
+        if not any(formed_s < since <= t and old != new for (_, old), (since, new) in pairwise(self._plans)):
+            return set()
+        losses = (one for node in self.nodes for one in self._outages.of(node) if one.disk != "kept")
+        return {loss.node for loss in losses if formed_s < loss.start <= t}
 
     def _find_misplaced(self, formed_s: float) -> set[NodeId]:
         """A generation's replicas beyond two in another zone than its owner's. There is no cause for those if

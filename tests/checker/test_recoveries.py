@@ -1,0 +1,41 @@
+"""A 503 is needed while a restarted station can't recover its ledger, and no longer. Bug 1245."""
+
+from msgspec.structs import replace
+
+from skerry.model.node_names import name_of
+from skerry_testbed.history.events import Note
+from tests.checker.story import INDUCT
+from tests.checker.test_undeliverable import FOUR_REPLICAS, NEEDLESS, crashed, refused
+
+STATIONS = OWN, SECOND, THIRD, FOURTH, FIFTH = tuple(range(INDUCT, INDUCT + 5))
+FIVE_REPLICAS = replace(FOUR_REPLICAS, mirrors_of={OWN: STATIONS[1:]})
+NAMES = list(map(name_of, STATIONS))
+
+
+def signed(hosts, t):
+    return Note(OWN, "plan_signed", {"hosts": dict(zip(NAMES, hosts, strict=True))}, t=t)
+
+
+def formed(t):
+    return Note(OWN, "replicas", {"induct": NAMES[0], "groups": [NAMES]}, t=t)
+
+
+def test_a_lost_disk_is_no_witness_of_a_generation_from_before_a_change_of_hosts():
+    def verdict(*more, hosts="abcdf", disk="old", fifth_is_back_s=900):
+        plans = signed("abcde", 0), formed(1), signed(hosts, 40)
+        faults = *crashed(FIFTH, 39, fifth_is_back_s), *crashed(SECOND, 41, 42, disk), *crashed(OWN, 41, 61)
+        return refused(*plans, *faults, *more, setup=FIVE_REPLICAS)
+
+    assert not verdict()
+    assert verdict(hosts="abcde") == verdict(disk="kept") == verdict(fifth_is_back_s=90) == NEEDLESS
+    assert verdict(formed(40.5)) == NEEDLESS
+
+
+def test_a_recovery_begins_again_if_a_member_fails_in_the_middle_of_it():
+    def verdict(sixth_fails_s, fifth_fails_s):
+        six = replace(FOUR_REPLICAS, rows=["EEEEEES"], mirrors_of={OWN: (*STATIONS[1:], FIFTH + 1)})
+        failures = *crashed(FIFTH + 1, sixth_fails_s, 900), *crashed(FIFTH, fifth_fails_s, 900)
+        return refused(*crashed(OWN, 60, 61), *failures, setup=six)
+
+    assert not verdict(63, 65)
+    assert verdict(50, 65) == verdict(63, 66.1) == verdict(64.1, 65) == NEEDLESS

@@ -1,0 +1,40 @@
+"""The seeds of a site's upkeep, and those with distant chutes. They must catch the bugs planted here."""
+
+import pytest
+
+from skerry.auction import STRATEGY
+from skerry.induct.loading.belt_head import BeltHead
+from skerry.induct.outcomes.trip_allowances import TripAllowances
+from skerry.transfer import InterlockedBelt
+from skerry_testbed.fuzz import CampaignTotals, campaign, run_trial
+from skerry_testbed.fuzz.distant_cases import DISTANT_SEEDS, with_distant_cases
+from skerry_testbed.fuzz.upkeep_cases import UPKEEP_SEEDS, with_upkeep_cases
+
+PLAIN = range(200)
+"""The seeds that a campaign is given by default."""
+
+
+def test_a_campaign_adds_them_to_the_seeds_that_it_was_given():
+    assert with_upkeep_cases([9], range(8)) == [9, UPKEEP_SEEDS[1], UPKEEP_SEEDS[5]]
+    assert with_distant_cases([9], range(8)) == [9, DISTANT_SEEDS[4]]
+
+
+def taking_a_silent_controller_for_an_empty_belt(patch):
+    patch.setattr(InterlockedBelt, "fault", lambda self: "")
+
+
+def adding_up_the_gaps_at_a_belts_head(patch):
+    note_absences = BeltHead._note_absences
+
+    def until_the_parcel_itself_comes(self, gap_s, now):
+        if self.task is None:
+            note_absences(self, gap_s, now)
+        elif (head := self._queue.parcels.get(self.task)) and head.empty_head_s:
+            head.empty_head_s, head.never_came = 0.0, False
+            self._queue.scan_again(now)
+
+    patch.setattr(BeltHead, "_note_absences", until_the_parcel_itself_comes)
+
+
+def allowing_no_trip_to_the_next_chute(patch):
+    patch.setattr(TripAllowances, "reach_s", lambda self, row: 0.0)
