@@ -15,6 +15,7 @@ from skerry.model.ledger_rows import LedgerHeader, OutcomeKind, Row, RowOutcome
 from skerry.model.task_routes import Terms
 from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, OTHER_EJECT, FakeSite
+from tests.ledger.no_keepers import keep_no_checkpoints
 from tests.ledger.test_changed_sites import cut, grow, retire, site_of
 from tests.ledger.test_saved_retirements import losing_service_states
 from tests.ledger.write_offs import ROBOT, WriteOff, read
@@ -570,7 +571,10 @@ def test_a_write_off_on_a_backup_with_an_old_plan_costs_the_grown_site_no_task(a
 
 
 @pytest.mark.parametrize("added", [3, 6])
-def test_both_sides_keep_their_tasks_though_a_new_plan_moves_the_old_volume_to_new_stations(added):
+def test_both_sides_keep_their_tasks_though_a_new_plan_moves_the_old_volume_to_new_stations(
+    added, monkeypatch
+):
+    keep_no_checkpoints(monkeypatch)
     site, far, owner = site_of(6, room_for=12), [HOME + 3, HOME + 4, HOME + 5], HOME
     near = [HOME + 1, HOME + 2]
     cut(site, far)
@@ -606,8 +610,9 @@ class TestTheStreamOfARunningSequencer:
         story.accept_loss()
         assert story.follow_stream() == {"near": "cancelled", "far": "cancelled"}
 
-    def test_it_tells_of_an_outcome_that_a_mirror_brings_with_an_earlier_cursor(self):
+    def test_it_tells_of_an_outcome_that_a_mirror_brings_with_an_earlier_cursor(self, monkeypatch):
         """Five disks go back. The sixth station has kept running, and knows that the cancel was committed."""
+        keep_no_checkpoints(monkeypatch)
         story = WriteOff(6, 1, owner_is_far=False)
         site = story.site
         site.back_up()
