@@ -13,7 +13,7 @@ A seed means another history after almost any change. The marks had been loosene
 
 ## What is open
 The four rates are from earlier runs, some of larger scenarios, and were not measured again. Those tests still skip when the test bed can't keep up.
-Bugs 664, 702, 940, 1225 and a case of 1168 still rest on seeds. The only seed of 1245 no longer shows it, so that bug has no test.
+Bugs 664, 702, 940, 1225 and a case of 1168 still rest on seeds.
 
 ## Test
 `tests/test_known_issues.py`.

@@ -7,7 +7,7 @@ The reviewer of the design found them by reading, and measured no rates.
 They slept for a fixed time and then looked once. And 33 of 34 property-based tests drew new examples in each run.
 
 ## Fix
-- `tests/conftest.py` makes every property-based test draw fixed examples.
+- Under `make`, and so in CI, every property-based test draws fixed examples.
 - The story of the dead hosts in `tests/runtime/test_troubled_networks.py` waits for each datagram. Nothing is sent twice, so a dropped one still fails it.
 - Bug 225's test in `tests/runtime/test_slow_disks.py` waits until the robot's sync has stalled, and then watches the claim for six leases. It used to look once, 25 s after the disk was told to stall.
 
@@ -20,4 +20,4 @@ These are unchanged, and no test has been repeated under load to measure its rat
 - `test_and_its_view_of_the_claims_keeps_up` looks once after 12 s. That is promise 5's own limit, so a longer wait would be less strict.
 
 ## Cost
-Fixed examples find nothing new from run to run. The product is unchanged.
+Only plain `pytest` finds new examples from run to run. The product is unchanged.

@@ -7,10 +7,18 @@ The reviewer of the design found that `--seed 861672` printed FAILED, while a ca
 Only a campaign ran such a seed on, and tried it with `central`.
 
 ## Fix
-Both call `followed_up`. The other half of this bug is open: the checker wrongly fails seed 861408.
+Both call `followed_up`.
+
+The checker also called two kinds of 503 needless that the ledger's rules demand, and now knows both.
+
+- Seed 861408: a member that has lost its disk is no witness of a generation from before a change of hosts. To count it would take a safety rule away.
+- Seed 160000094: a recovery begins again if a member fails in the middle of it, even if enough others are left. So do the checker's 3 s.
+
+Neither excuses anything once every station is back.
 
 ## Test
 `test_open_tasks_are_counted_apart_only_if_central_leaves_some_too` now replays each case too. Two cases fail without the fix.
+`tests/checker/test_recoveries.py` has both rules, each beside the cases that it must not excuse.
 
 ## Cost
 A replay that leaves tasks open takes up to three runs.

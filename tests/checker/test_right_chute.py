@@ -172,6 +172,14 @@ def test_a_carrier_may_wait_at_a_full_chute_only_if_it_has_no_other():
     assert not waits(100, Down(INDUCT, "crash", t=50))
 
 
+@pytest.mark.parametrize(("speed_m_s", "clauses"), [(0.0, {"kept"}), (0.2, set())])
+def test_a_slow_carrier_that_has_set_off_is_not_being_kept(speed_m_s, clauses):
+    slow = Setup("slow", 1, "auction", "sim", 3, [ROW], scenario={"fleet": {"speed_m_s": [0.2, 0.2]}}, t=0)
+    cells = {t: CELL[A] + int(speed_m_s * (t - 30)) for t in range(30, 130)}
+    samples = (replace(Positions.of([0], [cell], [True]), t=t) for t, cell in cells.items())
+    assert carried(*full(A, 10)).without(Setup).add(slow, *samples).clauses() == clauses
+
+
 def test_a_parcel_with_an_open_chute_is_not_kept_from_an_idle_robot():
     def waits(*ejects, belt="any", requires=()):
         story = Sorting(*full(A, 0), belt=belt).on_belt("first", 0.5, (A,)).on_belt("a", 1, ejects, requires)

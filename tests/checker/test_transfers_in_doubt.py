@@ -93,6 +93,12 @@ def test_a_robot_that_stays_away_excuses_no_robot_only_at_a_belt_that_sees_and_c
     assert loading(Note(INDUCT, "withdrawing_belt", {}, t=0), *down, reason="no_robot") == FETCHABLE
 
 
+def test_a_belts_controller_excuses_it_only_if_it_is_silent_from_the_pick_to_the_end() -> None:
+    assert loading(*fault("controller_down", 21, 100, INDUCT)) == set()
+    for start, end in ((21, 50), (30, 100)):
+        assert loading(*fault("controller_down", start, end, INDUCT)) == UNCONFIRMED | FETCHABLE
+
+
 def test_a_loading_that_was_settled_excuses_nothing_unless_a_restart_has_reopened_it() -> None:
     lost = (Settled("a", t=20.5), *crashed(0, 21, 100))
     assert loading(*lost) == UNCONFIRMED | FETCHABLE

@@ -6,12 +6,9 @@ from skerry.auction import STRATEGY
 from skerry.induct.loading.belt_head import BeltHead
 from skerry.induct.outcomes.trip_allowances import TripAllowances
 from skerry.transfer import InterlockedBelt
-from skerry_testbed.fuzz import CampaignTotals, campaign, run_trial
+from skerry_testbed.fuzz import run_trial
 from skerry_testbed.fuzz.distant_cases import DISTANT_SEEDS, with_distant_cases
 from skerry_testbed.fuzz.upkeep_cases import UPKEEP_SEEDS, with_upkeep_cases
-
-PLAIN = range(200)
-"""The seeds that a campaign is given by default."""
 
 
 def test_a_campaign_adds_them_to_the_seeds_that_it_was_given():
@@ -38,3 +35,24 @@ def adding_up_the_gaps_at_a_belts_head(patch):
 
 def allowing_no_trip_to_the_next_chute(patch):
     patch.setattr(TripAllowances, "reach_s", lambda self, row: 0.0)
+
+
+TRIED = {
+    taking_a_silent_controller_for_an_empty_belt: (UPKEEP_SEEDS[21::4], "fetchable"),
+    adding_up_the_gaps_at_a_belts_head: (UPKEEP_SEEDS[93::4], "fetchable"),
+    allowing_no_trip_to_the_next_chute: (DISTANT_SEEDS[68::8], "hasty"),
+}
+
+
+@pytest.mark.full
+@pytest.mark.parametrize("plant", TRIED, ids=lambda plant: plant.__name__)
+def test_they_catch(plant):
+    """Both halves of bug 1144, and bug 1147. A campaign's seeds are tried, from one that once caught it."""
+    seeds, clause = TRIED[plant]
+    for seed in seeds[:300]:
+        with pytest.MonkeyPatch.context() as patch:
+            plant(patch)
+            clauses = {failure.clause for failure in run_trial(seed, STRATEGY).failures}
+        if clause in clauses and not run_trial(seed, STRATEGY).failures:
+            return
+    pytest.fail("no seed fails with the bug and passes without it")

@@ -20,7 +20,6 @@ from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.timeline import ms_of
 from skerry_testbed.world.emulated_hardware import EmulatedConveyor
 
-
 logging.getLogger(ThreadedHardware.__module__).addHandler(logging.NullHandler())
 
 

@@ -5,11 +5,14 @@ times after which a carrier moves on. Tasks have several chutes, and one often s
 """
 
 from collections.abc import Sequence
+from itertools import pairwise
 from random import Random
 
 from msgspec.structs import replace
 
+from skerry.model.floor import Floor
 from skerry.model.node_names import Kind
+from skerry.model.task_id import barcode_of
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.nemesis import Nemesis
 from skerry_testbed.fuzz.random_scenario import Case, draw_case, draw_floor
@@ -22,9 +25,8 @@ _FLOOR = (100, 220), (3, 8), (2, 3)  # its widths, heights and chutes
 _MOST_INDUCTS = 3
 _CROSSING_S = 250, 700
 _STOPS: tuple[FaultKind, ...] = ("crash", "crash", "pause", "full")
-_STOPS_S = (1, 10), (10, 30), (10, 30), (30, 200)
+_STOPS_S = (1, 10), (10, 30), (10, 30), (10, 30), (30, 200)
 _LOOK_MS = 1000
-_NEAR_M = 1.0
 
 
 def with_distant_cases(seeds: Sequence[int], plain: Sequence[int]) -> list[int]:
@@ -36,7 +38,7 @@ def with_distant_cases(seeds: Sequence[int], plain: Sequence[int]) -> list[int]:
 def draw_distant_case(seed: int) -> Case:
     """It has a robot for each parcel and for each belt, so two crossings of the floor do all the work."""
     rng = Random(f"distances/{seed}")
-    while len((floor := draw_floor(rng, *_FLOOR)).inducts) > _MOST_INDUCTS:
+    while not _suits(floor := draw_floor(rng, *_FLOOR)):
         pass
     case, robots = draw_case(seed, floor), rng.randint(max(len(floor.inducts), 2), _MOST_INDUCTS)
     scenario, speed_m_s = case.scenario, floor.width * floor.cell_m / rng.uniform(*_CROSSING_S)
@@ -53,23 +55,29 @@ def draw_distant_case(seed: int) -> Case:
     return Case(scenario, case.floor, ConfigOverrides(), False, has_deadline=False, keeps_its_plan=True)
 
 
+def _suits(floor: Floor) -> bool:
+    xs = sorted(floor.xy(cell)[0] for cell in floor.ejects)
+    return len(floor.inducts) <= _MOST_INDUCTS and all(b - a >= floor.width / 3 for a, b in pairwise(xs))
+
+
 class ArrivalNemesis(Nemesis):
     def attach(self, simulation: Simulation, bound: DiskLossLimit) -> None:
         super().attach(simulation, bound)
-        self._stops_left = {one.task: self._rng.choice((0, 1, 1, 2)) for one in simulation.load.arrivals}
+        self._stops_left = {one.barcode: self._rng.choice((0, 1, 1, 2)) for one in simulation.load.arrivals}
         simulation.timeline.after(_LOOK_MS, self._look)
 
     def _look(self) -> None:
         simulation, physics, rng = self._simulation, self._simulation.physics, self._rng
         simulation.timeline.after(_LOOK_MS, self._look)
         for robot in physics.carriers():
-            state = physics.state(robot, simulation.timeline.now)
-            if not state.deck or state.goal is None or state.to_go_m > _NEAR_M:
+            state = physics.state(robot, now := simulation.timeline.now)
+            if not state.deck or state.goal is None or physics.motion.ends_s[robot] > now + _LOOK_MS / 1000:
                 continue
             eject = simulation.fleet_setup.floor.station_at(state.goal) or 0
+            barcode = barcode_of(state.deck.task)
             is_open = physics.active_faults.running(eject) and eject not in physics.full_chutes
-            if eject >= Kind.EJECT and is_open and self._stops_left.get(state.deck.task):
-                self._stops_left[state.deck.task] -= 1
+            if eject >= Kind.EJECT and is_open and self._stops_left.get(barcode):
+                self._stops_left[barcode] -= 1
                 self.counts["a chute stopped as a carrier came"] += 1
                 fault = FaultSpec(kind=rng.choice(_STOPS), for_s=rng.uniform(*rng.choice(_STOPS_S)))
                 simulation.inject(fault, [eject])

@@ -50,7 +50,7 @@ class UpkeepNemesis(BeltNemesis):
     def attach(self, simulation: Simulation, bound: DiskLossLimit) -> None:
         super().attach(simulation, bound)
         rng, setup = self._rng, simulation.fleet_setup
-        lags_s, roll_s = rng.choice(((0.0,), (0.0, 0.1, 0.5))), rng.choice((0, 1, 5, 12))
+        lags_s, roll_s = rng.choice(((0.0,), (0.0, 0.1, 0.5))), rng.choice((0, 1, 8, 20))
         self._controllers = {
             station: Controller(simulation, station, rng.choice(lags_s), roll_s)
             for station in (*setup.inducts, *setup.ejects)

@@ -29,6 +29,7 @@ from skerry_testbed.history.events import Agreed, Drop, Handover, Positions, Sub
 
 _KEPT_S = 60.0
 _NEAR_M = 15.0
+_NEAR_S = 20.0  # of driving, if that is less: a slow robot that has set off at once is not being kept
 _IDLE_S = 30.0
 _MUCH_LATER_S = 45.0
 _OVERTAKERS = 3
@@ -162,7 +163,8 @@ class ChuteDelays:
         xs, ys = floor.ground.points[:, cells[rows, robot]]
         places = (floor.ground.point(floor.cell_of(one)) for one in (eject, *others))
         away_m = floor.cell_m * np.array([np.hypot(xs - x, ys - y) for x, y in places])
-        return _runs(times[rows], away_m[0] <= away_m.min(axis=0, initial=_NEAR_M))
+        near_m = min([_NEAR_M, *(_NEAR_S * speed for speed in self._evidence.speeds_m_s)])
+        return _runs(times[rows], away_m[0] <= away_m.min(axis=0, initial=near_m))
 
     def _faults(self, induct: NodeId, ejects: Sequence[NodeId]) -> list[Span]:
         """When the induct station may not have known of these chutes, or could not act on it."""

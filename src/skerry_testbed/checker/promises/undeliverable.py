@@ -273,9 +273,12 @@ class UndeliverableCauses:
         sent_by = min((crash.start for crash in crashes), default=agreed.t)
         faults = [f for f in self._outages.during(agreed.robot, sent_by, self._by) if f.kind != "drain"]
         never_picked, no_sensor = loading and lifted == math.inf, any(f.kind == "no_sensor" for f in faults)
-        is_seen_waiting = never_picked and self._is_seen_on_the_belt()
+        restarted = any(agreed.t <= start <= self._by for start, _ in self._controller_silences(agreed.at))
+        is_seen_waiting = never_picked and self._is_seen_on_the_belt() and not restarted
         if never_picked and no_sensor and not is_seen_waiting:
             return True  # it has restarted, and nothing bears out its record that it lifted nothing
+        if never_picked and self._has_lost_its_controller(agreed):
+            return True
         gone = common(asking, [span for span in union(self._gone(agreed.robot)) if span[1] >= self._since])
         if never_picked and covered_s(gone, self._other_work_from(agreed), self._by) >= self._patience_s:
             return True  # it had put this loading off, and was then flat or stopped for the whole wait
@@ -295,6 +298,15 @@ class UndeliverableCauses:
             given_up = (t for t in restarts if covered_s(failing, agreed.t, t) >= _LIFT_PATIENCE_S)
             able_from = min(given_up, default=math.inf)
         return bool(faults) and self._told_by(agreed, able_from) >= self._since
+
+    def _has_lost_its_controller(self, agreed: Agreed) -> bool:
+        """From the middle of the pick until this was decided, the belt neither gave nor showed the parcel."""
+        silences = union(self._controller_silences(agreed.at))
+        return any(start <= agreed.t + self._transfer_s and end >= self._since for start, end in silences)
+
+    def _controller_silences(self, station: NodeId) -> list[Span]:
+        """Each is a restart, after which it no longer vouches for a transfer that was open."""
+        return [outage.span for outage in self._outages.of(station) if outage.kind == "controller_down"]
 
     def _is_seen_on_the_belt(self) -> bool:
         """If so, the belt tells a vehicle that has forgotten its loading that the parcel still waits."""
