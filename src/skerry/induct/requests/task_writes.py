@@ -22,7 +22,7 @@ from skerry.induct.saving.amendments import Amendment, NewPriority, NewRoute
 from skerry.induct.saving.intake import STALE
 from skerry.induct.saving.late_redirect import LateRedirect
 from skerry.induct.saving.validation import PRIORITIES, fault_in, fault_in_route
-from skerry.ledger.forgotten_tasks import commit_lead, forgotten_until
+from skerry.ledger.forgotten_tasks import forgotten_until, note_lead
 from skerry.model.node_names import NodeId
 from skerry.model.requests import Reply
 from skerry.model.task_id import NEWEST, TaskId, parse_task
@@ -37,6 +37,7 @@ from skerry.model.tasks import (
 )
 
 _MAY_BE_FORGOTTEN = TaskResponse(StatusCode.UNAVAILABLE, detail=MAY_BE_FORGOTTEN)
+_NO_NEWER = "{}\nnewer attempts"  # as the subject of a refusal
 _UNDATED = TaskResponse(
     StatusCode.NEEDS_STAMP,
     detail="this station has forgotten old tasks, and this may repeat one, so nothing changed: add "
@@ -79,13 +80,16 @@ class TaskWrites(InheritedWrites):
             if stamp != BARE:
                 return False
             is_recent = self._intake.recent_writes.may_include(barcode, self._wire.now)
-            was_refused = any(map(self.denials.may_include, (barcode, to_this_eject, task.name)))
+            subjects = barcode, to_this_eject, task.name, _NO_NEWER.format(barcode)
+            was_refused = any(map(self.denials.may_include, subjects))
             return was_refused or (is_recent and ledger.index.newest_attempt(barcode) > 0)
 
         def admit() -> bool:
             evidence.saved = (
                 order.is_next(barcode) and not needs_stamp() and self.stamps.admit(barcode, since)
             )
+            if evidence.saved and scanned_at is not None:
+                note_lead(ledger, scanned_at - self._context.wall())
             return evidence.saved
 
         def decide(now: float) -> TaskResponse | None:
@@ -98,8 +102,6 @@ class TaskWrites(InheritedWrites):
                 is_undated = position is None and scanned_at is None
                 if stamp == BARE and is_undated and forgotten_until(ledger, wall) > -inf:
                     return _UNDATED
-                if scanned_at is not None and not commit_lead(ledger, scanned_at - wall):
-                    return None
             return self._intake.submit(task_request, now, self._readiness.obstacle(), admit)
 
         def poll(now: float) -> TaskResponse | None:
@@ -278,6 +280,11 @@ class TaskWrites(InheritedWrites):
             self._intake.recent_writes.add(barcode, self._wire.now)
             while (task := row_of(self._own, wanted)) is None:
                 yield deny(wanted)
+            # To answer about the newest attempt is to say that no higher one is saved.
+            while wanted.attempt == NEWEST and stamp is not None:
+                if (noted := once_committed(NO_SUCH_ID, None, _NO_NEWER.format(barcode))) is NO_SUCH_ID:
+                    break
+                yield noted
             answers = act(task)
             while task in ledger.rows:
                 yield next(answers) if task in ledger.committed else None
