@@ -21,6 +21,7 @@ from skerry_testbed.history.events import (
     Note,
     OutcomeRead,
     Positions,
+    Prioritise,
     Redirect,
     Redirected,
     Refuse,
@@ -171,6 +172,14 @@ def test_a_carrier_may_wait_at_a_full_chute_only_if_it_has_no_other():
     assert not waits(100, Down(INDUCT, "crash", t=50))
 
 
+@pytest.mark.parametrize(("speed_m_s", "clauses"), [(0.0, {"kept"}), (0.2, set())])
+def test_a_slow_carrier_that_has_set_off_is_not_being_kept(speed_m_s, clauses):
+    slow = Setup("slow", 1, "auction", "sim", 3, [ROW], scenario={"fleet": {"speed_m_s": [0.2, 0.2]}}, t=0)
+    cells = {t: CELL[A] + int(speed_m_s * (t - 30)) for t in range(30, 130)}
+    samples = (replace(Positions.of([0], [cell], [True]), t=t) for t, cell in cells.items())
+    assert carried(*full(A, 10)).without(Setup).add(slow, *samples).clauses() == clauses
+
+
 def test_a_parcel_with_an_open_chute_is_not_kept_from_an_idle_robot():
     def waits(*ejects, belt="any", requires=()):
         story = Sorting(*full(A, 0), belt=belt).on_belt("first", 0.5, (A,)).on_belt("a", 1, ejects, requires)
@@ -186,6 +195,17 @@ def test_nor_do_later_parcels_keep_going_first(ejects, clauses):
     for t in (50, 60, 70):
         story.on_belt(f"at {t}", t, (C,)).loaded(f"at {t}", t + 1)
     assert story.clauses() == clauses
+
+
+@pytest.mark.parametrize(
+    ("task", "priority", "t", "is_excused"),
+    [("at 60", 1, 60.5, True), ("at 60", 0, 60.5, False), ("at 60", 1, 62, False), ("a", 1, 2, False)],
+)
+def test_unless_they_had_been_given_a_priority(task, priority, t, is_excused):
+    story = Sorting(*full(A, 0), Prioritise(task, priority, t=t)).on_belt(ejects=(A, B))
+    for at in (50, 60, 70):
+        story.on_belt(f"at {at}", at, (C,)).loaded(f"at {at}", at + 1)
+    assert story.clauses() == (set() if is_excused else {"passed over"})
 
 
 @pytest.mark.parametrize(
