@@ -16,6 +16,7 @@ from itertools import accumulate
 from pathlib import Path
 from statistics import fmean, median
 
+from skerry.induct.saving.recent_writes import BARCODES_KEPT
 from skerry.ledger.tombstones import PER_PAGE
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry_testbed.checker.evidence.parcels import Parcel, parcels_of
@@ -32,6 +33,7 @@ KEPT = {Kind.INDUCT: "ledger.LedgerStorage.rows", Kind.EJECT: "eject.ReceiptStor
 DIGESTS = [f"induct.Refusals.{table}" for table in ("pages", "page_of", "kept_until", "carried_over")]
 PAGES, DIGESTS_A_PAGE = "ledger.TaskIndex.pages", 64
 TOMBSTONE_PAGES = "ledger.Tombstones.pages"
+WRITTEN_ABOUT = "induct.RecentWrites.answered_at"
 HANDED_OVER, MOST_HANDED_OVER = "transfer.InterlockedBelt.gone", 4096
 PRIVATE_MB = {Kind.ROBOT: 12.0, Kind.INDUCT: 32.0, Kind.EJECT: 8.0}
 ROBOT_PSS_MB = 12.0
@@ -88,6 +90,8 @@ class Soak:
                 return int(self.setup.scenario["radio"]["kbit_s"] * 125 / 76)
             case _ if table == HANDED_OVER:
                 return MOST_HANDED_OVER
+            case _ if table == WRITTEN_ABOUT:
+                return BARCODES_KEPT
             case _:
                 return 2 * kept + self.nodes + 512
 
@@ -145,14 +149,18 @@ class Soak:
     def _unearned(self, kind: Kind) -> Iterator[tuple[str, str]]:
         """Tombstones take weeks to reach their level. So a ledger may have one for each task that it can have
         pruned, and a refusal for each that it has refused, on no more pages than those need. A belt's memory
-        takes hours, and may have an entry for each parcel that a vehicle has agreed to load there."""
+        takes hours, and may have an entry for each parcel that a vehicle has agreed to load there.
+        So does the memory of recent writes, with one for each parcel that was submitted."""
         if kind is not Kind.INDUCT:
             return
         refused: defaultdict[NodeId, list[float]] = defaultdict(list)
         pruned: defaultdict[NodeId, list[float]] = defaultdict(list)
         loaded: defaultdict[NodeId, list[float]] = defaultdict(list)
+        submitted: defaultdict[NodeId, list[float]] = defaultdict(list)
         for parcel in parcels_of(self.history).values():
-            if (submit := parcel.submit) and parcel.refuse:
+            if submit := parcel.submit:
+                insort(submitted[submit.induct], submit.t)
+            if submit and parcel.refuse:
                 insort(refused[submit.induct], submit.t)
             if submit and parcel.agreed:
                 insort(loaded[submit.induct], parcel.agreed[0].t)
@@ -169,6 +177,7 @@ class Soak:
             bounds[PAGES] = sum(math.ceil(count / DIGESTS_A_PAGE) for count in digests.values())
             bounds[PAGES] += snapshot.tables.get(TOMBSTONE_PAGES, 0)
             bounds[HANDED_OVER] = bisect_right(loaded[snapshot.node], snapshot.t)
+            bounds[WRITTEN_ABOUT] = bisect_right(submitted[snapshot.node], snapshot.t)
             for table, most in bounds.items():
                 if (size := snapshot.tables.get(table, 0)) > most:
                     yield f"{table} outgrows its causes", f"{_had(snapshot, size)}, of {most:,}"
@@ -194,7 +203,7 @@ class Soak:
             "heap_blocks": 1.03 * before["heap_blocks"] + 100 + gained * ENTRY_BLOCKS,
             "private_mb": 1.05 * before["private_mb"] + gained * ROW_MB / 2,
         }
-        for table in tables - {PAGES, TOMBSTONE_PAGES, HANDED_OVER}:  # see `_unearned`
+        for table in tables - {PAGES, TOMBSTONE_PAGES, HANDED_OVER, WRITTEN_ABOUT}:  # see `_unearned`
             package = table.partition(".")[0]
             # A channel remembers its last few hundred peers, which takes hours to fill.
             if not table.startswith("net.Channel."):

@@ -199,11 +199,13 @@ def prune(site, hub, barcode):
 def forget_and_submit_again(site, hub, barcode):
     """Returns the uid of a task whose tombstone is gone. The next one has the same attempt, and waits."""
     forgotten = prune(site, hub, barcode)
-    site.kill(HOME)
-    [path] = site.folder.rglob(f"{HOME}.db")
-    with closing(SqliteDisk(path)) as disk:
-        disk.commit({key: None for key in disk.load() if PAGE_PREFIX in key})
-    site.start(HOME)
+    stations = [HOME, *(path.stem for path in site.folder.rglob("eject-*.db"))]
+    for station in stations:  # the checkpoint goes too, or it would show the page to be lost
+        site.kill(station)
+        [path] = site.folder.rglob(f"{station}.db")
+        with closing(SqliteDisk(path)) as disk:
+            disk.commit({key: None for key in disk.load() if PAGE_PREFIX in key or "/checkpoint/" in key})
+    site.start(*stations)
     with Client(site.folder, patience_s=90) as scanner:
         assert scanner.submit(barcode, HOME, "eject-0").attempt == 1
     return forgotten
