@@ -185,7 +185,7 @@ def test_orders_keep_their_turn_through_a_failure_and_scans_allow_for_them():
         ("open-P hang", None),  # nobody knows when in that time the count came
         ("late open-P late count", None),  # a person's, long after its robot has died
         ("late open-P twice", None),
-        ("late open-Q late open-P count", True),  # bug 1534: an old doubt is never closed
+        ("late open-Q late open-P count", None),  # bug 1583: Q's vehicle may have been paused
         ("late open-P late open-Q count", None),
         ("late count open-P zero", None),
     ],

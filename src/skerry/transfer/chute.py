@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from skerry.model.evidence import Evidence
 from skerry.model.node_names import NodeId
-from skerry.model.ports import Link, NodeContext, Sight, Transfer
+from skerry.model.ports import LIFT_PATIENCE_S, Link, NodeContext, Sight, Transfer
 from skerry.transfer.hardware import SLIDE_S, FullSensor, Gate, monitor_of
 from skerry.transfer.interlock import HOLD_S, MARK, DeferStop, MayResume, Resume, never_defer, unseal
 from skerry.transfer.states import OrderState
@@ -14,6 +14,8 @@ from skerry.transfer.station_end import StationEnd
 _FOLLOWED = 256  # unloadings in doubt; an older one stays in doubt for good
 _STAYS_OPEN_S = 60.0  # a slow gate counts as full meanwhile, so its carrier may have to come again
 _TURN_S = 1.0
+_REST_S = SLIDE_S + 2.0  # a counter that has lost track finds it again once nothing can be sliding
+_REST_EVERY_S = 30.0
 _NOT_BEGUN = (OrderState.HELD, OrderState.ORDERED, OrderState.LAPSED)
 _HOLDS_LAPSE_S = HOLD_S + 1.0  # a signal that renews a hold may still be on its way
 
@@ -38,6 +40,8 @@ class InterlockedChute:
         self._end = StationEnd(context, gate, dock, defer_stop)
         self._barred_at = inf
         self._opening: _Opening | None = None
+        self._sensed: str | None = None  # the last unloading, if the sensor could tell when it began
+        self._rested_at = -inf
 
     def advance(self, now: float) -> None:
         self._end.now = now
@@ -74,6 +78,7 @@ class InterlockedChute:
         if (hold := self._open(task, robot)) is None or end.sight(task) is Sight.UNREAD:
             return False
         self._opening = None
+        self._sensed = task if end.sight(task) is Sight.UNPASSED else None
         end.take_berth()
         end.follow(task, robot, hold, None)
         end.result(task)
@@ -93,7 +98,7 @@ class InterlockedChute:
                 self._stop_opening()
             return None
         hold = opening.hold if opening else None
-        if hold is None and not end.awaits_the_sensor():
+        if hold is None and not (end.awaits_the_sensor() or end.now < self._rested_at + _REST_S):
             hold = end.hold(task, robot, loading=False)
         if hold:
             self._opening = _Opening(task, robot, hold, end.now)
@@ -134,9 +139,28 @@ class InterlockedChute:
         if self._is_denied(task) and (sight := self._end.sight(task)) in (Sight.UNPASSED, Sight.BLIND):
             self._end.forget(task)
             result = Transfer.DENIED if sight is Sight.BLIND else Transfer.CALLED_OFF
-        if result is not Transfer.IN_DOUBT:
+        if result is Transfer.MOVED:
+            self._rest_if_needed(task)
+        if result is not Transfer.IN_DOUBT or self._will_never_pass(task):
             self._monitor.on_settled(task)
         return result
+
+    def _rest_if_needed(self, task: str) -> None:
+        """Only for a vehicle with no sensor of its own, and not so often that a line builds up."""
+        end = self._end
+        has_lost_track = task == self._sensed and end.sight(task) is Sight.BLIND
+        is_due = end.now >= self._rested_at + _REST_EVERY_S
+        if has_lost_track and is_due and Evidence.SEEN not in end.evidence(task):
+            self._context.recorder.count("chute_rested")
+            self._rested_at = end.now
+
+    def _will_never_pass(self, task: str) -> bool:
+        """Its vehicle made its drop long ago. A counter that still awaited it could tell of no other."""
+        order = self._end.orders.get(task)
+        if order is None or not order.is_refuted or self._end.now < order.said_moved_at + LIFT_PATIENCE_S:
+            return False
+        order.said_moved_at = inf  # so it is true only once
+        return True
 
     def _is_denied(self, task: str) -> bool:
         """Its vehicle says that it has made no lift, when any would long have shown. While the chute is

@@ -1,9 +1,8 @@
 """Tells which parcel has gone down a chute whose sensor only counts parcels, such as a light barrier.
 
 A parcel is *awaited* from `open` until `close`. Its vehicle may drop it at any time in between, even after it
-has left and others have unloaded. So after a count, no awaited parcel is said not to have passed. But a count
-is credited only to the one parcel whose drop is *due*. A later one may be of a parcel that a person has put
-down the chute, and a parcel that stays awaited for good must not blind the sensor for all others.
+has left and others have unloaded. So a count is credited to a parcel only if no other could have caused it,
+and only while its drop is due: a later one may be of a parcel that a person has put down the chute.
 """
 
 from math import inf
@@ -34,8 +33,7 @@ class ParcelCounter:
         if last is None or last == self._last:
             return
         is_one = run == last[1] and (count - last[0]) % _WRAPS_AT == 1
-        due = [task for task, due_by in self._due_by.items() if since < due_by]
-        is_certain = is_one and len(due) == 1 and since >= self._others_until
+        is_certain = is_one and len(self._awaited) == 1 and since >= self._others_until
         for task, has_passed in self._awaited.items():
             self._awaited[task] = has_passed or (is_certain and self._read_at < self._due_by[task]) or None
 
