@@ -89,3 +89,4 @@ A robot whose sync never returns must not keep a parcel from the others. So its 
 
 `test_a_robot_renews_its_claim_while_its_sync_does_not_return` was an expected failure. `tests/runtime/test_slow_syncs.py` holds the rest on explicit time.
 It costs a thread in each robot, two switches of thread for each commit, and one more call for each call of the bidder. The test bed's robots are built without it, so no simulated history changes.
+One run of the audit's `slow-disks` with three stations then broke no promise.
