@@ -4,6 +4,7 @@ from math import inf
 
 import pytest
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from skerry.eject.receipt_store import ReceiptEntry
 from skerry.model.evidence import Evidence
@@ -23,6 +24,10 @@ PATHS = {
 }
 
 
+def fault_of(site):
+    return site.nodes[HOME]._own.fault
+
+
 @pytest.mark.parametrize("trust_lifts", [False, True])
 @pytest.mark.parametrize("path", PATHS)
 def test_a_delivery_takes_one_sensor_or_the_operators_trust(monkeypatch, path, trust_lifts):
@@ -36,6 +41,7 @@ def test_a_delivery_takes_one_sensor_or_the_operators_trust(monkeypatch, path, t
     site.submit("Q")
     outcome = "delivered" if trust_lifts or path != "none" else "unconfirmed"
     assert (site.follow("P", "Q", for_s=25), site.places["Q"]) == ([outcome] * 2, "eject-0")
+    assert ("no sensor saw it" in fault_of(site)) == (outcome == "unconfirmed")
 
 
 @pytest.mark.parametrize("load_sensor", [False, True])
@@ -56,6 +62,41 @@ def test_what_a_vehicle_has_seen_outlasts_both_of_its_stations(monkeypatch):
     site.once(HOME, "Begun", cut_the_power)
     site.submit("P")
     assert (site.follow("P", for_s=40, at=FIRST), site.when) == (["delivered"], None)
+
+
+def test_a_belt_still_shows_the_pick_if_its_station_returns_after_the_drop(monkeypatch):
+    site = TrackingSite(monkeypatch, inducts=6, settings={})
+    site.once(HOME, "Begun", lambda site: site.kill(HOME, for_s=40))
+    site.submit("P")
+    assert site.follow("P", for_s=60, at=FIRST) == ["delivered"]
+
+
+def test_or_if_its_sensor_is_slower_than_the_trip(monkeypatch):
+    """Bug 1493."""
+    site = TrackingSite(monkeypatch, ("has_passed",), settings={})
+
+    def lag(site):
+        site.has_lost_track = True
+        site.at(site.now + 9, lambda: setattr(site, "has_lost_track", False))
+
+    site.once(HOME, "Begun", lag)
+    site.submit("P")
+    assert site.follow("P", for_s=30) == ["delivered"]
+
+
+def test_a_scanner_on_the_deck_shows_a_pick_that_the_robot_has_forgotten(monkeypatch):
+    """Bug 664."""
+    site = TrackingSite(monkeypatch, (), load_sensor=True)
+    vehicle = site.vehicles[0]
+
+    def forget(site):
+        label = vehicle.driver._file.deck.label
+        vehicle.pursue = lambda aim, now: replace(type(vehicle).pursue(vehicle, None, now), label=label)
+        site.swap(0, vehicle.memory, 0)
+
+    site.once(HOME, "lifted", forget)
+    site.submit("P")
+    assert site.follow("P", for_s=10) == ["picked_up"]
 
 
 def test_a_belt_that_cannot_tell_after_a_power_cut_in_a_pick_is_not_blind(monkeypatch):
@@ -98,6 +139,7 @@ def test_a_belt_shows_no_pick_until_the_robot_that_died_in_one_is_back(monkeypat
     site.run(5)
     site.submit("Q")
     assert (site.follow("Q", for_s=30), site.places["Q"]) == (["unconfirmed"], "eject-0")
+    assert "robot-0 may still be in a pick" in fault_of(site)
     site.crash(1)
     site.start(0)
     site.run(30)
@@ -107,6 +149,17 @@ def test_a_belt_shows_no_pick_until_the_robot_that_died_in_one_is_back(monkeypat
     site.start(1)
     site.submit("S")
     assert site.follow("S", for_s=30) == ["delivered"]
+
+
+def test_a_trusted_vehicle_stays_so_at_a_belt_with_no_sensor(monkeypatch):
+    """Bug 1490."""
+    site = TrackingSite(monkeypatch, (), robots=2, late=[1], berths=2)
+    site.once(HOME, "Begun", lambda site: site.kill(0, for_s=inf))
+    site.submit("P")
+    assert site.follow("P", for_s=50) == ["unconfirmed"]
+    site.start(1)
+    site.submit("Q")
+    assert site.follow("Q", for_s=30) == ["delivered"]
 
 
 def test_records_that_an_earlier_release_wrote_count_as_they_did():

@@ -52,7 +52,7 @@ from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
 from skerry.model import ledger_rows
 from skerry.model.evidence import Evidence
-from skerry.model.ledger_rows import CarrierStatus, OutcomeKind, Row
+from skerry.model.ledger_rows import CarrierStatus, OutcomeKind, Row, RowOutcome
 from skerry.model.node_names import NOBODY, NodeId, name_of
 from skerry.model.ports import Label, NodeContext
 from skerry.net.wire.messages import (
@@ -152,7 +152,7 @@ class OverdueTracker:
             self._end_inherited(tick_s, now)
             for row in self.open_rows():
                 if Evidence.DROPPED in row.evidence:
-                    self._end_unseen(row)
+                    self._end_dropped(row)
                 else:
                     self._end_if_stranded(row, is_at_a_chute=False)
             in_vain = self._handover.count_waiting(tick_s, now, halted=halted) if self._handover else {}
@@ -255,8 +255,7 @@ class OverdueTracker:
                 # If it is not heard there it has to drive back, and an emergency stop may hold it up.
                 timer.on_answer(incarnation, now)
                 timer.ignored_s = 0.0
-                round_trip_s = self._trips.drive_s(row, back=True) + self._trips.drive_s(row)
-                wait_s = round_trip_s + self._config.overdue_s + timer.halted_s
+                wait_s = self._trips.report_s(row) + self._config.overdue_s + timer.halted_s
                 if not timer.has_been_answered_for(wait_s, now):
                     return
             self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_eject_restarted")
@@ -278,10 +277,21 @@ class OverdueTracker:
             self._write_status(row, overdue=False, at_eject=at_eject or station == row.eject)
         return is_renewed
 
+    def _end_dropped(self, row: Row) -> None:
+        """The belt's sensor may show the pick only after the receipt has come."""
+        if self._handover and row.task in self._handover.doubts:
+            return
+        if row.needs_a_sensor or row.holders != {row.eject}:
+            self._end_unseen(row)
+        else:
+            self._ledger.write(row.with_end(RowOutcome(OutcomeKind.DELIVERED)))
+
     def _end_unseen(self, row: Row) -> None:
         remedy = "look for the parcel. If this robot's path has no sensor, fit one, or set its trust_lifts"
         robot = None if row.carrier == NOBODY else name_of(row.carrier)
         self._recorder.event("parcel_unseen", task=row.task, robot=robot, remedy=remedy)
+        if self._handover:
+            self._handover.on_ended_unseen(row.task, self._wire.now)
         self._end(row, OutcomeKind.UNCONFIRMED, "unconfirmed_unseen")
 
     def _end_if_stranded(self, row: Row, *, is_at_a_chute: bool) -> None:
