@@ -57,8 +57,9 @@ def test_a_dead_robot_on_any_cell_of_the_usual_way_is_passed(rows, speed_m_s, li
     assert not stuck_at
 
 
-def test_it_does_without_a_queue_to_which_a_dead_robot_bars_the_way():
+@pytest.mark.parametrize(("dead", "speed_m_s", "limit_s"), [((4, 0), 1.5, 150), ((4, 1), 0.5, 400)])
+def test_it_does_without_a_queue_that_a_dead_robot_bars(dead, speed_m_s, limit_s):
     shelves = [".@.@.@.@.@.@."] * 3
     rows = ["." * 13, *shelves, "..CE.S.......", *shelves, "." * 13]
     floor = Fleet(rows, [(0, 0)]).floor
-    assert drive(rows, 1.5, (5, 4), floor.inducts[0], [(4, 0)], 150)
+    assert drive(rows, speed_m_s, (5, 4), floor.inducts[0], [dead], limit_s)

@@ -60,6 +60,7 @@ class Gate(Manoeuvre):
         self._wait_s = max(wait_s, _SHOW_S * bool(behind_s))
         self._refusals = refusals
         self._has_been_away = False
+        self._began_at = driver.now
         self._first_at, self._ahead_at = inf, -inf  # since when it is first, and when it last saw one ahead
 
     @property
@@ -142,6 +143,8 @@ class Gate(Manoeuvre):
         driver, robots = self._driver, self.mouth.waiting.index(place) + 1
         still_since = min(driver.moved_at, driver.now - driver.obstacles.watched_s(place))
         if driver.is_past(still_since + (self._behind_s or _STREAM_S) + _OVERSTAY_S + robots):
+            return self._open()
+        if place in driver.obstacles.staying and driver.saw_life_at < self._began_at:  # so it is no crowd
             return self._open()
         if driver.here not in self._way and driver.is_past(driver.moved_at + _OVERSTAY_S):
             return self._try_later()  # it may stand in the way out

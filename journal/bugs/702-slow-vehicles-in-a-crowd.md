@@ -1,0 +1,26 @@
+# 702 and 1225. Slow vehicles don't get out of a crowd within a minute (open)
+
+## How it shows
+The fuzzer finds it. We took the 337 floors from seed 30,300,000 to 30,303,599 that have eight robots or more, and 0.5 m/s² or a second for each turn. With navigators alone and a load that never ends, 18 had a stand of a minute. Eleven of those have one parking cell or none.
+
+## Cause
+We traced eleven stands. A move with a turn takes such a vehicle 4 s, so plain driving in a maze uses up a third of its minute. It then leaves, meets another that is leaving too, and turns round. Three such meetings use up the rest. No robot knows where another is going.
+
+## What was tried and failed
+Each rule was drawn at random in 600 to 800 runs on the 50 hardest floors. The standard error on stands of a minute was about 10%.
+
+| rule | stands of a minute |
+| --- | --- |
+| Carriers stay away after every jam, and all stay for longer each time. | -21% and -25% each, and +1% together when repeated |
+| Those that leave a jam avoid busy cells. | -33%, and -7% when repeated |
+| They leave sooner. | -15%, -11% and +4% |
+| Empty dead ends are parking cells. | +3% |
+| Those that leave avoid berths, chargers and queues. | +7% |
+| They drive away from their own trail. | +17% |
+| With no parking, a robot rests far from the traffic. | +15% |
+| A robot waits for one move before it plans again. | +32% |
+
+A dozen smaller changes made no difference either. None was kept.
+
+## Test
+`test_a_crowd_in_narrow_passages_does_not_jam` in `tests/traffic/test_fuzzed_floors.py` is expected to fail.

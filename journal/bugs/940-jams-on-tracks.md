@@ -1,0 +1,27 @@
+# 940. Jams on LIF tracks (open)
+
+## How it shows
+The fuzzer finds it. We traced about twenty layouts, and found five kinds. Three are fixed: [1470](1470-a-robot-circled-before-a-dead-one.md), [1471](1471-a-circular-wait-at-crossings.md) and [1472](1472-two-robots-shut-each-other-in.md). These are left:
+
+- **A robot never gets a crossing.** Its next cell touches many others, and passing robots always hold one of them. They can't see that it waits. In seed 35,400,134 the carriers that circle before a chute keep the robot in its berth for ten minutes.
+- **Robots that leave a jam meet in single file,** and turn back and forth (seed 35,400,318). Where tracks overlap, five can bar each other's every way (seed 35,400,280).
+
+In seed 35,200,005 a carrier was given up, since no station had a report from it for minutes of a jam. The stations can't tell that from a dead carrier.
+
+## What was tried and failed
+These are navigators alone on 34 hard layouts, with each rule drawn at random in about 300 runs. The standard error on stands of a minute was about 10%.
+
+| rule | stands of a minute |
+| --- | --- |
+| Routes avoid junctions that touch a bay or a dead end. | -15% |
+| A robot doesn't wait for a full line on a cell that touches another track. | -12% |
+| A robot in the way costs more from the start. | -23%, and -6% when repeated |
+| A robot waits for one move before it plans again. | -21%, and -5% when repeated |
+| Vehicles that ask for touching cells at once draw lots. | +7% and -5% |
+| Nobody backs out of a one-way passage for 25 s. | 0 |
+| Those that leave a jam keep off unused tracks (102 runs each way). | +1% |
+
+None is clearly more than noise, so none was kept. A crossing that serves in turn needs vehicles that tell each other what they wait for.
+
+## Test
+`test_a_queue_on_a_one_way_ring_holds_nobody_for_a_minute` in `tests/lif/test_world.py` is expected to fail.
