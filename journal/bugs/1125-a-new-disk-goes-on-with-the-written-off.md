@@ -13,6 +13,8 @@ A mirror says 404 only once the ledger's owner, or else all its keepers, have sa
 
 A checkpoint of a later volume now proves a loss, so an owner that joins the written-off says `lost`. That alone left a moment open, since running mirrors let a station in before its keepers have answered. So it does not become the sequencer until it has judged their word.
 
+A sealed ledger saves no task until one of its keepers has stored the new volume, or an operator has confirmed the plan. Otherwise they would all let the written-off say 404.
+
 ## Test
 The first four tests of `tests/ledger/test_write_offs_keep_answers_true.py`. The fuzzer reads as a writer does, and no longer excuses a denial by the written-off.
 
@@ -20,14 +22,12 @@ The fix shifted a random history of `tests/ledger/test_group_commit.py`, in whic
 
 ## Cost
 A mirror's 404 takes one more round trip, and 0.2 s more while the owner is down. While a keeper is down too, the answer is 503.
-A station that restarts while most of its keepers are silent serves a second later.
+A station that restarts while most of its keepers are silent serves a second later. A sealed ledger needs one keeper after each start.
 
 ## What was tried and failed
 At first a mirror never said 404 without the owner. One dead station then turned its neighbours' 404s and 410s into 503s (bug 1542), which broke the audit's promise C16, that mirrors answer reads.
 
 ## What is left
-The written-off still say 404 to a reader if none of the ledger's keepers has stored the new volume. What is left to try there is that a new volume saves no task until one has.
-
 The owner's keepers may be silent, or have been behind the cut all along. With four written off, the owner on its new disk then hears four running mirrors, and one is silent.
 That is just what it hears after one death and one replaced disk, and a restored disk looks like a plain restart. The only refusal is for every start to wait for every station, which ends the promise that one dead station costs only its own belt.
 Asking a majority of the site does not help, since five of six stations answer. The fuzzer still excuses this case.

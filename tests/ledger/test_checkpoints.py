@@ -2,7 +2,7 @@
 
 import pytest
 
-from skerry.model.tasks import StatusCode
+from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite
 from tests.known_issues import expect, known_issue
 from tests.ledger.test_changed_sites import retire
@@ -224,17 +224,21 @@ def test_a_stations_drain_has_a_checkpoint(disk, then):
     assert (phase(site), site.submit("p")) == (then, StatusCode.UNAVAILABLE)
 
 
-def test_no_backlog_of_syncs_builds_up_at_a_slow_keeper():
-    site, syncs = FakeSite(1, robots=0), []
+@pytest.mark.parametrize("stations", [1, 6])
+def test_a_slow_keeper_spends_little_of_its_time_on_checkpoints(stations):
+    """Bug 1431."""
+    site, syncs = FakeSite(stations, robots=0, queue=100), []
     site.run(5)
-    site.pause(EJECT)
-    for barcode in "abcdefgh":
-        assert site.submit(barcode) is StatusCode.SAVED
+
+    def sync(changes):
+        syncs.append(changes)
+        site.wall_error_s += 0.4
+
+    site.hardware[EJECT].commit = sync
+    for number in range(100):
+        site.send(site.inducts[number % stations], "submit", TaskRequest(str(number), EJECT))
         site.run(0.1)
-    site.hardware[EJECT].commit = syncs.append
-    site.resume(EJECT)
-    site.run(5)
-    assert len(syncs) == 2
+    assert len(syncs) <= 4 and len(syncs[-1]) == stations
 
 
 @known_issue(1127, "a site that goes back on every disk looks as after a power cut")

@@ -307,7 +307,9 @@ class TestLostDisks:
         site.cut.clear()
         site.run(4)
         assert site.get(HOME, "health").phase == "lost"
-        assert (site.outcome("seen"), code(site, A, "forgotten")) == ("waiting", StatusCode.UNAVAILABLE)
+        assert code(site, HOME, "seen") is code(site, A, "forgotten") is StatusCode.UNAVAILABLE
+        assert site.ask(HOME, "accept_loss").code is StatusCode.OK
+        assert site.outcome("seen") == "waiting"
 
     def test_a_silent_fifth_says_so_when_it_finds_that_the_other_four_went_back(self) -> None:
         site = FakeSite(5, robots=0)

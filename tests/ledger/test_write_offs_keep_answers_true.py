@@ -68,7 +68,7 @@ def test_a_dead_stations_mirror_says_404_to_a_reader_on_the_word_of_all_its_keep
     [
         (True, False),
         (False, False),
-        pytest.param(False, True, marks=known_issue(1125, "no keeper knows of the write-off")),
+        (False, True),
     ],
 )
 def test_the_written_off_do_not_deny_a_task_that_was_saved_without_them(healed, keepers_miss_it):
@@ -78,6 +78,11 @@ def test_the_written_off_do_not_deny_a_task_that_was_saved_without_them(healed, 
         story.site.hardware[eject].failing = "unwritten"
     story.write_off()
     story.accept_loss()
+    if keepers_miss_it:
+        assert story.site.submit("p") is StatusCode.UNAVAILABLE
+        assert "eject-0" in story.site.get(HOME, "health").detail
+        story.site.hardware[EJECT].failing = ""
+        story.site.run(2)
     assert story.save("p") == "waiting"
     if healed:
         story.heal()

@@ -127,6 +127,17 @@ class Checkpoints:
         """A generation is established. The last commit before it may have reached no keeper."""
         if row := max(initial.rows.values(), key=_number, default=None):
             self._offer(row, _number(row) >> EPOCH_SHIFT, _number(row), 0, initial.header.drain_version)
+        elif initial.header.sealed:
+            self._offer(None, 0, 0, 0, 0)
+
+    @property
+    def unaware_of_seal(self) -> list[NodeId]:
+        """The keepers, if none has stored the new volume. They would then let the written-off say 404."""
+        volume = self._storage.metadata.installed.volume
+        if not (volume and self._storage.header.sealed) or self._env.plan_witnesses.confirmed_by_operator:
+            return []
+        kept = filter(None, (keeper.kept for keeper in self._keepers.values()))
+        return [] if any(one.ballot.volume >= volume for one in kept) else self.keepers
 
     def add(self, row: Row | None, commits: Commits) -> Checkpoint:
         """A quorum holds this row, or else the header. Only their clocks order two replicas' commits."""
@@ -183,8 +194,7 @@ class Checkpoints:
         wake = inf
         for eject, keeper in self._keepers.items():
             if now >= self._due(keeper):
-                if keeper.has_answered and keeper.owes_since == inf:  # a repeat must cost it no further sync
-                    keeper.sent = self._latest
+                keeper.sent = self._latest if keeper.has_answered else None
                 keeper.sent_at, keeper.owes_since = now, min(keeper.owes_since, now)
                 self._env.wire.send(eject, KeepCheckpoint(self._owner, keeper.sent))
             wake = min(wake, self._due(keeper))

@@ -19,6 +19,7 @@ from skerry.model.write_behind import BELT_FILE_FAILING, DISK_FAILING
 RETIRED = "this station has been retired; its mirrors answer for its tasks"
 
 _MUST_GROW = "no task is saved until the ledger has moved to the stations that the plan gives it"
+_OR_CONFIRM = "If they can't be started, see 'Confirm a plan' in the runbook"
 _LOOKING = "looking for this station's ledger: waiting for"
 
 
@@ -70,6 +71,8 @@ class Readiness:
             return GAP
         if self.drained:
             return DRAINED
+        if ejects := ledger.keepers_unaware_of_seal:
+            return f"catching up: waiting for one of {in_words(ejects)} to store the write-off. {_OR_CONFIRM}"
         if ledger.task_count >= self._config.rows_max:
             return "the ledger is at its bound"
         if ledger.disk_failing or not ledger.in_touch:
@@ -90,10 +93,7 @@ class Readiness:
                 "POST /v1/station/confirm-plan?version=N, where N is the version of the site's newest plan"
             )
         if ejects := ledger.awaited_keepers:
-            return (
-                f"catching up: waiting for {in_words(ejects)} to say how far the ledger had come. "
-                "If they can't be started, see 'Confirm a plan' in the runbook"
-            )
+            return f"catching up: waiting for the ledger's checkpoint from {in_words(ejects)}. {_OR_CONFIRM}"
         if held is not self._own and not ledger.is_member:
             return f"catching up: the ledger of {name_of(ledger.owner)} is on its way here"
         if ledger.generation is None:
