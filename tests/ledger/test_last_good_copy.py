@@ -17,9 +17,10 @@ from tests.ledger.write_offs import read
 INTACT = HOME + 5
 
 
-@pytest.fixture(autouse=True)
-def only_the_intact_disk_can_tell(monkeypatch):
-    keep_no_checkpoints(monkeypatch)
+@pytest.fixture(autouse=True, params=["kept", "lost"])
+def checkpoints(request, monkeypatch):
+    if request.param == "lost":
+        keep_no_checkpoints(monkeypatch)
 
 
 def restored_without_one(stations=6, *, starts_before=0, starts_after=1, saves=True, cancels=True):
@@ -48,6 +49,7 @@ def phase(site):
 
 
 @pytest.mark.parametrize(("before", "after"), [(0, 3), (1, 1), (2, 2), (2, 1), (5, 1)])
+@pytest.mark.parametrize("checkpoints", ["lost"], indirect=True)
 def test_both_histories_keep_their_tasks_and_no_station_stops(before, after):
     site = restored_without_one(starts_before=before, starts_after=after)
     assert site.submit("since") is StatusCode.SAVED

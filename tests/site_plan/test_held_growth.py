@@ -15,7 +15,7 @@ from tests.site_plan.test_on_virtual_time import EJECT, HOME, Site
 STATIONS = [HOME + number for number in range(5)]
 
 
-@pytest.fixture(autouse=True)
+@pytest.fixture
 def no_eject_station_shows_the_restore(monkeypatch):
     keep_no_checkpoints(monkeypatch)
 
@@ -150,6 +150,7 @@ def test_no_task_is_saved_until_the_eject_station_has_the_plan_though_every_stat
 
 
 @pytest.mark.parametrize("first", [1, 2])
+@pytest.mark.usefixtures("no_eject_station_shows_the_restore")
 def test_what_was_saved_under_the_old_plan_since_is_kept(first):
     site = HeldSite(first)
     site.save_and_cancel("BEFORE")
@@ -163,6 +164,7 @@ def test_what_was_saved_under_the_old_plan_since_is_kept(first):
     assert site.state("ENDED") == "cancelled"
 
 
+@pytest.mark.usefixtures("no_eject_station_shows_the_restore")
 def test_so_is_a_cancel_of_a_parcel_that_the_restored_station_found_on_its_belt():
     site = HeldSite()
     for _ in range(3):  # the task's serial is then higher than the restored station's
@@ -176,6 +178,7 @@ def test_so_is_a_cancel_of_a_parcel_that_the_restored_station_found_on_its_belt(
     assert site.deployment.plan_of(HOME) == site.plans[-1] and site.state("P") == "cancelled"
 
 
+@pytest.mark.usefixtures("no_eject_station_shows_the_restore")
 def test_a_reader_of_the_grown_ledger_is_told_the_outcomes_of_the_restored_one():
     site = HeldSite()
     assert site.submit("BEFORE", EJECT) is StatusCode.SAVED
@@ -207,6 +210,7 @@ def pruned_since_its_backup():
     return site
 
 
+@pytest.mark.usefixtures("no_eject_station_shows_the_restore")
 def test_the_grown_ledgers_pruning_shuts_out_no_task_of_the_restored_one():
     site = pruned_since_its_backup()
     site.go_back_to_the_old_plan()
@@ -223,6 +227,7 @@ def test_once_its_ledger_has_moved_a_task_that_was_pruned_since_the_backup_does_
 
 
 @pytest.mark.parametrize("when", ["before the restoration", "after it"])
+@pytest.mark.usefixtures("no_eject_station_shows_the_restore")
 def test_a_write_off_drops_no_task_that_the_restored_stations_have_saved(when):
     """Bug 556."""
     site = HeldSite(3, on_one_host=True)
@@ -241,6 +246,7 @@ def test_a_write_off_drops_no_task_that_the_restored_stations_have_saved(when):
     assert site.deployment.plan_of(HOME) == site.plans[-1] and site.state("SINCE") == "cancelled"
 
 
+@pytest.mark.usefixtures("no_eject_station_shows_the_restore")
 def test_a_task_that_is_submitted_again_to_the_restored_station_is_not_cancelled_by_its_earlier_self():
     """Bug 557, as are the next two."""
     site = HeldSite()
@@ -256,6 +262,7 @@ def test_a_task_that_is_submitted_again_to_the_restored_station_is_not_cancelled
     assert site.deployment.plan_of(HOME) == site.plans[-1] and site.read("P").status == saved
 
 
+@pytest.mark.usefixtures("no_eject_station_shows_the_restore")
 def test_a_priority_that_the_restored_station_has_set_stands():
     site = HeldSite()
     assert site.submit("P", EJECT) is StatusCode.SAVED
@@ -269,6 +276,7 @@ def test_a_priority_that_the_restored_station_has_set_stands():
     assert site.read("P").status.task_request.priority == 2
 
 
+@pytest.mark.usefixtures("no_eject_station_shows_the_restore")
 def test_so_does_its_drain():
     site = HeldSite()
     site.grow(eject_off_s=30)
