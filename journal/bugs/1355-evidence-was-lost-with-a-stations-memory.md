@@ -16,4 +16,4 @@ A belt that has a sensor marks the row together with its carrier, before any lif
 No further commit. Where the belt has the only sensor, the outcome waits for the station. That gives its belt 10 s to show the pick, and otherwise ends the task `unconfirmed`.
 
 ## What was tried and failed
-At first the belt stopped watching once the carrier had its permit. A trip that was shorter than the sensor's lag then ended `unconfirmed`, which the fuzzer found as bug 1493.
+The first version brought [bug 1493](1493-a-belt-stopped-watching-too-soon.md).

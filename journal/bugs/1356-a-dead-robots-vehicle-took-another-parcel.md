@@ -7,7 +7,7 @@ It was left by the fix of bug 1308, whose author staged it on the fake site. A r
 The belt's sensor shows that a parcel has left. That was taken to show which vehicle has it, which holds only while no other may lift.
 
 ## Fix
-A belt with several berths notes each robot whose pick it has given up, in its file. If that is lost, the ledger has them too. Until such a robot agrees to another loading or is removed, only the vehicle's or the chute's sensor shows a delivery.
+A belt with several berths notes each robot whose pick it has given up, in its file. If that is lost, the ledger has them too. Until such a robot says that its vehicle is at rest or elsewhere, or is removed, only the vehicle's or the chute's sensor shows a delivery.
 Nothing in Skerry can keep that vehicle from taking the parcel, but the task then ends `unconfirmed`.
 
 ## Test
@@ -17,5 +17,5 @@ Nothing in Skerry can keep that vehicle from taking the parcel, but the task the
 Where the belt has the only sensor, all its parcels end `unconfirmed` meanwhile.
 
 ## What was tried and failed
-At first this also held at belts with no sensor, where it overruled `trust_lifts`. The fuzzer found that, as bug 1490.
+At first a robot counted until it was loaded there again. On real processes that cost three to five parcels after its return, so the belt now asks it every second.
 Stopping the belt was considered. One dead robot would then hold up every parcel, also on sites whose other sensors can tell.

@@ -140,15 +140,11 @@ def test_a_belt_shows_no_pick_until_the_robot_that_died_in_one_is_back(monkeypat
     site.submit("Q")
     assert (site.follow("Q", for_s=30), site.places["Q"]) == (["unconfirmed"], "eject-0")
     assert "robot-0 may still be in a pick" in fault_of(site)
-    site.crash(1)
     site.start(0)
-    site.run(30)
+    site.run(3)
+    site.crash(0)
     site.submit("R")
     assert site.follow("R", for_s=30) == ["delivered"]
-    site.crash(0)
-    site.start(1)
-    site.submit("S")
-    assert site.follow("S", for_s=30) == ["delivered"]
 
 
 def test_a_trusted_vehicle_stays_so_at_a_belt_with_no_sensor(monkeypatch):

@@ -8,8 +8,8 @@ a loading that has been ordered stays with its vehicle until it is done, unless 
 parcel (`withdrawal.py`).
 
 A vehicle whose robot has died in a pick may finish it at any time, and with several berths it may then get
-another's parcel. Until its robot is back or removed it is a *rival*, and that a parcel has left the belt
-does not show which vehicle has it.
+another's parcel. Until its robot says that it can't, or is removed, it is a *rival*, and that a parcel has
+left the belt does not show which vehicle has it.
 
 A file, unlike a belt, can come back old.
 So a loading is held back until the station has had its ledger record the carrier. A ledger that has
@@ -18,6 +18,7 @@ begins with a roll call of the vehicles.
 """
 
 from collections.abc import Mapping, Sequence
+from math import inf
 
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
@@ -27,13 +28,14 @@ from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Disk, DiskError, Label, Link, NodeContext, Sight, Transfer
 from skerry.transfer.belt_order import BeltOrder
 from skerry.transfer.hardware import Conveyor, monitor_of
-from skerry.transfer.interlock import MARK, DeferStop, MayResume, Resume, never_defer, unseal
+from skerry.transfer.interlock import MARK, AskClear, Clear, DeferStop, MayResume, Resume, never_defer, unseal
 from skerry.transfer.roll_call import RollCaller
 from skerry.transfer.states import OrderState
 from skerry.transfer.station_end import StationEnd
 
 _REMEMBERED = 4096  # parcels handed over, and as many diverted, so that none is admitted again
 _RIVALS = ""  # their key in the file, which no task has
+_ASK_RIVALS_S = 1.0
 
 
 class _Entry(Struct, frozen=True, array_like=True):
@@ -69,6 +71,7 @@ class InterlockedBelt:
         self._memory = memory
         stored = memory.load()
         self._rivals = msgpack.decode(stored[_RIVALS], type=set[NodeId]) if _RIVALS in stored else set()
+        self._rivals_asked_at, self._rivals_nonce = -inf, b""
         entries = [msgpack.decode(value, type=_Entry) for key, value in stored.items() if key != _RIVALS]
         entries.sort(key=lambda entry: (entry.handover, entry.serial))
         self._waiting = {entry.label.task: entry.label for entry in entries if not entry.handover}
@@ -112,6 +115,10 @@ class InterlockedBelt:
 
     def advance(self, now: float) -> None:
         self._end.now = now
+        if self._rivals and now >= self._rivals_asked_at + _ASK_RIVALS_S:
+            self._rivals_asked_at, self._rivals_nonce = now, self._end.nonce()
+            for robot in sorted(self.rivals()):
+                self._end.send(AskClear(self._rivals_nonce), robot)
 
     def on_signal(self, datagram: bytes, now: float) -> bool:
         if not datagram.startswith(MARK):
@@ -120,6 +127,8 @@ class InterlockedBelt:
         match unseal(datagram, self._context):
             case robot, MayResume() as question:
                 self._on_may_resume(robot, question)
+            case robot, Clear(self._rivals_nonce):
+                self._note_rivals(self._rivals - {robot})
             case robot, signal:
                 (self._roll_call or self._end).on_signal(robot, signal)
         return True

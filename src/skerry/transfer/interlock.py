@@ -125,6 +125,16 @@ class Resume(Struct, frozen=True, tag=True, array_like=True):
     has_left: bool = False  # the parcel has, and the belt has moved on, so the pick must not be tried again
 
 
+class AskClear(Struct, frozen=True, tag=True, array_like=True):
+    """To a vehicle whose pick has been given up. It answers once it can no longer finish that."""
+
+    nonce: bytes
+
+
+class Clear(Struct, frozen=True, tag=True, array_like=True):
+    nonce: bytes
+
+
 class RollCall(Struct, frozen=True, tag=True, array_like=True):
     """To every vehicle, wherever it is: which holds has it used?"""
 
@@ -136,7 +146,8 @@ class Used(Struct, frozen=True, tag=True, array_like=True):
     holds: tuple[bytes, ...]
 
 
-Signal = Ask | Ticket | Held | Confirm | Confirmed | Go | Begun | Ended | MayResume | Resume | RollCall | Used
+_AfterAFault = MayResume | Resume | AskClear | Clear | RollCall | Used
+Signal = Ask | Ticket | Held | Confirm | Confirmed | Go | Begun | Ended | _AfterAFault
 
 _DECODER: msgpack.Decoder[Signal] = msgpack.Decoder(Signal)
 

@@ -33,7 +33,9 @@ from skerry.transfer.interlock import (
     HOLD_S,
     NONCE_BYTES,
     Ask,
+    AskClear,
     Begun,
+    Clear,
     Confirm,
     Confirmed,
     DeferStop,
@@ -170,6 +172,8 @@ class VehicleEnd:
         match signal:
             case RollCall():
                 return Used(signal.nonce, self._file.deck.used_holds)
+            case AskClear() if (pose := self.pose) and not (self._file.deck.lift or pose.halted):
+                return Clear(signal.nonce) if pose.done or not is_here else None
             case Confirm() if self._confirms(signal.hold):
                 return Confirmed(signal.nonce)
             case Resume() if self.recheck and self.recheck.nonce == signal.nonce:
