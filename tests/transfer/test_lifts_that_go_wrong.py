@@ -116,16 +116,58 @@ def test_a_belt_resumes_no_loading_of_a_parcel_that_it_does_not_list(monkeypatch
 
 
 @pytest.mark.parametrize(
-    ("chute", "place"), [("open", "eject-0"), ("down", "eject-0"), ("drained", "reject")]
+    ("chute", "place"), [("open", "eject-0"), ("down", "eject-0"), ("drained", "reject"), ("shut", "reject")]
 )
 def test_a_restarted_robot_begins_no_drop_anew_at_a_drained_chute(monkeypatch, chute, place):
-    """Bug 1514."""
+    """Bugs 1514 and 1587."""
     site = site_with(monkeypatch, having(habits.NoSensor), "P")
     site.run(200, lambda: site.agv.lift and len(since_the_first_pick(site)) == 1)
     site.crash(0, for_s=20)
     if chute == "drained":
         site.send(HOME, "drain_chute", EJECT, True)
+    elif chute == "shut":
+        site.hardware[EJECT].driver._gate.is_clear = lambda: False
     elif chute == "down":
         site.crash(EJECT, for_s=40)
     outcome = site.follow("P", for_s=400)
     assert (outcome, site.places["P"]) == (["unconfirmed" if place == "reject" else "delivered"], place)
+
+
+def test_no_pick_is_ordered_once_its_parcel_has_left_the_belt(monkeypatch):
+    """Bug 1581."""
+    site = TrackingSite(monkeypatch, give_up_s=90.0)
+    vehicle = site.vehicles[0]
+
+    def lose_the_order(site):
+        pose = replace(vehicle.driver.end.pose, done=False, halted=True, is_unheard=True)
+        vehicle.pursue, vehicle._last_lift = lambda aim, now: pose, ""
+        site.at(site.now + 10, lambda: site.places.update(P="a person's hands"))
+        site.at(site.now + 45, lambda: delattr(vehicle, "pursue"))
+
+    site.once(HOME, "Begun", lose_the_order)
+    site.submit("P")
+    assert site.follow("P", for_s=200) == ["carrier_lost"]
+
+
+def test_a_vehicle_that_is_paused_with_its_parcel_aboard_holds_up_no_other_berth(monkeypatch):
+    """Bug 1584."""
+    site = TrackingSite(monkeypatch, load_sensor=True, robots=2, late=[1], berths=2, give_up_s=270.0)
+
+    def pause(site):
+        pose = replace(site.vehicles[0].driver.end.pose, done=False, halted=True, loaded=True)
+        site.places["P"], site.vehicles[0].pursue = 0, lambda aim, now: pose
+
+    site.once(HOME, "Begun", pause)
+    site.submit("P")
+    site.run(1)
+    site.start(1)
+    site.submit("Q")
+    assert site.follow("Q", for_s=30) == ["delivered"]
+
+
+def test_a_vehicle_that_no_longer_shows_its_load_delivers_nothing(monkeypatch):
+    """Bug 1410."""
+    site = site_with(monkeypatch, having(habits.OmitsEmptyLoads, settings=()), "P")
+    site.run(200, lambda: site.agv.aboard and site.agv.at.real > 3)
+    site.agv.aboard, site.places["P"] = 0, "floor"
+    assert site.follow("P", for_s=500) == ["unconfirmed"]

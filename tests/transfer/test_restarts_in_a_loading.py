@@ -116,10 +116,11 @@ def test_nor_does_one_whose_driver_has_not_said_that_it_can(monkeypatch):
 
 @pytest.mark.parametrize("sensors", [(), ("has_passed",), EVERY_SENSOR])
 @pytest.mark.parametrize("how", ["kill", "pause", "halt"])
-def test_a_pick_that_was_given_up_takes_no_parcel_from_the_other_berth(monkeypatch, how, sensors):
+@pytest.mark.parametrize("counts", [False, True])
+def test_a_pick_that_was_given_up_takes_no_parcel_from_the_other_berth(monkeypatch, how, sensors, counts):
     """Bug 1308. Only the chute can show which vehicle had the second parcel."""
     site = TrackingSite(
-        monkeypatch, sensors, counts=True, robots=2, late=[1], berths=2, standstill_max_s=10.0
+        monkeypatch, sensors, counts=counts, robots=2, late=[1], berths=2, standstill_max_s=10.0
     )
     site.run(70)  # a chute's counter can't tell at first
     vehicle = site.vehicles[0]
@@ -145,7 +146,8 @@ def test_a_pick_that_was_given_up_takes_no_parcel_from_the_other_berth(monkeypat
     site.once(HOME, "before Go", come_back)
     site.submit("Q")
     site.start(1)
-    assert (site.follow("Q", for_s=60), site.when) == ([D], None)
+    outcome = U if sensors and not counts else D
+    assert (site.follow("Q", for_s=60), site.places["Q"], site.when) == ([outcome], "eject-0", None)
 
 
 @pytest.mark.parametrize("station", ["is down", "has given it up"])

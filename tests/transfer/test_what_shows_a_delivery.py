@@ -158,6 +158,40 @@ def test_a_trusted_vehicle_stays_so_at_a_belt_with_no_sensor(monkeypatch):
     assert site.follow("Q", for_s=30) == ["delivered"]
 
 
+def test_a_pickup_that_has_been_shown_is_not_put_in_doubt_again(monkeypatch):
+    """Bug 1586. Such a row is like one from before an upgrade."""
+    site = TrackingSite(monkeypatch, ())
+    site.submit("P")
+    site.run(10, until=lambda: site.outcome("P") == "picked_up")
+    site.settings = {}
+    site.restart(0)
+    assert site.follow("P", for_s=30) == ["delivered"] and site.status("P").ended_at
+
+
+@pytest.mark.parametrize("has_come", [False, True])
+def test_a_restart_changes_nothing_about_a_pick_of_which_the_belt_could_not_tell(monkeypatch, has_come):
+    """Bugs 1411 and 1585."""
+    site = TrackingSite(monkeypatch, ("is_waiting",), settings={"trust_lifts": has_come})
+    site.has_lost_track = True
+
+    def restart(site):
+        site.has_lost_track = has_come
+        site.kill(HOME, for_s=1)
+
+    site.once(HOME, "Begun", restart)
+    site.submit_early("P", 0 if has_come else inf)
+    assert site.follow("P", for_s=40) == ["delivered" if has_come else "unconfirmed"]
+
+
+def test_a_planned_stop_waits_for_what_the_belts_sensor_shows(monkeypatch):
+    """Bug 1588."""
+    site, stops_at = TrackingSite(monkeypatch), []
+    site.hardware[HOME].driver._end._defer_stop = lambda for_s: stops_at.append(site.now + for_s)
+    site.submit("P")
+    site.run(10, until=lambda: stops_at and site.now >= stops_at[-1])
+    assert site.outcome("P") == "picked_up"
+
+
 def test_records_that_an_earlier_release_wrote_count_as_they_did():
     row = msgpack.decode(msgpack.encode(["P", Terms(EJECT), 1, b"salt"]), type=Row)
     receipt = msgpack.decode(msgpack.encode([Label("P", HOME, EJECT), 0]), type=ReceiptEntry)

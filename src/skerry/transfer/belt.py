@@ -50,6 +50,7 @@ class _Entry(Struct, frozen=True, array_like=True):
     backlog: int = 0  # of a diversion: how many of those before it the conveyor had yet to make
     is_absent: bool = False  # when a sensor last told
     salt: bytes = b""  # for the names of its holds, once a loading has been withdrawn
+    was_blind: bool = False  # its sensor could not tell as this loading began
 
 
 class InterlockedBelt:
@@ -267,7 +268,9 @@ class InterlockedBelt:
     def _take_up(self, task: str) -> None:
         """An earlier incarnation may have seen the parcel, so a sensor that can't tell now is not blind."""
         self._follow(task)
-        if self.has_a_sensor():
+        if self._doubts[task].was_blind:
+            self._end.orders[task].was_blind = True
+        elif self.has_a_sensor():
             self._end.last_sights.setdefault(task, Sight.UNPASSED)
 
     def beware_of(self, robot: NodeId) -> None:
@@ -287,9 +290,11 @@ class InterlockedBelt:
 
     def sight(self, task: str) -> Sight:
         sight, entry = self._end.sight(task), self._doubts.get(task)
-        if entry and entry.is_absent != self._is_absent(task):
-            self._doubts[task] = entry = replace(entry, is_absent=not entry.is_absent)
-            self._write({task: msgpack.encode(entry)})
+        if entry:
+            was_blind = entry.was_blind or (sight is Sight.BLIND and self.has_a_sensor())
+            if (seen := replace(entry, is_absent=self._is_absent(task), was_blind=was_blind)) != entry:
+                self._doubts[task] = seen
+                self._write({task: msgpack.encode(seen)})
         return sight
 
     def _is_absent(self, task: str) -> bool:

@@ -54,7 +54,7 @@ class InterlockedChute:
         self.advance(now)
         match unseal(datagram, self._context):
             case robot, MayResume(nonce):
-                self._end.send(Resume(nonce, is_ordered=self._barred_at == inf), robot)
+                self._end.send(Resume(nonce, is_ordered=self._barred_at == inf and self.is_clear()), robot)
             case robot, signal:
                 self._end.on_signal(robot, signal)
         return True

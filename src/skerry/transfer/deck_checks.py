@@ -18,6 +18,17 @@ def sensor_agrees(deck: Deck, pose: Pose) -> bool:
     return pose.loaded is None or pose.loaded == (deck.label is not None)
 
 
+def is_fit_to_lift(deck: Deck, pose: Pose) -> bool:
+    """Some vehicles say nothing of a load while they are empty, so one that has shown it must still do so."""
+    return sensor_agrees(deck, pose) and not (deck.label and deck.was_shown and not pose.loaded)
+
+
+def has_made(pick: Lift, pose: Pose) -> bool:
+    """By the word of a vehicle with no load sensor, of a pick whose parcel has left the belt."""
+    made = (pose.last_lift,) if pose.finished_picks is None else pose.finished_picks
+    return pose.loaded is None and pick.id in made
+
+
 def is_behind(deck: Deck, pose: Pose) -> bool:
     """Whether the vehicle may have been given a lift that the file doesn't know."""
     return pose.last_lift not in (deck.last_lift, deck.lift and deck.lift.id)

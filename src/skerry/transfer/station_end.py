@@ -43,6 +43,7 @@ _REPEAT_S = 0.025
 _REMIND_S = 0.25  # a vehicle that lifts tells of the end by itself, and one that is silent may long stay so
 _USUAL_LAG_S = 0.5
 _AFTER_REFUSAL_S = 0.05
+_COMMIT_S = 0.25  # a pickup usually reaches the mirrors within this
 
 
 @dataclass(slots=True)
@@ -76,6 +77,7 @@ class _Order:
     is_withdrawn: bool = False
     evidence: Evidence = Evidence.NONE  # the vehicle's
     was_blind: bool = False  # a `Go` has allowed the lift, though the parcel had not been seen to wait
+    is_loaded: bool = False  # by its latest `Begun`
     has_a_rival: bool = False  # another vehicle may take the parcel
 
     @property
@@ -241,6 +243,8 @@ class StationEnd:
         elif self._has_moved(task, order):
             self._last_moved = {task: self.evidence(task)}
             self.forget(task)
+            if self._is_witness(order) and not self.orders:
+                self._defer_stop(_COMMIT_S)
             return Transfer.MOVED
         elif order.state is not OrderState.MOVED and self.now >= order.due:
             self._send_go(order)
@@ -278,7 +282,11 @@ class StationEnd:
         order.stirred_at = self.now
         order.note(Event.GO_SENT)
         self._send_go(order)
-        self._defer_stop(0.0)
+        self._defer_stop(self._context.handling_s + HOLD_S if self._is_witness(order) else 0.0)
+
+    def _is_witness(self, order: _Order) -> bool:
+        """A belt's sensor may be the only one, so a planned stop waits for what it shows."""
+        return order.is_loading and self._monitor.has_a_sensor()
 
     def _send_go(self, order: _Order) -> None:
         is_urgent = order.calls_back and self.now < order.urgent_until
@@ -298,7 +306,7 @@ class StationEnd:
         # A vehicle that has fumbled its parcel tries again, and must not be presented the next.
         over_by = (
             order.stirred_at + QUIET_S + self._context.handling_s
-            if order.go.may_withdraw
+            if order.go.may_withdraw and not order.is_loaded
             else order.lifted_by
         )
         if not (by_its_word or (order.was_unsensed and self.now >= over_by)):
@@ -335,6 +343,7 @@ class StationEnd:
             case Begun():
                 order.note(Event.BEGUN)
                 order.go, order.urgent_until = replace(order.go, begun=True), -inf
+                order.is_loaded = answer.is_loaded
                 order.said_begun_at = order.stirred_at = self.now
                 order.due = self.now + _REMIND_S
                 if answer.needs_a_berth:

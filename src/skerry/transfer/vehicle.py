@@ -286,10 +286,12 @@ class ChassisVehicle:
         if lift.delivers:
             goes_on = not (recheck.is_denied or recheck.expects_an_answer(now))
         else:
-            goes_on = bool(pose.loaded) or (recheck.has_left and pose.done and pose.loaded is None)
+            goes_on = bool(pose.loaded)
         if goes_on:
             self.end.resume()
             self.due_at = now
+        elif pose.done and recheck.has_left and deck_checks.has_made(lift, pose):
+            self._follow(lift, pose, 0.0)  # which ends it, and orders nothing
         elif pose.done and (recheck.has_left or recheck.has_failed(now)):
             self._context.recorder.count(f"{lift.action}_abandoned")
             self._file.note(deck_checks.undone(self._file.deck, lift, pose))
@@ -306,7 +308,7 @@ class ChassisVehicle:
         if pose.done and not end.jammed and pose.loaded in (None, picks):
             label, dropped = (deck.label, None) if picks else (None, deck.label)
             ended = replace(deck, label=label, lift=None, dropped=dropped, has_vanished=False)
-            self._file.note(replace(ended, load_id=pose.load_id))
+            self._file.note(replace(ended, load_id=pose.load_id, was_shown=bool(pose.loaded)))
             end.on_lift_ended()
         elif end.jammed and lift.delivers and pose.presumed_empty:
             if pose.done:  # the drop may have failed for want of a parcel, but nothing shows where that is

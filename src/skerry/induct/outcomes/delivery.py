@@ -209,10 +209,8 @@ class Delivery:
             yield from self._grant(incarnation, request)
 
     def _as_carried(self, row: Row, request: UnloadRequest) -> Row:
-        """A pickup that clients may have been shown is not put in doubt again."""
         is_known = row.picked or self._belts_carrier(row) == request.robot
-        evidence = request.evidence & Evidence.SEEN if row.picked_up_at else request.evidence
-        row = replace(row, evidence=row.evidence | evidence)
+        row = _with_evidence(row, request.evidence)
         return replace(row, picked=True, carrier=request.robot) if is_known else row
 
     def _send_on(self, incarnation: int, request: UnloadRequest, row: Row, chute: NodeId | None) -> Steps:
@@ -376,8 +374,13 @@ class Delivery:
             self._recorder.count("unconfirmed_corrected" if late else "receipt_contradicts_outcome")
 
 
+def _with_evidence(row: Row, evidence: Evidence) -> Row:
+    """A pickup that clients may have been shown, as by an earlier release, is not put in doubt again."""
+    return replace(row, evidence=row.evidence | (evidence & Evidence.SEEN if row.picked_up_at else evidence))
+
+
 def _is_borne_out(row: Row, receipt: Receipt) -> bool:
-    return not replace(row, evidence=row.evidence | receipt.evidence).needs_a_sensor
+    return not _with_evidence(row, receipt.evidence).needs_a_sensor
 
 
 def _may_be_bound_for(row: Row, chutes: tuple[NodeId, ...]) -> bool:
