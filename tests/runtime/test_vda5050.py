@@ -472,7 +472,7 @@ def test_a_vehicle_that_cannot_drive_is_halted_and_gets_no_order(state):
     talk = Talk()
     talk.turn(0, None)
     assert talk.turn(1, FAR, **state) is None
-    assert talk.pose == Pose(0, done=False, halted=True, last_lift=ANY)
+    assert talk.pose == Pose(0, done=False, halted=True, last_lift=ANY, finished_picks=())
 
 
 def test_so_is_one_on_another_map():
@@ -522,7 +522,7 @@ def test_on_a_charger_it_charges_until_it_is_full():
     assert talk.turn(9, None, actionStates=running, **battery(3)) is None
     assert talk.turn(40, None, **battery(9, charging=True)) is None
     assert talk.turn(900, None, **battery(99.5)) is None
-    assert talk.pose == Pose(0, True, False, 0.995, Docking.ON_CHARGER, last_lift=ANY)
+    assert talk.pose == Pose(0, True, False, 0.995, Docking.ON_CHARGER, last_lift=ANY, finished_picks=())
 
 
 def test_it_gets_no_order_until_it_has_stopped_charging_even_from_a_restarted_pilot():

@@ -166,7 +166,7 @@ def test_a_vehicle_that_is_paused_with_its_parcel_aboard_holds_up_no_other_berth
 
 
 def test_a_vehicle_that_no_longer_shows_its_load_delivers_nothing(monkeypatch):
-    """Bug 1410."""
+    """Bug 1590."""
     site = site_with(monkeypatch, having(habits.OmitsEmptyLoads, settings=()), "P")
     site.run(200, lambda: site.agv.aboard and site.agv.at.real > 3)
     site.agv.aboard, site.places["P"] = 0, "floor"

@@ -170,7 +170,7 @@ def test_a_pickup_that_has_been_shown_is_not_put_in_doubt_again(monkeypatch):
 
 @pytest.mark.parametrize("has_come", [False, True])
 def test_a_restart_changes_nothing_about_a_pick_of_which_the_belt_could_not_tell(monkeypatch, has_come):
-    """Bugs 1411 and 1585."""
+    """Bugs 1585 and 1589."""
     site = TrackingSite(monkeypatch, ("is_waiting",), settings={"trust_lifts": has_come})
     site.has_lost_track = True
 
@@ -181,6 +181,20 @@ def test_a_restart_changes_nothing_about_a_pick_of_which_the_belt_could_not_tell
     site.once(HOME, "Begun", restart)
     site.submit_early("P", 0 if has_come else inf)
     assert site.follow("P", for_s=40) == ["delivered" if has_come else "unconfirmed"]
+
+
+def test_nor_does_the_loss_of_the_belts_file(monkeypatch):
+    """Bug 1589."""
+    site = TrackingSite(monkeypatch, ("is_waiting",), settings={})
+    site.has_lost_track = True
+
+    def replace_it(site):
+        site.has_lost_track = False
+        site.swap(HOME, site.belt_memory, 0)
+
+    site.once(HOME, "Begun", replace_it)
+    site.submit_early("P", inf)
+    assert site.follow("P", for_s=40) == ["unconfirmed"]
 
 
 def test_a_planned_stop_waits_for_what_the_belts_sensor_shows(monkeypatch):

@@ -289,13 +289,16 @@ class InterlockedBelt:
         return self._end.awaits_answer(robot)
 
     def sight(self, task: str) -> Sight:
-        sight, entry = self._end.sight(task), self._doubts.get(task)
-        if entry:
-            was_blind = entry.was_blind or (sight is Sight.BLIND and self.has_a_sensor())
+        sight = self._end.sight(task)
+        self._note_sight(task, was_blind=sight is Sight.BLIND)
+        return sight
+
+    def _note_sight(self, task: str, *, was_blind: bool) -> None:
+        if entry := self._doubts.get(task):
+            was_blind = entry.was_blind or (was_blind and self.has_a_sensor())
             if (seen := replace(entry, is_absent=self._is_absent(task), was_blind=was_blind)) != entry:
                 self._doubts[task] = seen
                 self._write({task: msgpack.encode(seen)})
-        return sight
 
     def _is_absent(self, task: str) -> bool:
         return self._end.last_sights.get(task, Sight.BLIND).lacks_the_parcel
@@ -344,6 +347,9 @@ class InterlockedBelt:
             self._order(label, robot, hold or self._end.loading_hold(task, robot), is_new=False)
             self._conveyor.open(task, robot, "")
             self._take_up(task)
+            if self._conveyor.has_passed(task) is None:  # no record shows that it was ever seen to wait
+                self._note_sight(task, was_blind=True)
+                self._end.orders[task].was_blind = True
         return label is not None
 
     def _order(

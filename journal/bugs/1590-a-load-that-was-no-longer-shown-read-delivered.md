@@ -1,4 +1,4 @@
-# 1410. A load that was no longer shown read `delivered`
+# 1590. A load that was no longer shown read `delivered`
 
 ## How it showed
 The tester of the transfer fixes let a parcel fall off a vehicle that leaves `loads` out while it is empty.
