@@ -200,10 +200,17 @@ class CannotDropNothing(Agv):
 
 
 @pytest.mark.parametrize("restarts", [False, True])
-def test_one_whose_parcel_has_vanished_and_that_cannot_drop_waits_for_a_person(monkeypatch, restarts):
+@pytest.mark.parametrize("vouched", [False, True])
+def test_one_whose_parcel_has_vanished_and_that_cannot_drop_waits_for_a_person(
+    monkeypatch, restarts, vouched
+):
     """Bug 1121. It looks like one whose sensor and lift have both failed."""
-    kind = having(CannotDropNothing, how="FAILED", version=3, settings={"load_sensor": True})
+    kind = having(CannotDropNothing, how="FAILED", version=3, settings={"load_sensor": vouched})
     site = site_with(monkeypatch, kind, "P")
+    if not vouched:
+        site.run(100)
+        give_it_a_box(site)
+        site.run(30, lambda: not site.agv.aboard)
     site.run(200, lambda: site.agv.aboard and site.agv.at.real > 3)
     site.agv.aboard, site.places["P"] = 0, "floor"
     if restarts:
