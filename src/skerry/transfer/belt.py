@@ -8,8 +8,8 @@ a loading that has been ordered stays with its vehicle until it is done, unless 
 parcel (`withdrawal.py`).
 
 A vehicle whose robot has died in a pick may finish it at any time, and with several berths it may then get
-another's parcel. Until its robot is back or removed it is a *rival*, and that a parcel has left the belt
-does not show which vehicle has it.
+another's parcel. Until its robot says that it can't, or is removed, it is a *rival*, and that a parcel has
+left the belt does not show which vehicle has it.
 
 A file, unlike a belt, can come back old.
 So a loading is held back until the station has had its ledger record the carrier. A ledger that has
@@ -18,6 +18,7 @@ begins with a roll call of the vehicles.
 """
 
 from collections.abc import Mapping, Sequence
+from math import inf
 
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
@@ -27,13 +28,14 @@ from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Disk, DiskError, Label, Link, NodeContext, Sight, Transfer
 from skerry.transfer.belt_order import BeltOrder
 from skerry.transfer.hardware import Conveyor, monitor_of
-from skerry.transfer.interlock import MARK, DeferStop, MayResume, Resume, never_defer, unseal
+from skerry.transfer.interlock import MARK, AskClear, Clear, DeferStop, MayResume, Resume, never_defer, unseal
 from skerry.transfer.roll_call import RollCaller
 from skerry.transfer.states import OrderState
 from skerry.transfer.station_end import StationEnd
 
 _REMEMBERED = 4096  # parcels handed over, and as many diverted, so that none is admitted again
 _RIVALS = ""  # their key in the file, which no task has
+_ASK_RIVALS_S = 1.0
 
 
 class _Entry(Struct, frozen=True, array_like=True):
@@ -48,6 +50,7 @@ class _Entry(Struct, frozen=True, array_like=True):
     backlog: int = 0  # of a diversion: how many of those before it the conveyor had yet to make
     is_absent: bool = False  # when a sensor last told
     salt: bytes = b""  # for the names of its holds, once a loading has been withdrawn
+    was_blind: bool = False  # its sensor could not tell as this loading began
 
 
 class InterlockedBelt:
@@ -69,6 +72,7 @@ class InterlockedBelt:
         self._memory = memory
         stored = memory.load()
         self._rivals = msgpack.decode(stored[_RIVALS], type=set[NodeId]) if _RIVALS in stored else set()
+        self._rivals_asked_at, self._rivals_nonce = -inf, b""
         entries = [msgpack.decode(value, type=_Entry) for key, value in stored.items() if key != _RIVALS]
         entries.sort(key=lambda entry: (entry.handover, entry.serial))
         self._waiting = {entry.label.task: entry.label for entry in entries if not entry.handover}
@@ -112,6 +116,10 @@ class InterlockedBelt:
 
     def advance(self, now: float) -> None:
         self._end.now = now
+        if self._rivals and now >= self._rivals_asked_at + _ASK_RIVALS_S:
+            self._rivals_asked_at, self._rivals_nonce = now, self._end.nonce()
+            for robot in sorted(self.rivals()):
+                self._end.send(AskClear(self._rivals_nonce), robot)
 
     def on_signal(self, datagram: bytes, now: float) -> bool:
         if not datagram.startswith(MARK):
@@ -120,6 +128,8 @@ class InterlockedBelt:
         match unseal(datagram, self._context):
             case robot, MayResume() as question:
                 self._on_may_resume(robot, question)
+            case robot, Clear(self._rivals_nonce):
+                self._note_rivals(self._rivals - {robot})
             case robot, signal:
                 (self._roll_call or self._end).on_signal(robot, signal)
         return True
@@ -258,7 +268,9 @@ class InterlockedBelt:
     def _take_up(self, task: str) -> None:
         """An earlier incarnation may have seen the parcel, so a sensor that can't tell now is not blind."""
         self._follow(task)
-        if self.has_a_sensor():
+        if self._doubts[task].was_blind:
+            self._end.orders[task].was_blind = True
+        elif self.has_a_sensor():
             self._end.last_sights.setdefault(task, Sight.UNPASSED)
 
     def beware_of(self, robot: NodeId) -> None:
@@ -277,11 +289,16 @@ class InterlockedBelt:
         return self._end.awaits_answer(robot)
 
     def sight(self, task: str) -> Sight:
-        sight, entry = self._end.sight(task), self._doubts.get(task)
-        if entry and entry.is_absent != self._is_absent(task):
-            self._doubts[task] = entry = replace(entry, is_absent=not entry.is_absent)
-            self._write({task: msgpack.encode(entry)})
+        sight = self._end.sight(task)
+        self._note_sight(task, was_blind=sight is Sight.BLIND)
         return sight
+
+    def _note_sight(self, task: str, *, was_blind: bool) -> None:
+        if entry := self._doubts.get(task):
+            was_blind = entry.was_blind or (was_blind and self.has_a_sensor())
+            if (seen := replace(entry, is_absent=self._is_absent(task), was_blind=was_blind)) != entry:
+                self._doubts[task] = seen
+                self._write({task: msgpack.encode(seen)})
 
     def _is_absent(self, task: str) -> bool:
         return self._end.last_sights.get(task, Sight.BLIND).lacks_the_parcel
@@ -330,6 +347,9 @@ class InterlockedBelt:
             self._order(label, robot, hold or self._end.loading_hold(task, robot), is_new=False)
             self._conveyor.open(task, robot, "")
             self._take_up(task)
+            if self._conveyor.has_passed(task) is None:  # no record shows that it was ever seen to wait
+                self._note_sight(task, was_blind=True)
+                self._end.orders[task].was_blind = True
         return label is not None
 
     def _order(
