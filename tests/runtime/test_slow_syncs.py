@@ -7,6 +7,7 @@ import pytest
 
 from skerry.model.ports import DiskError
 from skerry.runtime.slow_syncs import BidderBesideSyncs, DiskOnThread, SyncThread
+from skerry.site_plan.transfer import MARK
 from tests.auction.rig import INDUCT, Rig
 
 
@@ -45,6 +46,15 @@ def test_its_time_does_not_go_back_after_a_sync():
     bidder.step(4.0, [])
     bidder.step(6.0, [])
     assert [call.args[0] for call in inner.step.call_args_list] == [5.0, 5.0, 6.0]
+
+
+def test_frames_about_plans_wait_for_the_end_of_a_sync():
+    """Bug 1593."""
+    radio = Mock(drain=Mock(side_effect=[[MARK + b"piece", b"bid"], [b"later"], []]))
+    bidder = BidderBesideSyncs(inner := Mock(), radio, lambda: 5.0, Mock())
+    bidder.step_during_sync()
+    inner.step.assert_called_once_with(5.0, [b"bid"])
+    assert [bidder.radio.drain(), bidder.radio.drain()] == [[MARK + b"piece", b"later"], []]
 
 
 def test_a_commit_returns_only_with_its_result():

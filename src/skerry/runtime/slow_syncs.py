@@ -5,6 +5,7 @@ So the commit runs in another thread, and the logic's own thread steps the bidde
 """
 
 import threading
+from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
 from math import inf
@@ -16,10 +17,35 @@ from skerry.model.node_names import NodeId
 from skerry.model.ports import Disk
 from skerry.model.strategy import Availability, Bidder, ChuteNews
 from skerry.runtime.drivers.interfaces import Clock, RadioInbox
+from skerry.site_plan.seal import PIECES_MAX
 from skerry.site_plan.transfer import MARK
 
 _STEP_EVERY_S = 0.05
 _REPRICE_EVERY_S = 1.0
+
+
+class SharedRadio:
+    """The inbox of the robot's loop. Frames about plans that arrive during a sync wait here for it."""
+
+    def __init__(self, radio: RadioInbox) -> None:
+        self._radio = radio
+        self._kept: deque[bytes] = deque(maxlen=PIECES_MAX)
+
+    def drain_for_bidder(self) -> list[bytes]:
+        frames = self._radio.drain()
+        self._kept.extend(frame for frame in frames if frame.startswith(MARK))
+        return [frame for frame in frames if not frame.startswith(MARK)]
+
+    def drain(self) -> Sequence[bytes]:
+        frames = [*self._kept, *self._radio.drain()]
+        self._kept.clear()
+        return frames
+
+    def fileno(self) -> int:
+        return self._radio.fileno()
+
+    def rest_s(self, woken: bool, next_step_in_s: float) -> float:
+        return self._radio.rest_s(woken, next_step_in_s)
 
 
 class BidderBesideSyncs(Bidder):
@@ -28,7 +54,7 @@ class BidderBesideSyncs(Bidder):
 
     def __init__(self, bidder: Bidder, radio: RadioInbox, clock: Clock, wake: Callable[[], None]) -> None:
         self._bidder = bidder
-        self._radio = radio
+        self.radio = SharedRadio(radio)
         self._clock = clock
         self._wake = wake
         self._availability: Availability | None = None
@@ -38,7 +64,7 @@ class BidderBesideSyncs(Bidder):
 
     def step_during_sync(self) -> None:
         """A sync may take as long again. So the robot's bids get later, until another robot outbids it."""
-        frames = [frame for frame in self._radio.drain() if not frame.startswith(MARK)]
+        frames = self.radio.drain_for_bidder()
         self._stepped_at = now = self._clock()
         self._syncing_since = min(self._syncing_since, now)
         if now - self._syncing_since >= self._late_s + _REPRICE_EVERY_S:
