@@ -20,5 +20,5 @@ Letting a robot take any later plan was passed over. It would undo the rival's r
 
 ## Cost
 No frame changes, and a site with no rival sends more only if a station's neighbour stays behind for 15 s. Its plan is then fetched once.
-A station keeps a rival for 5 minutes after it last heard of it, and meanwhile every change needs `--accept rival-plans`.
+A station keeps a rival for 5 minutes after it last heard of it. At first every change then needed `--accept rival-plans`, which [1592](1592-a-robots-rival-blocked-revocations.md) ended.
 A robot that never comes within radio range of an induct station is not found. If it has another radio key too, it is listed as not heard.

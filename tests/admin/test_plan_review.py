@@ -54,7 +54,7 @@ def test_a_command_that_reaches_nobody_is_refused_even_if_it_would_change_nothin
 
 def test_a_parcel_may_be_stranded_only_on_the_robot_that_was_named():
     draft = with_new_radio_key(PLAN.plan, [0, 1])
-    assert risks(draft, range(6), "stranded:robot-0", task="P") == ["stranded:robot-1"]
+    assert risks(draft, range(6), "stranded:robot-0", task="P") == ["stranded:robot-1", "no-robot"]
 
 
 def test_an_induct_station_leaves_only_by_being_retired_so_never_on_a_stopped_site():
@@ -135,3 +135,10 @@ def test_a_robot_s_parcel_is_looked_for_at_removed_stations_too_and_in_every_ope
     review(with_new_radio_key(shrunk.plan, [0]), rollout, lambda *question: asked.append(question), ())
     ((inducts, states, _),) = asked
     assert id_of("induct-5") in inducts and "waiting" in states
+
+
+def test_a_parcel_that_requires_nothing_still_needs_one_robot():
+    """Bug 1596."""
+    robots = list(PLAN.plan.existing(Kind.ROBOT))
+    for leaving, objected in ((robots[1:], False), (robots, True)):
+        assert ("no-robot" in risks(with_new_radio_key(PLAN.plan, leaving), range(6), task="P")) == objected

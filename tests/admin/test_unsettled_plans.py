@@ -1,7 +1,9 @@
 """`plan apply` finds and settles the plans that no station runs: a robot's rival, and an abandoned change."""
 
+import re
 import shutil
 from collections import deque
+from itertools import count
 from random import Random
 from unittest.mock import patch
 
@@ -58,9 +60,67 @@ def test_a_rival_plan_that_only_a_robot_holds_is_joined(site, tmp_path, robot_s_
     status, said = site.run(*APPLY)
     assert status == 1 and "--accept rival-plans" in said
     assert "revoke the API token reader-0" not in site.run("keys", "rotate")[1]  # it builds on the site's
+    side_by_side(radio, robot, 120)  # a station with a new plan looks for rivals anew
     assert site.run(*APPLY, "--accept=rival-plans")[0] == 0
     side_by_side(radio, robot, 60)
     assert robot.plan == site.folder.plan() and not radio.exchange.hears_rival
+
+
+def hear_a_rival(site, tmp_path, *commands):
+    """They are run in a copy of the folder, whose plan only a robot gets."""
+    copy = SiteFolder(shutil.copytree(site.folder.path, tmp_path / "copy"))
+    with patch.object(site, "members", {}):
+        for command in commands:
+            site.run(*command.split(), "--accept=site-stopped", folder=copy.path)
+    assert copy.plan().version == site.folder.plan().version + len(commands)
+    assert site.run("token", "add", "reader", "--role=read")[0] == site.run(*APPLY)[0] == 0
+    robot, radio = Node("robot-0", copy.plan(), deque()), Node("induct-0", site.folder.plan(), deque())
+    radio.exchange = site.stations[Kind.INDUCT].exchange
+    radio.exchange.use_radio(test_exchange.Radio(radio.frames))
+    side_by_side(radio, robot, 120)
+    assert radio.exchange.hears_rival
+    return radio
+
+
+@pytest.mark.parametrize("flags", ["", "--accept=rival-plans"])
+@pytest.mark.parametrize("command", ["keys revoke robot-0 --yes", "keys rotate --now", "plan apply --yes"])
+def test_a_robot_s_rival_holds_up_no_revocation(site, tmp_path, command, flags):
+    """Bug 1592."""
+    hear_a_rival(site, tmp_path, "keys revoke robot-1 --yes --accept=stranded:robot-1")
+    assert "a robot holds a rival plan" in site.run(*APPLY)[1]
+    draft = site.folder.draft_file
+    draft.write_text(re.sub(r"\[tokens\.reader\][^[]*", "", draft.read_text()))
+    status, said = site.run(*command.split(), *flags.split())
+    assert (status, site.versions()) == (0, {3}) and "rival plan" in said
+    assert "at once" in said or "revoke the API token reader" in said
+
+
+@pytest.mark.parametrize("votes", [1, 2, 3])
+def test_a_join_that_is_broken_off_blocks_no_later_change(site, tmp_path, votes):
+    """Bug 1591."""
+    radio = hear_a_rival(site, tmp_path, *["keys rotate"] * 3)
+    agree, begun = Rollout.agree, count(1)
+
+    def agree_and_die(*arguments):
+        agreement = yield from agree(*arguments)
+        if next(begun) == votes:
+            raise KeyboardInterrupt
+        return agreement
+
+    with patch.object(Rollout, "agree", agree_and_die):
+        assert site.run(*APPLY, "--accept=rival-plans")[0] != 0
+    on_the_air([radio], lambda _place: [], 310)
+    assert "another command came first" in site.run("keys", "rotate", "--now")[1]
+    assert site.run("keys", "rotate", "--now")[0] == 0
+
+
+def test_a_rival_is_forgotten_once_its_robot_has_the_site_s_plan():
+    """Bug 1594."""
+    station, robot = nodes(("induct-0", SECOND), ("robot-0", signed(FIRST, robot_2=None)))
+    side_by_side(station, robot, 60)
+    for name, is_listed in (("robot-1", True), ("robot-0", False)):
+        side_by_side(station, *nodes((name, SECOND)), 20)
+        assert station.exchange.hears_rival == is_listed
 
 
 def test_a_rival_is_listed_until_it_has_long_been_unheard():
@@ -128,3 +188,12 @@ def test_a_waiting_parcel_loses_its_only_robot_only_if_that_is_accepted(site, an
     status, said = site.run(*APPLY)
     assert status == 1 and "P of induct-0" in said
     assert site.run(*APPLY, "--accept=no-robot")[0] == 0
+
+
+def test_a_robot_with_a_capability_of_its_own_is_revoked_without_the_api(site, answers, monkeypatch):
+    """Bug 1595."""
+    site.run("plan", "capability", "wide", "robot-1")
+    assert site.run(*APPLY)[0] == 0
+    monkeypatch.setattr(SiteChange, "_find_task", FIND_TASK)
+    answers["127.0.0.1"] = lambda _request: httpx.Response(401, json={})
+    assert site.run("keys", "revoke", "robot-1", "--yes", "--accept=stranded:robot-1")[0] == 0

@@ -5,6 +5,7 @@ Exit status: 0 done, 1 refused, 2 bad input, 3 not known to be done everywhere: 
 
 import click
 
+from skerry.admin.plan_review import NO_ROBOT
 from skerry.admin.site_edits import add_token, forget_robots, give_new_key
 from skerry.admin.site_folder import SiteFolder
 from skerry.cli.plan_change import SiteChange, change_options, site_option, yes_option
@@ -81,6 +82,7 @@ def _change_radio_key(
     for robot in revoked:
         if robot not in old.nodes:
             raise BadInput(f"{name_of(robot)}: plan version {old.version} has no such robot")
+    change.accepted = (*change.accepted, NO_ROBOT)  # no waiting parcel is a reason to trust a stolen robot
     signed = change.decide(with_new_radio_key(old, revoked, now=now), question)
     try:  # the stations come first, since a large site.toml takes a while to edit
         behind = change.spread(signed)

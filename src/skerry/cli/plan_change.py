@@ -46,8 +46,8 @@ from skerry.model.node_names import Kind, NodeId, id_of, name_of
 from skerry.runtime.config_files import blaming
 from skerry.site_plan import Draft, SignedPlan, SitePlan, describe
 from skerry.site_plan.plan_vote import majority
-from skerry.site_plan.rollout import Rollout
-from skerry.site_plan.succession import descends_from
+from skerry.site_plan.rollout import Electorate, Rollout
+from skerry.site_plan.succession import descends_from, draft_of, successor
 
 if TYPE_CHECKING:  # most changes need no HTTP, whose libraries are slow to import
     from skerry.api_schema import Station
@@ -57,7 +57,12 @@ REFUSED, UNFINISHED = 1, 3
 """Exit statuses."""
 
 _POLL_S = 0.5
+_CAME_SECOND = "another command came first. Your change was not made: repeat it"
 _NOT_MOVED = "the plan is made, but the growth is not done until the ledgers have moved"
+_RIVAL_STAYS = (
+    "A robot has been heard on a rival plan, which this one does not replace. If `skerry status` goes on "
+    "listing that, run `skerry plan apply` with no edit."
+)
 _WHY_NEW_TOKENS = (
     "The site grows from one or two computers, so every client will need a new token. If those computers are "
     f"ever restored to before the growth, they then refuse it. `--accept {OLD_TOKENS}` keeps the tokens."
@@ -134,6 +139,8 @@ class SiteChange:
                     click.echo(line)
         elif not found.objections:
             click.echo(f"No change: {self.folder.draft_file} and its map are plan version {running.version}.")
+        if self._rollout.heard.keys() - self._rollout.plans.keys():
+            click.echo(_RIVAL_STAYS)
         _refuse_if_any(found.objections)
         return found
 
@@ -142,7 +149,7 @@ class SiteChange:
         found = self.check(draft)
         if found.proposed is None:
             return self.running
-        own, key = self.folder.sign(found.proposed, self.running.site), self.folder.signing_key(None)
+        own = self.folder.sign(found.proposed, self.running.site)
         _refuse_if_any(objections_to_size(own, self.accepted))
         if question:
             click.confirm(question, abort=True)
@@ -150,14 +157,35 @@ class SiteChange:
             confirmed, found = found, self._review(draft)
             _refuse_if_any(found.objections)
             if found.proposed != confirmed.proposed:
-                _fail(REFUSED, "another command came first. Your change was not made: repeat it")
+                _fail(REFUSED, _CAME_SECOND)
         self.folder.check_can_save(own)
         self.has_begun = True
         for station in found.to_retire:
             self._retire(name_of(station))
-        step = self._rollout.agree(
-            own, found.electorates, key, SystemRandom(), self.patience_s, self._check_abandoned
-        )
+        if own.version > self.running.version + 1:
+            own = self._draw_level(draft, found, own.version - 1)
+        chosen = self._agree(own, found.electorates)
+        self._own_draft_id = own.plan.draft_id
+        return chosen
+
+    def _draw_level(self, draft: Draft, confirmed: Review, version: int) -> SignedPlan:
+        """Takes the stations to the version of a robot's rival, by plans that change nothing, and returns the
+        plan that joins both. A vote that skipped versions, if broken off, would block those between."""
+        for digest in self._rollout.heard:
+            self._rollout.plans.pop(digest, None)
+        last = self.running
+        while last.version < version:
+            same = self.folder.sign(successor(draft_of(last.plan), [last.plan]), last.site)
+            self.spread(last := self._agree(same, confirmed.electorates[:1]))
+        found = self._review(draft)
+        _refuse_if_any(found.objections)
+        if found.proposed is None or found.changes != confirmed.changes:
+            _fail(REFUSED, _CAME_SECOND)
+        return self.folder.sign(found.proposed, last.site)
+
+    def _agree(self, own: SignedPlan, electorates: Sequence[Electorate]) -> SignedPlan:
+        key, random = self.folder.signing_key(None), SystemRandom()
+        step = self._rollout.agree(own, electorates, key, random, self.patience_s, self._check_abandoned)
         chosen, proposed = over_the_wire(self._rollout, step)
         if chosen is None and proposed:
             _fail(UNFINISHED, "too few stations answered in time. The change may yet take effect: repeat it")
@@ -169,7 +197,6 @@ class SiteChange:
             theirs = "; ".join(describe(self.running.plan, chosen.plan))
             why = f"another command came first, with version {chosen.version} ({theirs})"
             _fail(REFUSED, f"{why}. Your change was not made: repeat it")
-        self._own_draft_id = own.plan.draft_id
         return chosen  # not `own`, since another command may have signed the same edit in other bytes
 
     def save(self, signed: SignedPlan, edited_from: str = "") -> None:
@@ -266,7 +293,17 @@ class SiteChange:
             draft = self.folder.with_new_tokens(draft, [signed.plan for signed in self._rollout.heads()])
             with blaming(self.folder.draft_file):
                 found = reviewed(draft, accepted=self.accepted)
-        return found
+        stations = filter(self.running.plan.has, self._rollout.answering())
+        is_spread = all(self._rollout.runs(station, self.running) for station in stations)
+        if found.proposed or found.objections or not (is_spread and self._rollout.heard):
+            return found
+        # Only a command with nothing else to do joins a robot's rival, so that none can hold up a revocation.
+        self._rollout.plans |= self._rollout.heard
+        try:
+            return reviewed(draft, accepted=self.accepted)
+        except BadInput as error:
+            why = "a robot holds a rival plan. Before that is replaced, apply here what it has taken away"
+            raise BadInput(f"{why}: {error}") from error
 
     def _stations(self) -> list["Station"]:
         """Those that say how they are."""

@@ -9,6 +9,7 @@ from contextlib import suppress
 from math import inf
 
 from skerry.model.errors import BadInput
+from skerry.model.node_names import NOBODY
 from skerry.site_plan.seal import PLAN_MARK
 from skerry.site_plan.signed_plan import SignedPlan
 from skerry.site_plan.succession import descends_from
@@ -30,6 +31,7 @@ class RivalFinder:
     def __init__(self, mine: SignedPlan) -> None:
         self.rival: SignedPlan | None = None
         self._mine = mine
+        self._holder = NOBODY  # the last that was heard with the rival
         self._downloads = Downloads(lambda said: (said.mark, said.site) == (PLAN_MARK, mine.site))
         self._fetch_at: dict[bytes, float] = {}  # by digest; never, for a plan that has proved to be no rival
         self._ask_at = self._forget_at = -inf
@@ -39,10 +41,14 @@ class RivalFinder:
             self.rival = None
 
     def on_stamp(self, stamp: PlanStamp, now: float) -> AskHolder | None:
-        """For the stamp of another plan of this site. It may give a request to broadcast."""
+        """For the stamp of any plan of this site. It may give a request to broadcast."""
         if self.rival and self.rival.digest != stamp.digest:
+            if stamp.node == self._holder:  # if another node still holds it, it is found again
+                self.rival = None
             return None
-        self._forget_at = now + _FORGET_S
+        if stamp.digest == self._mine.digest:
+            return None
+        self._holder, self._forget_at = stamp.node, now + _FORGET_S
         if len(self._fetch_at) >= _PLANS_MAX:
             self._fetch_at.clear()
         wait_s = 0.0 if stamp.version == self._mine.version else _CATCH_UP_S

@@ -90,11 +90,14 @@ class Rollout:
     def __init__(self, local: SignedPlan) -> None:
         self.plans = {local.digest: local}
         """The operator's own plan, and every one of this site's that a station has been found to hold."""
+        self.heard: dict[bytes, SignedPlan] = {}
+        """Those that stations have only heard of by radio. They count for nothing until put into `plans`."""
         self.stamps: dict[NodeId, PlanStamp] = {}
         """Each station's last answer."""
         self.unproven: dict[NodeId, PlanStamp] = {}
         """What was said in a station's name with no proof. It may be shown, and is never acted on."""
         self._site = local.site
+        self._heard_of: set[bytes] = set()  # digests; a station may forget one while it is fetched
         # This stamp names no plan, so that nobody asks for ours.
         self._question = transfer.encode(PlanStamp(local.site, NOBODY, 0, b"", "", is_reply=False))
         self._downloads = Downloads(lambda said: said.site == local.site)
@@ -118,8 +121,7 @@ class Rollout:
 
         The newest is first, but those that only robots hold come last.
         """
-        of_robots = {*self._rivals().values()} - {stamp.digest for stamp in self.stamps.values()}
-        known = sorted(self.plans.values(), key=lambda signed: (signed.digest in of_robots, -signed.version))
+        known = sorted(self.plans.values(), key=lambda signed: (signed.digest in self.heard, -signed.version))
         return [one for one in known if not any(descends_from(other.plan, one.plan) for other in known)]
 
     def survey(self) -> Exchanges[None]:
@@ -127,14 +129,13 @@ class Rollout:
 
         def is_complete() -> bool:
             stations = self.heads()[0].plan.existing(Kind.INDUCT, Kind.EJECT).keys()
-            return self.answering() >= stations and self.plans.keys() >= {*self._rivals().values()}
+            return self.answering() >= stations and not self._unfetched_rivals()
 
         for _ in _repeats(SURVEY_S):
             awaited = self._stations(Kind.INDUCT, Kind.EJECT) - (self.answering() - self.catching_up())
             datagrams = {station: [self._question] for station in sorted(awaited)}
-            for station, rival in self._rivals().items():
-                if rival not in self.plans:
-                    datagrams.setdefault(station, []).append(transfer.encode(self._downloads.resume(rival)))
+            for station, rival in self._unfetched_rivals().items():
+                datagrams.setdefault(station, []).append(transfer.encode(self._downloads.resume(rival)))
             yield Round(datagrams, is_complete)
             if is_complete():
                 return
@@ -257,10 +258,16 @@ class Rollout:
             if stamp.site == self._site and stamp.digest not in self.plans:
                 reply(transfer.encode(self._downloads.resume(stamp.digest)))
 
-    def _rivals(self) -> dict[NodeId, bytes]:
+    def _unfetched_rivals(self) -> dict[NodeId, bytes]:
         """The digest of the one that each station has heard of by radio."""
         voters = (stamp for stamp in self.stamps.values() if isinstance(stamp, VoterStamp))
-        return {stamp.node: stamp.rival for stamp in voters if stamp.rival}
+        fetched = {b"", *self.plans, *self.heard}
+        return {stamp.node: stamp.rival for stamp in voters if stamp.rival not in fetched}
+
+    def _keep(self, signed: SignedPlan) -> None:
+        held = {stamp.digest for stamp in (*self.stamps.values(), *self.unproven.values())}
+        self.heard.pop(signed.digest, None)
+        (self.heard if signed.digest in self._heard_of - held else self.plans)[signed.digest] = signed
 
     def _stations(self, *kinds: Kind) -> set[NodeId]:
         return {node for signed in self.plans.values() for node in signed.plan.existing(*kinds)}
@@ -269,6 +276,8 @@ class Rollout:
         match message:
             case PlanStamp() if Kind.INDUCT <= message.node < NOBODY:
                 self.stamps[message.node] = message
+                if isinstance(message, VoterStamp):
+                    self._heard_of.add(message.rival)
                 if message.site == self._site and message.digest not in self.plans:
                     return self._downloads.resume(message.digest)
             case Vote() if Kind.INDUCT <= message.node < Kind.EJECT:  # any node's key can prove an answer
@@ -287,8 +296,7 @@ class Rollout:
                     self._ballots[ballot.digest] = ballot
                 else:
                     with suppress(BadInput):
-                        signed = SignedPlan.read(outcome, self._site)
-                        self.plans[signed.digest] = signed
+                        self._keep(SignedPlan.read(outcome, self._site))
         return None
 
     def _note(self, vote: Vote) -> None:
