@@ -3,7 +3,7 @@
 from typing import NoReturn
 
 from skerry.robot import RobotNode
-from skerry.runtime.drivers.interfaces import Clock, Inbox, LinkDriver, RadioDriver, node_clock
+from skerry.runtime.drivers.interfaces import Clock, Inbox, LinkDriver, RadioInbox, node_clock
 from skerry.runtime.event_loop import Feed, run_loop
 from skerry.transfer import ChassisVehicle
 
@@ -12,7 +12,7 @@ def run_robot(
     robot: RobotNode,
     vehicle: ChassisVehicle,
     *,
-    radio: RadioDriver,
+    radio: RadioInbox,
     dock: LinkDriver,
     news: Inbox[object],
     clock: Clock = node_clock,
