@@ -15,6 +15,9 @@ Emulated belts now see their parcels, and the checker's excuse holds only for a 
 | 800,000,000 | controllers that are slow and restart, behind the product's own `ThreadedHardware`; every mix of sensors; orderly restarts; single cut links |
 | 900,000,000 | slow robots, distant chutes and the shipped timeouts |
 
+Every promise is now judged in the trials that change the plan, and promise 8's delays are too, except while a plan spreads. The seeds from 32,000,000 do that for promise 7.
+They keep their floor and their nodes, since a solid world can't change its lanes. So no seed judges promise 7 after a change of the floor.
+
 ## Test
 `tests/fuzz/test_belt_cases.py` plants bugs 1101, 1105 and 1142, and `tests/fuzz/test_upkeep_cases.py` plants 1144 and 1147. The seeds of a default campaign, with no late copies, caught those last:
 
@@ -25,7 +28,7 @@ Emulated belts now see their parcels, and the checker's excuse holds only for a 
 | 1147: a lease has no trip to the next chute | 2 of 25 |
 
 ## Cost
-A default campaign has 125 more seeds. The product is unchanged.
+A default campaign has 150 more seeds. The product is unchanged.
 
 ## What was tried and failed
 - With chutes placed at random, and stopped up to 5 s before a carrier came, none of 25 seeds caught 1147. It needs a silence of 10 to 30 s from the arrival on, and a next chute that is minutes away.

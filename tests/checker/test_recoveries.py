@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from skerry.model.node_names import name_of
-from skerry_testbed.history.events import Note
+from skerry_testbed.history.events import Note, Retire, Retired
 from tests.checker.story import INDUCT
 from tests.checker.test_undeliverable import FOUR_REPLICAS, NEEDLESS, crashed, refused
 
@@ -39,3 +39,14 @@ def test_a_recovery_begins_again_if_a_member_fails_in_the_middle_of_it():
 
     assert not verdict(63, 65)
     assert verdict(50, 65) == verdict(63, 66.1) == verdict(64.1, 65) == NEEDLESS
+
+
+def test_a_ledger_may_say_lost_if_its_only_mirror_was_written_off_before_it_was_founded():
+    def verdict(mirror_dies_s):
+        two = replace(FOUR_REPLICAS, rows=["EES"], mirrors_of={OWN: [SECOND], SECOND: [OWN]})
+        write_off = Retire(SECOND, accept_loss=True, t=30), Retired(SECOND, t=31)
+        alone = Note(OWN, "replicas", {"induct": NAMES[0], "groups": [NAMES[:1]]}, t=32)
+        return refused(*crashed(SECOND, mirror_dies_s, 900), *write_off, alone, setup=two)
+
+    assert not verdict(0.05)
+    assert verdict(10) == NEEDLESS

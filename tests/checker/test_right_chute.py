@@ -157,9 +157,10 @@ def test_a_parcel_with_nowhere_to_go_ties_up_no_robot():
     assert not loaded_at(20, *full(B, 10), Down(B, "pause", t=9), Up(B, t=19))
 
 
-@pytest.mark.parametrize(("changed_at", "clauses"), [(15, set()), (500, {"tied up"})])
-def test_delays_are_judged_until_the_plan_changes(changed_at, clauses):
-    plans = (Note(INDUCT, "plan_signed", {"hosts": {}}, t=t) for t in (0, changed_at))
+@pytest.mark.parametrize(("changed_at", "clauses"), [(15, set()), (500, {"tied up"}), (3, {"tied up"})])
+def test_delays_are_judged_except_while_a_plan_spreads(changed_at, clauses):
+    plans = [Note(INDUCT, "plan_signed", {"hosts": {}}, t=t) for t in (0, changed_at - 2)]
+    plans += [Note(A, "plan_held", {"ejects": ["eject-0"]}, t=changed_at)]
     assert Sorting(*full(A, 2), *full(B, 2), *plans).on_belt().loaded(t=20).clauses() == clauses
 
 

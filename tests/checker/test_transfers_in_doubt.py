@@ -93,6 +93,16 @@ def test_a_robot_that_stays_away_excuses_no_robot_only_at_a_belt_that_sees_and_c
     assert loading(Note(INDUCT, "withdrawing_belt", {}, t=0), *down, reason="no_robot") == FETCHABLE
 
 
+def test_a_loading_to_which_no_robot_comes_back_is_waited_for_half_an_hour() -> None:
+    def verdict(read_s: float, *events: Event) -> Broken:
+        story = Story(end=9000).saved().add(Agreed("a", 0, INDUCT, t=AGREED_S), *events)
+        return story.add(given_up("no_robot", read_s, unseen_s=2)).broken()
+
+    assert not verdict(1900)
+    assert verdict(1700) == verdict(1900, Settled("a", t=25)) == FETCHABLE
+    assert verdict(1900, Submit("b", INDUCT, EJECT, t=200), Handover("b", 1, "token", t=300)) >= FETCHABLE
+
+
 def test_a_belts_controller_excuses_it_only_if_it_is_silent_from_the_pick_to_the_end() -> None:
     assert loading(*fault("controller_down", 21, 100, INDUCT)) == set()
     for start, end in ((21, 50), (30, 100)):

@@ -7,6 +7,7 @@ import pytest
 
 from skerry.auction import STRATEGY
 from skerry.auction.consensus.records import RecordStore
+from skerry.induct import InductConfig
 from skerry.model.tasks import OUTCOMES, StatusCode
 from skerry_testbed.checker import judge
 from skerry_testbed.fuzz import run_trial
@@ -15,7 +16,6 @@ from skerry_testbed.history import MemoryWriter, events
 from skerry_testbed.sim import Simulation
 from tests.auction.rig import EJECT, INDUCT, OTHER_INDUCT, Rig
 from tests.induct.fake_site import FIRST, HOME, FakeSite
-from tests.known_issues import expect, known_issue
 from tests.world.floors import fleet_setup_of
 
 
@@ -235,19 +235,17 @@ def test_no_station_waits_or_gives_up_without_a_cause(seed):
 
 
 @pytest.mark.full
-@pytest.mark.parametrize(
-    ("seeds", "clause"),
-    [
-        ([790_086, 22_700_418], "unconfirmed"),
-        pytest.param([500_810_333], "no outcome", marks=known_issue(1168, "a dead robot holds the charger")),
-    ],
-)
-def test_the_seeds_of_a_bug_pass(seeds, clause):
-    """Histories shift with each change, so any one of them may be the one that shows it."""
-    trials = [run_trial(seed, STRATEGY, site_changes=True, late_copies=True) for seed in seeds]
-    failures = [failure for trial in trials for failure in trial.failures]
-    assert {failure.clause for failure in failures} <= {clause}
-    expect(not failures, failures)
+@pytest.mark.parametrize("seed", [790_086, 22_700_418])
+def test_a_robot_that_was_pushed_clear_leaves_no_task_unconfirmed(seed):
+    assert not run_trial(seed, STRATEGY, site_changes=True, late_copies=True).failures
+
+
+@pytest.mark.full
+def test_every_task_ends_truly_and_in_time_though_a_dead_robot_holds_the_only_charger():
+    trial = run_trial(500_810_333, STRATEGY, site_changes=True, late_copies=True, run_on=True)
+    limits = InductConfig(hosts={})
+    assert (trial.failures, trial.settled) == ([], True)
+    assert trial.virtual_s <= limits.no_robot_s + limits.standstill_max_s
 
 
 @pytest.mark.full

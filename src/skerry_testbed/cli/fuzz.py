@@ -62,6 +62,7 @@ def fuzz(
     """Run random small floors, loads and faults on virtual time, and judge each against the promises.
 
     Seeds from 30,000,000 to 30,999,999 have solid robots on random floors, and one is run for every two.
+    The million from 32,000,000 have them while the plan changes, and one is run for every eight.
     Seeds from 35,000,000 to 35,999,999 have random LIF layouts.
     Seeds from 100,000,000 on aim their faults at transfers, on hardware that has sensors or not.
     For each odd seed below that, the seed 100,000,000 higher is run as well.

@@ -3,8 +3,7 @@
 A seed gives a `random_scenario`: a floor, a radio, a load and faults. The `nemesis` adds power cuts between
 any two effects, failing disks and bad links, and the `task_operator` cancels, hurries and drains. In half of
 the seeds the site is also changed, by the `site_operator` or, with the commands' own code, the
-`plan_command_operator`; below seed 300,000,000 only promises 1, 2 and 6 are judged there. Some other seeds
-have a `backup_operator` or a split wire.
+`plan_command_operator`. Some other seeds have a `backup_operator` or a split wire.
 
 `harsh_cases` has the seeds from 100,000,000 on. In those the `transfer_nemesis` strikes at
 each step of a transfer, the `answer_witness` holds each answer against the earlier ones,

@@ -1,6 +1,7 @@
 """What the later ranges of seeds add to a `random_scenario`. A seed keeps the case that it has always had.
 
 from  30,000,000   robots are solid, up to 31,000,000 (see `solid_cases`)
+from  32,000,000   as those, while the plan is changed, up to 33,000,000
 from  35,000,000   the floor is a LIF layout, up to 36,000,000 (see `lif_cases`)
 from 100,000,000   faults aim at transfers, and the hardware has sensors or not
 from 140,000,000   as those, on less kind belts, up to 150,000,000 (see `belt_cases`)
@@ -10,8 +11,7 @@ from 200,000,000   every answer is cross-examined, and robots are drained throug
 from 220,000,000   as those, and ledgers prune after seconds, or because they are small
 from 260,000,000   without that, and with one-way aisles
 from 280,000,000   with both
-from 300,000,000   promises 3, 4 and 5 are judged while the site is changed too. Some cases have a crowd,
-                   or logical clocks that are far apart
+from 300,000,000   some cases have a crowd, or logical clocks that are far apart
 from 350,000,000   as those, and the operator's plans also change the radio's key
 from 500,000,000   parcels are sorted (see `chute_cases`), with any of the above up to 300,000,000
 from 600,000,000   sites have mirrors and zones (see `zone_cases`), and some are cross-examined
@@ -33,7 +33,7 @@ from skerry_testbed.fuzz.evacuation_operator import EVACUATION_SEEDS, draw_evacu
 from skerry_testbed.fuzz.lif_cases import LIF_SEEDS, on_a_lif_layout
 from skerry_testbed.fuzz.one_way_floors import FIRST_ONE_WAY_SEED
 from skerry_testbed.fuzz.random_scenario import SHORT_RETENTION_S, Case, draw_case, draw_floor
-from skerry_testbed.fuzz.solid_cases import SOLID_SEEDS, with_solid_robots
+from skerry_testbed.fuzz.solid_cases import REPLANNED_SOLID_SEEDS, SOLID_SEEDS, with_solid_robots
 from skerry_testbed.fuzz.transfer_nemesis import FIRST_SEED
 from skerry_testbed.fuzz.upkeep_cases import UPKEEP_SEEDS, for_the_upkeep
 from skerry_testbed.fuzz.zone_cases import ZONE_SEEDS, draw_zone_case
@@ -84,7 +84,7 @@ def draw_any_case(seed: int) -> Case:
         return for_the_belts(case, rng)
     if seed in LIF_SEEDS:
         return on_a_lif_layout(case, rng)
-    if seed in SOLID_SEEDS:
+    if seed in SOLID_SEEDS or seed in REPLANNED_SOLID_SEEDS:
         return with_solid_robots(case, rng)
     if seed >= FIRST_AUCTION_SEED:
         return dataclasses.replace(_for_the_auction(case, rng), changes_radio_key=seed >= FIRST_NEW_KEY_SEED)
@@ -175,4 +175,4 @@ def _for_the_auction(case: Case, rng: Random) -> Case:
     if ages_s:  # so that a clock can be ahead of a fleet that is at work
         restart = FaultSpec(at_s=rng.uniform(0, scenario.duration_s), kind="crash", target="robot", for_s=1.0)
         scenario = replace(scenario, fault=(*scenario.fault, restart))
-    return dataclasses.replace(case, scenario=scenario, judged_in_full=True, ages_s=ages_s)
+    return dataclasses.replace(case, scenario=scenario, ages_s=ages_s)

@@ -69,7 +69,6 @@ class Case:
     cross_examined: bool = False  # by an `AnswerWitness` and a `DrainOperator`
     keeps_its_plan: bool = False  # no operator changes the site
     prunes: bool = False  # soon, whatever its faults
-    judged_in_full: bool = False  # on every promise, even while the site is changed
     changes_radio_key: bool = False  # with half of the operator's plans
     ages_s: tuple[float, ...] = ()  # by which robots' clocks may be ahead when they start
     sorts: bool = False  # it has a `Rerouter`, and parcels come onto a belt in another order than was asked

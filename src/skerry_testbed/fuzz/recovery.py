@@ -7,6 +7,7 @@ task must end, within a fixed time.
 
 Two faults have no end. A node that was retired or removed gets no task. And while a robot is flat, a task
 need only be saved: the hours that it may then take are what a trial is run on for.
+An operator who has written a station off accepts that loss at the others too. No other loss is accepted.
 """
 
 from collections.abc import Callable, Iterator
@@ -32,6 +33,7 @@ class Recovery:
         self._numbers = count()
         self._gone = {retire.node for retire in history.of(events.Retire)}
         self._gone.update(*(fault.nodes for fault in history.of(events.Fault) if fault.kind == "removed"))
+        self._has_written_off = any(retire.accept_loss for retire in history.of(events.Retire))
         self._tasks: dict[NodeId, Arrival] = {}
         self._filled: set[NodeId] = set()  # chutes that have had to be emptied, which may take any time
 
@@ -42,6 +44,8 @@ class Recovery:
         for fault in list(simulation.physics.active_faults.in_force(*get_args(FaultKind))):
             if fault.endless and not self._gone.issuperset(fault.nodes):
                 simulation.end(fault)
+        for induct in simulation.fleet_setup.ledger_stations if self._has_written_off else ():
+            simulation.hosts[induct].call(lambda station, now: station.requests.accept_loss(now, _ignore))
         if not self._comes_true(self._has_each_saved, SAVES_S):
             for induct, arrival in self._tasks.items():
                 if not client.saved(arrival):
@@ -79,3 +83,7 @@ class Recovery:
             self._each_second(second)
             self._filled |= self._simulation.physics.full_chutes
         return condition()
+
+
+def _ignore(answer: object) -> None:
+    pass

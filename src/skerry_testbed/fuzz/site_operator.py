@@ -68,6 +68,7 @@ class SiteOperator:
         self._other_key = Ed25519PrivateKey.from_private_bytes(rng.randbytes(32))
         self._settings = self._site.settings
         self._layout = Layout.of(fleet_setup.floor)
+        self._keeps_the_floor = case.scenario.traffic is not None  # a solid world can't change its lanes
         self._zones = fleet_setup.zones
         self._addresses = self._faults = 0
         self._own_disks: dict[NodeId, MemoryDisk] = {}  # of nodes that have been given another's
@@ -103,6 +104,8 @@ class SiteOperator:
 
     def _choose_latecomers(self) -> list[NodeId]:
         fleet_setup, case, rng = self._simulation.fleet_setup, self._case, self._rng
+        if self._keeps_the_floor:
+            return []
         # A station that is lost for good while it has no mirror takes its tasks with it.
         least = {Kind.ROBOT: 1, Kind.INDUCT: 1 + case.loses_a_station, Kind.EJECT: 1}
         latecomers: list[NodeId] = []
@@ -352,6 +355,8 @@ class SiteOperator:
 
     def _change_layout(self, what: str, layout: Layout) -> bool:
         """And later changes it back. False if the plan is refused because a station is cut off."""
+        if self._keeps_the_floor:
+            return False
         whole = Layout.of(self._simulation.fleet_setup.floor)
         every_station = {node: self._member(node) for node in self._simulation.fleet_setup.nodes}
         try:
@@ -386,6 +391,8 @@ class SiteOperator:
     def _can_spare(self, node: NodeId) -> bool:
         """Another of its kind must be left, and one robot must be left that can work."""
         scenario, kind = self._case.scenario, kind_of(node)
+        if self._keeps_the_floor:
+            return False
         doomed = scenario.battery or any(f.for_s is None and f.target == "robot" for f in scenario.fault)
         others = [other for other in self._nodes if prefix_of(other) == prefix_of(node) and other != node]
         return node in self._nodes and bool(others) and not (kind is Kind.ROBOT and doomed)

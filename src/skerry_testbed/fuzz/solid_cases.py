@@ -20,14 +20,18 @@ from skerry_testbed.fuzz.random_scenario import Case
 from skerry_testbed.world.scenario import TrafficSpec
 
 SOLID_SEEDS = range(30_000_000, 31_000_000)
+REPLANNED_SOLID_SEEDS = range(32_000_000, 33_000_000)
+"""These also have an operator who changes the plan."""
+
 _CELLS_A_ROBOT = 12
 _LEAST_RUN_S = 1200.0  # a battery of a minute or two is used up by one queue
 
 
 def with_solid_cases(seeds: Sequence[int], plain: range) -> list[int]:
-    """These seeds, and a solid one for every second plain one."""
-    numbers = (seed // 2 for seed in plain if seed % 2 and 0 <= seed // 2 < len(SOLID_SEEDS))
-    return [*seeds, *(SOLID_SEEDS[number] for number in numbers)]
+    """These seeds, and a solid one for every second plain one, and a replanned one for every eighth."""
+    numbers = [seed // 2 for seed in plain if seed % 2 and 0 <= seed // 2 < len(SOLID_SEEDS)]
+    replanned = (REPLANNED_SOLID_SEEDS[number] for number in numbers if number % 4 == 3)
+    return [*seeds, *(SOLID_SEEDS[number] for number in numbers), *replanned]
 
 
 def with_solid_robots(

@@ -33,6 +33,7 @@ from skerry_testbed.fuzz.random_scenario import Case
 from skerry_testbed.fuzz.recovery import Recovery
 from skerry_testbed.fuzz.rerouter import Rerouter
 from skerry_testbed.fuzz.site_operator import SiteOperator, changes_the_site
+from skerry_testbed.fuzz.solid_cases import REPLANNED_SOLID_SEEDS
 from skerry_testbed.fuzz.stream_witness import StreamWitness
 from skerry_testbed.fuzz.task_operator import TaskOperator
 from skerry_testbed.fuzz.transfer_nemesis import TransferNemesis
@@ -42,9 +43,6 @@ from skerry_testbed.fuzz.write_off_trial import WriteOffTrial
 from skerry_testbed.history import FileWriter, History, MemoryWriter, events, read_history
 from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.node_process import NodeFailed
-
-_KEPT = (1, 2, 6, 8)
-"""The promises that are judged while a site is changed, unless the case is `judged_in_full`."""
 
 _NEMESES: dict[range, type[Nemesis]] = {
     BELT_SEEDS: BeltNemesis,
@@ -102,7 +100,8 @@ def run_trial(
     case = draw_any_case(seed)
     run_on |= not case.has_deadline
     site_changes &= not (case.cross_examined or case.keeps_its_plan)
-    site_changes &= not case.scenario.traffic  # a solid world keeps its floor
+    is_replanned = site_changes and seed in REPLANNED_SOLID_SEEDS
+    site_changes &= not case.scenario.traffic
     if restoring := site_changes and restores_backups(case):
         case = with_time_to_rebuild(case)
     usual_nemesis = TransferNemesis if case.slow_transfers else Nemesis
@@ -126,7 +125,9 @@ def run_trial(
     elif case.cross_examined and not (case.sorts and seed % 4):  # it makes a trial last minutes
         nemesis.drains = DrainOperator(simulation, case, nemesis.counts, late_copies)
     site_operator = None
-    if not (restoring or (site_changes and changes_the_site(case))):
+    if is_replanned and strategy is not CENTRAL:
+        site_operator = SiteOperator(simulation, case, bound)
+    elif not (restoring or (site_changes and changes_the_site(case))):
         plan_wire_split(simulation, case, nemesis.counts)
     elif strategy is not CENTRAL:
         kind = BackupOperator if restoring else CommandOperator if uses_commands(case) else SiteOperator
@@ -167,9 +168,6 @@ def run_trial(
         judgement = judge(evidence := Evidence(history))
         violations = judgement.violations
         if site_operator:
-            judgement.findings[:] = [
-                finding for finding in judgement.findings if case.judged_in_full or finding.promise in _KEPT
-            ]
             violations = list(_through_changes(judgement.violations, history, site_operator))
             reached += site_operator.counts
         failures = [Failure(one.clause, str(one)) for one in violations if not full.excuse(one, history)]

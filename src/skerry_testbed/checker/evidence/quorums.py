@@ -308,7 +308,15 @@ class Quorums:
 
         losses = {node: self._disk_lost(node) for node in self.nodes}
         changes = (t for t, _ in (*self._generations, *self._plans))
-        return [(start, math.inf) for start, _ in when(too_many, losses, changes)]
+        starts = [start for start, _ in when(too_many, losses, changes)]
+        return [(start, math.inf) for start in (*starts, *self._left_alone_unfounded())]
+
+    def _left_alone_unfounded(self) -> Iterator[float]:
+        """When its only mirror was written off before it was founded. Its new disk looks like a lost one."""
+        if len(self._planned) == 2 and (known_s := self._written_off_s.get(self._planned[1])):
+            asked_s = known_s - _RETIRING_S
+            if asked_s < min([self._founding[1], *(t for t, _ in self._moves_of.get(self._own, ()))]):
+                yield asked_s
 
     def _has_latest_generation(self, t: float) -> bool:
         """Whether the owner's last lost disk came back with a generation from after the growth, and with the

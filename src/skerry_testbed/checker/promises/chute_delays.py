@@ -17,7 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skerry.model.floor import Floor
-from skerry.model.node_names import NodeId, name_of
+from skerry.model.node_names import Kind, NodeId, name_of
 from skerry_testbed.checker.evidence.indexed_history import Evidence
 from skerry_testbed.checker.evidence.parcels import Parcel
 from skerry_testbed.checker.evidence.quorums import Quorums
@@ -40,7 +40,6 @@ class ChuteDelays:
         self._evidence = evidence
         self._chutes = evidence.chutes
         self._unable = cache(self._find_unable)
-        self._judged_until = min([evidence.end, *(signed_at for signed_at, _ in evidence.plans[1:])])
 
     def of(self, parcel: Parcel) -> Iterator[Breach]:
         """It is not judged if the history doesn't show exactly which chutes it had, and which were in use."""
@@ -58,7 +57,7 @@ class ChuteDelays:
     def _tied_up(self, parcel: Parcel, submit: Submit, handover: Handover, since: float) -> Iterator[Breach]:
         ordered = max((one.t for one in parcel.agreed if one.t <= handover.began), default=handover.began)
         start, ejects = ordered - NOTICE_S, parcel.destinations
-        if start < since or ordered > self._judged_until:
+        if start < since or ordered > self._evidence.end:
             return
         if any(gaps(self._chutes.closed(eject), start, ordered) for eject in ejects):
             return
@@ -70,7 +69,7 @@ class ChuteDelays:
     ) -> Iterator[Breach]:
         robot, ejects = handover.robot, parcel.destinations
         unloadings = (one.t for one in (*parcel.agreed, *parcel.drops) if one.t > handover.t)
-        end = min([self._judged_until, *unloadings])
+        end = min([self._evidence.end, *unloadings])
         if len(ejects) < 2 or end - start < _KEPT_S:
             return
         for closed in ejects:
@@ -102,7 +101,7 @@ class ChuteDelays:
     def _passed_over(self, parcel: Parcel, submit: Submit, since: float) -> Iterator[Breach]:
         evidence = self._evidence
         ends = (parcel.cancel, parcel.divert, *parcel.agreed[:1], *parcel.outcomes[:1])
-        end = min([self._judged_until, parcel.left_belt_at, *(event.t for event in ends if event)])
+        end = min([self._evidence.end, parcel.left_belt_at, *(event.t for event in ends if event)])
         if not (parcel.admit and parcel.ack) or end - (start := max(since, parcel.admit.t)) < _IDLE_S:
             return
         if evidence.start.belt == "fifo":
@@ -174,7 +173,15 @@ class ChuteDelays:
     def _find_unable(self, induct: NodeId) -> list[Span]:
         evidence = self._evidence
         retired = [(evidence.retired[induct].t, math.inf)] if induct in evidence.retired else []
-        return _noticed([*Quorums(evidence, induct).unable_to_save(), *evidence.freezes, *retired])
+        unable = Quorums(evidence, induct).unable_to_save()
+        return _noticed([*unable, *evidence.freezes, *retired, *self._spreading_plans()])
+
+    def _spreading_plans(self) -> Iterator[Span]:
+        """From each signing until the last station has taken a plan. Only then do all hear each other."""
+        stations = [held for node, held in self._evidence.ejects_in_plan.items() if node >= Kind.INDUCT]
+        for signed_at, _ in self._evidence.plans[1:]:
+            taken = (next((t for t, _ in held if t >= signed_at), signed_at) for held in stations)
+            yield signed_at, max(taken, default=signed_at)
 
     @cached_property
     def _positions(self) -> tuple[NDArray[np.float64], NDArray[np.int32], NDArray[np.bool_]]:

@@ -136,7 +136,10 @@ class UndeliverableCauses:
         )
 
     def unfetched(self) -> bool:
-        """For `no_robot_s` before it was diverted, no robot took a parcel from its belt, or was free to."""
+        """For `no_robot_s` before it was diverted, no robot took a parcel from its belt, or was free to.
+
+        A loading that is in doubt is waited for only for `standstill_max_s`.
+        """
         evidence, induct = self._evidence, self._submit.induct
         by = min(self._by, self._parcel.divert.t) if self._parcel.divert else self._by
         pickups = [
@@ -148,7 +151,10 @@ class UndeliverableCauses:
             if self._parcel.is_met_by(evidence.start.capabilities.get(handover.robot, ()))
         ]
         since = max((handover.t for one, handover in pickups if one.induct == induct), default=self._submit.t)
-        needed_s = evidence.start.no_robot_s * (1 - _DRIFT) - _MOMENT_S - evidence.clock_error_s
+        wait_s, agreed, settled = evidence.start.no_robot_s, self._parcel.agreed, self._parcel.settled
+        if agreed and (settled.t if settled else by) - agreed[-1].t >= evidence.start.standstill_max_s:
+            wait_s = min(wait_s, evidence.start.standstill_max_s)
+        needed_s = wait_s * (1 - _DRIFT) - _MOMENT_S - evidence.clock_error_s
         return self._waited_s(since, by) >= needed_s and not self._was_starved(pickups, by)
 
     def _waited_s(self, since: float, by: float) -> float:
