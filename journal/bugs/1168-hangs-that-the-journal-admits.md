@@ -2,7 +2,8 @@
 
 This bug is open, and no fix has been tried. A reader of the journal collected its cases.
 
-Two have tests that are marked as known issues: a chute that restarts while most stations are down ([185](../185-news-of-full-chutes.md)), and a dead robot on the only charger ([78](../78-tasks-still-open.md)).
+One has a test that is marked as a known issue: a chute that restarts while most stations are down ([185](../185-news-of-full-chutes.md)).
+A dead robot on the only charger ([78](../78-tasks-still-open.md)) is no hang: run on, its seed ends every task within promise 1's limits.
 Fuzz seed 100910809 passes now, which may only mean that its history has shifted. These have not been reproduced:
 
 - With six zones, every station stops saving when the wire splits in halves ([270](../270-zones.md)).

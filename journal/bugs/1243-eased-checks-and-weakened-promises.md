@@ -11,7 +11,7 @@ Promise 7 has no exception again, and the promises say that no load excuses one.
 The loose marks are strict ([1241](1241-marks-that-could-not-fail.md)).
 
 **One check now shares no rule with the product** (`fuzz/recovery.py`). After each fuzz seed, the faults that are left are ended. Every station must then save a new task within 60 s, and that must be delivered within 30 minutes.
-It bounds what any excuse for a wait or a 503 can hide. It does not judge how long a wait lasts while a fault is still in force.
+It bounds what any excuse for a wait or a 503 can hide. It does not judge how long a wait lasts while a fault is still in force, and demands no outcome of a fleet with a flat robot.
 
 A developer who had written none of the other easings judged each again.
 
@@ -38,7 +38,7 @@ A developer who had written none of the other easings judged each again.
 The write-off witness's excuses are part of bug 1125.
 
 Three verdicts of the checker were wrong. Seed 500812837 failed because the history had no priorities, and now it has. In seed 500812997 the checker held an emergency stop against a true `no_robot`, though every robot had run flat within that stop.
-In seed 500810333 a dead robot holds the only charger. Its tasks were taken to stay open for good, but all end `no_robot` within 63 minutes. One ends after 30, which is the documented bound of a loading that a robot has put off, and the checker now knows that.
+In seed 500810333 a dead robot holds the only charger. Its tasks were taken to stay open for good, but all end within 63 minutes. One ends `no_robot` after 30, which is the documented bound of a loading that a robot has put off, and the checker now knows that.
 
 ## Test
 `tests/fuzz/test_recovery.py` wedges a node of each kind. `test_unless_they_had_been_given_a_priority` and `test_a_stop_that_no_robot_outlasts_takes_no_time_from_a_parcel` hold the first two verdicts, and `test_a_loading_to_which_no_robot_comes_back_is_waited_for_half_an_hour` the third.

@@ -173,10 +173,11 @@ def test_a_carrier_may_wait_at_a_full_chute_only_if_it_has_no_other():
     assert not waits(100, Down(INDUCT, "crash", t=50))
 
 
-@pytest.mark.parametrize(("speed_m_s", "clauses"), [(0.0, {"kept"}), (0.2, set())])
-def test_a_slow_carrier_that_has_set_off_is_not_being_kept(speed_m_s, clauses):
-    slow = Setup("slow", 1, "auction", "sim", 3, [ROW], scenario={"fleet": {"speed_m_s": [0.2, 0.2]}}, t=0)
-    cells = {t: CELL[A] + int(speed_m_s * (t - 30)) for t in range(30, 130)}
+@pytest.mark.parametrize(("cells_away", "speed_m_s"), [(0, 0.0), (5, 0.0), (10, 0.0), (0, 0.05), (0, 0.2)])
+def test_a_slow_carrier_that_has_set_off_is_not_being_kept(cells_away, speed_m_s):
+    slow = Setup("slow", 1, "auction", "sim", 3, [ROW], scenario={"fleet": {"speed_m_s": [0.2, 1.5]}}, t=0)
+    clauses = {"kept"} if speed_m_s < 0.2 else set()
+    cells = {t: CELL[A] + cells_away + int(speed_m_s * (t - 30)) for t in range(30, 130)}
     samples = (replace(Positions.of([0], [cell], [True]), t=t) for t, cell in cells.items())
     assert carried(*full(A, 10)).without(Setup).add(slow, *samples).clauses() == clauses
 
@@ -199,11 +200,17 @@ def test_nor_do_later_parcels_keep_going_first(ejects, clauses):
 
 
 @pytest.mark.parametrize(
-    ("task", "priority", "t", "is_excused"),
-    [("at 60", 1, 60.5, True), ("at 60", 0, 60.5, False), ("at 60", 1, 62, False), ("a", 1, 2, False)],
+    ("priorities", "is_excused"),
+    [
+        ([("at 60", 1, 60.5)], True),
+        ([("at 60", 1, 62)], False),
+        ([("a", 9, 2), ("at 60", 1, 60.5)], False),
+        ([("at 60", 5, 60.2), ("at 60", 0, 60.5)], False),
+    ],
 )
-def test_unless_they_had_been_given_a_priority(task, priority, t, is_excused):
-    story = Sorting(*full(A, 0), Prioritise(task, priority, t=t)).on_belt(ejects=(A, B))
+def test_unless_they_had_been_given_a_priority(priorities, is_excused):
+    granted = (Prioritise(task, priority, t=t) for task, priority, t in priorities)
+    story = Sorting(*full(A, 0), *granted).on_belt(ejects=(A, B))
     for at in (50, 60, 70):
         story.on_belt(f"at {at}", at, (C,)).loaded(f"at {at}", at + 1)
     assert story.clauses() == (set() if is_excused else {"passed over"})

@@ -103,10 +103,13 @@ def test_a_loading_to_which_no_robot_comes_back_is_waited_for_half_an_hour() -> 
     assert verdict(1900, Submit("b", INDUCT, EJECT, t=200), Handover("b", 1, "token", t=300)) >= FETCHABLE
 
 
-def test_a_belts_controller_excuses_it_only_if_it_is_silent_from_the_pick_to_the_end() -> None:
-    assert loading(*fault("controller_down", 21, 100, INDUCT)) == set()
-    for start, end in ((21, 50), (30, 100)):
-        assert loading(*fault("controller_down", start, end, INDUCT)) == UNCONFIRMED | FETCHABLE
+def test_a_belts_controller_excuses_only_a_forgotten_loading_of_which_it_could_not_tell() -> None:
+    def silent(start: float, end: float) -> tuple[Event, Event]:
+        return Fault(2, "controller_down", [INDUCT], t=start), FaultEnd(2, t=end)
+
+    forgotten = *crashed(0, 21, 22, "empty"), *fault("deck_file_lost", 21, 21.001)
+    assert loading(*forgotten, *silent(21.5, 23)) == set()
+    assert loading(*forgotten, *silent(58, 58.5)) == loading(*silent(21, 100)) == UNCONFIRMED | FETCHABLE
 
 
 def test_a_loading_that_was_settled_excuses_nothing_unless_a_restart_has_reopened_it() -> None:

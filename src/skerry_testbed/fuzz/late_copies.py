@@ -2,7 +2,7 @@
 
 Meanwhile the client gets an answer that the late copy would contradict. It repeats a submission, which may
 get a 429. It redirects the parcel to another eject station. It cancels again, and submits the next attempt.
-The checker judges those three. It knows no priorities, so they are judged here.
+The checker judges those three. A late copy of a priority is judged here.
 """
 
 from collections import Counter
@@ -16,7 +16,6 @@ from skerry.model.task_id import NEWEST
 from skerry.model.tasks import BARE, Redirect, StatusCode, TaskResponse
 from skerry_testbed.fuzz.barcode_reuse import BarcodeReuse
 from skerry_testbed.fuzz.task_operator import TaskOperator
-from skerry_testbed.history import events
 from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.http import deliver
 from skerry_testbed.sim.node_process import Call
@@ -98,6 +97,7 @@ class LateCopies:
                 station.requests.prioritise(arrival.barcode, 1, now, judge, arrival.attempt, late_stamp)
 
             def answered(answer: TaskResponse) -> None:
+                self._operator.record_priority(arrival, 2, answer)
                 if answer.code is StatusCode.OK:
                     self._hold(arrival.induct, late_copy)
 
@@ -107,11 +107,11 @@ class LateCopies:
 
         def judge(answer: TaskResponse) -> None:
             self._count("priority", answer)
+            self._operator.record_priority(arrival, 1, answer)
             if answer.code is StatusCode.OK and arrival.task not in self._operator.hurried:
                 self.undone.append(arrival.task)
 
         if self._simulation.physics.active_faults.wired(arrival.induct):
-            self._simulation.writer.write(events.Prioritise(arrival.task, 2))
             self._simulation.hosts[arrival.induct].call(ask)
 
     def _hold(self, induct: NodeId, call: Call) -> None:

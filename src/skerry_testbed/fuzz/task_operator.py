@@ -4,7 +4,7 @@ from functools import partial
 
 from skerry.induct import InductNode
 from skerry.model.node_names import NodeId
-from skerry.model.tasks import TaskResponse
+from skerry.model.tasks import StatusCode, TaskResponse
 from skerry.robot import RobotNode
 from skerry_testbed.fuzz.random_scenario import ABSENCES, Case
 from skerry_testbed.history import events
@@ -49,10 +49,14 @@ class TaskOperator:
         priority = self._rng.randint(0, 9)
         self.hurried.add(arrival.task)
         if self._reachable(arrival.induct):
-            self._simulation.writer.write(events.Prioritise(arrival.task, priority))
             barcode, attempt = arrival.barcode, arrival.attempt
+            record = partial(self.record_priority, arrival, priority)
             call = self._simulation.hosts[arrival.induct].call
-            call(lambda station, now: station.requests.prioritise(barcode, priority, now, _ignore, attempt))
+            call(lambda station, now: station.requests.prioritise(barcode, priority, now, record, attempt))
+
+    def record_priority(self, arrival: Arrival, priority: int, answer: TaskResponse) -> None:
+        if answer.code is StatusCode.OK:
+            self._simulation.writer.write(events.Prioritise(arrival.task, priority))
 
     def _retire_rashly(self) -> None:
         """The station comes back to find its tasks decided. One that was cut off never even stopped."""

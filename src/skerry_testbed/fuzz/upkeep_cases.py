@@ -55,9 +55,6 @@ class UpkeepNemesis(BeltNemesis):
             station: Controller(simulation, station, rng.choice(lags_s), roll_s)
             for station in (*setup.inducts, *setup.ejects)
         }
-        for node, sensors in simulation.fleet.hardware.world.sensors.items():
-            has = [name for name, has_it in sensors._asdict().items() if has_it]
-            simulation.writer.write(events.Note(node, "sensors", {"has": has}))
         self._deferred_until_s: dict[NodeId, float] = {}
         self._stopped_share = rng.choice((0, 0.01, 0.05))  # of the signals' senders
         for trouble, nodes in (

@@ -201,7 +201,7 @@ class Cancel(Event):
 
 
 class Prioritise(Event):
-    """Recorded before the request is sent."""
+    """Recorded once a station has granted it."""
 
     task: str
     priority: int

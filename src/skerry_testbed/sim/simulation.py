@@ -20,6 +20,7 @@ from skerry_testbed.sim.network import Network
 from skerry_testbed.sim.timeline import Timeline, ms_of
 from skerry_testbed.world.fault_schedule import FaultSchedule
 from skerry_testbed.world.fleet_setup import FleetSetup
+from skerry_testbed.world.hardware import Sensors
 from skerry_testbed.world.load import Load
 from skerry_testbed.world.load_client import LoadClient, drained
 from skerry_testbed.world.physical_events import ChuteChanged, Fact, FaultChange
@@ -99,7 +100,7 @@ class Simulation:
 
     def start(self) -> None:
         self._world_recorder.start(self._strategy.name, "sim", self.fleet.site.induct_config)
-        self._record_belts()
+        self._record_hardware()
         self.fleet.deployment.start()
         self._world_recorder.batteries(self.physics, 0.0)
         self._tick()
@@ -174,8 +175,12 @@ class Simulation:
         self._network.air.tune(mesh)
         self._world_recorder.groups(mesh)
 
-    def _record_belts(self) -> None:
-        """Those that differ from a scenario's, which see their parcels and can't withdraw them."""
+    def _record_hardware(self) -> None:
+        """Where it differs from a scenario's, which has every sensor, and belts that can't withdraw."""
+        for node, sensors in self.fleet.hardware.world.sensors.items():
+            if sensors != Sensors():
+                has = [name for name, has_it in sensors._asdict().items() if has_it]
+                self.writer.write(events.Note(node, "sensors", {"has": has}))
         for induct in self.fleet_setup.inducts:
             sensors = self.fleet.hardware.world.sensors[induct]
             if sensors.tracks and self.fleet_setup.equipment.berths == 1:

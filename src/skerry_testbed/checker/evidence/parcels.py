@@ -28,7 +28,7 @@ class Parcel:
     admit: events.Admit | None = None
     divert: events.Divert | None = None
     label: NodeId | None = None  # the eject station on the parcel's last label
-    hurried_at: float = math.inf  # when a client first asked for a priority above the usual
+    priorities: list[events.Prioritise] = field(default_factory=list)
     redirects: list[events.Redirect | events.Redirected] = field(default_factory=list)
     agreed: list[events.Agreed] = field(default_factory=list)
     settled: events.Settled | None = None  # the last
@@ -87,6 +87,9 @@ class Parcel:
         """Each set that it may have had in the end."""
         return self._possible(self.submit.requires if self.submit else (), attrgetter("requires"))
 
+    def priority_at(self, t: float) -> int:
+        return next((one.priority for one in reversed(self.priorities) if one.t <= t), 0)
+
     def is_met_by(self, capabilities: Collection[str]) -> bool:
         return any(set(requires).issubset(capabilities) for requires in self.requirements)
 
@@ -142,8 +145,8 @@ class Parcel:
                 self.refuse = self.refuse or event
             case events.Cancel():
                 self.cancel = self.cancel or event
-            case events.Prioritise() if event.priority:
-                self.hurried_at = min(self.hurried_at, event.t)
+            case events.Prioritise():
+                self.priorities.append(event)
             case events.Divert():
                 self.divert = self.divert or event
             case events.Agreed():

@@ -29,7 +29,8 @@ from skerry_testbed.history.events import Agreed, Drop, Handover, Positions, Sub
 
 _KEPT_S = 60.0
 _NEAR_M = 15.0
-_NEAR_S = 20.0  # of driving, if that is less: a slow robot that has set off at once is not being kept
+_DRIVE_S = 20.0  # the most that counts of the way in or out, which takes a slow robot minutes
+_STANDS_S = 10.0  # one that has got no further for so long is not driving
 _IDLE_S = 30.0
 _MUCH_LATER_S = 45.0
 _OVERTAKERS = 3
@@ -147,7 +148,8 @@ class ChuteDelays:
             other.task
             for other in self._evidence.belt_order.belts[submit.induct]
             if (later := other.submit) and (handover := other.handover) and not later.outside
-            if start + NOTICE_S < handover.began < min(end, other.hurried_at)
+            if start + NOTICE_S < handover.began < end
+            if other.priority_at(handover.began) <= parcel.priority_at(handover.began)
             if later.t >= submit.t + _MUCH_LATER_S and _cutoff(later) >= _cutoff(submit)
             if parcel.is_met_by(self._evidence.start.capabilities.get(handover.robot, ()))
             if set(later.requires) <= set(submit.requires)  # scarce robots may go to those that need them
@@ -162,8 +164,8 @@ class ChuteDelays:
         xs, ys = floor.ground.points[:, cells[rows, robot]]
         places = (floor.ground.point(floor.cell_of(one)) for one in (eject, *others))
         away_m = floor.cell_m * np.array([np.hypot(xs - x, ys - y) for x, y in places])
-        near_m = min([_NEAR_M, *(_NEAR_S * speed for speed in self._evidence.speeds_m_s)])
-        return _runs(times[rows], away_m[0] <= away_m.min(axis=0, initial=near_m))
+        stays = _runs(times[rows], away_m[0] <= away_m.min(axis=0, initial=_NEAR_M))
+        return [_less_slow_drives(stay, times[rows], away_m[0]) for stay in stays]
 
     def _faults(self, induct: NodeId, ejects: Sequence[NodeId]) -> list[Span]:
         """When the induct station may not have known of these chutes, or could not act on it."""
@@ -209,6 +211,24 @@ def _runs(times: NDArray[np.float64], holds: NDArray[np.bool_]) -> list[Span]:
     """From the first to the last of each series of samples in which something holds."""
     edges = np.flatnonzero(np.diff(holds, prepend=False, append=False))
     return list(zip(times[edges[::2]].tolist(), times[edges[1::2] - 1].tolist(), strict=True))
+
+
+def _less_slow_drives(stay: Span, times: NDArray[np.float64], away_m: NDArray[np.float64]) -> Span:
+    start, end = stay
+    samples = [(t, m) for t, m in zip(times.tolist(), away_m.tolist(), strict=True) if start <= t <= end]
+    arrived, left = _end_of_approach(samples), _end_of_approach(samples[::-1])
+    return max(start, arrived - _DRIVE_S), min(end, left + _DRIVE_S)
+
+
+def _end_of_approach(samples: list[tuple[float, float]]) -> float:
+    """When the distance stops shrinking. Each sample is a time and a distance."""
+    moved_at, least_m = samples[0]
+    for t, away_m in samples:
+        if away_m > least_m or abs(t - moved_at) > _STANDS_S:
+            break
+        if away_m < least_m:
+            moved_at, least_m = t, away_m
+    return moved_at
 
 
 def _cutoff(submit: Submit) -> float:

@@ -15,6 +15,7 @@ from skerry_testbed.checker.evidence.outages import STOPS
 from skerry_testbed.checker.evidence.parcels import Parcel
 from skerry_testbed.checker.findings import Finding
 from skerry_testbed.checker.promises.undeliverable import UndeliverableCauses
+from skerry_testbed.checker.promises.unseen import was_unseen
 from skerry_testbed.history.events import OutcomeRead, Submit
 
 RETAINED_S = 1800.0
@@ -113,7 +114,12 @@ def unjustified(
     if read.reason != UNCONFIRMED and parcel.delivery:
         yield "untrue", _whereabouts(parcel)
     causes = UndeliverableCauses(evidence, parcel, submit, read)
-    if read.reason == UNCONFIRMED and (causes.was_sealed() or causes.left_in_doubt()):
+    if read.reason == UNCONFIRMED and (
+        causes.was_sealed()
+        or causes.left_in_doubt()
+        or causes.may_have_come_and_gone()
+        or was_unseen(evidence, parcel, submit.induct)
+    ):
         return
     if read.reason == UNCONFIRMED and not causes.evidence_lost():
         yield UNCONFIRMED, f"{eject} was neither gone nor had lost its disk"

@@ -35,6 +35,7 @@ from skerry_testbed.checker.evidence.parcels import Parcel
 from skerry_testbed.checker.evidence.quorums import TO_COMMIT, Quorums
 from skerry_testbed.checker.evidence.traffic import traffic_of
 from skerry_testbed.checker.intervals import Span, common, covered_s, gaps, union
+from skerry_testbed.checker.promises.unseen import senses
 from skerry_testbed.history.events import Agreed, Handover, Note, OutcomeRead, Positions, Retire, Submit
 
 _READING_S = 10.0  # how long ago a client that doesn't say is taken to have last read a task
@@ -125,7 +126,9 @@ class UndeliverableCauses:
     def _blocked_the_head(self, ejects: Sequence[NodeId], by: float) -> bool:
         """It was the head of a first-in, first-out belt, and had had nowhere to go for `blocked_head_s`."""
         evidence, induct = self._evidence, self._submit.induct
-        if evidence.start.belt != "fifo" or self.handover or evidence.belt_order.head_from(self._parcel) > by:
+        lags = any(start <= by <= end + _MOMENT_S for start, end in self._controller_silences(induct))
+        may_be_head = lags or evidence.belt_order.head_from(self._parcel) <= by  # once its orders are done
+        if evidence.start.belt != "fifo" or self.handover or not may_be_head:
             return False
         unusable = (union(evidence.chutes.unusable(eject, [induct]), NOTICE_S) for eject in ejects)
         believed = ([(since, until + NOTICE_S) for since, until in spans] for spans in unusable)
@@ -257,6 +260,13 @@ class UndeliverableCauses:
         """The world kept it off its belt, and its station has waited for it."""
         return self._is_kept_off() and self._by - self._submit.t >= self._patience_s
 
+    def may_have_come_and_gone(self) -> bool:
+        """It never came, but no sensor shows that it wasn't picked, and no mirror vouches for its row."""
+        induct = self._submit.induct
+        restarted = any(one.kind == "crash" for one in self._outages.during(induct, self._submit.t, self._by))
+        is_alone = len(self._quorums.nodes) == 1
+        return restarted and is_alone and self.never_came() and not senses(self._evidence, induct, "gate")
+
     def _is_kept_off(self) -> bool:
         notes = (note for note in self._evidence.history.of(Note) if note.what == "never_comes")
         return any(note.fields["task"] == self._parcel.task for note in notes)
@@ -279,12 +289,11 @@ class UndeliverableCauses:
         sent_by = min((crash.start for crash in crashes), default=agreed.t)
         faults = [f for f in self._outages.during(agreed.robot, sent_by, self._by) if f.kind != "drain"]
         never_picked, no_sensor = loading and lifted == math.inf, any(f.kind == "no_sensor" for f in faults)
-        restarted = any(agreed.t <= start <= self._by for start, _ in self._controller_silences(agreed.at))
+        seen_by = min(self._by, self._told_by(agreed, agreed.t))
+        restarted = any(agreed.t <= start <= seen_by for start, _ in self._controller_silences(agreed.at))
         is_seen_waiting = never_picked and self._is_seen_on_the_belt() and not restarted
         if never_picked and no_sensor and not is_seen_waiting:
             return True  # it has restarted, and nothing bears out its record that it lifted nothing
-        if never_picked and self._has_lost_its_controller(agreed):
-            return True
         gone = common(asking, [span for span in union(self._gone(agreed.robot)) if span[1] >= self._since])
         if never_picked and covered_s(gone, self._other_work_from(agreed), self._by) >= self._patience_s:
             return True  # it had put this loading off, and was then flat or stopped for the whole wait
@@ -304,11 +313,6 @@ class UndeliverableCauses:
             given_up = (t for t in restarts if covered_s(failing, agreed.t, t) >= _LIFT_PATIENCE_S)
             able_from = min(given_up, default=math.inf)
         return bool(faults) and self._told_by(agreed, able_from) >= self._since
-
-    def _has_lost_its_controller(self, agreed: Agreed) -> bool:
-        """From the middle of the pick until this was decided, the belt neither gave nor showed the parcel."""
-        silences = union(self._controller_silences(agreed.at))
-        return any(start <= agreed.t + self._transfer_s and end >= self._since for start, end in silences)
 
     def _controller_silences(self, station: NodeId) -> list[Span]:
         """Each is a restart, after which it no longer vouches for a transfer that was open."""

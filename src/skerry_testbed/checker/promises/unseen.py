@@ -1,0 +1,52 @@
+"""When may a parcel that was picked up end `unconfirmed`, because no sensor has seen it (docs/hardware.md)?
+
+Its vehicle has no load sensor, its belt's sensor was kept from showing the pick, and its chute's saw nothing.
+A belt with no sensor excuses nothing, since a run then trusts the vehicle's word.
+"""
+
+from skerry.model.node_names import NodeId
+from skerry_testbed.checker.evidence.indexed_history import Evidence
+from skerry_testbed.checker.evidence.outages import STOPS
+from skerry_testbed.checker.evidence.parcels import Parcel
+from skerry_testbed.history.events import Agreed, Handover, Note
+
+_BLINDING = (*STOPS, "controller_down")
+_READ_S = 2.0  # by then a station has read its sensor, and stored what that showed
+
+
+def was_unseen(evidence: Evidence, parcel: Parcel, induct: NodeId) -> bool:
+    handover, delivery = parcel.handover, parcel.delivery
+    if (
+        not handover
+        or senses(evidence, handover.robot, "load")
+        or not senses(evidence, induct, "gate", "tracks")
+    ):
+        return False
+
+    def was_blinded(station: NodeId, lifted: float) -> bool:
+        ordered = max((one.t for one in parcel.agreed if one.t <= lifted), default=lifted)
+        outages = evidence.outages.during(station, ordered, lifted + _READ_S)
+        return any(outage.kind in _BLINDING for outage in outages)
+
+    chute = delivery.at if delivery else None
+    if delivery and chute and senses(evidence, chute, "gate") and not was_blinded(chute, delivery.t):
+        return False
+    return was_blinded(induct, handover.t) or _had_a_rival(evidence, induct, handover)
+
+
+def senses(evidence: Evidence, node: NodeId, *any_of: str) -> bool:
+    """Hardware has every sensor, unless the history lists its own."""
+    notes = (note for note in evidence.history.of(Note) if (note.node, note.what) == (node, "sensors"))
+    return all(not set(any_of).isdisjoint(note.fields["has"]) for note in notes)
+
+
+def _had_a_rival(evidence: Evidence, induct: NodeId, handover: Handover) -> bool:
+    """In another berth, a vehicle whose last pick there was given up might have lifted the parcel."""
+    orders = evidence.history.of(Agreed)
+    last_picks = {one.robot: one.task for one in orders if one.at == induct and one.t < handover.t}
+    return evidence.start.berths > 1 and any(
+        read.reason in ("unconfirmed", "no_robot")
+        for robot, task in last_picks.items()
+        if robot != handover.robot
+        for read in evidence.parcels[task].outcomes
+    )

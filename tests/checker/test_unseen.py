@@ -1,0 +1,42 @@
+"""A parcel that has gone down its chute may end `unconfirmed` only if no sensor could have seen it."""
+
+from msgspec.structs import replace
+
+from skerry_testbed.history.events import Agreed, Drop, Note, OutcomeRead
+from tests.checker.story import EJECT, INDUCT, Story
+from tests.checker.test_undeliverable import FOUR_REPLICAS, UNCONFIRMED, crashed, given_up, paused
+
+
+def bare(*nodes):
+    return [Note(node, "sensors", {"has": []}, t=0) for node in nodes]
+
+
+def verdict(*events, berths=1):
+    """Robot 0 picks it up at 5 s."""
+    story = Story().picked_up().add(Drop("a", 0, EJECT, t=15), given_up("unconfirmed", 20), *events)
+    story.events[0] = replace(story.events[0], berths=berths)
+    return story.broken()
+
+
+def test_a_fault_must_have_hidden_the_pick_from_the_only_sensor():
+    hidden = paused(INDUCT, 4, 16)
+    assert not verdict(*bare(0, EJECT), *hidden)
+    assert verdict(*bare(0, EJECT), *paused(INDUCT, 8, 16)) == UNCONFIRMED
+    assert verdict(*bare(0), *hidden) == verdict(*bare(EJECT), *hidden) == UNCONFIRMED
+    assert verdict(*bare(0, EJECT, INDUCT), *hidden) == UNCONFIRMED
+
+
+def test_or_a_vehicle_in_another_berth_may_have_taken_the_parcel():
+    rival = Agreed("b", 1, INDUCT, t=1), OutcomeRead("b", "undeliverable", "no_robot", t=3)
+    assert not verdict(*bare(0, EJECT), *rival, berths=2)
+    assert verdict(*bare(0, EJECT), *rival) == verdict(*bare(0, EJECT), berths=2) == UNCONFIRMED
+
+
+def test_only_a_lone_station_that_has_restarted_may_doubt_that_a_parcel_never_came():
+    def broken(*events):
+        kept_off = Note(INDUCT, "never_comes", {"task": "a"}, t=1)
+        return Story().saved().add(kept_off, given_up("unconfirmed", 60), *events).broken()
+
+    belt, restart = Note(INDUCT, "sensors", {"has": ["tracks"]}, t=0), crashed(INDUCT, 5, 6)
+    assert not broken(belt, *restart)
+    assert broken(belt) and broken(*restart) and broken(belt, *restart, FOUR_REPLICAS)

@@ -1,0 +1,65 @@
+"""What the seeds with controllers have found, each cut down to a story."""
+
+from functools import partial
+
+import pytest
+
+from skerry.auction import STRATEGY
+from skerry.model.node_names import Kind
+from skerry_testbed.fuzz.controllers import Controller
+from skerry_testbed.fuzz.random_scenario import HASTY
+from skerry_testbed.history import MemoryWriter, events
+from skerry_testbed.sim import Failpoints, Simulation
+from skerry_testbed.world.hardware import Sensors
+from skerry_testbed.world.scenario import FaultSpec
+from tests.known_issues import expect, known_issue
+from tests.world.floors import fleet_setup_of
+
+
+class Site(Failpoints):
+    """Its one belt tracks its parcels, and its chute has no sensor. `in_the_first_pick` gets the robot."""
+
+    def __init__(self, toml, in_the_first_pick, *, load_sensors):
+        self._strike, self._load_sensors = in_the_first_pick, load_sensors
+        setup = fleet_setup_of(["E.....S", "......."], f"drain_s = 200\n{toml}", [(0, 0), (3, 0)])
+        self.simulation = Simulation(setup, STRATEGY, MemoryWriter, HASTY, self)
+        self.controller = Controller(self.simulation, Kind.INDUCT, 0.0, 0.0)
+
+    def sensors(self, node):
+        return Sensors(self._load_sensors, gate=node == Kind.INDUCT, tracks=node == Kind.INDUCT)
+
+    def driver(self, station, hardware):
+        return self.controller.connect(hardware) if station == Kind.INDUCT else hardware
+
+    def touch(self, node, port):
+        if port == "Begun" and (strike := self._strike):
+            self._strike = None
+            self.simulation.timeline.after(1, lambda: strike(node))
+
+    def outcomes(self):
+        self.simulation.run()
+        return {read.task: read.words for read in self.simulation.writer.history().of(events.OutcomeRead)}
+
+
+@pytest.mark.parametrize("silent_s", [0.1, pytest.param(120, marks=known_issue(1494, "the silence counts"))])
+def test_a_loading_waits_for_a_controller_that_falls_silent_in_its_pick(silent_s):
+    toml = "duration_s = 2\nburst = [{at_s = 1, tasks = 1}]"
+    site = Site(toml, lambda robot: site.controller.restart(silent_s), load_sensors=True)
+    (outcome,) = site.outcomes().values()
+    expect(outcome != "undeliverable (unconfirmed)", outcome)
+
+
+@pytest.mark.parametrize("down_s", [1, pytest.param(60, marks=known_issue(1495, "it stays a rival"))])
+def test_a_robot_that_is_back_from_a_pick_that_was_given_up_leaves_no_later_parcel_in_doubt(down_s):
+    toml = "duration_s = 121\nstations.berths = 2\nburst = [{at_s = 1, tasks = 1}, {at_s = 120, tasks = 1}]"
+
+    def crash_and_then_drain(robot):
+        simulation = site.simulation
+        simulation.physics.lift_fails = lambda lifter: simulation.timeline.now < 10
+        simulation.inject(FaultSpec(kind="crash", for_s=down_s), [robot])
+        drain = partial(simulation.hosts[robot].call, lambda node, now: node.drain(True, now))
+        simulation.timeline.after(100_000, drain)
+
+    site = Site(toml, crash_and_then_drain, load_sensors=False)
+    _, later = site.outcomes().values()
+    expect(later == "delivered", later)
