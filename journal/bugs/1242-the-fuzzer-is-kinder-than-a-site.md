@@ -18,6 +18,8 @@ Emulated belts now see their parcels, and the checker's excuse holds only for a 
 Every promise is now judged in the trials that change the plan, and promise 8's delays are too, except while a plan spreads. The seeds from 32,000,000 do that for promise 7.
 They keep their floor and their nodes, since a solid world can't change its lanes. So no seed judges promise 7 after a change of the floor.
 
+The seeds from 800,000,000 found bugs 1490 to 1495, each a needless `unconfirmed`.
+
 ## Test
 `tests/fuzz/test_belt_cases.py` plants bugs 1101, 1105 and 1142, and `tests/fuzz/test_upkeep_cases.py` plants 1144 and 1147. The seeds of a default campaign, with no late copies, caught those last:
 
