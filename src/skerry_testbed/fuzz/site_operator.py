@@ -95,6 +95,12 @@ class SiteOperator:
         if second % _REPEAT_PUSH_S == 0:
             self._push(self.plans[-1], [self._rng.choice(self._stations())])
 
+    def reopen_the_last_chute(self) -> None:
+        """It may have closed that one in order to remove it, and then found that it can't be spared."""
+        ejects = [node for node in self._nodes if kind_of(node) is Kind.EJECT]
+        if all(self._nodes[eject].status is not MemberStatus.OPEN for eject in ejects):
+            self._set_status(ejects[0], MemberStatus.OPEN)
+
     def might_refuse(self, submit: events.Submit) -> bool:
         """Whether any plan lacked a robot for this task or one of its chutes, or had one of those closed."""
         if any(signed.plan.capabilities().fault_in(submit.requires) for signed in self.plans):

@@ -202,6 +202,8 @@ def run_trial(
     overran = open_at_s >= usual_end_s
     if settled and not failures:
         nemesis.loses_parcels = False
+        if site_operator:
+            site_operator.reopen_the_last_chute()
         try:
             failures = [Failure(*found) for found in Recovery(simulation, history, watch).complaints()]
         except NodeFailed as error:
