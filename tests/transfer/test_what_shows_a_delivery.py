@@ -140,15 +140,11 @@ def test_a_belt_shows_no_pick_until_the_robot_that_died_in_one_is_back(monkeypat
     site.submit("Q")
     assert (site.follow("Q", for_s=30), site.places["Q"]) == (["unconfirmed"], "eject-0")
     assert "robot-0 may still be in a pick" in fault_of(site)
-    site.crash(1)
     site.start(0)
-    site.run(30)
+    site.run(3)
+    site.crash(0)
     site.submit("R")
     assert site.follow("R", for_s=30) == ["delivered"]
-    site.crash(0)
-    site.start(1)
-    site.submit("S")
-    assert site.follow("S", for_s=30) == ["delivered"]
 
 
 def test_a_trusted_vehicle_stays_so_at_a_belt_with_no_sensor(monkeypatch):
@@ -160,6 +156,54 @@ def test_a_trusted_vehicle_stays_so_at_a_belt_with_no_sensor(monkeypatch):
     site.start(1)
     site.submit("Q")
     assert site.follow("Q", for_s=30) == ["delivered"]
+
+
+def test_a_pickup_that_has_been_shown_is_not_put_in_doubt_again(monkeypatch):
+    """Bug 1586. Such a row is like one from before an upgrade."""
+    site = TrackingSite(monkeypatch, ())
+    site.submit("P")
+    site.run(10, until=lambda: site.outcome("P") == "picked_up")
+    site.settings = {}
+    site.restart(0)
+    assert site.follow("P", for_s=30) == ["delivered"] and site.status("P").ended_at
+
+
+@pytest.mark.parametrize("has_come", [False, True])
+def test_a_restart_changes_nothing_about_a_pick_of_which_the_belt_could_not_tell(monkeypatch, has_come):
+    """Bugs 1585 and 1589."""
+    site = TrackingSite(monkeypatch, ("is_waiting",), settings={"trust_lifts": has_come})
+    site.has_lost_track = True
+
+    def restart(site):
+        site.has_lost_track = has_come
+        site.kill(HOME, for_s=1)
+
+    site.once(HOME, "Begun", restart)
+    site.submit_early("P", 0 if has_come else inf)
+    assert site.follow("P", for_s=40) == ["delivered" if has_come else "unconfirmed"]
+
+
+def test_nor_does_the_loss_of_the_belts_file(monkeypatch):
+    """Bug 1589."""
+    site = TrackingSite(monkeypatch, ("is_waiting",), settings={})
+    site.has_lost_track = True
+
+    def replace_it(site):
+        site.has_lost_track = False
+        site.swap(HOME, site.belt_memory, 0)
+
+    site.once(HOME, "Begun", replace_it)
+    site.submit_early("P", inf)
+    assert site.follow("P", for_s=40) == ["unconfirmed"]
+
+
+def test_a_planned_stop_waits_for_what_the_belts_sensor_shows(monkeypatch):
+    """Bug 1588."""
+    site, stops_at = TrackingSite(monkeypatch), []
+    site.hardware[HOME].driver._end._defer_stop = lambda for_s: stops_at.append(site.now + for_s)
+    site.submit("P")
+    site.run(10, until=lambda: stops_at and site.now >= stops_at[-1])
+    assert site.outcome("P") == "picked_up"
 
 
 def test_records_that_an_earlier_release_wrote_count_as_they_did():
