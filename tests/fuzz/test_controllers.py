@@ -49,7 +49,7 @@ def test_a_loading_waits_for_a_controller_that_falls_silent_in_its_pick(silent_s
     expect(outcome != "undeliverable (unconfirmed)", outcome)
 
 
-@pytest.mark.parametrize("down_s", [1, pytest.param(60, marks=known_issue(1495, "it stays a rival"))])
+@pytest.mark.parametrize("down_s", [1, 60])
 def test_a_robot_that_is_back_from_a_pick_that_was_given_up_leaves_no_later_parcel_in_doubt(down_s):
     toml = "duration_s = 121\nstations.berths = 2\nburst = [{at_s = 1, tasks = 1}, {at_s = 120, tasks = 1}]"
 
@@ -62,4 +62,4 @@ def test_a_robot_that_is_back_from_a_pick_that_was_given_up_leaves_no_later_parc
 
     site = Site(toml, crash_and_then_drain, load_sensors=False)
     _, later = site.outcomes().values()
-    expect(later == "delivered", later)
+    assert later == "delivered"
