@@ -12,6 +12,7 @@ from skerry.ledger.generation_proposer import Proposer
 from skerry_testbed.fuzz.backup_operator import restores_backups
 from skerry_testbed.fuzz.random_scenario import draw_case
 from tests.fuzz.test_site_operator import trial_of
+from tests.ledger.no_keepers import keep_no_checkpoints
 from tests.site_plan.test_planted_growth_bugs import the_wait_for_eject_stations_times_out
 
 ACTIONS = (
@@ -63,6 +64,7 @@ def test_a_planted_bug_is_caught(plant, monkeypatch):
     for seed in restoring_seeds(60):
         with monkeypatch.context() as patch:
             plant(patch)
+            keep_no_checkpoints(patch)
             caught = trial_of(seed).failures
         if caught:
             assert not trial_of(seed).failures, "that seed fails without the bug too"

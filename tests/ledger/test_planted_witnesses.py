@@ -6,6 +6,7 @@ import pytest
 
 from skerry.ledger import generation_proposer, local_replicas, witnesses
 from skerry.ledger.replication import Replication
+from tests.ledger.no_keepers import keep_no_checkpoints
 from tests.ledger.random_changes import RandomChanges
 
 MOST_SEEDS = 300
@@ -41,6 +42,7 @@ def test_random_changes_catch(plant: Callable[[pytest.MonkeyPatch], None], sign:
     """Seeds are tried in order, from one that caught the bug when this was written."""
     with pytest.MonkeyPatch.context() as patch:
         plant(patch)
+        keep_no_checkpoints(patch)
         with pytest.raises(AssertionError, match=sign):
             for seed in range(first, first + MOST_SEEDS):
                 RandomChanges(seed).run()
