@@ -119,3 +119,26 @@ def test_joining_rivals_brings_back_no_radio_key_that_one_of_them_has_ended(orde
     joined = successor(draft_of(other), [rotated, other][::order])
     assert joined.radio_key_id != FIRST.plan.radio_key_id == other.radio_key_id
     assert joined.radio_revoked_in == joined.version
+
+
+def rotated_at_once(plan):
+    return successor(with_new_radio_key(plan, (), now=True), [plan])
+
+
+def test_rivals_that_each_end_the_radio_key_get_different_ones():
+    """Bug 1622."""
+    one, other = (rotated_at_once(signed(FIRST, eject_2=cell).plan) for cell in (3, 4))
+    assert one.radio_key_id != other.radio_key_id
+
+
+def test_a_robot_takes_no_rival_that_lacks_its_revocation():
+    """Bug 1623."""
+    rival = signed(signed(FIRST, eject_2=3), eject_2=3, robot_2=None).plan
+    check_acceptable(id_of("robot-0"), FIRST.plan, rival)
+    with pytest.raises(BadInput, match="radio"):
+        check_acceptable(id_of("robot-0"), rotated_at_once(FIRST.plan), rival)
+
+
+def test_ending_the_radio_key_is_done_only_once_the_stations_have_that():
+    """Bug 1624."""
+    assert id_of("induct-0") in rotated_at_once(FIRST.plan).stations_at_last_revocation()
