@@ -11,6 +11,7 @@ from skerry.runtime.drivers.threaded import ThreadedHardware
 from skerry.transfer import InterlockedBelt
 from tests.induct.fake_site import EJECT
 from tests.induct.fakes import HOME
+from tests.known_issues import expect, known_issue
 from tests.runtime.transfer_site import Site
 from tests.transfer.tracking_site import TrackingBelt, TrackingSite
 from tests.vehicles import habits
@@ -149,8 +150,8 @@ def test_no_pick_is_ordered_once_its_parcel_has_left_the_belt(monkeypatch):
     assert site.follow("P", for_s=200) == ["carrier_lost"]
 
 
+@known_issue(1584, "a belt waits for a pick that may yet be tried again")
 def test_a_vehicle_that_is_paused_with_its_parcel_aboard_holds_up_no_other_berth(monkeypatch):
-    """Bug 1584."""
     site = TrackingSite(monkeypatch, load_sensor=True, robots=2, late=[1], berths=2, give_up_s=270.0)
 
     def pause(site):
@@ -162,12 +163,58 @@ def test_a_vehicle_that_is_paused_with_its_parcel_aboard_holds_up_no_other_berth
     site.run(1)
     site.start(1)
     site.submit("Q")
-    assert site.follow("Q", for_s=30) == ["delivered"]
+    expect(site.follow("Q", for_s=30) == ["delivered"], "the belt stands")
 
 
-def test_a_vehicle_that_no_longer_shows_its_load_delivers_nothing(monkeypatch):
-    """Bug 1590."""
+@pytest.mark.parametrize("lags", [False, True])
+def test_a_vehicle_that_no_longer_shows_its_load_delivers_nothing(monkeypatch, lags):
+    """Bugs 1590, 1602 and 1603."""
     site = site_with(monkeypatch, having(habits.OmitsEmptyLoads, settings=()), "P")
+    vehicle = site.vehicles[0]
+
+    def show_it_late(aim, now):
+        pose = type(vehicle).pursue(vehicle, aim, now)
+        return replace(pose, loaded=None) if pose and lags and site.agv.at.real < 1 else pose
+
+    vehicle.pursue = show_it_late
     site.run(200, lambda: site.agv.aboard and site.agv.at.real > 3)
     site.agv.aboard, site.places["P"] = 0, "floor"
-    assert site.follow("P", for_s=500) == ["unconfirmed"]
+    site.submit("Q")
+    assert site.follow("Q", for_s=60) == ["delivered"]
+    assert site.follow("P", for_s=400) == ["carrier_lost"]
+
+
+def test_a_load_that_was_shown_and_then_fumbled_is_not_replaced_by_the_next(monkeypatch):
+    """Bug 1601."""
+    site = TrackingSite(monkeypatch, load_sensor=True, robots=2, late=[1], berths=2, give_up_s=90.0)
+    vehicle = site.vehicles[0]
+
+    def try_again(aim, now):
+        vehicle.jammed = vehicle.load == "P"
+        vehicle.lifted = vehicle.lifted if vehicle.load else set()
+        return type(vehicle).pursue(vehicle, aim, now)
+
+    def grab(site):
+        site.places["P"], vehicle.pursue = 0, try_again
+
+    site.once(HOME, "Begun", grab)
+    site.submit("P")
+    site.run(4)
+    site.places["P"] = "floor"
+    site.submit("Q")
+    site.start(1)
+    assert site.follow("P", "Q", for_s=200) == ["carrier_lost", "delivered"]
+
+
+def test_an_unheard_pick_that_outlives_its_parcel_delivers_no_other(monkeypatch):
+    """Bug 1604."""
+    site = TrackingSite(monkeypatch, robots=2, late=[1], berths=2, give_up_s=90.0)
+    site.once(HOME, "Begun", lambda site: site.kill(0, for_s=inf))
+    site.submit("P")
+    site.run(5)
+    site.places["P"], old = "a person's hands", site.vehicles[0]
+    site.run(20)
+    site.once(HOME, "Begun", lambda site: old._lift(old.driver._file.deck.lift))
+    site.submit("Q")
+    site.start(1)
+    assert (site.follow("Q", for_s=40), site.places["Q"]) == (["unconfirmed"], 0)

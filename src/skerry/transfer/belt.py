@@ -391,7 +391,10 @@ class InterlockedBelt:
         return self._end.quiet_until()
 
     def result(self, task: str) -> Transfer:
+        order = self._end.orders.get(task)
         if (result := self._end.result(task)) is Transfer.MOVED:
+            if order and order.go.may_withdraw and order.state is not OrderState.MOVED:
+                self.beware_of(order.robot)  # somebody else may have taken its parcel
             self._end_doubt(task, self._gone[task])
         return result
 

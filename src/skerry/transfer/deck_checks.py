@@ -18,11 +18,6 @@ def sensor_agrees(deck: Deck, pose: Pose) -> bool:
     return pose.loaded is None or pose.loaded == (deck.label is not None)
 
 
-def is_fit_to_lift(deck: Deck, pose: Pose) -> bool:
-    """Some vehicles say nothing of a load while they are empty, so one that has shown it must still do so."""
-    return sensor_agrees(deck, pose) and not (deck.label and deck.was_shown and not pose.loaded)
-
-
 def has_made(pick: Lift, pose: Pose) -> bool:
     """By the word of a vehicle with no load sensor, of a pick whose parcel has left the belt."""
     made = (pose.last_lift,) if pose.finished_picks is None else pose.finished_picks
@@ -56,6 +51,8 @@ def is_unaccounted(deck: Deck, pose: Pose) -> bool:
         return True  # the vehicle has made a pick that it had reported as failed
     if deck.lift:
         return pose.handled_elsewhere
+    if deck.label and deck.was_shown and pose.done and pose.loaded is None:
+        return True  # some vehicles say nothing of a load while they are empty
     return bool(pose.loaded and not deck.label)
 
 

@@ -102,7 +102,6 @@ class Go(Struct, frozen=True, tag=True, array_like=True):
 class Begun(Struct, frozen=True, tag=True, array_like=True):
     nonce: bytes
     needs_a_berth: bool = False  # it has been pushed clear, and waits to go on
-    is_loaded: bool = False  # by its sensor, so it will not try a pick again
 
 
 class Ended(Struct, frozen=True, tag=True, array_like=True):

@@ -77,7 +77,6 @@ class _Order:
     is_withdrawn: bool = False
     evidence: Evidence = Evidence.NONE  # the vehicle's
     was_blind: bool = False  # a `Go` has allowed the lift, though the parcel had not been seen to wait
-    is_loaded: bool = False  # by its latest `Begun`
     has_a_rival: bool = False  # another vehicle may take the parcel
 
     @property
@@ -306,7 +305,7 @@ class StationEnd:
         # A vehicle that has fumbled its parcel tries again, and must not be presented the next.
         over_by = (
             order.stirred_at + QUIET_S + self._context.handling_s
-            if order.go.may_withdraw and not order.is_loaded
+            if order.go.may_withdraw
             else order.lifted_by
         )
         if not (by_its_word or (order.was_unsensed and self.now >= over_by)):
@@ -343,7 +342,6 @@ class StationEnd:
             case Begun():
                 order.note(Event.BEGUN)
                 order.go, order.urgent_until = replace(order.go, begun=True), -inf
-                order.is_loaded = answer.is_loaded
                 order.said_begun_at = order.stirred_at = self.now
                 order.due = self.now + _REMIND_S
                 if answer.needs_a_berth:

@@ -181,6 +181,8 @@ class ChassisVehicle:
                 return _NO_STATES
         self._reported, self._reported_at, self._reported_charge = report, now, pose.charge
         dropped = deck.dropped if pose.cell == deck.cell else None
+        if pose.loaded and not (deck.lift or deck.was_shown):  # a sensor may lag; the next write has this
+            deck = self._file.deck = replace(deck, was_shown=True)
         if not pose.done:  # a cell on its way is worth no sync
             deck = self._file.deck = replace(deck, cell=pose.cell)
         self._file.note(replace(deck, cell=pose.cell, dropped=dropped))

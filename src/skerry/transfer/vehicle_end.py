@@ -27,7 +27,7 @@ from skerry.model.floor import Cell
 from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
 from skerry.model.ports import Datagram, Docking, Label, Link, NodeContext
 from skerry.transfer.deck import Deck, DeckFile
-from skerry.transfer.deck_checks import is_fit_to_lift, sensor_agrees
+from skerry.transfer.deck_checks import sensor_agrees
 from skerry.transfer.hardware import Lift, Pose
 from skerry.transfer.interlock import (
     HOLD_S,
@@ -277,7 +277,7 @@ class VehicleEnd:
 
     def _on_go(self, go: Go) -> None:
         hold, pose, deck = self.hold, self.pose, self._file.deck
-        if not (hold and pose and hold.id == go.hold and is_fit_to_lift(deck, pose)):
+        if not (hold and pose and hold.id == go.hold and sensor_agrees(deck, pose)):
             return
         cell, loading = self._berth(hold.station), kind_of(hold.station) is Kind.INDUCT
         if _is_settled(pose) and pose.cell == cell:
@@ -299,7 +299,7 @@ class VehicleEnd:
         if begun:
             is_lifting = deck.lift and deck.lift.id == go.hold.hex()
             needs_a_berth = pose.docking is Docking.WAITING_FOR_BERTH
-            return Begun(go.nonce, needs_a_berth, bool(pose.loaded)) if is_lifting else self._moved(go)
+            return Begun(go.nonce, needs_a_berth) if is_lifting else self._moved(go)
         may_be_used = (go.deck or self._bench) and go.hold in self._inherited
         if pose.loaded is None and (go.begun or may_be_used) and not go.is_waiting:
             return None  # its disk may be old, and no sensor shows that the lift is still to be done
@@ -307,7 +307,7 @@ class VehicleEnd:
             return Ended(go.nonce, False)
         station = go.deck.induct if go.deck else sender  # a parcel's label may name another of its chutes
         is_free = not (deck.lift or (self.hold and self.hold.id != go.hold))
-        is_able = self.can_lift and (deck.lift is not None or is_fit_to_lift(deck, pose))
+        is_able = self.can_lift and (deck.lift is not None or sensor_agrees(deck, pose))
         will_come = is_able and pose.charge > 0
         if self._fits(station, go.task, loading=bool(go.deck)) and is_free and is_able:
             if go.deck and not (self.hold or self._has_charge_for(station, pose)):
