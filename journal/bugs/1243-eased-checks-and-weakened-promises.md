@@ -37,11 +37,11 @@ A developer who had written none of the other easings judged each again.
 
 The write-off witness's excuses are part of bug 1125.
 
-Three verdicts of the checker were wrong. Seed 500812837 failed because the history had no priorities, and now it has. In seed 500812997 the checker held an emergency stop against a true `no_robot`, though every robot had run flat within that stop.
-In seed 500810333 a dead robot holds the only charger. Its tasks were taken to stay open for good, but all end within 63 minutes. One ends `no_robot` after 30, which is the documented bound of a loading that a robot has put off, and the checker now knows that.
+Two verdicts of the checker were wrong. Seed 500812837 failed because the history had no priorities, and now it has. In seed 500812997 the checker held an emergency stop against a true `no_robot`, though every robot had run flat within that stop.
+In seed 500810333 a dead robot holds the only charger. Its tasks were taken to stay open for good, but all end within 63 minutes. One ends `no_robot` after 30, which is [bug 1496](1496-no-robot-after-half-an-hour.md).
 
 ## Test
-`tests/fuzz/test_recovery.py` wedges a node of each kind. `test_unless_they_had_been_given_a_priority` and `test_a_stop_that_no_robot_outlasts_takes_no_time_from_a_parcel` hold the first two verdicts, and `test_a_loading_to_which_no_robot_comes_back_is_waited_for_half_an_hour` the third.
+`tests/fuzz/test_recovery.py` wedges a node of each kind. `test_unless_they_had_been_given_a_priority` and `test_a_stop_that_no_robot_outlasts_takes_no_time_from_a_parcel` hold the two verdicts.
 
 ## Cost
 In four plain seeds, the last check took 7 to 22% of the time.

@@ -93,16 +93,6 @@ def test_a_robot_that_stays_away_excuses_no_robot_only_at_a_belt_that_sees_and_c
     assert loading(Note(INDUCT, "withdrawing_belt", {}, t=0), *down, reason="no_robot") == FETCHABLE
 
 
-def test_a_loading_to_which_no_robot_comes_back_is_waited_for_half_an_hour() -> None:
-    def verdict(read_s: float, *events: Event) -> Broken:
-        story = Story(end=9000).saved().add(Agreed("a", 0, INDUCT, t=AGREED_S), *events)
-        return story.add(given_up("no_robot", read_s, unseen_s=2)).broken()
-
-    assert not verdict(1900)
-    assert verdict(1700) == verdict(1900, Settled("a", t=25)) == FETCHABLE
-    assert verdict(1900, Submit("b", INDUCT, EJECT, t=200), Handover("b", 1, "token", t=300)) >= FETCHABLE
-
-
 def test_a_belts_controller_excuses_only_a_forgotten_loading_of_which_it_could_not_tell() -> None:
     def silent(start: float, end: float) -> tuple[Event, Event]:
         return Fault(2, "controller_down", [INDUCT], t=start), FaultEnd(2, t=end)

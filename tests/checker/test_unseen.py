@@ -19,15 +19,18 @@ def verdict(*events, berths=1):
 
 
 def test_a_fault_must_have_hidden_the_pick_from_the_only_sensor():
-    hidden = paused(INDUCT, 4, 16)
+    hidden = crashed(INDUCT, 4, 16, "empty")
     assert not verdict(*bare(0, EJECT), *hidden)
-    assert verdict(*bare(0, EJECT), *paused(INDUCT, 8, 16)) == UNCONFIRMED
+    for harmless in (paused(INDUCT, 4, 16), crashed(INDUCT, 4, 16), crashed(INDUCT, 8, 16, "empty")):
+        assert verdict(*bare(0, EJECT), *harmless) == UNCONFIRMED
     assert verdict(*bare(0), *hidden) == verdict(*bare(EJECT), *hidden) == UNCONFIRMED
     assert verdict(*bare(0, EJECT, INDUCT), *hidden) == UNCONFIRMED
 
 
 def test_or_a_vehicle_in_another_berth_may_have_taken_the_parcel():
     rival = Agreed("b", 1, INDUCT, t=1), OutcomeRead("b", "undeliverable", "no_robot", t=3)
+    assert verdict(*bare(0, EJECT), *rival, berths=2) == UNCONFIRMED
+    rival = *rival, *paused(1, 2, 50)
     assert not verdict(*bare(0, EJECT), *rival, berths=2)
     assert verdict(*bare(0, EJECT), *rival) == verdict(*bare(0, EJECT), berths=2) == UNCONFIRMED
 

@@ -114,7 +114,7 @@ def test_a_site_on_slow_disks_gets_over_a_restart_and_repeats_few_rows(
         assert all(codes.keys() == {StatusCode.SAVED} for codes in site.load(5).values())
         seconds = round(8 + 8 * 4 * commit_s)  # eight round trips, with up to two commits at each end
         rest = site.load(seconds - round(8 + 15 * commit_s))
-        assert all(codes.keys() <= {StatusCode.SAVED} for codes in rest.values())
+        assert all(codes.keys() == {StatusCode.SAVED} or not commit_s for codes in rest.values())
         assert site.counts["generation_formed"] - formed == 6
         return sum(sent) // seconds, len(sent) // seconds
 

@@ -5,9 +5,9 @@ rule that is wrong in both. This check knows none of them. After a trial has bee
 that are left, and gives each induct station a new task. Each must be saved and delivered, and every other
 task must end, within a fixed time.
 
-Two faults have no end. A node that was retired or removed gets no task. And while a robot is flat, a task
-need only be saved: the hours that it may then take are what a trial is run on for.
-An operator who has written a station off accepts that loss at the others too. No other loss is accepted.
+Two faults have no end. A node that was retired, removed or never added gets no task. And while a robot is
+flat, a task need only be saved: the hours that it may then take are what a trial is run on for.
+An operator who has written a station off accepts that loss at those that it mirrored, and at no others.
 """
 
 from collections.abc import Callable, Iterator
@@ -33,7 +33,11 @@ class Recovery:
         self._numbers = count()
         self._gone = {retire.node for retire in history.of(events.Retire)}
         self._gone.update(*(fault.nodes for fault in history.of(events.Fault) if fault.kind == "removed"))
-        self._has_written_off = any(retire.accept_loss for retire in history.of(events.Retire))
+        plans = (note.fields["hosts"] for note in history.of(events.Note) if note.what == "plan_signed")
+        added = {name for hosts in plans for name in hosts}
+        self._gone.update(one for one in simulation.fleet_setup.inducts if name_of(one) not in added)
+        self._written_off = {retire.node for retire in history.of(events.Retire) if retire.accept_loss}
+        self._written_off &= {granted.node for granted in history.of(events.Retired)}
         self._tasks: dict[NodeId, Arrival] = {}
         self._filled: set[NodeId] = set()  # chutes that have had to be emptied, which may take any time
 
@@ -44,7 +48,8 @@ class Recovery:
         for fault in list(simulation.physics.active_faults.in_force(*get_args(FaultKind))):
             if fault.endless and not self._gone.issuperset(fault.nodes):
                 simulation.end(fault)
-        for induct in simulation.fleet_setup.ledger_stations if self._has_written_off else ():
+        mirrors = simulation.fleet.mirrors
+        for induct in (one for one in mirrors if not self._written_off.isdisjoint(mirrors[one])):
             simulation.hosts[induct].call(lambda station, now: station.requests.accept_loss(now, _ignore))
         if not self._comes_true(self._has_each_saved, SAVES_S):
             for induct, arrival in self._tasks.items():

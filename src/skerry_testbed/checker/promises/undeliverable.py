@@ -127,6 +127,8 @@ class UndeliverableCauses:
         """It was the head of a first-in, first-out belt, and had had nowhere to go for `blocked_head_s`."""
         evidence, induct = self._evidence, self._submit.induct
         lags = any(start <= by <= end + _MOMENT_S for start, end in self._controller_silences(induct))
+        ahead = evidence.belt_order.ahead.get(self._parcel.task, ())
+        lags = lags and all(other.left_belt_at <= by or not other.handover for other in ahead)
         may_be_head = lags or evidence.belt_order.head_from(self._parcel) <= by  # once its orders are done
         if evidence.start.belt != "fifo" or self.handover or not may_be_head:
             return False
@@ -139,10 +141,7 @@ class UndeliverableCauses:
         )
 
     def unfetched(self) -> bool:
-        """For `no_robot_s` before it was diverted, no robot took a parcel from its belt, or was free to.
-
-        A loading that is in doubt is waited for only for `standstill_max_s`.
-        """
+        """For `no_robot_s` before it was diverted, no robot took a parcel from its belt, or was free to."""
         evidence, induct = self._evidence, self._submit.induct
         by = min(self._by, self._parcel.divert.t) if self._parcel.divert else self._by
         pickups = [
@@ -154,10 +153,7 @@ class UndeliverableCauses:
             if self._parcel.is_met_by(evidence.start.capabilities.get(handover.robot, ()))
         ]
         since = max((handover.t for one, handover in pickups if one.induct == induct), default=self._submit.t)
-        wait_s, agreed, settled = evidence.start.no_robot_s, self._parcel.agreed, self._parcel.settled
-        if agreed and (settled.t if settled else by) - agreed[-1].t >= evidence.start.standstill_max_s:
-            wait_s = min(wait_s, evidence.start.standstill_max_s)
-        needed_s = wait_s * (1 - _DRIFT) - _MOMENT_S - evidence.clock_error_s
+        needed_s = evidence.start.no_robot_s * (1 - _DRIFT) - _MOMENT_S - evidence.clock_error_s
         return self._waited_s(since, by) >= needed_s and not self._was_starved(pickups, by)
 
     def _waited_s(self, since: float, by: float) -> float:

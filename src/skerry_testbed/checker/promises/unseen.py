@@ -10,7 +10,8 @@ from skerry_testbed.checker.evidence.outages import STOPS
 from skerry_testbed.checker.evidence.parcels import Parcel
 from skerry_testbed.history.events import Agreed, Handover, Note
 
-_BLINDING = (*STOPS, "controller_down")
+_RESTART = "controller_down"
+_ASKING_S = 10.0  # for a station to ask a robot that is back, and then to order a lift
 _READ_S = 2.0  # by then a station has read its sensor, and stored what that showed
 
 
@@ -23,15 +24,20 @@ def was_unseen(evidence: Evidence, parcel: Parcel, induct: NodeId) -> bool:
     ):
         return False
 
-    def was_blinded(station: NodeId, lifted: float) -> bool:
+    def was_blinded(station: NodeId, lifted: float, by: tuple[str, ...] = (*STOPS, _RESTART)) -> bool:
         ordered = max((one.t for one in parcel.agreed if one.t <= lifted), default=lifted)
         outages = evidence.outages.during(station, ordered, lifted + _READ_S)
-        return any(outage.kind in _BLINDING for outage in outages)
+        return any(outage.kind in by for outage in outages)
 
     chute = delivery.at if delivery else None
     if delivery and chute and senses(evidence, chute, "gate") and not was_blinded(chute, delivery.t):
         return False
-    return was_blinded(induct, handover.t) or _had_a_rival(evidence, induct, handover)
+    has_forgotten = induct in evidence.retired or any(
+        one.disk != "kept" for one in evidence.outages.during(induct, handover.began, parcel.outcomes[0].t)
+    )
+    if has_forgotten and was_blinded(induct, handover.t):
+        return True
+    return was_blinded(induct, handover.t, (_RESTART,)) or _had_a_rival(evidence, induct, handover)
 
 
 def senses(evidence: Evidence, node: NodeId, *any_of: str) -> bool:
@@ -41,12 +47,21 @@ def senses(evidence: Evidence, node: NodeId, *any_of: str) -> bool:
 
 
 def _had_a_rival(evidence: Evidence, induct: NodeId, handover: Handover) -> bool:
-    """In another berth, a vehicle whose last pick there was given up might have lifted the parcel."""
+    """In another berth, a vehicle whose last pick there was given up might have lifted the parcel.
+
+    That ends once its robot and the station have had a few seconds without a fault.
+    """
+    since = handover.began - _ASKING_S
     orders = evidence.history.of(Agreed)
     last_picks = {one.robot: one.task for one in orders if one.at == induct and one.t < handover.t}
     return evidence.start.berths > 1 and any(
         read.reason in ("unconfirmed", "no_robot")
         for robot, task in last_picks.items()
         if robot != handover.robot
+        if any(
+            outage.kind != "drain"
+            for node in (robot, induct)
+            for outage in evidence.outages.during(node, since, handover.t)
+        )
         for read in evidence.parcels[task].outcomes
     )
