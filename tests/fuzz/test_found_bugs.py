@@ -4,6 +4,7 @@ Those that can be told without a world are tested beside the code that had them.
 """
 
 import pytest
+from msgspec.structs import replace
 
 from skerry.auction import STRATEGY
 from skerry.auction.consensus.records import RecordStore
@@ -13,7 +14,7 @@ from skerry_testbed.checker import judge
 from skerry_testbed.fuzz import run_trial
 from skerry_testbed.fuzz.random_scenario import HASTY
 from skerry_testbed.history import MemoryWriter, events
-from skerry_testbed.sim import Simulation
+from skerry_testbed.sim import Failpoints, Simulation
 from tests.auction.rig import EJECT, INDUCT, OTHER_INDUCT, Rig
 from tests.induct.fake_site import FIRST, HOME, FakeSite
 from tests.known_issues import expect, known_issue
@@ -242,13 +243,43 @@ def test_a_robot_that_was_pushed_clear_leaves_no_task_unconfirmed(seed):
 
 
 @pytest.mark.full
-@known_issue(1496, "a loading that was put off ends too soon")
 def test_every_task_ends_truly_and_in_time_though_a_dead_robot_holds_the_only_charger():
     trial = run_trial(500_810_333, STRATEGY, site_changes=True, late_copies=True, run_on=True)
     limits = InductConfig(hosts={})
-    assert trial.settled and {failure.clause for failure in trial.failures} <= {"fetchable"}
+    assert (trial.failures, trial.settled) == ([], True)
     assert trial.virtual_s <= limits.no_robot_s + limits.standstill_max_s
-    expect(not trial.failures, trial.failures)
+
+
+class OrderLostForAWhile(Failpoints):
+    """The first station that orders a lift is not heard, until another has ordered one too."""
+
+    def __init__(self):
+        self._ordering, self._sender = [], None
+
+    def on_signal(self, sender, to):
+        self._sender = sender
+
+    def touch(self, node, port):
+        if port == "Go" and node not in self._ordering:
+            self._ordering.append(node)
+
+    def signal_delays_ms(self, robot):
+        return () if self._ordering == [self._sender] else (1,)
+
+
+@known_issue(1496, "it ends after standstill_max_s")
+def test_a_loading_that_was_put_off_ends_no_robot_only_after_no_robot_s():
+    """Its robot first carries another parcel a long way."""
+    toml = "duration_s = 2\ndrain_s = 900\nburst = [{at_s = 1, tasks = 4}]"
+    config = replace(HASTY, induct={**HASTY.induct, "standstill_max_s": 60.0, "no_robot_s": 300.0})
+    setup = fleet_setup_of(["E.E" + "." * 200 + "S"], toml, [(0, 0)])
+    simulation = Simulation(setup, STRATEGY, MemoryWriter, config, OrderLostForAWhile())
+    simulation.run()
+    history = simulation.writer.history()
+    put_off = history.of(events.Agreed)[0].task
+    read = next(read for read in history.of(events.OutcomeRead) if read.task == put_off)
+    assert history.of(events.Handover)[0].task != put_off and read.reason in (None, "no_robot")
+    expect(read.state == "delivered" or read.t >= 300, read)
 
 
 @pytest.mark.full
