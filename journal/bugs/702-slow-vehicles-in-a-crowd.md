@@ -23,4 +23,4 @@ Each rule was drawn at random in 600 to 800 runs on the 50 hardest floors. The s
 A dozen smaller changes made no difference either. None was kept.
 
 ## Test
-`test_a_crowd_in_narrow_passages_does_not_jam` in `tests/traffic/test_fuzzed_floors.py` is expected to fail.
+Their cases in `tests/traffic/test_open_jams.py` are expected to fail. One is the floor of seed 30,000,230, where even a quick vehicle waits for a minute at a merge of arrows. That seed used to pass, but fails since changes outside traffic shifted its history.

@@ -1,10 +1,14 @@
 # 940. Jams on LIF tracks (open)
 
 ## How it shows
-The fuzzer finds it. We traced about twenty layouts, and found five kinds. Three are fixed: [1470](1470-a-robot-circled-before-a-dead-one.md), [1471](1471-a-circular-wait-at-crossings.md) and [1472](1472-two-robots-shut-each-other-in.md). These are left:
+The fuzzer finds it. We traced about twenty layouts, and found six kinds. Two are fixed: [1470](1470-a-robot-circled-before-a-dead-one.md) and [1472](1472-two-robots-shut-each-other-in.md). These are left:
 
+- **Three or more wait for each other at crossings** ([1471](1471-a-circular-wait-at-crossings.md)).
 - **A robot never gets a crossing.** Its next cell touches many others, and passing robots always hold one of them. They can't see that it waits. In seed 35,400,134 the carriers that circle before a chute keep the robot in its berth for ten minutes.
 - **Robots that leave a jam meet in single file,** and turn back and forth (seed 35,400,318). Where tracks overlap, five can bar each other's every way (seed 35,400,280).
+- **A robot that finds a line full laps a one-way ring,** and may find it full on every lap.
+
+Those two fixes and the attempt at 1471 together did not lower the fuzzer's rate. Of 166 solid seeds with four robots or more, from 35,400,000 to 35,400,330, 11 failed before them and 12 after.
 
 In seed 35,200,005 a carrier was given up, since no station had a report from it for minutes of a jam. The stations can't tell that from a dead carrier.
 
@@ -24,4 +28,4 @@ These are navigators alone on 34 hard layouts, with each rule drawn at random in
 None is clearly more than noise, so none was kept. A crossing that serves in turn needs vehicles that tell each other what they wait for.
 
 ## Test
-`test_a_queue_on_a_one_way_ring_holds_nobody_for_a_minute` in `tests/lif/test_world.py` is expected to fail.
+Its case in `tests/traffic/test_open_jams.py` is expected to fail.

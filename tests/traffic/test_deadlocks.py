@@ -4,6 +4,7 @@ import pytest
 
 from skerry.model.routes import route
 from skerry_testbed.fuzz.lif_sketch import Sketch
+from tests.known_issues import expect, known_issue
 from tests.lif.layouts import cells
 from tests.traffic.drivers import FleetOnTracks
 
@@ -17,17 +18,24 @@ def ring():
     return sketch
 
 
+@known_issue(940, "vehicles wait for each other at a crossing")
 def test_robots_do_not_fill_a_loop_whose_way_out_crosses_its_way_in():
     sketch = ring()
-    sketch.track("x20", sketch.node(24 + 4j), sketch.node(20 + 4j, "chute"), "x24")
+    sketch.track("x20", sketch.node(23 + 4j), sketch.node(19 + 4j, "chute"), "x22")
     sketch.station("chute", "drop")
     floor = sketch.floor()
     fleet = FleetOnTracks(floor, cells(floor, *(f"x{x}" for x in range(20, -1, -2))))
-    for robot in fleet.robots:
-        robot.turns = robot.turns._replace(stands=True)
-        robot.go(floor.ejects[0])
-    fleet.run(60)
-    assert max(fleet.shuttle(300, [*floor.inducts, *floor.ejects])) < 200
+    fork, chute, belt = cells(floor, "x20", "chute", "belt")
+    way_out = route(floor, chute, belt)[1:]
+    first, *others = (
+        (*route(floor, start, fork)[:-1], *route(floor, fork, chute), *way_out[: -1 - robot])
+        for robot, start in enumerate(fleet.setup.start_cells)
+    )
+    for robot, way in enumerate([first[: first.index(chute) + 1], *others]):
+        fleet.physics.follow(robot, way, 0.0)
+    fleet.physics.follow(0, first, 60.0)
+    stuck = [robot for robot in range(1 + len(others)) if fleet.physics.state(robot, 300.0).goal is not None]
+    expect(not stuck, stuck)
 
 
 @pytest.mark.parametrize("far_end", [6 + 1j, 5 + 0.3j], ids=["clear of the road", "beside the road"])
@@ -43,3 +51,11 @@ def test_one_of_two_that_come_out_of_dead_ends_and_bar_each_other_makes_way(far_
     for robot in fleet.robots:
         robot.go(floor.inducts[0])
     assert fleet.run(60, lambda: all(junction in robot.cells for robot in fleet.robots))
+
+
+def test_an_edge_that_skips_a_node_of_a_ring_makes_only_cells_near_it_touch():
+    sketch = ring()
+    sketch.edge("x10", "x14")
+    sketch.station("x30", "drop")
+    floor = sketch.floor()
+    assert 0 < max(floor.apart_m(cell, *cells(floor, "x12")) for cell in floor.ground.touching) < 5

@@ -4,9 +4,8 @@ On a grid, vehicles on different cells never meet. On a graph they would, where 
 where edges join at a sharp angle, and where they cross without a node.
 
 Two cells also touch if vehicles on them could each wait for the other, so a vehicle keeps out of a crossing
-that it might not get through. `circular_waits` does the same for three or more. Only two that meet head on,
-on one two-way track, are left to the rules of traffic: keeping those apart would leave the whole track to one
-vehicle.
+that it might not get through. Only two that meet head on, on one two-way track, are left to the rules of
+traffic: keeping those apart would leave the whole track to one vehicle.
 """
 
 from collections.abc import Callable, Iterator
@@ -17,7 +16,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skerry.model.errors import BadInput
-from skerry.model.graph.circular_waits import circular_waits
 from skerry.model.graph.curves import Points
 from skerry.model.ground import Cell
 
@@ -40,14 +38,6 @@ def find_touching(
     cells, moves = np.nonzero(onward > np.arange(len(points))[:, None])
     pairs = sorted(set(_too_close(points, levels, np.stack([cells, onward[cells, moves]]))))
     standoffs = _Standoffs(points, onward, ways_out)
-    while pairs:
-        _add(pairs, standoffs, place)
-        pairs = sorted(set(circular_waits(len(points), standoffs.touching, standoffs.ways_out)))
-    return {cell: tuple(sorted(others)) for cell, others in standoffs.touching.items()}
-
-
-def _add(pairs: list[tuple[Cell, Cell]], standoffs: "_Standoffs", place: Callable[[Cell], str]) -> None:
-    """With every pair on which two vehicles could then wait for each other."""
     for pair in pairs:
         standoffs.prevent(*pair)
     for pair in pairs:
@@ -61,6 +51,7 @@ def _add(pairs: list[tuple[Cell, Cell]], standoffs: "_Standoffs", place: Callabl
                 if standoffs.is_possible(one, other):
                     standoffs.prevent(one, other)
                     pairs.append((one, other))
+    return {cell: tuple(sorted(others)) for cell, others in standoffs.touching.items()}
 
 
 class _Standoffs:
@@ -70,7 +61,7 @@ class _Standoffs:
         self.touching: dict[Cell, set[Cell]] = {}
         self.neighbours = cache(lambda cell: [other for other in onward[cell].tolist() if other >= 0])
         self._points: list[complex] = points.tolist()
-        self.ways_out = cache(ways_out)
+        self._ways_out = cache(ways_out)
 
     def prevent(self, one: Cell, other: Cell) -> None:
         self.touching.setdefault(one, set()).add(other)
@@ -79,18 +70,18 @@ class _Standoffs:
     def is_possible(self, one: Cell, other: Cell) -> bool:
         if one == other or one in self.touching[other]:
             return False
-        if min(len(self.ways_out(one)), len(self.ways_out(other))) > 2:
+        if min(len(self._ways_out(one)), len(self._ways_out(other))) > 2:
             return False  # each can go round the other, as on a mesh
         steps = product(self._barred(one, other), self._barred(other, one))
         return not all(self._meet_on_one_track(one, mine, other, its) for mine, its in steps)
 
     def _barred(self, cell: Cell, by: Cell) -> list[Cell]:
-        return [way for way in self.ways_out(cell) if way == by or way in self.touching.get(by, ())]
+        return [way for way in self._ways_out(cell) if way == by or way in self.touching.get(by, ())]
 
     def _meet_on_one_track(self, one: Cell, mine: Cell, other: Cell, its: Cell) -> bool:
         """Each wants to make a step that it could take back, towards the other. They are not merging."""
         points = self._points
-        if one not in self.ways_out(mine) or other not in self.ways_out(its):
+        if one not in self._ways_out(mine) or other not in self._ways_out(its):
             return False
         if any(len(self.neighbours(cell)) > 2 for cell in {mine, its} - {one, other}):
             return False

@@ -1,0 +1,57 @@
+"""Crowds that still break promise 7, on floors of the fuzzer.
+
+The robots have only their navigators, so no change elsewhere in a node can shift these histories.
+"""
+
+import pytest
+from msgspec.structs import replace
+
+from skerry_testbed.checker.evidence.traffic import RADIUS_M, STAND_S
+from skerry_testbed.fuzz.harsh_cases import draw_any_case
+from skerry_testbed.world.fleet_setup import FleetSetup
+from tests.known_issues import expect, known_issue
+from tests.traffic.drivers import Fleet
+
+
+class WatchedFleet(Fleet):
+    """It takes a fuzz case in place of rows, and notes where its robots go while they have no excuse."""
+
+    @staticmethod
+    def _set_up(case, toml, starts):
+        return FleetSetup(replace(case.scenario, battery=None), case.floor)
+
+    def run(self, for_s, until=bool):
+        layout, apart_m = self.layout, self.floor.apart_m
+        excused = {*layout.parking, *(cell for bay in layout.bays.values() for cell in bay.cells)}
+        trails, self.longest_stand_s = {robot: [] for robot in self.robots}, 0.0
+
+        def watch():
+            for robot, trail in trails.items():
+                if (here := robot.cells[-1]) in excused:
+                    trail.clear()
+                    continue
+                if not trail or trail[-1][0] != here:
+                    trail.append((here, self.now))
+                for cell, reached_at in reversed(trail):
+                    if apart_m(cell, here) > RADIUS_M:
+                        break
+                    self.longest_stand_s = max(self.longest_stand_s, self.now - reached_at)
+            return until()
+
+        return super().run(for_s, watch)
+
+
+@pytest.mark.parametrize(
+    "seeds",
+    [
+        pytest.param([30_000_230, 30_300_559], marks=known_issue(702, "a crowd fills a narrow place")),
+        pytest.param([30_302_585, 30_301_720], marks=known_issue(1225, "slow vehicles meet in aisles")),
+        pytest.param([35_001_082], marks=known_issue(940, "a crowd on a graph holds a robot")),
+    ],
+)
+def test_a_crowd_holds_no_robot_for_a_minute(seeds):
+    for seed in seeds:
+        case = draw_any_case(seed)
+        fleet = WatchedFleet(case, range(case.scenario.fleet.robots))
+        fleet.shuttle(400, [*fleet.floor.inducts, *fleet.floor.ejects])
+        expect(fleet.longest_stand_s < STAND_S, (seed, fleet.longest_stand_s))
