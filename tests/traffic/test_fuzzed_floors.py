@@ -5,10 +5,19 @@ import pytest
 from skerry.auction import STRATEGY
 from skerry_testbed.fuzz.solid_cases import SOLID_SEEDS
 from skerry_testbed.fuzz.trial import run_trial
+from tests.known_issues import expect, known_issue
 
 
 def test_slow_vehicles_at_a_bay_with_three_berths_keep_every_promise():
     assert run_trial(SOLID_SEEDS[43], STRATEGY).failures == []
+
+
+@pytest.mark.full
+@known_issue(702, "a robot waits for a minute at a merge")
+def test_a_station_whose_way_out_crosses_its_way_in_does_not_jam():
+    failures = run_trial(SOLID_SEEDS[230], STRATEGY).failures
+    assert {failure.clause for failure in failures} <= {"long stand"}
+    expect(not failures, failures[:1])
 
 
 def test_slow_vehicles_on_winding_ways_do_not_take_themselves_for_blocked():
@@ -16,7 +25,7 @@ def test_slow_vehicles_on_winding_ways_do_not_take_themselves_for_blocked():
 
 
 @pytest.mark.full
-@pytest.mark.parametrize("seed", [230, 2127, 800_342, 800_238, 801_962])
+@pytest.mark.parametrize("seed", [2127, 800_342, 800_238, 801_962])
 def test_a_jam_in_narrow_passages_costs_only_time(seed):
     """Some histories of these seeds have long stands. test_open_jams.py shows those bugs for certain."""
     assert {failure.clause for failure in run_trial(SOLID_SEEDS[seed], STRATEGY).failures} <= {"long stand"}
