@@ -218,3 +218,20 @@ def test_an_unheard_pick_that_outlives_its_parcel_delivers_no_other(monkeypatch)
     site.submit("Q")
     site.start(1)
     assert (site.follow("Q", for_s=40), site.places["Q"]) == (["unconfirmed"], 0)
+
+
+@pytest.mark.parametrize(
+    "parcels", ["P", pytest.param("PQ", marks=known_issue(1605, "a station that is stopping orders picks"))]
+)
+def test_a_planned_stop_cuts_no_pick_short(monkeypatch, parcels):
+    """As after SIGTERM, the stop can come sooner than it was put off to, and never later."""
+    site = TrackingSite(monkeypatch, robots=2, berths=2)
+    site.once(HOME, "Begun", lambda site: None)
+    for parcel in parcels:
+        site.submit(parcel)
+    site.run(10, until=lambda: site.when is None)
+    stops_at = [site.now + 10]
+    site.hardware[HOME].driver._end._defer_stop = lambda for_s: stops_at.append(site.now + for_s)
+    site.run(10, until=lambda: site.now >= min(stops_at))
+    assert site.lifts == 1
+    expect(not any(one.driver._file.deck.lift for one in site.vehicles.values()), "it stops in a pick")
