@@ -13,7 +13,7 @@ The belt, the vehicle and the chute each say what they have seen, and the task's
 An operator who accepts the risk sets `trust_lifts` in a robot's file. A bench vehicle carries nothing real, so it is trusted, and the README's site works as before.
 A parcel that an earlier release had loaded has no such mark, and ends as it would have.
 
-A belt's sensor shows only the pick. A parcel that then falls off a vehicle with no load sensor still goes unnoticed at a chute with none.
+A belt's sensor shows only the pick. A parcel that then falls off a vehicle with no load sensor still goes unnoticed at a chute with none. **That part is open,** and has a test that is expected to fail. What is left to try is to demand `trust_lifts` there too.
 
 ## Test
 `tests/vehicles/test_what_no_sensor_shows.py` and `tests/transfer/test_what_shows_a_delivery.py`. The fake sites and the simulator set `trust_lifts`, so that their stories about vehicles with no sensor still demand `delivered`.

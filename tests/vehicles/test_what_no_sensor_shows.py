@@ -1,8 +1,9 @@
 """No wrong answer is given where every sensor is missing or lies."""
 
-from tests.known_issues import expect
+from tests.known_issues import expect, known_issue
 from tests.runtime.transfer_site import Site
 from tests.transfer.test_sensors_overrule import lift_in_vain
+from tests.transfer.tracking_site import TrackingSite
 from tests.vehicles import habits
 from tests.vehicles.habits import having
 from tests.vehicles.test_habits_on_a_site import forget_everything, site_with
@@ -32,3 +33,14 @@ def test_a_pick_of_nothing_is_not_delivered_where_no_sensor_can_tell(monkeypatch
     site.submit("P")
     site.run(120)
     expect(site.outcome("P") != "delivered", "it reads delivered, and is on its belt")
+
+
+@known_issue(1122, "a belt's sensor shows the pick, and is taken to show the drop too")
+def test_a_parcel_that_falls_off_is_not_delivered_where_only_the_belt_has_a_sensor(monkeypatch):
+    site = TrackingSite(monkeypatch, settings={})
+    site.submit("P")
+    site.run(10, until=lambda: site.outcome("P") == "picked_up")
+    assert site.places["P"] == 0
+    site.places["P"] = "floor"
+    site.run(120)
+    expect(site.outcome("P") != "delivered", "it reads delivered")
