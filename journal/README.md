@@ -160,6 +160,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [98](98-figures-of-the-third-round.md) The figures after the third round, with every miss.
 - [150](150-what-the-sites-path-costs.md) What it costs to test the system that a site runs, and the commit to compare with.
 - [480](480-what-the-fixes-cost.md) What a round of bug fixes cost in time and processors.
+- [481](481-what-the-later-fixes-cost.md) What the later bug fixes cost, with solid robots too.
 
 **Seeing a site**
 - [80](80-robot-status.md) Telling dead robots from quiet ones, in a few bytes a second.
