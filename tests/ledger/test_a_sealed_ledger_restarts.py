@@ -3,24 +3,38 @@
 import pytest
 
 from skerry.model.tasks import StatusCode
-from tests.induct.fake_site import HOME
-from tests.known_issues import expect, known_issue
+from tests.induct.fake_site import HOME, FakeSite
 from tests.ledger.write_offs import WriteOff
 
 
-@pytest.mark.parametrize(
-    "keepers_run", [True, pytest.param(False, marks=known_issue(1613, "it asks them again at each start"))]
-)
-def test_it_saves_after_a_restart(keepers_run):
+def sealed() -> FakeSite:
     story = WriteOff(far=3, owner_is_far=False)
-    site = story.site
     story.cut()
     story.write_off()
     assert story.save("p") == "waiting"
+    return story.site
+
+
+def restart(site: FakeSite, *, keepers_run: bool) -> None:
     for eject in () if keepers_run else site.floor.eject_ids:
         site.crash(eject)
     site.restart(HOME)
     site.run(10)
-    detail = site.get(HOME, "health").detail
-    assert keepers_run or not detail or "to store the write-off" in detail
-    expect(site.submit("q") is StatusCode.SAVED, detail)
+
+
+@pytest.mark.parametrize("keepers_run", [True, False])
+def test_it_saves_after_a_restart(keepers_run):
+    restart(site := sealed(), keepers_run=keepers_run)
+    assert site.submit("q") is StatusCode.SAVED, site.get(HOME, "health").detail
+
+
+def test_but_not_if_they_have_since_said_that_they_have_lost_it():
+    site = sealed()
+    for eject in site.floor.eject_ids:
+        site.crash(eject, "empty")
+        site.start(eject)
+        site.hardware[eject].failing = "unwritten"
+    site.run(30)
+    restart(site, keepers_run=False)
+    assert site.submit("q") is StatusCode.UNAVAILABLE
+    assert "to store the write-off" in site.get(HOME, "health").detail

@@ -136,8 +136,14 @@ class Checkpoints:
         volume = self._storage.metadata.installed.volume
         if not (volume and self._storage.header.sealed) or self._env.plan_witnesses.confirmed_by_operator:
             return []
-        kept = filter(None, (keeper.kept for keeper in self._keepers.values()))
-        return [] if any(one.ballot.volume >= volume for one in kept) else self.keepers
+        return [] if any(map(self._knows_the_volume, self._keepers)) else self.keepers
+
+    def _knows_the_volume(self, eject: NodeId) -> bool:
+        """By its last answer, which may be from before this replica's start."""
+        keeper, metadata = self._keepers[eject], self._storage.metadata
+        if not keeper.has_answered:
+            return eject in metadata.seal_keepers
+        return keeper.kept is not None and keeper.kept.ballot.volume >= metadata.installed.volume
 
     def add(self, row: Row | None, commits: Commits) -> Checkpoint:
         """A quorum holds this row, or else the header. Only their clocks order two replicas' commits."""
@@ -189,6 +195,8 @@ class Checkpoints:
         keeper.has_answered, keeper.incarnation = True, incarnation
         if not (keeper.sent and keeper.sent.follows(kept)):
             keeper.owes_since = inf
+        if self._storage.header.sealed:
+            self._storage.note_seal_keepers(frozenset(filter(self._knows_the_volume, self._keepers)))
 
     def step(self, now: float) -> float:
         wake = inf
