@@ -13,6 +13,7 @@ import math
 import sys
 from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
+from functools import partial
 from multiprocessing import Pool
 from typing import NamedTuple
 
@@ -370,18 +371,23 @@ def explore(
             yield from explore(story, depth - 1, further, all_ledgers=all_ledgers, inducts=inducts)
 
 
-def _branch(story: Story, depth: int, plan: Plan) -> Counter[str]:
-    return Counter(run.told[-1] if run.told else "refused" for run in explore(story, depth, plan))
+def _branch(story: Story, depth: int, plan: Plan, **site) -> Counter[str]:
+    return Counter(run.told[-1] if run.told else "refused" for run in explore(story, depth, plan, **site))
 
 
-def explore_in_parallel(story: Story, depth: int, jobs: int | None = None) -> Counter[str]:
-    """How the runs with one fault or more ended. Raises if a promise is broken."""
-    points = next(explore(story, 0)).points
-    plans = [{number: fault} for number, point in enumerate(points) for fault in faults_at(point)]
+def explore_in_parallel(
+    story: Story, depth: int, jobs: int | None = None, *, every: int = 1, **site
+) -> Counter[str]:
+    """How the runs with one fault or more ended. Raises if a promise is broken.
+
+    The first fault strikes one point in `every`. `site` holds the keywords of `explore`.
+    """
+    points = next(explore(story, 0, **site)).points
+    plans = [
+        {number: fault} for number in range(0, len(points), every) for fault in faults_at(points[number])
+    ]
     with Pool(jobs) as pool:
-        return sum(
-            pool.starmap(_branch, [(story, depth - 1, plan) for plan in plans], chunksize=1), Counter()
-        )
+        return sum(pool.map(partial(_branch, story, depth - 1, **site), plans, chunksize=1), Counter())
 
 
 if __name__ == "__main__":

@@ -24,23 +24,24 @@ from skerry.ledger.state_transfer import Snapshot
 from skerry.model.ledger_rows import OutcomeKind, Row
 from skerry.model.ports import Label
 from tests.induct import explorer
-from tests.induct.explorer import STORIES, Story, explore
+from tests.induct.explorer import STORIES, Story, explore, explore_in_parallel
 
 Plant = Callable[[pytest.MonkeyPatch], None]
 QUICK = (explorer.delivery, explorer.no_witness, explorer.cancel_race, explorer.refusal)
+JOBS = min(16, len(os.sched_getaffinity(0)))
 
 
 @pytest.mark.parametrize(
     "story", [pytest.param(s, marks=[pytest.mark.full] * (s not in QUICK)) for s in STORIES]
 )
 def test_no_single_fault_breaks_a_promise(story: Story) -> None:
-    assert sum(1 for _ in explore(story, 1, all_ledgers=True)) > 25
+    assert explore_in_parallel(story, 1, JOBS, all_ledgers=True).total() >= 25
 
 
 @pytest.mark.full
 @pytest.mark.parametrize("story", [explorer.delivery, explorer.late_carrier])
 def test_nor_does_it_on_a_ledger_that_commits_without_one_replica(story: Story) -> None:
-    assert sum(1 for _ in explore(story, 1, inducts=4)) > 25
+    assert explore_in_parallel(story, 1, JOBS, inducts=4).total() >= 25
 
 
 @pytest.mark.full
@@ -48,9 +49,7 @@ def test_no_fault_in_a_change_of_replicas_breaks_a_promise() -> None:
     """At every eighth point. `python -m tests.induct.explorer 1 4 change_of_replicas` strikes them all."""
     run = next(explore(explorer.change_of_replicas, 0))
     assert run.site.counts["ledger_moved"] and len(run.points) > 100
-    for number in range(0, len(run.points), 8):
-        for fault in explorer.faults_at(run.points[number]):
-            next(explore(explorer.change_of_replicas, 0, {number: fault}))
+    explore_in_parallel(explorer.change_of_replicas, 1, JOBS, every=8)
 
 
 @pytest.mark.full
@@ -58,9 +57,7 @@ def test_no_fault_in_a_write_off_makes_two_answers_contradict() -> None:
     """At every eighth point. `python -m tests.induct.explorer 1 4 write_off` strikes them all."""
     run = next(explore(explorer.write_off, 0))
     assert run.site.counts["ledger_sealed"] and {"unconfirmed", "delivered"} <= set(run.told)
-    for number in range(0, len(run.points), 8):
-        for fault in explorer.faults_at(run.points[number]):
-            next(explore(explorer.write_off, 0, {number: fault}))
+    explore_in_parallel(explorer.write_off, 1, JOBS, every=8)
 
 
 @pytest.mark.full
@@ -68,15 +65,12 @@ def test_no_fault_in_an_evacuation_lets_a_cancelled_parcel_be_picked_up() -> Non
     """At every eighth point. `python -m tests.induct.explorer 1 4 evacuation` strikes them all."""
     run = next(explore(explorer.evacuation, 0))
     assert set(run.told) == {"cancelled"}
-    for number in range(0, len(run.points), 8):
-        for fault in explorer.faults_at(run.points[number]):
-            next(explore(explorer.evacuation, 0, {number: fault}))
+    explore_in_parallel(explorer.evacuation, 1, JOBS, every=8)
 
 
 @pytest.mark.full
 def test_no_two_faults_make_a_refusal_untrue() -> None:
-    jobs = min(16, len(os.sched_getaffinity(0)))
-    assert explorer.explore_in_parallel(explorer.refusal, 2, jobs=jobs).total() > 500
+    assert explore_in_parallel(explorer.refusal, 2, JOBS).total() > 500
 
 
 def settle_without_a_mirror(patch: pytest.MonkeyPatch) -> None:
