@@ -10,7 +10,7 @@ from skerry.model.floor import Floor
 from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, SECOND, FakeSite
 from tests.induct.fakes import DiskFate, Point, PowerCut
-from tests.known_issues import expect, known_issue
+from tests.known_issues import expect
 
 
 def loaded(**settings: int) -> FakeSite:
