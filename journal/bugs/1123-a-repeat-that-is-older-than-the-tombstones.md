@@ -15,6 +15,13 @@ A ledger that has pruned and has no tombstones is from a release before 0.3.0. I
 ## What is left
 A program that repeats on purpose, weeks later, with a new stamp and no date, is still saved. The Python client and the commands do that if they are called again without `scanned_at`.
 
+These two histories give the station the same disk and the same datagrams (`test_a_forgotten_task_s_repeat_looks_like_a_new_task` in `tests/ledger/test_histories_that_look_alike.py`).
+
+1. The task `p` is saved, ends and is forgotten. Then `p` is submitted with a new stamp.
+2. The same happens to `q`, and then `p` is submitted for the first time.
+
+So a station that refuses the first refuses the second. More tombstones, or a Bloom filter behind them, only put that off: a bounded disk can't tell all sets of barcodes apart, and a filter that fills up refuses new tasks.
+
 - Refusing every undated submission would fix it. But no program that follows the manual of 0.3.0 has to send a date. Each would stop for good on the day on which the first tombstone goes, two to five weeks after its site began.
 - A client that fills in a date by itself passes that refusal, and gains nothing: a repeat weeks later is a new call, with a new time.
 

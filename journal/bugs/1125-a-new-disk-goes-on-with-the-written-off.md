@@ -13,21 +13,31 @@ A mirror says 404 only once the ledger's owner, or else all its keepers, have sa
 
 A checkpoint of a later volume now proves a loss, so an owner that joins the written-off says `lost`. That alone left a moment open, since running mirrors let a station in before its keepers have answered. So it does not become the sequencer until it has judged their word.
 
+An owner that has got its ledger from its mirrors, onto an empty disk, saves and denies no task until half of its keepers know of nothing that it lacks. Its disk notes that, so a second restart does not end the wait. The tasks that it has go on meanwhile.
+A keeper that tells of a loss counts as silent here, so a stolen key gains nothing by a lie.
+
 A sealed ledger saves no task until one of its keepers has stored the new volume, or an operator has confirmed the plan. Otherwise they would all let the written-off say 404.
 
 ## Test
-The first four tests of `tests/ledger/test_write_offs_keep_answers_true.py`. The fuzzer reads as a writer does, and no longer excuses a denial by the written-off.
+`tests/ledger/test_write_offs_keep_answers_true.py`. The fuzzer reads as a writer does, and no longer excuses a denial by the written-off.
 
 The fix shifted a random history of `tests/ledger/test_group_commit.py`, in which a mirror then announced a committed value that it had written only as part of a later one. The test wrongly called that unwritten. It now accepts it if a commit quorum has that value, and the sender the later one.
 
 ## Cost
 A mirror's 404 takes one more round trip, and 0.2 s more while the owner is down. While a keeper is down too, the answer is 503.
-A station that restarts while most of its keepers are silent serves a second later. A sealed ledger needs one keeper after each start.
+A station that restarts while most of its keepers are silent serves a second later. A station on a new disk takes no new task while most of its keepers are silent.
 
 ## What was tried and failed
 At first a mirror never said 404 without the owner. One dead station then turned its neighbours' 404s and 410s into 503s (bug 1542), which broke the audit's promise C16, that mirrors answer reads.
 
 ## What is left
-The owner's keepers may be silent, or have been behind the cut all along. With four written off, the owner on its new disk then hears four running mirrors, and one is silent.
-That is just what it hears after one death and one replaced disk, and a restored disk looks like a plain restart. The only refusal is for every start to wait for every station, which ends the promise that one dead station costs only its own belt.
-Asking a majority of the site does not help, since five of six stations answer. The fuzzer still excuses this case.
+These two histories give the owner the same disk and the same datagrams (`test_a_forgotten_write_off_looks_like_a_dead_station_and_a_dead_chute` in `tests/ledger/test_histories_that_look_alike.py`).
+
+1. A cut parts the owner, one mirror and one keeper from the rest. The other four mirrors are written off, and a task is saved. That mirror and that keeper die, and the owner starts among the rest, on an old or empty disk.
+2. The same three nodes die at the time of the cut, and the owner starts again.
+
+A submission of that task is a repeat in the first, and new in the second. Only the two silent nodes could tell them apart, so a refusal has to last until one of them answers.
+In the second history, one dead station and one dead chute would then stop a sound station's whole belt. Promise 6 allows a 503 only where a station can't save safely, and the manual of 0.3.0 has a station restart with five of its six replicas.
+
+With five mirrors written off, the only silent node is one chute. An operator who confirms the plan in place of the keepers ends the wait too.
+The fuzzer still excuses a station that joins the written-off.

@@ -15,10 +15,16 @@ A replica that hears of a checkpoint later, and lacks it, only proposes a genera
 A ledger that lacks its checkpoint says `lost`. Until that is accepted it loads nothing, and neither shows nor changes an old task that lacks a final outcome.
 
 ## What is left
+These two histories give a station the same disk and the same datagrams (`test_a_restore_of_every_disk_looks_like_a_power_cut` in `tests/ledger/test_histories_that_look_alike.py`).
+
+1. Every node is backed up. A task is saved and ends. Then every node is restored, and started.
+2. The power fails at the time of that backup, and comes back.
+
 The eject stations may have no later checkpoint than the backup. Then no disk on the site differs from one after a power cut at the time of the backup.
 - They were restored too. The only refusal that covers this is to ask an operator at every start, so that no site would come back from a power cut by itself.
 - They were all silent from the backup to the loss. A commit could wait for them, but then no task could end `eject_down`, which promise 1 demands.
 - On three replicas or more, the loss is of the last second alone, or two keepers are silent. The ledger then says `lost` when they return.
+  It could wait for them on the word of the third. But that word looks just like a lie, and the threat model of 0.3.0 says that an eject station's stolen key can stop no other node.
 
 ## Test
 `tests/ledger/test_checkpoints.py`, whose last story is the part that is left, and `test_a_lone_station_does_not_deny_a_saved_task` in `tests/ledger/test_no_loss_is_silent.py`.
