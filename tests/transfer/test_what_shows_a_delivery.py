@@ -28,9 +28,13 @@ def fault_of(site):
     return site.nodes[HOME]._own.fault
 
 
+def shows_a_pickup(site):
+    return any(row.picked and not row.needs_a_sensor for row in site.nodes[HOME]._own.ledger.rows.values())
+
+
 @pytest.mark.parametrize("trust_lifts", [False, True])
 @pytest.mark.parametrize("path", PATHS)
-def test_a_delivery_takes_one_sensor_or_the_operators_trust(monkeypatch, path, trust_lifts):
+def test_a_delivery_takes_a_sensor_at_the_drop_or_the_operators_trust(monkeypatch, path, trust_lifts):
     """Bug 1122."""
     site = TrackingSite(monkeypatch, **PATHS[path], settings={"trust_lifts": trust_lifts}, give_up_s=270.0)
     site.run(70)  # a chute's counter can't tell at first
@@ -39,9 +43,9 @@ def test_a_delivery_takes_one_sensor_or_the_operators_trust(monkeypatch, path, t
     is_shown = trust_lifts or path not in ("none", "chute")
     assert (site.places["P"], site.read("P")) == (0, "picked_up" if is_shown else "waiting")
     site.submit("Q")
-    outcome = "delivered" if trust_lifts or path != "none" else "unconfirmed"
+    outcome = "delivered" if trust_lifts or path in ("vehicle", "chute") else "unconfirmed"
     assert (site.follow("P", "Q", for_s=25), site.places["Q"]) == ([outcome] * 2, "eject-0")
-    assert ("no sensor saw it" in fault_of(site)) == (outcome == "unconfirmed")
+    assert ("set trust_lifts" in fault_of(site)) == (outcome == "unconfirmed")
 
 
 @pytest.mark.parametrize("load_sensor", [False, True])
@@ -65,7 +69,7 @@ def test_what_a_vehicle_has_seen_outlasts_both_of_its_stations(monkeypatch):
 
 
 def test_a_belt_still_shows_the_pick_if_its_station_returns_after_the_drop(monkeypatch):
-    site = TrackingSite(monkeypatch, inducts=6, settings={})
+    site = TrackingSite(monkeypatch, inducts=6)
     site.once(HOME, "Begun", lambda site: site.kill(HOME, for_s=40))
     site.submit("P")
     assert site.follow("P", for_s=60, at=FIRST) == ["delivered"]
@@ -73,7 +77,7 @@ def test_a_belt_still_shows_the_pick_if_its_station_returns_after_the_drop(monke
 
 def test_or_if_its_sensor_is_slower_than_the_trip(monkeypatch):
     """Bug 1493."""
-    site = TrackingSite(monkeypatch, ("has_passed",), settings={})
+    site = TrackingSite(monkeypatch, ("has_passed",))
 
     def lag(site):
         site.has_lost_track = True
@@ -181,6 +185,7 @@ def test_a_restart_changes_nothing_about_a_pick_of_which_the_belt_could_not_tell
     site.once(HOME, "Begun", restart)
     site.submit_early("P", 0 if has_come else inf)
     assert site.follow("P", for_s=40) == ["delivered" if has_come else "unconfirmed"]
+    assert shows_a_pickup(site) == has_come
 
 
 def test_nor_does_the_loss_of_the_belts_file(monkeypatch):
@@ -194,7 +199,7 @@ def test_nor_does_the_loss_of_the_belts_file(monkeypatch):
 
     site.once(HOME, "Begun", replace_it)
     site.submit_early("P", inf)
-    assert site.follow("P", for_s=40) == ["unconfirmed"]
+    assert site.follow("P", for_s=40) == ["unconfirmed"] and not shows_a_pickup(site)
 
 
 def test_a_planned_stop_waits_for_what_the_belts_sensor_shows(monkeypatch):

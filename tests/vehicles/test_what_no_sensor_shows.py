@@ -1,6 +1,10 @@
 """No wrong answer is given where every sensor is missing or lies."""
 
-from tests.known_issues import expect, known_issue
+import pytest
+
+from tests.induct.fake_site import EJECT
+from tests.induct.fakes import HOME
+from tests.known_issues import expect
 from tests.runtime.transfer_site import Site
 from tests.transfer.test_sensors_overrule import lift_in_vain
 from tests.transfer.tracking_site import TrackingSite
@@ -35,12 +39,21 @@ def test_a_pick_of_nothing_is_not_delivered_where_no_sensor_can_tell(monkeypatch
     expect(site.outcome("P") != "delivered", "it reads delivered, and is on its belt")
 
 
-@known_issue(1122, "a belt's sensor shows the pick, and is taken to show the drop too")
-def test_a_parcel_that_falls_off_is_not_delivered_where_only_the_belt_has_a_sensor(monkeypatch):
+FAULTS = {
+    "none": (HOME, "Begun", lambda site: None),
+    "the belt never hears the vehicle": (HOME, "Begun", lambda site: site.deafen(20)),
+    "only the robot tells of the drop": (EJECT, "lifted", lambda site: site.kill(EJECT, for_s=5)),
+}
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_a_parcel_that_falls_off_is_not_delivered_where_only_the_belt_has_a_sensor(monkeypatch, fault):
+    """Bug 1122."""
     site = TrackingSite(monkeypatch, settings={})
+    site.once(*FAULTS[fault])
     site.submit("P")
     site.run(10, until=lambda: site.outcome("P") == "picked_up")
     assert site.places["P"] == 0
     site.places["P"] = "floor"
     site.run(120)
-    expect(site.outcome("P") != "delivered", "it reads delivered")
+    assert (site.outcome("P"), site.when) == ("unconfirmed", None)

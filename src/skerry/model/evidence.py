@@ -1,8 +1,9 @@
-"""What has shown that a parcel was really on its carrier.
+"""What has shown that a parcel was really on its carrier, and still was at its chute.
 
 A vehicle with no load sensor sends the same signals whether it lifts a parcel or nothing. So the belt, the
-vehicle and the chute each say what they have seen, the task's row keeps that, and `Row.needs_a_sensor` alone
-decides whether it is enough.
+vehicle and the chute each say what they have seen, and the task's row keeps that. `Row.needs_a_sensor` alone
+decides whether it is enough for a pickup, and `Row.bears_out_a_drop` whether it is for a delivery. A parcel
+can fall off on its way, so a belt's sensor shows only the pickup.
 """
 
 from enum import Flag
@@ -14,5 +15,6 @@ class Evidence(Flag):
     UNVOUCHED = 2  # the vehicle's bare word does not count
     DROPPED = 4  # its vehicle has made its drop, and still nothing has seen it
     DENIED = 8  # only its vehicle's word shows that a drop which was ordered has not been made
+    BROUGHT = 16  # seen at a chute, by that one's sensor or by the vehicle's, which then watches its drop
 
     OF_A_VEHICLE = SEEN | UNVOUCHED  # all that a robot may tell

@@ -126,10 +126,11 @@ class SimFleet:
         return robot
 
     def _is_blind(self, robot: NodeId) -> bool:
-        """At some belt, no sensor shows what came of its pick."""
+        """At some belt or chute, no sensor shows what came of its lift."""
         sensors = self.hardware.world.sensors
         belts = (sensors[induct] for induct in self._fleet_setup.inducts)
-        return not (sensors[robot].load or all(belt.gate or belt.tracks for belt in belts))
+        sees_drops = all(sensors[eject].gate for eject in self._fleet_setup.ejects)
+        return not (sensors[robot].load or (sees_drops and all(belt.gate or belt.tracks for belt in belts)))
 
     def _radio(self, node: NodeId) -> SimRadio:
         network, dispatcher, spec = self._network, self._dispatcher, self._fleet_setup.scenario.radio

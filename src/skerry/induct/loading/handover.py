@@ -43,6 +43,7 @@ _UNWATCHED_S = 3.0
 _STUCK_S = 10.0  # a loading that is this late is named as a fault
 _LONG_S = 60.0  # and so is a wait for a vehicle that is to come back, or for a parcel
 _UNSEEN_NAMED_S = 900.0  # a parcel that no sensor has seen is named for so long
+_NO_SENSOR = "no sensor saw it arrive: fit one, or set trust_lifts"
 
 
 class HandoverControl:
@@ -125,7 +126,7 @@ class HandoverControl:
                 yield f"its belt does not show {barcode_of(task)}, which is saved"
         if self._unseen:
             rivals = ", ".join(map(name_of, sorted(self._belt.rivals())))
-            why = f"{rivals} may still be in a pick" if rivals else "no sensor saw it"
+            why = f"{rivals} may still be in a pick" if rivals else _NO_SENSOR
             yield f"its parcel {barcode_of(self._unseen)} has ended unconfirmed, since {why}"
 
     def on_ended_unseen(self, task: str, now: float) -> None:

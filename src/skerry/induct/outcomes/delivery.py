@@ -301,7 +301,7 @@ class Delivery:
         if row is None or not self._credible(row, receipt):
             self._recorder.count("receipt_unmatched")
         elif not _is_borne_out(row, receipt):  # the sequencer ends it
-            self._ledger.write(replace(row, evidence=row.evidence | Evidence.DROPPED))
+            self._ledger.write(_with_evidence(row, receipt.evidence | Evidence.DROPPED))
             yield from self._until_committed(row, lambda row: Evidence.DROPPED in row.evidence)
         else:
             if row.end.kind is not OutcomeKind.DELIVERED:
@@ -362,7 +362,7 @@ class Delivery:
             return is_holder or may_have_forgotten
         # A robot's report counts only where evidence is lacking.
         doubtful = row.end.kind in (OutcomeKind.OPEN, OutcomeKind.UNCONFIRMED, OutcomeKind.DELIVERED)
-        return doubtful and is_holder and not row.needs_a_sensor and self._may_have_had(row, receipt.robot)
+        return doubtful and is_holder and row.bears_out_a_drop and self._may_have_had(row, receipt.robot)
 
     def _count(self, row: Row, receipt: Receipt) -> None:
         if receipt.reported_by_robot:
@@ -375,12 +375,17 @@ class Delivery:
 
 
 def _with_evidence(row: Row, evidence: Evidence) -> Row:
-    """A pickup that clients may have been shown, as by an earlier release, is not put in doubt again."""
-    return replace(row, evidence=row.evidence | (evidence & Evidence.SEEN if row.picked_up_at else evidence))
+    """Adds what a chute has told. If clients may have been shown a pickup on its vehicle's bare word, as by
+    an earlier release, that word is not put in doubt again."""
+    if Evidence.SEEN in evidence:
+        evidence |= Evidence.BROUGHT
+    if row.picked_up_at and Evidence.SEEN not in row.evidence:
+        evidence &= ~Evidence.UNVOUCHED
+    return replace(row, evidence=row.evidence | evidence)
 
 
 def _is_borne_out(row: Row, receipt: Receipt) -> bool:
-    return not _with_evidence(row, receipt.evidence).needs_a_sensor
+    return _with_evidence(row, receipt.evidence).bears_out_a_drop
 
 
 def _may_be_bound_for(row: Row, chutes: tuple[NodeId, ...]) -> bool:

@@ -19,7 +19,7 @@ The *carrier* is the robot that has the parcel. The parcel's state is in its row
     loading, in doubt  unconfirmed    the vehicle has not said for `give_up_s` that it has it, or is revoked
     loading, in doubt  void           likewise, but the belt sees the parcel wait; then no_robot
     off the belt       void           it has waited too long over several starts (`_end_inherited`)
-    carried            unconfirmed    its drop has been made, and no sensor has seen the parcel
+    carried            unconfirmed    its drop has been made, and no sensor bears that out
     carried or later   delivered      a receipt comes (`delivery.py`)
 
 The void is committed first, so no unload permit is granted after it, and all earlier ones show in the row.
@@ -281,13 +281,13 @@ class OverdueTracker:
         """The belt's sensor may show the pick only after the receipt has come."""
         if self._handover and row.task in self._handover.doubts:
             return
-        if row.needs_a_sensor or row.holders != {row.eject}:
+        if not row.bears_out_a_drop or row.holders != {row.eject}:
             self._end_unseen(row)
         else:
             self._ledger.write(row.with_end(RowOutcome(OutcomeKind.DELIVERED)))
 
     def _end_unseen(self, row: Row) -> None:
-        remedy = "look for the parcel. If this robot's path has no sensor, fit one, or set its trust_lifts"
+        remedy = "look for the parcel. Give its vehicle or chute a sensor, or set the robot's trust_lifts"
         robot = None if row.carrier == NOBODY else name_of(row.carrier)
         self._recorder.event("parcel_unseen", task=row.task, robot=robot, remedy=remedy)
         if self._handover:

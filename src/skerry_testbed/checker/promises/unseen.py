@@ -1,10 +1,10 @@
 """When may a parcel that was picked up end `unconfirmed`, because no sensor has seen it (docs/hardware.md)?
 
-Its vehicle has no load sensor, its belt's sensor was kept from showing the pick, and its chute's saw nothing.
-A belt with no sensor excuses nothing, since a run then trusts the vehicle's word.
+Its vehicle has no load sensor, and its chute's sensor was kept from showing the drop. If any station has no
+sensor, a run trusts the vehicle's word. Then its belt's sensor must have been kept from showing the pick too.
 """
 
-from skerry.model.node_names import NodeId
+from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry_testbed.checker.evidence.indexed_history import Evidence
 from skerry_testbed.checker.evidence.outages import STOPS
 from skerry_testbed.checker.evidence.parcels import Parcel
@@ -32,6 +32,8 @@ def was_unseen(evidence: Evidence, parcel: Parcel, induct: NodeId) -> bool:
     chute = delivery.at if delivery else None
     if delivery and chute and senses(evidence, chute, "gate") and not was_blinded(chute, delivery.t):
         return False
+    if delivery and _every_station_senses(evidence):
+        return True
     has_forgotten = induct in evidence.retired or any(
         one.disk != "kept" for one in evidence.outages.during(induct, handover.began, parcel.outcomes[0].t)
     )
@@ -44,6 +46,12 @@ def senses(evidence: Evidence, node: NodeId, *any_of: str) -> bool:
     """Hardware has every sensor, unless the history lists its own."""
     notes = (note for note in evidence.history.of(Note) if (note.node, note.what) == (node, "sensors"))
     return all(not set(any_of).isdisjoint(note.fields["has"]) for note in notes)
+
+
+def _every_station_senses(evidence: Evidence) -> bool:
+    notes = (note for note in evidence.history.of(Note) if note.what == "sensors")
+    stations = (note for note in notes if kind_of(note.node) is not Kind.ROBOT)
+    return all({"gate", "tracks"}.intersection(note.fields["has"]) for note in stations)
 
 
 def _had_a_rival(evidence: Evidence, induct: NodeId, handover: Handover) -> bool:
