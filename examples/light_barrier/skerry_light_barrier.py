@@ -19,6 +19,7 @@ class Chute:
     def __init__(self, files: Files, place: Place) -> None:
         self._files = files
         self._counter = ParcelCounter(place)
+        self.can_tell = self._counter.can_tell
 
     def is_full(self) -> bool:
         return int(self._files.covered.read_text()) != 0

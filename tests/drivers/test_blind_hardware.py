@@ -55,7 +55,7 @@ class ScanningBelt(Belt):
 class Chute:
     def __init__(self, site):
         self.site, self.counter = site, ParcelCounter(Place(site.context(EJECT), 1), lambda: site.now)
-        self.close = self.counter.close
+        self.close, self.can_tell = self.counter.close, self.counter.can_tell
 
     def open(self, task, robot, token):
         self.has_passed(task)

@@ -48,6 +48,22 @@ def test_a_delivery_takes_a_sensor_at_the_drop_or_the_operators_trust(monkeypatc
     assert ("set trust_lifts" in fault_of(site)) == (outcome == "unconfirmed")
 
 
+def test_a_parcel_that_only_a_counter_can_show_waits_until_that_can_tell(monkeypatch):
+    """Bug 1640."""
+    site = TrackingSite(monkeypatch, (), counts=True, settings={})
+    for parcel in "PQ":
+        site.submit(parcel)
+        assert site.follow(parcel, for_s=90) == ["delivered"]
+        site.restart(EJECT)
+
+
+@pytest.mark.parametrize("vehicle", [{"load_sensor": True, "settings": {}}, {}])
+def test_no_other_parcel_waits_for_it(monkeypatch, vehicle):
+    site = TrackingSite(monkeypatch, (), counts=True, **vehicle)
+    site.submit("P")
+    assert site.follow("P", for_s=15) == ["delivered"]
+
+
 @pytest.mark.parametrize("load_sensor", [False, True])
 def test_a_carrier_is_lost_only_with_a_parcel_that_was_seen(monkeypatch, load_sensor):
     site = TrackingSite(monkeypatch, (), load_sensor=load_sensor, settings={})

@@ -197,6 +197,8 @@ class Unloading:
         for robot, visit in list(self.visits.items()):
             if not visit.echoed:  # its messages may have lain in a buffer since before it died
                 continue
+            if self._waits_for_the_sensor(visit):  # it is looked at again whenever it speaks
+                continue
             visit.turn_at = min(visit.turn_at, now)
             if now < visit.rests_until and not self._chute.is_clear():
                 wake = min(wake, now + _CHUTE_RETRY_S)
@@ -211,6 +213,11 @@ class Unloading:
             if now < visit.turn_at + _TURN_S:
                 return min(wake, visit.turn_at + _TURN_S)
         return wake
+
+    def _waits_for_the_sensor(self, visit: Visit) -> bool:
+        """Nothing else can show its delivery. It asks for no permit meanwhile."""
+        can_wait = not (visit.battery_low or visit.backoff.tries)
+        return can_wait and Evidence.UNVOUCHED in visit.evidence and not self._chute.can_tell()
 
     def _ask(self, robot: NodeId, visit: Visit, now: float) -> float:
         """A ledger that can't commit costs time and no parcel, so it is asked while the robot can wait."""

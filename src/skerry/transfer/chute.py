@@ -65,6 +65,9 @@ class InterlockedChute:
     def is_clear(self) -> bool:
         return self._gate.is_clear()
 
+    def can_tell(self) -> bool:
+        return self._monitor.can_tell()
+
     def bar(self, on: bool) -> None:
         self._barred_at = min(self._barred_at, self._end.now) if on else inf
         for order in self._end.orders.values():

@@ -77,8 +77,12 @@ class Monitor:
         return True
 
     def has_a_sensor(self) -> bool:
-        """Whether it has one that may show a pick."""
+        """Whether it has one that may show a transfer."""
         return False
+
+    def can_tell(self) -> bool:
+        """False while a chute's sensor would not know the next parcel from another, and soon will."""
+        return True
 
     def is_waiting(self, task: str) -> bool | None:
         """Whether this parcel, for which it is open, is on the belt now. None if no sensor can tell.

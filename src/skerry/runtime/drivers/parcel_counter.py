@@ -45,6 +45,10 @@ class ParcelCounter:
     def has_passed(self, task: str) -> bool | None:
         return self._awaited.get(task)
 
+    def can_tell(self) -> bool:
+        """False while waiting would help: a parcel that is not awaited may still come."""
+        return self._clock() >= self._others_until
+
     def close(self, task: str) -> None:
         self._due_by.pop(task, None)
         if not self._awaited.pop(task, True):  # it may still be on its way to the sensor

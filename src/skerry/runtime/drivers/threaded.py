@@ -37,6 +37,7 @@ _ORDERS_S = 0.2  # between two readings
 QUESTIONS: Mapping[str, tuple[Any, object]] = {
     "is_clear": (bool, True),
     "is_full": (bool, False),
+    "can_tell": (bool, True),
     "has_passed": (bool | None, None),
     "is_waiting": (bool | None, None),
     "scan": (tuple[Label, ...], None),
@@ -68,6 +69,10 @@ class _Reading(NamedTuple):
     is_full: bool
     scan: Sequence[Label] | None
     head: Sequence[Label] | None
+    can_tell: bool
+
+
+_OF_A_READING = ("is_clear", "is_full", "scan", "scan_head", "can_tell")
 
 
 class _Watch:
@@ -100,7 +105,7 @@ class ThreadedHardware(Monitor):
         self._unknown_until = -inf  # when the diversion of an unknown parcel lapses
         self._watches: dict[str, _Watch] = {}
         scan, head = (() if hasattr(driver, one) else None for one in ("scan", "scan_head"))
-        self._reading = _Reading(-inf, False, False, scan, head)
+        self._reading = _Reading(-inf, False, False, scan, head, not hasattr(driver, "can_tell"))
         self._began_at = clock()
         self._error = ""
 
@@ -199,6 +204,9 @@ class ThreadedHardware(Monitor):
     def has_a_sensor(self) -> bool:
         return hasattr(self._driver, "has_passed") or hasattr(self._driver, "is_waiting")
 
+    def can_tell(self) -> bool:
+        return self._reading.can_tell
+
     def withdraws(self) -> bool:
         """Only the driver knows whether its `close` keeps a parcel from every vehicle."""
         return getattr(self._driver, "withdraws", False) is True and hasattr(self._driver, "close")
@@ -272,7 +280,7 @@ class ThreadedHardware(Monitor):
             undone = self._ordered - Counter(self._orders[one].task for one in range(self._done))
             watches = {task: watch for task, watch in self._watches.items() if task not in undone}
         seen = {task: (ask(driver, "is_waiting", task), ask(driver, "has_passed", task)) for task in watches}
-        reading = _Reading(at, *(ask(driver, one) for one in ("is_clear", "is_full", "scan", "scan_head")))
+        reading = _Reading(at, *(ask(driver, one) for one in _OF_A_READING))
         with self._lock:
             is_news = self._done > 0 or reading[1:] != self._reading[1:]
             self._reading = reading

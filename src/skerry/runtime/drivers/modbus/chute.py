@@ -17,6 +17,7 @@ class ModbusChute(Controller):
     def __init__(self, settings: Settings, place: Place) -> None:
         super().__init__(settings, place)
         self._counter = ParcelCounter(place)
+        self.can_tell = self._counter.can_tell
 
     def status(self) -> Sequence[int]:
         status = super().status()
