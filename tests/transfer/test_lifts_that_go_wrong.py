@@ -10,8 +10,9 @@ from skerry.runtime.drivers.bare_stand import BareStand
 from skerry.runtime.drivers.threaded import ThreadedHardware
 from skerry.transfer import InterlockedBelt
 from tests.induct.fake_site import EJECT
-from tests.induct.fakes import HOME
+from tests.induct.fakes import HANDLING_S, HOME
 from tests.known_issues import expect, known_issue
+from tests.runtime import transfer_site
 from tests.runtime.transfer_site import Site
 from tests.transfer.tracking_site import TrackingBelt, TrackingSite
 from tests.vehicles import habits
@@ -220,18 +221,22 @@ def test_an_unheard_pick_that_outlives_its_parcel_delivers_no_other(monkeypatch)
     assert (site.follow("Q", for_s=40), site.places["Q"]) == (["unconfirmed"], 0)
 
 
-@pytest.mark.parametrize(
-    "parcels", ["P", pytest.param("PQ", marks=known_issue(1605, "a station that is stopping orders picks"))]
-)
-def test_a_planned_stop_cuts_no_pick_short(monkeypatch, parcels):
-    """As after SIGTERM, the stop can come sooner than it was put off to, and never later."""
-    site = TrackingSite(monkeypatch, robots=2, berths=2)
-    site.once(HOME, "Begun", lambda site: None)
+@pytest.mark.parametrize("moment", ["before Confirm", "Begun"])
+@pytest.mark.parametrize("parcels", ["P", "PQ"])
+def test_a_planned_stop_cuts_no_pick_short(monkeypatch, parcels, moment):
+    """Bug 1605. As after SIGTERM, the stop can come sooner than it was put off to, and never later."""
+    monkeypatch.setattr(transfer_site, "HANDLING_S", HANDLING_S if moment == "Begun" else 5.0)
+    site, stops_at = TrackingSite(monkeypatch, robots=2, berths=2), [inf]
+
+    def defer_stop(for_s):
+        is_stopping = site.when is None
+        stops_at.append(min(site.now + for_s, stops_at[-1] if is_stopping else inf))
+        return is_stopping
+
+    site.hardware[HOME].driver._end._defer_stop = defer_stop
+    site.once(HOME, moment, lambda site: None)
     for parcel in parcels:
         site.submit(parcel)
-    site.run(10, until=lambda: site.when is None)
-    stops_at = [site.now + 10]
-    site.hardware[HOME].driver._end._defer_stop = lambda for_s: stops_at.append(site.now + for_s)
-    site.run(10, until=lambda: site.now >= min(stops_at))
-    assert site.lifts == 1
-    expect(not any(one.driver._file.deck.lift for one in site.vehicles.values()), "it stops in a pick")
+    site.run(10, until=lambda: site.now >= stops_at[-1])
+    assert (site.lifts, site.outcome("P")) == (1, "picked_up")
+    assert not any(one.driver._file.deck.lift for one in site.vehicles.values()), "it stops in a pick"

@@ -199,11 +199,11 @@ class Assembly:
         disk = WriteBehindDisk(computer.disk, offload, context.recorder)
         file = WriteBehindDisk(belt_file, offload, context.recorder, after=disk)
 
-        def defer_stop(for_s: float) -> None:
+        def defer_stop(for_s: float) -> bool:
             if for_s:
-                computer.defer_stop(for_s)
-            else:
-                file.then(partial(computer.defer_stop, for_s))
+                return computer.defer_stop(for_s)
+            file.then(partial(computer.defer_stop, for_s))
+            return False
 
         gated = GatedConveyor(conveyor, disk, file)
         belt = InterlockedBelt(context, gated, GatedLink(dock, file), file, defer_stop)

@@ -47,8 +47,9 @@ ANSWER_S = 0.25
 MARK = b"interlock"
 NONCE_BYTES = 8
 
-DeferStop = Callable[[float], None]
-"""Is told for how long a planned stop of the process should wait, as it would cut a transfer. 0 ends that."""
+DeferStop = Callable[[float], bool]
+"""Is told for how long a planned stop of the process should wait, as it would cut a transfer. 0 ends that.
+True if that stop has been asked for already. It then waits no longer than before, so nothing may begin."""
 
 _TAG_BYTES = 16
 _SENDER_BYTES = 2
@@ -152,8 +153,9 @@ Signal = Ask | Ticket | Held | Confirm | Confirmed | Go | Begun | Ended | _After
 _DECODER: msgpack.Decoder[Signal] = msgpack.Decoder(Signal)
 
 
-def never_defer(for_s: float) -> None:
+def never_defer(for_s: float) -> bool:
     """The `DeferStop` of a process that is never asked to stop."""
+    return False
 
 
 def seal(signal: Signal, context: NodeContext, to: NodeId) -> bytes:

@@ -44,6 +44,7 @@ _REMIND_S = 0.25  # a vehicle that lifts tells of the end by itself, and one tha
 _USUAL_LAG_S = 0.5
 _AFTER_REFUSAL_S = 0.05
 _COMMIT_S = 0.25  # a pickup usually reaches the mirrors within this
+_START_S = 8.0  # by then a loading that has been agreed has usually started, or has been called off
 
 
 @dataclass(slots=True)
@@ -124,8 +125,9 @@ class StationEnd:
             self._delays.on_asked(ask.nonce, self.now)
         if asking.state is AskState.HELD:
             del self._asking[robot]
-            self._defer_stop(HOLD_S)
-            return asking.hold
+            is_witness = loading and self._monitor.has_a_sensor()
+            is_stopping = self._defer_stop(_START_S + self._pick_s if is_witness else HOLD_S)
+            return None if is_stopping else asking.hold
         if asking.state is not AskState.REFUSED and (asking.ticket or self.now >= asking.due):
             self.send(replace(asking.ask, ticket=asking.ticket), robot)
             asking.ticket, asking.due = b"", self.now + _REPEAT_S
@@ -156,7 +158,8 @@ class StationEnd:
         self.orders[task] = _Order(robot, go, may_withdraw=monitor.withdraws(), has_a_rival=has_a_rival)
 
     def forget(self, task: str) -> None:
-        self.orders.pop(task, None)
+        if (order := self.orders.pop(task, None)) and self._is_witness(order) and not self.orders:
+            self._defer_stop(_COMMIT_S)
 
     def on_left(self, task: str) -> None:
         """The parcel has left its belt for good."""
@@ -242,8 +245,6 @@ class StationEnd:
         elif self._has_moved(task, order):
             self._last_moved = {task: self.evidence(task)}
             self.forget(task)
-            if self._is_witness(order) and not self.orders:
-                self._defer_stop(_COMMIT_S)
             return Transfer.MOVED
         elif order.state is not OrderState.MOVED and self.now >= order.due:
             self._send_go(order)
@@ -281,7 +282,11 @@ class StationEnd:
         order.stirred_at = self.now
         order.note(Event.GO_SENT)
         self._send_go(order)
-        self._defer_stop(self._context.handling_s + HOLD_S if self._is_witness(order) else 0.0)
+        self._defer_stop(self._pick_s if self._is_witness(order) else 0.0)
+
+    @property
+    def _pick_s(self) -> float:
+        return self._context.handling_s + HOLD_S
 
     def _is_witness(self, order: _Order) -> bool:
         """A belt's sensor may be the only one, so a planned stop waits for what it shows."""

@@ -56,6 +56,7 @@ class UpkeepNemesis(BeltNemesis):
             for station in (*setup.inducts, *setup.ejects)
         }
         self._deferred_until_s: dict[NodeId, float] = {}
+        self._stopping: set[NodeId] = set()
         self._stopped_share = rng.choice((0, 0.01, 0.05))  # of the signals' senders
         for trouble, nodes in (
             (self._restart_controller, list(self._controllers)),
@@ -73,8 +74,9 @@ class UpkeepNemesis(BeltNemesis):
     def driver(self, station: NodeId, hardware: EmulatedConveyor) -> Conveyor:
         return self._controllers[station].connect(hardware)
 
-    def defer_stop(self, node: NodeId, for_s: float) -> None:
+    def defer_stop(self, node: NodeId, for_s: float) -> bool:
         self._deferred_until_s[node] = self._simulation.timeline.now + for_s
+        return node in self._stopping
 
     def on_signal(self, sender: NodeId, to: NodeId) -> None:
         super().on_signal(sender, to)
@@ -106,9 +108,11 @@ class UpkeepNemesis(BeltNemesis):
         def try_to_stop() -> None:
             if host.node is incarnation and not host.paused:
                 host.call(close)
+            self._stopping.discard(node)
             if host.node is None or host.node is not incarnation or host.paused:
                 return
             if simulation.timeline.now < max(min(latest_s, self._deferred_until_s.get(node, 0)), close_by_s):
+                self._stopping.add(node)
                 simulation.timeline.after(_LOOK_AGAIN_MS, try_to_stop)
             else:
                 self.counts[f"orderly restart: {prefix_of(node)}"] += 1

@@ -94,8 +94,9 @@ class Failpoints:
         """Through what a new incarnation reaches its belt or its chute."""
         return hardware
 
-    def defer_stop(self, node: NodeId, for_s: float) -> None:
-        """The node asks that an orderly stop wait for so long."""
+    def defer_stop(self, node: NodeId, for_s: float) -> bool:
+        """The node asks that an orderly stop wait for so long. True if that has begun."""
+        return False
 
     def is_cut(self, sender: NodeId, to: NodeId) -> bool:
         """Whether the wire loses all that this one station sends to that one."""
