@@ -9,7 +9,7 @@ A station keeps only the ballots of the highest version, since a vote on it show
 The join of a robot's rival skips no version. It first takes the stations to the rival's version, by plans that change nothing, each with its own vote.
 
 Aiming a command at the highest version promised was passed over: it could then skip a plan that really was chosen.
-A join still skips versions if the higher rival is held by a station or by the folder. If that is broken off, it must be repeated while that rival is at hand.
+That left out rivals that a station or the folder holds. The fix of [1621](1621-a-folders-broken-off-join-blocks-every-plan.md) has replaced this one.
 
 ## Test
 `test_a_join_that_is_broken_off_blocks_no_later_change`.

@@ -3,7 +3,6 @@
 import re
 import shutil
 from collections import deque
-from itertools import count
 from random import Random
 from unittest.mock import patch
 
@@ -95,19 +94,20 @@ def test_a_robot_s_rival_holds_up_no_revocation(site, tmp_path, command, flags):
     assert "at once" in said or "revoke the API token reader" in said
 
 
-@pytest.mark.parametrize("votes", [1, 2, 3])
-def test_a_join_that_is_broken_off_blocks_no_later_change(site, tmp_path, votes):
-    """Bug 1591."""
-    radio = hear_a_rival(site, tmp_path, *["keys rotate"] * 3)
-    agree, begun = Rollout.agree, count(1)
+def dying_after_the_vote():
+    agree = Rollout.agree
 
     def agree_and_die(*arguments):
-        agreement = yield from agree(*arguments)
-        if next(begun) == votes:
-            raise KeyboardInterrupt
-        return agreement
+        yield from agree(*arguments)
+        raise KeyboardInterrupt
 
-    with patch.object(Rollout, "agree", agree_and_die):
+    return patch.object(Rollout, "agree", agree_and_die)
+
+
+def test_a_join_that_is_broken_off_blocks_no_later_change(site, tmp_path):
+    """Bug 1591."""
+    radio = hear_a_rival(site, tmp_path, *["keys rotate"] * 3)
+    with dying_after_the_vote():
         assert site.run(*APPLY, "--accept=rival-plans")[0] != 0
     on_the_air([radio], lambda _place: [], 310)
     assert "another command came first" in site.run("keys", "rotate", "--now")[1]
@@ -131,6 +131,29 @@ def test_a_rival_is_listed_until_it_has_long_been_unheard():
         assert [problem.kind for problem in problems_of([told], [], [])] == listed
 
 
+def test_a_revoked_robot_s_rival_is_not_listed(site, tmp_path):
+    """Bug 1662."""
+    radio = hear_a_rival(site, tmp_path, *["keys rotate"] * 3)
+    assert site.run("keys", "revoke", "robot-0", "--yes")[0] == 0
+    for name, is_listed in (("robot-0", False), ("robot-1", True)):
+        side_by_side(radio, Node(name, SiteFolder(tmp_path / "copy").plan(), deque()), 120)
+        assert radio.exchange.hears_rival == is_listed
+
+
+def test_a_robot_s_rival_does_not_keep_a_growth_from_being_done(site, tmp_path, monkeypatch):
+    """Bug 1661."""
+    radio = hear_a_rival(site, tmp_path, "keys revoke robot-1 --yes --accept=stranded:robot-1")
+    monkeypatch.setattr(SiteChange, "_stations", lambda _: [])
+    site.stations[Kind.INDUCT].send = lambda *_: None  # the new station is not on this wire
+    site.run("plan", "add", "induct", "--at", "1", "1")
+    assert site.run(*APPLY)[0] == 3
+    side_by_side(radio, Node("robot-0", SiteFolder(tmp_path / "copy").plan(), deque()), 120)
+    monkeypatch.setattr("skerry.admin.growth.unmoved_ledgers", lambda *_, **__: {})
+    status, said = site.run(*APPLY)
+    assert status == 0 and "The growth is done" in said and "rival plan" in said
+    assert "a robot holds a rival plan" in site.run(*APPLY)[1]
+
+
 def test_a_robot_that_is_only_slow_to_get_the_plan_holds_no_rival():
     station, robot = nodes(("induct-0", SECOND), ("robot-0", FIRST))
     robot.exchange._add = lambda _piece: None
@@ -142,13 +165,7 @@ def test_a_robot_that_is_only_slow_to_get_the_plan_holds_no_rival():
 def abandon_a_change(site):
     """The command dies once the stations have accepted its plan."""
     site.run("plan", "close", "eject-0")
-    agree = Rollout.agree
-
-    def agree_and_die(*arguments):
-        yield from agree(*arguments)
-        raise KeyboardInterrupt
-
-    with patch.object(Rollout, "agree", agree_and_die):
+    with dying_after_the_vote():
         site.run(*APPLY)
     assert site.versions() == {1}
 
@@ -188,6 +205,18 @@ def test_a_waiting_parcel_loses_its_only_robot_only_if_that_is_accepted(site, an
     status, said = site.run(*APPLY)
     assert status == 1 and "P of induct-0" in said
     assert site.run(*APPLY, "--accept=no-robot")[0] == 0
+
+
+def test_a_change_of_keys_accepts_no_risk_for_an_abandoned_plan(site, monkeypatch):
+    """Bug 1660."""
+    site.run("plan", "capability", "wide", "robot-1")
+    assert site.run(*APPLY)[0] == site.run("plan", "capability", "wide", "robot-1", "--undo")[0] == 0
+    with dying_after_the_vote():
+        site.run(*APPLY)
+    monkeypatch.setattr(SiteChange, "_find_task", lambda *_: "P of induct-0")
+    status, said = site.run("keys", "rotate")
+    assert (status, "--accept no-robot" in said, site.versions()) == (1, True, {2})
+    assert [site.run("keys", "rotate", "--accept=no-robot")[0] for _ in range(2)] == [1, 0]
 
 
 def test_a_robot_with_a_capability_of_its_own_is_revoked_without_the_api(site, answers, monkeypatch):

@@ -5,14 +5,13 @@ Exit status: 0 done, 1 refused, 2 bad input, 3 not known to be done everywhere: 
 
 import click
 
-from skerry.admin.plan_review import NO_ROBOT
 from skerry.admin.site_edits import add_token, forget_robots, give_new_key
 from skerry.admin.site_folder import SiteFolder
 from skerry.cli.plan_change import SiteChange, change_options, site_option, yes_option
 from skerry.model.api_tokens import Role
 from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
-from skerry.site_plan.succession import with_new_radio_key
+from skerry.site_plan.succession import with_new_radio_key, without_revoked
 
 
 @click.group()
@@ -79,15 +78,18 @@ def _change_radio_key(
 ) -> None:
     """Builds on the stations' plan, so it works from an old copy of the folder too."""
     old, edited_from = change.running.plan, change.folder.edited_from()
+    is_up_to_date = edited_from == old.draft_id and not change.rivals
     for robot in revoked:
-        if robot not in old.nodes:
+        if not any(robot in signed.plan.nodes for signed in (change.running, *change.rivals)):
             raise BadInput(f"{name_of(robot)}: plan version {old.version} has no such robot")
-    change.accepted = (*change.accepted, NO_ROBOT)  # no waiting parcel is a reason to trust a stolen robot
-    signed = change.decide(with_new_radio_key(old, revoked, now=now), question)
+    draft = with_new_radio_key(old, revoked, now=now)
+    for rival in change.rivals:
+        draft = without_revoked(draft, rival.plan)
+    signed = change.decide(draft, question)
     try:  # the stations come first, since a large site.toml takes a while to edit
         behind = change.spread(signed)
     finally:
         if revoked and not forget_robots(change.folder, map(name_of, revoked)):
             click.echo(f"{change.folder.draft_file} has a mistake. Mend it, and delete those robots' tables.")
-        change.save(signed, "" if edited_from == old.draft_id else edited_from)  # a stale draft stays stale
+        change.save(signed, "" if is_up_to_date else edited_from)  # a stale draft stays stale
     change.report(signed, behind)

@@ -17,7 +17,7 @@ import sys
 import time
 from collections.abc import Callable, Collection, Mapping, Sequence, Set
 from dataclasses import dataclass, field
-from functools import cached_property, partial, wraps
+from functools import cached_property, wraps
 from http import HTTPStatus
 from pathlib import Path
 from random import SystemRandom
@@ -30,6 +30,7 @@ from skerry.admin.new_site import looks_new
 from skerry.admin.plan_review import (
     NEVER_STARTED,
     OLD_TOKENS,
+    RIVAL_PLANS,
     Objection,
     Review,
     objections_to_completing,
@@ -47,7 +48,7 @@ from skerry.runtime.config_files import blaming
 from skerry.site_plan import Draft, SignedPlan, SitePlan, describe
 from skerry.site_plan.plan_vote import majority
 from skerry.site_plan.rollout import Electorate, Rollout
-from skerry.site_plan.succession import descends_from, draft_of, successor
+from skerry.site_plan.succession import are_rivals, descends_from
 
 if TYPE_CHECKING:  # most changes need no HTTP, whose libraries are slow to import
     from skerry.api_schema import Station
@@ -62,6 +63,10 @@ _NOT_MOVED = "the plan is made, but the growth is not done until the ledgers hav
 _RIVAL_STAYS = (
     "A robot has been heard on a rival plan, which this one does not replace. If `skerry status` goes on "
     "listing that, run `skerry plan apply` with no edit."
+)
+_FOLDER_STAYS = (
+    "This folder holds a rival of the stations' plan, and keeps it. `skerry plan apply` shows how it would "
+    "join the two, and `skerry plan pull` drops the folder's."
 )
 _WHY_NEW_TOKENS = (
     "The site grows from one or two computers, so every client will need a new token. If those computers are "
@@ -119,8 +124,13 @@ class SiteChange:
 
     @cached_property
     def running(self) -> SignedPlan:
-        """The newest plan that the folder or any station held at the survey."""
+        """The newest plan that a station held at the survey, or the folder's if that follows from it."""
         return self._rollout.heads()[0]
+
+    @property
+    def rivals(self) -> list[SignedPlan]:
+        """The other plans that the next one must replace."""
+        return self._rollout.heads()[1:]
 
     @property
     def may_be_behind(self) -> bool:
@@ -139,7 +149,7 @@ class SiteChange:
                     click.echo(line)
         elif not found.objections:
             click.echo(f"No change: {self.folder.draft_file} and its map are plan version {running.version}.")
-        if self._rollout.heard.keys() - self._rollout.plans.keys():
+        if self._rollout.aside.keys() - {*self._rollout.plans, self._rollout.local.digest}:
             click.echo(_RIVAL_STAYS)
         _refuse_if_any(found.objections)
         return found
@@ -162,26 +172,9 @@ class SiteChange:
         self.has_begun = True
         for station in found.to_retire:
             self._retire(name_of(station))
-        if own.version > self.running.version + 1:
-            own = self._draw_level(draft, found, own.version - 1)
         chosen = self._agree(own, found.electorates)
         self._own_draft_id = own.plan.draft_id
         return chosen
-
-    def _draw_level(self, draft: Draft, confirmed: Review, version: int) -> SignedPlan:
-        """Takes the stations to the version of a robot's rival, by plans that change nothing, and returns the
-        plan that joins both. A vote that skipped versions, if broken off, would block those between."""
-        for digest in self._rollout.heard:
-            self._rollout.plans.pop(digest, None)
-        last = self.running
-        while last.version < version:
-            same = self.folder.sign(successor(draft_of(last.plan), [last.plan]), last.site)
-            self.spread(last := self._agree(same, confirmed.electorates[:1]))
-        found = self._review(draft)
-        _refuse_if_any(found.objections)
-        if found.proposed is None or found.changes != confirmed.changes:
-            _fail(REFUSED, _CAME_SECOND)
-        return self.folder.sign(found.proposed, last.site)
 
     def _agree(self, own: SignedPlan, electorates: Sequence[Electorate]) -> SignedPlan:
         key, random = self.folder.signing_key(None), SystemRandom()
@@ -200,7 +193,10 @@ class SiteChange:
         return chosen  # not `own`, since another command may have signed the same edit in other bytes
 
     def save(self, signed: SignedPlan, edited_from: str = "") -> None:
-        """`edited_from` is as for `SiteFolder.save`."""
+        """`edited_from` is as for `SiteFolder.save`. A rival stays, since it may be the only copy."""
+        if are_rivals(self._rollout.local, signed):
+            click.echo(_FOLDER_STAYS)
+            return
         renewed = self.folder.renewals(signed)
         for path in self.folder.move_radios(signed.plan):
             click.echo(f"{path} now has the new address as its radio_interface. Give it to that machine.")
@@ -223,8 +219,9 @@ class SiteChange:
         """Says who has the plan, and ends the command unless that is enough."""
         stations = signed.plan.existing(Kind.INDUCT, Kind.EJECT)
         lacking = [name_of(node) for node in stations if not self._rollout.runs(node, signed)]
+        where = "made" if are_rivals(self._rollout.local, signed) else f"in {self.folder.plan_file}"
         click.echo(
-            f"Version {signed.version} is in {self.folder.plan_file}, and {len(stations) - len(lacking)} of "
+            f"Version {signed.version} is {where}, and {len(stations) - len(lacking)} of "
             f"{len(stations)} stations run it. A node that lacks it fetches it from the first one that it "
             "meets by radio, dock or wire."
         )
@@ -263,9 +260,7 @@ class SiteChange:
 
     def stations_plan(self) -> SignedPlan:
         """The newest plan that a station holds, or the folder's if that follows from it."""
-        rollout = self._rollout
-        held = [rollout.plans[rollout.stamps[node].digest] for node in rollout.answering()]
-        if not held:
+        if not (held := self._rollout.stations_plans()):
             _fail(REFUSED, "no station answers, and nothing was changed")
         newest = max(held, key=lambda signed: (signed.version, signed.digest))
         return self.running if descends_from(self.running.plan, newest.plan) else newest
@@ -283,27 +278,34 @@ class SiteChange:
         return Transport(self.folder.endpoints_file, self.ca, self.patience_s, self._token)
 
     def _review(self, draft: Draft) -> Review:
+        """A change of the radio's key joins no plan that is set aside, so none can hold up a revocation.
+        `site.toml` stands for the folder's plan. A robot's is joined once there is nothing else to do."""
+        rollout, running = self._rollout, self.running
+        if draft.new_radio_key or not rollout.aside:
+            return self._review_for_heads(draft)
+        rollout.plans[rollout.local.digest] = rollout.local
+        found = self._review_for_heads(draft)
+        is_spread = all(rollout.runs(node, running) for node in filter(running.plan.has, rollout.answering()))
+        is_growing = running.plan.grown_at and not self.folder.has_seen_growth_done(running.plan)
+        has_work = not is_spread or (is_growing and RIVAL_PLANS not in self.accepted)
+        if found.proposed or found.objections or has_work:
+            return found
+        rollout.plans |= rollout.aside
+        return self._review_for_heads(draft)
+
+    def _review_for_heads(self, draft: Draft) -> Review:
         new_site = not self._rollout.answering() and looks_new(self.folder)
-        reviewed = partial(review, rollout=self._rollout, find_task=self._find_task, new_site=new_site)
+
+        def reviewed(draft: Draft) -> Review:
+            with blaming(self.folder.draft_file):
+                return review(draft, self._rollout, self._find_task, self.accepted, new_site=new_site)
+
         if self.folder.renewals(self.running):  # a growth has been made, and was not written into this folder
             draft = self.folder.with_new_tokens(draft, [self.folder.plan().plan])
-        with blaming(self.folder.draft_file):
-            found = reviewed(draft, accepted=self.accepted)
+        found = reviewed(draft)
         if any(objection.risk == OLD_TOKENS for objection in found.objections):
-            draft = self.folder.with_new_tokens(draft, [signed.plan for signed in self._rollout.heads()])
-            with blaming(self.folder.draft_file):
-                found = reviewed(draft, accepted=self.accepted)
-        stations = filter(self.running.plan.has, self._rollout.answering())
-        is_spread = all(self._rollout.runs(station, self.running) for station in stations)
-        if found.proposed or found.objections or not (is_spread and self._rollout.heard):
-            return found
-        # Only a command with nothing else to do joins a robot's rival, so that none can hold up a revocation.
-        self._rollout.plans |= self._rollout.heard
-        try:
-            return reviewed(draft, accepted=self.accepted)
-        except BadInput as error:
-            why = "a robot holds a rival plan. Before that is replaced, apply here what it has taken away"
-            raise BadInput(f"{why}: {error}") from error
+            return reviewed(self.folder.with_new_tokens(draft, [one.plan for one in self._rollout.heads()]))
+        return found
 
     def _stations(self) -> list["Station"]:
         """Those that say how they are."""

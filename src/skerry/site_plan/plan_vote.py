@@ -41,7 +41,7 @@ _digest_of_held = lru_cache(maxsize=4)(digest_of)
 class PlanBallot(Struct, frozen=True, array_like=True, order=True):
     """Ballots are ordered by their fields. So of a round's two, the one with a plan is the higher."""
 
-    version: int  # of the plan that is to be chosen
+    version: int  # the one after the stations' plan; a plan that joins a rival may have a higher one itself
     round: int
     proposer: bytes  # random, so that no two commands share a ballot
     body: bytes = b""  # the plan, as `SignedPlan.body`
@@ -99,10 +99,9 @@ class PlanAcceptor:
         self._roll_call = RollCall(me, _ASKED_AT_ONCE)
 
     @property
-    def accepted(self) -> int:
-        """The version of the last plan that it has accepted, or 0."""
-        ballot = self._disk.ballots[1]
-        return seal.seal_of(ballot).version if seal.is_sealed(ballot) else 0
+    def versions(self) -> list[int]:
+        """Those of the last ballots that it has promised and accepted, or 0."""
+        return [seal.seal_of(data).version if seal.is_sealed(data) else 0 for data in self._disk.ballots]
 
     def catching_up(self, running: SignedPlan) -> bool:
         if self._caught_up_for != running.digest:

@@ -12,7 +12,7 @@ from skerry.model.errors import BadInput
 from skerry.model.node_names import NOBODY
 from skerry.site_plan.seal import PLAN_MARK
 from skerry.site_plan.signed_plan import SignedPlan
-from skerry.site_plan.succession import descends_from
+from skerry.site_plan.succession import are_rivals
 from skerry.site_plan.transfer import HELD_BYTES_MAX, AskHolder, Downloads, Piece, PlanStamp
 
 RIVAL_REMEDY = (
@@ -42,6 +42,8 @@ class RivalFinder:
 
     def on_stamp(self, stamp: PlanStamp, now: float) -> AskHolder | None:
         """For the stamp of any plan of this site. It may give a request to broadcast."""
+        if stamp.node in self._mine.plan.nodes and not self._mine.plan.has(stamp.node):
+            return None  # a revoked robot is meant not to dock
         if self.rival and self.rival.digest != stamp.digest:
             if stamp.node == self._holder:  # if another node still holds it, it is found again
                 self.rival = None
@@ -64,7 +66,7 @@ class RivalFinder:
                 self._judge(SignedPlan.read(data, self._mine.site))
 
     def _judge(self, theirs: SignedPlan) -> None:
-        if descends_from(self._mine.plan, theirs.plan) or descends_from(theirs.plan, self._mine.plan):
-            self._fetch_at[theirs.digest] = inf
-        elif theirs.digest != self._mine.digest:
+        if are_rivals(self._mine, theirs):
             self.rival = theirs
+        else:
+            self._fetch_at[theirs.digest] = inf

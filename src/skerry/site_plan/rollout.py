@@ -6,6 +6,9 @@ It has no socket or clock. Each of its steps is a generator, which yields a `Rou
 Its driver sends them, passes the replies to `answer` for `REPEAT_S`, and resumes it. On a real wire
 both go through a `Challenger` (`challenge.py`), which keeps forged replies out.
 
+The site's plan is the one that its stations run. Any other is *set aside*, and counts only in a command that
+joins it. Each vote chooses what follows the stations' plan, even if a join gives that a later version.
+
 The operator's computer may be slow. So a round goes only to the stations whose answers are lacking, most
 voters get a ballot from other voters, and eject stations get a plan from the induct stations (`relay.py`).
 """
@@ -25,7 +28,7 @@ from skerry.model.node_names import NOBODY, Kind, NodeId
 from skerry.site_plan import transfer
 from skerry.site_plan.plan_vote import PlanBallot, SignedBallot
 from skerry.site_plan.signed_plan import SignedPlan, SitePlan, read_body
-from skerry.site_plan.succession import descends_from
+from skerry.site_plan.succession import are_rivals, descends_from
 from skerry.site_plan.transfer import Downloads, PlanStamp, Vote, VoterStamp
 
 REPEAT_S = 0.2
@@ -89,13 +92,14 @@ class Rollout:
 
     def __init__(self, local: SignedPlan) -> None:
         self.plans = {local.digest: local}
-        """The operator's own plan, and every one of this site's that a station has been found to hold."""
-        self.heard: dict[bytes, SignedPlan] = {}
-        """Those that stations have only heard of by radio. They count for nothing until put into `plans`."""
+        """Those that the next plan must replace: the stations', and the operator's own unless set aside."""
+        self.aside: dict[bytes, SignedPlan] = {}
+        """The rivals that only the folder or robots hold. A join puts them into `plans` too."""
         self.stamps: dict[NodeId, PlanStamp] = {}
         """Each station's last answer."""
         self.unproven: dict[NodeId, PlanStamp] = {}
         """What was said in a station's name with no proof. It may be shown, and is never acted on."""
+        self.local = local
         self._site = local.site
         self._heard_of: set[bytes] = set()  # digests; a station may forget one while it is fetched
         # This stamp names no plan, so that nobody asks for ours.
@@ -116,19 +120,27 @@ class Rollout:
         voters = (stamp for stamp in self.stamps.values() if isinstance(stamp, VoterStamp))
         return any(stamp.has_accepted and stamp.digest == self.heads()[0].digest for stamp in voters)
 
-    def heads(self) -> list[SignedPlan]:
-        """The known plans that no other replaces. More than one are rivals.
+    def promised_versions(self) -> dict[NodeId, int]:
+        """A voter takes no ballot of a lower version than this."""
+        return {node: stamp.promised for node, stamp in self.stamps.items() if isinstance(stamp, VoterStamp)}
 
-        The newest is first, but those that only robots hold come last.
+    def heads(self) -> list[SignedPlan]:
+        """Those of `plans` that no other replaces. More than one are rivals.
+
+        The newest is first, but those that no station runs come last.
         """
-        known = sorted(self.plans.values(), key=lambda signed: (signed.digest in self.heard, -signed.version))
-        return [one for one in known if not any(descends_from(other.plan, one.plan) for other in known)]
+        return sorted(_newest(self.plans.values()), key=lambda signed: signed.digest in self.aside)
+
+    def stations_plans(self) -> list[SignedPlan]:
+        """The plans that stations have proved to run, and that no other station's replaces."""
+        held = {stamp.digest for stamp in self.stamps.values()}
+        return _newest([signed for signed in self.plans.values() if signed.digest in held])
 
     def survey(self) -> Exchanges[None]:
         """Ends when every station has answered and its plans have been fetched. It changes nothing."""
 
         def is_complete() -> bool:
-            stations = self.heads()[0].plan.existing(Kind.INDUCT, Kind.EJECT).keys()
+            stations = {node for one in self.heads() for node in one.plan.existing(Kind.INDUCT, Kind.EJECT)}
             return self.answering() >= stations and not self._unfetched_rivals()
 
         for _ in _repeats(SURVEY_S):
@@ -138,7 +150,11 @@ class Rollout:
                 datagrams.setdefault(station, []).append(transfer.encode(self._downloads.resume(rival)))
             yield Round(datagrams, is_complete)
             if is_complete():
-                return
+                break
+        running = self.stations_plans()
+        for signed in list(self.plans.values()) if running else ():
+            if all(are_rivals(signed, theirs) for theirs in running):
+                self.aside[signed.digest] = self.plans.pop(signed.digest)
 
     def agree(
         self,
@@ -149,23 +165,29 @@ class Rollout:
         patience_s: float,
         check_other: Callable[[SitePlan, bool], None] = lambda _plan, _proposed: None,
     ) -> Exchanges[Agreement]:
-        """Finds the one plan that has this version. `own` is given to nobody, with its signature, before.
+        """Finds the one plan that comes next. `own` is given to nobody, with its signature, before.
 
         A station may have accepted another command's plan, which must then be proposed instead of `own`.
         `check_other` is first given that plan and `Agreement.proposed` so far, and may raise to stop it.
         """
         repeats, proposer, proposed = iter(_repeats(patience_s)), random.randbytes(16), False
-        # With this stamp a station that is behind catches up, and one that is ahead says so.
-        stamp = transfer.encode(transfer.stamp_of(self.heads()[0], NOBODY, is_reply=False))
         heads = {signed.digest for signed in self.heads()}
         voters = sorted(self._stations(Kind.INDUCT))
         present = self.answering().intersection(voters)
 
         if not electorates:  # the site is stopped
             return Agreement(own, True)
+        bases = _newest([signed for signed in self.plans.values() if signed.digest not in self.aside])
+        promised = (version for version in self.promised_versions().values() if version <= own.version)
+        version = max([bases[0].version + 1, *promised])
+        # A station that voted while on one of these would forget the vote that has replaced it.
+        older = {one.digest for one in self.plans.values() if descends_from(bases[0].plan, one.plan)}
+        # With this stamp a station that is behind catches up, and one that is ahead says so.
+        stamp = transfer.encode(transfer.stamp_of(bases[0], NOBODY, is_reply=False))
 
         def released() -> SignedPlan | None:
-            return next((signed for signed in self.heads() if signed.version >= own.version), None)
+            new = (signed for signed in self.heads() if signed.digest not in heads)
+            return next((one for one in new for base in bases if descends_from(one.plan, base.plan)), None)
 
         def collect_votes(ballot: PlanBallot) -> Exchanges[list[SignedBallot] | None]:
             """What its voters had accepted, once they are enough. None if it has lost, or time is up."""
@@ -184,30 +206,28 @@ class Rollout:
                 is_new = any(vote.first_request > self._requests for vote in held.values())
                 return present.intersection(asked) <= held.keys() and (is_new or enough() is not None)
 
-            while not (released() or self._highest(own.version) > ballot):
+            while not (released() or self._highest(version) > ballot):
                 if next(repeats, None) is None:
                     break
                 self._requests += 1
-                datagrams = {
-                    voter: (
-                        stamp,
-                        transfer.encode(transfer.RequestVote(signed.digest, self._requests, holder)),
-                    )
-                    for voter, holder in sources.next_round(voters, held).items()
-                }
+                datagrams: dict[NodeId, Sequence[bytes]] = {}
+                for voter, holder in sources.next_round(voters, held).items():
+                    request = transfer.encode(transfer.RequestVote(signed.digest, self._requests, holder))
+                    is_behind = voter in self.stamps and self.stamps[voter].digest in older
+                    datagrams[voter] = (stamp,) if is_behind else (stamp, request)
                 yield Round(datagrams, partial(is_over, datagrams))
                 if (votes := enough()) is not None:
                     return [self._ballots[vote.accepted] for vote in votes if vote.accepted]
             return None
 
         while not released() and next(repeats, None) is not None:
-            number = self._highest(own.version).round + 1
-            if (found := (yield from collect_votes(PlanBallot(own.version, number, proposer)))) is not None:
-                body = max(signed.ballot for signed in found).body if found else own.body
+            number = self._highest(version).round + 1
+            if (found := (yield from collect_votes(PlanBallot(version, number, proposer)))) is not None:
+                body = _to_complete(found, bases) or own.body
                 if body != own.body:
                     check_other(read_body(body), proposed)
                 proposed |= body == own.body
-                if (yield from collect_votes(PlanBallot(own.version, number, proposer, body))) is not None:
+                if (yield from collect_votes(PlanBallot(version, number, proposer, body))) is not None:
                     return Agreement(SignedPlan.sign_body(body, key), proposed)
             for _ in zip(range(random.randint(1, _BACKOFF_REPEATS_MAX)), repeats, strict=False):
                 yield Round(dict.fromkeys(voters, (stamp,)))
@@ -261,13 +281,13 @@ class Rollout:
     def _unfetched_rivals(self) -> dict[NodeId, bytes]:
         """The digest of the one that each station has heard of by radio."""
         voters = (stamp for stamp in self.stamps.values() if isinstance(stamp, VoterStamp))
-        fetched = {b"", *self.plans, *self.heard}
+        fetched = {b"", *self.plans, *self.aside}
         return {stamp.node: stamp.rival for stamp in voters if stamp.rival not in fetched}
 
     def _keep(self, signed: SignedPlan) -> None:
         held = {stamp.digest for stamp in (*self.stamps.values(), *self.unproven.values())}
-        self.heard.pop(signed.digest, None)
-        (self.heard if signed.digest in self._heard_of - held else self.plans)[signed.digest] = signed
+        self.aside.pop(signed.digest, None)
+        (self.aside if signed.digest in self._heard_of - held else self.plans)[signed.digest] = signed
 
     def _stations(self, *kinds: Kind) -> set[NodeId]:
         return {node for signed in self.plans.values() for node in signed.plan.existing(*kinds)}
@@ -322,6 +342,20 @@ class Rollout:
     def _highest(self, version: int) -> PlanBallot:
         ballots = (signed.ballot for signed in self._ballots.values() if signed.ballot.version == version)
         return max(ballots, default=PlanBallot(version, 0, b""))
+
+
+def _newest(plans: Collection[SignedPlan]) -> list[SignedPlan]:
+    """Those that no other replaces, the highest version first."""
+    left = (one for one in plans if not any(descends_from(other.plan, one.plan) for other in plans))
+    return sorted(left, key=lambda signed: -signed.version)
+
+
+def _to_complete(accepted: Collection[SignedBallot], bases: Collection[SignedPlan]) -> bytes:
+    """The plan of the highest ballot. One that the stations on a rival would refuse can't be completed."""
+    for ballot in sorted({signed.ballot for signed in accepted}, reverse=True):
+        if all(descends_from(read_body(ballot.body), base.plan) for base in bases):
+            return ballot.body
+    return b""
 
 
 def _repeats(seconds: float) -> range:

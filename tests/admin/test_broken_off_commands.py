@@ -1,0 +1,139 @@
+"""Whoever holds a rival plan, and wherever a command is killed, either folder can then revoke a robot.
+
+A command is killed after each thing that it changes: a station's ballots or plan, or a file of its folder.
+"""
+
+import re
+import shutil
+from contextlib import contextmanager
+from itertools import count
+from unittest.mock import patch
+
+import pytest
+
+from skerry.admin import site_folder
+from skerry.admin.site_folder import SiteFolder
+from skerry.model.node_names import id_of
+from tests.admin.test_commands import Site, Station, wire_up
+
+JOIN = ("plan", "apply", "--yes", "--accept=rival-plans")
+REVOKE = ("keys", "revoke", "robot-0", "--yes", "--patience=4")
+LAST = id_of("induct-2")
+
+
+@contextmanager
+def killed_after(site, steps):
+    """Gives a function that says whether the command got so far."""
+    hear, write_file, written = Station.hear, site_folder.write_file, []
+
+    def state():
+        return tuple((one.signed.digest, *one.acceptor._disk.ballots) for one in site.stations.values())
+
+    states = {state()}
+
+    def is_dead():
+        return len(states) + len(written) > steps
+
+    def unless_dead(act, note):
+        def run(*arguments, **more):
+            if is_dead():
+                raise KeyboardInterrupt
+            act(*arguments, **more)
+            note()
+
+        return run
+
+    with (
+        patch.object(Station, "hear", unless_dead(hear, lambda: states.add(state()))),
+        patch.object(site_folder, "write_file", unless_dead(write_file, lambda: written.append(1))),
+    ):
+        yield is_dead
+
+
+def change_apart(site, copy, changes):
+    with patch.object(site, "members", {}):
+        for _ in range(changes):
+            assert site.run("keys", "rotate", "--accept=site-stopped", folder=copy)[0] == 0
+
+
+def start_on(site, node, folder):
+    """With an empty disk."""
+    site.stations[node] = Station(SiteFolder(folder), node, site.stations)
+    site.stations[node].exchange.step(0.0, [])
+
+
+def revoke(site, folder):
+    """As an operator who does what the command says. Returns the risks that it asked to have accepted."""
+    risks = set()
+    for _ in range(4):
+        status, said = site.run(*REVOKE, *(f"--accept={risk}" for risk in risks), folder=folder)
+        has_robot = {station.signed.plan.has(0) for station in site.stations.values()}
+        assert (status, has_robot) in ((0, {False}), (1, {True})), said
+        if status == 0:
+            (running,) = {station.signed.digest for station in site.stations.values()}
+            assert (SiteFolder(folder).plan().digest == running) == ("site.plan" in said)
+            return risks
+        risks |= {*re.findall(r"`--accept (\S+)`", said)}
+    raise AssertionError(said)
+
+
+def a_folder_that_is_ahead(site, copy):
+    change_apart(site, copy, 2)
+    site.run("plan", "close", "eject-0", folder=copy)
+
+
+def a_folder_s_rival(site, copy):
+    change_apart(site, copy, 3)
+    assert site.revoke()[0] == site.run("plan", "remove", "robot-1", folder=copy)[0] == 0
+
+
+def a_station_s_rival(site, copy):
+    a_folder_s_rival(site, copy)
+    start_on(site, LAST, copy)
+
+
+def a_station_s_rival_that_is_then_erased(site, copy):
+    a_station_s_rival(site, copy)
+    return lambda: start_on(site, LAST, site.folder.path)
+
+
+@pytest.mark.parametrize("next_folder", ["site", "copy"])
+@pytest.mark.parametrize(
+    ("prepare", "risks"),
+    [
+        (a_folder_that_is_ahead, set()),
+        (a_folder_s_rival, set()),
+        (a_station_s_rival, {"rival-plans"}),
+        (a_station_s_rival_that_is_then_erased, {"lost-plan"}),
+    ],
+)
+def test_a_robot_can_be_revoked_wherever_a_command_was_killed(
+    tmp_path, monkeypatch, prepare, risks, next_folder
+):
+    for steps in count(1):
+        site = wire_up(Site(tmp_path / f"{steps}/site"), monkeypatch)
+        copy = shutil.copytree(site.folder.path, tmp_path / f"{steps}/copy")
+        afterwards = prepare(site, copy)
+        with killed_after(site, steps) as is_dead:
+            status, said = site.run(*JOIN, folder=copy)
+        assert status == (3 if is_dead() else 0), said
+        if afterwards:
+            afterwards()
+        assert revoke(site, copy.with_name(next_folder)) <= risks, steps
+        if not is_dead():
+            break
+    assert steps > 12
+
+
+def test_a_plan_that_was_abandoned_on_one_rival_does_not_block_their_join(tmp_path, monkeypatch):
+    """Bug 1663."""
+    site = wire_up(Site(tmp_path / "site"), monkeypatch)
+    copy = shutil.copytree(site.folder.path, tmp_path / "copy")
+    change_apart(site, copy, 1)
+    assert site.run("keys", "rotate", "--now")[0] == 0
+    start_on(site, LAST, copy)
+    with patch.object(site, "members", {LAST: site.members[LAST]}), killed_after(site, 2):
+        assert (
+            site.run("keys", "rotate", "--accept=off:induct-0", "--accept=off:induct-1", folder=copy)[0] == 3
+        )
+    assert revoke(site, copy) == {"rival-plans"}
