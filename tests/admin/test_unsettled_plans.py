@@ -72,8 +72,12 @@ def hear_a_rival(site, tmp_path, *commands):
         for command in commands:
             site.run(*command.split(), "--accept=site-stopped", folder=copy.path)
     assert copy.plan().version == site.folder.plan().version + len(commands)
+    return hear(site, copy.plan())
+
+
+def hear(site, rival):
     assert site.run("token", "add", "reader", "--role=read")[0] == site.run(*APPLY)[0] == 0
-    robot, radio = Node("robot-0", copy.plan(), deque()), Node("induct-0", site.folder.plan(), deque())
+    robot, radio = Node("robot-0", rival, deque()), Node("induct-0", site.folder.plan(), deque())
     radio.exchange = site.stations[Kind.INDUCT].exchange
     radio.exchange.use_radio(test_exchange.Radio(radio.frames))
     side_by_side(radio, robot, 120)
@@ -129,6 +133,19 @@ def test_a_rival_is_listed_until_it_has_long_been_unheard():
         on_the_air([station, robot], lambda place, near=neighbours: {*near} - {place}, seconds)
         told = Station(name="a", ready=True, phase="serving", hears_rival_plan=station.exchange.hears_rival)
         assert [problem.kind for problem in problems_of([told], [], [])] == listed
+
+
+def test_a_station_that_only_a_robot_s_rival_has_need_not_be_retired(site, tmp_path):
+    """Bug 1665."""
+    files = {path: path.read_bytes() for path in (site.folder.draft_file, site.folder.path / "floor.map")}
+    site.run("plan", "add", "induct", "--at", "1", "1")
+    rival = site.folder.sign(site.folder.next_plan([site.folder.plan()]), None)
+    for path, data in files.items():
+        path.write_bytes(data)
+    hear(site, rival)
+    with patch.object(SiteChange, "_retire") as retire:
+        status, said = site.run(*APPLY, "--accept=rival-plans")
+    assert (status, retire.called, site.versions()) == (0, False, {3}) and "remove induct-3" in said
 
 
 def test_a_revoked_robot_s_rival_is_not_listed(site, tmp_path):
@@ -217,6 +234,19 @@ def test_a_change_of_keys_accepts_no_risk_for_an_abandoned_plan(site, monkeypatc
     status, said = site.run("keys", "rotate")
     assert (status, "--accept no-robot" in said, site.versions()) == (1, True, {2})
     assert [site.run("keys", "rotate", "--accept=no-robot")[0] for _ in range(2)] == [1, 0]
+
+
+@pytest.mark.parametrize("disks_are_elsewhere", [False, True])
+def test_nor_is_a_capability_taken_from_a_stopped_site_unasked(site, monkeypatch, disks_are_elsewhere):
+    """Bug 1664."""
+    monkeypatch.setattr("skerry.cli.plan_change.looks_new", lambda _: disks_are_elsewhere)
+    site.run("plan", "capability", "wide", "robot-1")
+    with patch.object(site, "members", {}):
+        assert site.run(*APPLY, "--accept=site-stopped")[0] == 0
+        site.run("plan", "capability", "wide", "robot-1", "--undo")
+        status, said = site.run(*APPLY, "--accept=site-stopped")
+        assert status == 1 and "--accept no-robot" in said
+        assert site.run(*APPLY, "--accept=site-stopped", "--accept=no-robot")[0] == 0
 
 
 def test_a_robot_with_a_capability_of_its_own_is_revoked_without_the_api(site, answers, monkeypatch):

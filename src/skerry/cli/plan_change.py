@@ -29,6 +29,7 @@ import click
 from skerry.admin.new_site import looks_new
 from skerry.admin.plan_review import (
     NEVER_STARTED,
+    NO_ROBOT,
     OLD_TOKENS,
     RIVAL_PLANS,
     Objection,
@@ -295,10 +296,12 @@ class SiteChange:
 
     def _review_for_heads(self, draft: Draft) -> Review:
         new_site = not self._rollout.answering() and looks_new(self.folder)
+        # No waiting parcel is a reason to trust a stolen robot.
+        accepted = (*self.accepted, NO_ROBOT) if draft.new_radio_key else self.accepted
 
         def reviewed(draft: Draft) -> Review:
             with blaming(self.folder.draft_file):
-                return review(draft, self._rollout, self._find_task, self.accepted, new_site=new_site)
+                return review(draft, self._rollout, self._find_task, accepted, new_site=new_site)
 
         if self.folder.renewals(self.running):  # a growth has been made, and was not written into this folder
             draft = self.folder.with_new_tokens(draft, [self.folder.plan().plan])

@@ -131,6 +131,10 @@ class Rollout:
         """
         return sorted(_newest(self.plans.values()), key=lambda signed: signed.digest in self.aside)
 
+    def bases(self) -> list[SignedPlan]:
+        """The heads as they would be if nothing that is set aside were joined."""
+        return _newest([signed for signed in self.plans.values() if signed.digest not in self.aside])
+
     def stations_plans(self) -> list[SignedPlan]:
         """The plans that stations have proved to run, and that no other station's replaces."""
         held = {stamp.digest for stamp in self.stamps.values()}
@@ -177,7 +181,7 @@ class Rollout:
 
         if not electorates:  # the site is stopped
             return Agreement(own, True)
-        bases = _newest([signed for signed in self.plans.values() if signed.digest not in self.aside])
+        bases = self.bases()
         promised = (version for version in self.promised_versions().values() if version <= own.version)
         version = max([bases[0].version + 1, *promised])
         # A station that voted while on one of these would forget the vote that has replaced it.
