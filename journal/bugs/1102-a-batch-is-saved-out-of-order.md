@@ -22,7 +22,7 @@ The client also took the answer to one redirect for the answer to another of the
 
 A batch that meets another client's write repeats its whole rest, and not only the stale tasks. That is the same number of round trips unless a further write comes between them.
 
-A batch is still no transaction. If a station dies while only some of a batch's rows have reached any disk, a repeat saves the others behind them.
+A batch is still no transaction. [Bug 1680](1680-a-batch-s-tail-outlasts-its-head.md) is about a station that dies while only some of its rows have reached a mirror.
 
 ## What was tried and failed
 

@@ -7,6 +7,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from skerry.ledger import state_transfer
 from skerry.ledger.placement import REPLICAS, Placement, shortfall
@@ -115,3 +116,6 @@ def test_the_largest_batch_of_rows_fits_one_message_in_a_later_volume() -> None:
     seen = dict.fromkeys(members, version)
     message = Replicate(members[0], ballot, Purpose.COMMITTED, version, header, (), 0, (), seen, number)
     assert len(msgpack.encode(message)) + state_transfer._ROW_BYTES_A_MESSAGE <= BODY_BYTES
+    most = next(state_transfer.in_batches([Row("p", Terms(Kind.EJECT), number, b"")] * 40))
+    unsaved = replace(message, seen={}, probe=number, predecessors=(number,) * len(most))
+    assert len(msgpack.encode(unsaved)) <= len(msgpack.encode(message))

@@ -68,6 +68,9 @@ class RowTable:
     def count(self, after: Position, upto: Position) -> int:
         return len(range(len(self._ordered))[self._range(after, upto)])
 
+    def has_serial(self, serial: int) -> bool:
+        return self.count((serial, -1), (serial + 1, -1)) > 0
+
     def digest(self, after: Position, upto: Position) -> int:
         return int(np.bitwise_xor.reduce(self._all_digests()[self._range(after, upto)]))
 

@@ -190,6 +190,7 @@ class Replicate(_About, frozen=True, tag=59):
     asks: tuple[str, ...] = ()  # further rows that the reply is to have, if they exist
     seen: dict[NodeId, DiskVersion] = {}  # with commits: how far the other replicas' disks have come
     committed_upto: int = 0  # every serial and cursor up to this number is committed
+    predecessors: tuple[int, ...] = ()  # for each row, a serial or 0 (`ledger/save_order.py`); or empty
 
 
 class Compare(_About, frozen=True, tag=68):
