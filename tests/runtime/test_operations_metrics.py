@@ -17,7 +17,6 @@ def test_a_delivery_with_no_time_is_on_time_only_if_its_cutoff_is_still_ahead(cu
     backend.context.wall.return_value = 100.0
     backend.station.own_outcomes = lambda after, _: [] if after else [NumberedOutcome(1, task)]
     backend.station.requests.inherited = dict
-    backend.health.return_value.epoch = 0
     monkeypatch.setattr(OperationsMetrics, "collect", lambda _: ())
     metrics = OperationsMetrics(backend)
     backend.context.wall.return_value = 200.0
@@ -27,8 +26,8 @@ def test_a_delivery_with_no_time_is_on_time_only_if_its_cutoff_is_still_ahead(cu
 
 
 def metrics_of(site, station, monkeypatch):
-    backend = Mock(station=site.nodes[station], health=lambda: site.get(station, "health"))
-    backend.context.wall.return_value = UNIX_S + site.now
+    backend = Mock(station=site.nodes[station])
+    backend.context.wall.return_value = UNIX_S
     monkeypatch.setattr(OperationsMetrics, "collect", OperationsMetrics._open_tasks)
     return OperationsMetrics(backend)
 
@@ -60,16 +59,3 @@ def test_a_retired_station_s_tasks_are_counted_by_its_heir_and_none_twice(monkey
         "skerry_missed_cutoffs_total 1.0",
         "skerry_tasks_past_cutoff 1.0",
     }
-
-
-def test_a_delivery_while_its_station_is_down_is_counted_once_after_its_start(monkeypatch):
-    """Bug 1681."""
-    site = FakeSite(6)
-    site.submit("p", cutoff=1.0)
-    site.run(5)
-    for counted in (1, 0):
-        site.crash(HOME, for_s=30)
-        site.run(35)
-        metrics = metrics_of(site, HOME, monkeypatch)
-        assert f"skerry_missed_cutoffs_total {counted}.0" in metrics.page().decode()
-        assert sum(site.nodes[HOME].chute_report(site.now).delivered_by_chute.values()) == counted

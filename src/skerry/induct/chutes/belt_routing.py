@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 from skerry.induct.chutes.states import ChuteStates
 from skerry.ledger.replica import Replica
-from skerry.model.ledger_rows import OutcomeKind, Row
+from skerry.model.ledger_rows import OutcomeKind
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
 from skerry.model.requests import ChuteReport
@@ -47,7 +47,7 @@ class BeltRouting:
     def on_change(self, task: str) -> None:
         self._reviewed.discard(task)
         row = self._ledger.committed.get(task)
-        if row and (row.end.kind <= OutcomeKind.UNCONFIRMED or _has_yet_to_be_numbered(row)):
+        if row and row.end.kind <= OutcomeKind.UNCONFIRMED:
             self._undelivered.add(task)
         elif task in self._undelivered:
             self._undelivered.remove(task)
@@ -62,8 +62,3 @@ class BeltRouting:
             delivered_by_chute=dict(self._by_chute),
             delivered_by_destination=dict(self._by_destination),
         )
-
-
-def _has_yet_to_be_numbered(row: Row) -> bool:
-    """Mirrors may have committed its receipt before this station's start."""
-    return row.end.kind is OutcomeKind.DELIVERED and not (row.end.cursor or row.renewed)

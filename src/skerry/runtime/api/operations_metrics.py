@@ -14,7 +14,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 
 from skerry.model.ledger_rows import EPOCH_SHIFT
 from skerry.model.node_names import NodeId, name_of
-from skerry.model.requests import PAGE_MAX, ChuteReport, ChuteStatus, NumberedOutcome, Query
+from skerry.model.requests import PAGE_MAX, ChuteReport, ChuteStatus, Query
 from skerry.model.tasks import OUTCOMES, State, TaskStatus
 from skerry.model.telemetry import SILENT_AFTER_S, Activity
 from skerry.runtime.api.backend import Backend
@@ -29,7 +29,7 @@ class OperationsMetrics:
     def __init__(self, backend: Backend) -> None:
         self._backend = backend
         self._context = backend.context
-        self._first_epoch = 0  # in which this process has had outcomes of its own ledger
+        self._started_at: float | None = backend.context.wall()  # None once earlier outcomes are skipped
         self._cursor = 0
         self._inherited_cursors: dict[NodeId, int] = {}
         self._registry = registry = CollectorRegistry()
@@ -55,7 +55,7 @@ class OperationsMetrics:
         for _ in range(_BATCHES_A_PAGE):
             for outcome in self._backend.station.own_outcomes(self._cursor, PAGE_MAX):
                 self._cursor = outcome.cursor
-                self._count_own(outcome)
+                self._count_own(outcome.status)
             for owner, held in self._backend.station.requests.inherited().items():
                 for outcome in held.outcomes(self._inherited_cursors.get(owner, 0), PAGE_MAX):
                     self._inherited_cursors[owner] = outcome.cursor
@@ -73,11 +73,10 @@ class OperationsMetrics:
         station = self._backend.station
         yield from _of_chutes(station.chute_report(self._backend.now()), station.telemetry.ejects)
 
-    def _count_own(self, outcome: NumberedOutcome) -> None:
-        """An outcome is counted by the process that has numbered it, whenever its task ended."""
-        self._first_epoch = self._first_epoch or self._backend.health().epoch
-        if outcome.cursor >> EPOCH_SHIFT >= self._first_epoch:
-            self._count(outcome.status)
+    def _count_own(self, task: TaskStatus) -> None:
+        if self._started_at is None or (task.ended_at or task.picked_up_at or 0.0) >= self._started_at:
+            self._started_at = None
+            self._count(task)
 
     def _count(self, task: TaskStatus) -> None:
         """A delivery whose time is unknown was after its pickup. It is on time only if it still would be."""
