@@ -221,6 +221,44 @@ def test_an_unheard_pick_that_outlives_its_parcel_delivers_no_other(monkeypatch)
     assert (site.follow("Q", for_s=40), site.places["Q"]) == (["unconfirmed"], 0)
 
 
+@pytest.mark.parametrize("back_after_s", [2, 100])
+@pytest.mark.parametrize("load_sensor", [False, True])
+def test_nor_does_its_robot_deliver_that_other_as_its_own(monkeypatch, load_sensor, back_after_s):
+    """Bug 1642."""
+    site = TrackingSite(monkeypatch, load_sensor=load_sensor, robots=2, late=[1], berths=2, give_up_s=150.0)
+    old = site.vehicles[0]
+
+    def cut_its_link(site):
+        pose = replace(old.driver.end.pose, done=False, halted=True, loaded=None, is_unheard=True)
+        site.at(site.now + 0.2, lambda: setattr(old, "pursue", lambda aim, now: pose))
+
+    def lift(site):
+        old._lift(old.driver._file.deck.lift)
+        site.at(site.now + back_after_s, lambda: delattr(old, "pursue"))
+
+    site.once(HOME, "Begun", cut_its_link)
+    site.submit("P")
+    site.run(5)
+    site.places["P"] = "a person's hands"
+    site.run(30)
+    site.once(HOME, "Begun", lift)
+    site.submit("Q")
+    site.start(1)
+    assert (site.follow("P", for_s=250), site.places["Q"]) == (["carrier_lost"], "reject")
+
+
+def test_but_it_keeps_its_own_parcel_if_each_other_was_shown_on_its_vehicle(monkeypatch):
+    site = TrackingSite(monkeypatch, load_sensor=True, robots=2, late=[1], berths=2, give_up_s=150.0)
+    site.once(HOME, "lifted", lambda site: site.kill(0, for_s=60))
+    site.submit("P")
+    site.run(20)
+    site.submit("Q")
+    site.start(1)
+    assert site.follow("Q", for_s=30) == ["delivered"]
+    site.restart(HOME)
+    assert site.follow("P", for_s=60) == ["delivered"]
+
+
 @pytest.mark.parametrize("moment", ["before Confirm", "Begun"])
 @pytest.mark.parametrize("parcels", ["P", "PQ"])
 def test_a_planned_stop_cuts_no_pick_short(monkeypatch, parcels, moment):

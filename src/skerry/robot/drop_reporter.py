@@ -9,7 +9,7 @@ trip, since no outcome depends on it.
 from math import inf
 
 from skerry.model.node_names import NodeId
-from skerry.model.ports import UNKNOWN_PARCEL, Label, NodeContext, VehicleState
+from skerry.model.ports import Label, NodeContext, VehicleState
 from skerry.net import dock as said
 from skerry.net.dock import REPEAT_S, Dock
 from skerry.robot.report_trip import ReportTrip
@@ -50,12 +50,10 @@ class DropReporter:
             self._uncommitted_reject = state.rejected
         if before is None and self._store.drops:
             self._begin_trip(self._store.drops[-1], state, now)
-        # A vehicle that no longer knows what it carries may still have the parcel.
-        is_aboard = state.deck == UNKNOWN_PARCEL or _is_same(state.deck, before.deck if before else None)
-        gone = before.deck if before and not is_aboard else None
+        gone = before.deck if before and _is_same(before.deck, state.dropped) else None
         station = self._lifting_at or self._context.floor.station_at(state.cell)
         self._lifting_at = station if state.handling else None
-        if gone and not _is_same(gone, self._ordered_reject) and station == gone.eject:
+        if gone and station == gone.eject:
             self._store.keep_drop(gone)
             self.staying_for, self._stay_until = gone, now + self._patience_s
             self._spoke_at = now  # the eject station's own message normally comes before the first reminder

@@ -9,7 +9,8 @@ parcel (`withdrawal.py`).
 
 A vehicle whose robot has died in a pick may finish it at any time, and with several berths it may then get
 another's parcel. Until its robot says that it can't, or is removed, it is a *rival*, and that a parcel has
-left the belt does not show which vehicle has it.
+left the belt does not show which vehicle has it. Nor is the rival's load taken for its own parcel, once another
+has left whose own vehicle has not shown it.
 
 A file, unlike a belt, can come back old.
 So a loading is held back until the station has had its ledger record the carrier. A ledger that has
@@ -35,6 +36,7 @@ from skerry.transfer.station_end import StationEnd
 
 _REMEMBERED = 4096  # parcels handed over, and as many diverted, so that none is admitted again
 _RIVALS = ""  # their key in the file, which no task has
+_BLAMELESS = "#"  # likewise, of the rivals that can have taken no other's parcel
 _ASK_RIVALS_S = 1.0
 
 
@@ -70,7 +72,8 @@ class InterlockedBelt:
         self._monitor = monitor_of(conveyor)
         self._end = StationEnd(context, conveyor, dock, defer_stop)
         self._memory = memory
-        stored = memory.load()
+        stored = dict(memory.load())
+        self._blameless = msgpack.decode(stored.pop(_BLAMELESS, msgpack.encode(())), type=set[NodeId])
         self._rivals = msgpack.decode(stored[_RIVALS], type=set[NodeId]) if _RIVALS in stored else set()
         self._rivals_asked_at, self._rivals_nonce = -inf, b""
         entries = [msgpack.decode(value, type=_Entry) for key, value in stored.items() if key != _RIVALS]
@@ -140,6 +143,10 @@ class InterlockedBelt:
         is_ordered = self._gone.get(task) == robot and not (order and order.is_withdrawn)
         if is_ordered and order:
             order.stirred_at = self._end.now
+        elif is_ordered and self._context.equipment.berths > 1:
+            is_ordered = robot in self._blameless
+            if is_ordered and any(self.sight(other) is not Sight.WAITING for other in self._doubts):
+                return  # that loading has yet to show who has its parcel
         if any(task in known for known in (self._gone, self._diverted, self._waiting)):
             self._end.send(Resume(question.nonce, is_ordered, has_left=order is None), robot)
 
@@ -195,6 +202,7 @@ class InterlockedBelt:
             return
         if task in self._doubts:
             self._end.forget(task)
+            self._note_blameless(set())
             self._end_doubt(task, NOBODY)
         if is_fifo and task not in self._diverted:  # it may stand at the head, and stop all others
             self._line.take_off(task, place)
@@ -285,6 +293,11 @@ class InterlockedBelt:
             self._rivals = rivals
             self._write({_RIVALS: msgpack.encode(sorted(rivals))})
 
+    def _note_blameless(self, robots: set[NodeId]) -> None:
+        if robots != self._blameless:
+            self._blameless = robots
+            self._write({_BLAMELESS: msgpack.encode(sorted(robots))})
+
     def awaits_answer(self, robot: NodeId) -> bool:
         return self._end.awaits_answer(robot)
 
@@ -316,6 +329,8 @@ class InterlockedBelt:
         return self._end.confirm(task)
 
     def call_off(self, task: str) -> None:
+        if self._blameless and self.sight(task) not in (Sight.WAITING, Sight.ABSENT):
+            self._note_blameless(set())
         label = self._waiting[task] = self._doubts.pop(task).label
         del self._gone[task]
         self._conveyor.close(task)
@@ -393,8 +408,11 @@ class InterlockedBelt:
     def result(self, task: str) -> Transfer:
         order = self._end.orders.get(task)
         if (result := self._end.result(task)) is Transfer.MOVED:
+            if not (order and Evidence.SEEN in order.evidence):
+                self._note_blameless(set())
             if order and order.go.may_withdraw and order.state is not OrderState.MOVED:
                 self.beware_of(order.robot)  # somebody else may have taken its parcel
+                self._note_blameless((self._blameless | {order.robot}) & self._rivals)
             self._end_doubt(task, self._gone[task])
         return result
 

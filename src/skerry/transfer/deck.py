@@ -31,7 +31,9 @@ class Deck(Struct, frozen=True):
     was_loaded: bool = False  # by the vehicle's sensor, as the last lift that a station ordered began
     may_be_withdrawn: bool = False  # that lift
     has_vanished: bool = False  # if the sensor says "empty", it has lost a load that no drop has taken
-    was_shown: bool = False  # the parcel, by the sensor, since its pick ended
+    was_shown: bool = False  # the parcel, by the sensor, since its pick began
+    was_missed: bool = False  # and then not, for so long that a later load may be another
+    needs_showing: bool = False  # a chute relies on that sensor for the parcel's drop
 
     @property
     def used_holds(self) -> tuple[bytes, ...]:

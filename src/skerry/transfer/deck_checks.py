@@ -4,6 +4,9 @@ The file can come back old or empty. So after a restart it counts only if the ve
 that the file doesn't know, or has forgotten its lifts and gives the same unique name for its load. Otherwise
 the robot believes only what the file says has ended. Whatever is aboard then goes to a reject lane, unless a
 scanner on the deck reads its label.
+
+The same happens if a load that the sensor has shown may no longer be the parcel. But a vehicle that only says
+nothing of its load may still have it. That one may unload at a chute whose own sensor will tell.
 """
 
 from msgspec.structs import replace
@@ -51,9 +54,22 @@ def is_unaccounted(deck: Deck, pose: Pose) -> bool:
         return True  # the vehicle has made a pick that it had reported as failed
     if deck.lift:
         return pose.handled_elsewhere
-    if deck.label and deck.was_shown and pose.done and pose.loaded is None:
-        return True  # some vehicles say nothing of a load while they are empty
-    return bool(pose.loaded and not deck.label)
+    if is_missing(deck, pose):
+        return deck.was_missed if pose.loaded is False else deck.needs_showing and pose.done
+    return bool(pose.loaded) and (deck.label is None or _may_be_another(deck, pose))
+
+
+def is_missing(deck: Deck, pose: Pose) -> bool:
+    """The sensor has shown the parcel, and now doesn't. Some vehicles say nothing while they are empty."""
+    is_carried = deck.label not in (None, UNKNOWN_PARCEL) and deck.lift is None
+    is_read = pose.loaded is not None or pose.done or pose.finished_picks is not None
+    return is_carried and deck.was_shown and is_read and not pose.loaded
+
+
+def _may_be_another(deck: Deck, pose: Pose) -> bool:
+    if pose.unique_load_id and deck.load_id and pose.load_id:
+        return deck.load_id != pose.load_id
+    return deck.was_missed
 
 
 def has_vanished(deck: Deck, pose: Pose) -> bool:

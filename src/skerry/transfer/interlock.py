@@ -63,6 +63,7 @@ class Ask(Struct, frozen=True, tag=True, array_like=True):
     loading: bool
     ticket: bytes = b""
     hold: bytes = b""  # its name, if the station has one for it
+    has_a_sensor: bool = False
 
 
 class Ticket(Struct, frozen=True, tag=True, array_like=True):

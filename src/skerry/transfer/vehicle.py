@@ -37,6 +37,7 @@ from skerry.transfer.withdrawal import PAUSE_S, Recheck
 _REPORT_S = 0.9  # of its headway; a chassis that speaks once a second must not be just too early
 _WATCH_LIFT_S = 1.0  # a longer gap between two steps was a pause, in which the lift was not tried
 _LATE_ORDER_S = 1.0  # a vehicle that has stalled may answer an old question before it reads a later order
+_FLICKER_S = 5.0  # a sensor may miss its load for so long, as after a restart
 _NO_STATES: Sequence[VehicleState] = ()
 
 
@@ -75,6 +76,7 @@ class ChassisVehicle:
         )
         self._inherits_lift = self._file.deck.lift is not None
         self._first_heard_at, self._stepped_at = inf, -inf
+        self._missing_since = inf  # the parcel, by the sensor
         self._tried: Lift | None = None  # the lift of the last step
         self._pursued_at = self._lifting_s = 0.0  # for how long that has been tried
         self._goal: Cell | None = None
@@ -149,7 +151,8 @@ class ChassisVehicle:
             end.on_interrupted()
         self.due_at, self._stepped_at, ask_at = inf, now, end.ask_to_resume()
         is_asking = not is_first and end.recheck is not None and end.recheck.expects_an_answer(now)
-        pose = None if is_asking else self._pursue(now)
+        if pose := None if is_asking else self._pursue(now):
+            self._watch_the_load(pose, now)
         states = _NO_STATES if pose is None else self._report(pose, now, is_first=is_first)
         if file.is_timing_a_commit or file.deck.lift != lift:
             self.due_at = now
@@ -157,6 +160,21 @@ class ChassisVehicle:
             self.due_at = min(self.due_at, now + _WATCH_LIFT_S)
         self.due_at = min(self.due_at, end.hold.until if end.hold else inf, file.retry_at or inf, ask_at)
         return states
+
+    def _watch_the_load(self, pose: Pose, now: float) -> None:
+        """Notes what the sensor shows of the parcel. That stands until the next lift is ordered."""
+        deck = self._file.deck
+        self._missing_since = min(self._missing_since, now) if deck_checks.is_missing(deck, pose) else inf
+        if now >= self._missing_since + _FLICKER_S:
+            self._file.note(replace(deck, was_missed=True))
+        elif not (pose.loaded and deck.label):
+            self.due_at = min(self.due_at, self._missing_since + _FLICKER_S)
+        elif not (deck.needs_showing or (deck.lift and deck.lift.action == "drop")):
+            stands = pose.done or self._goal is None
+            is_at_a_chute = stands and self._context.station_at(pose.cell) in self._floor.eject_ids
+            if is_at_a_chute or not deck.was_shown:
+                cell = pose.cell if is_at_a_chute else deck.cell  # so that its arrival takes one write
+                self._file.note(replace(deck, was_shown=True, needs_showing=is_at_a_chute, cell=cell))
 
     def _head_for(self, goal: Cell | None) -> None:
         self._goal, self.end.has_goal, self._reported = goal, goal is not None, ()
@@ -181,8 +199,6 @@ class ChassisVehicle:
                 return _NO_STATES
         self._reported, self._reported_at, self._reported_charge = report, now, pose.charge
         dropped = deck.dropped if pose.cell == deck.cell else None
-        if pose.loaded and not (deck.lift or deck.was_shown):  # a sensor may lag; the next write has this
-            deck = self._file.deck = replace(deck, was_shown=True)
         if not pose.done:  # a cell on its way is worth no sync
             deck = self._file.deck = replace(deck, cell=pose.cell)
         self._file.note(replace(deck, cell=pose.cell, dropped=dropped))
@@ -207,9 +223,10 @@ class ChassisVehicle:
             sight=pose.sight,
             recalled_to=self._recalled_to(pose),
             evidence=end.evidence(pose.loaded),
+            dropped=deck.dropped,
         )
         if is_first and dropped:  # the robot may be the only witness, so it is shown the drop's end again
-            return replace(state, deck=dropped, handling=True), state
+            return replace(state, deck=dropped, handling=True, dropped=None), state
         return (state,)
 
     def _recalled_to(self, pose: Pose | None) -> Cell | None:
@@ -284,15 +301,16 @@ class ChassisVehicle:
         return pose
 
     def _await_leave(self, lift: Lift, recheck: Recheck, pose: Pose, now: float) -> None:
-        """A lift needs none if it has been made, nor from a chute that is down."""
+        """A drop needs none from a chute that is down, and a pick none if its load can't be another's."""
         if lift.delivers:
             goes_on = not (recheck.is_denied or recheck.expects_an_answer(now))
         else:
-            goes_on = bool(pose.loaded)
+            is_its_own = self._context.equipment.berths == 1 or (pose.label and pose.label.task == lift.task)
+            goes_on = bool(pose.loaded and is_its_own)
         if goes_on:
             self.end.resume()
             self.due_at = now
-        elif pose.done and recheck.has_left and deck_checks.has_made(lift, pose):
+        elif pose.done and recheck.has_left and (pose.loaded or deck_checks.has_made(lift, pose)):
             self._follow(lift, pose, 0.0)  # which ends it, and orders nothing
         elif pose.done and (recheck.has_left or recheck.has_failed(now)):
             self._context.recorder.count(f"{lift.action}_abandoned")
@@ -310,7 +328,8 @@ class ChassisVehicle:
         if pose.done and not end.jammed and pose.loaded in (None, picks):
             label, dropped = (deck.label, None) if picks else (None, deck.label)
             ended = replace(deck, label=label, lift=None, dropped=dropped, has_vanished=False)
-            self._file.note(replace(ended, load_id=pose.load_id, was_shown=bool(pose.loaded)))
+            was_shown = deck.was_shown or bool(pose.loaded)
+            self._file.note(replace(ended, load_id=pose.load_id, was_shown=was_shown))
             end.on_lift_ended()
         elif end.jammed and lift.delivers and pose.presumed_empty:
             if pose.done:  # the drop may have failed for want of a parcel, but nothing shows where that is

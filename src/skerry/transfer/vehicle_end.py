@@ -27,7 +27,7 @@ from skerry.model.floor import Cell
 from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
 from skerry.model.ports import Datagram, Docking, Label, Link, NodeContext
 from skerry.transfer.deck import Deck, DeckFile
-from skerry.transfer.deck_checks import sensor_agrees
+from skerry.transfer.deck_checks import is_missing, sensor_agrees
 from skerry.transfer.hardware import Lift, Pose
 from skerry.transfer.interlock import (
     HOLD_S,
@@ -146,7 +146,14 @@ class VehicleEnd:
         return self.recheck is not None and self.pose is not None and self.pose.is_unheard
 
     def evidence(self, loaded: bool | None) -> Evidence:
-        return Evidence.SEEN if loaded else self._bare_word
+        """A vehicle whose sensor has lost the parcel is not trusted."""
+        if loaded:
+            return Evidence.SEEN
+        return Evidence.UNVOUCHED if self._is_missing else self._bare_word
+
+    @property
+    def _is_missing(self) -> bool:
+        return self.pose is not None and is_missing(self._file.deck, self.pose)
 
     def on_signal(self, datagram: bytes) -> None:
         if (opened := unseal(datagram, self._context)) is None:
@@ -245,6 +252,9 @@ class VehicleEnd:
                 return Held(ask.nonce, None)
         fits = self.can_lift and self._fits(ask.station, ask.task, loading=ask.loading)
         if not fits or self.standing_at != self._berth(ask.station):
+            return Held(ask.nonce, None)
+        if self._is_missing and not ask.has_a_sensor:
+            self._file.note(replace(deck, needs_showing=True))
             return Held(ask.nonce, None)
         if hold and (hold.station, hold.task) != (ask.station, ask.task):  # its `Go` may be on the way
             return Held(ask.nonce, None)
