@@ -9,8 +9,8 @@ parcel (`withdrawal.py`).
 
 A vehicle whose robot has died in a pick may finish it at any time, and with several berths it may then get
 another's parcel. Until its robot says that it can't, or is removed, it is a *rival*, and that a parcel has
-left the belt does not show which vehicle has it. Nor is the rival's load taken for its own parcel, once another
-has left whose own vehicle has not shown it.
+left the belt does not show which vehicle has it. Nor is the rival's load taken for its own parcel, once
+another has left whose own vehicle has not shown it.
 
 A file, unlike a belt, can come back old.
 So a loading is held back until the station has had its ledger record the carrier. A ledger that has
