@@ -5,7 +5,7 @@ A lift is not idempotent. So it is ordered again only on evidence that no earlie
     the action is         without a load sensor        if the sensor shows no change
     not shown yet         the same order again, once the vehicle has read on and still shows the one before
     FAILED, of a drop     ordered again                ordered again
-    FAILED, of a pick     in doubt                     ordered again, once the sensor has had time
+    FAILED, of a pick     in doubt                     ordered again
     FINISHED              done                         no order at all, until the sensor agrees
     gone without a word   in doubt                     as if FINISHED
     gone in an upset      in doubt                     ordered again if the sensor is trusted, else in doubt
@@ -14,6 +14,11 @@ An *upset* is whatever may have cut a lift short: a restart, a broken connection
 person's hand. A sensor is *trusted* if it has shown the last lift promptly, and has ever shown a load. A lift
 *in doubt* is not ordered again, and the vehicle visits a reject lane. Its task ends `unconfirmed`, unless the
 belt sees the parcel wait. The robot then wants that lift anew.
+
+After a lift that has ended without FINISHED, `loads` counts only once the sensor has had time.
+
+A vehicle may leave its cell in the course of a lift. But a drop is *displaced* if the vehicle has left while it
+was held or unheard, before the drop was seen to be made. That drop is cancelled, and delivers nothing.
 
 A vehicle that starts may say that it is empty before it knows. So where a load is expected, an empty `loads`
 counts only once the sensor has had time. A sensor may also lose its load for good in a restart. Unless
@@ -26,6 +31,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from math import inf
 
+from skerry.model.floor import Cell
 from skerry.model.ports import Disk, DiskError
 from skerry.runtime.drivers.vda5050.ids import LIFTS, Kind, unknown_lift
 from skerry.runtime.drivers.vda5050.state import State
@@ -68,6 +74,9 @@ class _Attempt:
     is_sensed: bool = False  # `loads` has borne it out, or can't tell
     is_timed: bool = True  # no upset hides when it ended, and so how long the sensor took
     is_in_doubt: bool = False
+    may_be_pushed: bool = False  # the vehicle has been held or unheard since its place was last noted
+    was_done: bool = False  # at that time
+    is_displaced: bool = False
 
 
 class Lifts:
@@ -102,8 +111,16 @@ class Lifts:
 
     @property
     def awaits_its_sensor(self) -> bool:
-        """For a lift that the robot has found in its file, and that is therefore not its aim."""
-        return self._inherited is not None and self._heard_at < self._back_at + _SENSOR_LAG_S
+        """Even for a lift that is not the robot's aim, such as one that it has found in its file."""
+        is_just_back = self._heard_at < self._back_at + _SENSOR_LAG_S
+        return self._sensor_may_lag or (self._inherited is not None and is_just_back)
+
+    @property
+    def _sensor_may_lag(self) -> bool:
+        """A lift that has ended without FINISHED may have moved the parcel, and even moved it back."""
+        if (attempt := self._attempt) is None or attempt.stage not in (Stage.FAILED, Stage.GONE, Stage.UPSET):
+            return False
+        return self._heard_at < attempt.since + _SENSOR_LAG_S
 
     @property
     def are_untold(self) -> bool:
@@ -146,6 +163,7 @@ class Lifts:
             self._may_be_blind = not self._has_sensor
             return
         previous, self._previous = self._previous, state
+        may_be_pushed = self._was_away or state.is_held or (previous is not None and previous.is_held)
         self._note_return(previous, state, now)
         is_upset, self._is_upset = self._is_upset or previous is None or _is_upset(previous, state), False
         if state.own_lift and (previous is None or state.order_id != previous.order_id):
@@ -156,6 +174,7 @@ class Lifts:
                 self._attempt = _Attempt(self.latest, state.order_id, self.was_a_pick, Stage.UNDER_WAY, now)
         self._note_actions(state, now)
         if attempt := self._attempt:
+            attempt.may_be_pushed |= may_be_pushed
             stage = _next_stage(
                 attempt, state, now, is_upset=is_upset, is_read=read_up_to >= attempt.since + _SETTLE_S
             )
@@ -164,6 +183,20 @@ class Lifts:
                 self._doubts *= not (attempt.picks and stage is Stage.FINISHED)
             if stage in (Stage.FINISHED, Stage.GONE) and not attempt.is_sensed:
                 self._sense(attempt, state, now, is_upset=is_upset)
+
+    def note_place(self, aim: Aim, cell: Cell, state: State) -> None:
+        attempt = self._attempt
+        if not (attempt and isinstance(aim, Lift) and aim.delivers and attempt.lift == aim.id):
+            return
+        is_done = self.is_done(aim, state)
+        if cell == aim.cell:
+            attempt.is_displaced &= is_done
+        else:
+            attempt.is_displaced |= attempt.may_be_pushed and not attempt.was_done
+        attempt.may_be_pushed, attempt.was_done = False, is_done
+
+    def is_displaced(self, lift: Lift) -> bool:
+        return self._attempt is not None and self._attempt.lift == lift.id and self._attempt.is_displaced
 
     def verdict(self, aim: Aim, state: State, now: float) -> Verdict:
         """`state` may have the empty `loads` that a vehicle with a sensor means by leaving them out."""
@@ -239,19 +272,18 @@ class Lifts:
             if state.loads is not None and bool(state.loads) != attempt.picks:
                 return Verdict.CONTRADICTED if is_late else Verdict.WAIT
             attempt.is_sensed = True
+        if state.loads is not None and self._sensor_may_lag:
+            return Verdict.WAIT
         has_failed_to_pick = stage is Stage.FAILED and attempt.picks  # perhaps with the parcel aboard
         if wanted is None:
-            may_yet_show = (
-                (stage is Stage.UPSET or has_failed_to_pick) and state.loads is not None and not is_late
-            )
-            return Verdict.WAIT if may_yet_show else Verdict.CLEAR
+            return Verdict.CLEAR
         if stage is Stage.ORDERED and attempt.picks and state.loads:  # that load has come in some other way
             return Verdict.IN_DOUBT if is_late and attempt.shown_before else Verdict.WAIT
         if self.is_done(wanted, state):
             return Verdict.CLEAR
         if has_failed_to_pick and state.loads is None:
             return Verdict.WAIT if self.is_settling else Verdict.IN_DOUBT
-        if (stage in (Stage.GONE, Stage.UPSET) or has_failed_to_pick) and not is_late:
+        if stage in (Stage.GONE, Stage.UPSET) and not is_late:
             return Verdict.WAIT
         is_undone = state.loads is not None and self._trusts_sensor
         is_unknown = stage is Stage.GONE or (stage is Stage.UPSET and not is_undone)

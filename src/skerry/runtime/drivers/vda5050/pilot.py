@@ -223,6 +223,7 @@ class Pilot:
         )
         # A robot that chooses the route has to go on steering while another vehicle is in the way.
         halted = not state.takes_orders or (state.safety_state.field_violation and not route)
+        self._lifts.note_place(aim, cell, state)
         verdict = self._lifts.verdict(aim, state, now)
         if finding := self._what_stops_all_work(verdict):
             return self._unsettled(halted=True, stalled=True), finding
@@ -269,8 +270,10 @@ class Pilot:
 
     def _was_handled_elsewhere(self, lift: Lift, cell: Cell, state: State) -> bool:
         """A vehicle may leave the cell in the course of a lift, or be pushed clear after it."""
-        if cell == lift.cell or not self._lifts.is_done(lift, state):
+        if not self._lifts.is_done(lift, state):
             return False
+        if (is_displaced := self._lifts.is_displaced(lift)) or cell == lift.cell:
+            return is_displaced
         statuses = {one.action_status for one in state.own(Kind(lift.action)) if one.own_lift == lift.id}
         return not (
             statuses & {"RUNNING", "PAUSED"} or self._lifts.stage_of(lift) in (Stage.FINISHED, Stage.GONE)

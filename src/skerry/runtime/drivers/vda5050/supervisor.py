@@ -114,6 +114,7 @@ class Supervisor:
         order = self.order if self.order and self.order.id == state.order_id else None
         if isinstance(aim, Lift) and self._lifts.stage_of(aim) is Stage.UNDER_WAY:
             is_wanted = not state.has_given_up_its_lift or now < self._writer.ordered_at + _IN_FLIGHT_S
+            is_wanted &= not self._lifts.is_displaced(aim)
         else:
             is_wanted = order is not None and self._serves(order, aim, route, now)
             is_wanted = order is not None and is_wanted and not self._is_stuck(order, state, now)

@@ -1,0 +1,86 @@
+"""A lift counts as made only if its sensor has had time, and its vehicle was where the lift belongs."""
+
+import pytest
+
+from tests.vehicles.habits import having
+from tests.vehicles.test_habits_on_a_site import site_with
+from tests.vehicles.test_where_parcels_go import drop_is
+from tests.vehicles.virtual_agv import Agv
+
+WITH_SENSOR = {"load_sensor": True}
+
+
+class Fumbles(Agv):
+    """Its first such lift moves the parcel and puts it back, which its sensor shows 1.5 s late."""
+
+    fumbled_at = None
+
+    def end_lift(self, action):
+        if action["actionType"] != self.kind or self.fumbled_at:
+            return super().end_lift(action)
+        self.lift, self.fumbled_at = None, self.now
+        self.mark(action, "FAILED")
+        self.actions *= self.says_so
+
+    def loads(self):
+        is_stale = bool(self.fumbled_at) and self.now < self.fumbled_at + 1.5
+        return [{}] * (bool(self.aboard) != is_stale)
+
+
+@pytest.mark.parametrize("kind", ["pick", "drop"])
+@pytest.mark.parametrize(("says_so", "outcome"), [(True, "delivered"), (False, "unconfirmed")])
+def test_a_lagging_sensor_makes_no_failed_lift_count(monkeypatch, kind, says_so, outcome):
+    """Bug 1740."""
+    site = site_with(monkeypatch, having(Fumbles, kind=kind, says_so=says_so, settings=WITH_SENSOR), "P")
+    assert site.follow("P", for_s=500) == [outcome]
+    assert site.agv.fumbled_at and (site.places["P"] == "eject-0") == says_so
+
+
+class IsStoppable(Agv):
+    """Its lift goes on when the emergency stop is released, wherever it has been pushed to."""
+
+    is_stopped, chute_at = False, None
+
+    def state(self):
+        state = super().state()
+        state["safetyState"]["eStop"] = "MANUAL" if self.is_stopped else "NONE"
+        return state
+
+    def end_lift(self, action):
+        if self.is_stopped:
+            return
+        if self.chute_at is None or abs(self.at - self.chute_at) < 1:
+            return super().end_lift(action)
+        self.lift, self.aboard = None, 0
+        self.mark(action, "FINISHED")
+
+
+@pytest.mark.parametrize(
+    ("then", "outcome"),
+    [("is emptied", "unconfirmed"), ("stays loaded", "delivered"), ("is pushed back", "delivered")],
+)
+@pytest.mark.parametrize("is_heard", [True, False])
+def test_a_drop_that_is_pushed_away_from_its_chute_delivers_nothing_there(
+    monkeypatch, then, outcome, is_heard
+):
+    """Bug 1741."""
+    site = site_with(monkeypatch, having(IsStoppable, settings=WITH_SENSOR), "P")
+    site.run(200, lambda: drop_is("running", site))
+    agv = site.agv
+    agv.is_stopped, agv.chute_at = True, agv.at
+    site.run(2)
+    if not is_heard:
+        site.wired.disconnect()
+    agv.at = 4 + 0j
+    assert abs(agv.at - agv.chute_at) > 2
+    site.run(3)
+    if then == "is emptied":
+        agv.aboard, site.places["P"] = 0, "hands"
+    elif then == "is pushed back":
+        agv.at = agv.chute_at
+    site.run(3)
+    agv.is_stopped = False
+    if not is_heard:
+        site.at(site.now + 2, site.wired.connect)
+    has_fallen = then == "stays loaded" and not is_heard
+    assert site.follow("P", for_s=500) == ["unconfirmed" if has_fallen else outcome]
