@@ -1,10 +1,22 @@
-# 1494. A loading is given up while its belt's controller is silent
+# 1494. A loading is given up while its belt's controller is silent (partly open)
 
-This bug is open, and no fix has been tried. The fuzzer found it, in seed 800000047.
+## How it showed
+The fuzzer found it, in seed 800000047. The controller restarted in a pick, so the vehicle got no parcel, and the task ended `unconfirmed`.
 
-The controller restarts in a pick, so the vehicle gets no parcel, and the belt can't show that it still has it. That time counts towards `give_up_s`, and the task ends `unconfirmed`.
-That is no false answer, but the station could wait, as it does for a head that can't be read (bug 1144).
+## Cause
+A parcel is given up only on evidence. The time in which the belt could not be read counted towards `give_up_s`, and towards the 60 s after which a vehicle gives its lift up.
 
+## Fix
+That time is now excused, for up to `standstill_max_s`. The belt tells a late vehicle that shows no load to wait, and it then tries again.
+
+**It stays open for a vehicle that finishes its pick with nothing aboard.** A finished lift is never repeated, since a load sensor may lag. Nor can the parcel go to another robot, since a controller that has restarted may have missed the pick.
+
+## Test
+`test_a_pick_that_fails_while_its_belts_controller_is_silent_waits_for_that`. `test_a_loading_waits_for_a_controller_that_falls_silent_in_its_pick` shows the rest, and is expected to fail.
+
+## Cost
+A vehicle stays in the berth of a silent belt for up to `standstill_max_s` longer.
+
+## What was tried and failed
 The checker was first taught to excuse this. The tester of the checks showed that promise 1 has no such exception, so that was undone.
-
-`test_a_loading_waits_for_a_controller_that_falls_silent_in_its_pick` shows it.
+The wait alone does not mend the second test: after a silence of 120 s, its task ends `unconfirmed` at 150 s.

@@ -41,7 +41,7 @@ class Site(Failpoints):
         return {read.task: read.words for read in self.simulation.writer.history().of(events.OutcomeRead)}
 
 
-@pytest.mark.parametrize("silent_s", [0.1, pytest.param(120, marks=known_issue(1494, "the silence counts"))])
+@pytest.mark.parametrize("silent_s", [0.1, pytest.param(120, marks=known_issue(1494, "it picked nothing"))])
 def test_a_loading_waits_for_a_controller_that_falls_silent_in_its_pick(silent_s):
     toml = "duration_s = 2\nburst = [{at_s = 1, tasks = 1}]"
     site = Site(toml, lambda robot: site.controller.restart(silent_s), load_sensors=True)

@@ -17,7 +17,7 @@ from skerry_testbed.history import MemoryWriter, events
 from skerry_testbed.sim import Failpoints, Simulation
 from tests.auction.rig import EJECT, INDUCT, OTHER_INDUCT, Rig
 from tests.induct.fake_site import FIRST, HOME, FakeSite
-from tests.known_issues import expect, known_issue
+from tests.known_issues import expect
 from tests.world.floors import fleet_setup_of
 
 
@@ -267,9 +267,8 @@ class OrderLostForAWhile(Failpoints):
         return () if self._ordering == [self._sender] else (1,)
 
 
-@known_issue(1496, "it ends after standstill_max_s")
 def test_a_loading_that_was_put_off_ends_no_robot_only_after_no_robot_s():
-    """Its robot first carries another parcel a long way."""
+    """Bug 1496. Its robot first carries another parcel a long way."""
     toml = "duration_s = 2\ndrain_s = 900\nburst = [{at_s = 1, tasks = 4}]"
     config = replace(HASTY, induct={**HASTY.induct, "standstill_max_s": 60.0, "no_robot_s": 300.0})
     setup = fleet_setup_of(["E.E" + "." * 200 + "S"], toml, [(0, 0)])

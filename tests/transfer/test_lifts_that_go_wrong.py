@@ -44,6 +44,20 @@ def test_a_pick_that_is_tried_again_never_gets_the_next_parcel(monkeypatch, unhe
     assert site.follow("P", "Q", for_s=200) == ["carrier_lost", "delivered"]
 
 
+def test_a_pick_that_fails_while_its_belts_controller_is_silent_waits_for_that(monkeypatch):
+    """Bug 1494."""
+    site = TrackingSite(monkeypatch, load_sensor=True, robots=1)
+    vehicle, driver = site.vehicles[0], site.threads[HOME]._driver
+
+    def fall_silent(site):
+        is_clear, driver.is_clear, vehicle._lift = driver.is_clear, lambda: 1 / 0, lambda lift: None
+        site.at(site.now + 120, lambda: (setattr(driver, "is_clear", is_clear), delattr(vehicle, "_lift")))
+
+    site.once(HOME, "Begun", fall_silent)
+    site.submit("P")
+    assert site.follow("P", for_s=140) == ["delivered"] and site.now > 120
+
+
 def test_a_loading_is_withdrawn_from_a_vehicle_that_its_robot_no_longer_hears(monkeypatch):
     """Bug 1515."""
     site = TrackingSite(monkeypatch, load_sensor=True, robots=2, late=[1], give_up_s=270.0)

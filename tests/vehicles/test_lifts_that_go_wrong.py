@@ -21,6 +21,7 @@ class Fumbles(Agv):
         self.lift, self.fumbled_at = None, self.now
         self.mark(action, "FAILED")
         self.actions *= self.says_so
+        return None
 
     def loads(self):
         is_stale = bool(self.fumbled_at) and self.now < self.fumbled_at + 1.5
@@ -48,11 +49,12 @@ class IsStoppable(Agv):
 
     def end_lift(self, action):
         if self.is_stopped:
-            return
+            return None
         if self.chute_at is None or abs(self.at - self.chute_at) < 1:
             return super().end_lift(action)
         self.lift, self.aboard = None, 0
         self.mark(action, "FINISHED")
+        return None
 
 
 @pytest.mark.parametrize(

@@ -148,7 +148,8 @@ class InterlockedBelt:
             if is_ordered and any(self.sight(other) is not Sight.WAITING for other in self._doubts):
                 return  # that loading has yet to show who has its parcel
         if any(task in known for known in (self._gone, self._diverted, self._waiting)):
-            self._end.send(Resume(question.nonce, is_ordered, has_left=order is None), robot)
+            must_wait = order is not None and self.sight(task) is Sight.UNREAD
+            self._end.send(Resume(question.nonce, is_ordered, order is None, must_wait), robot)
 
     def is_ready(self) -> bool:
         if self._roll_call and self._roll_call.is_over():

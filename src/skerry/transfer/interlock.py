@@ -125,6 +125,7 @@ class Resume(Struct, frozen=True, tag=True, array_like=True):
     nonce: bytes
     is_ordered: bool
     has_left: bool = False  # the parcel has, and the belt has moved on, so the pick must not be tried again
+    must_wait: bool = False  # the belt's hardware is silent, so a pick may find nothing for now
 
 
 class AskClear(Struct, frozen=True, tag=True, array_like=True):

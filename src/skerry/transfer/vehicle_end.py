@@ -185,9 +185,11 @@ class VehicleEnd:
                 return Confirmed(signal.nonce)
             case Resume() if self.recheck and self.recheck.nonce == signal.nonce:
                 if not signal.is_ordered:
-                    self.recheck.is_denied = True
+                    self.recheck.is_denied, self.recheck.has_left = True, False
                 elif signal.has_left:
                     self.recheck.has_left = True
+                elif signal.must_wait and self.pose and self.pose.loaded is False:
+                    self.recheck.wait(self._now)
                 else:
                     self.resume()
             case Ask() if is_here and signal.robot == self._context.me:

@@ -43,6 +43,10 @@ class Recheck:
             self.due = now + ANSWER_S
         return is_due
 
+    def wait(self, now: float) -> None:
+        """The station has answered that the lift has to wait. That uses up no patience."""
+        self.since = now - _PROMPT_S
+
     def expects_an_answer(self, now: float) -> bool:
         """Until then the lift is not cancelled, since a vehicle may forget what came of one that is."""
         return not (self.is_denied or self.has_left) and now < self.since + _PROMPT_S

@@ -151,7 +151,8 @@ class Loadings:
             self._context.recorder.count("loading_withdrawn")
             self._call_off(loading, Event.BELT_HAS_WITHDRAWN_IT)
         else:
-            self._count_doubt(loading, gap_s, is_put_off=is_excused or loading.is_put_off)
+            is_unread = loading.stage is Stage.LIFTING and self._belt.sight(loading.task) is Sight.UNREAD
+            self._count_doubt(loading, gap_s, is_put_off=is_excused or is_unread or loading.is_put_off)
             self._allow_for_a_late_lift(loading)
 
     def _may_withdraw(self, loading: Loading) -> bool:
@@ -186,7 +187,10 @@ class Loadings:
         and can't tell its own dead cable from the others', so for it that excuse has a limit."""
         if not self._ledger.in_touch or self._ledger.disk_failing:
             return
-        if is_put_off and loading.put_off_s < self._config.standstill_max_s:
+        limit_s = self._config.standstill_max_s
+        if loading.put_off_s >= limit_s and self._belt.still_has(loading.task):  # it would end `no_robot`
+            limit_s = self._config.no_robot_s
+        if is_put_off and loading.put_off_s < limit_s:
             loading.put_off_s += gap_s
         else:
             loading.waited_s += gap_s

@@ -17,8 +17,8 @@ belt sees the parcel wait. The robot then wants that lift anew.
 
 After a lift that has ended without FINISHED, `loads` counts only once the sensor has had time.
 
-A vehicle may leave its cell in the course of a lift. But a drop is *displaced* if the vehicle has left while it
-was held or unheard, before the drop was seen to be made. That drop is cancelled, and delivers nothing.
+A vehicle may leave its cell in the course of a lift. But a drop is *displaced* if the vehicle has left while
+it was held or unheard, before the drop was seen to be made. That drop is cancelled, and delivers nothing.
 
 A vehicle that starts may say that it is empty before it knows. So where a load is expected, an empty `loads`
 counts only once the sensor has had time. A sensor may also lose its load for good in a restart. Unless
