@@ -53,7 +53,7 @@ class DropReporter:
         gone = before.deck if before and _is_same(before.deck, state.dropped) else None
         station = self._lifting_at or self._context.floor.station_at(state.cell)
         self._lifting_at = station if state.handling else None
-        if gone and station == gone.eject:
+        if gone and not _is_same(gone, self._ordered_reject) and station == gone.eject:
             self._store.keep_drop(gone)
             self.staying_for, self._stay_until = gone, now + self._patience_s
             self._spoke_at = now  # the eject station's own message normally comes before the first reminder
