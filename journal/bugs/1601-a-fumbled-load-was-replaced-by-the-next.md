@@ -13,7 +13,7 @@ That fix was undone.
 `test_a_load_that_was_shown_and_then_fumbled_is_not_replaced_by_the_next`.
 
 ## Cost
-Bug 1584 is open again.
+Bug 1584 was open again.
 
 ## What was tried and failed
 Nothing failed.

@@ -11,7 +11,6 @@ from skerry.runtime.drivers.threaded import ThreadedHardware
 from skerry.transfer import InterlockedBelt
 from tests.induct.fake_site import EJECT
 from tests.induct.fakes import HANDLING_S, HOME
-from tests.known_issues import expect, known_issue
 from tests.runtime import transfer_site
 from tests.runtime.transfer_site import Site
 from tests.transfer.tracking_site import TrackingBelt, TrackingSite
@@ -165,8 +164,9 @@ def test_no_pick_is_ordered_once_its_parcel_has_left_the_belt(monkeypatch):
     assert site.follow("P", for_s=200) == ["carrier_lost"]
 
 
-@known_issue(1584, "a belt waits for a pick that may yet be tried again")
-def test_a_vehicle_that_is_paused_with_its_parcel_aboard_holds_up_no_other_berth(monkeypatch):
+@pytest.mark.parametrize("then", ["ends its pick", "fumbles", "fumbles, and takes the next"])
+def test_a_vehicle_that_is_paused_with_its_parcel_aboard_holds_up_no_other_berth(monkeypatch, then):
+    """Bug 1584."""
     site = TrackingSite(monkeypatch, load_sensor=True, robots=2, late=[1], berths=2, give_up_s=270.0)
 
     def pause(site):
@@ -178,7 +178,21 @@ def test_a_vehicle_that_is_paused_with_its_parcel_aboard_holds_up_no_other_berth
     site.run(1)
     site.start(1)
     site.submit("Q")
-    expect(site.follow("Q", for_s=30) == ["delivered"], "the belt stands")
+    assert site.follow("Q", for_s=30) == ["delivered"], "the belt stands"
+
+    def release(site):
+        vehicle, lift = site.vehicles[0], site.vehicles[0].driver._file.deck.lift
+        vehicle.lifted.add(lift.id)
+        site.places["P"] = 0 if then == "ends its pick" else "floor"
+        if then == "fumbles, and takes the next":
+            vehicle._lift(lift)
+        del vehicle.pursue
+
+    site.once(HOME, "Begun", release)
+    site.submit("R")
+    outcomes = site.follow("P", "R", for_s=400)
+    assert outcomes[0] == ("delivered" if then == "ends its pick" else "carrier_lost")
+    assert site.places["R"] == ("reject" if then == "fumbles, and takes the next" else "eject-0")
 
 
 @pytest.mark.parametrize("lags", [False, True])

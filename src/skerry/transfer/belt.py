@@ -143,6 +143,8 @@ class InterlockedBelt:
         is_ordered = self._gone.get(task) == robot and not (order and order.is_withdrawn)
         if is_ordered and order:
             order.stirred_at = self._end.now
+            if order.has_a_load:  # with a new nonce, no late `Begun` says that again
+                order.has_a_load, order.go = False, replace(order.go, nonce=self._end.nonce())
         elif is_ordered and self._context.equipment.berths > 1:
             is_ordered = robot in self._blameless
             if is_ordered and any(self.sight(other) is not Sight.WAITING for other in self._doubts):

@@ -104,6 +104,7 @@ class Go(Struct, frozen=True, tag=True, array_like=True):
 class Begun(Struct, frozen=True, tag=True, array_like=True):
     nonce: bytes
     needs_a_berth: bool = False  # it has been pushed clear, and waits to go on
+    has_a_load: bool = False  # it was halted with that, and will ask before it tries this pick again
 
 
 class Ended(Struct, frozen=True, tag=True, array_like=True):

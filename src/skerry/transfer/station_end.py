@@ -79,6 +79,7 @@ class _Order:
     evidence: Evidence = Evidence.NONE  # the vehicle's
     was_blind: bool = False  # a `Go` has allowed the lift, though the parcel had not been seen to wait
     has_a_rival: bool = False  # another vehicle may take the parcel
+    has_a_load: bool = False  # as in the latest `Begun`, unless the vehicle has since asked to go on
 
     @property
     def is_loading(self) -> bool:
@@ -314,7 +315,7 @@ class StationEnd:
             if order.go.may_withdraw
             else order.lifted_by
         )
-        if not (by_its_word or (order.was_unsensed and self.now >= over_by)):
+        if not (by_its_word or (order.was_unsensed and (order.has_a_load or self.now >= over_by))):
             return False
         sight = self.sight(task)
         if takes_the_vehicles_word(self._gate, task, sight, self.last_sights.get(task)):
@@ -349,6 +350,7 @@ class StationEnd:
                 order.note(Event.BEGUN)
                 order.go, order.urgent_until = replace(order.go, begun=True), -inf
                 order.said_begun_at = order.stirred_at = self.now
+                order.has_a_load = answer.has_a_load
                 order.due = self.now + _REMIND_S
                 if answer.needs_a_berth:
                     order.expected_until = self.now + HOLD_S

@@ -260,7 +260,7 @@ class ChassisVehicle:
         end, deck = self.end, self._file.deck
         # A lift from before a restart waits until the deck has been checked, and the robot has seen it once.
         is_first, lift = end.pose is None, deck.lift
-        is_held_up = self._inherits_lift or end.jammed or end.recheck is not None
+        is_held_up = self._inherits_lift or end.jammed or (end.recheck and not end.is_halted_with_a_load)
         stops = lift is not None and (is_held_up or self._has_lost_its_belt(lift))
         hold = end.hold if self._recalled_to(end.pose) is None else None
         goal = end.berth_for(hold) if hold else self._goal
@@ -302,6 +302,12 @@ class ChassisVehicle:
 
     def _await_leave(self, lift: Lift, recheck: Recheck, pose: Pose, now: float) -> None:
         """A drop needs none from a chute that is down, and a pick none if its load can't be another's."""
+        if recheck.is_put_off:
+            recheck.since = now if pose.halted else recheck.since
+            if pose.done or not pose.loaded or recheck.has_failed(now):
+                self.end.on_interrupted()
+                self.due_at = now
+            return
         if lift.delivers:
             goes_on = not (recheck.is_denied or recheck.expects_an_answer(now))
         else:

@@ -145,6 +145,11 @@ class VehicleEnd:
         """With its vehicle, in a pick that is late. It falls silent, so that the belt can withdraw that."""
         return self.recheck is not None and self.pose is not None and self.pose.is_unheard
 
+    @property
+    def is_halted_with_a_load(self) -> bool:
+        """Or has been, in a pick that has yet to end. Its belt may go on to other berths."""
+        return self.recheck is not None and self.recheck.is_put_off
+
     def evidence(self, loaded: bool | None) -> Evidence:
         """A vehicle whose sensor has lost the parcel is not trusted."""
         if loaded:
@@ -218,6 +223,10 @@ class VehicleEnd:
             self.recheck = None
         elif not self.recheck and self._now >= self._cleared_at + self._context.handling_s + QUIET_S:
             self.on_interrupted()
+            if self.recheck and self.pose and self._context.equipment.berths > 1:
+                self.recheck.is_put_off = bool(self.pose.halted and self.pose.loaded)
+        if self.is_halted_with_a_load:
+            return inf
         if lift and self.recheck and self.recheck.is_due(self._now) and not self._has_lost_touch:
             station = id_of(lift.station)
             if sealed := seal(MayResume(self.recheck.nonce, lift.task), self._context, station):
@@ -311,7 +320,8 @@ class VehicleEnd:
         if begun:
             is_lifting = deck.lift and deck.lift.id == go.hold.hex()
             needs_a_berth = pose.docking is Docking.WAITING_FOR_BERTH
-            return Begun(go.nonce, needs_a_berth) if is_lifting else self._moved(go)
+            lifting = Begun(go.nonce, needs_a_berth, self.is_halted_with_a_load)
+            return lifting if is_lifting else self._moved(go)
         may_be_used = (go.deck or self._bench) and go.hold in self._inherited
         if pose.loaded is None and (go.begun or may_be_used) and not go.is_waiting:
             return None  # its disk may be old, and no sensor shows that the lift is still to be done

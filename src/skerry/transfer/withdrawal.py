@@ -37,6 +37,7 @@ class Recheck:
     due: float = -inf
     is_denied: bool = False
     has_left: bool = False  # as in `Resume`
+    is_put_off: bool = False  # for as long as the vehicle shows the load with which it was halted
 
     def is_due(self, now: float) -> bool:
         if is_due := now >= self.due:
@@ -49,7 +50,7 @@ class Recheck:
 
     def expects_an_answer(self, now: float) -> bool:
         """Until then the lift is not cancelled, since a vehicle may forget what came of one that is."""
-        return not (self.is_denied or self.has_left) and now < self.since + _PROMPT_S
+        return not (self.is_denied or self.has_left or self.is_put_off) and now < self.since + _PROMPT_S
 
     def has_failed(self, now: float) -> bool:
         return self.is_denied or now >= self.since + LIFT_PATIENCE_S
