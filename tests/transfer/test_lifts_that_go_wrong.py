@@ -148,6 +148,21 @@ def test_a_restarted_robot_begins_no_drop_anew_at_a_drained_chute(monkeypatch, c
     assert (outcome, site.places["P"]) == (["unconfirmed" if place == "reject" else "delivered"], place)
 
 
+def test_a_vehicle_that_is_called_back_begins_no_drop_while_its_gate_is_shut(monkeypatch):
+    """Bug 1645."""
+    site = Site(monkeypatch, robots=1, give_up_s=270.0)
+
+    def shut_the_gate(site):
+        site.silence(8)
+        site.hardware[EJECT].driver._gate.is_clear = lambda: site.now > 40
+
+    site.once(EJECT, "before Go", shut_the_gate)
+    site.submit("P")
+    site.run(39)
+    assert (site.places["P"], site.when) == (0, None)
+    assert site.follow("P", for_s=20) == ["delivered"]
+
+
 def test_no_pick_is_ordered_once_its_parcel_has_left_the_belt(monkeypatch):
     """Bug 1581."""
     site = TrackingSite(monkeypatch, give_up_s=90.0)

@@ -304,7 +304,9 @@ class StationEnd:
         self.send(go if order.calls_back and may_begin else replace(go, ticket=b""), order.robot)
 
     def _may_begin(self, order: _Order) -> bool:
-        return self.sight(order.go.task).allows_a_lift and not order.is_withdrawn
+        """A chute's gate may have shut since it gave the order. A belt's is not clear while it has one."""
+        is_shut = order.state is OrderState.LAPSED and not (order.is_loading or self._gate.is_clear())
+        return self.sight(order.go.task).allows_a_lift and not (order.is_withdrawn or is_shut)
 
     def _has_moved(self, task: str, order: _Order) -> bool:
         """A parcel that had passed before this order may have left with another vehicle."""
