@@ -79,6 +79,7 @@ class _Order:
     evidence: Evidence = Evidence.NONE  # the vehicle's
     was_blind: bool = False  # a `Go` has allowed the lift, though the parcel had not been seen to wait
     has_a_rival: bool = False  # another vehicle may take the parcel
+    has_a_load: bool = False  # as in the latest `Begun`, unless the vehicle has since asked to go on
 
     @property
     def is_loading(self) -> bool:
@@ -119,7 +120,8 @@ class StationEnd:
             if not self._gate.is_clear():
                 return None
             hold = self.loading_hold(task, robot) if loading else b""
-            ask = Ask(self.nonce(), self._context.me, robot, task, loading, hold=hold)
+            senses = self._monitor.has_a_sensor()
+            ask = Ask(self.nonce(), self._context.me, robot, task, loading, hold=hold, has_a_sensor=senses)
             awaited_until = -inf if is_repeat else self.now + ANSWER_S
             asking = self._asking[robot] = _Asking(ask, self.now + _ROUND_TRIP_S, awaited_until)
             self._delays.on_asked(ask.nonce, self.now)
@@ -302,7 +304,9 @@ class StationEnd:
         self.send(go if order.calls_back and may_begin else replace(go, ticket=b""), order.robot)
 
     def _may_begin(self, order: _Order) -> bool:
-        return self.sight(order.go.task).allows_a_lift and not order.is_withdrawn
+        """A chute's gate may have shut since it gave the order. A belt's is not clear while it has one."""
+        is_shut = order.state is OrderState.LAPSED and not (order.is_loading or self._gate.is_clear())
+        return self.sight(order.go.task).allows_a_lift and not (order.is_withdrawn or is_shut)
 
     def _has_moved(self, task: str, order: _Order) -> bool:
         """A parcel that had passed before this order may have left with another vehicle."""
@@ -313,7 +317,7 @@ class StationEnd:
             if order.go.may_withdraw
             else order.lifted_by
         )
-        if not (by_its_word or (order.was_unsensed and self.now >= over_by)):
+        if not (by_its_word or (order.was_unsensed and (order.has_a_load or self.now >= over_by))):
             return False
         sight = self.sight(task)
         if takes_the_vehicles_word(self._gate, task, sight, self.last_sights.get(task)):
@@ -348,6 +352,7 @@ class StationEnd:
                 order.note(Event.BEGUN)
                 order.go, order.urgent_until = replace(order.go, begun=True), -inf
                 order.said_begun_at = order.stirred_at = self.now
+                order.has_a_load = answer.has_a_load
                 order.due = self.now + _REMIND_S
                 if answer.needs_a_berth:
                     order.expected_until = self.now + HOLD_S
