@@ -1,6 +1,7 @@
 """Whatever a broker sends, the robot connects again and names the right cause. It leaves in good order."""
 
 import socket
+import ssl
 import time
 from contextlib import closing, suppress
 from itertools import count
@@ -24,10 +25,12 @@ def connack(code):
 
 
 class Broker:
-    def __init__(self):
+    def __init__(self, **settings):
         self.address, self.seconds = own_address(), count()
         self.listen()
-        config = Vda5050(broker="{}:{}".format(*self.address), manufacturer="m", serial_number="s")
+        config = Vda5050(
+            broker="{}:{}".format(*self.address), manufacturer="m", serial_number="s", **settings
+        )
         self.chassis = MqttChassis(Mock(floor=AISLE, headings_deg={}), config, Mock(), Memory())
 
     def listen(self):
@@ -105,3 +108,14 @@ def test_sigterm_lets_a_lift_finish_and_no_other_begin(broker, monkeypatch, acti
         deferred_sigterm._terminate(0, None)
         assert signal.raise_signal.called == has_ended
     assert chassis.pursue(Lift("2", action, 0, "induct-0"), 0.0) is None
+
+
+@pytest.mark.parametrize("settings", [{}, {"ca_file": "ca.pem"}])
+def test_a_broker_that_says_nothing_is_no_fault_of_tls(monkeypatch, settings):
+    """Bug 1742."""
+    monkeypatch.setattr(ssl.SSLContext, "load_verify_locations", lambda *_, **__: None)
+    monkeypatch.setattr("skerry.runtime.drivers.vda5050.mqtt._KEEP_ALIVE_S", 1)
+    with closing(Broker(**settings)) as broker:
+        pilot = broker.chassis._pilot
+        broker.until(lambda: "doesn't answer" not in pilot.unheard_why.why)
+        assert pilot.unheard_why.fault == "broker"

@@ -226,8 +226,7 @@ class MqttChassis:
         self._client.will_set(self._prefix + topic, self._encode(topic, self._pilot.cancellation()))
 
     def _on_connect_failed(self, error: BaseException | None) -> None:
-        in_the_handshake = isinstance(error, ssl.SSLError | ConnectionResetError) or "handshake" in str(error)
-        is_tls = self._config.ca_file is not None and in_the_handshake
+        is_tls = self._config.ca_file is not None and isinstance(error, ssl.SSLError | ConnectionResetError)
         self._hear(
             self._finding(VehicleFault.TLS if is_tls else VehicleFault.BROKER, "TLS: " * is_tls + str(error))
         )
@@ -252,7 +251,9 @@ class MqttChassis:
     def _on_closed(self, why: ReasonCode) -> None:
         if not why.is_failure:
             return
-        if self._answer is None and not self._config.ca_file:
+        if why == "Keep alive timeout":
+            self._hear(self._finding(VehicleFault.BROKER, f"it has said nothing for {_KEEP_ALIVE_S} s"))
+        elif self._answer is None and not self._config.ca_file:
             self._hear(self._finding(VehicleFault.TLS, _CLOSED_AT_ONCE))
         elif self._answer is None or not self._answer.is_failure:
             self._hear(self._finding(VehicleFault.BROKER, _CLOSED))
