@@ -85,7 +85,7 @@ class WriteOff:
         self.site.run(10)
 
     def new_disk_joins_the_written_off(self, station: int) -> None:
-        """It knows of no write-off, and reaches no eject station that could tell it. An operator lets it go on."""
+        """It knows of no write-off, and an operator confirms the plan in place of its keepers."""
         self.site.crash(station, "empty")
         self.site.parted.clear()
         cut(self.site, [*self.far, station])

@@ -11,7 +11,6 @@ from skerry.runtime.drivers.threaded import ThreadedHardware
 from skerry.transfer import InterlockedBelt
 from tests.induct.fake_site import EJECT
 from tests.induct.fakes import HANDLING_S, HOME
-from tests.known_issues import expect, known_issue
 from tests.runtime import transfer_site
 from tests.runtime.transfer_site import Site
 from tests.transfer.tracking_site import TrackingBelt, TrackingSite
@@ -42,6 +41,20 @@ def test_a_pick_that_is_tried_again_never_gets_the_next_parcel(monkeypatch, unhe
     site.submit("Q")
     site.start(1)
     assert site.follow("P", "Q", for_s=200) == ["carrier_lost", "delivered"]
+
+
+def test_a_pick_that_fails_while_its_belts_controller_is_silent_waits_for_that(monkeypatch):
+    """Bug 1494."""
+    site = TrackingSite(monkeypatch, load_sensor=True, robots=1)
+    vehicle, driver = site.vehicles[0], site.threads[HOME]._driver
+
+    def fall_silent(site):
+        is_clear, driver.is_clear, vehicle._lift = driver.is_clear, lambda: 1 / 0, lambda lift: None
+        site.at(site.now + 120, lambda: (setattr(driver, "is_clear", is_clear), delattr(vehicle, "_lift")))
+
+    site.once(HOME, "Begun", fall_silent)
+    site.submit("P")
+    assert site.follow("P", for_s=140) == ["delivered"] and site.now > 120
 
 
 def test_a_loading_is_withdrawn_from_a_vehicle_that_its_robot_no_longer_hears(monkeypatch):
@@ -135,6 +148,21 @@ def test_a_restarted_robot_begins_no_drop_anew_at_a_drained_chute(monkeypatch, c
     assert (outcome, site.places["P"]) == (["unconfirmed" if place == "reject" else "delivered"], place)
 
 
+def test_a_vehicle_that_is_called_back_begins_no_drop_while_its_gate_is_shut(monkeypatch):
+    """Bug 1645."""
+    site = Site(monkeypatch, robots=1, give_up_s=270.0)
+
+    def shut_the_gate(site):
+        site.silence(8)
+        site.hardware[EJECT].driver._gate.is_clear = lambda: site.now > 40
+
+    site.once(EJECT, "before Go", shut_the_gate)
+    site.submit("P")
+    site.run(39)
+    assert (site.places["P"], site.when) == (0, None)
+    assert site.follow("P", for_s=20) == ["delivered"]
+
+
 def test_no_pick_is_ordered_once_its_parcel_has_left_the_belt(monkeypatch):
     """Bug 1581."""
     site = TrackingSite(monkeypatch, give_up_s=90.0)
@@ -151,8 +179,9 @@ def test_no_pick_is_ordered_once_its_parcel_has_left_the_belt(monkeypatch):
     assert site.follow("P", for_s=200) == ["carrier_lost"]
 
 
-@known_issue(1584, "a belt waits for a pick that may yet be tried again")
-def test_a_vehicle_that_is_paused_with_its_parcel_aboard_holds_up_no_other_berth(monkeypatch):
+@pytest.mark.parametrize("then", ["ends its pick", "fumbles", "fumbles, and takes the next"])
+def test_a_vehicle_that_is_paused_with_its_parcel_aboard_holds_up_no_other_berth(monkeypatch, then):
+    """Bug 1584."""
     site = TrackingSite(monkeypatch, load_sensor=True, robots=2, late=[1], berths=2, give_up_s=270.0)
 
     def pause(site):
@@ -164,7 +193,21 @@ def test_a_vehicle_that_is_paused_with_its_parcel_aboard_holds_up_no_other_berth
     site.run(1)
     site.start(1)
     site.submit("Q")
-    expect(site.follow("Q", for_s=30) == ["delivered"], "the belt stands")
+    assert site.follow("Q", for_s=30) == ["delivered"], "the belt stands"
+
+    def release(site):
+        vehicle, lift = site.vehicles[0], site.vehicles[0].driver._file.deck.lift
+        vehicle.lifted.add(lift.id)
+        site.places["P"] = 0 if then == "ends its pick" else "floor"
+        if then == "fumbles, and takes the next":
+            vehicle._lift(lift)
+        del vehicle.pursue
+
+    site.once(HOME, "Begun", release)
+    site.submit("R")
+    outcomes = site.follow("P", "R", for_s=400)
+    assert outcomes[0] == ("delivered" if then == "ends its pick" else "carrier_lost")
+    assert site.places["R"] == ("reject" if then == "fumbles, and takes the next" else "eject-0")
 
 
 @pytest.mark.parametrize("lags", [False, True])
@@ -219,6 +262,44 @@ def test_an_unheard_pick_that_outlives_its_parcel_delivers_no_other(monkeypatch)
     site.submit("Q")
     site.start(1)
     assert (site.follow("Q", for_s=40), site.places["Q"]) == (["unconfirmed"], 0)
+
+
+@pytest.mark.parametrize("back_after_s", [2, 100])
+@pytest.mark.parametrize("load_sensor", [False, True])
+def test_nor_does_its_robot_deliver_that_other_as_its_own(monkeypatch, load_sensor, back_after_s):
+    """Bug 1642."""
+    site = TrackingSite(monkeypatch, load_sensor=load_sensor, robots=2, late=[1], berths=2, give_up_s=150.0)
+    old = site.vehicles[0]
+
+    def cut_its_link(site):
+        pose = replace(old.driver.end.pose, done=False, halted=True, loaded=None, is_unheard=True)
+        site.at(site.now + 0.2, lambda: setattr(old, "pursue", lambda aim, now: pose))
+
+    def lift(site):
+        old._lift(old.driver._file.deck.lift)
+        site.at(site.now + back_after_s, lambda: delattr(old, "pursue"))
+
+    site.once(HOME, "Begun", cut_its_link)
+    site.submit("P")
+    site.run(5)
+    site.places["P"] = "a person's hands"
+    site.run(30)
+    site.once(HOME, "Begun", lift)
+    site.submit("Q")
+    site.start(1)
+    assert (site.follow("P", for_s=250), site.places["Q"]) == (["carrier_lost"], "reject")
+
+
+def test_but_it_keeps_its_own_parcel_if_each_other_was_shown_on_its_vehicle(monkeypatch):
+    site = TrackingSite(monkeypatch, load_sensor=True, robots=2, late=[1], berths=2, give_up_s=150.0)
+    site.once(HOME, "lifted", lambda site: site.kill(0, for_s=60))
+    site.submit("P")
+    site.run(20)
+    site.submit("Q")
+    site.start(1)
+    assert site.follow("Q", for_s=30) == ["delivered"]
+    site.restart(HOME)
+    assert site.follow("P", for_s=60) == ["delivered"]
 
 
 @pytest.mark.parametrize("moment", ["before Confirm", "Begun"])

@@ -63,6 +63,7 @@ class Ask(Struct, frozen=True, tag=True, array_like=True):
     loading: bool
     ticket: bytes = b""
     hold: bytes = b""  # its name, if the station has one for it
+    has_a_sensor: bool = False
 
 
 class Ticket(Struct, frozen=True, tag=True, array_like=True):
@@ -103,6 +104,7 @@ class Go(Struct, frozen=True, tag=True, array_like=True):
 class Begun(Struct, frozen=True, tag=True, array_like=True):
     nonce: bytes
     needs_a_berth: bool = False  # it has been pushed clear, and waits to go on
+    has_a_load: bool = False  # it was halted with that, and will ask before it tries this pick again
 
 
 class Ended(Struct, frozen=True, tag=True, array_like=True):
@@ -124,6 +126,7 @@ class Resume(Struct, frozen=True, tag=True, array_like=True):
     nonce: bytes
     is_ordered: bool
     has_left: bool = False  # the parcel has, and the belt has moved on, so the pick must not be tried again
+    must_wait: bool = False  # the belt's hardware is silent, so a pick may find nothing for now
 
 
 class AskClear(Struct, frozen=True, tag=True, array_like=True):
