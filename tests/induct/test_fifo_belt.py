@@ -324,7 +324,7 @@ def test_other_robots_make_way_for_one_whose_loading_of_the_head_was_interrupted
 
 def test_rows_that_commit_out_of_order_keep_theirs_through_the_loss_of_the_belts_file(monkeypatch):
     site = FifoSite(monkeypatch, scanner=False)
-    site.fate = lambda point: 0.02 if point.what == "wire" else 0.0
+    site.fate = lambda point: 0.02 if point.what == "wire" and point.to == HOME else 0.0
     site.send(HOME, "submit", TaskRequest("a", EJECT))
     site.run(0.002)
     site.fate = on_time
