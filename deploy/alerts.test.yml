@@ -103,3 +103,20 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: ticket}
             exp_annotations: {summary: "A parcel from a has missed its shipping cutoff."}
+  - name: station b is cut from the wire, and has missed an undoing and an emptying
+    interval: 1m
+    input_series:
+      - {series: 'skerry_chute_drain_version{instance="a",eject="eject-1"}', values: 4x5}
+      - {series: 'skerry_chute_drain_version{instance="b",eject="eject-1"}', values: 2x5}
+      - {series: 'skerry_chute_drained{instance="b",eject="eject-1"}', values: 1x5}
+      - {series: 'skerry_eject_silence_seconds{instance="a",eject="eject-1"}', values: 0+60x5}
+      - {series: 'skerry_chute_full{instance="b",eject="eject-2"}', values: 1x5}
+      - {series: 'skerry_chute_news_age_seconds{instance="b",eject="eject-2"}', values: 0+60x5}
+      - {series: 'skerry_eject_silence_seconds{instance="a",eject="eject-2"}', values: 3x5}
+    alert_rule_test:
+      - {alertname: ChuteFull, eval_time: 5m, exp_alerts: []}
+      - alertname: EjectSilent
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {eject: eject-1, severity: page}
+            exp_annotations: {summary: "eject-1 is silent. Redirect its parcels, or they will be undeliverable."}

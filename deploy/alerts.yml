@@ -75,14 +75,23 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Some robot has not been heard since the stations started. `skerry status` names it."
+      # A station that is cut from the wire goes on telling what it last knew of a chute.
+      - record: eject:drained
+        expr: >
+          max by (eject) (skerry_chute_drained unless skerry_chute_drain_version
+          < on (eject) group_left max by (eject) (skerry_chute_drain_version))
+      - record: eject:full
+        expr: >
+          max by (eject) (skerry_chute_full unless skerry_chute_news_age_seconds - 15
+          > on (eject) group_left min by (eject) (skerry_eject_silence_seconds))
       - alert: EjectSilent
-        expr: min by (eject) (skerry_eject_silence_seconds) > 50 unless max by (eject) (skerry_chute_drained) == 1
+        expr: min by (eject) (skerry_eject_silence_seconds) > 50 unless eject:drained == 1
         for: 30s
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.eject }} is silent. Redirect its parcels, or they will be undeliverable."
       - alert: ChuteFull
-        expr: max by (eject) (skerry_chute_full) > max by (eject) (skerry_chute_drained)
+        expr: eject:full == 1 unless eject:drained == 1
         for: 3m
         labels: {severity: page}
         annotations:

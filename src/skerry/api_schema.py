@@ -220,6 +220,10 @@ class RobotList(_Record):
     robots: list[RobotSighting]
     drained: Annotated[list[str], _doc("All robots that an operator has drained, heard here or not.")]
     added_s: _Added = field(default_factory=dict)
+    drain_versions: Annotated[
+        dict[str, int],
+        _doc("By robot and chute. A station with a lower one has missed a drain or an undoing."),
+    ] = field(default_factory=dict)
 
 
 class EjectSighting(_Record):
@@ -236,6 +240,7 @@ class Chute(_Record):
     blocked_s: Annotated[float | None, _doc("For how long it has been full or drained, if it has said.")]
     out_of_service: Annotated[bool, _doc("That has lasted for `chute_full_s`.")]
     fault: Annotated[str, _doc("What is wrong with its driver or its dock link, if anything.")] = ""
+    age_s: Annotated[float, _doc("Since it told this station. It repeats that every 5 s.")] = 0.0
 
 
 class EjectList(_Record):

@@ -189,6 +189,32 @@ def test_a_retired_station_s_old_drain_hides_no_dead_robot():
     assert hub.at(100, ["robot-0", "eject-0"]) == [("robot_silent", "robot-1")]
 
 
+def chute(**state):
+    free = {"name": "eject-0", "full": False, "drained": False, "pending": False, "out_of_service": False}
+    return {"chutes": [free | {"blocked_s": None} | state]}
+
+
+def test_nor_does_the_old_drain_of_a_station_that_is_cut_from_the_wire():
+    """Bug 1666."""
+    hub = Hub()
+    old, new = ({"drain_versions": {"robot-1": version, "eject-0": version}} for version in (2, 4))
+    hub.overrides["induct-0", "/v1/robots"] = new
+    hub.overrides["induct-1", "/v1/robots"] = old | {"drained": ["robot-1"]}
+    hub.overrides["induct-1", "/v1/ejects"] = chute(drained=True)
+    assert hub.at(100, ["robot-0"]) == [("eject_silent", "eject-0"), ("robot_silent", "robot-1")]
+    hub.overrides["induct-0", "/v1/ejects"] = chute(drained=True, pending=True)
+    assert hub.at(101, ALL) == [("drain_pending", "eject-0")]
+    del hub.overrides["induct-0", "/v1/robots"], hub.overrides["induct-0", "/v1/ejects"]
+    assert hub.at(200, ["robot-0"]) == []  # now it is the drain that was missed
+
+
+def test_a_chute_is_not_full_on_a_word_that_it_has_long_ceased_to_repeat():
+    hub = Hub()
+    for age_s, problems in ((4, [("chute_full", "eject-0")]), (30, [])):
+        hub.overrides["induct-1", "/v1/ejects"] = chute(full=True, age_s=age_s)
+        assert hub.at(100, ALL) == problems
+
+
 def test_a_station_that_was_retired_before_it_ever_started_is_not_down():
     hub = Hub()
     hub.overrides["induct-0", "/v1/station"] = {"retired": ["induct-1"]}

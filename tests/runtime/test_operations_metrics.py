@@ -41,6 +41,26 @@ def test_the_gauges_see_more_than_a_page_of_open_tasks(monkeypatch):
     assert b"skerry_tasks_past_cutoff 3.0" in metrics_of(site, HOME, monkeypatch).page()
 
 
+def test_a_delivery_while_the_station_was_down_is_counted_and_no_earlier_outcome(monkeypatch):
+    """Bug 1667."""
+    site = FakeSite(6, trip_m=200)
+    for barcode in ("carried", "cancelled"):
+        site.submit(barcode, cutoff=1.0)
+    site.ask(HOME, "cancel", "cancelled")
+    site.run(10)
+    site.crash(HOME)
+    site.run(200)
+    site.start(HOME)
+    metrics = metrics_of(site, HOME, monkeypatch)
+    metrics._started_at, metrics._backend.health = UNIX_S + site.now, lambda: site.get(HOME, "health")
+    site.run(20)
+    assert {*metrics.page().decode().splitlines()} >= {
+        'skerry_outcomes_total{state="delivered"} 1.0',
+        'skerry_outcomes_total{state="cancelled"} 0.0',
+        "skerry_missed_cutoffs_total 1.0",
+    }
+
+
 def test_a_retired_station_s_tasks_are_counted_by_its_heir_and_none_twice(monkeypatch):
     """Bug 1189."""
     site = FakeSite(6, trip_m=200)

@@ -31,6 +31,7 @@ from skerry.model.telemetry import (
 _ANSWER_S = 2.0
 _RECENT_S = 60.0
 _ASK_AGAIN_S = 0.5
+_OUTDATED_S = 15.0  # a chute that is heard so long after it said that it is full would have said so again
 _FIRST_REPORT_S = max(EJECT_STATUS_EVERY_S, REPORT_EVERY_S) + 2.0
 
 
@@ -81,9 +82,10 @@ class StatusPoller:
         self._sightings: dict[str, Sighting] = {}
         self._expected_since: dict[str, float] = {}
         self._retired: set[str] = set()
-        self._drained: set[str] = set()
+        self._drained: set[str] = set()  # robots and chutes
+        self._pending: set[str] = set()
         self._ejects: dict[str, _EjectWatch] = {}
-        self._chutes: dict[str, list[Chute]] = {}  # what each station says of a full or drained one
+        self._chutes: dict[str, list[tuple[float, Chute]]] = {}  # when each told a station, and what
         self._by_chute: Counter[str] = Counter()
         self._by_destination: Counter[str] = Counter()
         self._robots_silent_after_s = SILENT_AFTER_S
@@ -120,8 +122,8 @@ class StatusPoller:
                 self._expected_since[name] = min(began, default=self._clock())
         # A retired station is told of no drain or undoing, and may not even know that it is retired.
         if in_service := [heard[name] for name in heard.keys() - self._retired - said_retired]:
-            self._drained = {robot for answer in in_service for robot in answer.robots.drained}
-            self._learn_chutes([answer.ejects for answer in in_service])
+            self._learn_drains(in_service)
+            self._learn_chutes(in_service)
         for name, answer in heard.items():
             self.answered_at[name] = answer.robots_at
             self._learn_robots(answer)
@@ -218,13 +220,29 @@ class StatusPoller:
             if seen.age_s is not None and answer.ejects_at - seen.age_s > watch.heard_at:
                 watch.heard_at, watch.queue = answer.ejects_at - seen.age_s, seen.queue or 0
 
-    def _learn_chutes(self, lists: list[EjectList]) -> None:
+    def _learn_drains(self, answers: list[_Answers]) -> None:
+        """A station that is cut from the wire misses news. Only those that have a node's latest count."""
+        newest: Counter[str] = Counter()
+        for answer in answers:
+            newest |= Counter(answer.robots.drain_versions)
+        self._drained, self._pending, stored = set(), set(), set()
+        for answer in answers:
+            versions, chutes = Counter(answer.robots.drain_versions), answer.ejects.chutes
+            missed = (newest - versions).keys()
+            pending = {chute.name for chute in chutes if chute.pending}
+            self._drained |= {*answer.robots.drained, *(one.name for one in chutes if one.drained)} - missed
+            self._pending |= pending - missed
+            stored |= {*versions, *(chute.name for chute in chutes)} - pending - missed
+        self._pending -= stored
+
+    def _learn_chutes(self, answers: list[_Answers]) -> None:
         self._chutes, self._by_chute, self._by_destination = {}, Counter(), Counter()
-        for one in lists:
+        for answer in answers:
+            one = answer.ejects
             self._by_chute.update(one.delivered_by_chute)
             self._by_destination.update(one.delivered_by_destination)
             for chute in one.chutes:
-                self._chutes.setdefault(chute.name, []).append(chute)
+                self._chutes.setdefault(chute.name, []).append((answer.ejects_at - chute.age_s, chute))
 
     def _robot(self, name: str, now: float, checked_at: float) -> Robot:
         sighting, drained = self._sightings.get(name), name in self._drained
@@ -248,7 +266,8 @@ class StatusPoller:
 
     def _eject(self, name: str, now: float, closed: bool) -> Eject:
         watch = self._ejects.get(name, _EjectWatch())
-        was_heard, told = watch.heard_at > -inf, self._chutes.get(name, [])
+        was_heard = watch.heard_at > -inf
+        told = [chute for at, chute in self._chutes.get(name, []) if at > watch.heard_at - _OUTDATED_S]
         return Eject(
             name=name,
             silent=watch.checked_at - (watch.heard_at if was_heard else watch.since) > SILENT_AFTER_S,
@@ -257,8 +276,8 @@ class StatusPoller:
             age_s=round(now - watch.heard_at, 1) if was_heard else None,
             queue=watch.queue,
             full=any(chute.full for chute in told),
-            drained=any(chute.drained for chute in told),
-            pending=bool(told) and all(chute.pending for chute in told),
+            drained=name in self._drained,
+            pending=name in self._pending,
             blocked_s=max((one.blocked_s for one in told if one.blocked_s is not None), default=None),
             out_of_service=any(chute.out_of_service for chute in told),
             fault=max((chute.fault for chute in told), default=""),

@@ -105,6 +105,7 @@ class ChuteStatus(Struct, frozen=True, kw_only=True):
     blocked_s: float | None = None  # for how long it has been full or drained, if it has lately said so
     out_of_service: bool = False  # that has reached `chute_full_s`
     fault: str = ""  # of its driver or its dock link
+    age_s: float = 0.0  # since the chute said that it is full, blocked or faulty
 
 
 class ChuteReport(Struct, frozen=True, kw_only=True):

@@ -209,6 +209,7 @@ class ChuteStates:
             blocked_s=heard.state.blocked_s + now - heard.at if heard and heard.state.is_blocked else None,
             out_of_service=self.is_out_of_service(chute),
             fault=heard.state.fault if heard else "",
+            age_s=now - heard.at if heard else 0.0,
         )
 
     def unusual(self, now: float) -> tuple[ChuteStatus, ...]:

@@ -94,6 +94,7 @@ async def list_robots(
         robots=robots,
         drained=[] if is_retired else [name_of(robot) for robot in backend.station.drained_robots()],
         added_s={name_of(node): round(s, 2) for node, s in backend.station.telemetry.added_s(now).items()},
+        drain_versions={name_of(node): one for node, one in backend.station.drain_versions().items()},
     )
 
 
@@ -133,4 +134,5 @@ def _chute(status: ChuteStatus) -> Chute:
         blocked_s=None if status.blocked_s is None else round(status.blocked_s, 1),
         out_of_service=status.out_of_service,
         fault=status.fault,
+        age_s=round(status.age_s, 1),
     )

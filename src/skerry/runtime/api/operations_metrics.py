@@ -7,13 +7,13 @@ station reports, as in deploy/alerts.yml.
 """
 
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 
 from prometheus_client import CollectorRegistry, Counter, Histogram, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
 from skerry.model.ledger_rows import EPOCH_SHIFT
-from skerry.model.node_names import NodeId, name_of
+from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry.model.requests import PAGE_MAX, ChuteReport, ChuteStatus, Query
 from skerry.model.tasks import OUTCOMES, State, TaskStatus
 from skerry.model.telemetry import SILENT_AFTER_S, Activity
@@ -52,9 +52,12 @@ class OperationsMetrics:
 
     def count_outcomes(self) -> None:
         """Call it every `COUNT_EVERY_S`, or a task could be pruned before a page is asked for."""
+        epoch = self._backend.health().epoch if self._started_at is not None else 0
         for _ in range(_BATCHES_A_PAGE):
             for outcome in self._backend.station.own_outcomes(self._cursor, PAGE_MAX):
                 self._cursor = outcome.cursor
+                if outcome.cursor >> EPOCH_SHIFT == epoch:  # it may have ended while the station was down
+                    self._started_at = None
                 self._count_own(outcome.status)
             for owner, held in self._backend.station.requests.inherited().items():
                 for outcome in held.outcomes(self._inherited_cursors.get(owner, 0), PAGE_MAX):
@@ -72,6 +75,7 @@ class OperationsMetrics:
         yield from self._ejects()
         station = self._backend.station
         yield from _of_chutes(station.chute_report(self._backend.now()), station.telemetry.ejects)
+        yield _of_drains(dict.fromkeys(station.telemetry.ejects, 0) | station.drain_versions())
 
     def _count_own(self, task: TaskStatus) -> None:
         if self._started_at is None or (task.ended_at or task.picked_up_at or 0.0) >= self._started_at:
@@ -138,6 +142,15 @@ class OperationsMetrics:
         yield silence
 
 
+def _of_drains(versions: Mapping[NodeId, int]) -> Metric:
+    meaning = "Rises with each drain or undoing. A station with a lower one has missed the last."
+    family = GaugeMetricFamily("skerry_chute_drain_version", meaning, labels=["eject"])
+    for eject, version in versions.items():
+        if kind_of(eject) is Kind.EJECT:
+            family.add_metric([name_of(eject)], version)
+    return family
+
+
 def _of_chutes(report: ChuteReport, reporting: Iterable[NodeId]) -> Iterator[Metric]:
     """A site may have thousands of chutes, so a free one has gauges only where it is `reporting`."""
     full = GaugeMetricFamily("skerry_chute_full", "1 if the chute says that it is full.", labels=["eject"])
@@ -145,9 +158,13 @@ def _of_chutes(report: ChuteReport, reporting: Iterable[NodeId]) -> Iterator[Met
     blocked = GaugeMetricFamily(
         "skerry_chute_blocked_seconds", "For how long it has been full or drained.", labels=["eject"]
     )
+    age = GaugeMetricFamily(
+        "skerry_chute_news_age_seconds", "Since it said so to this station.", labels=["eject"]
+    )
     chutes = {eject: ChuteStatus(eject=eject) for eject in reporting}
     for chute in (chutes | {chute.eject: chute for chute in report.chutes}).values():
-        for family, reading in ((full, chute.full), (drained, chute.drained), (blocked, chute.blocked_s)):
+        readings = chute.full, chute.drained, chute.blocked_s, chute.age_s
+        for family, reading in zip((full, drained, blocked, age), readings, strict=True):
             family.add_metric([name_of(chute.eject)], round(reading or 0, 1))
     by_chute = CounterMetricFamily("skerry_chute_deliveries", "This station's parcels.", labels=["eject"])
     for eject, count in sorted(report.delivered_by_chute.items()):
@@ -159,4 +176,4 @@ def _of_chutes(report: ChuteReport, reporting: Iterable[NodeId]) -> Iterator[Met
     )
     for destination, count in sorted(report.delivered_by_destination.items()):
         by_destination.add_metric([destination], count)
-    yield from (full, drained, blocked, by_chute, by_destination)
+    yield from (full, drained, blocked, age, by_chute, by_destination)
