@@ -111,6 +111,7 @@ tests:
       - {series: 'skerry_chute_drained{instance="b",eject="eject-1"}', values: 1x5}
       - {series: 'skerry_eject_silence_seconds{instance="a",eject="eject-1"}', values: 0+60x5}
       - {series: 'skerry_chute_full{instance="b",eject="eject-2"}', values: 1x5}
+      - {series: 'skerry_chute_drained{instance="b",eject="eject-2"}', values: 0x5}
       - {series: 'skerry_chute_news_age_seconds{instance="b",eject="eject-2"}', values: 0+60x5}
       - {series: 'skerry_eject_silence_seconds{instance="a",eject="eject-2"}', values: 3x5}
     alert_rule_test:
