@@ -17,7 +17,9 @@ A state still spreads late if every station that took it in time is cut off or s
 One more round trip for each drain or its undoing, and nine bytes in each message that shares a service state.
 
 ## What was tried and failed
-Retirements were not examined. Two more designs were thought through for what is left, and not built, since each only moves the late effect.
+Retirements were not examined. Two more designs were weighed for what is left. Each only moves the late effect.
 
-- The asked station could retract its offer when it gives up. But it may be the one that is cut off, after all the others have taken the state. Its retraction would then act when it returns.
-- The others could hold the offer without effect until the asked station has decided. A 503 would then be final. But if that station dies just as it decides, the state acts at its next start. On a site of six, that takes one fault where it now takes several.
+- The asked station was made to retract its offer when it gives up. That was built, and undone. It may be the one that is cut off, after all the others have taken the state, and its retraction then acts when it returns.
+  Sites of two and six were cut at each of the first 9 ms of a drain and of an undoing, which gave 42 answers of 503 in 72 runs. A state changed at the heal in 6 of them without the retraction, and in 18 with it.
+  The marked test passed with it, because it watched only the asked station. It now watches both.
+- This was not built: the others could hold the offer without effect until the asked station has decided. A 503 would then be final. But if that station dies just as it decides, the state acts at its next start. On a site of six, that takes one fault where it now takes several.

@@ -41,7 +41,7 @@ def test_so_does_it_when_the_other_of_two_stations_recovers():
     site.cut.add(HOME + 1)
     site.run(10)
     assert [answer.code for answer in answers] == [StatusCode.UNAVAILABLE]
-    drained = list(site.nodes[HOME].drained_robots())
+    drained = [list(site.nodes[station].drained_robots()) for station in site.inducts]
     site.cut.clear()
     site.run(60)
-    expect(list(site.nodes[HOME].drained_robots()) == drained, "it has acted late")
+    expect([list(site.nodes[one].drained_robots()) for one in site.inducts] == drained, "it has acted late")
