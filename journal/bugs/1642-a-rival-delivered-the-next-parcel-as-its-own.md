@@ -13,7 +13,7 @@ At a belt with several berths, a loaded vehicle waits for the answer too. The be
 `test_nor_does_its_robot_deliver_that_other_as_its_own`, and the test after it.
 
 ## Cost
-At such a belt, a sound parcel is rejected if its robot was away from its pick for over 13 s, and a vehicle with no load sensor was loaded meanwhile. So is one whose station is silent for 60 s after its robot's restart in the pick.
+At such a belt, a sound parcel is rejected if its robot was away from its pick for over 13 s, and a vehicle with no load sensor was loaded meanwhile. So is one whose station is silent for 5 minutes after its robot's restart in the pick.
 
 ## What was tried and failed
-Nothing failed.
+A loaded vehicle at first waited only for 60 s. In the fuzz seed 800733073, that rejected a sound parcel.

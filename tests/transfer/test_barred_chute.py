@@ -37,6 +37,19 @@ def test_a_drain_is_pending_while_that_order_may_be_on_its_way(monkeypatch):
     assert (site.get(HOME, "chute", EJECT).pending, site.places["P"]) == (False, 0)
 
 
+def test_nor_does_a_hold_that_a_late_order_has_renewed_start_it(monkeypatch):
+    """Bug 1646."""
+    site = ordered_in_vain(monkeypatch, 6)
+
+    def delay_it(site):
+        site.dock_delay_s = 2.5
+        site.at(site.now + 0.001, lambda: (setattr(site, "dock_delay_s", 0.0), fill(site, EJECT)))
+
+    site.once(EJECT, "Ended", lambda site: site.once(EJECT, "before Go", delay_it))
+    site.run(18)
+    assert (site.places["P"], site.when) == (0, None)
+
+
 def test_a_lapsed_hold_is_renewed_at_the_chute_that_asks_and_not_at_the_label_s(monkeypatch):
     site = Site(monkeypatch, robots=1, give_up_s=100)
     site.once(OTHER_EJECT, "before Go", lambda site: site.silence(6))

@@ -302,6 +302,14 @@ def test_but_it_keeps_its_own_parcel_if_each_other_was_shown_on_its_vehicle(monk
     assert site.follow("P", for_s=60) == ["delivered"]
 
 
+def test_a_loaded_vehicle_waits_for_minutes_for_its_station_to_say_so(monkeypatch):
+    site = TrackingSite(monkeypatch, load_sensor=True, robots=1, berths=2)
+    site.once(HOME, "lifted", lambda site: (site.crash(HOME, for_s=120), site.kill(0, for_s=2)))
+    site.submit("P")
+    site.run(125)
+    assert site.follow("P", for_s=30) == ["delivered"]
+
+
 @pytest.mark.parametrize("moment", ["before Confirm", "Begun"])
 @pytest.mark.parametrize("parcels", ["P", "PQ"])
 def test_a_planned_stop_cuts_no_pick_short(monkeypatch, parcels, moment):

@@ -176,6 +176,7 @@ class InterlockedChute:
 
     def _may_be_held(self, task: str) -> bool:
         """The question about an order would start it, so a barred chute asks only once no hold is left."""
-        order, now = self._end.orders.get(task), self._end.now
-        is_early = self._barred_at <= now < self._barred_at + _HOLDS_LAPSE_S
-        return is_early and order is not None and order.state in _NOT_BEGUN
+        if (order := self._end.orders.get(task)) is None or order.state not in _NOT_BEGUN:
+            return False
+        ticket_s = HOLD_S if order.go.ticket else 0.0  # for so long, a late `Go` can still renew the hold
+        return self._barred_at <= self._end.now < self._barred_at + ticket_s + _HOLDS_LAPSE_S

@@ -318,7 +318,7 @@ class ChassisVehicle:
             self.due_at = now
         elif pose.done and recheck.has_left and (pose.loaded or deck_checks.has_made(lift, pose)):
             self._follow(lift, pose, 0.0)  # which ends it, and orders nothing
-        elif pose.done and (recheck.has_left or recheck.has_failed(now)):
+        elif pose.done and (recheck.has_left or recheck.has_failed(now, is_loaded=bool(pose.loaded))):
             self._context.recorder.count(f"{lift.action}_abandoned")
             self._file.note(deck_checks.undone(self._file.deck, lift, pose))
 

@@ -26,6 +26,7 @@ QUIET_S = 2 * HOLD_S + PAUSE_S + 2.0
 That outlasts a ticket, the hold that it renews, and a pause that goes unnoticed."""
 
 _PROMPT_S = 1.0
+_LOADED_PATIENCE_S = 300.0  # giving up then rejects a parcel that is probably sound
 
 
 @dataclass(slots=True)
@@ -52,5 +53,5 @@ class Recheck:
         """Until then the lift is not cancelled, since a vehicle may forget what came of one that is."""
         return not (self.is_denied or self.has_left or self.is_put_off) and now < self.since + _PROMPT_S
 
-    def has_failed(self, now: float) -> bool:
-        return self.is_denied or now >= self.since + LIFT_PATIENCE_S
+    def has_failed(self, now: float, *, is_loaded: bool = False) -> bool:
+        return self.is_denied or now >= self.since + (_LOADED_PATIENCE_S if is_loaded else LIFT_PATIENCE_S)
