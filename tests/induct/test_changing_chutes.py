@@ -7,7 +7,7 @@ import pytest
 from skerry.model.ports import Label
 from skerry.model.tasks import StatusCode
 from tests.induct.chute_site import ALL, FAR, MIDDLE, NEAR, ChuteSite
-from tests.induct.fake_site import FIRST, HOME
+from tests.induct.fake_site import FIRST, HOME, SECOND
 from tests.induct.fakes import PowerCut
 
 
@@ -255,6 +255,74 @@ def test_a_chute_that_is_stopped_in_order_and_left_off_is_passed_over():
     site.crash(NEAR)
     site.run(30)
     assert site.went_down("p") == FAR
+
+
+def stop_in_order(site, chute):
+    """As its process does after SIGTERM."""
+    is_closed = []
+    for _ in range(12):
+        site.call(chute, lambda node, now: is_closed.append(node.close(now)))
+        if is_closed[-1]:
+            break
+        site.run(0.25)
+    site.crash(chute)
+
+
+@pytest.mark.parametrize("hearers", [(HOME, FIRST, SECOND), (SECOND,)])
+def test_so_is_one_whose_release_overtakes_its_request(hearers):
+    """Bug 1760. It is enough that one replica hears the release, and that need not hear the request."""
+    site = ChuteSite()
+    site.sort("p", NEAR, FAR)
+    site.run(9)
+    site.fate = lambda point: {HOME: 2.0}.get(point.to, math.inf) if point[:2] == (NEAR, "wire") else 0.0
+    site.run(10, until=lambda: site.nodes[NEAR]._unloading.visits)
+    site.run(0.05)
+    site.fate = lambda point: math.inf if point.node == NEAR and point.to not in hearers else 0.0
+    stop_in_order(site, NEAR)
+    assert not site.row().permits
+    site.run(3)
+    assert site.row().permits
+    site.run(30)
+    assert site.went_down("p") == FAR
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_and_one_whose_visit_had_lapsed_before_the_stop(restarts):
+    """Bug 1761."""
+    site = ChuteSite()
+    site.hold_with_a_permit("p", NEAR, FAR)
+    site.pause(0)
+    site.run(10)
+    if restarts:
+        site.restart(NEAR)
+    stop_in_order(site, NEAR)
+    site.resume(0)
+    site.run(30)
+    assert site.went_down("p") == FAR
+
+
+def test_and_one_whose_first_release_is_lost():
+    site = ChuteSite()
+    site.hold_with_a_permit("p", NEAR, FAR)
+    site.cut.add(NEAR)
+    site.at(site.now + 0.1, site.heal)
+    stop_in_order(site, NEAR)
+    site.run(30)
+    assert site.went_down("p") == FAR
+
+
+def test_a_release_that_is_remembered_frees_no_later_permit():
+    site = ChuteSite()
+    site.hold_with_a_permit("p", NEAR, FAR)
+    site.fill(NEAR, FAR)
+    site.run(2)
+    assert not site.row().holders
+    site.empty(NEAR)
+    site.run(60, until=lambda: site.row().holders)
+    site.crash(NEAR)
+    site.empty(FAR)
+    site.run(60)
+    assert (site.row().holders, site.hardware[FAR].taken) == ({NEAR}, [])
 
 
 def test_one_cut_link_sends_no_parcel_to_the_overflow():

@@ -146,6 +146,11 @@ class ReceiptStore:
             self._put(replace(entry, unused=unused, is_denied=entry.is_denied or is_denied), now)
             self._write()
 
+    def with_unused_permits(self) -> list[Label]:
+        """The parcels that it has not taken, newest first. Their ledgers may still count it as a holder."""
+        entries = reversed(self._entries.values())
+        return [entry.label for entry in entries if entry.unused and not entry.committed]
+
     def due(self, now: float) -> Iterator[tuple[Label, NodeId, int]]:
         """The receipts to send now, each with how often it has been sent before."""
         for label, uncommitted in self.uncommitted.items():

@@ -44,6 +44,7 @@ _ASKS_FOR_A_LOW_BATTERY = 6  # they take 3.5 s, which is within a robot's turn i
 _KEPT_WAITING_S = 900.0  # no ledger tells of a doubt whose task had already ended
 _AWAY_MAX_S = 1800.0
 _DIRECTIONS_S = 3.0  # with none by then, a blocked chute tells the robot to wait, which frees the berth
+_RELEASE_S = 0.7  # releases are repeated for so long before a stop, since one may be lost or challenged
 _BACK_WITHIN_S = 60.0  # a robot that was told to wait counts as waiting for so long
 
 
@@ -82,21 +83,23 @@ class Unloading:
         self._lapsed: dict[NodeId, Visit] = {}  # of robots that have lately fallen silent, or are due back
         self.requests = 0  # the number of this incarnation's latest
         self._free_at = -inf
-        self._is_closed = False
+        self._closed_at = inf
 
     def step(self, now: float) -> float:
         return min(self._serve(now), self._settle(now))
 
     def close(self, now: float) -> bool:
-        self._is_closed = True
+        self._closed_at = min(self._closed_at, now)
         for robot in sorted(self.visits, key=lambda robot: self.visits[robot].number):
-            label = self.visits[robot].label
             self.end_visit(robot, now)
+        for label in (unused := self._receipts.with_unused_permits()):
             self._tell_replicas(label, self.released(label), EVERYWHERE)
+        if unused and now < self._closed_at + _RELEASE_S:
+            return False
         return not any(self.is_unloading(label, now) for label in self.doubts)
 
     def on_arrived(self, robot: NodeId, incarnation: int, arrived: said.Arrived, now: float) -> None:
-        if self._is_closed:
+        if self._closed_at < inf:
             return
         unproven_in = incarnation if arrived.unproven else 0
         if visit := self._arrived(robot, arrived.label, arrived.token, unproven_in, now):

@@ -3,10 +3,14 @@
 A client's redirect of a parcel that is on its way needs that too. The sequencer writes the new route as
 *proposed*, which closes the old one: no chute gets a permit meanwhile. Once a value with the proposal and no
 holder is committed, no permit for the old route can be used any more, and any replica opens the new one.
+
+A row can release only the permits that it lists, and a release may overtake its request. So each replica
+remembers the releases that it has heard, and applies them again whenever the row changes.
 """
 
 from collections.abc import Callable, Generator
 from math import inf
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -21,6 +25,18 @@ from skerry.net.wire.messages import Recall, Released, Wire
 _SILENT_S = 1.0
 _ASK_S = 0.1
 _LATELY_S = 2.0
+_INCARNATIONS_KEPT = 16
+
+
+class _Release(NamedTuple):
+    unused: UnloadPermits = ()
+    is_denied: bool = False
+
+    def join(self, later: "_Release") -> "_Release":
+        latest = dict(self.unused)
+        for incarnation, number in later.unused:
+            latest[incarnation] = max(number, latest.pop(incarnation, 0))
+        return _Release(tuple(latest.items())[-_INCARNATIONS_KEPT:], self.is_denied or later.is_denied)
 
 
 class PermitRecall:
@@ -31,6 +47,7 @@ class PermitRecall:
         self._ledger = ledger
         self._recorder = recorder
         self._refused_at: dict[Label, float] = {}  # when each has lately kept a permit that it was asked for
+        self._releases: dict[str, dict[NodeId, _Release]] = {}  # by task, while that is deliverable
 
     def on_released(self, released: Released, now: float) -> None:
         label = released.label
@@ -45,9 +62,25 @@ class PermitRecall:
                 self._refused_at[label] = now
 
     def release(self, row: Row, chute: NodeId, unused: UnloadPermits, *, is_denied: bool) -> Row:
-        if (later := row.with_released(chute, unused)) != row:
+        release = _Release(unused, is_denied)
+        if unused and row.deliverable:
+            heard = self._releases.setdefault(row.task, {})
+            heard[chute] = heard.get(chute, _Release()).join(release)
+        return self._apply(row, chute, release)
+
+    def on_change(self, task: str) -> None:
+        if task not in self._releases:
+            return
+        if (row := self._ledger.rows.get(task)) and self._ledger.recovered:
+            for chute, release in self._releases[task].items():
+                row = self._apply(row, chute, release)
+        if not (row and row.deliverable):
+            del self._releases[task]
+
+    def _apply(self, row: Row, chute: NodeId, release: _Release) -> Row:
+        if (later := row.with_released(chute, release.unused)) != row:
             self._recorder.count("permit_released")
-            later = replace(later, evidence=row.evidence | Evidence.DENIED) if is_denied else later
+            later = replace(later, evidence=row.evidence | Evidence.DENIED) if release.is_denied else later
             self._ledger.write(later)
         return later
 

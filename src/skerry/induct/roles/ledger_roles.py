@@ -289,6 +289,7 @@ class HeldLedger:
         return Primary(sequencer, tracker, intake, refusals)
 
     def _on_change(self, task: str, now: float) -> None:
+        self.delivery.recall.on_change(task)
         row, committed = self.ledger.rows.get(task), self.ledger.committed.get(task)
         if self._mirrored_outcomes:
             self._mirrored_outcomes.on_change(task)
