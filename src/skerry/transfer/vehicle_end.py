@@ -27,7 +27,7 @@ from skerry.model.floor import Cell
 from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
 from skerry.model.ports import Datagram, Docking, Label, Link, NodeContext
 from skerry.transfer.deck import Deck, DeckFile
-from skerry.transfer.deck_checks import sensor_agrees
+from skerry.transfer.deck_checks import is_missing, sensor_agrees
 from skerry.transfer.hardware import Lift, Pose
 from skerry.transfer.interlock import (
     HOLD_S,
@@ -145,8 +145,20 @@ class VehicleEnd:
         """With its vehicle, in a pick that is late. It falls silent, so that the belt can withdraw that."""
         return self.recheck is not None and self.pose is not None and self.pose.is_unheard
 
+    @property
+    def is_halted_with_a_load(self) -> bool:
+        """Or has been, in a pick that has yet to end. Its belt may go on to other berths."""
+        return self.recheck is not None and self.recheck.is_put_off
+
     def evidence(self, loaded: bool | None) -> Evidence:
-        return Evidence.SEEN if loaded else self._bare_word
+        """A vehicle whose sensor has lost the parcel is not trusted."""
+        if loaded:
+            return Evidence.SEEN
+        return Evidence.UNVOUCHED if self._is_missing else self._bare_word
+
+    @property
+    def _is_missing(self) -> bool:
+        return self.pose is not None and is_missing(self._file.deck, self.pose)
 
     def on_signal(self, datagram: bytes) -> None:
         if (opened := unseal(datagram, self._context)) is None:
@@ -178,9 +190,11 @@ class VehicleEnd:
                 return Confirmed(signal.nonce)
             case Resume() if self.recheck and self.recheck.nonce == signal.nonce:
                 if not signal.is_ordered:
-                    self.recheck.is_denied = True
+                    self.recheck.is_denied, self.recheck.has_left = True, False
                 elif signal.has_left:
                     self.recheck.has_left = True
+                elif signal.must_wait and self.pose and self.pose.loaded is False:
+                    self.recheck.wait(self._now)
                 else:
                     self.resume()
             case Ask() if is_here and signal.robot == self._context.me:
@@ -209,6 +223,10 @@ class VehicleEnd:
             self.recheck = None
         elif not self.recheck and self._now >= self._cleared_at + self._context.handling_s + QUIET_S:
             self.on_interrupted()
+            if self.recheck and self.pose and self._context.equipment.berths > 1:
+                self.recheck.is_put_off = bool(self.pose.halted and self.pose.loaded)
+        if self.is_halted_with_a_load:
+            return inf
         if lift and self.recheck and self.recheck.is_due(self._now) and not self._has_lost_touch:
             station = id_of(lift.station)
             if sealed := seal(MayResume(self.recheck.nonce, lift.task), self._context, station):
@@ -245,6 +263,9 @@ class VehicleEnd:
                 return Held(ask.nonce, None)
         fits = self.can_lift and self._fits(ask.station, ask.task, loading=ask.loading)
         if not fits or self.standing_at != self._berth(ask.station):
+            return Held(ask.nonce, None)
+        if self._is_missing and not ask.has_a_sensor:
+            self._file.note(replace(deck, needs_showing=True))
             return Held(ask.nonce, None)
         if hold and (hold.station, hold.task) != (ask.station, ask.task):  # its `Go` may be on the way
             return Held(ask.nonce, None)
@@ -299,7 +320,8 @@ class VehicleEnd:
         if begun:
             is_lifting = deck.lift and deck.lift.id == go.hold.hex()
             needs_a_berth = pose.docking is Docking.WAITING_FOR_BERTH
-            return Begun(go.nonce, needs_a_berth) if is_lifting else self._moved(go)
+            lifting = Begun(go.nonce, needs_a_berth, self.is_halted_with_a_load)
+            return lifting if is_lifting else self._moved(go)
         may_be_used = (go.deck or self._bench) and go.hold in self._inherited
         if pose.loaded is None and (go.begun or may_be_used) and not go.is_waiting:
             return None  # its disk may be old, and no sensor shows that the lift is still to be done
