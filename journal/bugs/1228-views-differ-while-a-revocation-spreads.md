@@ -19,4 +19,15 @@ Each row is one run of the scenario of `test_a_large_fleet_agrees_while_a_revoca
 The faster spread would pass the test, but fails on other seeds, and would let a stranger draw four times as much of the air. So neither change was kept.
 A fix has to make the key's time of travel independent of the plan's size. One way is to send each node only its own wrapped key first, signed by itself. That was not built.
 
+A later trial measured the most that such a fix could gain. The simulator gave a robot the whole plan as soon as it heard the newer stamp.
+
+| plan | robots | seed | the last robot in range had it after | promise 3 |
+| --- | --- | --- | --- | --- |
+| by radio, 40 kB | 330 | 12101 | 2.0 s | broken |
+| with the stamp | 330 | 12101 and 12102 | 0.8 and 1.0 s | kept |
+| with the stamp | 600 | 12101 | 0.6 s | kept |
+
+So a key that crossed each hop in one frame would do. But wrapped keys alone are still a quarter of the plan, which gains no more than the fourfold share of the air did.
+Each node would have to hand the key to its neighbours itself, under a key for each pair, with a signed note by which they can check it. It would also have to run on a key that its stored plan lacks. That is a new protocol for secrets, and was not built either.
+
 Bug 721's test could be passed by itself, if a node with the new plan closed the removed station's listings for the others. But on a site such a removal is a revocation, so the others would not hear it.

@@ -137,3 +137,24 @@ def test_a_plan_that_was_abandoned_on_one_rival_does_not_block_their_join(tmp_pa
             site.run("keys", "rotate", "--accept=off:induct-0", "--accept=off:induct-1", folder=copy)[0] == 3
         )
     assert revoke(site, copy) == {"rival-plans"}
+
+
+def test_a_revocation_keeps_the_station_and_the_tokens_that_only_one_rival_has(tmp_path, monkeypatch):
+    """Bug 1668. That rival's growth has replaced the tokens."""
+    site = wire_up(Site(tmp_path / "site"), monkeypatch)
+    copy = shutil.copytree(site.folder.path, tmp_path / "copy")
+    site.run("plan", "add", "induct", "--at", "1", "1", folder=copy)
+    with patch.object(site, "members", {}):
+        site.run(*JOIN, "--accept=site-stopped", "--accept=no-witnesses", folder=copy)
+    assert site.revoke()[0] == site.run("keys", "rotate")[0] == 0
+    start_on(site, id_of("eject-0"), copy)
+    with patch("skerry.cli.plan_change.SiteChange._retire") as retire:
+        status, said = site.run(*REVOKE, "--accept=rival-plans")
+    assert (status, site.versions()) == (3, {4}) and "may work until induct-3" in said
+    joined = site.folder.plan().plan
+    assert joined.has(LAST + 1) and not (joined.has(0) or joined.has(1)) and not retire.called
+    assert joined.tokens == SiteFolder(copy).plan().plan.tokens
+    assert site.folder.token_file.read_text() == SiteFolder(copy).token_file.read_text()
+    site.members[LAST + 1] = joined.nodes[LAST + 1]
+    start_on(site, LAST + 1, copy)
+    assert revoke(site, site.folder.path) == set()

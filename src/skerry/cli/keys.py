@@ -11,7 +11,7 @@ from skerry.cli.plan_change import SiteChange, change_options, site_option, yes_
 from skerry.model.api_tokens import Role
 from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
-from skerry.site_plan.succession import with_new_radio_key, without_revoked
+from skerry.site_plan.succession import with_new_radio_key
 
 
 @click.group()
@@ -78,14 +78,12 @@ def _change_radio_key(
 ) -> None:
     """Builds on the stations' plan, so it works from an old copy of the folder too."""
     old, edited_from = change.running.plan, change.folder.edited_from()
-    is_up_to_date = edited_from == old.draft_id and not change.rivals
+    rivals = [signed.plan for signed in change.rivals]
+    is_up_to_date = edited_from == old.draft_id and not rivals
     for robot in revoked:
-        if not any(robot in signed.plan.nodes for signed in (change.running, *change.rivals)):
+        if not any(robot in plan.nodes for plan in (old, *rivals)):
             raise BadInput(f"{name_of(robot)}: plan version {old.version} has no such robot")
-    draft = with_new_radio_key(old, revoked, now=now)
-    for rival in change.rivals:
-        draft = without_revoked(draft, rival.plan)
-    signed = change.decide(draft, question)
+    signed = change.decide(with_new_radio_key(old, revoked, now=now, rivals=rivals), question)
     try:  # the stations come first, since a large site.toml takes a while to edit
         behind = change.spread(signed)
     finally:

@@ -366,11 +366,14 @@ class SiteChange:
 
     def _retire(self, station: str) -> None:
         reply = self._transport.retire(station, self._answering())
+        detail = reply.detail + f". Join the rivals with {station} kept, and then remove it" * bool(
+            self.rivals
+        )
         if reply.unknown:
-            why = f"{station} may have been retired, and the plan was not changed: {reply.detail}"
+            why = f"{station} may have been retired, and the plan was not changed: {detail}"
             _fail(UNFINISHED, why)
         if not reply.ok:
-            _fail(REFUSED, f"the plan was not changed, since {station} was not retired: {reply.detail}")
+            _fail(REFUSED, f"the plan was not changed, since {station} was not retired: {detail}")
         click.echo(f"{station} is retired.")
 
     def _answering(self) -> list[str]:
