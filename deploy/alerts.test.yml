@@ -121,3 +121,16 @@ tests:
         exp_alerts:
           - exp_labels: {eject: eject-1, severity: page}
             exp_annotations: {summary: "eject-1 is silent. Redirect its parcels, or they will be undeliverable."}
+  - name: a chute that goes on saying that it is full
+    interval: 1m
+    input_series:
+      - {series: 'skerry_chute_full{instance="a",eject="eject-2"}', values: 1x5}
+      - {series: 'skerry_chute_drained{instance="a",eject="eject-2"}', values: 0x5}
+      - {series: 'skerry_chute_news_age_seconds{instance="a",eject="eject-2"}', values: 5x5}
+      - {series: 'skerry_eject_silence_seconds{instance="a",eject="eject-2"}', values: 0x5}
+    alert_rule_test:
+      - alertname: ChuteFull
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {eject: eject-2, severity: page}
+            exp_annotations: {summary: "eject-2 is full. Empty it, or parcels with no other chute will be undeliverable."}
