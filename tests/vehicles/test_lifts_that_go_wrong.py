@@ -86,3 +86,37 @@ def test_a_drop_that_is_pushed_away_from_its_chute_delivers_nothing_there(
         site.at(site.now + 2, site.wired.connect)
     has_fallen = then == "stays loaded" and not is_heard
     assert site.follow("P", for_s=500) == ["unconfirmed" if has_fallen else outcome]
+
+
+class SaysNothingWhileEmpty(Agv):
+    def loads(self):
+        return super().loads() or None
+
+
+def test_nor_is_it_ordered_again_of_a_vehicle_that_no_longer_shows_its_load(monkeypatch):
+    """Bug 1743."""
+    site = site_with(monkeypatch, having(IsStoppable, SaysNothingWhileEmpty, settings=WITH_SENSOR), "P")
+    site.run(200, lambda: drop_is("running", site))
+    agv = site.agv
+    agv.is_stopped = True
+    site.run(2)
+    agv.at, agv.aboard, site.places["P"] = 4 + 0j, 0, "hands"
+    site.run(3)
+    agv.cancel()
+    agv.is_stopped = False
+    assert site.follow("P", for_s=500) == ["unconfirmed"]
+
+
+def test_a_fork_that_is_only_stopped_off_its_cell_goes_on_with_its_drop(monkeypatch):
+    """Bug 1744."""
+    site = site_with(monkeypatch, having(IsStoppable, settings=WITH_SENSOR), "P")
+    site.run(200, lambda: drop_is("running", site))
+    agv, at = site.agv, site.agv.at
+    agv.lift = lift = agv.lift[0], site.now + 10
+    agv.at += 1.2 * (4 - at) / abs(4 - at)
+    for is_stopped in (False, True, False):
+        agv.is_stopped = is_stopped
+        site.run(2)
+    assert agv.lift == lift
+    agv.at = at
+    assert site.follow("P") == ["delivered"]

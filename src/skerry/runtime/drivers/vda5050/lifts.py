@@ -17,8 +17,9 @@ belt sees the parcel wait. The robot then wants that lift anew.
 
 After a lift that has ended without FINISHED, `loads` counts only once the sensor has had time.
 
-A vehicle may leave its cell in the course of a lift. But a drop is *displaced* if the vehicle has left while
+A vehicle may leave its cell in the course of a lift. But a drop is *displaced* if the vehicle has moved while
 it was held or unheard, before the drop was seen to be made. That drop is cancelled, and delivers nothing.
+It is ordered again only while `loads` shows the parcel.
 
 A vehicle that starts may say that it is empty before it knows. So where a load is expected, an empty `loads`
 counts only once the sensor has had time. A sensor may also lose its load for good in a restart. Unless
@@ -40,6 +41,7 @@ from skerry.transfer.hardware import Aim, Lift
 
 _SENSOR_LAG_S = 3.0  # `loads` may show a lift this long after its action has ended, with no alarm
 _SETTLE_S = 1.0  # a vehicle may yet begin a lift that it has reported as cancelled, or has only just read
+_BRAKING_M = 0.3  # how far a vehicle may still go once it is held in a lift
 _MOST_IN_DOUBT = 3  # with no good pick in between
 _FINISHED_KEPT = 64
 _SENSOR_KEY = "sensor_is_trusted"
@@ -74,7 +76,7 @@ class _Attempt:
     is_sensed: bool = False  # `loads` has borne it out, or can't tell
     is_timed: bool = True  # no upset hides when it ended, and so how long the sensor took
     is_in_doubt: bool = False
-    may_be_pushed: bool = False  # the vehicle has been held or unheard since its place was last noted
+    was_pushed: bool = False  # since the vehicle's place was last noted
     was_done: bool = False  # at that time
     is_displaced: bool = False
 
@@ -94,6 +96,7 @@ class Lifts:
         self._finished: deque[str] = deque(maxlen=_FINISHED_KEPT)
         self._doubted = ""  # until the robot has gone on to another lift
         self._previous: State | None = None
+        self._stood_at_m: complex | None = None  # when it last was free to move
         self._is_upset = False  # since the previous state
         self._was_away = True  # likewise
         self._back_at = -inf  # from a restart, or from a silence that may have hidden one
@@ -163,7 +166,7 @@ class Lifts:
             self._may_be_blind = not self._has_sensor
             return
         previous, self._previous = self._previous, state
-        may_be_pushed = self._was_away or state.is_held or (previous is not None and previous.is_held)
+        was_pushed = self._was_pushed(previous, state)
         self._note_return(previous, state, now)
         is_upset, self._is_upset = self._is_upset or previous is None or _is_upset(previous, state), False
         if state.own_lift and (previous is None or state.order_id != previous.order_id):
@@ -174,7 +177,7 @@ class Lifts:
                 self._attempt = _Attempt(self.latest, state.order_id, self.was_a_pick, Stage.UNDER_WAY, now)
         self._note_actions(state, now)
         if attempt := self._attempt:
-            attempt.may_be_pushed |= may_be_pushed
+            attempt.was_pushed |= was_pushed
             stage = _next_stage(
                 attempt, state, now, is_upset=is_upset, is_read=read_up_to >= attempt.since + _SETTLE_S
             )
@@ -188,12 +191,11 @@ class Lifts:
         attempt = self._attempt
         if not (attempt and isinstance(aim, Lift) and aim.delivers and attempt.lift == aim.id):
             return
-        is_done = self.is_done(aim, state)
         if cell == aim.cell:
-            attempt.is_displaced &= is_done
+            attempt.is_displaced &= not state.loads
         else:
-            attempt.is_displaced |= attempt.may_be_pushed and not attempt.was_done
-        attempt.may_be_pushed, attempt.was_done = False, is_done
+            attempt.is_displaced |= attempt.was_pushed and not attempt.was_done
+        attempt.was_pushed, attempt.was_done = False, self.is_done(aim, state)
 
     def is_displaced(self, lift: Lift) -> bool:
         return self._attempt is not None and self._attempt.lift == lift.id and self._attempt.is_displaced
@@ -238,6 +240,15 @@ class Lifts:
         if attempt is None or attempt.stage is not Stage.ORDERED:
             return self.stage_of(lift) in (None, Stage.FAILED, Stage.UPSET)
         return read_up_to >= attempt.since + _SETTLE_S
+
+    def _was_pushed(self, previous: State | None, state: State) -> bool:
+        """Whether it has moved while it was held or unheard."""
+        if previous is None or not (previous.is_held or self._was_away):
+            self._stood_at_m = state.at_m
+            return False
+        stood_at_m, at_m = self._stood_at_m, state.at_m
+        self._stood_at_m = stood_at_m if state.is_held else at_m
+        return stood_at_m is None or at_m is None or abs(at_m - stood_at_m) > _BRAKING_M
 
     def _note_return(self, previous: State | None, state: State, now: float) -> None:
         has_restarted = previous is not None and (

@@ -270,10 +270,10 @@ class Pilot:
 
     def _was_handled_elsewhere(self, lift: Lift, cell: Cell, state: State) -> bool:
         """A vehicle may leave the cell in the course of a lift, or be pushed clear after it."""
-        if not self._lifts.is_done(lift, state):
+        if self._lifts.is_displaced(lift):
+            return not state.loads
+        if cell == lift.cell or not self._lifts.is_done(lift, state):
             return False
-        if (is_displaced := self._lifts.is_displaced(lift)) or cell == lift.cell:
-            return is_displaced
         statuses = {one.action_status for one in state.own(Kind(lift.action)) if one.own_lift == lift.id}
         return not (
             statuses & {"RUNNING", "PAUSED"} or self._lifts.stage_of(lift) in (Stage.FINISHED, Stage.GONE)
