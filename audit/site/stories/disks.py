@@ -202,6 +202,8 @@ def _restored(stage: Stage, stations: int) -> None:
         site.replace_state("induct-0", backup)
         site.start("induct-0", "robot-1")
         time.sleep(20)
+        if stations == 1:
+            stage.accept_loss(writer, "induct-0")
         site.resume("robot-0")
     stage.settle()
     stage.save(writer, "induct-0")

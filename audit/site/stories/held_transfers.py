@@ -168,6 +168,7 @@ def lone_station_restored_to_a_hold(stage: Stage) -> None:
         site.replace_state("induct-0", backup)
         site.start("induct-0")
         time.sleep(25)
+        stage.accept_loss(writer, "induct-0")
     stage.settle()
 
 

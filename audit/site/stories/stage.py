@@ -7,7 +7,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from audit.site.clients import Chutes, Parcel, Writer, drain, send
+from audit.site.clients import Chutes, Parcel, Writer, accept_loss_at, drain, send
 from audit.site.deployment import SetupFailed, Site
 from audit.site.record import Record
 from audit.site.warehouse import Warehouse
@@ -118,6 +118,11 @@ class Stage:
         parcel = self.warehouse.parcel(station, eject, **terms)
         need(writer.submit(parcel, 20) in (200, 201), f"{station} saved no task")
         return parcel
+
+    def accept_loss(self, writer: Writer, station: str) -> None:
+        """As its operator has to, once a station's only copy has gone back."""
+        need(send(self.site, station, "GET", "/v1/station")[1].get("phase") == "lost", "no loss was noticed")
+        need(writer.insist(accept_loss_at(station), 10) == 200, "the loss could not be accepted")
 
     def power_cut(self) -> None:
         nodes = self.site.running()

@@ -22,7 +22,7 @@ def _fork(stage: Stage, new_plan: bool) -> tuple[Writer, Parcel]:
     for station in (NEAR[1], FAR[0]):
         stage.save(writer, station)  # these are open when their ledgers are sealed
     time.sleep(4)
-    site.cut(FAR, [*NEAR, LEFT])
+    site.cut([*FAR, "eject-1", "eject-2"], [*NEAR, LEFT])  # or their checkpoints would stop the new disk
     site.cut_operator(FAR)
     time.sleep(4)
     for station in FAR:
