@@ -20,3 +20,6 @@ A vehicle stays in the berth of a silent belt for up to `standstill_max_s` longe
 ## What was tried and failed
 The checker was first taught to excuse this. The tester of the checks showed that promise 1 has no such exception, so that was undone.
 The wait alone does not mend the second test: after a silence of 120 s, its task ends `unconfirmed` at 150 s.
+
+Nor does it help to believe a restarted controller that the parcel waits. With a load sensor the task still ends `unconfirmed`, after a silence of 5 s or of 120 s, since the vehicle says `Begun` for longer than that test's `give_up_s`. With none it ends `no_robot`.
+So the pick would also have to be made again under a new name. If the controller had missed the first, that could take the next parcel for this one.

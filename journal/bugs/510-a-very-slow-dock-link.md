@@ -18,4 +18,13 @@ None yet. Both ends would have to lengthen their times together, which changes t
 None, as nothing has changed.
 
 ## What was tried and failed
-Nothing has been tried beyond 508.
+Longer fixed times were tried on that test's site, for 120 s each. Neither was kept.
+
+| times | round trips that delivered | and that didn't |
+| --- | --- | --- |
+| as they are | 1.8 s | 2.2, 3.2 and 5 s |
+| the station waits 2.8 s for each round trip | 1.8 and 2.2 s | 3.2 and 5 s |
+| those waits, the hold and the ticket are all three times as long | all four | |
+
+The second would pass the test, but it only moves the limit, and leaves 0.2 s of a hold. The third makes a vehicle stand for 9 s after each unused hold on every site, and `QUIET_S`, on which a withdrawal's safety rests, would have to grow by 12 s.
+A fix should have the two ends agree on these times for each transfer, from the round trip that `dock_delays.py` measures.
