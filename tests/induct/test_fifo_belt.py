@@ -207,6 +207,19 @@ def test_gaps_at_the_head_do_not_add_up_against_the_parcels_in_line(site):
     assert site.follow(*"abcdef") == ["delivered"] * 6
 
 
+def test_nor_do_the_gaps_between_cancelled_parcels(monkeypatch):
+    """Bug 1762. The belt takes each of them off as soon as it has rolled up."""
+    site = FifoSite(monkeypatch, give_up_s=60.0)
+    site.put_on("", submitted="abcdefp")
+    for parcel in "abcdef":
+        assert site.ask(HOME, "cancel", parcel).code is StatusCode.OK
+    site.start_robots()
+    for parcel in "abcdefp":
+        site.run(20)
+        site.put_on(parcel, submitted="")
+    assert (site.follow("p"), site.conveyor.diverted) == (["delivered"], list("abcdef"))
+
+
 def test_nor_does_the_time_in_which_the_head_cannot_be_read(site):
     """Bug 1144."""
     site.put_on("", submitted="ab")

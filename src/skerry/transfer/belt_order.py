@@ -37,14 +37,17 @@ class BeltOrder:
         return task in self._to_take_off
 
     def head(self, listed: Iterable[Label], diverted: Container[str]) -> Label | None:
-        """After taking off the diverted parcels that are in front."""
-        taken_off: set[str] = set()
+        """After taking off the diverted parcels that are in front.
+
+        If a gap follows them, it is the last of those, since the head has not been empty all along.
+        """
+        taken_off: dict[str, Label] = {}
         while seen := self._conveyor.scan_head():
             if (task := seen[0].task) not in diverted or task in taken_off:
                 return seen[0]
             self._conveyor.divert(task)
-            taken_off.add(task)
-        return self._first_of(listed) if seen is None else None
+            taken_off[task] = seen[0]
+        return self._first_of(listed) if seen is None else next(reversed(taken_off.values()), None)
 
     def _first_of(self, listed: Iterable[Label]) -> Label | None:
         first = min(listed, key=lambda label: self.places[label.task], default=None)
