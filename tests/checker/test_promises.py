@@ -6,6 +6,7 @@ from skerry.model.node_names import NOBODY
 from skerry_testbed.checker import judge
 from skerry_testbed.history.events import (
     Ack,
+    Admit,
     Agreed,
     Cancel,
     Clock,
@@ -206,6 +207,16 @@ class TestAgreement:
         assert not disagreement(50, 0.05).add(*frozen).broken()
         assert not disagreement(30, 0.05).add(*frozen, Groups.of([[0, 1, INDUCT]], t=20)).broken()
         assert not disagreement(30, 0.05).add(*frozen).delivered("b", t=20, wait_s=60).broken()
+
+    def test_a_parcel_comes_or_goes_when_its_station_orders_that_if_its_belt_then_obeys(self) -> None:
+        frozen = Freeze(True, t=11), Freeze(False, t=50)
+        for order, deed in (
+            (Note(INDUCT, "parcel_diverted", {"task": "b"}, t=30), Divert("b", INDUCT, t=30.02)),
+            (TaskKey(INDUCT, 7, "b", t=30), Admit("b", INDUCT, EJECT, t=30.02)),
+        ):
+            assert (3, "frozen") not in disagreement(30, 0.05).add(*frozen, order, deed).broken()
+            assert (3, "frozen") in disagreement(29.9, 0.05).add(*frozen, order, deed).broken()
+            assert (3, "frozen") in disagreement(30, 0.05).add(*frozen, order).broken()
 
     def test_a_task_key_stands_for_its_latest_task(self) -> None:
         story = disagreement(20, 3).add(TaskKey(INDUCT, 2**63, "b", t=5))

@@ -3,8 +3,8 @@
 from msgspec.structs import replace
 
 from skerry.model.node_names import name_of
-from skerry_testbed.history.events import Note, Retire, Retired
-from tests.checker.story import INDUCT
+from skerry_testbed.history.events import Ack, Note, Retire, Retired, Submit
+from tests.checker.story import EJECT, INDUCT
 from tests.checker.test_undeliverable import FOUR_REPLICAS, NEEDLESS, crashed, refused
 
 STATIONS = OWN, SECOND, THIRD, FOURTH, FIFTH = tuple(range(INDUCT, INDUCT + 5))
@@ -42,11 +42,13 @@ def test_a_recovery_begins_again_if_a_member_fails_in_the_middle_of_it():
 
 
 def test_a_ledger_may_say_lost_if_its_only_mirror_was_written_off_before_it_was_founded():
-    def verdict(mirror_dies_s):
+    def verdict(mirror_dies_s, saved_s=None):
         two = replace(FOUR_REPLICAS, rows=["EES"], mirrors_of={OWN: [SECOND], SECOND: [OWN]})
         write_off = Retire(SECOND, accept_loss=True, t=30), Retired(SECOND, t=31)
+        saved = [Submit("b", OWN, EJECT, t=saved_s), Ack("b", t=saved_s)] if saved_s else []
         alone = Note(OWN, "replicas", {"induct": NAMES[0], "groups": [NAMES[:1]]}, t=32)
-        return refused(*crashed(SECOND, mirror_dies_s, 900), *write_off, alone, setup=two)
+        return refused(*crashed(SECOND, mirror_dies_s, 900), *write_off, alone, *saved, setup=two) & NEEDLESS
 
     assert not verdict(0.05)
     assert verdict(10) == NEEDLESS
+    assert verdict(2, saved_s=1) == verdict(0.05, saved_s=35) == NEEDLESS

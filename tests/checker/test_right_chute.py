@@ -17,6 +17,8 @@ from skerry_testbed.history.events import (
     Drain,
     DrainAsked,
     Drop,
+    Fault,
+    FaultEnd,
     Handover,
     Note,
     OutcomeRead,
@@ -157,11 +159,19 @@ def test_a_parcel_with_nowhere_to_go_ties_up_no_robot():
     assert not loaded_at(20, *full(B, 10), Down(B, "pause", t=9), Up(B, t=19))
 
 
-@pytest.mark.parametrize(("changed_at", "clauses"), [(15, set()), (500, {"tied up"}), (3, {"tied up"})])
-def test_delays_are_judged_except_while_a_plan_spreads(changed_at, clauses):
-    plans = [Note(INDUCT, "plan_signed", {"hosts": {}}, t=t) for t in (0, changed_at - 2)]
-    plans += [Note(A, "plan_held", {"ejects": ["eject-0"]}, t=changed_at)]
-    assert Sorting(*full(A, 2), *full(B, 2), *plans).on_belt().loaded(t=20).clauses() == clauses
+def test_delays_are_judged_except_while_a_plan_spreads_between_the_parcels_own_stations():
+    def clauses(taken_at):
+        first = [Note(node, "plan_held", {"ejects": ["eject-0"], "version": 1}, t=0) for node in CELL]
+        second = [
+            replace(one, fields={**one.fields, "version": 2}, t=taken_at.get(one.node, taken_at[INDUCT]))
+            for one in first
+        ]
+        signed = (Note(INDUCT, "plan_signed", {"hosts": {}}, t=t) for t in (0, 1))
+        return Sorting(*full(A, 2), *full(B, 2), *signed, *first, *second).on_belt().loaded(t=30).clauses()
+
+    assert not clauses({INDUCT: 23, A: 25}) and not clauses({INDUCT: 25, A: 23})
+    for no_cause in ({INDUCT: 1, A: 3}, {INDUCT: 25}, {INDUCT: 23, C: 25}, {INDUCT: 1, A: 500}):
+        assert clauses(no_cause) == {"tied up"}
 
 
 def test_a_carrier_may_wait_at_a_full_chute_only_if_it_has_no_other():
@@ -249,6 +259,23 @@ def test_only_a_blocked_head_is_diverted_early_and_only_after_its_wait():
     assert not diverted(21)
     for hasty in (diverted(15), diverted(21, "b"), diverted(21, ejects=(A, B)), diverted(21, belt="any")):
         assert hasty == {"given up"}
+
+
+def test_a_silent_controller_makes_a_parcel_the_head_only_if_those_before_it_have_been_given_up():
+    def second(silent_until=40):
+        silence = Fault(0, "controller_down", [INDUCT], t=10), FaultEnd(0, t=silent_until)
+        story = Sorting(*full(A, 5), *silence, belt="fifo").on_belt("a", 1, (A,)).on_belt("b", 2, (A,))
+        return story.given_up("chute_full", 30, "b")
+
+    diverted = Divert("a", INDUCT, t=41)
+    assert not second().given_up("chute_full", 21).add(diverted).clauses()
+    for hasty in (
+        second(silent_until=20).given_up("chute_full", 21).add(diverted),
+        second().given_up("chute_full", 41).add(diverted),
+        second().loaded(t=45),
+        second(),
+    ):
+        assert "given up" in hasty.clauses()
 
 
 @pytest.mark.parametrize(("t", "clauses"), [(21, {"fetchable"}), (60, {"fetchable"}), (66, set())])

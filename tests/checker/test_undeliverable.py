@@ -368,6 +368,17 @@ class TestCannotSave:
         assert not new_plan_at(75)
         assert new_plan_at() == new_plan_at(65) == new_plan_at(90) == NEEDLESS
 
+    def test_so_does_a_retirement_that_leaves_two_hosts(self) -> None:
+        def restarted_at(t: float, hosts: str = "abc") -> Broken:
+            named = {name_of(INDUCT + number): host for number, host in enumerate(hosts)}
+            plan = Note(INDUCT, "plan_signed", {"hosts": named}, t=0)
+            write_off = Retire(MIRRORS[1], accept_loss=True, t=70), Retired(MIRRORS[1], t=71)
+            down = *crashed(INDUCT, t - 1, t), *crashed(MIRRORS[1], 50, 900), *crashed(EJECT, 68, 900)
+            return refused(plan, *write_off, *down, setup=FOUR_STATIONS)
+
+        assert not restarted_at(60)
+        assert restarted_at(40) == restarted_at(60, "abcd") == NEEDLESS
+
     def test_on_two_hosts_new_eject_disks_excuse_only_a_wait_that_a_station_has_to_make(self) -> None:
         def after_a_power_cut(ejects: int, disks: list[DiskFate], *more: Event) -> Broken:
             named = {name_of(INDUCT + number): host for number, host in enumerate("aabb")}

@@ -3,14 +3,15 @@
 import pytest
 
 from skerry.induct.saving import recent_writes
-from skerry.induct.saving.recent_writes import LATE_S
 from skerry.model.tasks import BARE, StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, OTHER_EJECT, FakeSite
 from tests.induct.test_bare_writes import bare
 from tests.induct.test_evacuation import with_parcels
 from tests.induct.test_late_copies import P, stamp
+from tests.induct.test_tombstones import await_pruning
 
 NEXT = TaskRequest("p", EJECT, attempt=2)
+LATE_S = 1800.0  # written down a second time, so that a shorter memory fails
 
 
 def test_a_write_about_any_attempt_stops_the_late_copy_of_a_bare_submission():
@@ -54,3 +55,11 @@ def test_a_parcel_that_was_only_submitted_and_delivered_comes_again_with_no_stam
     assert bare(site, "submit", P) is StatusCode.SAVED
     site.run(20)
     assert (site.outcome("p"), bare(site, "submit", NEXT)) == ("delivered", StatusCode.SAVED)
+
+
+def test_the_410_of_a_repeat_is_such_an_answer_too():
+    site = FakeSite(1, retention_s=5.0)
+    assert bare(site, "submit", P) is StatusCode.SAVED
+    await_pruning(site)
+    assert bare(site, "submit", P) is StatusCode.GONE
+    assert bare(site, "submit", NEXT) is StatusCode.NEEDS_STAMP

@@ -65,6 +65,24 @@ def test_an_earlier_release_may_have_saved_a_task_with_any_lead(monkeypatch):
     assert site.ask(HOME, "submit", P, scanned_at=UNIX_S + 3600).code in REFUSED
 
 
+def test_even_one_that_it_had_not_pruned_yet(monkeypatch):
+    site = with_a_scanned_task(UNIX_S + 3600)
+    upgrade(site, had_tombstones=True)
+    await_pruning(site)
+    overwrite_tombstones(site, monkeypatch)
+    assert site.ask(HOME, "submit", P, scanned_at=UNIX_S + 3600).code in REFUSED
+
+
+def test_so_may_another_volume(monkeypatch):
+    other = with_a_scanned_task(UNIX_S + 3600).nodes[HOME]._own.ledger
+    site = FakeSite(robots=0, retention_s=5.0)
+    site.run(1)
+    site.call(HOME, lambda node, now: node._own.role.sequencer.restore(other.rows[other.index.find("p")]))
+    await_pruning(site)
+    overwrite_tombstones(site, monkeypatch)
+    assert site.ask(HOME, "submit", P, scanned_at=UNIX_S + 3600).code in REFUSED
+
+
 def test_a_task_that_was_pruned_before_there_were_tombstones_is_not_saved_again(monkeypatch):
     keep_no_checkpoints(monkeypatch)  # nor did that release
     site = with_a_pruned_task()

@@ -1,7 +1,6 @@
 """Written-off stations acknowledge a receipt for a task of the new volume, which they take to be pruned."""
 
 from tests.induct.fake_site import EJECT, HOME
-from tests.known_issues import expect
 from tests.ledger.write_offs import ROBOT, WriteOff
 
 
@@ -76,7 +75,7 @@ def test_so_does_a_cancellation() -> None:
     site.run(120)
     assert story.read("p") == "unconfirmed"
     story.heal()
-    expect(story.read("p") == "cancelled", story.read("p"))
+    assert story.read("p") == "cancelled"
 
 
 def test_so_does_a_cancellation_if_the_survivors_have_pruned_the_task() -> None:

@@ -140,7 +140,8 @@ class Deployment:
 
     def _record_plan(self, assembly: Assembly) -> None:
         ejects = [name_of(eject) for eject in assembly.context.floor.eject_ids]
-        self._writer.write(events.Note(assembly.context.me, "plan_held", {"ejects": ejects}))
+        fields = {"ejects": ejects, "version": assembly.signed.plan.version}
+        self._writer.write(events.Note(assembly.context.me, "plan_held", fields))
 
     def _send(self, link: SimLink, sender: _Process, _: NodeId, to: NodeId, message: bytes) -> None:
         plan = sender.assembly.signed.plan

@@ -126,6 +126,17 @@ class Evidence:
         return held
 
     @cached_property
+    def plans_held(self) -> dict[NodeId, list[tuple[int, Span]]]:
+        """For each node, each version of the plan that it held, and when. Empty if that was not recorded."""
+        held: dict[NodeId, list[tuple[int, Span]]] = {}
+        until: dict[NodeId, float] = {}
+        for note in reversed(self.history.of(Note)):
+            if note.what == "plan_held" and "version" in note.fields:
+                span, until[note.node] = (note.t, until.get(note.node, math.inf)), note.t
+                held.setdefault(note.node, []).append((note.fields["version"], span))
+        return held
+
+    @cached_property
     def plan_confirmations(self) -> dict[NodeId, list[float]]:
         """For each station, when an operator told it that its plan is the newest."""
         times: dict[NodeId, list[float]] = {}

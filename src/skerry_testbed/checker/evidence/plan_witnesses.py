@@ -46,10 +46,12 @@ class PlanWaits:
 
     def _find_plan_checks(self, station: NodeId) -> list[Span]:
         """On one or two hosts, a station that starts waits until it has reached most of its plan's eject
-        stations, or an operator has confirmed that plan since. A new plan meanwhile makes it ask again.
+        stations, or an operator has confirmed that plan since. A new plan meanwhile makes it ask again,
+        and a retirement may leave it on two hosts before it has recovered.
         Most of the eject stations of that plan, or of an earlier one, must also have been vouched for."""
         held = self._ejects_in_plan.get(station) or [(0.0, list(self._ejects))]
-        starts = [held[0][0], *self._restarts(station)] if self._signed_plans else []
+        shrunk = self._while_recovering(station, self._granted_s.values())
+        starts = sorted([held[0][0], *self._restarts(station), *shrunk]) if self._signed_plans else []
 
         def asked(t: float) -> list[NodeId]:
             """The eject stations whose word it needs, if it needs any."""
@@ -106,9 +108,12 @@ class PlanWaits:
 
     def _restarts(self, station: NodeId) -> list[float]:
         """A new plan counts as one, if it comes before the station has recovered."""
-        spans, plans = self._recoveries(station), self._ejects_in_plan.get(station, [])
-        renewed = {t for t, _ in plans if any(start < t < end + CATCH_UP_S for start, end in spans)}
-        return sorted(renewed.union(start for start, _ in spans))
+        renewed = self._while_recovering(station, (t for t, _ in self._ejects_in_plan.get(station, [])))
+        return sorted(renewed.union(start for start, _ in self._recoveries(station)))
+
+    def _while_recovering(self, station: NodeId, times: Iterable[float]) -> set[float]:
+        spans = self._recoveries(station)
+        return {t for t in times if any(start < t < end + CATCH_UP_S for start, end in spans)}
 
     def for_witnesses(self, own: NodeId) -> list[Span]:
         """From each start until the station has had the chance to hear enough witnesses of its plan, one

@@ -47,6 +47,7 @@ DISKS_BORNE = {1: 0, 2: 1, 3: 2, 4: 2, 5: 2, 6: 2}
 class Quorums:
     def __init__(self, evidence: Evidence, induct: NodeId) -> None:
         self._outages = evidence.outages
+        self._parcels = evidence.parcels.values()
         self._own = induct
         mirrors_of = evidence.setup.mirrors_of if evidence.setup else {}
         self._stations = list(mirrors_of)
@@ -309,14 +310,17 @@ class Quorums:
         losses = {node: self._disk_lost(node) for node in self.nodes}
         changes = (t for t, _ in (*self._generations, *self._plans))
         starts = [start for start, _ in when(too_many, losses, changes)]
-        return [(start, math.inf) for start in (*starts, *self._left_alone_unfounded())]
+        return [*((start, math.inf) for start in starts), *self._left_alone_unfounded()]
 
-    def _left_alone_unfounded(self) -> Iterator[float]:
-        """When its only mirror was written off before it was founded. Its new disk looks like a lost one."""
+    def _left_alone_unfounded(self) -> Iterator[Span]:
+        """Its only mirror was written off before it was founded, so its new disk looks like a lost one.
+        A task that it saves shows that it has been founded, or that the loss has been accepted."""
         if len(self._planned) == 2 and (known_s := self._written_off_s.get(self._planned[1])):
             asked_s = known_s - _RETIRING_S
-            if asked_s < min([self._founding[1], *(t for t, _ in self._moves_of.get(self._own, ()))]):
-                yield asked_s
+            acks = (one.ack.t for one in self._parcels if one.ack and one.induct == self._own)
+            saved_s, moves = min(acks, default=math.inf), self._moves_of.get(self._own, ())
+            if asked_s < min([self._founding[1], saved_s, *(t for t, _ in moves)]):
+                yield asked_s, saved_s
 
     def _has_latest_generation(self, t: float) -> bool:
         """Whether the owner's last lost disk came back with a generation from after the growth, and with the

@@ -25,7 +25,19 @@ from skerry_testbed.checker.evidence.islands import NodeIndices, StableGroup, cl
 from skerry_testbed.checker.evidence.view_tracks import Times, Track
 from skerry_testbed.checker.findings import Finding
 from skerry_testbed.checker.intervals import Span
-from skerry_testbed.history.events import Ack, Admit, Agreed, Cancel, Divert, Drain, Handover, Settled, Submit
+from skerry_testbed.history.events import (
+    Ack,
+    Admit,
+    Agreed,
+    Cancel,
+    Divert,
+    Drain,
+    Handover,
+    Note,
+    Settled,
+    Submit,
+    TaskKey,
+)
 
 STEADY_S = 2.0
 MERGED_S = 5.0
@@ -144,7 +156,8 @@ def calms(evidence: Evidence) -> Iterator[Span]:
     """
     history = evidence.history
     kinds = (Submit, Ack, Admit, Agreed, Settled, Handover, Cancel, Divert, Drain)
-    news = np.sort([*evidence.islands.t, *(event.t for event in history.events if isinstance(event, kinds))])
+    facts = (event.t for event in history.events if isinstance(event, kinds))
+    news = np.sort([*evidence.islands.t, *facts, *_orders_to_belts(evidence)])
     for frozen_at, frozen_until in evidence.freezes:
         thaw = min(frozen_until, evidence.end)
         between = news[(news > frozen_at) & (news < thaw)].tolist()
@@ -152,6 +165,19 @@ def calms(evidence: Evidence) -> Iterator[Span]:
             start = since + evidence.start.lease_s + CALM_AFTER_LEASE_S + evidence.clock_error_s
             if start < until - evidence.clock_error_s:
                 yield start, until - evidence.clock_error_s
+
+
+def _orders_to_belts(evidence: Evidence) -> Iterator[float]:
+    """When a station ordered each admission and diversion that its belt then made, a disk's sync later."""
+    ordered_at: dict[tuple[type, str], float] = {}
+    for event in evidence.history.events if evidence.freezes else ():
+        match event:
+            case TaskKey():
+                ordered_at[Admit, event.task] = event.t
+            case Note(what="parcel_diverted"):
+                ordered_at[Divert, event.fields["task"]] = event.t
+            case Admit() | Divert() if (type(event), event.task) in ordered_at:
+                yield ordered_at.pop((type(event), event.task))
 
 
 def check_merged(evidence: Evidence) -> Finding:

@@ -17,7 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from skerry.model.floor import Floor
-from skerry.model.node_names import Kind, NodeId, name_of
+from skerry.model.node_names import NodeId, name_of
 from skerry_testbed.checker.evidence.indexed_history import Evidence
 from skerry_testbed.checker.evidence.parcels import Parcel
 from skerry_testbed.checker.evidence.quorums import Quorums
@@ -34,6 +34,7 @@ _STANDS_S = 10.0  # one that has got no further for so long is not driving
 _IDLE_S = 30.0
 _MUCH_LATER_S = 45.0
 _OVERTAKERS = 3
+_SPREAD_S = 10.0  # for a plan to get from one running station to another
 
 
 class ChuteDelays:
@@ -107,7 +108,10 @@ class ChuteDelays:
             return
         if evidence.start.belt == "fifo":
             start = max(start, evidence.belt_order.head_from(parcel))
-        unusable = (self._chutes.unusable(eject, [submit.induct]) for eject in parcel.destinations)
+        unusable = (
+            self._chutes.unusable(eject, [submit.induct]) + self._plans_differ(submit.induct, eject)
+            for eject in parcel.destinations
+        )
         excused = [*common(*map(_noticed, unusable)), *self._unable(submit.induct)]
         for waited in _lasting(gaps([*excused, *gaps(self._chutes.any_closed)], start, end), _IDLE_S):
             if (robot := self._idle_robot(parcel, submit.induct, *waited)) is not None:
@@ -170,20 +174,28 @@ class ChuteDelays:
     def _faults(self, induct: NodeId, ejects: Sequence[NodeId]) -> list[Span]:
         """When the induct station may not have known of these chutes, or could not act on it."""
         away = (span for eject in ejects for span in self._evidence.outages.away(eject, [induct]))
-        return [*self._unable(induct), *_noticed(list(away))]
+        at_odds = (span for eject in ejects for span in self._plans_differ(induct, eject))
+        return [*self._unable(induct), *_noticed([*away, *at_odds])]
 
     def _find_unable(self, induct: NodeId) -> list[Span]:
         evidence = self._evidence
         retired = [(evidence.retired[induct].t, math.inf)] if induct in evidence.retired else []
-        unable = Quorums(evidence, induct).unable_to_save()
-        return _noticed([*unable, *evidence.freezes, *retired, *self._spreading_plans()])
+        quorums = Quorums(evidence, induct)
+        at_odds = (span for replica in quorums.nodes for span in self._plans_differ(induct, replica))
+        return _noticed([*quorums.unable_to_save(), *evidence.freezes, *retired, *at_odds])
 
-    def _spreading_plans(self) -> Iterator[Span]:
-        """From each signing until the last station has taken a plan. Only then do all hear each other."""
-        stations = [held for node, held in self._evidence.ejects_in_plan.items() if node >= Kind.INDUCT]
-        for signed_at, _ in self._evidence.plans[1:]:
-            taken = (next((t for t, _ in held if t >= signed_at), signed_at) for held in stations)
-            yield signed_at, max(taken, default=signed_at)
+    def _plans_differ(self, induct: NodeId, other: NodeId) -> list[Span]:
+        """Two stations hear each other only if they hold the same plan, which they soon must if both run."""
+        evidence, held = self._evidence, self._evidence.plans_held
+        differ = (
+            common([ours], [theirs])
+            for version, ours in held.get(induct, ())
+            for other_version, theirs in held.get(other, ())
+            if version != other_version
+        )
+        in_touch = gaps([*evidence.outages.away(other, [induct]), *evidence.outages.away(induct)])
+        spans = common([span for spans in differ for span in spans], in_touch)
+        return [(start, min(end, start + _SPREAD_S)) for start, end in spans if start < end]
 
     @cached_property
     def _positions(self) -> tuple[NDArray[np.float64], NDArray[np.int32], NDArray[np.bool_]]:

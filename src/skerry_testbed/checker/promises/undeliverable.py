@@ -128,7 +128,7 @@ class UndeliverableCauses:
         evidence, induct = self._evidence, self._submit.induct
         lags = any(start <= by <= end + _MOMENT_S for start, end in self._controller_silences(induct))
         ahead = evidence.belt_order.ahead.get(self._parcel.task, ())
-        lags = lags and all(other.left_belt_at <= by or not other.handover for other in ahead)
+        lags = lags and all(other.left_belt_at <= by or _awaited_its_diversion(other, by) for other in ahead)
         may_be_head = lags or evidence.belt_order.head_from(self._parcel) <= by  # once its orders are done
         if evidence.start.belt != "fifo" or self.handover or not may_be_head:
             return False
@@ -494,3 +494,9 @@ class UndeliverableCauses:
 
     def _retired(self, by: float) -> dict[NodeId, Retire]:
         return {node: event for node, event in self._evidence.retired.items() if event.t <= by}
+
+
+def _awaited_its_diversion(parcel: Parcel, t: float) -> bool:
+    """It was diverted in the end, and no client was told after this time that its task was open."""
+    last_open = (read.t - (read.unseen_s or _READING_S) for read in parcel.outcomes[:1])
+    return parcel.divert is not None and max(last_open, default=t) <= t
