@@ -17,6 +17,7 @@ from skerry_testbed.history.hold_rows import Change, HoldLog
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.scenario import parse_scenario
 from skerry_testbed.world.solid_physics import physics_of
+from tests.known_issues import expect, known_issue
 from tests.lif.layouts import RACETRACK, cells, random_floor, triangle
 from tests.runtime.bench import skerry
 
@@ -119,6 +120,13 @@ def test_the_checker_sees_two_robots_on_cells_that_touch():
 @pytest.mark.parametrize("seed", LIF_SEEDS[:6])
 def test_random_layouts_keep_every_promise_through_faults(seed):
     assert run_trial(seed, STRATEGIES[DEFAULT]).failures == []
+
+
+@pytest.mark.full
+@known_issue(940, "a crowd on a graph holds a robot for over a minute")
+def test_a_queue_on_a_one_way_ring_holds_nobody_for_a_minute():
+    failures = run_trial(LIF_SEEDS[1082], STRATEGIES[DEFAULT]).failures
+    expect(not failures, failures)
 
 
 def test_solid_robots_keep_every_promise_on_the_racetrack(tmp_path):
