@@ -17,7 +17,7 @@ no mirror may be as old as the file, and no file shows whether it had one. So wi
 begins with a roll call of the vehicles.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from math import inf
 
 from msgspec import Struct, msgpack
@@ -51,6 +51,7 @@ class _Entry(Struct, frozen=True, array_like=True):
     is_absent: bool = False  # when a sensor last told
     salt: bytes = b""  # for the names of its holds, once a loading has been withdrawn
     was_blind: bool = False  # its sensor could not tell as this loading began
+    evidence: Evidence = Evidence.NONE  # of a loading that has ended, which a crash may keep from the ledger
 
 
 class InterlockedBelt:
@@ -81,6 +82,7 @@ class InterlockedBelt:
         self._line = BeltOrder(context, conveyor, places, max((entry.place for entry in entries), default=0))
         self._gone = {one.label.task: one.robot for one in entries if one.handover and not one.is_diverted}
         self._diverted = dict.fromkeys(one.label.task for one in entries if one.is_diverted)
+        self._stored_evidence = {one.label.task: one.evidence for one in entries if one.evidence}
         self._doubts = {entry.label.task: entry for entry in entries if entry.hold}
         for task in self._doubts:
             self._take_up(task)
@@ -99,8 +101,8 @@ class InterlockedBelt:
         for task, entry in self._doubts.items():  # first, since its carrier may soon be at its chute
             conveyor.open(task, entry.robot, "")
         self._monitor.on_listed(sorted(self._waiting.values(), key=lambda one: self._line.places[one.task]))
-        for task in self._waiting:  # a crash may have come between the conveyor's part and the file's
-            conveyor.close(task)
+        # A crash may have come between the conveyor's part and the file's, or the file may be old.
+        self._may_be_open = dict.fromkeys(self._waiting)
         if not self._has_scanner and (self._waiting or self._doubts):
             self._roll_call = RollCaller(self._end, sorted(context.robots))
 
@@ -160,6 +162,15 @@ class InterlockedBelt:
                 self._end.forget(task)
                 self._order(label, pickers[0], self._end.nonce(), is_new=False, is_past=True)
 
+    def close_all_but(self, tasks: Container[str]) -> None:
+        for task in [one for one in self._may_be_open if one not in tasks]:
+            self._close_if_left_open(task)
+
+    def _close_if_left_open(self, task: str) -> None:
+        if task in self._may_be_open:
+            del self._may_be_open[task]
+            self._conveyor.close(task)
+
     def admit(self, label: Label, serial: int = 0) -> None:
         if label.task in self._doubts or not (label.task in self._gone or label.task in self._diverted):
             self._conveyor.admit(label)
@@ -188,6 +199,7 @@ class InterlockedBelt:
         place, is_fifo = self._line.places.get(task, 0), self._context.equipment.is_fifo
         if self.still_has(task) or self._end.is_seen_waiting(task):
             self.call_off(task)
+        self._close_if_left_open(task)
         if task in self._waiting:
             self._note_diversion(task)
             self._line.take_off(task, place)
@@ -307,7 +319,7 @@ class InterlockedBelt:
         return self._monitor.has_a_sensor()
 
     def evidence(self, task: str) -> Evidence:
-        return self._end.evidence(task)
+        return self._stored_evidence.get(task) or self._end.evidence(task)
 
     def is_unseen(self, task: str) -> bool:
         return task in self._end.orders and self._end.is_unseen(task)
@@ -318,7 +330,8 @@ class InterlockedBelt:
     def call_off(self, task: str) -> None:
         label = self._waiting[task] = self._doubts.pop(task).label
         del self._gone[task]
-        self._conveyor.close(task)
+        if task not in self._may_be_open:  # or the ledger may be about to resume it
+            self._conveyor.close(task)
         self._end.forget(task)
         self._write({task: msgpack.encode(self._on_the_belt(label))})
 
@@ -344,6 +357,7 @@ class InterlockedBelt:
 
     def resume(self, task: str, robot: NodeId, hold: bytes = b"") -> bool:
         if label := self._waiting.get(task):
+            self._may_be_open.pop(task, None)
             self._order(label, robot, hold or self._end.loading_hold(task, robot), is_new=False)
             self._conveyor.open(task, robot, "")
             self._take_up(task)
@@ -395,16 +409,18 @@ class InterlockedBelt:
         if (result := self._end.result(task)) is Transfer.MOVED:
             if order and order.go.may_withdraw and order.state is not OrderState.MOVED:
                 self.beware_of(order.robot)  # somebody else may have taken its parcel
-            self._end_doubt(task, self._gone[task])
+            self._end_doubt(task, self._gone[task], self.evidence(task))
         return result
 
-    def _end_doubt(self, task: str, picker: NodeId) -> None:
+    def _end_doubt(self, task: str, picker: NodeId, evidence: Evidence = Evidence.NONE) -> None:
         self._gone[task] = picker
         self._end.on_left(task)
         self._conveyor.close(task)
         entry = self._doubts.pop(task)
         del self._serials[task]
-        gone = _Entry(entry.label, entry.handover, picker, place=self._line.places.pop(task))
+        gone = _Entry(
+            entry.label, entry.handover, picker, place=self._line.places.pop(task), evidence=evidence
+        )
         self._write({task: msgpack.encode(gone)})
 
     def _on_the_belt(self, label: Label) -> _Entry:

@@ -23,6 +23,8 @@ def correct_belt_list(belt: Belt, ledger: Replica, followed: Container[str], rec
     for label, robot in belt.in_doubt().items():
         if label.task not in followed and _ledger_knows_better(belt, ledger, label.task, robot):
             belt.call_off(label.task)
+    rows = filter(None, (ledger.rows.get(label.task) for label in belt.scan()))
+    belt.close_all_but({row.task for row in rows if row.carrier != NOBODY})
     for row in filter(has_ended_on_the_belt, ledger.rows.values()):
         if row.void and row.carrier != NOBODY and not belt.has_handed_over(row.task):
             belt.beware_of(row.carrier)

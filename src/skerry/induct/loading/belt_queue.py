@@ -297,7 +297,8 @@ class BeltQueue:
             self.parcels[row.task] = Parcel(arrived_at, row.eject, fresh, missing_s=None if is_seen else 0.0)
         else:
             self._recorder.count("handover_inferred_from_scan")
-            self._ledger.write(replace(row, picked=True))
+            evidence = row.evidence | self._belt.evidence(row.task)
+            self._ledger.write(replace(row, picked=True, evidence=evidence))
 
     def _disown(self, row: Row, now: float) -> None:
         """The scan has shown a parcel whose loading had been ordered, so the belt has forgotten that."""

@@ -1,0 +1,14 @@
+# 1721. A parcel that a pick has missed is not fetched again
+
+This bug is open, and no fix has been tried.
+
+## How it shows
+A campaign found it, with seeds 800743133 and 800745129 at commit 5e405653. A belt's controller restarts in a pick, and so withdraws the parcel. A vehicle with no load sensor lifts nothing and drives off.
+The first task ends `no_robot` after 35 s, and the second `unconfirmed`. Promise 1 gives up no parcel that a robot could fetch.
+
+## Cause
+A loading whose vehicle has said "moved" has no way back. That vehicle holds the task's label and will ask for a permit, so a second loading would give the task two carriers.
+And a controller that has restarted may have missed a real pick, so its word that the parcel waits proves nothing.
+
+## Test
+`test_a_parcel_that_a_pick_has_missed_is_fetched_again` is expected to fail.
