@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from skerry_testbed.history.events import Agreed, Drop, Note, OutcomeRead
+from skerry_testbed.history.events import Agreed, Drop, Note, OutcomeRead, Retire
 from tests.checker.story import EJECT, INDUCT, Story
 from tests.checker.test_undeliverable import FOUR_REPLICAS, UNCONFIRMED, crashed, given_up, paused
 
@@ -25,6 +25,20 @@ def test_a_fault_must_have_hidden_the_pick_from_the_only_sensor():
         assert verdict(*bare(0, EJECT), *harmless) == UNCONFIRMED
     assert verdict(*bare(0), *hidden) == verdict(*bare(EJECT), *hidden) == UNCONFIRMED
     assert verdict(*bare(0, EJECT, INDUCT), *hidden) == UNCONFIRMED
+
+
+def test_a_retirement_hides_it_only_before_the_outcome():
+    def retired_at(t):
+        return verdict(*bare(0, EJECT), *crashed(INDUCT, 4, 16), Retire(INDUCT, t=t))
+
+    assert (retired_at(18), retired_at(90)) == (set(), UNCONFIRMED)
+
+
+def test_a_chutes_sensor_excuses_only_a_drop_that_a_fault_hid_from_it():
+    assert not verdict(*bare(0), *crashed(EJECT, 14, 17))
+    assert verdict(*bare(0), *crashed(EJECT, 1, 2)) == verdict(*bare(0)) == UNCONFIRMED
+    assert not verdict(*bare(0), *paused(EJECT, 14, 17))
+    assert verdict(*paused(EJECT, 14, 17)) == UNCONFIRMED
 
 
 def test_or_a_vehicle_in_another_berth_may_have_taken_the_parcel():

@@ -11,9 +11,9 @@ from skerry_testbed.sim import Simulation
 from tests.world.floors import fleet_setup_of
 
 
-def clauses(wedged=None, faults=""):
+def clauses(wedged=None, faults="", duration_s=3):
     """The `wedged` node does nothing more, though no fault says so."""
-    toml = f"duration_s = 3\ndrain_s = 60\nburst = [{{at_s = 1, tasks = 1}}]\nfault = [{faults}]"
+    toml = f"duration_s = {duration_s}\ndrain_s = 60\nburst = [{{at_s = 1, tasks = 1}}]\nfault = [{faults}]"
     simulation = Simulation(fleet_setup_of(["EE.S"], toml, [(0, 0)]), STRATEGY, MemoryWriter, HASTY)
     simulation.run()
     if wedged is not None:
@@ -24,6 +24,12 @@ def clauses(wedged=None, faults=""):
 
 def test_a_fault_that_has_no_end_is_ended_and_the_site_then_works():
     assert not clauses(faults='{at_s = 1.5, target = "eject"}')
+
+
+def test_a_drain_has_ended_only_once_that_is_no_longer_pending():
+    drain = '{at_s = 20, target = "eject", kind = "drain"}'
+    assert not clauses(None, drain, duration_s=21)
+    assert clauses(int(Kind.EJECT), drain, duration_s=21) == {"never reopens"}
 
 
 @pytest.mark.parametrize(

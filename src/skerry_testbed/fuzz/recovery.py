@@ -51,6 +51,9 @@ class Recovery:
         mirrors = simulation.fleet.mirrors
         for induct in (one for one in mirrors if not self._written_off.isdisjoint(mirrors[one])):
             simulation.hosts[induct].call(lambda station, now: station.requests.accept_loss(now, _ignore))
+        if not self._comes_true(lambda: client.drains.pending <= self._gone, SAVES_S):
+            yield "never reopens", f"the end of a chute's drain is pending after {SAVES_S} s without a fault"
+            return
         if not self._comes_true(self._has_each_saved, SAVES_S):
             for induct, arrival in self._tasks.items():
                 if not client.saved(arrival):

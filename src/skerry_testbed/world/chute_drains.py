@@ -32,6 +32,11 @@ class ChuteDrains:
         self._put_back: set[NodeId] = set()
 
     @property
+    def pending(self) -> set[NodeId]:
+        """The chutes whose drain, or its end, is still being asked for."""
+        return set(self._asking)
+
+    @property
     def first_pending(self) -> set[NodeId]:
         """The chutes whose first drain is still being asked for. No station can know of an earlier one."""
         return self._asking - self._put_back

@@ -34,8 +34,9 @@ def was_unseen(evidence: Evidence, parcel: Parcel, induct: NodeId) -> bool:
         return False
     if delivery and _every_station_senses(evidence):
         return True
-    has_forgotten = induct in evidence.retired or any(
-        one.disk != "kept" for one in evidence.outages.during(induct, handover.began, parcel.outcomes[0].t)
+    retire, read_at = evidence.retired.get(induct), parcel.outcomes[0].t
+    has_forgotten = (retire and retire.t <= read_at) or any(
+        one.disk != "kept" for one in evidence.outages.during(induct, handover.began, read_at)
     )
     if has_forgotten and was_blinded(induct, handover.t):
         return True

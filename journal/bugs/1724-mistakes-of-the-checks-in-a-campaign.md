@@ -1,0 +1,22 @@
+# 1724. Mistakes of the checks in a fresh campaign
+
+## How it showed
+An hour on seven cores ran 3,352 trials of all kinds at commit 5e405653, which is 188 virtual hours. They were drawn from those that go with the plain seeds 743,000 to 745,499.
+None lost a task, picked a parcel up twice, said `delivered` falsely or raised an exception. These 17 failed:
+
+| seeds | cause |
+| --- | --- |
+| 140745139 | [Bug 1720](1720-a-restart-withdrew-a-parcel-in-its-pick.md). |
+| 800743133, 800745129 | [Bug 1721](1721-a-missed-parcel-is-not-fetched-again.md). |
+| 100745433, 140744251 | [Bug 1722](1722-a-crash-lost-what-the-belt-had-seen.md). |
+| 30371934, 30372015, 35743769, 35744133 | Jams: 2 of 503 trials with solid robots on grids, and 2 of 61 on LIF layouts. |
+| 100745479, 800744513 | The checker dated a parcel's coming or going by its belt, which acts a disk's sync after its station. So a frozen fleet's views changed 7 and 26 ms too early. |
+| 300744030 | The checker missed that a retirement can leave a recovering station on two hosts, where it has to wait for its eject stations. |
+| 500744185, 560745017 | The check of recovery submitted its tasks while the end of a chute's drain was still pending. |
+| 743998, 600745281, 500743131 | See the known issues. |
+
+## Fix
+A frozen fleet's calm ends at the station's order, if its belt then obeys. A retirement within a recovery counts as a start, as a new plan does. The check of recovery waits for the end of each drain, and fails if that takes 60 s.
+
+## Test
+`test_a_parcel_comes_or_goes_when_its_station_orders_that_if_its_belt_then_obeys`, `test_so_does_a_retirement_that_leaves_two_hosts` and `test_a_drain_has_ended_only_once_that_is_no_longer_pending`. Each also has a history that must still fail.
