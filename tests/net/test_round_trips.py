@@ -56,6 +56,14 @@ def test_a_pause_at_either_end_is_not_measured():
     assert link.mine.longest_s == 0
 
 
+def test_a_station_that_wakes_echoes_no_stamp_of_a_peer_that_has_restarted():
+    """Bug 1725."""
+    link = Link()
+    link.theirs.on_stamps(ME, *STAMPS.unpack(RoundTrips().stamps_for(PEER)))  # by an earlier clock
+    link.exchange(3, 0, paused=link.theirs)
+    assert link.mine.longest_s == 0
+
+
 def test_one_late_packet_counts_for_a_second_and_a_run_of_them_for_more():
     link = Link()
     link.exchange(9, 0)

@@ -91,6 +91,7 @@ class RoundTrips:
     def on_stamps(self, peer: NodeId, stamp: int, echo: int) -> None:
         """A pause says nothing of the round trips that follow it, so neither end measures it."""
         if (now := self._now) < self._backlog_until:
+            self._held.pop(peer, None)  # the peer may have restarted since, with another clock
             return
         self._held[peer] = stamp, now
         if echo == _NO_ECHO:
