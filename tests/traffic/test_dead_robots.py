@@ -63,3 +63,15 @@ def test_it_does_without_a_queue_that_a_dead_robot_bars(dead, speed_m_s, limit_s
     rows = ["." * 13, *shelves, "..CE.S.......", *shelves, "." * 13]
     floor = Fleet(rows, [(0, 0)]).floor
     assert drive(rows, speed_m_s, (5, 4), floor.inducts[0], [dead], limit_s)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_robot_that_is_blocked_by_a_berth_beside_the_line_jumps_to_no_other(seed):
+    rows = ["..........", "..........", "E.........", "..........", ".........S", ".........."]
+    fleet = Fleet(rows, [(0, 1), (1, 1), (0, 0)], "stations.berths = 2\n[traffic]\nline = 6", seed)
+    (bay,) = (bay for bay in fleet.layout.bays.values() if fleet.floor.inducts[0] in bay.berths)
+    on_the_head, in_a_berth, robot = fleet.robots
+    assert fleet.floor.may_move(bay.line[2], bay.berths[1]), "the line bends round that berth"
+    on_the_head.is_dead = in_a_berth.is_dead = True
+    robot.go(fleet.floor.inducts[0])
+    assert fleet.run(120, lambda: robot.is_there)

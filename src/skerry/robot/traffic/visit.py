@@ -144,7 +144,7 @@ class Visit(Errand):
         self.met_a_backlog |= self.turns.awaited and blocker not in self._berths
         if blocker in self._berths:
             if free := [berth for berth in self._berths if not driver.has_seen(berth)]:
-                driver.move_up([driver.here, free[0]])
+                driver.move_up((*self._way[self._way.index(driver.here) : -1], free[0]))
             return
         place = self._bay.line.index(driver.here)
         pace = replace(driver.pace, handling_s=self._context.handling_s)
