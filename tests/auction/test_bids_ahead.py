@@ -6,13 +6,13 @@ import pytest
 
 from skerry.auction.bidding.config import BiddingConfig
 from skerry.auction.bidding.damping import Damping
-from skerry.auction.consensus.churn import Churn
 from skerry.auction.consensus.leases import INTERVAL_S
 from skerry.auction.rebalancing.bid_leases import BidLeases
 from skerry.model.layout import layout_of
 from skerry.model.ports import LEASE_S
 from skerry.model.strategy import Availability
 from tests.auction.rig import INDUCT, OTHER_INDUCT, Rig
+from tests.auction.test_leases import empty_table
 from tests.auction.test_stories import hall
 from tests.traffic.test_navigator import HALL, TWO_BERTHS
 from tests.world.floors import fleet_setup_of
@@ -132,7 +132,7 @@ def test_solid_robots_that_stand_in_a_line_are_named_in_its_order() -> None:
 def test_a_new_claim_is_left_alone_for_longer_while_frames_are_late(
     round_trip_s: float, held_s: float
 ) -> None:
-    damping = Damping(BiddingConfig(), Churn(), SimpleNamespace(round_trip_s=round_trip_s))
+    damping = Damping(BiddingConfig(), empty_table(), SimpleNamespace(round_trip_s=round_trip_s))
     assert damping.tradable_from_s(NOW_S, NOW_S, halted=False) == NOW_S + held_s
 
 

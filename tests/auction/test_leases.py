@@ -428,3 +428,18 @@ def test_a_node_whose_clock_stood_still_names_no_dead_robot_though_it_hears_nobo
     rig.split({1})
     rig.run(2.1)
     expect(0 not in rig.view(1).values(), "the dead robot is still named")
+
+
+@pytest.mark.parametrize("halted", [False, True])
+def test_a_claim_that_follows_a_jump_of_the_clock_is_left_to_spread_for_two_seconds(halted: bool) -> None:
+    rig = hall(90, 10, halted=halted)
+    rig.split({INDUCT, 0})
+    rig.run(LEASE_S)  # the nearer robot's bid ahead lapses
+    rig.offer("a")
+    rig.run(6)
+    jump(rig, 1, 60)
+    rig.hears = lambda a, b: True
+    rig.run(2)
+    assert rig.agreed() == {"a": 0}
+    rig.run(3)
+    assert rig.agreed() == {"a": 1}

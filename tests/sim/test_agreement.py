@@ -163,9 +163,7 @@ def test_a_large_fleet_agrees_while_two_new_radio_keys_spread():
 
 
 @pytest.mark.full
-@pytest.mark.parametrize(
-    "seed", [21, 22, 23, pytest.param(24, marks=known_issue(1630, "one claim settles late")), 25, 26, 27, 28]
-)
+@pytest.mark.parametrize("seed", range(21, 29))
 def test_the_fleet_agrees_when_a_robot_whose_logical_clock_is_ahead_joins_it(seed):
     """The site is restarted, but for one robot near the west wall that is out of reach and runs on."""
     toml = f'seed = {seed}\nfleet.robots = 330\nradio.mac = "csma"\nburst = [{{at_s = 18, tasks = 165}}]'

@@ -59,7 +59,7 @@ class BidsAhead:
     ) -> None:
         self._context = context
         self._crossing_s = context.floor.across_m / _AGREEMENT_M_S
-        self._damping = Damping(config, table.churn, publisher)
+        self._damping = Damping(config, table, publisher)
         self._table = table
         self._adverts = adverts
         self._publisher = publisher

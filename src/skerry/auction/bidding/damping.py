@@ -12,23 +12,26 @@ very first pass too, since what has ended the calm may be the edge of a storm.
 import math
 
 from skerry.auction.bidding.config import BiddingConfig
-from skerry.auction.consensus.churn import Churn
+from skerry.auction.consensus.claim_table import JUMPED, ClaimTable
 from skerry.auction.gossip import Publisher
 
 _HALTED_TRADING_S = 3.5
 _USUAL_ROUND_TRIP_S = 0.05
+_SLOWER_AFTER_A_JUMP = 2.0
 
 
 class Damping:
-    def __init__(self, config: BiddingConfig, churn: Churn, publisher: Publisher) -> None:
+    def __init__(self, config: BiddingConfig, table: ClaimTable, publisher: Publisher) -> None:
         self._config = config
-        self._churn = churn
+        self._churn, self._heartbeats = table.churn, table.heartbeats
         self._publisher = publisher
 
     @property
     def hold_down_s(self) -> float:
-        """It grows while frames are late, since a name then takes longer to reach everyone."""
-        return self._config.hold_down_s * max(1.0, self._publisher.round_trip_s / _USUAL_ROUND_TRIP_S)
+        """It grows while frames are late, since a name then takes longer to reach everyone. It also grows
+        after a jump of the clock, which each node has to follow before it hears the name."""
+        least = _SLOWER_AFTER_A_JUMP if self._heartbeats.vouches_for(JUMPED, halted=False) else 1.0
+        return self._config.hold_down_s * max(least, self._publisher.round_trip_s / _USUAL_ROUND_TRIP_S)
 
     def is_storm(self, logical_now_s: float) -> bool:
         return self._churn.at(logical_now_s) > self._config.churn_limit
