@@ -11,7 +11,7 @@ from skerry_testbed.history import MemoryWriter, events
 from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.deployment import Machine
 from skerry_testbed.world.scenario import FaultSpec
-from tests.known_issues import expect, known_issue
+from tests.known_issues import expect
 from tests.runtime.bench import ROOT
 from tests.world.floors import fleet_setup_of
 
