@@ -189,3 +189,21 @@ def test_a_robot_that_restarts_in_a_crowd_does_not_echo_the_table(monkeypatch: p
     own = [one for one in map(open_frame, tape(rig, 0.5)) if one.sender == 40 and not one.greeting]
     assert len(rig.agreed()) >= 40
     assert own and sum(len(decode(frame.payload).records) for frame in own) < 20
+
+
+def test_two_robots_that_restart_side_by_side_do_not_take_each_other_for_the_crowd(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(Member, "mtu", 300)
+    rig = hall(*range(10, 50), beacon_s=0.02)
+    rig.offer(*map(str, range(80)))
+    rig.run(1)
+    rig.robot(40, 60)
+    rig.robot(41, 61)
+    rig.split({40, 41})
+    rig.run(0.2)  # their empty tables agree
+    rig.split(())
+    own = [one for one in map(open_frame, tape(rig, 0.5)) if one.sender == 40]
+    without_nonces = [one.payload[: -1 - 8 * one.payload[-1]] if one.greeting else one.payload for one in own]
+    assert len(rig.agreed()) >= 40
+    assert own and sum(len(decode(payload).records) for payload in without_nonces if payload) < 20
