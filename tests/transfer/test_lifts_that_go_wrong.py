@@ -290,8 +290,22 @@ def test_nor_does_its_robot_deliver_that_other_as_its_own(monkeypatch, load_sens
     assert (site.follow("P", for_s=250), site.places["Q"]) == (["carrier_lost"], "reject")
 
 
-def test_but_it_keeps_its_own_parcel_if_each_other_was_shown_on_its_vehicle(monkeypatch):
+def test_nor_if_the_belt_shows_the_other_pick_late(monkeypatch):
+    """Bug 1647."""
+    for sensor in ("is_waiting", "has_passed"):
+
+        def lagging(belt, task, sensor=sensor, read=getattr(TrackingBelt, sensor)):  # noqa: B008
+            return sensor == "is_waiting" if task[0] == "Q" and belt.site.now < 45 else read(belt, task)
+
+        monkeypatch.setattr(TrackingBelt, sensor, lagging)
+    test_nor_does_its_robot_deliver_that_other_as_its_own(monkeypatch, load_sensor=True, back_after_s=0.3)
+
+
+@pytest.mark.parametrize("lag_s", [0, 2])
+def test_but_it_keeps_its_own_parcel_if_each_other_was_shown_on_its_vehicle(monkeypatch, lag_s):
+    """Bug 1648."""
     site = TrackingSite(monkeypatch, load_sensor=True, robots=2, late=[1], berths=2, give_up_s=150.0)
+    site.show_loads_late(1, lag_s)
     site.once(HOME, "lifted", lambda site: site.kill(0, for_s=60))
     site.submit("P")
     site.run(20)

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from tests.induct.fake_site import EJECT
 from tests.induct.fakes import HOME
+from tests.known_issues import expect, known_issue
 from tests.transfer.tracking_site import TrackingSite
 
 
@@ -84,6 +85,40 @@ def test_another_box_does_not_pass_for_a_parcel_that_was_lost(monkeypatch, readi
     site.places["P"] = "floor"
     site.at(site.now + gap_s, lambda: site.places.update(box=0))
     assert (site.follow("P", for_s=120), site.places["box"]) == (["carrier_lost"], "reject")
+
+
+def test_nor_if_the_parcels_own_id_was_read_only_after_its_pick(monkeypatch):
+    """Bug 1649."""
+
+    def reading(site, pose):
+        is_early = pose.cell == site.floor.cell_of(HOME)
+        return replace(pose, unique_load_id=True, load_id="" if is_early else pose.load_id)
+
+    until_carried(site := carrier_site(monkeypatch, reading))
+    site.run(4)
+    site.places.update(P="floor", box=0)
+    assert (site.follow("P", for_s=120), site.places["box"]) == (["carrier_lost"], "reject")
+
+
+def test_a_load_that_is_first_shown_in_its_drop_is_delivered(monkeypatch):
+    """Bug 1649."""
+    site = TrackingSite(monkeypatch, load_sensor=True, robots=1, settings={})
+    site.show_loads_late(0, 4.7)
+    site.submit("P")
+    assert site.follow("P", for_s=30) == ["delivered"]
+
+
+@known_issue(1652, "a drop begins on a reading that may be 3 s old")
+def test_a_parcel_that_falls_off_just_before_its_chute_is_not_delivered_by_a_slow_sensor(monkeypatch):
+    site = TrackingSite(monkeypatch, load_sensor=True, robots=1, settings={})
+    site.show_loads_late(0, 2.5)
+    site.submit("P")
+    until_carried(site)
+    site.run(1)
+    assert site.places["P"] == 0
+    site.places["P"] = "floor"
+    site.run(30)
+    expect(site.outcome("P") != "delivered", "it reads delivered")
 
 
 @pytest.mark.parametrize("has_unique_ids", [False, True])

@@ -57,6 +57,18 @@ def test_a_parcel_that_only_a_counter_can_show_waits_until_that_can_tell(monkeyp
         site.restart(EJECT)
 
 
+def test_it_also_waits_while_the_counter_looks_for_a_parcel_that_has_fallen_off(monkeypatch):
+    """Bug 1650."""
+    site = TrackingSite(monkeypatch, counts=True, settings={}, give_up_s=270.0)
+    site.run(70)
+    site.submit("P")
+    site.run(10, until=lambda: site.outcome("P") == "picked_up")
+    site.places["P"] = "floor"
+    site.submit("Q")
+    site.submit("R")
+    assert site.follow("Q", "R", for_s=120) == ["delivered"] * 2
+
+
 @pytest.mark.parametrize("vehicle", [{"load_sensor": True, "settings": {}}, {}])
 def test_no_other_parcel_waits_for_it(monkeypatch, vehicle):
     site = TrackingSite(monkeypatch, (), counts=True, **vehicle)
@@ -225,6 +237,17 @@ def test_a_planned_stop_waits_for_what_the_belts_sensor_shows(monkeypatch):
     site.submit("P")
     site.run(10, until=lambda: stops_at and site.now >= stops_at[-1])
     assert site.outcome("P") == "picked_up"
+
+
+def test_and_for_what_the_chutes_shows(monkeypatch):
+    """Bug 1651."""
+    site, stops_at = TrackingSite(monkeypatch, counts=True, settings={}), []
+    site.slide_s = 6.0
+    site.run(70)
+    site.hardware[EJECT].driver._end._defer_stop = lambda for_s: stops_at.append(site.now + for_s)
+    site.submit("P")
+    site.run(20, until=lambda: stops_at and site.now >= stops_at[-1])
+    assert site.outcome("P") == "delivered"
 
 
 def test_records_that_an_earlier_release_wrote_count_as_they_did():

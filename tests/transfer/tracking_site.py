@@ -3,7 +3,10 @@
 The belt gives whichever parcel it presents to whichever vehicle lifts. Each read is checked for truth.
 """
 
+from math import inf
 from types import SimpleNamespace
+
+from msgspec.structs import replace
 
 from skerry.model.task_id import barcode_of
 from tests.drivers.test_blind_hardware import BlindSite
@@ -64,6 +67,19 @@ class TrackingSite(BlindSite):
     @presented.setter
     def presented(self, _):
         """A parcel that has left is not presented."""
+
+    def show_loads_late(self, robot, by_s):
+        """That vehicle's sensor lags, and says nothing while it sees no load."""
+        vehicle, readings = self.vehicles[robot], [(-inf, None)]
+
+        def pursue(aim, now):
+            pose = type(vehicle).pursue(vehicle, aim, now)
+            if pose.loaded != readings[-1][1]:
+                readings.append((self.now, pose.loaded))
+            loaded = [loaded for at, loaded in readings if at <= self.now - by_s][-1]
+            return replace(pose, loaded=loaded or None, load_id="")
+
+        vehicle.pursue = pursue
 
     def submit_early(self, parcel, by_s):
         self.places[parcel] = "coming"

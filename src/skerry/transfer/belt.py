@@ -76,6 +76,7 @@ class InterlockedBelt:
         self._blameless = msgpack.decode(stored.pop(_BLAMELESS, msgpack.encode(())), type=set[NodeId])
         self._rivals = msgpack.decode(stored[_RIVALS], type=set[NodeId]) if _RIVALS in stored else set()
         self._rivals_asked_at, self._rivals_nonce = -inf, b""
+        self._rival_waits_until = -inf  # for an answer, which a further loading would put off
         entries = [msgpack.decode(value, type=_Entry) for key, value in stored.items() if key != _RIVALS]
         entries.sort(key=lambda entry: (entry.handover, entry.serial))
         self._waiting = {entry.label.task: entry.label for entry in entries if not entry.handover}
@@ -147,8 +148,9 @@ class InterlockedBelt:
                 order.has_a_load, order.go = False, replace(order.go, nonce=self._end.nonce())
         elif is_ordered and self._context.equipment.berths > 1:
             is_ordered = robot in self._blameless
-            if is_ordered and any(self.sight(other) is not Sight.WAITING for other in self._doubts):
-                return  # that loading has yet to show who has its parcel
+            if is_ordered and self._doubts:  # those have yet to show who has their parcels
+                self._rival_waits_until = self._end.now + _ASK_RIVALS_S
+                return
         if any(task in known for known in (self._gone, self._diverted, self._waiting)):
             must_wait = order is not None and self.sight(task) is Sight.UNREAD
             self._end.send(Resume(question.nonce, is_ordered, order is None, must_wait), robot)
@@ -250,6 +252,8 @@ class InterlockedBelt:
 
     def hand_over(self, task: str, robot: NodeId, token: str) -> bool:
         if self._unwritten and not self._write({}):  # or a vehicle and the conveyor would get ready in vain
+            return False
+        if self._end.now < self._rival_waits_until:
             return False
         label = self._waiting.get(task)
         if label is None or (hold := self._end.hold(task, robot, loading=True)) is None:

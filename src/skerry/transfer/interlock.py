@@ -99,6 +99,7 @@ class Go(Struct, frozen=True, tag=True, array_like=True):
     is_waiting: bool = False  # it has lately told of no lift, and a sensor sees the parcel on the belt
     may_begin: bool = True  # otherwise it only asks what became of the hold
     may_withdraw: bool = False  # so a pick that is interrupted goes on only after a `MayResume`
+    has_a_rival: bool = False  # so the belt needs what the vehicle's sensor shows, even if that is slow
 
 
 class Begun(Struct, frozen=True, tag=True, array_like=True):

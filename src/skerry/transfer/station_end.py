@@ -78,7 +78,6 @@ class _Order:
     is_withdrawn: bool = False
     evidence: Evidence = Evidence.NONE  # the vehicle's
     was_blind: bool = False  # a `Go` has allowed the lift, though the parcel had not been seen to wait
-    has_a_rival: bool = False  # another vehicle may take the parcel
     has_a_load: bool = False  # as in the latest `Begun`, unless the vehicle has since asked to go on
 
     @property
@@ -127,8 +126,7 @@ class StationEnd:
             self._delays.on_asked(ask.nonce, self.now)
         if asking.state is AskState.HELD:
             del self._asking[robot]
-            is_witness = loading and self._monitor.has_a_sensor()
-            is_stopping = self._defer_stop(_START_S + self._pick_s if is_witness else HOLD_S)
+            is_stopping = self._defer_stop(_START_S + self._watch_s if self._is_witness else HOLD_S)
             return None if is_stopping else asking.hold
         if asking.state is not AskState.REFUSED and (asking.ticket or self.now >= asking.due):
             self.send(replace(asking.ask, ticket=asking.ticket), robot)
@@ -156,11 +154,18 @@ class StationEnd:
         """Takes up an order. It is `result` that sends the `Go`."""
         monitor = self._monitor
         may_move_on = monitor.takes_back() or self._context.equipment.is_fifo
-        go = Go(self.nonce(), hold, deck, task, may_withdraw=deck is not None and may_move_on)
-        self.orders[task] = _Order(robot, go, may_withdraw=monitor.withdraws(), has_a_rival=has_a_rival)
+        go = Go(
+            self.nonce(),
+            hold,
+            deck,
+            task,
+            may_withdraw=deck is not None and may_move_on,
+            has_a_rival=has_a_rival,
+        )
+        self.orders[task] = _Order(robot, go, may_withdraw=monitor.withdraws())
 
     def forget(self, task: str) -> None:
-        if (order := self.orders.pop(task, None)) and self._is_witness(order) and not self.orders:
+        if self.orders.pop(task, None) and self._is_witness and not self.orders:
             self._defer_stop(_COMMIT_S)
 
     def on_left(self, task: str) -> None:
@@ -220,7 +225,7 @@ class StationEnd:
         """Of an order, or of the one that has just ended."""
         if (order := self.orders.get(task)) is None:
             return self._last_moved.get(task, Evidence.NONE)
-        if order.has_a_rival:
+        if order.go.has_a_rival:
             return order.evidence | Evidence.UNVOUCHED
         is_seen = shows_a_move(self.sight(task), was_waiting=not (order.was_blind or order.is_refuted))
         return Evidence.SEEN if is_seen else order.evidence
@@ -284,15 +289,16 @@ class StationEnd:
         order.stirred_at = self.now
         order.note(Event.GO_SENT)
         self._send_go(order)
-        self._defer_stop(self._pick_s if self._is_witness(order) else 0.0)
+        self._defer_stop(self._watch_s if self._is_witness else 0.0)
 
     @property
-    def _pick_s(self) -> float:
-        return self._context.handling_s + HOLD_S
+    def _watch_s(self) -> float:
+        return self._context.handling_s + HOLD_S + SLIDE_S * (kind_of(self._context.me) is Kind.EJECT)
 
-    def _is_witness(self, order: _Order) -> bool:
-        """A belt's sensor may be the only one, so a planned stop waits for what it shows."""
-        return order.is_loading and self._monitor.has_a_sensor()
+    @property
+    def _is_witness(self) -> bool:
+        """A station's sensor may be the only one, so a planned stop waits for what it shows."""
+        return self._monitor.has_a_sensor()
 
     def _send_go(self, order: _Order) -> None:
         is_urgent = order.calls_back and self.now < order.urgent_until

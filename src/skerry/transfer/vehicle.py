@@ -37,6 +37,7 @@ from skerry.transfer.withdrawal import PAUSE_S, Recheck
 _REPORT_S = 0.9  # of its headway; a chassis that speaks once a second must not be just too early
 _WATCH_LIFT_S = 1.0  # a longer gap between two steps was a pause, in which the lift was not tried
 _LATE_ORDER_S = 1.0  # a vehicle that has stalled may answer an old question before it reads a later order
+_SENSOR_LAG_S = 3.0
 _FLICKER_S = 5.0  # a sensor may miss its load for so long, as after a restart
 _NO_STATES: Sequence[VehicleState] = ()
 
@@ -79,6 +80,7 @@ class ChassisVehicle:
         self._missing_since = inf  # the parcel, by the sensor
         self._tried: Lift | None = None  # the lift of the last step
         self._pursued_at = self._lifting_s = 0.0  # for how long that has been tried
+        self._unshown_s = 0.0  # and has then waited for a sensor that may lag
         self._goal: Cell | None = None
         self._route: Route = ()  # to the goal, if the robot has chosen one
         self._reported: tuple[object, ...] = ()
@@ -169,12 +171,16 @@ class ChassisVehicle:
             self._file.note(replace(deck, was_missed=True))
         elif not (pose.loaded and deck.label):
             self.due_at = min(self.due_at, self._missing_since + _FLICKER_S)
-        elif not (deck.needs_showing or (deck.lift and deck.lift.action == "drop")):
+        elif deck.lift and deck.lift.action == "pick":
+            self._file.note(replace(deck, was_shown=True))
+        elif deck.lift:
+            self._file.note(replace(deck, was_loaded=deck.was_loaded or deck.lift.delivers))
+        elif not deck.needs_showing:
+            deck = replace(deck, was_shown=True, load_id=deck.load_id or pose.load_id)
             stands = pose.done or self._goal is None
-            is_at_a_chute = stands and self._context.station_at(pose.cell) in self._floor.eject_ids
-            if is_at_a_chute or not deck.was_shown:
-                cell = pose.cell if is_at_a_chute else deck.cell  # so that its arrival takes one write
-                self._file.note(replace(deck, was_shown=True, needs_showing=is_at_a_chute, cell=cell))
+            if stands and self._context.station_at(pose.cell) in self._floor.eject_ids:
+                deck = replace(deck, needs_showing=True, cell=pose.cell)  # its arrival takes one write
+            self._file.note(deck)
 
     def _head_for(self, goal: Cell | None) -> None:
         self._goal, self.end.has_goal, self._reported = goal, goal is not None, ()
@@ -273,7 +279,7 @@ class ChassisVehicle:
         self._file.last_lift = pose.last_lift
         self._first_heard_at = min(self._first_heard_at, now)
         if lift != self._tried:
-            self._tried, self._pursued_at, self._lifting_s = lift, now, 0.0
+            self._tried, self._pursued_at, self._lifting_s, self._unshown_s = lift, now, 0.0, 0.0
         if is_first and not self._bench and deck_checks.was_lost(deck, pose):
             self._distrust(pose, knows_every_lift=lift is not None and not deck_checks.is_behind(deck, pose))
         elif pose.restarted or (not is_first and deck_checks.is_unaccounted(deck, pose)):
@@ -331,7 +337,9 @@ class ChassisVehicle:
         end, deck, picks = self.end, self._file.deck, lift.action == "pick"
         patience_s = self._context.handling_s + LIFT_PATIENCE_S
         rejects = lift.station == "reject"  # only a drop that has finished shows that the deck is clear
-        if pose.done and not end.jammed and pose.loaded in (None, picks):
+        if pose.done and pose.loaded is None and end.has_a_rival and self._unshown_s < _SENSOR_LAG_S:
+            self._unshown_s += gap_s
+        elif pose.done and not end.jammed and pose.loaded in (None, picks):
             label, dropped = (deck.label, None) if picks else (None, deck.label)
             ended = replace(deck, label=label, lift=None, dropped=dropped, has_vanished=False)
             was_shown = deck.was_shown or bool(pose.loaded)

@@ -150,6 +150,10 @@ class VehicleEnd:
         """Or has been, in a pick that has yet to end. Its belt may go on to other berths."""
         return self.recheck is not None and self.recheck.is_put_off
 
+    @property
+    def has_a_rival(self) -> bool:
+        return self._follower is not None and self._follower.go.has_a_rival
+
     def evidence(self, loaded: bool | None) -> Evidence:
         """A vehicle whose sensor has lost the parcel is not trusted."""
         if loaded:
@@ -227,6 +231,8 @@ class VehicleEnd:
                 self.recheck.is_put_off = bool(self.pose.halted and self.pose.loaded)
         if self.is_halted_with_a_load:
             return inf
+        if self.recheck and self._has_lost_touch:
+            self.recheck.has_left = False  # the vehicle may be picking on, so that answer is out of date
         if lift and self.recheck and self.recheck.is_due(self._now) and not self._has_lost_touch:
             station = id_of(lift.station)
             if sealed := seal(MayResume(self.recheck.nonce, lift.task), self._context, station):

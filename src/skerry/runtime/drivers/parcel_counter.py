@@ -46,8 +46,9 @@ class ParcelCounter:
         return self._awaited.get(task)
 
     def can_tell(self) -> bool:
-        """False while waiting would help: a parcel that is not awaited may still come."""
-        return self._clock() >= self._others_until
+        """False while waiting would help: another parcel may still come."""
+        due = [self._due_by[task] for task, has_passed in self._awaited.items() if not has_passed]
+        return self._clock() >= max([self._others_until, *due])
 
     def close(self, task: str) -> None:
         self._due_by.pop(task, None)
