@@ -18,7 +18,6 @@ def site(tmp_path, monkeypatch):
     with bench(tmp_path, inducts=1, ejects=2) as site:
         with site.editing("robot-0") as robot:
             robot["vehicle"] = {"kind": "cart"}
-            robot["trust_lifts"] = True  # a chute's counter can't tell in its first minute
         yield site
 
 

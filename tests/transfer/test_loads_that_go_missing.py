@@ -5,7 +5,6 @@ from msgspec.structs import replace
 
 from tests.induct.fake_site import EJECT
 from tests.induct.fakes import HOME
-from tests.known_issues import expect, known_issue
 from tests.transfer.tracking_site import TrackingSite
 
 
@@ -108,17 +107,17 @@ def test_a_load_that_is_first_shown_in_its_drop_is_delivered(monkeypatch):
     assert site.follow("P", for_s=30) == ["delivered"]
 
 
-@known_issue(1652, "a drop begins on a reading that may be 3 s old")
-def test_a_parcel_that_falls_off_just_before_its_chute_is_not_delivered_by_a_slow_sensor(monkeypatch):
+@pytest.mark.parametrize(("place", "outcome"), [("floor", "carrier_lost"), (0, "delivered")])
+def test_a_slow_sensor_delivers_no_parcel_that_fell_off_just_before_its_chute(monkeypatch, place, outcome):
+    """Bug 1652."""
     site = TrackingSite(monkeypatch, load_sensor=True, robots=1, settings={})
     site.show_loads_late(0, 2.5)
     site.submit("P")
     until_carried(site)
     site.run(1)
     assert site.places["P"] == 0
-    site.places["P"] = "floor"
-    site.run(30)
-    expect(site.outcome("P") != "delivered", "it reads delivered")
+    site.places["P"] = place
+    assert site.follow("P", for_s=120) == [outcome]
 
 
 @pytest.mark.parametrize("has_unique_ids", [False, True])

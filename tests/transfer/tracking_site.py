@@ -9,6 +9,7 @@ from types import SimpleNamespace
 from msgspec.structs import replace
 
 from skerry.model.task_id import barcode_of
+from skerry.transfer.hardware import SENSOR_LAG_S
 from tests.drivers.test_blind_hardware import BlindSite
 from tests.induct.fakes import HOME
 
@@ -77,7 +78,7 @@ class TrackingSite(BlindSite):
             if pose.loaded != readings[-1][1]:
                 readings.append((self.now, pose.loaded))
             loaded = [loaded for at, loaded in readings if at <= self.now - by_s][-1]
-            return replace(pose, loaded=loaded or None, load_id="")
+            return replace(pose, loaded=loaded or None, load_id="", load_lag_s=SENSOR_LAG_S)
 
         vehicle.pursue = pursue
 

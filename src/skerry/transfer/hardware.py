@@ -20,6 +20,9 @@ from skerry.model.vehicle_faults import VehicleFault
 SLIDE_S = 10.0
 """A parcel takes at most so long from the end of its lift to a gate's sensor."""
 
+SENSOR_LAG_S = 3.0
+"""A vehicle's load sensor may show a change so late."""
+
 
 class Gate(Protocol):
     """Where a parcel passes between a station and a vehicle. It is all of an eject station's hardware."""
@@ -168,6 +171,7 @@ class Pose(Struct, frozen=True):
     may_hide_a_load: bool = False  # its sensor has been slow, or has never shown one
     is_unheard: bool = False  # the vehicle is switched off, or its link is down
     failed_drop: str = ""  # the id of one that it has given up, and would begin anew if that were its aim
+    load_lag_s: float = 0.0  # `loaded` may be so old
 
 
 class Chassis(Protocol):

@@ -119,7 +119,7 @@ class StationEnd:
             if not self._gate.is_clear():
                 return None
             hold = self.loading_hold(task, robot) if loading else b""
-            senses = self._monitor.has_a_sensor()
+            senses = self._monitor.has_a_sensor() and self._monitor.can_tell()
             ask = Ask(self.nonce(), self._context.me, robot, task, loading, hold=hold, has_a_sensor=senses)
             awaited_until = -inf if is_repeat else self.now + ANSWER_S
             asking = self._asking[robot] = _Asking(ask, self.now + _ROUND_TRIP_S, awaited_until)

@@ -29,7 +29,7 @@ from skerry.model.ports import (
 from skerry.model.vehicle_faults import VehicleFault
 from skerry.transfer import deck_checks
 from skerry.transfer.deck import DeckFile
-from skerry.transfer.hardware import Chassis, FaultFinder, Lift, Pose, RouteFollower
+from skerry.transfer.hardware import SENSOR_LAG_S, Chassis, FaultFinder, Lift, Pose, RouteFollower
 from skerry.transfer.interlock import MARK, DeferStop, never_defer
 from skerry.transfer.vehicle_end import VehicleEnd
 from skerry.transfer.withdrawal import PAUSE_S, Recheck
@@ -37,7 +37,6 @@ from skerry.transfer.withdrawal import PAUSE_S, Recheck
 _REPORT_S = 0.9  # of its headway; a chassis that speaks once a second must not be just too early
 _WATCH_LIFT_S = 1.0  # a longer gap between two steps was a pause, in which the lift was not tried
 _LATE_ORDER_S = 1.0  # a vehicle that has stalled may answer an old question before it reads a later order
-_SENSOR_LAG_S = 3.0
 _FLICKER_S = 5.0  # a sensor may miss its load for so long, as after a restart
 _NO_STATES: Sequence[VehicleState] = ()
 
@@ -155,6 +154,7 @@ class ChassisVehicle:
         is_asking = not is_first and end.recheck is not None and end.recheck.expects_an_answer(now)
         if pose := None if is_asking else self._pursue(now):
             self._watch_the_load(pose, now)
+            end.note_whether_it_stands()
         states = _NO_STATES if pose is None else self._report(pose, now, is_first=is_first)
         if file.is_timing_a_commit or file.deck.lift != lift:
             self.due_at = now
@@ -337,7 +337,7 @@ class ChassisVehicle:
         end, deck, picks = self.end, self._file.deck, lift.action == "pick"
         patience_s = self._context.handling_s + LIFT_PATIENCE_S
         rejects = lift.station == "reject"  # only a drop that has finished shows that the deck is clear
-        if pose.done and pose.loaded is None and end.has_a_rival and self._unshown_s < _SENSOR_LAG_S:
+        if pose.done and pose.loaded is None and end.has_a_rival and self._unshown_s < SENSOR_LAG_S:
             self._unshown_s += gap_s
         elif pose.done and not end.jammed and pose.loaded in (None, picks):
             label, dropped = (deck.label, None) if picks else (None, deck.label)

@@ -65,6 +65,7 @@ class Hold(NamedTuple):
     task: str
     until: float
     berth: Cell
+    is_watched: bool = False  # by the station's sensor
 
 
 class _Follower(NamedTuple):
@@ -109,6 +110,7 @@ class VehicleEnd:
         self._bench = bench
         self._bare_word = Evidence.NONE if is_trusted else Evidence.UNVOUCHED
         self._now = 0.0
+        self._stands: tuple[Cell | None, float] = None, inf  # where, and since when
         # An old disk may list as unused a hold that an earlier incarnation did use.
         self._inherited = set(dict(deck.holds)) - unused_holds
         self._unused_holds = unused_holds
@@ -153,6 +155,18 @@ class VehicleEnd:
     @property
     def has_a_rival(self) -> bool:
         return self._follower is not None and self._follower.go.has_a_rival
+
+    def note_whether_it_stands(self) -> None:
+        cell = self.pose.cell if self.pose and _is_settled(self.pose) else None
+        if cell != self._stands[0]:
+            self._stands = cell, self._now
+
+    @property
+    def _may_have_lost_its_load(self) -> bool:
+        """On its way here, so lately that its sensor has yet to show that."""
+        if not (self._bare_word and self.pose and self.pose.loaded and self.pose.load_lag_s):
+            return False
+        return self._stands[0] is None or self._now < self._stands[1] + self.pose.load_lag_s
 
     def evidence(self, loaded: bool | None) -> Evidence:
         """A vehicle whose sensor has lost the parcel is not trusted."""
@@ -273,6 +287,8 @@ class VehicleEnd:
         if self._is_missing and not ask.has_a_sensor:
             self._file.note(replace(deck, needs_showing=True))
             return Held(ask.nonce, None)
+        if self._may_have_lost_its_load and not ask.has_a_sensor:
+            return Held(ask.nonce, None)
         if hold and (hold.station, hold.task) != (ask.station, ask.task):  # its `Go` may be on the way
             return Held(ask.nonce, None)
         hold_id = hold.id if hold else ask.hold or self.random_name()
@@ -284,9 +300,8 @@ class VehicleEnd:
         self._unused_holds.intersection_update(dict(deck.holds))
         self._unused_holds.add(hold_id)
         self._confirmed, self._is_hold_new = b"", not hold
-        self.hold = Hold(
-            hold_id, ask.nonce, ask.station, ask.task, self._now + HOLD_S, self._berth(ask.station)
-        )
+        until, berth = self._now + HOLD_S, self._berth(ask.station)
+        self.hold = Hold(hold_id, ask.nonce, ask.station, ask.task, until, berth, ask.has_a_sensor)
         self._defer_stop(HOLD_S)
         return Held(ask.nonce, hold_id)
 
@@ -307,7 +322,7 @@ class VehicleEnd:
         if not (hold and pose and hold.id == go.hold and sensor_agrees(deck, pose)):
             return
         cell, loading = self._berth(hold.station), kind_of(hold.station) is Kind.INDUCT
-        if _is_settled(pose) and pose.cell == cell:
+        if _is_settled(pose) and pose.cell == cell and (hold.is_watched or not self._may_have_lost_its_load):
             label = go.deck if loading else deck.label
             lift = Lift(hold.id.hex(), "pick" if loading else "drop", cell, name_of(hold.station), hold.task)
             holds = tuple((one, begun or one == hold.id) for one, begun in deck.holds)

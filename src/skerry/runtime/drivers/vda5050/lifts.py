@@ -37,9 +37,8 @@ from skerry.model.ports import Disk, DiskError
 from skerry.runtime.drivers.vda5050.ids import LIFTS, Kind, unknown_lift
 from skerry.runtime.drivers.vda5050.state import State
 from skerry.transfer.deck import Deck
-from skerry.transfer.hardware import Aim, Lift
+from skerry.transfer.hardware import SENSOR_LAG_S, Aim, Lift
 
-_SENSOR_LAG_S = 3.0  # `loads` may show a lift this long after its action has ended, with no alarm
 _SETTLE_S = 1.0  # a vehicle may yet begin a lift that it has reported as cancelled, or has only just read
 _BRAKING_M = 0.3  # how far a vehicle may still go once it is held in a lift
 _MOST_IN_DOUBT = 3  # with no good pick in between
@@ -115,7 +114,7 @@ class Lifts:
     @property
     def awaits_its_sensor(self) -> bool:
         """Even for a lift that is not the robot's aim, such as one that it has found in its file."""
-        is_just_back = self._heard_at < self._back_at + _SENSOR_LAG_S
+        is_just_back = self._heard_at < self._back_at + SENSOR_LAG_S
         return self._sensor_may_lag or (self._inherited is not None and is_just_back)
 
     @property
@@ -123,7 +122,7 @@ class Lifts:
         """A lift that has ended without FINISHED may have moved the parcel, and even moved it back."""
         if (attempt := self._attempt) is None or attempt.stage not in (Stage.FAILED, Stage.GONE, Stage.UPSET):
             return False
-        return self._heard_at < attempt.since + _SENSOR_LAG_S
+        return self._heard_at < attempt.since + SENSOR_LAG_S
 
     @property
     def are_untold(self) -> bool:
@@ -265,7 +264,7 @@ class Lifts:
             return None
         if lift.action == "pick" and self.stage_of(lift) is None and lift is not self._inherited:
             return None
-        if (self._heard_at if lift.delivers else now) < self._back_at + _SENSOR_LAG_S:
+        if (self._heard_at if lift.delivers else now) < self._back_at + SENSOR_LAG_S:
             return Verdict.WAIT
         if state.is_lifting or not (lift.delivers and self._may_be_blind):
             return None
@@ -276,7 +275,7 @@ class Lifts:
 
     def _weigh(self, attempt: _Attempt, wanted: Lift | None, state: State, now: float) -> Verdict:
         """`wanted` is the attempt's lift, if the robot still needs to know what came of it."""
-        stage, is_late = attempt.stage, now >= attempt.since + _SENSOR_LAG_S
+        stage, is_late = attempt.stage, now >= attempt.since + SENSOR_LAG_S
         if attempt.is_in_doubt:
             return Verdict.IN_DOUBT
         if stage in (Stage.FINISHED, Stage.GONE) and not attempt.is_sensed:
@@ -315,7 +314,7 @@ class Lifts:
 
     def _sense(self, attempt: _Attempt, state: State, now: float, *, is_upset: bool) -> None:
         """Compares `loads` with a lift that has ended. A restart of the vehicle ends a contradiction."""
-        is_late, is_listed = now >= attempt.since + _SENSOR_LAG_S, state.order_id == attempt.action_id
+        is_late, is_listed = now >= attempt.since + SENSOR_LAG_S, state.order_id == attempt.action_id
         if state.loads is not None or self._has_sensor:
             attempt.is_sensed = bool(state.loads) == attempt.picks
             attempt.is_timed &= not is_upset
@@ -366,7 +365,7 @@ def _next_stage(attempt: _Attempt, state: State, now: float, *, is_upset: bool, 
         return Stage.UPSET if not is_unseen and (is_upset or is_read) else Stage.ORDERED
     if attempt.stage not in (Stage.ORDERED, Stage.UNDER_WAY):
         return attempt.stage
-    may_list_it_yet = state.driving or (state.is_busy and now < attempt.since + _SENSOR_LAG_S)
+    may_list_it_yet = state.driving or (state.is_busy and now < attempt.since + SENSOR_LAG_S)
     if has_the_order and (may_list_it_yet or not state.is_automatic):
         return Stage.UNDER_WAY
     return Stage.UPSET if is_upset else Stage.GONE

@@ -25,7 +25,7 @@ from skerry.runtime.drivers.vda5050.state import Connection, State, read_state
 from skerry.runtime.drivers.vda5050.supervisor import Supervisor
 from skerry.runtime.drivers.vda5050.writer import Body, Topic, Writer
 from skerry.transfer.deck import read_deck
-from skerry.transfer.hardware import UNKNOWN_LIFT, Aim, Lift, Pose
+from skerry.transfer.hardware import SENSOR_LAG_S, UNKNOWN_LIFT, Aim, Lift, Pose
 
 log = logging.getLogger(__name__)
 
@@ -260,6 +260,7 @@ class Pilot:
         return replace(
             pose,
             loaded=None if state.loads is None else bool(state.loads),
+            load_lag_s=SENSOR_LAG_S,
             may_hide_a_load=state.loads is not None and self._lifts.may_hide_a_load,
             load_id="".join(sorted(load.load_id for load in state.loads or ())),
             drove_on=state.own_kind is Kind.DRIVE or (has_forgotten and UNKNOWN_LIFT not in pose.last_lift),
