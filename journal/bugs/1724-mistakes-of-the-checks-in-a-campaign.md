@@ -17,6 +17,8 @@ None lost a task, picked a parcel up twice, said `delivered` falsely or raised a
 | 500744185, 560745017 | The check of recovery submitted its tasks while the end of a chute's drain was still pending. |
 | 600745281, 500743131 | A new site that says `lost`, and a mistake of the checker. Both are among the known issues. |
 
+After the fixes, 2 of 712 further trials failed. Seed 747010 is among the known issues, and fails at 5e405653 too. Seed 35747032 jams on a LIF layout, and still has two open tasks after 7,500 s.
+
 ## Fix
 A frozen fleet's calm ends at the station's order, if its belt then obeys. A retirement within a recovery counts as a start, as a new plan does. The check of recovery waits for the end of each drain, and fails if that takes 60 s.
 
