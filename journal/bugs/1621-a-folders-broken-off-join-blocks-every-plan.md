@@ -4,7 +4,7 @@
 The tester of the plan's fixes broke such a join off, and then ran `plan pull`. Every revocation failed from then on, even after restarts.
 
 ## Cause
-A vote must choose what follows the plan that the stations run. But a ballot had the version of the proposed plan, which a join sets above the rival's. A station keeps only the ballots of the highest version, so it refused those of every command that did not see the rival.
+A vote must choose what follows the plan that the stations run. But a ballot had the version of the proposed plan, which a join sets above the rival's. A station votes only on the highest version, so it refused the ballots of every command that did not see the rival.
 
 ## Fix
 A ballot has the version after the stations' plan, whatever version the proposed plan has. So all commands meet in one vote, and the next completes a broken-off join as it does any abandoned plan. The empty plans of [1591](1591-a-broken-off-join-blocked-every-plan.md) are gone.

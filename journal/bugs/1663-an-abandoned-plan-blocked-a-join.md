@@ -7,7 +7,7 @@ The fixer of bug 1621 found it by reading. One station held a rival, and had acc
 A command must propose the plan that a voter has accepted. The other rival's stations refuse that plan, so it could never be chosen.
 
 ## Fix
-A command completes only a plan that follows from all the plans that stations run. Without rivals, that is every plan that they can have accepted. If one that is passed over had been released, it is one more rival.
+The plan is completed among the stations that can take it. The first fix passed over it instead, which caused [1669](1669-a-join-passed-over-a-chosen-plan.md).
 
 ## Test
 `test_a_plan_that_was_abandoned_on_one_rival_does_not_block_their_join`.

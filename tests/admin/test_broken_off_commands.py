@@ -14,7 +14,9 @@ import pytest
 from skerry.admin import site_folder
 from skerry.admin.site_folder import SiteFolder
 from skerry.model.node_names import id_of
+from skerry.site_plan.transfer import RequestVote
 from tests.admin.test_commands import Site, Station, wire_up
+from tests.admin.test_unsettled_plans import dying_after_the_vote
 
 JOIN = ("plan", "apply", "--yes", "--accept=rival-plans")
 REVOKE = ("keys", "revoke", "robot-0", "--yes", "--patience=4")
@@ -158,3 +160,48 @@ def test_a_revocation_keeps_the_station_and_the_tokens_that_only_one_rival_has(t
     site.members[LAST + 1] = joined.nodes[LAST + 1]
     start_on(site, LAST + 1, copy)
     assert revoke(site, site.folder.path) == set()
+
+
+@pytest.mark.parametrize("command", [JOIN, (*REVOKE, "--accept=rival-plans")])
+@pytest.mark.parametrize("holder", ["eject-0", "induct-2"])
+@pytest.mark.parametrize("rival_s_changes", [1, 2, 4])
+def test_a_join_first_completes_a_plan_that_was_chosen_on_one_rival(
+    tmp_path, monkeypatch, rival_s_changes, holder, command
+):
+    """Bug 1669. The rival's version is lower than the site's, the same, or higher."""
+    site = wire_up(Site(tmp_path / "site"), monkeypatch)
+    assert site.run("token", "add", "wms", "--role=submit")[0] == site.run(*JOIN)[0] == 0
+    copy = shutil.copytree(site.folder.path, tmp_path / "copy")
+    change_apart(site, copy, rival_s_changes)
+    assert site.run("keys", "rotate", "--now")[0] == site.run("keys", "rotate")[0] == 0
+    second = shutil.copytree(site.folder.path, tmp_path / "second")
+    site.edit("site.toml", re.search(r"\[tokens\.wms\][^[]*", site.folder.draft_file.read_text())[0], "")
+    with dying_after_the_vote():
+        site.run(*JOIN)
+    start_on(site, id_of(holder), copy)
+
+    status, said = site.run(*command, folder=second)
+    assert status == 1 and "came first, with version 5 (revoke the API token wms)" in said
+    assert revoke(site, second) == {"rival-plans"}
+    assert "wms" not in SiteFolder(second).plan().plan.tokens
+
+
+def test_a_join_waits_for_the_only_station_that_accepted_a_plan(tmp_path, monkeypatch):
+    """Bug 1669. The others were said to be off, so that one has chosen it."""
+    site = wire_up(Site(tmp_path / "site"), monkeypatch)
+    copy = shutil.copytree(site.folder.path, tmp_path / "copy")
+    change_apart(site, copy, 1)
+    assert site.run("keys", "rotate", "--now")[0] == 0
+    start_on(site, LAST, copy)
+    with patch.object(site, "members", {LAST: site.members[LAST]}), dying_after_the_vote():
+        site.run(
+            "keys", "revoke", "robot-1", "--yes", *(f"--accept=off:induct-{n}" for n in "01"), folder=copy
+        )
+    acceptor, requests = site.stations[LAST].acceptor, count()
+
+    def late(message, running, answer=acceptor.answer):
+        return None if isinstance(message, RequestVote) and next(requests) < 4 else answer(message, running)
+
+    with patch.object(acceptor, "answer", late):
+        assert revoke(site, site.folder.path) == {"rival-plans"}
+    assert not site.folder.plan().plan.has(1)

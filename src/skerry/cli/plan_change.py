@@ -188,7 +188,7 @@ class SiteChange:
         has_edit = own.plan.identity() in (chosen.plan.identity(), *chosen.plan.replaces)
         if not has_edit or chosen.plan.format != own.plan.format:  # an earlier release may have left it
             self.spread(chosen)
-            theirs = "; ".join(describe(self.running.plan, chosen.plan))
+            theirs = "; ".join(self._changes_in(chosen.plan))
             why = f"another command came first, with version {chosen.version} ({theirs})"
             _fail(REFUSED, f"{why}. Your change was not made: repeat it")
         return chosen  # not `own`, since another command may have signed the same edit in other bytes
@@ -324,9 +324,15 @@ class SiteChange:
         self._why_unread.clear()
         return list(filter(None, self._transport.each(ask, self._answering()).values()))
 
+    def _changes_in(self, theirs: SitePlan) -> list[str]:
+        """Another command may have built on a rival of `running`."""
+        known = sorted(self._rollout.plans.values(), key=lambda signed: -signed.version)
+        earlier = (signed for signed in (self.running, *known) if descends_from(theirs, signed.plan))
+        return describe(next(earlier, self.running).plan, theirs)
+
     def _check_abandoned(self, theirs: SitePlan, own_was_proposed: bool) -> None:
         if objections := objections_to_completing(theirs, self._rollout, self._find_task, self.accepted):
-            changes = describe(self.running.plan, theirs)
+            changes = self._changes_in(theirs)
             click.echo(
                 "\n  ".join(["Another command's unfinished plan must come first. It would:", *changes])
             )

@@ -166,9 +166,8 @@ class PlanAcceptor:
             check_acceptable(self._me, running.plan, read_body(signed.ballot.body))
         held = filter(None, (SignedBallot.read(data, running.site) for data in self._disk.ballots))
         ballots = sorted([signed, *held], key=lambda one: one.ballot, reverse=True)
-        # An earlier version has been chosen, or nobody would ask about this one.
-        version = ballots[0].ballot.version
-        plans = (one.data for one in ballots if one.ballot.body and one.ballot.version == version)
+        # A join may ask about a later version while the vote on what follows this station's plan is open.
+        plans = (one.data for one in ballots if one.ballot.body and one.ballot.version > running.version)
         if (kept := [ballots[0].data, next(plans, b"")]) != self._disk.ballots:
             self._disk.keep_ballots(*kept)
 

@@ -22,11 +22,12 @@ from random import Random
 from typing import NamedTuple, TypeVar
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
 
 from skerry.model.errors import BadInput
 from skerry.model.node_names import NOBODY, Kind, NodeId
 from skerry.site_plan import transfer
-from skerry.site_plan.plan_vote import PlanBallot, SignedBallot
+from skerry.site_plan.plan_vote import PlanBallot, SignedBallot, majority
 from skerry.site_plan.signed_plan import SignedPlan, SitePlan, read_body
 from skerry.site_plan.succession import are_rivals, descends_from
 from skerry.site_plan.transfer import Downloads, PlanStamp, Vote, VoterStamp
@@ -193,7 +194,9 @@ class Rollout:
             new = (signed for signed in self.heads() if signed.digest not in heads)
             return next((one for one in new for base in bases if descends_from(one.plan, base.plan)), None)
 
-        def collect_votes(ballot: PlanBallot) -> Exchanges[list[SignedBallot] | None]:
+        def collect_votes(
+            ballot: PlanBallot, needed: Sequence[Electorate]
+        ) -> Exchanges[list[SignedBallot] | None]:
             """What its voters had accepted, once they are enough. None if it has lost, or time is up."""
             signed = SignedBallot.sign(ballot, key)
             self._ballots[signed.digest] = signed
@@ -201,7 +204,7 @@ class Rollout:
 
             def enough() -> list[Vote] | None:
                 for votes in self._simultaneous_votes(signed.digest):
-                    if all(electorate.is_satisfied_by(votes, heads) for electorate in electorates):
+                    if all(electorate.is_satisfied_by(votes, heads) for electorate in needed):
                         return votes
                 return None
 
@@ -225,13 +228,19 @@ class Rollout:
             return None
 
         while not released() and next(repeats, None) is not None:
-            number = self._highest(version).round + 1
-            if (found := (yield from collect_votes(PlanBallot(version, number, proposer)))) is not None:
+            ballot = PlanBallot(version, self._highest(version).round + 1, proposer)
+            # On a rival, fewer than a majority may have chosen a plan, since the others were said to be off.
+            holders = self._with_accepted_plans(version) & present if len(bases) > 1 else set()
+            found = yield from collect_votes(ballot, [*electorates, Electorate(holders, len(holders))])
+            if found is not None:
                 body = _to_complete(found, bases) or own.body
+                needed = electorates
                 if body != own.body:
-                    check_other(read_body(body), proposed)
+                    check_other(theirs := read_body(body), proposed)
+                    if not all(descends_from(theirs, base.plan) for base in bases):
+                        needed = self._electorates_within_rivals(theirs, bases)
                 proposed |= body == own.body
-                if (yield from collect_votes(PlanBallot(version, number, proposer, body))) is not None:
+                if not needed or (yield from collect_votes(replace(ballot, body=body), needed)) is not None:
                     return Agreement(SignedPlan.sign_body(body, key), proposed)
             for _ in zip(range(random.randint(1, _BACKOFF_REPEATS_MAX)), repeats, strict=False):
                 yield Round(dict.fromkeys(voters, (stamp,)))
@@ -281,6 +290,21 @@ class Rollout:
             self.unproven[stamp.node] = stamp
             if stamp.site == self._site and stamp.digest not in self.plans:
                 reply(transfer.encode(self._downloads.resume(stamp.digest)))
+
+    def _with_accepted_plans(self, version: int) -> set[NodeId]:
+        """The voters that have said that they hold one, and that can vote on this version."""
+        voters = (stamp for stamp in self.stamps.values() if isinstance(stamp, VoterStamp))
+        return {stamp.node for stamp in voters if stamp.has_accepted and stamp.promised <= version}
+
+    def _electorates_within_rivals(self, plan: SitePlan, bases: Sequence[SignedPlan]) -> list[Electorate]:
+        """Who must accept a plan that follows only some of the rivals. The others' stations would refuse it.
+
+        If those that can take it are no majority, all of them must.
+        """
+        earlier = {digest for digest, signed in self.plans.items() if descends_from(plan, signed.plan)}
+        able = {node for node, stamp in self.stamps.items() if stamp.digest in earlier}
+        groups = (base.plan.existing(Kind.INDUCT).keys() for base in bases if base.digest in earlier)
+        return [Electorate(voters & able, majority(len(voters))) for voters in groups if voters & able]
 
     def _unfetched_rivals(self) -> dict[NodeId, bytes]:
         """The digest of the one that each station has heard of by radio."""
@@ -355,9 +379,9 @@ def _newest(plans: Collection[SignedPlan]) -> list[SignedPlan]:
 
 
 def _to_complete(accepted: Collection[SignedBallot], bases: Collection[SignedPlan]) -> bytes:
-    """The plan of the highest ballot. One that the stations on a rival would refuse can't be completed."""
+    """The plan of the highest ballot. One that follows none of the stations' plans has been settled."""
     for ballot in sorted({signed.ballot for signed in accepted}, reverse=True):
-        if all(descends_from(read_body(ballot.body), base.plan) for base in bases):
+        if any(descends_from(read_body(ballot.body), base.plan) for base in bases):
             return ballot.body
     return b""
 
