@@ -125,7 +125,7 @@ class SiteChange:
 
     @cached_property
     def running(self) -> SignedPlan:
-        """The newest plan that a station held at the survey, or the folder's if that follows from it."""
+        """The first of the stations' plans at the survey, or the folder's if that follows from it."""
         return self._rollout.heads()[0]
 
     @property
@@ -260,11 +260,10 @@ class SiteChange:
             click.echo("The growth is done: every ledger has moved.")
 
     def stations_plan(self) -> SignedPlan:
-        """The newest plan that a station holds, or the folder's if that follows from it."""
+        """The first of the stations' plans, or the folder's if that follows from it."""
         if not (held := self._rollout.stations_plans()):
             _fail(REFUSED, "no station answers, and nothing was changed")
-        newest = max(held, key=lambda signed: (signed.version, signed.digest))
-        return self.running if descends_from(self.running.plan, newest.plan) else newest
+        return self.running if descends_from(self.running.plan, held[0].plan) else held[0]
 
     @cached_property
     def _rollout(self) -> Rollout:

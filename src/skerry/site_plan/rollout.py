@@ -13,6 +13,7 @@ The operator's computer may be slow. So a round goes only to the stations whose 
 voters get a ballot from other voters, and eject stations get a plan from the induct stations (`relay.py`).
 """
 
+from collections import Counter
 from collections.abc import Callable, Collection, Generator, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
@@ -128,18 +129,18 @@ class Rollout:
     def heads(self) -> list[SignedPlan]:
         """Those of `plans` that no other replaces. More than one are rivals.
 
-        The newest is first, but those that no station runs come last.
+        They are in the order of `_newest`, but those that no station runs come last.
         """
-        return sorted(_newest(self.plans.values()), key=lambda signed: signed.digest in self.aside)
+        return sorted(self._newest(self.plans.values()), key=lambda signed: signed.digest in self.aside)
 
     def bases(self) -> list[SignedPlan]:
         """The heads as they would be if nothing that is set aside were joined."""
-        return _newest([signed for signed in self.plans.values() if signed.digest not in self.aside])
+        return self._newest([signed for signed in self.plans.values() if signed.digest not in self.aside])
 
     def stations_plans(self) -> list[SignedPlan]:
         """The plans that stations have proved to run, and that no other station's replaces."""
         held = {stamp.digest for stamp in self.stamps.values()}
-        return _newest([signed for signed in self.plans.values() if signed.digest in held])
+        return self._newest([signed for signed in self.plans.values() if signed.digest in held])
 
     def survey(self) -> Exchanges[None]:
         """Ends when every station has answered and its plans have been fetched. It changes nothing."""
@@ -184,7 +185,7 @@ class Rollout:
             return Agreement(own, True)
         bases = self.bases()
         promised = (version for version in self.promised_versions().values() if version <= own.version)
-        version = max([bases[0].version + 1, *promised])
+        version = max([*(base.version + 1 for base in bases), *promised])
         # A station that voted while on one of these would forget the vote that has replaced it.
         older = {one.digest for one in self.plans.values() if descends_from(bases[0].plan, one.plan)}
         # With this stamp a station that is behind catches up, and one that is ahead says so.
@@ -291,6 +292,21 @@ class Rollout:
             if stamp.site == self._site and stamp.digest not in self.plans:
                 reply(transfer.encode(self._downloads.resume(stamp.digest)))
 
+    def _newest(self, plans: Collection[SignedPlan]) -> list[SignedPlan]:
+        """Those that no other replaces. Of rivals, that of the most induct stations is first.
+
+        The higher version only breaks a tie, since anybody who works apart from the site can run it up.
+        """
+        left = [one for one in plans if not any(descends_from(other.plan, one.plan) for other in plans)]
+        if len(left) < 2:
+            return left
+        voters = Counter(stamp.digest for node, stamp in self.stamps.items() if node < Kind.EJECT)
+
+        def voters_on_rivals(one: SignedPlan) -> int:
+            return sum(voters[other.digest] for other in self.plans.values() if are_rivals(one, other))
+
+        return sorted(left, key=lambda signed: (voters_on_rivals(signed), -signed.version, signed.digest))
+
     def _with_accepted_plans(self, version: int) -> set[NodeId]:
         """The voters that have said that they hold one, and that can vote on this version."""
         voters = (stamp for stamp in self.stamps.values() if isinstance(stamp, VoterStamp))
@@ -370,12 +386,6 @@ class Rollout:
     def _highest(self, version: int) -> PlanBallot:
         ballots = (signed.ballot for signed in self._ballots.values() if signed.ballot.version == version)
         return max(ballots, default=PlanBallot(version, 0, b""))
-
-
-def _newest(plans: Collection[SignedPlan]) -> list[SignedPlan]:
-    """Those that no other replaces, the highest version first."""
-    left = (one for one in plans if not any(descends_from(other.plan, one.plan) for other in plans))
-    return sorted(left, key=lambda signed: -signed.version)
 
 
 def _to_complete(accepted: Collection[SignedBallot], bases: Collection[SignedPlan]) -> bytes:
