@@ -23,4 +23,4 @@ Each rule was drawn at random in 600 to 800 runs on the 50 hardest floors. The s
 A dozen smaller changes made no difference either. None was kept.
 
 ## Test
-Their cases in `tests/traffic/test_open_jams.py` are expected to fail. One is the floor of seed 30,000,230, where even a quick vehicle waits for a minute at a merge of arrows. That seed used to pass, but fails since changes outside traffic shifted its history.
+Their cases in `tests/traffic/test_open_jams.py` are expected to fail. One is the floor of seed 30,000,230, where even a quick vehicle waits for a minute at a merge of arrows. The whole seed has passed, failed and passed again as other changes shifted its history. Its passing shows no fix.

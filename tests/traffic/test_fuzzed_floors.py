@@ -5,7 +5,6 @@ import pytest
 from skerry.auction import STRATEGY
 from skerry_testbed.fuzz.solid_cases import SOLID_SEEDS
 from skerry_testbed.fuzz.trial import run_trial
-from tests.known_issues import expect, known_issue
 
 
 def test_slow_vehicles_at_a_bay_with_three_berths_keep_every_promise():
@@ -13,11 +12,8 @@ def test_slow_vehicles_at_a_bay_with_three_berths_keep_every_promise():
 
 
 @pytest.mark.full
-@known_issue(702, "a robot waits for a minute at a merge")
 def test_a_station_whose_way_out_crosses_its_way_in_does_not_jam():
-    failures = run_trial(SOLID_SEEDS[230], STRATEGY).failures
-    assert {failure.clause for failure in failures} <= {"long stand"}
-    expect(not failures, failures[:1])
+    assert run_trial(SOLID_SEEDS[230], STRATEGY).failures == []
 
 
 def test_slow_vehicles_on_winding_ways_do_not_take_themselves_for_blocked():
