@@ -7,6 +7,7 @@ import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from skerry.model.evidence import Evidence
 from skerry.model.floor import Floor, parse_floor, read_floor
 from skerry.model.node_names import Kind, id_of
 from skerry.model.ports import UNKNOWN_PARCEL, Docking, Label
@@ -244,7 +245,7 @@ def test_one_that_leaves_the_cell_in_the_course_of_its_drop_has_made_it():
     for status in ("RUNNING", "FINISHED"):
         carrier.hear(orderId=order_id, actionStates=[action(order_id, status)], loads=[], **ELSEWHERE)
     assert carrier.vehicle.end._account_for(Go(b"nonce", DROP_HOLD, None, "P"), Kind.EJECT) == Ended(
-        b"nonce", True
+        b"nonce", True, evidence=Evidence.SEEN
     )
 
 
