@@ -86,6 +86,40 @@ def test_another_box_does_not_pass_for_a_parcel_that_was_lost(monkeypatch, readi
     assert (site.follow("P", for_s=120), site.places["box"]) == (["carrier_lost"], "reject")
 
 
+def test_nor_if_the_parcels_own_id_was_read_only_after_its_pick(monkeypatch):
+    """Bug 1649."""
+
+    def reading(site, pose):
+        is_early = pose.cell == site.floor.cell_of(HOME)
+        return replace(pose, unique_load_id=True, load_id="" if is_early else pose.load_id)
+
+    until_carried(site := carrier_site(monkeypatch, reading))
+    site.run(4)
+    site.places.update(P="floor", box=0)
+    assert (site.follow("P", for_s=120), site.places["box"]) == (["carrier_lost"], "reject")
+
+
+def test_a_load_that_is_first_shown_in_its_drop_is_delivered(monkeypatch):
+    """Bug 1649."""
+    site = TrackingSite(monkeypatch, load_sensor=True, robots=1, settings={})
+    site.show_loads_late(0, 4.7)
+    site.submit("P")
+    assert site.follow("P", for_s=30) == ["delivered"]
+
+
+@pytest.mark.parametrize(("place", "outcome"), [("floor", "carrier_lost"), (0, "delivered")])
+def test_a_slow_sensor_delivers_no_parcel_that_fell_off_just_before_its_chute(monkeypatch, place, outcome):
+    """Bug 1652."""
+    site = TrackingSite(monkeypatch, load_sensor=True, robots=1, settings={})
+    site.show_loads_late(0, 2.5)
+    site.submit("P")
+    until_carried(site)
+    site.run(1)
+    assert site.places["P"] == 0
+    site.places["P"] = place
+    assert site.follow("P", for_s=120) == [outcome]
+
+
 @pytest.mark.parametrize("has_unique_ids", [False, True])
 def test_a_sensor_that_flickers_costs_no_parcel(monkeypatch, has_unique_ids):
     until_carried(

@@ -13,6 +13,7 @@ The operator's computer may be slow. So a round goes only to the stations whose 
 voters get a ballot from other voters, and eject stations get a plan from the induct stations (`relay.py`).
 """
 
+from collections import Counter
 from collections.abc import Callable, Collection, Generator, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
@@ -22,11 +23,12 @@ from random import Random
 from typing import NamedTuple, TypeVar
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
 
 from skerry.model.errors import BadInput
 from skerry.model.node_names import NOBODY, Kind, NodeId
 from skerry.site_plan import transfer
-from skerry.site_plan.plan_vote import PlanBallot, SignedBallot
+from skerry.site_plan.plan_vote import PlanBallot, SignedBallot, majority
 from skerry.site_plan.signed_plan import SignedPlan, SitePlan, read_body
 from skerry.site_plan.succession import are_rivals, descends_from
 from skerry.site_plan.transfer import Downloads, PlanStamp, Vote, VoterStamp
@@ -127,18 +129,18 @@ class Rollout:
     def heads(self) -> list[SignedPlan]:
         """Those of `plans` that no other replaces. More than one are rivals.
 
-        The newest is first, but those that no station runs come last.
+        They are in the order of `_newest`, but those that no station runs come last.
         """
-        return sorted(_newest(self.plans.values()), key=lambda signed: signed.digest in self.aside)
+        return sorted(self._newest(self.plans.values()), key=lambda signed: signed.digest in self.aside)
 
     def bases(self) -> list[SignedPlan]:
         """The heads as they would be if nothing that is set aside were joined."""
-        return _newest([signed for signed in self.plans.values() if signed.digest not in self.aside])
+        return self._newest([signed for signed in self.plans.values() if signed.digest not in self.aside])
 
     def stations_plans(self) -> list[SignedPlan]:
         """The plans that stations have proved to run, and that no other station's replaces."""
         held = {stamp.digest for stamp in self.stamps.values()}
-        return _newest([signed for signed in self.plans.values() if signed.digest in held])
+        return self._newest([signed for signed in self.plans.values() if signed.digest in held])
 
     def survey(self) -> Exchanges[None]:
         """Ends when every station has answered and its plans have been fetched. It changes nothing."""
@@ -183,7 +185,7 @@ class Rollout:
             return Agreement(own, True)
         bases = self.bases()
         promised = (version for version in self.promised_versions().values() if version <= own.version)
-        version = max([bases[0].version + 1, *promised])
+        version = max([*(base.version + 1 for base in bases), *promised])
         # A station that voted while on one of these would forget the vote that has replaced it.
         older = {one.digest for one in self.plans.values() if descends_from(bases[0].plan, one.plan)}
         # With this stamp a station that is behind catches up, and one that is ahead says so.
@@ -193,7 +195,9 @@ class Rollout:
             new = (signed for signed in self.heads() if signed.digest not in heads)
             return next((one for one in new for base in bases if descends_from(one.plan, base.plan)), None)
 
-        def collect_votes(ballot: PlanBallot) -> Exchanges[list[SignedBallot] | None]:
+        def collect_votes(
+            ballot: PlanBallot, needed: Sequence[Electorate]
+        ) -> Exchanges[list[SignedBallot] | None]:
             """What its voters had accepted, once they are enough. None if it has lost, or time is up."""
             signed = SignedBallot.sign(ballot, key)
             self._ballots[signed.digest] = signed
@@ -201,7 +205,7 @@ class Rollout:
 
             def enough() -> list[Vote] | None:
                 for votes in self._simultaneous_votes(signed.digest):
-                    if all(electorate.is_satisfied_by(votes, heads) for electorate in electorates):
+                    if all(electorate.is_satisfied_by(votes, heads) for electorate in needed):
                         return votes
                 return None
 
@@ -225,13 +229,19 @@ class Rollout:
             return None
 
         while not released() and next(repeats, None) is not None:
-            number = self._highest(version).round + 1
-            if (found := (yield from collect_votes(PlanBallot(version, number, proposer)))) is not None:
+            ballot = PlanBallot(version, self._highest(version).round + 1, proposer)
+            # On a rival, fewer than a majority may have chosen a plan, since the others were said to be off.
+            holders = self._with_accepted_plans(version) & present if len(bases) > 1 else set()
+            found = yield from collect_votes(ballot, [*electorates, Electorate(holders, len(holders))])
+            if found is not None:
                 body = _to_complete(found, bases) or own.body
+                needed = electorates
                 if body != own.body:
-                    check_other(read_body(body), proposed)
+                    check_other(theirs := read_body(body), proposed)
+                    if not all(descends_from(theirs, base.plan) for base in bases):
+                        needed = self._electorates_within_rivals(theirs, bases)
                 proposed |= body == own.body
-                if (yield from collect_votes(PlanBallot(version, number, proposer, body))) is not None:
+                if not needed or (yield from collect_votes(replace(ballot, body=body), needed)) is not None:
                     return Agreement(SignedPlan.sign_body(body, key), proposed)
             for _ in zip(range(random.randint(1, _BACKOFF_REPEATS_MAX)), repeats, strict=False):
                 yield Round(dict.fromkeys(voters, (stamp,)))
@@ -281,6 +291,36 @@ class Rollout:
             self.unproven[stamp.node] = stamp
             if stamp.site == self._site and stamp.digest not in self.plans:
                 reply(transfer.encode(self._downloads.resume(stamp.digest)))
+
+    def _newest(self, plans: Collection[SignedPlan]) -> list[SignedPlan]:
+        """Those that no other replaces. Of rivals, that of the most induct stations is first.
+
+        The higher version only breaks a tie, since anybody who works apart from the site can run it up.
+        """
+        left = [one for one in plans if not any(descends_from(other.plan, one.plan) for other in plans)]
+        if len(left) < 2:
+            return left
+        voters = Counter(stamp.digest for node, stamp in self.stamps.items() if node < Kind.EJECT)
+
+        def voters_on_rivals(one: SignedPlan) -> int:
+            return sum(voters[other.digest] for other in self.plans.values() if are_rivals(one, other))
+
+        return sorted(left, key=lambda signed: (voters_on_rivals(signed), -signed.version, signed.digest))
+
+    def _with_accepted_plans(self, version: int) -> set[NodeId]:
+        """The voters that have said that they hold one, and that can vote on this version."""
+        voters = (stamp for stamp in self.stamps.values() if isinstance(stamp, VoterStamp))
+        return {stamp.node for stamp in voters if stamp.has_accepted and stamp.promised <= version}
+
+    def _electorates_within_rivals(self, plan: SitePlan, bases: Sequence[SignedPlan]) -> list[Electorate]:
+        """Who must accept a plan that follows only some of the rivals. The others' stations would refuse it.
+
+        If those that can take it are no majority, all of them must.
+        """
+        earlier = {digest for digest, signed in self.plans.items() if descends_from(plan, signed.plan)}
+        able = {node for node, stamp in self.stamps.items() if stamp.digest in earlier}
+        groups = (base.plan.existing(Kind.INDUCT).keys() for base in bases if base.digest in earlier)
+        return [Electorate(voters & able, majority(len(voters))) for voters in groups if voters & able]
 
     def _unfetched_rivals(self) -> dict[NodeId, bytes]:
         """The digest of the one that each station has heard of by radio."""
@@ -348,16 +388,10 @@ class Rollout:
         return max(ballots, default=PlanBallot(version, 0, b""))
 
 
-def _newest(plans: Collection[SignedPlan]) -> list[SignedPlan]:
-    """Those that no other replaces, the highest version first."""
-    left = (one for one in plans if not any(descends_from(other.plan, one.plan) for other in plans))
-    return sorted(left, key=lambda signed: -signed.version)
-
-
 def _to_complete(accepted: Collection[SignedBallot], bases: Collection[SignedPlan]) -> bytes:
-    """The plan of the highest ballot. One that the stations on a rival would refuse can't be completed."""
+    """The plan of the highest ballot. One that follows none of the stations' plans has been settled."""
     for ballot in sorted({signed.ballot for signed in accepted}, reverse=True):
-        if all(descends_from(read_body(ballot.body), base.plan) for base in bases):
+        if any(descends_from(read_body(ballot.body), base.plan) for base in bases):
             return ballot.body
     return b""
 
