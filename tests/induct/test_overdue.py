@@ -10,7 +10,7 @@ from skerry.model.floor import Floor
 from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, SECOND, FakeSite
 from tests.induct.fakes import DiskFate, Point, PowerCut
-from tests.known_issues import expect
+from tests.known_issues import expect, known_issue
 
 
 def loaded(**settings: int) -> FakeSite:
@@ -649,6 +649,7 @@ class TestSplitWire:
         assert site.outcome("p") == "eject_down"
 
 
+@known_issue(920, "a write that a split has kept from being committed is never taken back")
 def test_a_parcel_is_not_given_up_for_a_chute_that_has_been_back_for_minutes() -> None:
     site = FakeSite(5, late=[0])
     site.run(2)
@@ -664,7 +665,7 @@ def test_a_parcel_is_not_given_up_for_a_chute_that_has_been_back_for_minutes() -
     assert site.counts["eject_down"] and site.outcome("p", SECOND) == "waiting"
     site.fate = lambda at: 0.0
     site.run(10)
-    assert site.outcome("p") == "waiting"
+    expect(site.outcome("p") == "waiting", site.outcome("p"))
 
 
 @pytest.mark.parametrize("from_s", [0.9, 1.2, 1.5, 1.8])

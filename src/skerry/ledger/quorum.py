@@ -59,10 +59,6 @@ def can_read(generation: Generation, voters: Collection[NodeId]) -> bool:
     return all(_count(group, voters) >= read_size(len(group)) for group in generation.groups)
 
 
-def meets_every_commit(generation: Generation, members: Collection[NodeId]) -> bool:
-    return not can_commit(generation, set(generation.members).difference(members))
-
-
 def is_outgrown(generation: Generation, heard: Set[NodeId], planned: Sequence[tuple[NodeId, ...]]) -> bool:
     """More of these members may be on old disks than their generation bears, and yet within the bound.
 

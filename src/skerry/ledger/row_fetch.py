@@ -27,7 +27,6 @@ class RowFetch:
         self._transfers: dict[NodeId, Transfer] = {}
         self._moved_at: dict[NodeId, float] = {}
         self._merged: Snapshot | None = None
-        self.copies: dict[NodeId, Snapshot] = {}  # by source
         self.blocked: set[NodeId] = set()
         """Sources that answer later requests, and yet whose pages don't come. So a link drops those."""
 
@@ -67,7 +66,6 @@ class RowFetch:
         for source, transfer in list(self._transfers.items()):
             if copy := transfer.result:
                 del self._transfers[source]
-                self.copies[source] = copy
                 self._merged = self._merged.join(copy) if self._merged else copy
                 self.begin(self._merged, now, all_at_once=True)
         for source, transfer in self._transfers.items():
