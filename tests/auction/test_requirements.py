@@ -109,3 +109,18 @@ def test_a_robot_leaves_a_dock_that_never_loads_it_but_only_for_other_work() -> 
     rig.offer("elsewhere", at=OTHER_INDUCT)
     rig.run(5)
     assert (rig.agreed(), robot.goal) == ({"elsewhere": 0}, OTHER_INDUCT)
+
+
+def test_a_robot_gives_up_a_parcel_that_a_new_plan_no_longer_lets_it_take() -> None:
+    """Bug 1671."""
+    rig = mixed(40, able={0})
+    offer_oversize(rig, "big")
+    rig.run(3)
+    assert rig.view(0) == {"big": 0}
+    for member in rig.members.values():
+        member.context.capabilities = Capabilities(["oversize"], {})
+        member.participant.on_plan(member.now)
+    rig.offer("plain", at=OTHER_INDUCT)
+    rig.run(5)
+    assert rig.view(INDUCT).get("big") is None
+    assert rig.members[0].participant.goal == OTHER_INDUCT
