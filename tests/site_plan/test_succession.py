@@ -7,9 +7,9 @@ from msgspec.structs import replace
 
 from skerry.model.api_tokens import ApiToken, Role
 from skerry.model.errors import BadInput
-from skerry.model.node_names import id_of
+from skerry.model.node_names import Kind, id_of
 from skerry.site_plan import Member, SignedPlan, describe, successor
-from skerry.site_plan.succession import check_acceptable, draft_of, with_new_radio_key
+from skerry.site_plan.succession import check_acceptable, draft_of, needs_restart, with_new_radio_key
 from tests.site_plan.sites import FIRST, OTHER_KEY, signed
 
 
@@ -142,3 +142,21 @@ def test_a_robot_takes_no_rival_that_lacks_its_revocation():
 def test_ending_the_radio_key_is_done_only_once_the_stations_have_that():
     """Bug 1624."""
     assert id_of("induct-0") in rotated_at_once(FIRST.plan).stations_at_last_revocation()
+
+
+def test_an_induct_station_restarts_if_a_join_moves_the_bit_of_a_capability():
+    """Bug 1672. Its waiting parcels are listed with the old bit."""
+
+    def giving(names, earlier):
+        draft = draft_of(FIRST.plan)
+        nodes = {**draft.nodes, 0: replace(draft.nodes[0], capabilities=names)}
+        return successor(draft._replace(nodes=nodes), earlier)
+
+    wide, cold = (giving((name,), [FIRST.plan]) for name in ("wide", "cold"))
+    joined = giving(("cold", "wide"), [wide, cold])
+    assert [needs_restart(Kind.INDUCT, old, joined) for old in (FIRST.plan, wide, cold)] == [
+        False,
+        False,
+        True,
+    ]
+    assert not needs_restart(0, cold, joined)
