@@ -18,7 +18,7 @@ no mirror may be as old as the file, and no file shows whether it had one. So wi
 begins with a roll call of the vehicles.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from math import inf
 
 from msgspec import Struct, msgpack
@@ -53,6 +53,7 @@ class _Entry(Struct, frozen=True, array_like=True):
     is_absent: bool = False  # when a sensor last told
     salt: bytes = b""  # for the names of its holds, once a loading has been withdrawn
     was_blind: bool = False  # its sensor could not tell as this loading began
+    evidence: Evidence = Evidence.NONE  # of a loading that has ended, which a crash may keep from the ledger
 
 
 class InterlockedBelt:
@@ -76,6 +77,7 @@ class InterlockedBelt:
         self._blameless = msgpack.decode(stored.pop(_BLAMELESS, msgpack.encode(())), type=set[NodeId])
         self._rivals = msgpack.decode(stored[_RIVALS], type=set[NodeId]) if _RIVALS in stored else set()
         self._rivals_asked_at, self._rivals_nonce = -inf, b""
+        self._rival_waits_until = -inf  # for an answer, which a further loading would put off
         entries = [msgpack.decode(value, type=_Entry) for key, value in stored.items() if key != _RIVALS]
         entries.sort(key=lambda entry: (entry.handover, entry.serial))
         self._waiting = {entry.label.task: entry.label for entry in entries if not entry.handover}
@@ -84,6 +86,7 @@ class InterlockedBelt:
         self._line = BeltOrder(context, conveyor, places, max((entry.place for entry in entries), default=0))
         self._gone = {one.label.task: one.robot for one in entries if one.handover and not one.is_diverted}
         self._diverted = dict.fromkeys(one.label.task for one in entries if one.is_diverted)
+        self._stored_evidence = {one.label.task: one.evidence for one in entries if one.evidence}
         self._doubts = {entry.label.task: entry for entry in entries if entry.hold}
         for task in self._doubts:
             self._take_up(task)
@@ -102,8 +105,8 @@ class InterlockedBelt:
         for task, entry in self._doubts.items():  # first, since its carrier may soon be at its chute
             conveyor.open(task, entry.robot, "")
         self._monitor.on_listed(sorted(self._waiting.values(), key=lambda one: self._line.places[one.task]))
-        for task in self._waiting:  # a crash may have come between the conveyor's part and the file's
-            conveyor.close(task)
+        # A crash may have come between the conveyor's part and the file's, or the file may be old.
+        self._may_be_open = dict.fromkeys(self._waiting)
         if not self._has_scanner and (self._waiting or self._doubts):
             self._roll_call = RollCaller(self._end, sorted(context.robots))
 
@@ -147,8 +150,9 @@ class InterlockedBelt:
                 order.has_a_load, order.go = False, replace(order.go, nonce=self._end.nonce())
         elif is_ordered and self._context.equipment.berths > 1:
             is_ordered = robot in self._blameless
-            if is_ordered and any(self.sight(other) is not Sight.WAITING for other in self._doubts):
-                return  # that loading has yet to show who has its parcel
+            if is_ordered and self._doubts:  # those have yet to show who has their parcels
+                self._rival_waits_until = self._end.now + _ASK_RIVALS_S
+                return
         if any(task in known for known in (self._gone, self._diverted, self._waiting)):
             must_wait = order is not None and self.sight(task) is Sight.UNREAD
             self._end.send(Resume(question.nonce, is_ordered, order is None, must_wait), robot)
@@ -169,6 +173,15 @@ class InterlockedBelt:
                 # vehicle knows, the loading stays in doubt until the parcel reaches its chute.
                 self._end.forget(task)
                 self._order(label, pickers[0], self._end.nonce(), is_new=False, is_past=True)
+
+    def close_all_but(self, tasks: Container[str]) -> None:
+        for task in [one for one in self._may_be_open if one not in tasks]:
+            self._close_if_left_open(task)
+
+    def _close_if_left_open(self, task: str) -> None:
+        if task in self._may_be_open:
+            del self._may_be_open[task]
+            self._conveyor.close(task)
 
     def admit(self, label: Label, serial: int = 0) -> None:
         if label.task in self._doubts or not (label.task in self._gone or label.task in self._diverted):
@@ -198,6 +211,7 @@ class InterlockedBelt:
         place, is_fifo = self._line.places.get(task, 0), self._context.equipment.is_fifo
         if self.still_has(task) or self._end.is_seen_waiting(task):
             self.call_off(task)
+        self._close_if_left_open(task)
         if task in self._waiting:
             self._note_diversion(task)
             self._line.take_off(task, place)
@@ -251,6 +265,8 @@ class InterlockedBelt:
     def hand_over(self, task: str, robot: NodeId, token: str) -> bool:
         if self._unwritten and not self._write({}):  # or a vehicle and the conveyor would get ready in vain
             return False
+        if self._end.now < self._rival_waits_until:
+            return False
         label = self._waiting.get(task)
         if label is None or (hold := self._end.hold(task, robot, loading=True)) is None:
             return False
@@ -262,6 +278,7 @@ class InterlockedBelt:
             return False
         # A vehicle that has picked this parcel before gives a hold of another name, which starts no lift.
         is_past = hold != self._end.loading_hold(task, robot)
+        self._may_be_open.pop(task, None)
         self._conveyor.open(task, robot, token)
         if not self._order(label, robot, hold, is_new=not is_past, is_past=is_past):
             self._conveyor.close(task)
@@ -323,7 +340,7 @@ class InterlockedBelt:
         return self._monitor.has_a_sensor()
 
     def evidence(self, task: str) -> Evidence:
-        return self._end.evidence(task)
+        return self._stored_evidence.get(task) or self._end.evidence(task)
 
     def is_unseen(self, task: str) -> bool:
         return task in self._end.orders and self._end.is_unseen(task)
@@ -336,7 +353,8 @@ class InterlockedBelt:
             self._note_blameless(set())
         label = self._waiting[task] = self._doubts.pop(task).label
         del self._gone[task]
-        self._conveyor.close(task)
+        if task not in self._may_be_open:  # or the ledger may be about to resume it
+            self._conveyor.close(task)
         self._end.forget(task)
         self._write({task: msgpack.encode(self._on_the_belt(label))})
 
@@ -362,6 +380,7 @@ class InterlockedBelt:
 
     def resume(self, task: str, robot: NodeId, hold: bytes = b"") -> bool:
         if label := self._waiting.get(task):
+            self._may_be_open.pop(task, None)
             self._order(label, robot, hold or self._end.loading_hold(task, robot), is_new=False)
             self._conveyor.open(task, robot, "")
             self._take_up(task)
@@ -416,16 +435,18 @@ class InterlockedBelt:
             if order and order.go.may_withdraw and order.state is not OrderState.MOVED:
                 self.beware_of(order.robot)  # somebody else may have taken its parcel
                 self._note_blameless((self._blameless | {order.robot}) & self._rivals)
-            self._end_doubt(task, self._gone[task])
+            self._end_doubt(task, self._gone[task], self.evidence(task))
         return result
 
-    def _end_doubt(self, task: str, picker: NodeId) -> None:
+    def _end_doubt(self, task: str, picker: NodeId, evidence: Evidence = Evidence.NONE) -> None:
         self._gone[task] = picker
         self._end.on_left(task)
         self._conveyor.close(task)
         entry = self._doubts.pop(task)
         del self._serials[task]
-        gone = _Entry(entry.label, entry.handover, picker, place=self._line.places.pop(task))
+        gone = _Entry(
+            entry.label, entry.handover, picker, place=self._line.places.pop(task), evidence=evidence
+        )
         self._write({task: msgpack.encode(gone)})
 
     def _on_the_belt(self, label: Label) -> _Entry:
