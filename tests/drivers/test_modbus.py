@@ -1,11 +1,14 @@
 """A real site whose belt and chutes are behind pymodbus's server."""
 
 import signal
+import time
 from functools import partial
 
 import pytest
 
 from skerry.client import Client
+from skerry.model.ports import LIFT_PATIENCE_S
+from skerry.transfer.interlock import HOLD_S
 from tests.drivers.hall import Controller, install_plugins
 from tests.runtime.bench import bench, eventually, skerry
 
@@ -30,6 +33,11 @@ def controller(site, belt="any"):
     return plc
 
 
+def let_the_counters_start():
+    """They can tell of no parcel for this long, and the cart has no sensor of its own."""
+    time.sleep(HOLD_S + LIFT_PATIENCE_S)
+
+
 def faults(client):
     problems = client.status(wait=False).problems
     return {one.node: one.text for one in problems if one.kind == "hardware_fault"}
@@ -42,6 +50,7 @@ def test_parcels_are_admitted_diverted_and_sorted_past_a_full_chute(site, belt):
     site.start(HOME, "eject-0", "eject-1")
     client, longest = Client(site.folder, patience_s=90), "#@/ ~" * 12 + "long"
     eventually(lambda: [one.full for one in client.status(wait=False).ejects] == [True, False])
+    let_the_counters_start()
     for barcode in ("P", "cancelled", longest):
         client.submit(barcode, HOME, ["eject-0", "eject-1"])
     client.cancel("cancelled", HOME)
@@ -55,6 +64,7 @@ def test_a_controller_that_fails_is_named_and_costs_only_time(site, fate):
     plc, stopped = controller(site), site.folder / "plc.stopped"
     site.start(*site.names)
     site.await_ready()
+    let_the_counters_start()
     strike, mend = {
         "killed": (lambda: site.kill("plc"), plc.start),
         "frozen": [partial(site.running["plc"].send_signal, one) for one in (signal.SIGSTOP, signal.SIGCONT)],
