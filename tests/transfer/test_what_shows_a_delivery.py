@@ -13,6 +13,7 @@ from skerry.model.ports import Label
 from skerry.model.task_routes import Terms
 from tests.induct.fake_site import EJECT, FIRST
 from tests.induct.fakes import HOME
+from tests.known_issues import expect, known_issue
 from tests.transfer.tracking_site import EVERY_SENSOR, TrackingBelt, TrackingSite
 
 PATHS = {
@@ -144,6 +145,22 @@ def test_a_belt_that_cannot_tell_after_a_power_cut_in_a_pick_is_not_blind(monkey
     site.once(HOME, "Begun", cut_the_power)
     site.submit("P")
     assert (site.follow("P", for_s=60), site.lifts) == (["unconfirmed"], 2)
+
+
+@known_issue(1653, "what the sensor saw is only in memory until the loading ends")
+def test_a_pick_that_the_belt_has_seen_outlasts_a_power_cut_while_its_robot_is_down(monkeypatch):
+    site = TrackingSite(monkeypatch, robots=1)
+
+    def cut_the_power():
+        for method in (*EVERY_SENSOR, "open"):
+            monkeypatch.setattr(TrackingBelt, method, lambda *_: None)
+        site.crash(HOME, for_s=1)
+
+    site.once(HOME, "lifted", lambda site: (site.at(site.now + 4, cut_the_power), site.kill(0, for_s=8)))
+    site.submit("P")
+    outcome = site.follow("P", for_s=60)
+    assert site.places["P"] == "eject-0"
+    expect(outcome == ["delivered"], outcome)
 
 
 def test_an_absence_outlasts_a_restart_between_two_tries(monkeypatch):
