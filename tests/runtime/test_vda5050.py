@@ -7,7 +7,6 @@ import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from skerry.model.evidence import Evidence
 from skerry.model.floor import Floor, parse_floor, read_floor
 from skerry.model.node_names import Kind, id_of
 from skerry.model.ports import UNKNOWN_PARCEL, Docking, Label
@@ -17,6 +16,7 @@ from skerry.transfer import ChassisVehicle
 from skerry.transfer.deck import Deck, read_deck
 from skerry.transfer.hardware import Lift, Pose
 from skerry.transfer.interlock import Ended, Go
+from tests.known_issues import expect, known_issue
 from tests.runtime.bench import MAP
 from tests.runtime.transfer_site import Memory
 
@@ -240,12 +240,21 @@ def test_nor_has_one_that_is_found_loaded_away_from_the_belt_picked_its_parcel()
     assert carrier.decks[-1] == UNKNOWN_PARCEL
 
 
+@known_issue(1654, "a reading does not age while the vehicle is unheard")
+def test_a_load_is_no_newer_than_the_last_state_that_showed_it():
+    talk = Talk()
+    talk.pilot.on_message("state", json.dumps(IDLE | {"loads": [{}]}).encode(), 0)
+    assert talk.pilot.pursue(None, 0).loaded
+    pose = talk.pilot.pursue(None, 3.5)
+    expect(not pose.loaded or pose.load_lag_s > 3.5, pose)
+
+
 def test_one_that_leaves_the_cell_in_the_course_of_its_drop_has_made_it():
     carrier, order_id = dropping()
     for status in ("RUNNING", "FINISHED"):
         carrier.hear(orderId=order_id, actionStates=[action(order_id, status)], loads=[], **ELSEWHERE)
     assert carrier.vehicle.end._account_for(Go(b"nonce", DROP_HOLD, None, "P"), Kind.EJECT) == Ended(
-        b"nonce", True, evidence=Evidence.SEEN
+        b"nonce", True
     )
 
 
@@ -473,7 +482,7 @@ def test_a_vehicle_that_cannot_drive_is_halted_and_gets_no_order(state):
     talk = Talk()
     talk.turn(0, None)
     assert talk.turn(1, FAR, **state) is None
-    assert talk.pose == Pose(0, done=False, halted=True, last_lift=ANY, finished_picks=ANY)
+    assert talk.pose == Pose(0, done=False, halted=True, last_lift=ANY, finished_picks=ANY, load_lag_s=3)
 
 
 def test_so_is_one_on_another_map():
@@ -523,7 +532,9 @@ def test_on_a_charger_it_charges_until_it_is_full():
     assert talk.turn(9, None, actionStates=running, **battery(3)) is None
     assert talk.turn(40, None, **battery(9, charging=True)) is None
     assert talk.turn(900, None, **battery(99.5)) is None
-    assert talk.pose == Pose(0, True, False, 0.995, Docking.ON_CHARGER, last_lift=ANY, finished_picks=())
+    assert talk.pose == Pose(
+        0, True, False, 0.995, Docking.ON_CHARGER, last_lift=ANY, finished_picks=(), load_lag_s=3
+    )
 
 
 def test_it_gets_no_order_until_it_has_stopped_charging_even_from_a_restarted_pilot():

@@ -99,12 +99,16 @@ def test_nor_if_the_parcels_own_id_was_read_only_after_its_pick(monkeypatch):
     assert (site.follow("P", for_s=120), site.places["box"]) == (["carrier_lost"], "reject")
 
 
-def test_a_load_that_is_first_shown_in_its_drop_is_delivered(monkeypatch):
+@pytest.mark.parametrize(("place", "outcome"), [("floor", "carrier_lost"), (0, "delivered")])
+def test_a_drop_waits_for_a_sensor_that_is_slower_than_the_trip(monkeypatch, place, outcome):
     """Bug 1649."""
     site = TrackingSite(monkeypatch, load_sensor=True, robots=1, settings={})
     site.show_loads_late(0, 4.7)
     site.submit("P")
-    assert site.follow("P", for_s=30) == ["delivered"]
+    site.run(10, until=lambda: site.places["P"] == 0)
+    site.run(1)
+    site.places["P"] = place
+    assert site.follow("P", for_s=30 if place == 0 else 120) == [outcome]
 
 
 @pytest.mark.parametrize(("place", "outcome"), [("floor", "carrier_lost"), (0, "delivered")])

@@ -173,9 +173,7 @@ class ChassisVehicle:
             self.due_at = min(self.due_at, self._missing_since + _FLICKER_S)
         elif deck.lift and deck.lift.action == "pick":
             self._file.note(replace(deck, was_shown=True))
-        elif deck.lift:
-            self._file.note(replace(deck, was_loaded=deck.was_loaded or deck.lift.delivers))
-        elif not deck.needs_showing:
+        elif not (deck.lift or deck.needs_showing):
             deck = replace(deck, was_shown=True, load_id=deck.load_id or pose.load_id)
             stands = pose.done or self._goal is None
             if stands and self._context.station_at(pose.cell) in self._floor.eject_ids:

@@ -162,9 +162,9 @@ class VehicleEnd:
             self._stands = cell, self._now
 
     @property
-    def _may_have_lost_its_load(self) -> bool:
-        """On its way here, so lately that its sensor has yet to show that."""
-        if not (self._bare_word and self.pose and self.pose.loaded and self.pose.load_lag_s):
+    def _awaits_its_sensor(self) -> bool:
+        """That has yet to show whether the parcel has come this far."""
+        if not (self._bare_word and self._file.deck.label and self.pose and self.pose.load_lag_s):
             return False
         return self._stands[0] is None or self._now < self._stands[1] + self.pose.load_lag_s
 
@@ -287,7 +287,7 @@ class VehicleEnd:
         if self._is_missing and not ask.has_a_sensor:
             self._file.note(replace(deck, needs_showing=True))
             return Held(ask.nonce, None)
-        if self._may_have_lost_its_load and not ask.has_a_sensor:
+        if self._awaits_its_sensor and not ask.has_a_sensor:
             return Held(ask.nonce, None)
         if hold and (hold.station, hold.task) != (ask.station, ask.task):  # its `Go` may be on the way
             return Held(ask.nonce, None)
@@ -322,7 +322,7 @@ class VehicleEnd:
         if not (hold and pose and hold.id == go.hold and sensor_agrees(deck, pose)):
             return
         cell, loading = self._berth(hold.station), kind_of(hold.station) is Kind.INDUCT
-        if _is_settled(pose) and pose.cell == cell and (hold.is_watched or not self._may_have_lost_its_load):
+        if _is_settled(pose) and pose.cell == cell and (hold.is_watched or not self._awaits_its_sensor):
             label = go.deck if loading else deck.label
             lift = Lift(hold.id.hex(), "pick" if loading else "drop", cell, name_of(hold.station), hold.task)
             holds = tuple((one, begun or one == hold.id) for one, begun in deck.holds)

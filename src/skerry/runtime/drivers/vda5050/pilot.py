@@ -260,7 +260,7 @@ class Pilot:
         return replace(
             pose,
             loaded=None if state.loads is None else bool(state.loads),
-            load_lag_s=SENSOR_LAG_S if state.loads else 0.0,
+            load_lag_s=SENSOR_LAG_S,
             may_hide_a_load=state.loads is not None and self._lifts.may_hide_a_load,
             load_id="".join(sorted(load.load_id for load in state.loads or ())),
             drove_on=state.own_kind is Kind.DRIVE or (has_forgotten and UNKNOWN_LIFT not in pose.last_lift),
