@@ -252,7 +252,9 @@ class Pilot:
         stalled |= self._headway.is_stalled
         last_lift = (self._state and self._state.own_lift) or self._lifts.latest
         pose = Pose(self._cell, False, halted or stalled, self._charging.charge, last_lift=last_lift)
-        return replace(pose, stalled=stalled, unique_load_id=self._config.unique_load_ids)
+        return replace(
+            pose, stalled=stalled, unique_load_id=self._config.unique_load_ids, load_lag_s=SENSOR_LAG_S
+        )
 
     def _with_its_load(self, pose: Pose, aim: Aim, state: State) -> Pose:
         has_forgotten = state.own_kind is None and state.loads is None
@@ -260,7 +262,6 @@ class Pilot:
         return replace(
             pose,
             loaded=None if state.loads is None else bool(state.loads),
-            load_lag_s=SENSOR_LAG_S,
             may_hide_a_load=state.loads is not None and self._lifts.may_hide_a_load,
             load_id="".join(sorted(load.load_id for load in state.loads or ())),
             drove_on=state.own_kind is Kind.DRIVE or (has_forgotten and UNKNOWN_LIFT not in pose.last_lift),
