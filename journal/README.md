@@ -161,6 +161,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [150](150-what-the-sites-path-costs.md) What it costs to test the system that a site runs, and the commit to compare with.
 - [480](480-what-the-fixes-cost.md) What a round of bug fixes cost in time and processors.
 - [481](481-what-the-later-fixes-cost.md) What the later bug fixes cost, with solid robots too.
+- [1702](1702-the-scenarios-after-the-fixes.md) The shipped scenarios after the bug fixes, and their cost against 0.3.0.
 
 **Seeing a site**
 - [80](80-robot-status.md) Telling dead robots from quiet ones, in a few bytes a second.

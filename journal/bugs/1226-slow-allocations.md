@@ -11,7 +11,7 @@ The burst is traced. Each station lists one parcel every 0.5 s, and nearly every
 So the time is spent in `Admission._paced_until_s`, which makes stations take turns just after a fleet's start. That pacing is the fix of [bug 65](65-a-fleets-start-breaks-promise-4.md), and keeps promise 4.
 It delays no pickup, since a robot in a berth is loaded whether or not the parcel is listed. The emergency stop in the test plays no part in it.
 
-The real runs are not traced.
+The real runs are not traced. [Three later ones on a quiet host](../1702-the-scenarios-after-the-fixes.md) kept every promise. A simulated sorter showed [bug 1701](1701-two-restarted-robots-agree-too-soon.md).
 
 ## Test
 `test_a_frozen_fleet_of_600_allocates_a_burst_within_a_second` is expected to fail for a burst at 8 s.

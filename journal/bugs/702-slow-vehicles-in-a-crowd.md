@@ -6,6 +6,11 @@ The fuzzer finds it. We took the 337 floors from seed 30,300,000 to 30,303,599 t
 ## Cause
 We traced eleven stands. A move with a turn takes such a vehicle 4 s, so plain driving in a maze uses up a third of its minute. It then leaves, meets another that is leaving too, and turns round. Three such meetings use up the rest. No robot knows where another is going.
 
+At 5e405653 we ran 546 fresh seeds from 30,170,000. Two had long stands, and neither floor has parking. We tried no fix for either.
+
+- In 30,170,177, a slow vehicle drives to and fro among others in the small loop before a door. That is the cause above.
+- In 30,170,478 the vehicles are quick. The only way out of a chute's berth leads over the head of its own line. Each carrier there gives way after about 20 s, but three times the next one took that cell first. The two robots that wanted to leave stood for 65 and 70 s.
+
 ## What was tried and failed
 Each rule was drawn at random in 600 to 800 runs on the 50 hardest floors. The standard error on stands of a minute was about 10%.
 

@@ -12,6 +12,9 @@ Those two fixes and the attempt at 1471 together did not lower the fuzzer's rate
 
 In seed 35,200,005 a carrier was given up, since no station had a report from it for minutes of a jam. The stations can't tell that from a dead carrier.
 
+At 5e405653, three of 152 fresh solid seeds from 35,170,000 had long stands: 35,170,021, 35,170,031 and 35,170,113. That counts fleets of any size, so it shows no gain.
+In another fixer's campaign, seed 35,747,032 jammed for good: parcels were given up, and two tasks were still open after 7,500 s. None of the four is traced.
+
 ## What was tried and failed
 These are navigators alone on 34 hard layouts, with each rule drawn at random in about 300 runs. The standard error on stands of a minute was about 10%.
 
