@@ -13,4 +13,4 @@ It must have moved by over 0.3 m while it was held or unheard.
 `test_a_fork_that_is_only_stopped_off_its_cell_goes_on_with_its_drop`, which fails without the fix.
 
 ## Cost
-None.
+None. A fork that moves by itself while it is unheard still counts as pushed ([1745](1745-a-fork-that-drops-unheard.md)).

@@ -243,7 +243,10 @@ def test_a_request_that_is_too_large_to_be_read_is_refused_though_it_has_no_stam
 def test_a_change_of_plan_retires_no_station_whose_api_answers(hub, answers, capsys):
     answers |= {"induct-0": 200, "induct-3": station("induct-3")}
     change = SiteChange(Mock())
-    change._transport, change._rollout = hub.transport, Mock(answering=lambda: [id_of("induct-0")])
+    change._transport, change._rollout = (
+        hub.transport,
+        Mock(answering=lambda: [id_of("induct-0")], heads=list),
+    )
     with pytest.raises(SystemExit):
         change._retire("induct-3")
     assert "induct-3 is alive" in capsys.readouterr().err

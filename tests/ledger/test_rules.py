@@ -117,5 +117,5 @@ def test_the_largest_batch_of_rows_fits_one_message_in_a_later_volume() -> None:
     message = Replicate(members[0], ballot, Purpose.COMMITTED, version, header, (), 0, (), seen, number)
     assert len(msgpack.encode(message)) + state_transfer._ROW_BYTES_A_MESSAGE <= BODY_BYTES
     most = next(state_transfer.in_batches([Row("p", Terms(Kind.EJECT), number, b"")] * 40))
-    unsaved = replace(message, seen={}, probe=number, predecessors=(number,) * len(most))
+    unsaved = replace(message, probe=number, seen_or_predecessors=(number,) * len(most))
     assert len(msgpack.encode(unsaved)) <= len(msgpack.encode(message))

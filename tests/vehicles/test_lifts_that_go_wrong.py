@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.known_issues import expect, known_issue
 from tests.vehicles.habits import having
 from tests.vehicles.test_habits_on_a_site import site_with
 from tests.vehicles.test_where_parcels_go import drop_is
@@ -120,3 +121,15 @@ def test_a_fork_that_is_only_stopped_off_its_cell_goes_on_with_its_drop(monkeypa
     assert agv.lift == lift
     agv.at = at
     assert site.follow("P") == ["delivered"]
+
+
+@known_issue(1745, "its own move counts as a push")
+def test_a_fork_that_makes_its_drop_unheard_has_delivered(monkeypatch):
+    site = site_with(monkeypatch, having(settings=WITH_SENSOR), "P")
+    site.run(200, lambda: drop_is("running", site))
+    site.cut_the_link()
+    site.run(2)
+    assert site.places["P"] == "eject-0"
+    site.agv.at += 1.2 * (4 - site.agv.at) / abs(4 - site.agv.at)
+    outcome = site.follow("P", for_s=500)
+    expect(outcome == ["delivered"], outcome)

@@ -34,4 +34,4 @@ def without_early_rows(message: Replicate, held: RowTable) -> Replicate | None:
             rows.append(row)
         elif message.probe:
             return None
-    return replace(message, rows=tuple(rows), predecessors=())
+    return replace(message, rows=tuple(rows), seen_or_predecessors=())

@@ -188,9 +188,19 @@ class Replicate(_About, frozen=True, tag=59):
     rows: tuple[Row, ...]
     probe: int = 0  # echoed
     asks: tuple[str, ...] = ()  # further rows that the reply is to have, if they exist
-    seen: dict[NodeId, DiskVersion] = {}  # with commits: how far the other replicas' disks have come
+    # No message has both, and the largest has no byte to spare for another field.
+    seen_or_predecessors: dict[NodeId, DiskVersion] | tuple[int, ...] = ()
     committed_upto: int = 0  # every serial and cursor up to this number is committed
-    predecessors: tuple[int, ...] = ()  # for each row, a serial or 0 (`ledger/save_order.py`); or empty
+
+    @property
+    def seen(self) -> dict[NodeId, DiskVersion]:
+        """With commits: how far the other replicas' disks have come."""
+        return self.seen_or_predecessors if isinstance(self.seen_or_predecessors, dict) else {}
+
+    @property
+    def predecessors(self) -> tuple[int, ...]:
+        """With unsaved rows: for each row, a serial or 0 (`ledger/save_order.py`)."""
+        return self.seen_or_predecessors if isinstance(self.seen_or_predecessors, tuple) else ()
 
 
 class Compare(_About, frozen=True, tag=68):
