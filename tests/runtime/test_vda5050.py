@@ -16,7 +16,6 @@ from skerry.transfer import ChassisVehicle
 from skerry.transfer.deck import Deck, read_deck
 from skerry.transfer.hardware import Lift, Pose
 from skerry.transfer.interlock import Ended, Go
-from tests.known_issues import expect, known_issue
 from tests.runtime.bench import MAP
 from tests.runtime.transfer_site import Memory
 
@@ -240,13 +239,13 @@ def test_nor_has_one_that_is_found_loaded_away_from_the_belt_picked_its_parcel()
     assert carrier.decks[-1] == UNKNOWN_PARCEL
 
 
-@known_issue(1654, "a reading does not age while the vehicle is unheard")
 def test_a_load_is_no_newer_than_the_last_state_that_showed_it():
+    """Bug 1654."""
     talk = Talk()
     talk.pilot.on_message("state", json.dumps(IDLE | {"loads": [{}]}).encode(), 0)
     assert talk.pilot.pursue(None, 0).loaded
     pose = talk.pilot.pursue(None, 3.5)
-    expect(not pose.loaded or pose.load_lag_s > 3.5, pose)
+    assert not pose.loaded or pose.load_lag_s > 3.5
 
 
 def test_one_that_leaves_the_cell_in_the_course_of_its_drop_has_made_it():
@@ -482,7 +481,7 @@ def test_a_vehicle_that_cannot_drive_is_halted_and_gets_no_order(state):
     talk = Talk()
     talk.turn(0, None)
     assert talk.turn(1, FAR, **state) is None
-    assert talk.pose == Pose(0, done=False, halted=True, last_lift=ANY, finished_picks=ANY, load_lag_s=3)
+    assert talk.pose == Pose(0, done=False, halted=True, last_lift=ANY, finished_picks=ANY, load_lag_s=5)
 
 
 def test_so_is_one_on_another_map():
@@ -533,7 +532,7 @@ def test_on_a_charger_it_charges_until_it_is_full():
     assert talk.turn(40, None, **battery(9, charging=True)) is None
     assert talk.turn(900, None, **battery(99.5)) is None
     assert talk.pose == Pose(
-        0, True, False, 0.995, Docking.ON_CHARGER, last_lift=ANY, finished_picks=(), load_lag_s=3
+        0, True, False, 0.995, Docking.ON_CHARGER, last_lift=ANY, finished_picks=(), load_lag_s=5
     )
 
 

@@ -5,7 +5,6 @@ from msgspec.structs import replace
 
 from tests.induct.fake_site import EJECT
 from tests.induct.fakes import HOME
-from tests.known_issues import expect, known_issue
 from tests.transfer.tracking_site import TrackingSite
 
 
@@ -150,8 +149,8 @@ def test_only_a_chutes_sensor_delivers_a_load_of_which_its_vehicle_says_no_more(
     assert site.follow("P", for_s=200) == [outcome]
 
 
-@known_issue(1655, "a stale reading is stored as evidence")
 def test_a_slow_sensor_delivers_no_fallen_parcel_once_the_chutes_station_has_crashed(monkeypatch):
+    """Bug 1655."""
     site = TrackingSite(monkeypatch, load_sensor=True, robots=1, counts=True, settings={})
     site.run(70)
     site.show_loads_late(0, 2.5)
@@ -162,4 +161,4 @@ def test_a_slow_sensor_delivers_no_fallen_parcel_once_the_chutes_station_has_cra
     site.places["P"] = "floor"
     site.once(EJECT, "Begun", lambda site: site.kill(EJECT, for_s=1))
     site.run(60)
-    expect(site.outcome("P") != "delivered", "it reads delivered")
+    assert site.outcome("P") != "delivered"

@@ -104,10 +104,10 @@ class _Vehicle(transfer_site.Vehicle):
 class AgvSite(transfer_site.Site):
     """`read` and `follow` assert that each answer is true of where the parcel really is."""
 
-    def __init__(self, monkeypatch, kind, delay_s=0.0):
+    def __init__(self, monkeypatch, kind, delay_s=0.0, **more):
         self.kind, self.delay_s = kind, delay_s
         monkeypatch.setattr(transfer_site, "Vehicle", _Vehicle)
-        super().__init__(monkeypatch, robots=1, overdue_s=120.0, grace_s=60.0, give_up_s=270.0)
+        super().__init__(monkeypatch, robots=1, overdue_s=120.0, grace_s=60.0, give_up_s=270.0, **more)
         self.wired = self.vehicles[0].wired
         self.agv = self.wired.agv
 

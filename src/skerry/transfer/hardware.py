@@ -171,7 +171,7 @@ class Pose(Struct, frozen=True):
     may_hide_a_load: bool = False  # its sensor has been slow, or has never shown one
     is_unheard: bool = False  # the vehicle is switched off, or its link is down
     failed_drop: str = ""  # the id of one that it has given up, and would begin anew if that were its aim
-    load_lag_s: float = 0.0  # `loaded` may be so old
+    load_lag_s: float = 0.0  # `loaded` may be so old, which includes any silence of the vehicle
 
 
 class Chassis(Protocol):

@@ -154,7 +154,7 @@ class ChassisVehicle:
         is_asking = not is_first and end.recheck is not None and end.recheck.expects_an_answer(now)
         if pose := None if is_asking else self._pursue(now):
             self._watch_the_load(pose, now)
-            end.note_whether_it_stands()
+            end.note_whether_it_stands(pose)
         states = _NO_STATES if pose is None else self._report(pose, now, is_first=is_first)
         if file.is_timing_a_commit or file.deck.lift != lift:
             self.due_at = now

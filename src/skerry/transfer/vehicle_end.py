@@ -111,6 +111,7 @@ class VehicleEnd:
         self._bare_word = Evidence.NONE if is_trusted else Evidence.UNVOUCHED
         self._now = 0.0
         self._stands: tuple[Cell | None, float] = None, inf  # where, and since when
+        self._is_read_here = False  # the load sensor's reading is no older than that
         # An old disk may list as unused a hold that an earlier incarnation did use.
         self._inherited = set(dict(deck.holds)) - unused_holds
         self._unused_holds = unused_holds
@@ -156,17 +157,21 @@ class VehicleEnd:
     def has_a_rival(self) -> bool:
         return self._follower is not None and self._follower.go.has_a_rival
 
-    def note_whether_it_stands(self) -> None:
-        cell = self.pose.cell if self.pose and _is_settled(self.pose) else None
+    def note_whether_it_stands(self, pose: Pose) -> None:
+        """Called with each new pose, since the age of its reading is true only at that time."""
+        cell = pose.cell if _is_settled(pose) else None
         if cell != self._stands[0]:
             self._stands = cell, self._now
+        self._is_read_here = cell is not None and self._now >= self._stands[1] + pose.load_lag_s
 
-    @property
-    def _awaits_its_sensor(self) -> bool:
-        """That has yet to show whether the parcel has come this far."""
+    def _awaits_its_sensor(self, *, is_watched: bool) -> bool:
+        """That has yet to show whether the parcel has come this far.
+
+        A load that it shows is evidence even at a chute that `is_watched`, whose station may crash.
+        """
         if not (self._bare_word and self._file.deck.label and self.pose and self.pose.load_lag_s):
             return False
-        return self._stands[0] is None or self._now < self._stands[1] + self.pose.load_lag_s
+        return not self._is_read_here and (bool(self.pose.loaded) or not is_watched)
 
     def evidence(self, loaded: bool | None) -> Evidence:
         """A vehicle whose sensor has lost the parcel is not trusted."""
@@ -287,7 +292,7 @@ class VehicleEnd:
         if self._is_missing and not ask.has_a_sensor:
             self._file.note(replace(deck, needs_showing=True))
             return Held(ask.nonce, None)
-        if self._awaits_its_sensor and not ask.has_a_sensor:
+        if self._awaits_its_sensor(is_watched=ask.has_a_sensor):
             return Held(ask.nonce, None)
         if hold and (hold.station, hold.task) != (ask.station, ask.task):  # its `Go` may be on the way
             return Held(ask.nonce, None)
@@ -322,7 +327,11 @@ class VehicleEnd:
         if not (hold and pose and hold.id == go.hold and sensor_agrees(deck, pose)):
             return
         cell, loading = self._berth(hold.station), kind_of(hold.station) is Kind.INDUCT
-        if _is_settled(pose) and pose.cell == cell and (hold.is_watched or not self._awaits_its_sensor):
+        if (
+            _is_settled(pose)
+            and pose.cell == cell
+            and not self._awaits_its_sensor(is_watched=hold.is_watched)
+        ):
             label = go.deck if loading else deck.label
             lift = Lift(hold.id.hex(), "pick" if loading else "drop", cell, name_of(hold.station), hold.task)
             holds = tuple((one, begun or one == hold.id) for one, begun in deck.holds)

@@ -30,6 +30,7 @@ from skerry.transfer.hardware import SENSOR_LAG_S, UNKNOWN_LIFT, Aim, Lift, Pose
 log = logging.getLogger(__name__)
 
 _ECHO_S = 3.0
+_READ_AFTER_S = SENSOR_LAG_S + 0.01  # so that rounding can't make the reading too early
 _NO_STATE = "no state comes: check the vehicle, and manufacturer, serial_number, version and interface"
 
 
@@ -65,6 +66,7 @@ class Pilot:
         self._state: State | None = None
         self._located: tuple[Cell | None] | None = None  # by that state, once that has been worked out
         self._cell: Cell | None = None  # as last reported
+        self._rests_at: Cell | None = None  # likewise, if it may have a parcel aboard
         self._lifted_at = deck.lift.cell if deck.lift else deck.cell
         self._has_worked = bool(deck.holds)
         self._first_heard_at = inf
@@ -141,7 +143,14 @@ class Pilot:
                 is_on_the_map = self._chart.has_the_map_of(state)
                 finding = diagnosis.of_its_position(state, self._config.map_id, is_on_the_map=is_on_the_map)
         self._diagnosis.note(finding, state, now)
+        self._want_a_reading_at_rest(pose, now)
         return pose
+
+    def _want_a_reading_at_rest(self, pose: Pose | None, now: float) -> None:
+        """A drop waits for a state that was made once the vehicle had stood for its sensor's lag."""
+        cell = pose.cell if pose and pose.done and (pose.loaded or self._lifts.was_a_pick) else None
+        if cell != self._rests_at:
+            self._rests_at, self._polling.wanted_from = cell, inf if cell is None else now + _READ_AFTER_S
 
     def _on_state(self, state: State, now: float) -> None:
         self._first_heard_at = min(self._first_heard_at, now)
@@ -235,11 +244,11 @@ class Pilot:
                 return None, diagnosis.of_its_mode(state)
             return replace(pose, restarted=verdict is Verdict.IN_DOUBT), diagnosis.of_its_mode(state)
         if not self._may_move:
-            pose = self._with_its_load(replace(pose, cell=cell, done=not state.driving), aim, state)
+            pose = self._with_its_load(replace(pose, cell=cell, done=not state.driving), aim, state, now)
         elif is_open:
             done = self._supervisor.steer(aim, route, cell, state, now)
             pose = replace(pose, done=done, charge=self._charging.charge, docking=self._charging.docking)
-            pose = replace(self._with_its_load(pose, aim, state), presumed_empty=presumed_empty)
+            pose = replace(self._with_its_load(pose, aim, state, now), presumed_empty=presumed_empty)
             followed = self._supervisor.order if route[1:] else None
             pose = replace(pose, sight=self._headway.sight(followed, state, self._polling.heard_at))
         else:
@@ -256,12 +265,13 @@ class Pilot:
             pose, stalled=stalled, unique_load_id=self._config.unique_load_ids, load_lag_s=SENSOR_LAG_S
         )
 
-    def _with_its_load(self, pose: Pose, aim: Aim, state: State) -> Pose:
+    def _with_its_load(self, pose: Pose, aim: Aim, state: State, now: float) -> Pose:
         has_forgotten = state.own_kind is None and state.loads is None
         failed = (a.own_lift for a in state.own(Kind.DROP) if a.action_status == "FAILED")
         return replace(
             pose,
             loaded=None if state.loads is None else bool(state.loads),
+            load_lag_s=SENSOR_LAG_S + now - self._polling.read_up_to,
             may_hide_a_load=state.loads is not None and self._lifts.may_hide_a_load,
             load_id="".join(sorted(load.load_id for load in state.loads or ())),
             drove_on=state.own_kind is Kind.DRIVE or (has_forgotten and UNKNOWN_LIFT not in pose.last_lift),

@@ -30,6 +30,8 @@ class Polling:
         self.echoes = False
         self.read_up_to = -inf
         """The latest state allows for all that was sent before this time."""
+        self.wanted_from = inf
+        """A state is needed that the vehicle has made no sooner than this."""
         self._writer = writer
         self._requests: dict[str, float] = {}  # when each was sent
         self._listed = 0
@@ -67,7 +69,8 @@ class Polling:
             return
         if state:
             self._clear(state, last_lift, now)
-        wait_s = _BUSY_S if awaits_news else _IDLE_S if self.echoes else inf
+        is_wanted = self.read_up_to < self.wanted_from <= now
+        wait_s = _BUSY_S if awaits_news or is_wanted else _IDLE_S if self.echoes else inf
         wait_s = (
             min(wait_s * 2 ** min(self._listed // self._few, _DOUBLINGS), self._overdue_s) if state else 0.0
         )
@@ -76,7 +79,8 @@ class Polling:
             one.own_lift == last_lift for one in state.own(Kind.STATE_REQUEST)
         )
         since = self._asked_at if self.echoes and not names_the_lift else self.heard_at
-        if now >= max(since + wait_s, self._asked_at + least_s) and self._unanswered.take(now):
+        is_due = now >= since + wait_s or (is_wanted and self._asked_at < self.wanted_from)
+        if is_due and now >= self._asked_at + least_s and self._unanswered.take(now):
             self.ask(last_lift, now)
 
     def announce(self, lift: str, state: State, now: float) -> None:
