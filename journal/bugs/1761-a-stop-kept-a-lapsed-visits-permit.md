@@ -9,7 +9,7 @@ The stop released only the permits of the robots that were at the dock. One that
 ## Fix
 The stop releases whatever the receipt store has as unused, of any incarnation. After SIGTERM it repeats that for 0.7 s, and answers challenges meanwhile.
 
-A station whose release reaches no replica is a holder until it runs again. In 300 random stops with delays of up to 8 s and up to 10% of loss, that happened 3 times. Each time the ledger's only replica had restarted during the stop, on the slowest wire. No parcel went down two chutes.
+A station whose release reaches no replica is a holder until it runs again ([1800](1800-a-chute-that-stops-unheard-keeps-its-permit.md)). In 300 random stops with delays of up to 8 s and up to 10% of loss, that happened 3 times. Each time the ledger's only replica had restarted during the stop, on the slowest wire. No parcel went down two chutes.
 
 ## Test
 `test_and_one_whose_visit_had_lapsed_before_the_stop` and `test_and_one_whose_first_release_is_lost` in `tests/induct/test_changing_chutes.py`.

@@ -9,6 +9,7 @@ from skerry.model.tasks import StatusCode
 from tests.induct.chute_site import ALL, FAR, MIDDLE, NEAR, ChuteSite
 from tests.induct.fake_site import FIRST, HOME, SECOND
 from tests.induct.fakes import PowerCut
+from tests.known_issues import expect, known_issue
 
 
 def test_the_chute_with_the_shortest_cycle_is_chosen_whatever_the_order_of_the_list():
@@ -309,6 +310,17 @@ def test_and_one_whose_first_release_is_lost():
     stop_in_order(site, NEAR)
     site.run(30)
     assert site.went_down("p") == FAR
+
+
+@known_issue(1800, "no replica has heard its release")
+def test_and_one_that_is_cut_off_during_its_whole_stop():
+    site = ChuteSite()
+    site.hold_with_a_permit("p", NEAR, FAR)
+    site.cut.add(NEAR)
+    site.at(site.now + 2, site.heal)
+    stop_in_order(site, NEAR)
+    site.run(60)
+    expect(site.outcome("p") == "delivered", "its carrier still waits at the stopped chute")
 
 
 def test_a_release_that_is_remembered_frees_no_later_permit():

@@ -1,5 +1,9 @@
 """A lift counts as made only if its sensor has had time, and its vehicle was where the lift belongs."""
 
+import json
+import re
+from functools import partial
+
 import pytest
 
 from tests.known_issues import expect, known_issue
@@ -133,3 +137,23 @@ def test_a_fork_that_makes_its_drop_unheard_has_delivered(monkeypatch):
     site.agv.at += 1.2 * (4 - site.agv.at) / abs(4 - site.agv.at)
     outcome = site.follow("P", for_s=500)
     expect(outcome == ["delivered"], outcome)
+
+
+def test_but_one_that_was_pushed_unheard_says_the_same_and_has_not(monkeypatch):
+    """No fix of bug 1745 may deliver this parcel."""
+    said = []
+    for is_pushed in (False, True):
+        site = site_with(monkeypatch, having(IsStoppable, settings=WITH_SENSOR), "P")
+        site.run(200, partial(drop_is, "running", site))
+        site.cut_the_link()
+        agv = site.agv
+        aside = agv.at + 1.2 * (4 - agv.at) / abs(4 - agv.at)
+        if is_pushed:
+            agv.is_stopped, agv.chute_at, agv.at = True, agv.at, aside
+        site.run(2)
+        agv.is_stopped, agv.at = False, aside
+        site.run(1)
+        assert (site.places["P"] == "eject-0") != is_pushed
+        said.append(re.sub(r'"(order|action)Id": ".*?"', "", json.dumps(agv.state() | {"headerId": 0})))
+    assert said[0] == said[1]
+    assert site.follow("P", for_s=500) == ["unconfirmed"]
