@@ -15,5 +15,7 @@ The driver adds the age of the vehicle's last state to the sensor's lag. A state
 ## Cost
 A vehicle that echoes requests gets one more for each drop, and still waits 3 s. One that answers without an echo waits 5 s. One that ignores them waits for its own next report, which takes about 30 s. `trust_lifts` spares all that.
 
+On virtual time, one vehicle took 32 s for two parcels. Those three kinds now take 32, 36 and 86 s. The other 25 habits of `tests/vehicles/habits.py` changed by at most 1 s.
+
 ## What was tried and failed
 The time at which a state is received was considered. A stalled link can deliver an early state after the wait, as `test_nor_is_an_early_state_that_comes_late` does.
