@@ -253,6 +253,9 @@ class InterlockedBelt:
         seen = {label.task for label in self._conveyor.scan() or ()}
         return [label for task, label in self._waiting.items() if task in seen]
 
+    def has_a_scanner(self) -> bool:
+        return self._has_scanner
+
     def has_handed_over(self, task: str) -> bool:
         return task in self._gone
 

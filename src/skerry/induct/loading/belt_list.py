@@ -1,6 +1,6 @@
 """Corrects a belt's own list of parcels by the ledger when the station starts, since the list may be old."""
 
-from collections.abc import Container
+from collections.abc import Container, Iterable
 from operator import attrgetter
 
 from skerry.ledger.evacuation import was_open_when_evacuated
@@ -45,6 +45,21 @@ def forgotten_diversions(belt: Belt, ledger: Replica, *, is_fifo: bool) -> set[s
         unsure = ended[-_LATEST:] + [row for row in ended if was_open_when_evacuated(row, ledger.header)]
     unlisted = {row.task for row in unsure} - {label.task for label in belt.scan()}
     return {task for task in unlisted if not (belt.has_diverted(task) or belt.has_handed_over(task))}
+
+
+def unaccounted_for(tasks: Iterable[str], belt: Belt, ledger: Replica) -> list[str]:
+    """Those that wait by the word of a ledger which says `lost`, though the lost history may have loaded
+    them. The belt's list may be just as old, so only a scanner shows that a parcel is still there."""
+    if not ledger.header.has_gap:
+        return []
+    seen = {label.task for label in belt.scan()} if belt.has_a_scanner() else set()
+    return [
+        row.task
+        for row in filter(None, map(ledger.rows.get, tasks))
+        if row.open
+        and not (row.picked or row.task in seen)
+        and (row.adopted or row.serial >> EPOCH_SHIFT <= ledger.header.doubt_epoch)
+    ]
 
 
 def has_ended_on_the_belt(row: Row) -> bool:

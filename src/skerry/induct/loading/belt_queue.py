@@ -15,14 +15,14 @@ carrier, whatever a scan shows. `on_change` works out from the row and the scan 
     on the belt        diverted     an outcome is committed, such as a cancellation
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from math import inf
 
 from msgspec.structs import replace
 
 from skerry.induct.chutes.states import ChuteStates
 from skerry.induct.config import InductConfig
-from skerry.induct.loading.belt_list import forgotten_diversions, has_ended_on_the_belt
+from skerry.induct.loading.belt_list import forgotten_diversions, has_ended_on_the_belt, unaccounted_for
 from skerry.induct.loading.berths import Berths
 from skerry.induct.loading.loading import Loading
 from skerry.induct.loading.loadings import Loadings
@@ -67,11 +67,11 @@ class BeltQueue:
         """A task whose call-off is not yet committed. Meanwhile nothing is on offer."""
         self.knows_drains = False
         """Nor is anything until the station has learned which robots were drained before its start."""
-        self._is_undone = False  # nor while a lost history may have loaded or cancelled these parcels
+        self.is_undone = False  # nor while a lost history may have loaded or cancelled these parcels
 
     @property
     def is_paused(self) -> bool:
-        return self.called_off is not None or not self.knows_drains or self._is_undone
+        return self.called_off is not None or not self.knows_drains or self.is_undone
 
     @property
     def has_offers(self) -> bool:
@@ -98,7 +98,7 @@ class BeltQueue:
 
     def open(self, epoch: int, now: float) -> Sequence[Label]:
         """Takes in what the belt has at the start of an epoch, and returns it. Serials give the order."""
-        self._epoch, self._is_undone = epoch, self._ledger.header.is_undone
+        self._epoch, self.is_undone = epoch, self._awaits_acceptance(self._ledger.rows)
         self._withholding.forget_silences()
         self._unlisted = forgotten_diversions(
             self._belt, self._ledger, is_fifo=self._context.equipment.is_fifo
@@ -264,13 +264,20 @@ class BeltQueue:
     def resume_if_due(self, now: float, *, knows_drains: bool, halted: bool) -> None:
         if not self.is_paused:
             return
-        self.knows_drains, self._is_undone = knows_drains, self._ledger.header.is_undone
+        self.knows_drains = knows_drains
+        self.is_undone = self._awaits_acceptance((*self.parcels, *self._loadings.in_doubt))
         if (task := self.called_off) is not None:
             row, committed = self._ledger.rows.get(task), self._ledger.committed.get(task)
             if row is None or (committed and committed.call_offs >= row.call_offs):
                 self.called_off = None
         if not self.is_paused:
             self.review(now, in_halt=halted or self._auctioneer.fleet_halted(now))
+
+    def _awaits_acceptance(self, tasks: Iterable[str]) -> bool:
+        belt, ledger = self._belt, self._ledger
+        return ledger.header.is_undone or (
+            not belt.has_a_scanner() and any(unaccounted_for(tasks, belt, ledger))
+        )
 
     def _serial(self, task: str) -> int:
         row = self._ledger.rows.get(task)

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from skerry.induct.chutes.states import ChuteStates
 from skerry.induct.config import InductConfig
 from skerry.induct.loading.belt_head import BeltHead
-from skerry.induct.loading.belt_list import correct_belt_list
+from skerry.induct.loading.belt_list import correct_belt_list, unaccounted_for
 from skerry.induct.loading.belt_queue import BeltQueue
 from skerry.induct.loading.berths import Award, Berths
 from skerry.induct.loading.loading import Loading, Stage
@@ -137,6 +137,9 @@ class HandoverControl:
         row = self._ledger.committed.get(task) if task in self._forgotten else None
         return row is not None and row.open and not row.picked
 
+    def unaccounted_for(self) -> list[str]:
+        return unaccounted_for(self._ledger.rows, self._belt, self._ledger)
+
     def is_past_recall(self, task: str) -> bool:
         """Its carrier is committed, and its loading can no longer be called off."""
         loading, row = self.doubts.get(task), self._ledger.committed.get(task)
@@ -195,7 +198,8 @@ class HandoverControl:
             self._unseen = ""
         knows_drains = self._drains.catch_up()
         self._loadings.watch_for_a_cut(now)
-        for loading in list(self.doubts.values()):
+        # A lost history may have called a loading off, and given its parcel to another robot.
+        for loading in () if self._queue.is_undone else list(self.doubts.values()):
             self._follow(loading, now, halted=halted)
         self._queue.resume_if_due(now, knows_drains=knows_drains, halted=halted)
         self.undecided = False

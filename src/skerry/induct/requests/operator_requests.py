@@ -86,7 +86,8 @@ class OperatorRequests(Answering):
 
         def poll(now: float) -> TaskResponse | None:
             for ledger in ledgers:
-                if ledger.recovered and ledger.header.has_gap:
+                is_due = ledger.recovered and ledger.header.has_gap
+                if is_due and (ledger is not self._own.ledger or self._intake.end_unaccounted_for()):
                     ledger.write_header(replace(ledger.header, accepted_epoch=ledger.header.gap_epoch))
             waiting = any(one.header.has_gap or one.committed_header != one.header for one in ledgers)
             return None if waiting else TaskResponse(StatusCode.OK)

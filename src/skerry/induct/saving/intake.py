@@ -123,6 +123,16 @@ class Intake:
         row = self._ledger.rows[task]
         return row.open and (row.picked or self._handover.is_past_recall(task))
 
+    def end_unaccounted_for(self) -> bool:
+        """Before a loss is accepted. True once no task that may have been loaded would read `waiting`.
+
+        Their tokens stay valid, so that a parcel which is on its way is still delivered.
+        """
+        for task in self._handover.unaccounted_for():
+            self._sequencer.end(task, OutcomeKind.UNCONFIRMED)
+        rows = self._ledger.rows
+        return all(rows[task].open for task in self._ledger.commits.by_outcome[OutcomeKind.OPEN])
+
     def cancel(self, task: str, admit: Admit) -> TaskResponse | None:
         """The parcel is off offer as soon as the row is written, so no docked robot can slip in between."""
         row, committed = self._ledger.rows[task], self._ledger.committed[task]
