@@ -13,6 +13,9 @@ A mirror says 404 only once the ledger's owner, or else all its keepers, have sa
 
 A checkpoint of a later volume now proves a loss, so an owner that joins the written-off says `lost`. That alone left a moment open, since running mirrors let a station in before its keepers have answered. So it does not become the sequencer until it has judged their word.
 
+An owner that has got its ledger from its mirrors, onto an empty disk, saves and denies no task until half of its keepers know of nothing that it lacks. Its disk notes that, so a second restart does not end the wait. The tasks that it has go on meanwhile.
+A keeper that tells of a loss counts as silent here, so a stolen key gains nothing by a lie.
+
 A sealed ledger saves no task until one of its keepers has stored the new volume, or an operator has confirmed the plan. Otherwise they would all let the written-off say 404.
 
 ## Test
@@ -22,13 +25,10 @@ The fix shifted a random history of `tests/ledger/test_group_commit.py`, in whic
 
 ## Cost
 A mirror's 404 takes one more round trip, and 0.2 s more while the owner is down. While a keeper is down too, the answer is 503.
-A station that restarts while most of its keepers are silent serves a second later.
+A station that restarts while most of its keepers are silent serves a second later. A station on a new disk takes no new task while most of its keepers are silent.
 
 ## What was tried and failed
 At first a mirror never said 404 without the owner. One dead station then turned its neighbours' 404s and 410s into 503s (bug 1542), which broke the audit's promise C16, that mirrors answer reads.
-
-An owner on an empty disk was made to save and deny nothing until half of its keepers had answered (c21862f0). That closed the case in which they are all silent, and was undone.
-A sound site looks the same while its chutes are down and one disk is replaced. The fuzzer found that as a needless 503, against promise 6, within 300 seeds (100868073 and 30434013).
 
 ## What is left
 These two histories give the owner the same disk and the same datagrams (`test_a_forgotten_write_off_looks_like_a_dead_station_and_a_dead_chute` in `tests/ledger/test_histories_that_look_alike.py`).

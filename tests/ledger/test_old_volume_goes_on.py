@@ -38,7 +38,9 @@ def save(site: FakeSite, owner: int, barcode: str, *, cancel: bool = True) -> No
     site.run(2)
 
 
-def fork(site: FakeSite, *, plan: str = "the same", hears_keepers: bool = False) -> None:
+def fork(
+    site: FakeSite, *, plan: str = "the same", hears_keepers: bool = False, confirms: bool = True
+) -> None:
     """`LEFT` gets its new disk. The stations in service have had no chance to form a generation since."""
     site.crash(LEFT, "empty")
     site.parted.clear()
@@ -48,6 +50,8 @@ def fork(site: FakeSite, *, plan: str = "the same", hears_keepers: bool = False)
     site.plan.hosts_since += plan == "other hosts"
     site.start(LEFT)
     site.run(10)
+    if confirms:  # in place of its keepers
+        site.confirm_plan(LEFT)
 
 
 def heal(site: FakeSite) -> None:

@@ -4,34 +4,73 @@ Each story runs twice: without its trigger, and with it.
 """
 
 from functools import partial
+from itertools import product
 
 import pytest
 
 from skerry.induct.roles.quorum_read import GAP
 from skerry.model.requests import Query
 from skerry.model.tasks import StatusCode, TaskRequest
-from tests.induct.fake_site import EJECT, HOME
+from tests.induct.fake_site import EJECT, HOME, OTHER_EJECT
 from tests.known_issues import expect, known_issue
 from tests.ledger.test_changed_sites import cut
 from tests.ledger.test_old_volume_goes_on import LEFT, fork, save, three_written_off
 from tests.ledger.write_offs import WriteOff, in_a_word
 
 
-@pytest.mark.parametrize(
-    ("new_disk", "hears_keepers"),
-    [
-        (False, True),
-        (True, True),
-        pytest.param(True, False, marks=known_issue(1125, "nobody in reach knows of the write-off")),
-    ],
-)
+@pytest.mark.parametrize(("new_disk", "hears_keepers"), [(False, True), (True, True), (True, False)])
 def test_a_repeat_is_not_saved_again_with_the_written_off(new_disk, hears_keepers):
     site = three_written_off()
     save(site, LEFT, "p")
     if new_disk:
-        fork(site, hears_keepers=hears_keepers)
+        fork(site, hears_keepers=hears_keepers, confirms=False)
     answer = site.ask(LEFT, "submit", TaskRequest("p", EJECT))
-    expect(answer.code is not StatusCode.SAVED, answer)
+    assert answer.code is not StatusCode.SAVED
+    for at, may_write in product((LEFT, HOME), (True, False)):
+        assert site.ask(at, "read", LEFT, "p", may_write=may_write).code is not StatusCode.NOT_FOUND
+
+
+@known_issue(1125, "nobody in reach knows of the write-off")
+def test_nor_on_a_disk_from_before_the_write_off():
+    story = WriteOff(owner_is_far=False)
+    site = story.site
+    site.back_up()
+    story.cut()
+    story.write_off()
+    assert (story.save("p"), story.cancel("p")) == ("waiting", "cancelled")
+    site.crash(HOME, "old", for_s=1)
+    site.parted.clear()
+    site.cut = {*story.near[1:], *site.floor.eject_ids}
+    site.run(10)
+    expect(site.submit("p") is not StatusCode.SAVED, "it is saved again")
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_new_disk_takes_new_tasks_once_half_of_its_keepers_vouch_for_its_mirrors(restarts):
+    site = WriteOff().site
+    assert site.submit("p") is StatusCode.SAVED
+    site.cut = set(site.floor.eject_ids)
+    for disk in ("empty", "kept")[: 1 + restarts]:
+        site.restart(HOME, disk)
+        site.run(5)
+    assert site.submit("q") is StatusCode.UNAVAILABLE
+    assert "eject-0" in site.get(HOME, "health").detail
+    assert site.ask(HOME, "cancel", "p").code is StatusCode.OK
+    site.cut.remove(EJECT)
+    site.run(2)
+    assert site.submit("q") is StatusCode.SAVED
+    site.cut.add(EJECT)
+    site.restart(HOME)
+    site.run(5)
+    assert site.submit("r") is StatusCode.SAVED
+
+
+def test_a_keeper_that_knows_of_the_write_off_does_not_vouch():
+    site = three_written_off()
+    save(site, LEFT, "p")
+    site.crash(OTHER_EJECT)
+    fork(site, hears_keepers=True, confirms=False)
+    assert site.ask(LEFT, "submit", TaskRequest("p", EJECT)).code is StatusCode.UNAVAILABLE
 
 
 @pytest.mark.parametrize("disk", ["empty", "old"])

@@ -85,13 +85,14 @@ class WriteOff:
         self.site.run(10)
 
     def new_disk_joins_the_written_off(self, station: int) -> None:
-        """It knows of no write-off, and reaches no eject station that could tell it."""
+        """It knows of no write-off, and an operator confirms the plan in place of its keepers."""
         self.site.crash(station, "empty")
         self.site.parted.clear()
         cut(self.site, [*self.far, station])
         self.site.parted |= {frozenset((station, eject)) for eject in self.site.floor.eject_ids}
         self.site.start(station)
         self.site.run(10)
+        self.site.confirm_plan(station)
 
     def heal(self, for_s: float = 20) -> None:
         self.site.parted.clear()

@@ -121,6 +121,23 @@ class Checkpoints:
         self._unjudged = missing_from(others, storage.header, storage.rows, installed.volume)
         return len(self._unjudged) >= self.evidence().needed
 
+    @property
+    def yet_to_vouch(self) -> list[NodeId]:
+        """The keepers for which an owner on a new disk waits, before it saves or denies a task.
+
+        Its old disk may have known that the mirrors which have let it in are written off.
+        """
+        if not self._storage.metadata.is_unvouched:
+            return []
+        return [eject for eject, keeper in self._keepers.items() if not keeper.has_answered] or self.keepers
+
+    def count_vouchers(self) -> None:
+        """Half of the keepers have to know of nothing that the replica lacks. An operator can stand in."""
+        if self._storage.metadata.is_unvouched and not self.suggest_a_loss():
+            vouchers = sum(keeper.has_answered for keeper in self._keepers.values()) - len(self._unjudged)
+            if 2 * vouchers >= len(self._keepers) or self._env.plan_witnesses.confirmed_by_operator:
+                self._storage.note_vouched()
+
     # At a commit.
 
     def begin(self, initial: Snapshot) -> None:

@@ -75,7 +75,7 @@ class Readiness:
             return f"catching up: waiting for one of {in_words(ejects)} to store the write-off. {_OR_CONFIRM}"
         if ledger.task_count >= self._config.rows_max:
             return "the ledger is at its bound"
-        if ledger.disk_failing or not ledger.in_touch:
+        if ledger.disk_failing or not ledger.in_touch or ledger.keepers_yet_to_vouch:
             return self.trouble(self._own)
         return DISK_FAILING if self._own.fault == BELT_FILE_FAILING else None
 
@@ -93,7 +93,7 @@ class Readiness:
                 "POST /v1/station/confirm-plan?version=N, where N is the version of the site's newest plan"
             )
         if ejects := ledger.awaited_keepers:
-            return f"catching up: waiting for the ledger's checkpoint from {in_words(ejects)}. {_OR_CONFIRM}"
+            return _awaits_checkpoint(ejects)
         if held is not self._own and not ledger.is_member:
             return f"catching up: the ledger of {name_of(ledger.owner)} is on its way here"
         if ledger.generation is None:
@@ -117,6 +117,8 @@ class Readiness:
             return _why_it_has_not_grown(ledger)
         if held is self._own and ledger.in_touch and not self._ledgers.has_caught_up():
             return "catching up: waiting for the mirrors to pass on the drains and retirements"
+        if ledger.in_touch and (ejects := ledger.keepers_yet_to_vouch):
+            return _awaits_checkpoint(ejects)
         whom = f": waiting for {silent}" if silent else ""
         return f"too few replicas of the ledger have answered in time{whom}"
 
@@ -194,6 +196,10 @@ class Readiness:
         if len(generation.replicas) == 1:
             return Protection.NONE, lacks
         return Protection.REDUCED if lacks else Protection.FULL, lacks
+
+
+def _awaits_checkpoint(ejects: list[NodeId]) -> str:
+    return f"catching up: waiting for the ledger's checkpoint from {in_words(ejects)}. {_OR_CONFIRM}"
 
 
 def _lacks_tasks(ledger: Replica) -> bool:

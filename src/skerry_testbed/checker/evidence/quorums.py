@@ -17,7 +17,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import cache, cached_property, partial
 from itertools import pairwise
 
-from skerry.model.node_names import NodeId, is_mirror, name_of
+from skerry.model.node_names import NodeId, is_mirror, name_of, number_of
 from skerry_testbed.checker.evidence.chances import (
     CATCH_UP_S,
     HOSTS_KEPT_APART,
@@ -37,6 +37,7 @@ _RETIRING_S = 5.0  # from an operator's request until the replicas know of it
 _OLD_DISK_S = 60.0  # no fault puts a disk further back
 _LOSSES_THAT_MAY_STOP_IT = 3
 _ENOUGH_REPLICAS = 5
+_KEEPERS = 3
 
 # By the number of replicas. These are written down a second time on purpose: the checker trusts no node.
 TO_COMMIT = {1: 1, 2: 2, 3: 3, 4: 3, 5: 4, 6: 4}
@@ -85,7 +86,8 @@ class Quorums:
         own = self._own
         drains = [outage.span for outage in self._outages.of(own) if outage.kind == "drain"]
         unable = [*self._out(own, own), *self._unable_to_commit(own), *self._unable_to_grow()]
-        return union([*unable, *drains, *self._damaged(), *self._plan_waits.for_witnesses(own)])
+        waits = [*self._plan_waits.for_witnesses(own), *self._unvouched()]
+        return union([*unable, *drains, *self._damaged(), *waits])
 
     def unable_to_clear(self, eject: NodeId) -> list[Span]:
         """An unloading needs one replica that the eject station can reach, and a quorum that this one can."""
@@ -148,6 +150,24 @@ class Quorums:
         changes += self._granted_s.values()
         stuck = when(is_stuck, {node: self._outages.away(node, [own]) for node in nodes}, changes)
         return [(start, end + CATCH_UP_S) for start, end in stuck]
+
+    def _unvouched(self) -> list[Span]:
+        """From the owner's start on an empty disk until half of its keepers have first been in reach.
+
+        Until then its mirrors look like ones that it has written off (`test_histories_that_look_alike.py`).
+        """
+        own, plans = self._own, self._ejects_in_plan.get(self._own, [])
+
+        def too_few(t: float, away: set[NodeId]) -> bool:
+            keepers = sorted(next((plan for since, plan in reversed(plans) if since <= t), self._ejects))
+            if len(keepers) > _KEEPERS and len(self._groups_at(t)[0]) > 2:
+                keepers = [keepers[(number_of(own) + turn) % len(keepers)] for turn in range(_KEEPERS)]
+            return 2 * len(away.intersection(keepers)) > len(keepers)
+
+        absences = {eject: self._outages.away(eject, [own]) for eject in self._ejects}
+        hindered = when(too_few, absences, [t for t, _ in (*plans, *self._generations)])
+        starts = [outage.end for outage in self._outages.of(own) if outage.disk == "empty"]
+        return [(start, first_chance([*hindered, *self._outages.away(own)], start)) for start in starts]
 
     def _out(self, replica: NodeId, viewer: NodeId) -> list[Span]:
         retired = self._retired_s.get(replica, math.inf) - _RETIRING_S, math.inf
