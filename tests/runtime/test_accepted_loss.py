@@ -1,0 +1,104 @@
+"""Bug 1681. A ledger that has lost its tail can't know that a task which waits in it was never loaded.
+
+The belt here has no scanner, and its list goes back with the ledger.
+"""
+
+import pytest
+
+from skerry.model.tasks import StatusCode
+from tests.induct.fake_site import HOME
+from tests.ledger.no_keepers import keep_no_checkpoints
+from tests.ledger.write_offs import read
+from tests.runtime.test_transfers import HANDLING_S, Site
+
+
+def restored_during_a_trip(monkeypatch, stations, disk):
+    """The carrier is paused, so it answers no roll call."""
+    site = Site(monkeypatch, inducts=stations, late=[0, 1])
+    assert site.submit("P") is StatusCode.SAVED
+    site.back_up()
+    table = site.belt_memory.table
+    site.start(0)
+    site.run(HANDLING_S + 3)
+    assert site.places["P"] == 0
+    site.pause(0)
+    for station in site.inducts:
+        site.crash(station, disk, for_s=0.1)
+    site.belt_memory.table = table
+    site.start(1)
+    site.run(10)
+    assert site.get(HOME, "health").phase == "lost"
+    return site
+
+
+def has_picked(site, robot):
+    deck = site.vehicles[robot].driver._file.deck
+    return bool(deck.lift or deck.used_holds)
+
+
+@pytest.mark.parametrize(("stations", "disk"), [(1, "old"), (1, "empty"), (2, "old"), (6, "old")])
+def test_a_parcel_on_its_way_gets_no_second_pickup_and_is_delivered(monkeypatch, stations, disk):
+    site = restored_during_a_trip(monkeypatch, stations, disk)
+    assert site.ask(HOME, "accept_loss").code is StatusCode.OK
+    told = read(site, HOME, "P")
+    site.run(10)
+    assert not has_picked(site, 1)
+    assert told == "unconfirmed"
+    site.resume(0)
+    site.run(60)
+    assert (read(site, HOME, "P"), site.places["P"]) == ("delivered", "eject-0")
+    assert site.submit("Q") is StatusCode.SAVED
+    assert site.follow("Q") == ["delivered"]
+
+
+@pytest.mark.parametrize("after_s", [0.0, 0.001, 0.002, 0.004, 0.008])
+def test_nor_after_a_crash_in_the_acceptance(monkeypatch, after_s):
+    site = restored_during_a_trip(monkeypatch, 2, "old")
+    site.send(HOME, "accept_loss")
+    site.run(after_s)
+    site.restart(HOME)
+    site.run(10)
+    assert read(site, HOME, "P") in ("UNAVAILABLE", "unconfirmed") and not has_picked(site, 1)
+
+
+def test_nor_if_the_loss_shows_only_in_the_disks(monkeypatch):
+    keep_no_checkpoints(monkeypatch)
+    site = Site(monkeypatch, inducts=4, late=[0, 1])
+    assert site.submit("P") is StatusCode.SAVED
+    site.run(1)
+    site.back_up()
+    table = site.belt_memory.table
+    site.start(0)
+    site.run(HANDLING_S + 3)
+    site.pause(0)
+    for station in site.inducts:
+        site.crash(station, "old" if station == site.inducts[1] else "empty", for_s=0.1)
+    site.belt_memory.table = table
+    site.start(1)
+    site.run(10)
+    assert site.get(HOME, "health").phase == "lost"
+    assert site.ask(HOME, "accept_loss").code is StatusCode.OK
+    site.run(10)
+    assert not has_picked(site, 1)
+
+
+def test_a_loading_that_the_lost_history_gave_to_another_robot_is_not_resumed(monkeypatch):
+    site = Site(monkeypatch, inducts=1, late=[0, 1])
+    assert site.submit("P") is StatusCode.SAVED
+    site.start(0)
+    site.run(5, until=site.hardware[HOME].driver.in_doubt)
+    site.pause(0)
+    site.back_up()
+    table = site.belt_memory.table
+    site.run(10)
+    site.start(1)
+    site.run(20, until=lambda: site.places["P"] == 1)
+    assert site.places["P"] == 1
+    site.pause(1)
+    site.crash(HOME, "old", for_s=0.1)
+    site.belt_memory.table = table
+    site.resume(0)
+    site.run(10)
+    assert site.ask(HOME, "accept_loss").code is StatusCode.OK
+    site.run(10)
+    assert not has_picked(site, 0)
