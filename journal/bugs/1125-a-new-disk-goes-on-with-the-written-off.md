@@ -30,6 +30,9 @@ A station that restarts while most of its keepers are silent serves a second lat
 ## What was tried and failed
 At first a mirror never said 404 without the owner. One dead station then turned its neighbours' 404s and 410s into 503s (bug 1542), which broke the audit's promise C16, that mirrors answer reads.
 
+The wait of a new disk was once undone, since the checker called its 503s needless (seeds 100868073 and 30434013). A sound site looks the same to that station, so it can't save safely, and the wait is back.
+The checker allows it from a start on an empty disk until half of the keepers have first been in reach. It still fails the first seed ([1781](1781-the-checker-misses-an-empty-backup.md)).
+
 ## What is left
 These two histories give the owner the same disk and the same datagrams (`test_a_forgotten_write_off_looks_like_a_dead_station_and_a_dead_chute` in `tests/ledger/test_histories_that_look_alike.py`).
 

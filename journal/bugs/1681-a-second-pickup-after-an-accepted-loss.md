@@ -1,16 +1,22 @@
-# 1681. A second pickup after an accepted loss (open)
+# 1681. A second pickup after an accepted loss
 
 ## How it showed
 The ledger's fixer ran the audit's story `lone-station-restored`. Once the loss was accepted, a parcel on its way read `waiting`, and a second pickup was ordered.
 
 ## Cause
-The ledger and the belt's file both went back to before the pickup. The station withholds such tasks only until the loss is accepted.
+A ledger that has lost its tail can't know that an open task was not granted, and a belt's list may be just as old. The station withheld such tasks only until the loss was accepted.
+Ledgers of any size did the same, and so did one that had adopted the parcel from an old list. One whose loss showed only in its disks did not even wait for the acceptance.
 
 ## Fix
-None has been tried.
+Before an acceptance is written, each old or adopted task that has no pickup is committed as `unconfirmed`, unless a scanner shows its parcel (`unaccounted_for` in `induct/loading/belt_list.py`).
+Its token stays valid, so a receipt corrects it. Until then a belt with no scanner offers nothing, and a loading from the old list is not resumed.
+A sealed ledger already ended all its open tasks, and a retired station's ledger loads nothing.
 
 ## Test
-Only that story shows it. It has no marked test yet.
+`tests/runtime/test_accepted_loss.py`.
 
 ## Cost
-None, as nothing has changed.
+With no scanner, every parcel that waits at such a loss has to be submitted again, which is at most one belt's queue. An empty ledger has lost its tokens, so a parcel on its way still goes to the reject lane.
+
+## What was tried and failed
+Ending the tasks as soon as the loss is found was dropped on paper. It would divert the parcels of an operator who has only put in the wrong disk.

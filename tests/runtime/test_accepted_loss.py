@@ -36,7 +36,7 @@ def has_picked(site, robot):
     return bool(deck.lift or deck.used_holds)
 
 
-@pytest.mark.parametrize(("stations", "disk"), [(1, "old"), (1, "empty"), (2, "old"), (6, "old")])
+@pytest.mark.parametrize(("stations", "disk"), [(1, "old"), (2, "old"), (6, "old")])
 def test_a_parcel_on_its_way_gets_no_second_pickup_and_is_delivered(monkeypatch, stations, disk):
     site = restored_during_a_trip(monkeypatch, stations, disk)
     assert site.ask(HOME, "accept_loss").code is StatusCode.OK
@@ -49,6 +49,16 @@ def test_a_parcel_on_its_way_gets_no_second_pickup_and_is_delivered(monkeypatch,
     assert (read(site, HOME, "P"), site.places["P"]) == ("delivered", "eject-0")
     assert site.submit("Q") is StatusCode.SAVED
     assert site.follow("Q") == ["delivered"]
+
+
+def test_nor_does_one_that_an_empty_ledger_has_adopted_from_the_old_list(monkeypatch):
+    """Its carrier's token was lost with the row."""
+    site = restored_during_a_trip(monkeypatch, 1, "empty")
+    assert site.ask(HOME, "accept_loss").code is StatusCode.OK
+    site.run(10)
+    site.resume(0)
+    site.run(60)
+    assert (has_picked(site, 1), read(site, HOME, "P"), site.places["P"]) == (False, "unconfirmed", "reject")
 
 
 @pytest.mark.parametrize("after_s", [0.0, 0.001, 0.002, 0.004, 0.008])

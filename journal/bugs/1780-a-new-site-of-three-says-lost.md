@@ -1,0 +1,16 @@
+# 1780. A new site of three says `lost` (open)
+
+## How it showed
+The checks' fixer found fuzz seed 600745281. The mirror of a site of two stations dies after 0.3 s, and is written off. Both ledgers say `lost`, though they never had a task.
+
+## Cause
+By a reading of `has_lost_all_witnesses`: two new disks look like two replaced ones, whose only copy is on the station that was written off.
+
+## Fix
+None has been tried. Beginning an empty ledger there would deny saved tasks after two lost disks, which the promises forbid.
+
+## Test
+`test_a_new_site_of_three_saves_after_a_write_off_before_its_first_meeting` is expected to fail.
+
+## Cost
+None, as nothing has changed.
