@@ -1,0 +1,17 @@
+# 1782. An offline plan overtakes a chosen one (open)
+
+## How it showed
+The plan's fixer found it by reading, and the ledger's fixer showed it on the tests' site. A command stops after the vote on a revocation. An eject station starts with a plan that was signed under `--accept site-stopped`, and the next command builds on that one.
+The revocation never takes effect. If the first command goes on, it says that no station runs its plan, and exits with 3.
+
+## Cause
+The offline plan follows the running one, so it is no rival. It has the version of the accepted plan, which then counts as settled.
+
+## Fix
+None has been tried.
+
+## Test
+`test_a_plan_that_was_signed_apart_does_not_overtake_a_chosen_one` is expected to fail.
+
+## Cost
+None, as nothing has changed.
