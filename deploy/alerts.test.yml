@@ -103,6 +103,33 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: ticket}
             exp_annotations: {summary: "A parcel from a has missed its shipping cutoff."}
+  - name: after a restart at 20m, a has missed another cutoff by its first scrape, and b has not
+    interval: 1m
+    input_series:
+      - {series: 'skerry_missed_cutoffs_total{instance="a"}', values: 1x19 stale 1x15}
+      - {series: 'skerry_missed_cutoffs_created{instance="a"}', values: 0x19 stale 1230x15}
+      - {series: 'skerry_missed_cutoffs_total{instance="b"}', values: 1x19 stale 0x15}
+      - {series: 'skerry_missed_cutoffs_created{instance="b"}', values: 0x19 stale 1230x15}
+    alert_rule_test:
+      - {alertname: CutoffMissed, eval_time: 19m, exp_alerts: []}
+      - alertname: CutoffMissed
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: ticket}
+            exp_annotations: {summary: "A parcel from a has missed its shipping cutoff."}
+      - {alertname: CutoffMissed, eval_time: 32m, exp_alerts: []}
+  - name: a station's refusals all come between its start and its first scrape
+    interval: 1m
+    input_series:
+      - {series: 'skerry_http_answers_total{instance="a",code="429"}', values: _x10 4x10}
+      - {series: 'skerry_http_answers_created{instance="a",code="429"}', values: _x10 590x10}
+    alert_rule_test:
+      - alertname: ParcelsRefused
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {instance: a, code: "429", severity: page}
+            exp_annotations: {summary: "a is full and turns parcels away."}
+      - {alertname: ParcelsRefused, eval_time: 16m, exp_alerts: []}
   - name: station b is cut from the wire, and has missed an undoing and an emptying
     interval: 1m
     input_series:

@@ -21,8 +21,11 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has fewer copies of its ledger than it should."
+      # increase() misses what a new counter has counted by its first scrape, so a young one is read whole.
       - alert: ParcelsRefused
-        expr: increase(skerry_http_answers_total{code="429"}[5m]) > 0
+        expr: >
+          increase(skerry_http_answers_total{code="429"}[5m]) > 0
+          or (skerry_http_answers_total{code="429"} > 0 and time() - skerry_http_answers_created < 300)
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} is full and turns parcels away."
@@ -57,8 +60,11 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "There is work, but nothing has been delivered for ten minutes."
+      # A restarted station's counter can be back at its old value by the first scrape, and so show no increase.
       - alert: CutoffMissed
-        expr: increase(skerry_missed_cutoffs_total[10m]) > 0 or skerry_tasks_past_cutoff > 0
+        expr: >
+          increase(skerry_missed_cutoffs_total[10m]) > 0 or skerry_tasks_past_cutoff > 0
+          or (skerry_missed_cutoffs_total > 0 and time() - skerry_missed_cutoffs_created < 600)
         labels: {severity: ticket}
         annotations:
           summary: "A parcel from {{ $labels.instance }} has missed its shipping cutoff."

@@ -22,7 +22,7 @@ After the fixes, 2 of 712 further trials failed. Seed 747010 is among the known 
 ## Fix
 A frozen fleet's calm ends at the station's order, if its belt then obeys. A retirement within a recovery counts as a start, as a new plan does. The check of recovery waits for the end of each drain, and fails if that takes 60 s.
 
-A tester who wrote none of them agreed that all three old checks were wrong. Two new ones are too loose, and have yet to be mended: nothing bounds the time from an order to the belt's deed, and the check of recovery has 60 s for each of its two waits.
+A tester who wrote none of them agreed that all three old checks were wrong. Two new ones were [too loose](1840-checks-that-excused-too-much.md): nothing bounded the time from an order to the belt's deed, and the check of recovery had 60 s for each of its two waits.
 
 ## Test
 `test_a_parcel_comes_or_goes_when_its_station_orders_that_if_its_belt_then_obeys`, `test_so_does_a_retirement_that_leaves_two_hosts` and `test_a_drain_has_ended_only_once_that_is_no_longer_pending`. Each also has a history that must still fail.

@@ -217,6 +217,8 @@ class TestAgreement:
             assert (3, "frozen") not in disagreement(30, 0.05).add(*frozen, order, deed).broken()
             assert (3, "frozen") in disagreement(29.9, 0.05).add(*frozen, order, deed).broken()
             assert (3, "frozen") in disagreement(30, 0.05).add(*frozen, order).broken()
+            deed.t = 31.5
+            assert (3, "frozen") in disagreement(30, 0.05).add(*frozen, order, deed).broken()
 
     def test_a_task_key_stands_for_its_latest_task(self) -> None:
         story = disagreement(20, 3).add(TaskKey(INDUCT, 2**63, "b", t=5))

@@ -261,6 +261,17 @@ def test_only_a_blocked_head_is_diverted_early_and_only_after_its_wait():
         assert hasty == {"given up"}
 
 
+def test_a_redirect_to_another_full_chute_does_not_end_a_heads_wait():
+    def diverted(*closed):
+        redirect = Redirect("a", A, t=15), Redirected("a", A, 200, t=15.1)
+        story = Sorting(*closed, *redirect, belt="fifo").on_belt("a", 1, (B,))
+        return story.given_up("chute_full", 21, eject=A).clauses()
+
+    assert not diverted(*full(B, 5), *full(A, 14))
+    assert diverted(*full(B, 12), *full(A, 14)) == diverted(*full(B, 5), *full(A, 17)) == {"given up"}
+    assert diverted(*full(A, 5)) == diverted(*full(B, 5)) == {"given up"}
+
+
 def test_a_silent_controller_makes_a_parcel_the_head_only_if_those_before_it_have_been_given_up():
     def second(silent_until=40):
         silence = Fault(0, "controller_down", [INDUCT], t=10), FaultEnd(0, t=silent_until)

@@ -41,12 +41,31 @@ def test_a_chutes_sensor_excuses_only_a_drop_that_a_fault_hid_from_it():
     assert verdict(*paused(EJECT, 14, 17)) == UNCONFIRMED
 
 
+def test_an_orderly_stop_hides_only_a_drop_that_another_fault_has_held_up():
+    stop = Note(EJECT, "stopped_in_order", {}, t=14), *crashed(EJECT, 14, 17)
+    ordered = Agreed("a", 0, EJECT, t=8)
+    assert verdict(*bare(0), ordered, *stop) == UNCONFIRMED
+    assert not verdict(*bare(0), ordered, *stop, *paused(0, 9, 14))
+    assert not verdict(*bare(0), ordered, *stop, *crashed(EJECT, 9, 10))
+
+
 def test_or_a_vehicle_in_another_berth_may_have_taken_the_parcel():
     rival = Agreed("b", 1, INDUCT, t=1), OutcomeRead("b", "undeliverable", "no_robot", t=3)
     assert verdict(*bare(0, EJECT), *rival, berths=2) == UNCONFIRMED
     rival = *rival, *paused(1, 2, 50)
     assert not verdict(*bare(0, EJECT), *rival, berths=2)
     assert verdict(*bare(0, EJECT), *rival) == verdict(*bare(0, EJECT), berths=2) == UNCONFIRMED
+
+
+def test_but_not_one_whose_robot_has_had_time_to_cancel_its_pick():
+    rival = *bare(0, EJECT), Agreed("b", 1, INDUCT, t=1), OutcomeRead("b", "undeliverable", "no_robot", t=3)
+
+    def back_for(s):
+        story = Story().picked_up(t=60).add(Drop("a", 0, EJECT, t=75), given_up("unconfirmed", 80))
+        story.events[0] = replace(story.events[0], berths=2)
+        return story.add(*rival, *paused(1, 2, 20), *paused(1, 20 + s, 90)).broken()
+
+    assert (back_for(1), back_for(20)) == (set(), UNCONFIRMED)
 
 
 def test_only_a_lone_station_that_has_restarted_may_doubt_that_a_parcel_never_came():

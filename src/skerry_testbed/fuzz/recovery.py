@@ -5,8 +5,9 @@ rule that is wrong in both. This check knows none of them. After a trial has bee
 that are left, and gives each induct station a new task. Each must be saved and delivered, and every other
 task must end, within a fixed time.
 
-Two faults have no end. A node that was retired, removed or never added gets no task. And while a robot is
-flat, a task need only be saved: the hours that it may then take are what a trial is run on for.
+Two faults have no end. A node that was retired, removed or never added gets no task. And a flat robot stays
+flat, so a task that it carries need only end. If all are flat, or a solid one that may block the
+others, a task need only be saved: the hours that it may then take are what a trial is run on for.
 An operator who has written a station off accepts that loss at those that it mirrored, and at no others.
 """
 
@@ -51,16 +52,17 @@ class Recovery:
         mirrors = simulation.fleet.mirrors
         for induct in (one for one in mirrors if not self._written_off.isdisjoint(mirrors[one])):
             simulation.hosts[induct].call(lambda station, now: station.requests.accept_loss(now, _ignore))
-        if not self._comes_true(lambda: client.drains.pending <= self._gone, SAVES_S):
+        saved_by_s = simulation.timeline.now + SAVES_S
+        if not self._comes_true(lambda: client.drains.pending <= self._gone, saved_by_s):
             yield "never reopens", f"the end of a chute's drain is pending after {SAVES_S} s without a fault"
             return
-        if not self._comes_true(self._has_each_saved, SAVES_S):
+        if not self._comes_true(self._has_each_saved, saved_by_s):
             for induct, arrival in self._tasks.items():
                 if not client.saved(arrival):
                     yield "never saves", f"{name_of(induct)} saved no task in {SAVES_S} s without a fault"
             return
-        self._comes_true(lambda: client.settled or bool(simulation.physics.flat), ENDS_S)
-        for arrival in () if simulation.physics.flat else filter(client.saved, client.arrivals):
+        self._comes_true(lambda: client.settled or self._is_stranded(), simulation.timeline.now + ENDS_S)
+        for arrival in () if self._is_stranded() else filter(client.saved, client.arrivals):
             state, reason = client.outcome(arrival)
             if not state:
                 yield "never ends", f"{arrival.task} is open after {ENDS_S} s without a fault"
@@ -68,7 +70,16 @@ class Recovery:
                 yield "not delivered", f"{arrival.task} came after the last fault, but is {state} ({reason})"
 
     def _must_arrive(self, arrival: Arrival) -> bool:
-        return arrival in self._tasks.values() and arrival.eject not in self._filled
+        is_excused = arrival.eject in self._filled or self._is_on_a_flat_robot(arrival)
+        return arrival in self._tasks.values() and not is_excused
+
+    def _is_on_a_flat_robot(self, arrival: Arrival) -> bool:
+        physics = self._simulation.physics
+        return any(label and label.task == arrival.task for label in map(physics.parcels.deck, physics.flat))
+
+    def _is_stranded(self) -> bool:
+        setup, flat = self._simulation.fleet_setup, self._simulation.physics.flat
+        return bool(flat and (setup.scenario.traffic or self._gone.union(flat).issuperset(setup.robots)))
 
     def _has_each_saved(self) -> bool:
         """A station that has refused its task gets another."""
@@ -82,9 +93,8 @@ class Recovery:
                 client.add(self._tasks[induct])
         return all(map(client.saved, self._tasks.values()))
 
-    def _comes_true(self, condition: Callable[[], bool], within_s: int) -> bool:
-        first = int(self._simulation.timeline.now) + 1
-        for second in range(first, first + within_s):
+    def _comes_true(self, condition: Callable[[], bool], by_s: float) -> bool:
+        for second in range(int(self._simulation.timeline.now) + 1, int(by_s) + 1):
             if condition():
                 return True
             self._simulation.run_until(second)

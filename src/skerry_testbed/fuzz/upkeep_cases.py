@@ -116,6 +116,7 @@ class UpkeepNemesis(BeltNemesis):
                 simulation.timeline.after(_LOOK_AGAIN_MS, try_to_stop)
             else:
                 self.counts[f"orderly restart: {prefix_of(node)}"] += 1
+                simulation.writer.write(events.Note(node, "stopped_in_order", {}))
                 simulation.inject(FaultSpec(kind="crash", for_s=self._rng.uniform(0.3, 8)), [node])
 
         try_to_stop()

@@ -1,14 +1,15 @@
 """Each task's story, as the client and the world saw it. No node's word is taken for any of it."""
 
 import math
-from collections.abc import Callable, Collection
-from dataclasses import dataclass, field
-from itertools import chain
+from collections.abc import Callable, Collection, Iterator
+from dataclasses import dataclass, field, replace
+from itertools import chain, pairwise
 from operator import attrgetter
 from typing import TypeVar
 
 from skerry.model.node_names import NodeId
 from skerry.model.tasks import OUTCOMES, StatusCode
+from skerry_testbed.checker.intervals import Span
 from skerry_testbed.history import History, events
 
 _Value = TypeVar("_Value")
@@ -76,6 +77,14 @@ class Parcel:
         is_ours = self.submit and not self.submit.outside
         lists = self._lists if is_ours else [tuple(self.destinations)]
         return [ejects for ejects in lists if eject in ejects] or [(eject,)]
+
+    def lists_up_to(self, last: tuple[NodeId, ...]) -> Iterator[tuple[tuple[NodeId, ...], Span]]:
+        """Each list of chutes that it may have had, and when, if it had this one in the end."""
+        changes = [-math.inf, *(event.t for event in self.redirects)]
+        for count, span in enumerate(pairwise(changes)):
+            so_far = replace(self, redirects=self.redirects[:count])
+            yield from ((ejects, span) for ejects in so_far._lists)
+        yield last, (changes[-1], math.inf)
 
     @property
     def _lists(self) -> list[tuple[NodeId, ...]]:

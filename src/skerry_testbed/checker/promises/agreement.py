@@ -43,6 +43,7 @@ STEADY_S = 2.0
 MERGED_S = 5.0
 CALM_AFTER_LEASE_S = 2.0
 
+_OBEYS_S = 1.0  # for a station to sync its disk, and for its belt's controller to take an order
 _NO_RADIO = "a central dispatcher has no radio, and its robots have no views"
 
 
@@ -168,7 +169,7 @@ def calms(evidence: Evidence) -> Iterator[Span]:
 
 
 def _orders_to_belts(evidence: Evidence) -> Iterator[float]:
-    """When a station ordered each admission and diversion that its belt then made, a disk's sync later."""
+    """When a station ordered each admission and diversion that its belt then made within `_OBEYS_S`."""
     ordered_at: dict[tuple[type, str], float] = {}
     for event in evidence.history.events if evidence.freezes else ():
         match event:
@@ -177,7 +178,8 @@ def _orders_to_belts(evidence: Evidence) -> Iterator[float]:
             case Note(what="parcel_diverted"):
                 ordered_at[Divert, event.fields["task"]] = event.t
             case Admit() | Divert() if (type(event), event.task) in ordered_at:
-                yield ordered_at.pop((type(event), event.task))
+                if event.t - (t := ordered_at.pop((type(event), event.task))) <= _OBEYS_S:
+                    yield t
 
 
 def check_merged(evidence: Evidence) -> Finding:

@@ -123,8 +123,11 @@ class UndeliverableCauses:
         )
         return max(lengths_s, default=-math.inf)
 
-    def _blocked_the_head(self, ejects: Sequence[NodeId], by: float) -> bool:
-        """It was the head of a first-in, first-out belt, and had had nowhere to go for `blocked_head_s`."""
+    def _blocked_the_head(self, ejects: tuple[NodeId, ...], by: float) -> bool:
+        """It was the head of a first-in, first-out belt, and had had nowhere to go for `blocked_head_s`.
+
+        Each instant is judged by the chutes that it had then, so a redirect to a closed one ends no wait.
+        """
         evidence, induct = self._evidence, self._submit.induct
         lags = any(start <= by <= end + _MOMENT_S for start, end in self._controller_silences(induct))
         ahead = evidence.belt_order.ahead.get(self._parcel.task, ())
@@ -132,13 +135,20 @@ class UndeliverableCauses:
         may_be_head = lags or evidence.belt_order.head_from(self._parcel) <= by  # once its orders are done
         if evidence.start.belt != "fifo" or self.handover or not may_be_head:
             return False
-        unusable = (union(evidence.chutes.unusable(eject, [induct]), NOTICE_S) for eject in ejects)
-        believed = ([(since, until + NOTICE_S) for since, until in spans] for spans in unusable)
+        blocked = (
+            span
+            for chutes, listed in self._parcel.lists_up_to(ejects)
+            for span in common([listed], *map(self._believed_unusable, chutes))
+        )
         needed_s = evidence.start.blocked_head_s - _MOMENT_S - evidence.clock_error_s
         return any(
             until - since >= needed_s and until >= min(self._since, by)
-            for since, until in common([(self._submit.t, by)], *believed)
+            for since, until in common([(self._submit.t, by)], blocked)
         )
+
+    def _believed_unusable(self, eject: NodeId) -> list[Span]:
+        spans = self._evidence.chutes.unusable(eject, [self._submit.induct])
+        return [(since, until + NOTICE_S) for since, until in spans]
 
     def unfetched(self) -> bool:
         """For `no_robot_s` before it was diverted, no robot took a parcel from its belt, or was free to."""

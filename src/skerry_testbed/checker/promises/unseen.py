@@ -2,12 +2,14 @@
 
 Its vehicle has no load sensor, and its chute's sensor was kept from showing the drop. If any station has no
 sensor, a run trusts the vehicle's word. Then its belt's sensor must have been kept from showing the pick too.
+An orderly stop of a station waits for its lift, so it hides only one that another fault has held up.
 """
 
 from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry_testbed.checker.evidence.indexed_history import Evidence
-from skerry_testbed.checker.evidence.outages import STOPS
+from skerry_testbed.checker.evidence.outages import STOPS, Outage
 from skerry_testbed.checker.evidence.parcels import Parcel
+from skerry_testbed.checker.intervals import Span, covered_s, gaps
 from skerry_testbed.history.events import Agreed, Handover, Note
 
 _RESTART = "controller_down"
@@ -27,7 +29,8 @@ def was_unseen(evidence: Evidence, parcel: Parcel, induct: NodeId) -> bool:
     def was_blinded(station: NodeId, lifted: float, by: tuple[str, ...] = (*STOPS, _RESTART)) -> bool:
         ordered = max((one.t for one in parcel.agreed if one.t <= lifted), default=lifted)
         outages = evidence.outages.during(station, ordered, lifted + _READ_S)
-        return any(outage.kind in by for outage in outages)
+        was_held_up = covered_s([*_faults_of(evidence, handover.robot), *evidence.freezes], ordered, lifted)
+        return any(one.kind in by and (was_held_up or not _was_orderly(evidence, one)) for one in outages)
 
     chute = delivery.at if delivery else None
     if delivery and chute and senses(evidence, chute, "gate") and not was_blinded(chute, delivery.t):
@@ -55,22 +58,30 @@ def _every_station_senses(evidence: Evidence) -> bool:
     return all({"gate", "tracks"}.intersection(note.fields["has"]) for note in stations)
 
 
-def _had_a_rival(evidence: Evidence, induct: NodeId, handover: Handover) -> bool:
-    """In another berth, a vehicle whose last pick there was given up might have lifted the parcel.
+def _was_orderly(evidence: Evidence, stop: Outage) -> bool:
+    notes = (note for note in evidence.history.of(Note) if note.what == "stopped_in_order")
+    return stop.kind == "crash" and any((note.node, note.t) == (stop.node, stop.start) for note in notes)
 
-    That ends once its robot and the station have had a few seconds without a fault.
-    """
-    since = handover.began - _ASKING_S
+
+def _faults_of(evidence: Evidence, *nodes: NodeId) -> list[Span]:
+    return [outage.span for node in nodes for outage in evidence.outages.of(node) if outage.kind != "drain"]
+
+
+def _had_a_rival(evidence: Evidence, induct: NodeId, handover: Handover) -> bool:
+    """In another berth, a vehicle whose last pick there was given up might have lifted the parcel."""
     orders = evidence.history.of(Agreed)
-    last_picks = {one.robot: one.task for one in orders if one.at == induct and one.t < handover.t}
+    last_picks = {one.robot: one for one in orders if one.at == induct and one.t < handover.t}
+    last_picks.pop(handover.robot, None)
     return evidence.start.berths > 1 and any(
-        read.reason in ("unconfirmed", "no_robot")
-        for robot, task in last_picks.items()
-        if robot != handover.robot
-        if any(
-            outage.kind != "drain"
-            for node in (robot, induct)
-            for outage in evidence.outages.during(node, since, handover.t)
-        )
-        for read in evidence.parcels[task].outcomes
+        _might_still_lift(evidence, pick, handover) for pick in last_picks.values()
     )
+
+
+def _might_still_lift(evidence: Evidence, pick: Agreed, during: Handover) -> bool:
+    """Once a pick is made or given up, its robot tells the station so in a few seconds without a fault."""
+    parcel, faults = evidence.parcels[pick.task], _faults_of(evidence, pick.robot, pick.at)
+    given_up = [read.t for read in parcel.outcomes if read.reason in ("unconfirmed", "no_robot")]
+    if not given_up or not covered_s(faults, during.began - _ASKING_S, during.t):
+        return False
+    made = [lift.t for lift in parcel.handovers if lift.robot == pick.robot]
+    return all(until - since < _ASKING_S for since, until in gaps(faults, min(given_up + made), during.began))
