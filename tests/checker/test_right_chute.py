@@ -265,7 +265,7 @@ def test_a_redirect_to_another_full_chute_does_not_end_a_heads_wait():
     def diverted(*closed):
         redirect = Redirect("a", A, t=15), Redirected("a", A, 200, t=15.1)
         story = Sorting(*closed, *redirect, belt="fifo").on_belt("a", 1, (B,))
-        return story.given_up("chute_full", 21, eject=A).clauses()
+        return story.given_up("chute_full", 21).clauses()
 
     assert not diverted(*full(B, 5), *full(A, 14))
     assert diverted(*full(B, 12), *full(A, 14)) == diverted(*full(B, 5), *full(A, 17)) == {"given up"}
