@@ -1,0 +1,16 @@
+# 1849. The check of recovery fails sound sites (open)
+
+## How it showed
+A campaign of the fuzzer at commit 163ac5b5 found it, in 560410097, 560418089 and 560412059. The fuzzer's check of recovery fails a sound site, with `never reopens` or `not delivered`.
+
+## Cause
+In the first two, the client's last reading drops its request for a drain's end, and `LoadClient.resume` does not ask again. In the third, the `Rerouter` still runs, and redirects the check's own task to a full chute.
+
+## Fix
+None has been tried, for lack of time.
+
+## Test
+`tests/fuzz/test_open_seeds.py` is expected to fail.
+
+## Cost
+None, as nothing has changed.

@@ -1,0 +1,31 @@
+"""Open bugs that only a fuzz seed shows so far.
+
+A change of timing gives a seed another history. So a seed that passes does not show that its bug is fixed.
+"""
+
+import pytest
+
+from skerry.auction import STRATEGY
+from skerry_testbed.fuzz import run_trial
+from tests.known_issues import expect, known_issue
+
+
+@pytest.mark.full
+@pytest.mark.parametrize(
+    ("seed", "clause"),
+    [
+        pytest.param(100415029, "no outcome", marks=known_issue(1842, "a retired station's tasks stay open")),
+        pytest.param(100412155, "needless 503", marks=known_issue(1843, "a late return to service")),
+        pytest.param(800411037, "hasty", marks=known_issue(1844, "carriers wait at a sound chute")),
+        pytest.param(800414021, "fetchable", marks=known_issue(1845, "a silent belt's parcel is given up")),
+        pytest.param(800411017, "unconfirmed", marks=known_issue(1846, "a parcel that never came")),
+        pytest.param(140413159, "unconfirmed", marks=known_issue(1847, "a pick beside a crashed robot")),
+        pytest.param(100410105, "unconfirmed", marks=known_issue(1848, "a low battery in an unloading")),
+        pytest.param(560410097, "never reopens", marks=known_issue(1849, "the client stops asking")),
+        pytest.param(560412059, "not delivered", marks=known_issue(1849, "redirects go on in a recovery")),
+    ],
+)
+def test_the_seed_passes(seed, clause):
+    failures = run_trial(seed, STRATEGY, site_changes=True, late_copies=True).failures
+    expect(clause not in {failure.clause for failure in failures}, failures)
+    assert not failures
