@@ -7,7 +7,7 @@ The fuzzer found it, in seed 800734023. A robot with no load sensor crashed as i
 A belt waits 13 s for a silent vehicle before it ends a loading. Until then, what its sensor has seen is only in memory.
 
 ## Fix
-None yet. The belt's file should note the passing at once.
+None yet. It needs [1820](1820-an-unfinished-pick-counts-as-made.md) fixed first.
 
 ## Test
 `test_a_pick_that_the_belt_has_seen_outlasts_a_power_cut_while_its_robot_is_down` is expected to fail.
@@ -16,4 +16,16 @@ None yet. The belt's file should note the passing at once.
 None, as nothing has changed.
 
 ## What was tried and failed
-Nothing was tried, for lack of time.
+**The belt's file noted the passing at once,** if it came after the `Go` and there was no rival. That passed the test above and the other tests of transfers, and was undone.
+A belt also sees a parcel pass when a person takes it. The robot then went on with its pick after the power cut, and lifted nothing.
+
+**The belt then also told that robot that the parcel had left.** The vehicle no longer lifted, but its robot took the unfinished pick for a finished one, which is bug 1820.
+
+These are the outcomes on virtual time, with no load sensor. They were the same whether the robot was down for 8 s or 25 s.
+
+| before the power cut | today | with either design |
+| --- | --- | --- |
+| the vehicle picked the parcel | `unconfirmed` | `delivered` |
+| a person took it | `unconfirmed` | `delivered`, which is false |
+
+`test_a_parcel_that_was_taken_by_hand_before_a_power_cut_is_not_delivered` now holds the second row.

@@ -1,10 +1,12 @@
 """A belt that withdraws a parcel under a pick leaves the vehicle with nothing."""
 
+from math import inf
+
 import pytest
 
 from tests.induct.fakes import HOME
 from tests.known_issues import expect, known_issue
-from tests.transfer.tracking_site import TrackingBelt, TrackingSite
+from tests.transfer.tracking_site import EVERY_SENSOR, TrackingBelt, TrackingSite
 
 
 def restart_with_an_old_belt_file(site, moment):
@@ -46,5 +48,48 @@ def test_a_parcel_that_a_pick_has_missed_is_fetched_again(monkeypatch):
     site.once(HOME, "Begun", lambda site: setattr(site, "opened", None))
     site.submit("P")
     outcomes = site.follow("P", for_s=120)
+    assert (outcomes, site.places["P"]) in ((["delivered"], "eject-0"), (["no_robot"], "diverted"))
+    expect(outcomes == ["delivered"], outcomes)
+
+
+@known_issue(1820, "the last lift that the vehicle was given counts as made")
+def test_a_pick_that_was_never_finished_delivers_nothing(monkeypatch):
+    site = TrackingSite(monkeypatch, robots=1)
+    site.once(HOME, "Begun", lambda site: (site.places.update(P="a person's hands"), site.kill(0, for_s=25)))
+    site.submit("P")
+    site.run(90)
+    assert site.has_ended("P") and site.places["P"] == "a person's hands"
+    said = site.ask(HOME, "read", HOME, "P").status.state.value
+    expect(said != "delivered", said)
+
+
+@pytest.mark.parametrize("down_s", [8, 25])
+def test_a_parcel_that_was_taken_by_hand_before_a_power_cut_is_not_delivered(monkeypatch, down_s):
+    """A fix of bug 1653 must not take this passing for the vehicle's pick."""
+    site = TrackingSite(monkeypatch, robots=1)
+
+    def cut_the_power():
+        for method in (*EVERY_SENSOR, "open"):
+            monkeypatch.setattr(TrackingBelt, method, lambda *_: None)
+        site.crash(HOME, for_s=1)
+
+    def strike(site):
+        site.places["P"] = "a person's hands"
+        site.at(site.now + 4, cut_the_power)
+        site.kill(0, for_s=down_s)
+
+    site.once(HOME, "Begun", strike)
+    site.submit("P")
+    assert site.follow("P", for_s=90) == ["unconfirmed"]
+
+
+@pytest.mark.parametrize("berths", [1, pytest.param(2, marks=known_issue(1822, "it ends no_robot"))])
+def test_a_parcel_whose_robot_never_comes_back_for_it_goes_to_another(monkeypatch, berths):
+    site = TrackingSite(monkeypatch, robots=2, late=[1], berths=berths)
+    site.once(HOME, "before Go", lambda site: site.kill(0, for_s=inf))
+    site.submit("P")
+    site.run(5)
+    site.start(1)
+    outcomes = site.follow("P", for_s=90)
     assert (outcomes, site.places["P"]) in ((["delivered"], "eject-0"), (["no_robot"], "diverted"))
     expect(outcomes == ["delivered"], outcomes)
