@@ -8,6 +8,7 @@ The belt sees the parcel wait, and the task ends `no_robot` after 35 s. Promise 
 
 ## Cause
 A loading whose vehicle has said "moved" has no way back. That vehicle holds the task's label and will ask for a permit, so a second loading would give the task two carriers.
+Freeing the row of its carrier would not be enough, by a reading of the code. A token and a rejection name the task and the robot, but not the loading. If the same robot got the parcel again, a late message from its empty trip would count for the new one.
 
 ## Test
 `test_a_parcel_that_a_pick_has_missed_is_fetched_again` is expected to fail.

@@ -3,6 +3,7 @@
 ## How it showed
 A campaign found it, with seeds 100745433 and 140744251 at commit 5e405653. A station crashed 8 and 24 ms after a pick had ended, and kept its disks. The vehicles had no load sensor.
 One task ended `unconfirmed` in its chute, and the other `unconfirmed` in place of `carrier_lost`.
+Fuzz seed 140868055 showed it too. That fails at commit 0f7eed89, and passes there with the commit of this fix applied.
 
 ## Cause
 The belt's file ends a loading before the ledger records the pickup. Only the ledger's write had the sensor's evidence, and a restarted belt reads no sensor about a loading that has ended.

@@ -9,7 +9,7 @@ The belt says that the parcel has left, and `deck_checks.has_made` then decides 
 A robot that is back after 8 s makes the pick again, and gets nothing. That also reads `delivered`, but on the word of a vehicle that the operator has chosen to trust.
 
 ## Fix
-None yet. Without such a list, a finished pick and a cancelled one look the same. Believing neither would reject sound parcels whose robots stop as their picks end.
+None yet. Without such a list, a finished pick and a cancelled one look the same. The VDA 5050 driver keeps one.
 
 ## Test
 `test_a_pick_that_was_never_finished_delivers_nothing` is expected to fail.
@@ -18,4 +18,5 @@ None yet. Without such a list, a finished pick and a cancelled one look the same
 None, as nothing has changed.
 
 ## What was tried and failed
-Nothing was tried, for lack of time.
+`has_made` was made to believe only a list. The parcel that a person took then ended `carrier_lost`. But so did a sound one, in a reject lane, whose robot was down for 25 s from the end of its pick. Today that one is delivered.
+And with a restart of the station added, the robot still made its pick again, and the task still read `delivered`. So that was not kept.
