@@ -6,13 +6,14 @@ A fixer simulated sorter.toml. With seed 170003 it broke promise 3 ten times, al
 ## Cause
 A restarted robot [passes nothing on while it catches up](../361-catching-up-in-a-crowd.md), or the echo of the table would take the air that it needs for its questions.
 That state ended for good as soon as one neighbour showed the same digest. Two robots that have just started have the same empty table, so each ended it for the other before it had begun.
-We traced the four slowest of 240 such restarts. Each had left the state within 0.1 s, had queued 250 records or more, and asked no question of its own from then on. Those restarts are from the experiment below. The seed itself was not run again.
+We traced the four slowest of 240 such restarts. Each had left the state within 0.1 s, had queued 250 records or more, and asked no question of its own from then on. Those restarts are from the experiment below.
 
 ## Fix
 A robot has caught up only when four neighbours have agreed with it. The state still ends by itself within 2.5 s. Five robots that restart in one place and instant can still end it for each other.
 
 ## Test
 `test_two_robots_that_restart_side_by_side_do_not_take_each_other_for_the_crowd` fails without the fix.
+At 163ac5b5, seed 170003 keeps every promise, and its longest disagreement is 0.69 s. Other changes have shifted its history too, so that alone would not show the fix.
 
 We also filled the belts of sorter.toml with a burst, and restarted a pair of neighbours twice a second, on five seeds. The figure is the time until a robot knew every claim that stood at its start.
 

@@ -2,6 +2,7 @@
 
 ## How it shows
 Twelve robots shuttle through one door for 900 s. In 11 of 30 seeds a trip takes 180 s or more, and the longest took 261 s. The mean trip takes about 60 s.
+Fuzz seed 30,801,593 has it too, at [a chute that stands in a passage](../1860-four-seeds-with-open-tasks.md).
 
 ## Cause
 Robots leave the chute about 7 s apart, and one that starts from a stand needs about as long to get half way through the door. So it loses to the whole stream. It also loses its place whenever it backs out, or drives off to avoid a long stand, and may be away when the stream ends.
@@ -23,3 +24,4 @@ None was kept. Only the robot that comes out sees that others wait, and it can't
 
 ## Test
 `test_no_robot_of_a_crowd_waits_for_minutes_at_the_only_door` in `tests/traffic/test_navigator.py` is expected to fail.
+So is `test_no_robot_of_a_crowd_takes_ten_minutes_to_reach_a_chute_in_a_passage` in `test_open_jams.py`, on the floor of that seed.

@@ -13,7 +13,18 @@ Those two fixes and the attempt at 1471 together did not lower the fuzzer's rate
 In seed 35,200,005 a carrier was given up, since no station had a report from it for minutes of a jam. The stations can't tell that from a dead carrier.
 
 At 5e405653, three of 152 fresh solid seeds from 35,170,000 had long stands: 35,170,021, 35,170,031 and 35,170,113. That counts fleets of any size, so it shows no gain.
-In another fixer's campaign, seed 35,747,032 jammed for good: parcels were given up, and two tasks were still open after 7,500 s. None of the four is traced.
+In another fixer's campaign, seed 35,747,032 jammed for good: parcels were given up, and two tasks were still open after 7,500 s. The first three are not traced.
+
+### The jam for good of seed 35,747,032
+We traced it at a9d99b09. It is the second kind above, in a form that feeds itself.
+
+1. The loop of induct-0 crosses other tracks twice. Its line crosses the carriers' way to the chute, and its way out touches the lane by which they come.
+2. The line is full, so three carriers can't cross it, and three empty robots can't join it. All six drive off and come back, as the rules for a jam say.
+3. Their laps lead past the berth's way out. In each of 579 samples, a second apart, one of them stood on a cell that touches it.
+4. So the robot in the berth never leaves, and the line stays full.
+
+With navigators alone on those cells, that robot was still in its berth after 600 s in 10 runs of 10. Without the last robot of the line and the four that circle nearest to the berth, it left within 2 s.
+At 163ac5b5 the whole seed ends every task by 1,078 s, with long stands. Only its history has shifted, and nothing is fixed.
 
 ## What was tried and failed
 These are navigators alone on 34 hard layouts, with each rule drawn at random in about 300 runs. The standard error on stands of a minute was about 10%.
@@ -30,5 +41,18 @@ These are navigators alone on 34 hard layouts, with each rule drawn at random in
 
 None is clearly more than noise, so none was kept. A crossing that serves in turn needs vehicles that tell each other what they wait for.
 
+These rules were tried on the jam of seed 35,747,032, in ten runs of 600 s each.
+
+| rule | runs in which the robot left its berth |
+| --- | --- |
+| None. | 0 |
+| A rest or an escape ends only on a cell that touches no other track. | 0 |
+| From its third jam on one trip, a robot stays away for longer each time. | 0 |
+| Both of those. | 0 |
+| From its third jam, a robot stands for 20 to 40 s on a cell that touches no other track. | 1, after 547 s |
+
+None was kept. The floor has no parking, so a robot that stays away goes on driving round the same ring. The rules for a third jam also acted only about eight times in a run.
+A line that ends before the crossing was not tried. Its head could not see whether the berth is free.
+
 ## Test
-Its case in `tests/traffic/test_open_jams.py` is expected to fail.
+Its two cases in `tests/traffic/test_open_jams.py` are expected to fail. `test_a_robot_gets_out_of_a_berth_whose_line_crosses_the_way_of_others` is the jam for good.

@@ -55,3 +55,34 @@ def test_a_crowd_holds_no_robot_for_a_minute(seeds):
         fleet = WatchedFleet(case, range(case.scenario.fleet.robots))
         fleet.shuttle(400, [*fleet.floor.inducts, *fleet.floor.ejects])
         expect(fleet.longest_stand_s < STAND_S, (seed, fleet.longest_stand_s))
+
+
+class PlacedFleet(Fleet):
+    """It takes a fuzz case in place of rows, and cells as starts."""
+
+    @staticmethod
+    def _set_up(case, toml, starts):
+        setup = WatchedFleet._set_up(case, toml, starts)
+        setup.start_cells = starts
+        return setup
+
+
+@known_issue(940, "robots that circle before a full line shut in the one in its berth")
+def test_a_robot_gets_out_of_a_berth_whose_line_crosses_the_way_of_others():
+    """The robots stand where they did in a history of this seed that jammed for good."""
+    berth, line, carriers, empty = 0, [121, 120, 119, 118, 117], [90, 211, 8], [40, 183, 22]
+    fleet = PlacedFleet(draw_any_case(35_747_032), [berth, *carriers, *line, *empty])
+    bay = fleet.layout.bays[fleet.layout.station_at[berth]]
+    assert [*bay.berths, *bay.line] == [berth, *line]
+    for robot in fleet.robots:
+        robot.go(fleet.floor.ejects[0] if robot.number <= len(carriers) else berth)
+    expect(fleet.run(300, lambda: len(fleet.robots[0].cells) > 1), "it is still in its berth")
+
+
+@known_issue(700, "a chute in a passage that is used both ways serves a crowd out of turn")
+def test_no_robot_of_a_crowd_takes_ten_minutes_to_reach_a_chute_in_a_passage():
+    case = draw_any_case(30_801_593)
+    fleet = PlacedFleet(case, case.fleet_setup().start_cells)
+    stops = [stop for induct in fleet.floor.inducts for stop in (induct, *fleet.floor.ejects)]
+    longest_s = max(fleet.shuttle(660, stops))
+    expect(longest_s < 600, longest_s)
