@@ -27,8 +27,19 @@ The seeds are 170001 to 170003.
 | sorter | **promise 3, by the third seed** | 1.06, 0.78, 2.87 s | overloaded by design | 17,871; 17,460; 16,954 |
 | narrows | none | 0.74, 0.57, 0.48 s | 34.9, 36.4, 53.2 s | 3,630; 3,720; 3,680 |
 
-Sorter's breach led to [bug 1701](bugs/1701-two-restarted-robots-agree-too-soon.md). That seed was not run again after the fix.
+Sorter's breach led to [bug 1701](bugs/1701-two-restarted-robots-agree-too-soon.md).
 On a busy machine a season took nearly two hours. So we stopped solid-overload's three runs unjudged, at about 240 s, and never started shift.
+
+## Virtual time, at 163ac5b5
+Each scenario ran once, with its full drain, and delivered every parcel that it saved after its warm-up. Sorter's seed is the one that failed above. Shift's robots are ghosts, so promise 7 is not judged there.
+
+| scenario | seed | promises broken | longest disagreement | allocation p99 | deliveries an hour | processor time |
+| --- | --- | --- | --- | --- | --- | --- |
+| sorter | 170003 | none | 0.69 s | 0.12 s | 17,040 | 47 min |
+| solid-overload | 186002 | none | 0.66 s | 118 s | 12,669 | 55 min |
+| shift | 186001 | none | 0.90 s | 0.10 s | 787 | 32 min |
+
+Solid-overload is offered over twice what its robots can carry, which probably explains its allocation time. We did not trace that.
 
 ## What the fixes cost
 Version 0.3.0 (c797c33e) and d6a312b0 took turns on the same kind of machine. Real-peak was cut to 380 s, with a warm-up of 160 s and D = 30, and its seeds 170201 to 170203 ran side by side on 10 cores each.
