@@ -55,3 +55,7 @@ Skewed-burst was cut to 65 s, with D = 0, and its seeds 170201 to 170204 ran two
 | skewed-burst, allocation p99 | 0.73, 0.81, 0.81, 1.15 s | 0.90, 0.92, 0.85, 1.10 s |
 
 The fixes cost 12% more processor time, half of it at the induct stations. Fewer claims were kept on all three seeds, and two missed the target of 80%. We did not trace that. The waits differ by less than they do between seeds.
+
+## Real processes, at 163ac5b5
+Season, sorter and real-peak each ran once more, with seed 180101, and cores and D as at 5e405653. None broke a promise.
+Their longest disagreements were 0.74, 1.29 and 0.68 s, and they kept 86.9, 81.4 and 84.6% of their claims. They left 35, 3 and 14 tasks unjudged.
