@@ -482,6 +482,7 @@ def test_a_vehicle_that_cannot_drive_is_halted_and_gets_no_order(state):
     talk.turn(0, None)
     assert talk.turn(1, FAR, **state) is None
     assert talk.pose == Pose(0, done=False, halted=True, last_lift=ANY, finished_picks=ANY, load_lag_s=ANY)
+    assert talk.pose.load_lag_s >= 3
 
 
 def test_so_is_one_on_another_map():
