@@ -8,11 +8,12 @@ from msgspec.structs import replace
 
 from skerry.admin.locations import check_zone
 from skerry.admin.site_floor import site_floor
+from skerry.admin.uniqueness import check_nothing_is_shared
 from skerry.model.api_tokens import ApiToken
 from skerry.model.capabilities import check_capability
 from skerry.model.errors import BadInput
 from skerry.model.floor import Floor
-from skerry.model.node_names import NodeId, id_of, name_of, prefix_of
+from skerry.model.node_names import NodeId, id_of, prefix_of
 from skerry.runtime.config_files import NodeTable, Positive, SiteFile, address_of, blaming, convert, read_file
 from skerry.site_plan import Draft, Member, MemberStatus, Settings
 from skerry.site_plan.link_keys import is_public_key
@@ -45,12 +46,15 @@ def read_draft(path: Path) -> Draft:
         with blaming(path, f"nodes.{name}"):
             node = id_of(name)
             nodes[node] = replace(_member(prefix_of(node), typed, floor), public_key=_public_key(name, typed))
-    with blaming(path, "nodes"):
-        _check_nothing_is_shared(nodes)
-        _check_every_letter_is_named(nodes, floor, site.floor.map)
     with blaming(path, "floor.closed"):
         layout = _layout(floor, [aisle for aisle in site.floor.closed if not isinstance(aisle, str)])
-    return Draft(layout, nodes, _settings(site, path), _tokens(site, path), edited_from=site.edited_from)
+    tokens = {name: convert(table, ApiToken, path, f"tokens.{name}") for name, table in site.tokens.items()}
+    draft = Draft(layout, nodes, _settings(site, path), tokens, edited_from=site.edited_from)
+    with blaming(path):
+        check_nothing_is_shared(draft)
+    with blaming(path, "nodes"):
+        _check_every_letter_is_named(nodes, floor, site.floor.map)
+    return draft
 
 
 def _public_key(name: str, table: NodeTable) -> bytes:
@@ -58,15 +62,6 @@ def _public_key(name: str, table: NodeTable) -> bytes:
         if is_public_key(key := bytes.fromhex(table.public_key or "")):
             return key
     raise BadInput(f"public_key: expected the 64 hexadecimal digits that `skerry keys new {name}` writes")
-
-
-def _tokens(site: SiteFile, path: Path) -> dict[str, ApiToken]:
-    tokens = {name: convert(table, ApiToken, path, f"tokens.{name}") for name, table in site.tokens.items()}
-    names: dict[str, str] = {}
-    for name, token in tokens.items():
-        if (other := names.setdefault(token.sha256, name)) != name:
-            raise BadInput(f"{path}: tokens.{name}: it is the same token as {other}: use `skerry token add`")
-    return tokens
 
 
 def _member(kind: str, table: NodeTable, floor: Floor) -> Member:
@@ -95,18 +90,6 @@ def _member(kind: str, table: NodeTable, floor: Floor) -> Member:
     )
     member = replace(member, heading_deg=table.heading_deg)
     return replace(member, capabilities=tuple(sorted(map(check_capability, set(table.capabilities or ())))))
-
-
-def _check_nothing_is_shared(nodes: dict[NodeId, Member]) -> None:
-    owners: dict[tuple[str, object], NodeId] = {}
-    for node, member in nodes.items():
-        claims = [("UDP address", member.dock), ("UDP address", member.wire), ("TCP address", member.http)]
-        for claim in (*claims, ("cell", member.cell), ("public_key", member.public_key)):
-            if claim in owners:
-                what = f"the {claim[0]} {claim[1]}" if claim in claims else f"the same {claim[0]}"
-                raise BadInput(f"{name_of(owners[claim])} and {name_of(node)} both have {what}")
-            if claim[1] not in ("", None):
-                owners[claim] = node
 
 
 def _check_every_letter_is_named(nodes: dict[NodeId, Member], floor: Floor, map_path: Path) -> None:

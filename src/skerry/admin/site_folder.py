@@ -25,6 +25,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from skerry.admin import token_renewal
 from skerry.admin.plan_draft import read_draft
 from skerry.admin.token_renewal import Renewal
+from skerry.admin.uniqueness import check_nothing_is_shared
 from skerry.model.api_tokens import token_hash
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.ground import At
@@ -33,6 +34,7 @@ from skerry.runtime.config_files import blaming, read_keys, read_plan
 from skerry.site_plan import Draft, SignedPlan, SitePlan, successor
 from skerry.site_plan.link_keys import KEY_BYTES, public_key_of, with_radio_key
 from skerry.site_plan.seal import site_of
+from skerry.site_plan.succession import draft_of
 from skerry.whole_file import write_file
 
 # Found without parsing the file, so that a mistake elsewhere in it can't hold up a revocation.
@@ -77,6 +79,7 @@ class SiteFolder:
         return key
 
     def sign(self, plan: SitePlan, site: str | None) -> SignedPlan:
+        check_nothing_is_shared(draft_of(plan))
         key = self.signing_key(site)
         return SignedPlan.sign(with_radio_key(plan, key.private_bytes_raw()), key)
 

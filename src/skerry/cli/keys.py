@@ -7,10 +7,12 @@ import click
 
 from skerry.admin.site_edits import add_token, forget_robots, give_new_key
 from skerry.admin.site_folder import SiteFolder
+from skerry.admin.uniqueness import check_nothing_is_shared
 from skerry.cli.plan_change import SiteChange, change_options, site_option, yes_option
 from skerry.model.api_tokens import Role
 from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
+from skerry.site_plan import Draft, SitePlan, successor
 from skerry.site_plan.succession import with_new_radio_key
 
 
@@ -83,7 +85,10 @@ def _change_radio_key(
     for robot in revoked:
         if not any(robot in plan.nodes for plan in (old, *rivals)):
             raise BadInput(f"{name_of(robot)}: plan version {old.version} has no such robot")
-    signed = change.decide(with_new_radio_key(old, revoked, now=now, rivals=rivals), question)
+    draft = with_new_radio_key(old, revoked, now=now, rivals=rivals)
+    if rivals:
+        _check_joins(draft, [old, *rivals])
+    signed = change.decide(draft, question)
     try:  # the stations come first, since a large site.toml takes a while to edit
         behind = change.spread(signed)
     finally:
@@ -91,3 +96,16 @@ def _change_radio_key(
             click.echo(f"{change.folder.draft_file} has a mistake. Mend it, and delete those robots' tables.")
         change.save(signed, "" if is_up_to_date else edited_from)  # a stale draft stays stale
     change.report(signed, behind)
+
+
+def _check_joins(draft: Draft, rivals: list[SitePlan]) -> None:
+    """No edit of `site.toml` mends this draft, and only the operator can say which rival gives way."""
+    try:
+        check_nothing_is_shared(draft)
+        successor(draft, rivals)
+    except BadInput as error:
+        raise BadInput(
+            f"nothing was changed, since the stations hold rival plans that clash ({error}). Join them "
+            "first: run `skerry plan pull`, and then `skerry plan apply --accept rival-plans`, which says "
+            "what else it needs. Then repeat this command"
+        ) from error
