@@ -20,3 +20,7 @@ With no scanner, every parcel that waits at such a loss has to be submitted agai
 
 ## What was tried and failed
 Ending the tasks as soon as the loss is found was dropped on paper. It would divert the parcels of an operator who has only put in the wrong disk.
+
+## Tests that it outdated
+Two tests of bugs 496 and 609 in `tests/induct/test_handover.py` had a lone station with an empty ledger and no scanner offer the parcels of its belt's list, which is this bug.
+They failed with the fix, and CI refused it for that. Their station now has a scanner that shows the parcels in another order, and their assertions are the same. A third test has the belt with no scanner.

@@ -7,9 +7,25 @@ import pytest
 
 from skerry.model.strategy import TIE_S
 from skerry.model.tasks import StatusCode
+from skerry.runtime.drivers.bare_stand import BareStand
 from tests.induct.fake_site import FIRST, HANDLING_S, HOME, SECOND, UNIX_S, FakeSite
 from tests.induct.fakes import PowerCut
 from tests.runtime.transfer_site import Site
+
+
+class ScanningSite(Site):
+    """Its scanner shows which parcels wait, but not their order. No robot may come for them."""
+
+    def __init__(self, monkeypatch: pytest.MonkeyPatch) -> None:
+        self.labels = {}
+        super().__init__(monkeypatch, inducts=1, late=[0, 1])
+
+    def stand(self, station):
+        stand = BareStand()
+        if station == HOME:
+            stand.admit = lambda label: self.labels.update({label.task: label})
+            stand.scan = lambda: [label for _, label in sorted(self.labels.items())]
+        return stand
 
 
 def starts(site: FakeSite) -> list[float]:
@@ -136,7 +152,7 @@ def test_a_restart_does_not_forget_how_long_a_parcel_has_waited() -> None:
 def test_a_lone_station_that_has_lost_its_ledger_takes_the_order_from_its_belt(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    site = Site(monkeypatch, inducts=1, late=[0, 1])
+    site = ScanningSite(monkeypatch)
     for task in "cadb":
         site.submit(task)
     site.belt_memory.table = dict(sorted(site.belt_memory.table.items()))
@@ -144,6 +160,17 @@ def test_a_lone_station_that_has_lost_its_ledger_takes_the_order_from_its_belt(
     assert site.ask(HOME, "accept_loss").code is StatusCode.OK
     site.run(5)
     assert offered(site) == list("cadb")
+
+
+def test_without_a_scanner_it_offers_none_of_them(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Bug 1681. It can't tell that its belt's list is not as old as the ledger."""
+    site = Site(monkeypatch, inducts=1, late=[0, 1])
+    for task in "cadb":
+        site.submit(task)
+    site.restart(HOME, "empty")
+    assert site.ask(HOME, "accept_loss").code is StatusCode.OK
+    site.run(5)
+    assert (offered(site), {site.read(task) for task in "cadb"}) == ([], {"unconfirmed"})
 
 
 @pytest.mark.parametrize("wall_error_s", [0.0, -5.0, 1e6])
@@ -203,7 +230,7 @@ def test_parcels_whose_times_are_lost_are_not_tied_once_they_have_one_priority(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     """Bug 609."""
-    site = Site(monkeypatch, inducts=1, late=[0, 1])
+    site = ScanningSite(monkeypatch)
     for task in "cadb":
         site.submit(task)
     site.restart(HOME, "empty")
