@@ -44,3 +44,7 @@ In the second history, one dead station and one dead chute would then stop a sou
 
 With five mirrors written off, the only silent node is one chute. An operator who confirms the plan in place of the keepers ends the wait too.
 The fuzzer still excuses a station that joins the written-off.
+
+## A sample of seeds that the fix shifted
+With the wait of a new disk, seed 100000002 has another history from 16.5 s on, and no longer ends a loading in doubt. It was the only one in the sample of `tests/fuzz/test_slow_transfers.py` that did, so that test failed, though every trial passed.
+The sample keeps all its seeds and assertions, and has four more: two that end a loading in doubt and two that end an unloading. Of the 220 seeds from 100000041 on, none failed, 21 reach the first path and 2 the second.
