@@ -1,7 +1,7 @@
 # 1653. A belt forgets a pick that it has seen (open)
 
 ## How it showed
-The fuzzer found it, in seed 800734023. A robot with no load sensor crashed as its pick ended, its station 6 s later, and then the belt's controller. The parcel reached its chute, and ended `unconfirmed`.
+The fuzzer found it, in seed 800734023. A robot with no load sensor crashed as its pick ended, its station 6 s later, and then the belt's controller. The parcel reached its chute, and ended `unconfirmed`. Seed 800418133 shows the same.
 
 ## Cause
 A belt waits 13 s for a silent vehicle before it ends a loading. Until then, what its sensor has seen is only in memory.

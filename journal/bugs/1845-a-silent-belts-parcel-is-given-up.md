@@ -1,16 +1,16 @@
 # 1845. A silent belt's parcel is given up (open)
 
 ## How it showed
-A campaign of the fuzzer at commit 163ac5b5 found it, in 800414021. A parcel that has come onto its belt ends `no_robot` early.
+A campaign of the fuzzer at commit 163ac5b5 found it, in 800414021. The controller is silent from 5 s to 70 s, the parcel comes at 8 s, and the station ends it `no_robot` at 45 s.
 
 ## Cause
-The controller is silent from 5 s to 70 s, the parcel comes at 8 s, and the station gives it up at 45 s. It seems to count the silence as the parcel's absence. The code was not traced.
+While a belt's driver fails, a scan gives its last reading. That lacked the parcel, and `HandoverControl.count_waiting` counted the whole silence as time in which the parcel was missing. Bug 1144 was the same mistake at the head of a first-in, first-out belt.
 
 ## Fix
-None has been tried, for lack of time.
+None yet.
 
 ## Test
-`tests/fuzz/test_open_seeds.py` is expected to fail.
+`test_a_parcel_that_comes_while_its_controller_is_silent_is_carried` is expected to fail, and so is the seed in `tests/fuzz/test_open_seeds.py`.
 
 ## Cost
 None, as nothing has changed.

@@ -4,10 +4,12 @@
 A campaign of the fuzzer at commit 163ac5b5 found it, in 140413159. A parcel in its chute ends `unconfirmed`, though its belt has a sensor.
 
 ## Cause
-It is not known. The loading takes 3 s longer than its lift, as it does beside a rival, and the checker sees no rival. Either may be wrong.
+At 15 s robot-0 picks at a belt of two berths, but its signals are lost, and it is down from 21 s to 77 s. The belt sees that parcel pass, and ends the loading without the vehicle's word. A person may have taken the parcel, and the vehicle may then still be in its pick. So `InterlockedBelt.result` makes robot-0 a rival.
+
+At 44 s robot-1 picks there. With a rival, the belt's sensor does not show which vehicle has a parcel, and neither robot-1 nor its chute has a sensor. The checker's `_might_still_lift` knows only rivals whose picks were given up.
 
 ## Fix
-None has been tried, for lack of time.
+None. The station seems to give the only safe answer, and it is the checker that lacks the rule.
 
 ## Test
 `tests/fuzz/test_open_seeds.py` is expected to fail.

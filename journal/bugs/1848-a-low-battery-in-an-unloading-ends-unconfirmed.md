@@ -4,10 +4,12 @@
 A campaign of the fuzzer at commit 163ac5b5 found it, in 100410105. A parcel in a reject lane ends `unconfirmed`, and not `carrier_lost`.
 
 ## Cause
-The order to drop is lost at 87 s, and the robot uses the reject lane at 116 s. Whether its station could have known that was not traced, so the checker may be the one that is wrong.
+The chute has no sensor. It orders the drop at 87 s, and the vehicle's signals are lost until 119 s. At 116 s the robot uses the reject lane, since its battery is low. From 125 s on, at the latest, the vehicle tells the chute that it has made no drop.
+
+A robot's word alone never makes a parcel `carrier_lost`, so the unloading stays in doubt until its token is voided. Promise 1 allows `unconfirmed` if a vehicle denies a lift. But the checker's `_never_told` expects a vehicle whose faults have ended to finish its transfer, which one that has rejected its parcel can't.
 
 ## Fix
-None has been tried, for lack of time.
+None. The station seems to keep its promise, and it is the checker that lacks the rule.
 
 ## Test
 `tests/fuzz/test_open_seeds.py` is expected to fail.

@@ -4,7 +4,7 @@
 A campaign of the fuzzer at commit 163ac5b5 found it, in 560410097, 560418089 and 560412059. The fuzzer's check of recovery fails a sound site, with `never reopens` or `not delivered`.
 
 ## Cause
-In the first two, the client's last reading drops its request for a drain's end, and `LoadClient.resume` does not ask again. In the third, the `Rerouter` still runs, and redirects the check's own task to a full chute.
+In the first two, the client's last reading drops its request for a drain's end, and `LoadClient.resume` does not ask again. In the third, the `Rerouter` still runs, and redirects the check's own task to a full chute. It does so in 560918009 too.
 
 ## Fix
 None has been tried, for lack of time.

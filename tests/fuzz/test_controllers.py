@@ -63,3 +63,32 @@ def test_a_robot_that_is_back_from_a_pick_that_was_given_up_leaves_no_later_parc
     site = Site(toml, crash_and_then_drain, load_sensors=False)
     _, later = site.outcomes().values()
     assert later == "delivered"
+
+
+class LateSite(Site):
+    """Its one parcel takes `travel_ms` to come onto a belt with these sensors. None: it never comes."""
+
+    def __init__(self, belt, travel_ms):
+        self._belt, self._travel_ms = belt, travel_ms
+        super().__init__("duration_s = 2\nburst = [{at_s = 1, tasks = 1}]", None, load_sensors=True)
+
+    def sensors(self, node):
+        return self._belt if node == Kind.INDUCT else Sensors()
+
+    def travel_ms(self, label):
+        return self._travel_ms
+
+
+@pytest.mark.parametrize("silent_s", [5, pytest.param(60, marks=known_issue(1845, "it counts as missing"))])
+def test_a_parcel_that_comes_while_its_controller_is_silent_is_carried(silent_s):
+    site = LateSite(Sensors(tracks=True), travel_ms=5000)
+    site.simulation.timeline.after(4000, lambda: site.controller.restart(silent_s))
+    (outcome,) = site.outcomes().values()
+    expect(outcome == "delivered", outcome)
+
+
+@pytest.mark.parametrize("gate", [True, pytest.param(False, marks=known_issue(1846, "it may have left"))])
+def test_a_parcel_that_never_comes_to_a_station_with_no_mirror_ends_no_robot(gate):
+    (outcome,) = LateSite(Sensors(scanner=False, gate=gate, tracks=True), travel_ms=None).outcomes().values()
+    assert outcome.startswith("undeliverable")
+    expect(outcome == "undeliverable (no_robot)", outcome)

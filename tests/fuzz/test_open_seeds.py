@@ -15,14 +15,17 @@ from tests.known_issues import expect, known_issue
     ("seed", "clause"),
     [
         pytest.param(100415029, "no outcome", marks=known_issue(1842, "a retired station's tasks stay open")),
-        pytest.param(100412155, "needless 503", marks=known_issue(1843, "a late return to service")),
+        pytest.param(413008, "needless 503", marks=known_issue(1843, "a move waits for an offer to lapse")),
         pytest.param(800411037, "hasty", marks=known_issue(1844, "carriers wait at a sound chute")),
         pytest.param(800414021, "fetchable", marks=known_issue(1845, "a silent belt's parcel is given up")),
         pytest.param(800411017, "unconfirmed", marks=known_issue(1846, "a parcel that never came")),
+        pytest.param(800417149, "unconfirmed", marks=known_issue(1846, "a rival may have taken it")),
         pytest.param(140413159, "unconfirmed", marks=known_issue(1847, "a pick beside a crashed robot")),
         pytest.param(100410105, "unconfirmed", marks=known_issue(1848, "a low battery in an unloading")),
         pytest.param(560410097, "never reopens", marks=known_issue(1849, "the client stops asking")),
         pytest.param(560412059, "not delivered", marks=known_issue(1849, "redirects go on in a recovery")),
+        pytest.param(100412155, "needless 503", marks=known_issue(1780, "a new site of four says lost")),
+        pytest.param(560419019, "needless wait", marks=known_issue(1941, "a late recovery vouches for none")),
     ],
 )
 def test_the_seed_passes(seed, clause):

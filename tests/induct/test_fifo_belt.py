@@ -1,5 +1,7 @@
 """A first-in, first-out belt, with the real transfer protocol. Its conveyor checks the order."""
 
+from math import inf
+
 import pytest
 
 from skerry.model.equipment import Equipment
@@ -10,6 +12,7 @@ from skerry.model.tasks import StatusCode, TaskRequest
 from skerry.runtime.drivers.bare_stand import BareStand
 from tests.induct.fake_site import EJECT, OTHER_EJECT, on_time
 from tests.induct.fakes import HOME, FakeAuctioneer
+from tests.known_issues import expect, known_issue
 from tests.runtime.transfer_site import MOMENTS, Site
 
 ROBOTS = [0, 1]
@@ -253,6 +256,25 @@ def test_a_parcel_is_not_given_up_behind_a_slow_line_of_later_ones(monkeypatch, 
         site.run(25)
     site.start_robots()
     assert site.follow("p") == ["delivered"]
+
+
+@pytest.mark.parametrize("down_s", [5, pytest.param(100, marks=known_issue(1940, "it seems long overdue"))])
+def test_a_parcel_is_not_late_before_its_task_is_saved(monkeypatch, down_s):
+    """Its row is written before the outage, and committed after it. Four others then get ahead of it."""
+    site = FifoSite(monkeypatch, give_up_s=60.0)
+    site.fate = lambda point: inf if point.what == "wire" and point.to == HOME else 0.0
+    assert site.submit("p") is StatusCode.UNAVAILABLE
+    site.crash(HOME, for_s=down_s)
+    site.fate = on_time
+    site.run(down_s + 3)
+    assert site.submit("p") is StatusCode.OK
+    site.put_on("bcdep", submitted="bcde")
+    for parcel in "bcde":
+        site.run(25)
+        site.ask(HOME, "cancel", parcel)
+    site.start_robots()
+    (outcome,) = site.follow("p")
+    expect(outcome == "delivered", outcome)
 
 
 def test_one_later_parcel_at_the_head_ends_none_that_stands_behind_it(monkeypatch):
