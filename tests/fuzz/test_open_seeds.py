@@ -16,7 +16,7 @@ from tests.known_issues import expect, known_issue
     [
         pytest.param(100415029, "no outcome", marks=known_issue(1842, "a retired station's tasks stay open")),
         pytest.param(413008, "needless 503", marks=known_issue(1843, "a move waits for an offer to lapse")),
-        pytest.param(800411037, "hasty", marks=known_issue(1844, "carriers wait at a sound chute")),
+        (800411037, "hasty"),
         pytest.param(800414021, "fetchable", marks=known_issue(1845, "a silent belt's parcel is given up")),
         pytest.param(800411017, "unconfirmed", marks=known_issue(1846, "a parcel that never came")),
         pytest.param(800417149, "unconfirmed", marks=known_issue(1846, "a rival may have taken it")),

@@ -1,19 +1,44 @@
 """The seeds of a site's upkeep, and those with distant chutes. They must catch the bugs planted here."""
 
+from random import Random
+
 import pytest
 
 from skerry.auction import STRATEGY
 from skerry.induct.loading.belt_head import BeltHead
 from skerry.induct.outcomes.trip_allowances import TripAllowances
+from skerry.model.node_names import Kind
 from skerry.transfer import InterlockedBelt
 from skerry_testbed.fuzz import run_trial
 from skerry_testbed.fuzz.distant_cases import DISTANT_SEEDS, with_distant_cases
-from skerry_testbed.fuzz.upkeep_cases import UPKEEP_SEEDS, with_upkeep_cases
+from skerry_testbed.fuzz.random_scenario import HASTY
+from skerry_testbed.fuzz.upkeep_cases import UPKEEP_SEEDS, UpkeepNemesis, with_upkeep_cases
+from skerry_testbed.history import MemoryWriter
+from skerry_testbed.sim import Failpoints, Simulation
+from skerry_testbed.world.scenario import FaultSpec
+from tests.world.floors import fleet_setup_of
 
 
 def test_a_campaign_adds_them_to_the_seeds_that_it_was_given():
     assert with_upkeep_cases([9], range(8)) == [9, UPKEEP_SEEDS[1], UPKEEP_SEEDS[5]]
     assert with_distant_cases([9], range(8)) == [9, DISTANT_SEEDS[4]]
+
+
+def test_an_orderly_stop_that_a_pause_interrupts_goes_on_after_it():
+    """Bug 1844."""
+    setup = fleet_setup_of(["E.....S"], "duration_s = 20", [(3, 0)])
+    simulation = Simulation(setup, STRATEGY, MemoryWriter, HASTY, Failpoints())
+    nemesis = UpkeepNemesis(Random(0))
+    nemesis._simulation, nemesis._deferred_until_s, nemesis._stopping = simulation, {}, set()
+
+    def stop_and_pause():
+        nemesis.defer_stop(Kind.EJECT, 2.0)
+        nemesis._restart_in_order(Kind.EJECT)
+        simulation.inject(FaultSpec(kind="pause", for_s=5), [Kind.EJECT])
+
+    simulation.timeline.after(1000, stop_and_pause)
+    simulation.run()
+    assert nemesis.counts["orderly restart: eject"] == 1
 
 
 def taking_a_silent_controller_for_an_empty_belt(patch):

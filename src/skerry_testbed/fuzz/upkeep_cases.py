@@ -109,9 +109,10 @@ class UpkeepNemesis(BeltNemesis):
             if host.node is incarnation and not host.paused:
                 host.call(close)
             self._stopping.discard(node)
-            if host.node is None or host.node is not incarnation or host.paused:
+            if host.node is None or host.node is not incarnation:
                 return
-            if simulation.timeline.now < max(min(latest_s, self._deferred_until_s.get(node, 0)), close_by_s):
+            due_s = max(min(latest_s, self._deferred_until_s.get(node, 0)), close_by_s)
+            if host.paused or simulation.timeline.now < due_s:
                 self._stopping.add(node)
                 simulation.timeline.after(_LOOK_AGAIN_MS, try_to_stop)
             else:
@@ -119,7 +120,8 @@ class UpkeepNemesis(BeltNemesis):
                 simulation.writer.write(events.Note(node, "stopped_in_order", {}))
                 simulation.inject(FaultSpec(kind="crash", for_s=self._rng.uniform(0.3, 8)), [node])
 
-        try_to_stop()
+        if not host.paused:
+            try_to_stop()
 
     def _cut_a_link(self, one: NodeId) -> None:
         simulation, rng, for_s = self._simulation, self._rng, outage_s(self._rng)
