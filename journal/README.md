@@ -162,6 +162,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [480](480-what-the-fixes-cost.md) What a round of bug fixes cost in time and processors.
 - [481](481-what-the-later-fixes-cost.md) What the later bug fixes cost, with solid robots too.
 - [1702](1702-the-scenarios-after-the-fixes.md) The shipped scenarios after the bug fixes, and their cost against 0.3.0.
+- [1910](1910-what-the-fixes-cost-since-0.3.0.md) What all the fixes cost since 0.3.0, at peak and in a burst.
 - [1860](1860-four-seeds-with-open-tasks.md) Why four fuzz seeds leave tasks open at their usual end.
 
 **Seeing a site**
