@@ -163,6 +163,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [481](481-what-the-later-fixes-cost.md) What the later bug fixes cost, with solid robots too.
 - [1702](1702-the-scenarios-after-the-fixes.md) The shipped scenarios after the bug fixes, and their cost against 0.3.0.
 - [1860](1860-four-seeds-with-open-tasks.md) Why four fuzz seeds leave tasks open at their usual end.
+- [1944](1944-the-failed-seeds-of-the-last-campaigns.md) The failed seeds of the last campaigns, each with its bug.
 
 **Seeing a site**
 - [80](80-robot-status.md) Telling dead robots from quiet ones, in a few bytes a second.

@@ -26,6 +26,7 @@ from tests.known_issues import expect, known_issue
         pytest.param(560412059, "not delivered", marks=known_issue(1849, "redirects go on in a recovery")),
         pytest.param(100412155, "needless 503", marks=known_issue(1780, "a new site of four says lost")),
         pytest.param(560419019, "needless wait", marks=known_issue(1941, "a late recovery vouches for none")),
+        pytest.param(500510085, "hasty", marks=known_issue(1942, "a carrier waits behind a split")),
     ],
 )
 def test_the_seed_passes(seed, clause):
