@@ -164,6 +164,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [1702](1702-the-scenarios-after-the-fixes.md) The shipped scenarios after the bug fixes, and their cost against 0.3.0.
 - [1910](1910-what-the-fixes-cost-since-0.3.0.md) What all the fixes cost since 0.3.0, at peak and in a burst.
 - [1860](1860-four-seeds-with-open-tasks.md) Why four fuzz seeds leave tasks open at their usual end.
+- [1944](1944-the-failed-seeds-of-the-last-campaigns.md) The failed seeds of the last campaigns, each with its bug.
 
 **Seeing a site**
 - [80](80-robot-status.md) Telling dead robots from quiet ones, in a few bytes a second.
