@@ -3,7 +3,8 @@
 A vehicle with no load sensor sends the same signals whether it lifts a parcel or nothing. So the belt, the
 vehicle and the chute each say what they have seen, and the task's row keeps that. `Row.needs_a_sensor` alone
 decides whether it is enough for a pickup, and `Row.bears_out_a_drop` whether it is for a delivery. A parcel
-can fall off on its way, so a belt's sensor shows only the pickup.
+can fall off on its way, so a belt's sensor shows only the pickup. And no sensor counts if what it has seen
+may be another parcel.
 """
 
 from enum import Flag
@@ -16,5 +17,6 @@ class Evidence(Flag):
     DROPPED = 4  # its vehicle has made its drop, and still nothing has seen it
     DENIED = 8  # only its vehicle's word shows that a drop which was ordered has not been made
     BROUGHT = 16  # seen at a chute, by that one's sensor or by the vehicle's, which then watches its drop
+    MISTAKABLE = 32  # its stand goes by order alone, and a failed pick may have knocked a parcel off that
 
-    OF_A_VEHICLE = SEEN | UNVOUCHED  # all that a robot may tell
+    OF_A_VEHICLE = SEEN | UNVOUCHED | MISTAKABLE  # all that a robot may tell

@@ -9,6 +9,7 @@ from collections.abc import Mapping
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
+from skerry.model.evidence import Evidence
 from skerry.model.floor import Cell
 from skerry.model.ports import Disk, DiskError, Label, Recorder
 from skerry.transfer.hardware import Lift
@@ -34,6 +35,8 @@ class Deck(Struct, frozen=True):
     was_shown: bool = False  # the parcel, by the sensor, since its pick began
     was_missed: bool = False  # and then not, for so long that a later load may be another
     needs_showing: bool = False  # a chute relies on that sensor for the parcel's drop
+    goes_by_order: bool = False  # as in the `Go` of the last lift that a station ordered
+    doubt: tuple[str, Evidence] = ("", Evidence.NONE)  # the last task whose pick has left one, and which
 
     @property
     def used_holds(self) -> tuple[bytes, ...]:
@@ -41,6 +44,12 @@ class Deck(Struct, frozen=True):
 
     def carries(self, task: str) -> bool:
         return self.label is not None and self.label.task == task
+
+    def doubt_of(self, task: str) -> Evidence:
+        return self.doubt[1] if task == self.doubt[0] else Evidence.NONE
+
+    def with_doubt(self, task: str, doubt: Evidence) -> "Deck":
+        return replace(self, doubt=(task, self.doubt_of(task) | doubt))
 
     def with_hold(self, hold: bytes) -> "Deck":
         """A station may yet order an unused hold, so other transfers, however many, don't displace it."""

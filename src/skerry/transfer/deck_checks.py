@@ -89,7 +89,8 @@ def salvaged(deck: Deck, pose: Pose, *, knows_every_lift: bool) -> Deck:
     vanished = has_vanished(deck, pose) or bool(pose.loaded)
     is_empty = pose.loaded is False and not (pose.may_hide_a_load or vanished)
     label = None if is_empty else pose.label or UNKNOWN_PARCEL
-    return Deck(label, None, deck.cell, deck.rejected, holds, dropped=deck.dropped, has_vanished=vanished)
+    kept = Deck(label, None, deck.cell, deck.rejected, holds, dropped=deck.dropped, doubt=deck.doubt)
+    return replace(kept, has_vanished=vanished)
 
 
 def undone(deck: Deck, lift: Lift, pose: Pose) -> Deck:

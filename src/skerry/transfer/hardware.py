@@ -172,6 +172,7 @@ class Pose(Struct, frozen=True):
     is_unheard: bool = False  # the vehicle is switched off, or its link is down
     failed_drop: str = ""  # the id of one that it has given up, and would begin anew if that were its aim
     load_lag_s: float = 0.0  # `loaded` may be so old, which includes any silence of the vehicle
+    fumbled_lift: str = ""  # the id of one that has failed with nothing aboard; said before it is tried again
 
 
 class Chassis(Protocol):

@@ -100,6 +100,7 @@ class Go(Struct, frozen=True, tag=True, array_like=True):
     may_begin: bool = True  # otherwise it only asks what became of the hold
     may_withdraw: bool = False  # so a pick that is interrupted goes on only after a `MayResume`
     has_a_rival: bool = False  # so the belt needs what the vehicle's sensor shows, even if that is slow
+    goes_by_order: bool = False  # nothing but their order on the stand shows which parcel a pick gets
 
 
 class Begun(Struct, frozen=True, tag=True, array_like=True):

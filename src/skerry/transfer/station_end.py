@@ -149,7 +149,14 @@ class StationEnd:
         self._busy_until.append(self.now + self._context.handling_s)
 
     def follow(
-        self, task: str, robot: NodeId, hold: bytes, deck: Label | None, *, has_a_rival: bool = False
+        self,
+        task: str,
+        robot: NodeId,
+        hold: bytes,
+        deck: Label | None,
+        *,
+        has_a_rival: bool = False,
+        goes_by_order: bool = False,
     ) -> None:
         """Takes up an order. It is `result` that sends the `Go`."""
         monitor = self._monitor
@@ -161,6 +168,7 @@ class StationEnd:
             task,
             may_withdraw=deck is not None and may_move_on,
             has_a_rival=has_a_rival,
+            goes_by_order=goes_by_order,
         )
         self.orders[task] = _Order(robot, go, may_withdraw=monitor.withdraws())
 

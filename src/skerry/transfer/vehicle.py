@@ -14,6 +14,7 @@ from math import inf
 
 from msgspec.structs import replace
 
+from skerry.model.evidence import Evidence
 from skerry.model.floor import Cell
 from skerry.model.node_names import Kind, id_of, kind_of
 from skerry.model.ports import (
@@ -154,6 +155,7 @@ class ChassisVehicle:
         is_asking = not is_first and end.recheck is not None and end.recheck.expects_an_answer(now)
         if pose := None if is_asking else self._pursue(now):
             self._watch_the_load(pose, now)
+            self._watch_the_pick(pose)
             end.note_whether_it_stands(pose)
         states = _NO_STATES if pose is None else self._report(pose, now, is_first=is_first)
         if file.is_timing_a_commit or file.deck.lift != lift:
@@ -179,6 +181,12 @@ class ChassisVehicle:
             if stands and self._context.station_at(pose.cell) in self._floor.eject_ids:
                 deck = replace(deck, needs_showing=True, cell=pose.cell)  # its arrival takes one write
             self._file.note(deck)
+
+    def _watch_the_pick(self, pose: Pose) -> None:
+        """If one that has failed has knocked its parcel off the stand, its repeat gets the next."""
+        deck = self._file.deck
+        if deck.lift and deck.goes_by_order and pose.fumbled_lift == deck.lift.id:
+            self._file.note(deck.with_doubt(deck.lift.task, Evidence.MISTAKABLE))
 
     def _head_for(self, goal: Cell | None) -> None:
         self._goal, self.end.has_goal, self._reported = goal, goal is not None, ()
@@ -226,7 +234,7 @@ class ChassisVehicle:
             stop_cell=pose.stop_cell,
             sight=pose.sight,
             recalled_to=self._recalled_to(pose),
-            evidence=end.evidence(pose.loaded),
+            evidence=end.evidence(deck.label.task if deck.label else "", pose.loaded),
             dropped=deck.dropped,
         )
         if is_first and dropped:  # the robot may be the only witness, so it is shown the drop's end again

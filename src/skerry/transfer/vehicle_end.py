@@ -173,11 +173,10 @@ class VehicleEnd:
             return False
         return not self._is_read_here and (bool(self.pose.loaded) or not is_watched)
 
-    def evidence(self, loaded: bool | None) -> Evidence:
+    def evidence(self, task: str, loaded: bool | None) -> Evidence:
         """A vehicle whose sensor has lost the parcel is not trusted."""
-        if loaded:
-            return Evidence.SEEN
-        return Evidence.UNVOUCHED if self._is_missing else self._bare_word
+        word = Evidence.UNVOUCHED if self._is_missing else self._bare_word
+        return self._file.deck.doubt_of(task) | (Evidence.SEEN if loaded else word)
 
     @property
     def _is_missing(self) -> bool:
@@ -335,7 +334,8 @@ class VehicleEnd:
             label = go.deck if loading else deck.label
             lift = Lift(hold.id.hex(), "pick" if loading else "drop", cell, name_of(hold.station), hold.task)
             holds = tuple((one, begun or one == hold.id) for one, begun in deck.holds)
-            lifting = Deck(label, lift, cell, None, holds, deck.load_id)
+            lifting = Deck(label, lift, cell, None, holds, deck.load_id, doubt=deck.doubt)
+            lifting = replace(lifting, goes_by_order=go.goes_by_order)
             self.begin(replace(lifting, was_loaded=bool(pose.loaded), may_be_withdrawn=go.may_withdraw))
 
     def _account_for(self, go: Go, sender: NodeId) -> Begun | Ended | None:
@@ -387,7 +387,7 @@ class VehicleEnd:
         deck = self._file.deck
         is_aboard = deck.carries(go.task) and self.pose is not None and self.pose.loaded
         was_aboard = deck.was_loaded and go.hold in deck.used_holds[-1:]
-        return Ended(go.nonce, True, evidence=self.evidence(is_aboard or was_aboard))
+        return Ended(go.nonce, True, evidence=self.evidence(go.task, is_aboard or was_aboard))
 
     def _take_up(self, hold: bytes) -> bool:
         """Writes down a hold that the file has lost. Only the belt's word shows that it is unused."""

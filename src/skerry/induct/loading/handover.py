@@ -44,6 +44,7 @@ _STUCK_S = 10.0  # a loading that is this late is named as a fault
 _LONG_S = 60.0  # and so is a wait for a vehicle that is to come back, or for a parcel
 _UNSEEN_NAMED_S = 900.0  # a parcel that no sensor has seen is named for so long
 _NO_SENSOR = "no sensor saw it arrive: fit one, or set trust_lifts"
+_OUT_OF_ORDER = "a pick has failed: let the stand run empty"
 
 
 class HandoverControl:
@@ -127,6 +128,8 @@ class HandoverControl:
         if self._unseen:
             rivals = ", ".join(map(name_of, sorted(self._belt.rivals())))
             why = f"{rivals} may still be in a pick" if rivals else _NO_SENSOR
+            row = self._ledger.rows.get(self._unseen)
+            why = _OUT_OF_ORDER if row and row.is_mistakable else why
             yield f"its parcel {barcode_of(self._unseen)} has ended unconfirmed, since {why}"
 
     def on_ended_unseen(self, task: str, now: float) -> None:

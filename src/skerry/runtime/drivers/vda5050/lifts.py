@@ -135,6 +135,13 @@ class Lifts:
         has_failed = self._attempt is not None and self._attempt.picks and self._attempt.stage is Stage.FAILED
         return not (self._trusts_sensor or has_failed)
 
+    def fumbled(self, state: State | None) -> str:
+        """The latest lift, if it has ended unfinished with nothing aboard."""
+        attempt = self._attempt
+        if attempt and attempt.stage in (Stage.FAILED, Stage.UPSET) and state and not state.loads:
+            return attempt.lift
+        return ""
+
     def begin_anew(self) -> None:
         self._doubts = 0
 

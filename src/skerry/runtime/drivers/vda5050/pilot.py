@@ -261,6 +261,7 @@ class Pilot:
         stalled |= self._headway.is_stalled
         last_lift = (self._state and self._state.own_lift) or self._lifts.latest
         pose = Pose(self._cell, False, halted or stalled, self._charging.charge, last_lift=last_lift)
+        pose = replace(pose, fumbled_lift=self._lifts.fumbled(self._state))
         return replace(
             pose, stalled=stalled, unique_load_id=self._config.unique_load_ids, load_lag_s=SENSOR_LAG_S
         )
