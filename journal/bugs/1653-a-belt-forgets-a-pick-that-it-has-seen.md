@@ -7,7 +7,7 @@ The fuzzer found it, in seed 800734023. A robot with no load sensor crashed as i
 A belt waits 13 s for a silent vehicle before it ends a loading. Until then, what its sensor has seen is only in memory.
 
 ## Fix
-None yet. It needs [1820](1820-an-unfinished-pick-counts-as-made.md) fixed first.
+None yet. The second design below has not been tried again since [1820](1820-an-unfinished-pick-counts-as-made.md) was fixed.
 
 ## Test
 `test_a_pick_that_the_belt_has_seen_outlasts_a_power_cut_while_its_robot_is_down` is expected to fail.

@@ -52,15 +52,31 @@ def test_a_parcel_that_a_pick_has_missed_is_fetched_again(monkeypatch):
     expect(outcomes == ["delivered"], outcomes)
 
 
-@known_issue(1820, "the last lift that the vehicle was given counts as made")
-def test_a_pick_that_was_never_finished_delivers_nothing(monkeypatch):
+@pytest.mark.parametrize("lists_picks", [False, True])
+def test_a_pick_that_was_never_finished_delivers_nothing(monkeypatch, lists_picks):
+    """Bug 1820."""
     site = TrackingSite(monkeypatch, robots=1)
+    if lists_picks:
+        site.list_picks(0)
     site.once(HOME, "Begun", lambda site: (site.places.update(P="a person's hands"), site.kill(0, for_s=25)))
     site.submit("P")
     site.run(90)
     assert site.has_ended("P") and site.places["P"] == "a person's hands"
-    said = site.ask(HOME, "read", HOME, "P").status.state.value
-    expect(said != "delivered", said)
+    assert site.read("P") != "delivered"
+
+
+@pytest.mark.parametrize(
+    ("lists_picks", "counts", "outcome"),
+    [(True, False, "delivered"), (False, True, "delivered"), (False, False, "unconfirmed")],
+)
+def test_one_that_was_finished_reaches_its_chute(monkeypatch, lists_picks, counts, outcome):
+    site = TrackingSite(monkeypatch, robots=1, counts=counts)
+    if lists_picks:
+        site.list_picks(0)
+    site.run(70 * counts)
+    site.once(HOME, "lifted", lambda site: site.kill(0, for_s=25))
+    site.submit("P")
+    assert (site.follow("P", for_s=60), site.places["P"]) == ([outcome], "eject-0")
 
 
 @pytest.mark.parametrize("down_s", [8, 25])

@@ -95,8 +95,9 @@ def test_a_robot_that_returns_as_its_loading_is_withdrawn_takes_no_parcel(
 
 def test_a_parcel_that_is_picked_just_before_its_withdrawal_is_not_offered_again(monkeypatch):
     site = TrackingSite(monkeypatch, robots=2, late=[1], give_up_s=90.0)
-    withdraw = site.threads[HOME].withdraw
-    site.threads[HOME].withdraw = lambda task: (site.places.update(P=0), withdraw(task))
+    withdraw, vehicle = site.threads[HOME].withdraw, site.vehicles[0]
+    site.list_picks(0)
+    site.threads[HOME].withdraw = lambda task: (vehicle._lift(vehicle.driver._file.deck.lift), withdraw(task))
     lose_a_robot_unheard(site, "kill", 30)
     assert (site.follow("P"), site.counts["loading_withdrawn"], site.vehicles[1].lifted) == ([D], 0, set())
 

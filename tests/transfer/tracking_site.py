@@ -82,6 +82,15 @@ class TrackingSite(BlindSite):
 
         vehicle.pursue = pursue
 
+    def list_picks(self, robot):
+        """That vehicle's driver says which picks it has finished."""
+        vehicle = self.vehicles[robot]
+
+        def pursue(aim, now):
+            return replace(type(vehicle).pursue(vehicle, aim, now), finished_picks=tuple(vehicle.lifted))
+
+        vehicle.pursue = pursue
+
     def submit_early(self, parcel, by_s):
         self.places[parcel] = "coming"
         self.at(self.now + by_s, lambda: self.places.update({parcel: "stand"}))

@@ -21,8 +21,11 @@ def sensor_agrees(deck: Deck, pose: Pose) -> bool:
     return pose.loaded is None or pose.loaded == (deck.label is not None)
 
 
-def has_made(pick: Lift, pose: Pose) -> bool:
-    """By the word of a vehicle with no load sensor, of a pick whose parcel has left the belt."""
+def may_have_made(pick: Lift, pose: Pose) -> bool:
+    """By the word of a vehicle with no load sensor, of a pick whose parcel has left the belt.
+
+    Only a list of finished picks tells one that was made from one that was cut short.
+    """
     made = (pose.last_lift,) if pose.finished_picks is None else pose.finished_picks
     return pose.loaded is None and pick.id in made
 

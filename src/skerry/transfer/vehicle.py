@@ -328,7 +328,9 @@ class ChassisVehicle:
         if goes_on:
             self.end.resume()
             self.due_at = now
-        elif pose.done and recheck.has_left and (pose.loaded or deck_checks.has_made(lift, pose)):
+        elif pose.done and recheck.has_left and (pose.loaded or deck_checks.may_have_made(lift, pose)):
+            if pose.finished_picks is None and not (pose.loaded or self._bench):  # a person may have it
+                self._file.note(self._file.deck.with_doubt(lift.task, Evidence.UNVOUCHED))
             self._follow(lift, pose, 0.0)  # which ends it, and orders nothing
         elif pose.done and (recheck.has_left or recheck.has_failed(now, is_loaded=bool(pose.loaded))):
             self._context.recorder.count(f"{lift.action}_abandoned")

@@ -151,6 +151,7 @@ class Hardware:
             loaded=deck is not None if sensors.load else None,
             load_id=deck.task if deck and sensors.load_name else "",
             last_lift=physics.lifts.latest(robot),
+            finished_picks=None if sensors.load else physics.lifts.finished_picks(robot),
             label=deck if sensors.label else None,
             to_go_m=state.to_go_m if is_routed else None,
             to_go_s=state.to_go_s if is_routed else None,

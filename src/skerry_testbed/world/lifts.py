@@ -13,7 +13,7 @@ class Lifts:
         self.awaited: set[str] = set()
         """The tasks for which a belt's gate is open."""
         self._latest: dict[NodeId, str] = {}
-        self._made: dict[NodeId, str] = {}
+        self._made: dict[NodeId, Lift] = {}
 
     def on_gate_opened(self, fact: GateOpened) -> None:
         if fact.at < Kind.EJECT:
@@ -28,7 +28,7 @@ class Lifts:
 
     def on_made(self, robot: NodeId) -> None:
         if began := self.under_way.pop(robot, None):
-            self._made[robot] = began.lift.id
+            self._made[robot] = began.lift
 
     def is_under_way(self, robot: NodeId) -> bool:
         return robot in self.under_way
@@ -37,4 +37,8 @@ class Lifts:
         return self._latest.get(robot, "")
 
     def has_made(self, robot: NodeId, lift: Lift) -> bool:
-        return self._made.get(robot) == lift.id
+        return robot in self._made and self._made[robot].id == lift.id
+
+    def finished_picks(self, robot: NodeId) -> tuple[str, ...]:
+        made = self._made.get(robot)
+        return (made.id,) if made and made.action == "pick" else ()
