@@ -3,12 +3,15 @@
 import json
 import re
 from functools import partial
+from math import inf
 
 import pytest
 
+from tests.induct.fakes import HOME
 from tests.known_issues import expect, known_issue
 from tests.vehicles.habits import having
 from tests.vehicles.test_habits_on_a_site import site_with
+from tests.vehicles.test_stale_loads import IsSlowToMissItsLoad
 from tests.vehicles.test_where_parcels_go import drop_is
 from tests.vehicles.virtual_agv import Agv
 
@@ -108,6 +111,45 @@ def test_nor_is_it_ordered_again_of_a_vehicle_that_no_longer_shows_its_load(monk
     agv.at, agv.aboard, site.places["P"] = 4 + 0j, 0, "hands"
     site.run(3)
     agv.cancel()
+    agv.is_stopped = False
+    assert site.follow("P", for_s=500) == ["unconfirmed"]
+
+
+@pytest.mark.parametrize("is_emptied", [False, True])
+@pytest.mark.parametrize(
+    "is_heard", [True, pytest.param(False, marks=known_issue(1926, "it may be a fork's own move"))]
+)
+def test_a_short_push_counts_too(monkeypatch, is_emptied, is_heard):
+    """Bug 1924. The vehicle is still taken to be at its chute."""
+    site = site_with(monkeypatch, having(IsStoppable, settings=WITH_SENSOR), "P")
+    site.run(200, lambda: drop_is("running", site))
+    agv = site.agv
+    if not is_heard:
+        site.cut_the_link()
+    agv.is_stopped = True
+    site.run(1)
+    agv.at += 0.9 * (4 - agv.at) / abs(4 - agv.at)
+    agv.chute_at, site.places["P"] = inf, "floor"
+    agv.say()
+    site.run(1)
+    agv.aboard *= not is_emptied
+    site.run(1)
+    agv.is_stopped = False
+    site.run(30)
+    expect(site.ask(HOME, "read", HOME, "P").status.state.value != "delivered", "it reads delivered")
+
+
+def test_a_drop_is_ordered_again_after_a_push_only_on_a_new_reading(monkeypatch):
+    """Bug 1925."""
+    site = site_with(monkeypatch, having(IsStoppable, IsSlowToMissItsLoad), "P", settings={})
+    site.run(200, lambda: drop_is("running", site))
+    agv = site.agv
+    agv.is_stopped = True
+    site.run(2)
+    agv.at += 2 * (4 - agv.at) / abs(4 - agv.at)
+    agv.cancel()
+    site.run(3)
+    agv.aboard, agv.fell_at, site.places["P"] = 0, site.now, "hands"
     agv.is_stopped = False
     assert site.follow("P", for_s=500) == ["unconfirmed"]
 

@@ -7,7 +7,8 @@ import pytest
 from tests.vehicles import habits
 from tests.vehicles.habits import having
 from tests.vehicles.test_habits_on_a_site import site_with
-from tests.vehicles.virtual_agv import Agv
+from tests.vehicles.test_where_parcels_go import FailsWithTheParcelAboard, drop_is
+from tests.vehicles.virtual_agv import Agv, entry
 
 
 class IsSlowToMissItsLoad(Agv):
@@ -52,7 +53,71 @@ def test_nor_is_an_early_state_that_comes_late(monkeypatch):
     assert site.follow("P", for_s=500) == ["carrier_lost"]
 
 
+@pytest.mark.parametrize("late_s", [6, 14, 25])
+@pytest.mark.parametrize("more", [(), (habits.IgnoresRequests,)])
+def test_however_late_it_comes(monkeypatch, more, late_s):
+    """Bug 1921. The link stalls, and the later states are still on their way."""
+    site = at_the_chute(monkeypatch, *more)
+    site.agv.aboard, site.agv.fell_at, site.places["P"] = 0, site.now - 1, "floor"
+    site.wired.delay_s = late_s
+    site.agv.say()
+    site.run(late_s + 0.5)
+    site.wired.delay_s = 0.0
+    assert site.follow("P", for_s=500) == ["carrier_lost"]
+
+
+@pytest.mark.parametrize("stamp", [None, 17, "soon", "0001-01-01T00:00:00", "2020-01-01T00:00:00Z"])
+def test_a_vehicle_whose_clock_is_useless_still_drops(monkeypatch, stamp):
+    site = site_with(monkeypatch, having(habits.IgnoresRequests, timestamp=lambda _: stamp), "P", settings={})
+    assert site.follow("P", for_s=300) == ["delivered"]
+
+
 def test_the_reading_is_asked_for_as_soon_as_it_counts(monkeypatch):
     site = at_the_chute(monkeypatch)
     site.run(3.3)
     assert site.agv.lift
+
+
+def test_a_late_state_has_no_failed_pick_repeated(monkeypatch):
+    """Bug 1921. The vehicle asserts that it gets no second load."""
+    site = site_with(monkeypatch, having(FailsWithTheParcelAboard, habits.SensorLags, lag_s=2.5), "P")
+    site.run(60, lambda: site.agv.aboard)
+    site.run(0.2)
+    site.wired.delay_s = 2.9
+    site.agv.say()
+    site.run(6)
+    site.wired.delay_s = 0.0
+    assert site.follow("P") == ["delivered"]
+
+
+class AnswersInItsNextReport(Agv):
+    reports_every_s = 10.0
+
+    def on_instant(self, action):
+        if action["actionType"] == "stateRequest":
+            self.instants.append(entry(action, "FINISHED"))
+        else:
+            super().on_instant(action)
+
+    def events(self):
+        order, *rest = super().events()
+        return order[:-1], *rest
+
+
+def test_a_vehicle_that_is_slow_to_answer_still_drops(monkeypatch):
+    """Bug 1922."""
+    site = site_with(monkeypatch, having(AnswersInItsNextReport, settings={"load_sensor": True}), settings={})
+    assert site.follow("P", "Q", for_s=300) == ["delivered"] * 2
+
+
+@pytest.mark.parametrize("more", [(), (habits.OmitsEmptyLoads,)])
+def test_a_load_that_has_gone_before_the_drop_was_read_is_not_delivered(monkeypatch, more):
+    """Bug 1923. The link falls silent just before the order."""
+    site = at_the_chute(monkeypatch, *more)
+    site.agv.receive = lambda topic, body: topic == "order" or type(site.agv).receive(site.agv, topic, body)
+    site.run(10, lambda: drop_is("due", site))
+    site.run(0.2)
+    site.agv.aboard, site.places["P"] = 0, "hands"
+    site.run(0.3)
+    del site.agv.receive
+    assert site.follow("P", for_s=500) == ["unconfirmed"]

@@ -4,6 +4,7 @@ It asserts what a master control owes it, so any story that uses it checks every
 """
 
 import json
+from datetime import UTC, datetime
 from itertools import pairwise
 
 ENDED = ("FINISHED", "FAILED")
@@ -42,6 +43,7 @@ class Agv:
         position = {"x": self.at.real, "y": self.at.imag, "theta": self.theta, "mapId": "hall"}
         state = {
             "headerId": self.header_id,
+            "timestamp": self.timestamp(),
             "orderId": self.order_id,
             "orderUpdateId": self.update_id,
             "lastNodeId": self.last_node[0],
@@ -67,6 +69,10 @@ class Agv:
             "powerSupply": {"stateOfCharge": self.percent, "charging": self.charging},
             "safetyState": {"activeEmergencyStop": "NONE", "fieldViolation": self.blocked},
         }
+
+    def timestamp(self):
+        """Its clock is years off."""
+        return datetime.fromtimestamp(1e9 + self.now, UTC).isoformat(timespec="milliseconds")[:-6] + "Z"
 
     def say(self):
         self.header_id, self.said_at, self.shown = self.header_id + 1, self.now, self.events()

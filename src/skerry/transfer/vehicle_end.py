@@ -158,9 +158,12 @@ class VehicleEnd:
         return self._follower is not None and self._follower.go.has_a_rival
 
     def note_whether_it_stands(self, pose: Pose) -> None:
-        """Called with each new pose, since the age of its reading is true only at that time."""
+        """Called with each new pose, since the age of its reading is true only at that time.
+
+        Silence is no reading, but nor is it a move: a vehicle that answers slowly is often unheard.
+        """
         cell = pose.cell if _is_settled(pose) else None
-        if cell != self._stands[0]:
+        if cell != self._stands[0] and not pose.is_unheard:
             self._stands = cell, self._now
         self._is_read_here = cell is not None and self._now >= self._stands[1] + pose.load_lag_s
 

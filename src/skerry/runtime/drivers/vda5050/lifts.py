@@ -19,7 +19,9 @@ After a lift that has ended without FINISHED, `loads` counts only once the senso
 
 A vehicle may leave its cell in the course of a lift. But a drop is *displaced* if the vehicle has moved while
 it was held or unheard, before the drop was seen to be made. That drop is cancelled, and delivers nothing.
-It is ordered again only while `loads` shows the parcel.
+It is ordered again only if `loads` shows the parcel once the sensor has had time at the chute. A drop is in
+doubt if the vehicle was moved while held, but still counts as being at the chute, or if its load has gone
+before it has read the order.
 
 A vehicle that starts may say that it is empty before it knows. So where a load is expected, an empty `loads`
 counts only once the sensor has had time. A sensor may also lose its load for good in a restart. Unless
@@ -78,6 +80,8 @@ class _Attempt:
     was_pushed: bool = False  # since the vehicle's place was last noted
     was_done: bool = False  # at that time
     is_displaced: bool = False
+    stands_since: float = inf  # at the chute
+    had_a_load: bool = False  # for a chute, when it was ordered
 
 
 class Lifts:
@@ -96,6 +100,7 @@ class Lifts:
         self._doubted = ""  # until the robot has gone on to another lift
         self._previous: State | None = None
         self._stood_at_m: complex | None = None  # when it last was free to move
+        self._is_moved_by_hand = False  # from that place, as of its last state that was held or the next
         self._is_upset = False  # since the previous state
         self._was_away = True  # likewise
         self._back_at = -inf  # from a restart, or from a silence that may have hidden one
@@ -104,17 +109,18 @@ class Lifts:
         self._others: set[str] = set()  # other tools' lifts that it lists
         self._is_meddled_with = False
         self._cancelled: set[str] = set()
-        self._settled_at = self._heard_at = -inf
+        self._settled_at = -inf
+        self._made_at = -inf  # the latest state, which may have come much later
 
     @property
     def is_settling(self) -> bool:
         """An earlier state doesn't prove that a cancelled lift has stayed cancelled."""
-        return self._heard_at < self._settled_at
+        return self._made_at < self._settled_at
 
     @property
     def awaits_its_sensor(self) -> bool:
         """Even for a lift that is not the robot's aim, such as one that it has found in its file."""
-        is_just_back = self._heard_at < self._back_at + SENSOR_LAG_S
+        is_just_back = self._made_at < self._back_at + SENSOR_LAG_S
         return self._sensor_may_lag or (self._inherited is not None and is_just_back)
 
     @property
@@ -122,7 +128,7 @@ class Lifts:
         """A lift that has ended without FINISHED may have moved the parcel, and even moved it back."""
         if (attempt := self._attempt) is None or attempt.stage not in (Stage.FAILED, Stage.GONE, Stage.UPSET):
             return False
-        return self._heard_at < attempt.since + SENSOR_LAG_S
+        return self._made_at < attempt.since + SENSOR_LAG_S
 
     @property
     def are_untold(self) -> bool:
@@ -150,7 +156,9 @@ class Lifts:
 
     def on_ordered(self, lift: Lift, action_id: str, state: State, now: float) -> None:
         self.latest, self.was_a_pick, self._inherited = lift.id, lift.action == "pick", None
+        self._is_moved_by_hand = False
         self._attempt = _Attempt(lift.id, action_id, self.was_a_pick, Stage.ORDERED, now, state.order_id)
+        self._attempt.had_a_load = lift.delivers and bool(state.loads)
 
     def recall(self, state: State, now: float, *, echoes: bool) -> None:
         """Finds the latest lift of a vehicle that shows no order, from the requests that it still lists.
@@ -164,9 +172,9 @@ class Lifts:
         else:
             self.latest = unknown_lift()
 
-    def on_state(self, state: State, read_up_to: float, now: float) -> None:
+    def on_state(self, state: State, made_at: float, read_up_to: float, now: float) -> None:
         """It must be shown every state, since a vehicle may say FINISHED only once."""
-        self._heard_at = now
+        self._made_at = made_at
         if state.is_starting:
             self.on_upset()
             self._may_be_blind = not self._has_sensor
@@ -190,6 +198,8 @@ class Lifts:
             if stage is not attempt.stage:
                 attempt.stage, attempt.since = stage, now
                 self._doubts *= not (attempt.picks and stage is Stage.FINISHED)
+            is_unread = stage is Stage.ORDERED and state.order_id == attempt.shown_before != ""
+            attempt.is_in_doubt |= is_unread and attempt.had_a_load and not state.loads
             if stage in (Stage.FINISHED, Stage.GONE) and not attempt.is_sensed:
                 self._sense(attempt, state, now, is_upset=is_upset)
 
@@ -197,11 +207,17 @@ class Lifts:
         attempt = self._attempt
         if not (attempt and isinstance(aim, Lift) and aim.delivers and attempt.lift == aim.id):
             return
+        is_done, stands = self.is_done(aim, state), cell == aim.cell and not state.driving
+        attempt.stands_since = min(attempt.stands_since, self._made_at) if stands else inf
         if cell == aim.cell:
-            attempt.is_displaced &= not state.loads
+            is_shown = state.loads and self._made_at >= attempt.stands_since + SENSOR_LAG_S
+            attempt.is_displaced &= not is_shown
+            is_left_there = is_done or not state.is_held
+            attempt.is_in_doubt |= self._is_moved_by_hand and is_left_there and not attempt.was_done
         else:
             attempt.is_displaced |= attempt.was_pushed and not attempt.was_done
-        attempt.was_pushed, attempt.was_done = False, self.is_done(aim, state)
+        attempt.was_pushed, attempt.was_done = False, is_done
+        self._is_moved_by_hand &= state.is_held
 
     def is_displaced(self, lift: Lift) -> bool:
         return self._attempt is not None and self._attempt.lift == lift.id and self._attempt.is_displaced
@@ -241,7 +257,12 @@ class Lifts:
     def may_order(self, lift: Lift, read_up_to: float) -> bool:
         """Asked only after a verdict of CLEAR, for a lift that is not done."""
         attempt = self._attempt
-        if lift.id in self._finished or lift.id == self._doubted or self.are_untold:
+        if (
+            lift.id in self._finished
+            or lift.id == self._doubted
+            or self.are_untold
+            or self.is_displaced(lift)
+        ):
             return False
         if attempt is None or attempt.stage is not Stage.ORDERED:
             return self.stage_of(lift) in (None, Stage.FAILED, Stage.UPSET)
@@ -254,7 +275,11 @@ class Lifts:
             return False
         stood_at_m, at_m = self._stood_at_m, state.at_m
         self._stood_at_m = stood_at_m if state.is_held else at_m
-        return stood_at_m is None or at_m is None or abs(at_m - stood_at_m) > _BRAKING_M
+        if stood_at_m is None or at_m is None:
+            return True
+        has_moved = abs(at_m - stood_at_m) > _BRAKING_M
+        self._is_moved_by_hand = has_moved and previous.is_held
+        return has_moved
 
     def _note_return(self, previous: State | None, state: State, now: float) -> None:
         has_restarted = previous is not None and (
@@ -271,7 +296,7 @@ class Lifts:
             return None
         if lift.action == "pick" and self.stage_of(lift) is None and lift is not self._inherited:
             return None
-        if (self._heard_at if lift.delivers else now) < self._back_at + SENSOR_LAG_S:
+        if (self._made_at if lift.delivers else now) < self._back_at + SENSOR_LAG_S:
             return Verdict.WAIT
         if state.is_lifting or not (lift.delivers and self._may_be_blind):
             return None

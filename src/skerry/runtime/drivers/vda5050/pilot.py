@@ -148,6 +148,8 @@ class Pilot:
 
     def _want_a_reading_at_rest(self, pose: Pose | None, now: float) -> None:
         """A drop waits for a state that was made once the vehicle had stood for its sensor's lag."""
+        if pose and pose.is_unheard:
+            return
         cell = pose.cell if pose and pose.done and (pose.loaded or self._lifts.was_a_pick) else None
         if cell != self._rests_at:
             self._rests_at, self._polling.wanted_from = cell, inf if cell is None else now + _READ_AFTER_S
@@ -167,7 +169,7 @@ class Pilot:
         self._state = state
         self.unheard_why = Finding(VehicleFault.SILENT, _NO_STATE)
         self._polling.on_state(state, now)
-        self._lifts.on_state(state, self._polling.read_up_to, now)
+        self._lifts.on_state(state, self._polling.made_at, self._polling.read_up_to, now)
         if self._supervisor.order:
             self._supervisor.order.on_state(state)
         self._diagnosis.note_errors(state)

@@ -4,6 +4,9 @@ A vehicle has to report each event, and every 30 s. Requests only bring news soo
 listing it in its state, where it stays until the next order (version 2) or until it is cleared (version 3).
 So the wait between requests doubles with every few that are listed, until the vehicle's own reports come
 first. Its state then stops growing.
+
+A stalled link delivers old states. The vehicle's clock shows that, though it need not agree with the robot's:
+a state was made no longer after the one before it than their timestamps say.
 """
 
 from math import inf
@@ -19,6 +22,7 @@ _OWN_REPORTS_S = 30.0
 _ANSWER_S = 3.0
 _READ_WITHIN_S = 2.0  # is assumed of a vehicle that doesn't echo
 _ECHO_WITHIN_S = 10.0
+_DRIFT = 1.01  # the robot's clock may run so much faster than the vehicle's
 _FEW = 8
 _DOUBLINGS = 8  # they take the wait of a busy vehicle beyond its own reports
 _REQUESTS_KEPT = 64
@@ -27,6 +31,8 @@ _REQUESTS_KEPT = 64
 class Polling:
     def __init__(self, writer: Writer) -> None:
         self.heard_at = -inf
+        self.made_at = -inf
+        """The latest state was made no later than this."""
         self.echoes = False
         self.read_up_to = -inf
         """The latest state allows for all that was sent before this time."""
@@ -34,6 +40,7 @@ class Polling:
         """A state is needed that the vehicle has made no sooner than this."""
         self._writer = writer
         self._requests: dict[str, float] = {}  # when each was sent
+        self._clock_s: float | None = None  # the vehicle's, in the latest state
         self._listed = 0
         self._asked_at = -inf
         self._unanswered_since = inf
@@ -53,10 +60,18 @@ class Polling:
         listed = state.own(Kind.STATE_REQUEST)
         echoed = [self._requests[one.action_id] for one in listed if one.action_id in self._requests]
         self.echoes |= bool(echoed)
-        assumed = now - (_ECHO_WITHIN_S if self.echoes else _READ_WITHIN_S)
+        self._date(state.clock_s, now)
+        assumed = min(self.made_at, now - (_ECHO_WITHIN_S if self.echoes else _READ_WITHIN_S))
         self.read_up_to = max(self.read_up_to, assumed, *echoed)
         self.heard_at, self._listed, self._unanswered_since = now, len(listed), inf
         self._unanswered.begin_anew()
+
+    def _date(self, clock_s: float | None, now: float) -> None:
+        """A clock that stands or goes back tells nothing, and a slow one must not put all work off."""
+        before_s, self._clock_s = self._clock_s, clock_s
+        gap_s = 0.0 if clock_s is None or before_s is None else clock_s - before_s
+        by_its_clock = self.made_at + gap_s * _DRIFT if gap_s > 0 else now
+        self.made_at = min(now, max(by_its_clock, now - self._overdue_s))
 
     def is_silent(self, now: float) -> bool:
         timing = self._writer.sheet.protocol_limits.timing

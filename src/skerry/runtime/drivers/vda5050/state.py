@@ -1,5 +1,7 @@
 """What a VDA 5050 vehicle says, as far as the driver reads it. `dialect.py` brings every version to this."""
 
+from datetime import datetime
+
 from msgspec import Struct
 
 from skerry.runtime.drivers.vda5050 import dialect
@@ -65,6 +67,7 @@ class _Load(Struct, rename="camel"):
 class State(Struct, rename="camel"):
     operating_mode: str
     header_id: int = 0
+    timestamp: object = None
     order_id: str = ""
     order_update_id: int = 0
     last_node_id: str = ""
@@ -82,6 +85,14 @@ class State(Struct, rename="camel"):
     battery_state: _Battery | None = None
     own_kind: Kind | None = None  # these two are read from its order's id
     own_lift: str = ""
+
+    @property
+    def clock_s(self) -> float | None:
+        """When it was made, by the vehicle's own clock, which may be far off."""
+        try:
+            return datetime.fromisoformat(str(self.timestamp)).timestamp()
+        except (ValueError, OverflowError, OSError):
+            return None
 
     @property
     def at_m(self) -> complex | None:
