@@ -121,3 +121,10 @@ def test_a_load_that_has_gone_before_the_drop_was_read_is_not_delivered(monkeypa
     site.run(0.3)
     del site.agv.receive
     assert site.follow("P", for_s=500) == ["unconfirmed"]
+
+
+def test_one_that_ignores_requests_for_its_state_is_given_an_event_to_report(monkeypatch):
+    """Bug 1922."""
+    site = at_the_chute(monkeypatch, habits.IgnoresRequests)
+    site.run(5.5)
+    assert site.agv.lift

@@ -42,7 +42,7 @@ class Polling:
         self._requests: dict[str, float] = {}  # when each was sent
         self._clock_s: float | None = None  # the vehicle's, in the latest state
         self._listed = 0
-        self._asked_at = -inf
+        self._asked_at = self._prodded_at = -inf
         self._unanswered_since = inf
         self._unanswered = Attempts(0.5, most=240, longest_wait_s=15.0)
         self._clearing = Attempts(1.0)
@@ -97,6 +97,10 @@ class Polling:
         is_due = now >= since + wait_s or (is_wanted and self._asked_at < self.wanted_from)
         if is_due and now >= self._asked_at + least_s and self._unanswered.take(now):
             self.ask(last_lift, now)
+        is_ignored = is_wanted and not self.echoes and self.heard_at < self.wanted_from
+        if is_ignored and self._prodded_at < self.wanted_from <= now - _READ_WITHIN_S:
+            self._prodded_at = now
+            self._writer.send_instant(Kind.FACTSHEET_REQUEST)  # any action that it lists is an event
 
     def announce(self, lift: str, state: State, now: float) -> None:
         """Has the vehicle list this lift in place of the last."""
