@@ -21,8 +21,11 @@ def sensor_agrees(deck: Deck, pose: Pose) -> bool:
     return pose.loaded is None or pose.loaded == (deck.label is not None)
 
 
-def has_made(pick: Lift, pose: Pose) -> bool:
-    """By the word of a vehicle with no load sensor, of a pick whose parcel has left the belt."""
+def may_have_made(pick: Lift, pose: Pose) -> bool:
+    """By the word of a vehicle with no load sensor, of a pick whose parcel has left the belt.
+
+    Only a list of finished picks tells one that was made from one that was cut short.
+    """
     made = (pose.last_lift,) if pose.finished_picks is None else pose.finished_picks
     return pose.loaded is None and pick.id in made
 
@@ -89,7 +92,8 @@ def salvaged(deck: Deck, pose: Pose, *, knows_every_lift: bool) -> Deck:
     vanished = has_vanished(deck, pose) or bool(pose.loaded)
     is_empty = pose.loaded is False and not (pose.may_hide_a_load or vanished)
     label = None if is_empty else pose.label or UNKNOWN_PARCEL
-    return Deck(label, None, deck.cell, deck.rejected, holds, dropped=deck.dropped, has_vanished=vanished)
+    kept = Deck(label, None, deck.cell, deck.rejected, holds, dropped=deck.dropped, doubt=deck.doubt)
+    return replace(kept, has_vanished=vanished)
 
 
 def undone(deck: Deck, lift: Lift, pose: Pose) -> Deck:
