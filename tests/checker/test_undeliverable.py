@@ -329,6 +329,24 @@ class TestCannotSave:
         assert restarts(*stranger, *eject, Note(INDUCT, "plan_confirmed", {}, t=66)) == NEEDLESS
         assert restarts(*stranger, *eject, Note(INDUCT, "plan_confirmed", {}, t=40)) != NEEDLESS
 
+    def test_a_new_disk_waits_for_its_keepers_or_an_operator_and_no_longer(self) -> None:
+        def replaced(*more: Event, disk: str = "empty", founded_s: float = 1) -> Broken:
+            groups = [[name_of(node) for node in (INDUCT, *MIRRORS)]]
+            founding = Note(INDUCT, "replicas", {"induct": name_of(INDUCT), "groups": groups}, t=founded_s)
+            return refused(founding, *crashed(INDUCT, 60, 61, disk), *more)
+
+        def confirmed(t: float) -> Note:
+            return Note(INDUCT, "plan_confirmed", {"version": 1}, t=t)
+
+        away = crashed(EJECT, 50, 900)
+        assert not replaced(*away)
+        assert replaced() == replaced(*away, disk="kept") == NEEDLESS
+        assert replaced(*crashed(EJECT, 50, 70)) == replaced(*crashed(EJECT, 70, 900)) == NEEDLESS
+        assert replaced(*away, founded_s=62) == NEEDLESS
+        assert replaced(*away, confirmed(70)) == NEEDLESS
+        assert not replaced(*away, confirmed(40))
+        assert not replaced(*away, confirmed(70), *paused(MIRRORS[0], 50, 80), *crashed(INDUCT, 75, 76))
+
     def test_on_two_hosts_an_emptied_eject_station_counts_once_a_serving_station_could_hear_it(self) -> None:
         def emptied(at: float, restarted: tuple[NodeId, ...], *more: Event, hosts: str = "aabb") -> Broken:
             named = {name_of(INDUCT + number): host for number, host in enumerate(hosts)}

@@ -14,7 +14,7 @@ from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, OTHER_EJECT
 from tests.known_issues import expect, known_issue
 from tests.ledger.test_changed_sites import cut
-from tests.ledger.test_old_volume_goes_on import LEFT, fork, save, three_written_off
+from tests.ledger.test_old_volume_goes_on import FAR, LEFT, fork, save, three_written_off
 from tests.ledger.write_offs import WriteOff, in_a_word
 
 
@@ -63,6 +63,23 @@ def test_a_new_disk_takes_new_tasks_once_half_of_its_keepers_vouch_for_its_mirro
     site.restart(HOME)
     site.run(5)
     assert site.submit("r") is StatusCode.SAVED
+
+
+def test_an_earlier_confirmation_stands_in_for_no_keeper_that_has_yet_to_be_asked():
+    """Bug 1931. The keepers know of the write-off, and take longer to answer than the written-off."""
+    site = three_written_off()
+    save(site, LEFT, "p")
+    site.crash(LEFT, "empty")
+    site.parted.clear()
+    site.cut = {*site.inducts, *site.floor.eject_ids} - {LEFT}
+    site.start(LEFT)
+    site.confirm_plan(LEFT)
+    site.fate = lambda point: 0.2 * (point.what == "wire" and point.node in site.floor.eject_ids)
+    site.cut = set(site.inducts) - {LEFT, *FAR}
+    for _ in range(100):
+        site.send(LEFT, "submit", TaskRequest("p", EJECT))
+        site.run(0.05)
+    assert not site.hardware[LEFT].belt and site.get(LEFT, "health").phase == "lost"
 
 
 def test_a_keeper_that_knows_of_the_write_off_does_not_vouch():

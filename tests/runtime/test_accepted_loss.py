@@ -6,8 +6,10 @@ The belt here has no scanner, and its list goes back with the ledger.
 import pytest
 
 from skerry.model.tasks import StatusCode
-from tests.induct.fake_site import HOME
+from skerry.runtime.drivers.bare_stand import BareStand
+from tests.induct.fake_site import FIRST, HOME
 from tests.ledger.no_keepers import keep_no_checkpoints
+from tests.ledger.test_changed_sites import retire
 from tests.ledger.write_offs import read
 from tests.runtime.test_transfers import HANDLING_S, Site
 
@@ -112,3 +114,60 @@ def test_a_loading_that_the_lost_history_gave_to_another_robot_is_not_resumed(mo
     assert site.ask(HOME, "accept_loss").code is StatusCode.OK
     site.run(10)
     assert not has_picked(site, 0)
+
+
+class Scanner(BareStand):
+    def __init__(self, site):
+        self._site, self._labels, self.is_blind = site, {}, False
+
+    def admit(self, label):
+        self._labels[label.task] = label
+
+    def scan(self):
+        waiting = (label for task, label in self._labels.items() if self._site.places[task] == "stand")
+        return [] if self.is_blind else list(waiting)
+
+
+def test_a_parcel_that_the_scanner_has_shown_since_the_loss_is_kept_though_one_scan_misses_it(monkeypatch):
+    """Bug 1932."""
+    scanners = {}
+    monkeypatch.setattr(Site, "stand", lambda site, station: scanners.setdefault(station, Scanner(site)))
+    site = Site(monkeypatch, inducts=1, late=[0, 1])
+    assert site.submit("P") is StatusCode.SAVED
+    site.back_up()
+    assert site.submit("LOST") is StatusCode.SAVED
+    site.crash(HOME, "old", for_s=0.1)
+    site.run(10)
+    assert site.get(HOME, "health").phase == "lost"
+    scanners[HOME].is_blind = True
+    assert site.ask(HOME, "accept_loss").code is StatusCode.OK
+    scanners[HOME].is_blind = False
+    site.start(0)
+    assert site.follow("P", for_s=60) == ["delivered"]
+
+
+@pytest.mark.parametrize("moment", ["before Confirm", "before Go", "Begun", "lifted"])
+def test_a_robot_that_was_being_loaded_works_again_once_the_loss_is_accepted(monkeypatch, moment):
+    site = Site(monkeypatch, inducts=1, robots=1, late=[0])
+    assert site.submit("P") is StatusCode.SAVED
+    site.back_up()
+    site.once(HOME, moment, lambda site: site.kill(HOME, for_s=0.1, disk="old"))
+    site.start(0)
+    site.run(60)
+    assert site.get(HOME, "health").phase == "lost"
+    assert site.ask(HOME, "accept_loss").code is StatusCode.OK
+    assert site.submit("Q") is StatusCode.SAVED
+    assert site.follow("Q", for_s=100) == ["delivered"]
+    assert site.read("P") == ("unconfirmed" if site.places["P"] == "stand" else "delivered")
+
+
+def test_a_retired_station_s_task_that_may_have_been_loaded_ends_unconfirmed_too(monkeypatch):
+    site = restored_during_a_trip(monkeypatch, 6, "old")
+    site.crash(HOME)
+    site.run(5)
+    assert retire(site, HOME, FIRST).code is StatusCode.OK
+    site.run(5)
+    assert site.ask(FIRST, "accept_loss").code is StatusCode.OK
+    print("SAID", [(round(site.now), site.read("P", FIRST), site.run(5)) for _ in range(14)])
+    assert site.follow("P", for_s=90, at=FIRST) == ["unconfirmed"]
+    assert not has_picked(site, 1)

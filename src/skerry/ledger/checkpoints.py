@@ -132,10 +132,14 @@ class Checkpoints:
         return [eject for eject, keeper in self._keepers.items() if not keeper.has_answered] or self.keepers
 
     def count_vouchers(self) -> None:
-        """Half of the keepers have to know of nothing that the replica lacks. An operator can stand in."""
+        """Half of the keepers have to know of nothing that the replica lacks.
+
+        An operator stands in only for the silent, since the plan may have been confirmed long before.
+        """
         if self._storage.metadata.is_unvouched and not self.suggest_a_loss():
-            vouchers = sum(keeper.has_answered for keeper in self._keepers.values()) - len(self._unjudged)
-            if 2 * vouchers >= len(self._keepers) or self._env.plan_witnesses.confirmed_by_operator:
+            is_confirmed, keepers = self._env.plan_witnesses.confirmed_by_operator, self._keepers.values()
+            settled = sum(one.has_answered or (is_confirmed and self._is_silent(one)) for one in keepers)
+            if 2 * (settled - len(self._unjudged)) >= len(keepers):
                 self._storage.note_vouched()
 
     # At a commit.

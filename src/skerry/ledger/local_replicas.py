@@ -280,6 +280,9 @@ class LocalReplicas:
         if (self._awaited or awaited_to_start) and now >= self._greet_at:
             self._greet(now)
         if awaited_to_start:
+            for storage in self._storages.values():  # or a disk that has failed once would seem to for good
+                if storage.failing:
+                    storage.flush()
             return self._greet_at
         wake = min(replica.step(now) for replica in self._replicas.values())
         revision, wake = self._env.detector.revision, min(wake, self._env.detector.step(now))

@@ -68,6 +68,8 @@ class BeltQueue:
         self.knows_drains = False
         """Nor is anything until the station has learned which robots were drained before its start."""
         self.is_undone = False  # nor while a lost history may have loaded or cancelled these parcels
+        self.scanned_at_start: set[str] = set()
+        """The tasks whose parcels a scanner showed as this epoch began. No lost history has loaded them."""
 
     @property
     def is_paused(self) -> bool:
@@ -105,6 +107,7 @@ class BeltQueue:
         )
         labels = sorted(self._belt.scan(), key=lambda one: self._serial(one.task))
         tasks = [label.task for label in labels]
+        self.scanned_at_start = set(tasks if self._belt.has_a_scanner() else ())
         tasks += (task for task, row in self._ledger.rows.items() if row.open and not row.picked)
         self._ranking.recall_arrivals(sorted(dict.fromkeys(tasks), key=self._serial), now)
         for label in labels:

@@ -138,7 +138,9 @@ class HandoverControl:
         return row is not None and row.open and not row.picked
 
     def unaccounted_for(self) -> list[str]:
-        return unaccounted_for(self._ledger.rows, self._belt, self._ledger)
+        """One scan may miss a parcel, and none shows one that is being loaded."""
+        unseen = (task for task in self._ledger.rows if task not in self._queue.scanned_at_start)
+        return unaccounted_for(unseen, self._belt, self._ledger)
 
     def is_past_recall(self, task: str) -> bool:
         """Its carrier is committed, and its loading can no longer be called off."""

@@ -187,12 +187,14 @@ class Readiness:
             return Protection.DEGRADED, ""
         lacks = self._ledgers.placement.shortfall(ledger.owner, generation.replicas)
         behind = set(generation.members) - {self._me, *self._in_step(ledger)}
+        if ejects := ledger.awaited_to_move:
+            why = f"the ledger moves once eject stations have the plan: start or remove {in_words(ejects)}"
+            lacks = "; ".join(filter(None, (why, lacks)))
         if behind or generation.previous or not ledger.recovered:
             why = f"replicas that are not in step: {in_words(behind)}" if behind else "the ledger is moving"
             return Protection.DEGRADED, "; ".join(filter(None, (why if ledger.recovered else "", lacks)))
-        if ejects := ledger.awaited_to_move:
-            why = f"the ledger moves once eject stations have the plan: start or remove {in_words(ejects)}"
-            return Protection.DEGRADED, "; ".join(filter(None, (why, lacks)))
+        if ejects:
+            return Protection.DEGRADED, lacks
         if len(generation.replicas) == 1:
             return Protection.NONE, lacks
         return Protection.REDUCED if lacks else Protection.FULL, lacks

@@ -68,7 +68,7 @@ class Quorums:
             self._generations = list(self._grown(self._generations))
         self._granted_s = {event.node: event.t for event in reversed(evidence.history.of(events.Retired))}
         self._signed_plans, self._ejects = evidence.plans, evidence.floor.eject_ids if evidence.floor else ()
-        self._ejects_in_plan = evidence.ejects_in_plan
+        self._ejects_in_plan, self._confirmations = evidence.ejects_in_plan, evidence.plan_confirmations
         self._ejects_named = evidence.ejects_named
         self._mirrors_of = evidence.planned_mirrors
         self._zones = {} if evidence.replanned else evidence.first_zones
@@ -152,7 +152,8 @@ class Quorums:
         return [(start, end + CATCH_UP_S) for start, end in stuck]
 
     def _unvouched(self) -> list[Span]:
-        """From the owner's start on an empty disk until half of its keepers have first been in reach.
+        """From the owner's start on an empty disk until half of its keepers have first been in reach, or an
+        operator has confirmed its plan. A ledger that had not been founded has no such wait.
 
         Until then its mirrors look like ones that it has written off (`test_histories_that_look_alike.py`).
         """
@@ -166,8 +167,19 @@ class Quorums:
 
         absences = {eject: self._outages.away(eject, [own]) for eject in self._ejects}
         hindered = when(too_few, absences, [t for t, _ in (*plans, *self._generations)])
-        starts = [outage.end for outage in self._outages.of(own) if outage.disk == "empty"]
-        return [(start, first_chance([*hindered, *self._outages.away(own)], start)) for start in starts]
+        founded_s = min((t for t, _ in self._moves_of.get(own, ())), default=math.inf)
+        crashes = [outage for outage in self._outages.of(own) if outage.kind == "crash"]
+        # A confirmation has to last until the ledger is back, and a restart or a new plan ends it.
+        lapses = [*(crash.start for crash in crashes), *(t for t, _ in plans)]
+        confirmed = [(t, first_chance(self._out(own, own), t)) for t in self._confirmations.get(own, [])]
+        confirmed = [(t, end) for t, end in confirmed if not any(t < lapse < end for lapse in lapses)]
+
+        def end_of_wait(start: float) -> float:
+            vouched_s = first_chance([*hindered, *self._outages.away(own)], start)
+            return min([vouched_s, *(end for t, end in confirmed if t >= start)])
+
+        starts = (crash.end for crash in crashes if crash.disk == "empty" and founded_s <= crash.start)
+        return [(start, end_of_wait(start)) for start in starts]
 
     def _out(self, replica: NodeId, viewer: NodeId) -> list[Span]:
         retired = self._retired_s.get(replica, math.inf) - _RETIRING_S, math.inf
