@@ -7,7 +7,7 @@ import pytest
 
 from skerry.model.tasks import StatusCode
 from skerry.runtime.drivers.bare_stand import BareStand
-from tests.induct.fake_site import FIRST, HOME
+from tests.induct.fake_site import FIRST, HOME, SECOND
 from tests.ledger.no_keepers import keep_no_checkpoints
 from tests.ledger.test_changed_sites import retire
 from tests.ledger.write_offs import read
@@ -161,13 +161,16 @@ def test_a_robot_that_was_being_loaded_works_again_once_the_loss_is_accepted(mon
     assert site.read("P") == ("unconfirmed" if site.places["P"] == "stand" else "delivered")
 
 
-def test_a_retired_station_s_task_that_may_have_been_loaded_ends_unconfirmed_too(monkeypatch):
+@pytest.mark.parametrize("asked", [FIRST, SECOND])
+@pytest.mark.parametrize("after_s", [0, 5])
+def test_a_retired_station_s_parcel_on_its_way_does_not_read_waiting_either(monkeypatch, asked, after_s):
+    """Bug 1933."""
     site = restored_during_a_trip(monkeypatch, 6, "old")
     site.crash(HOME)
     site.run(5)
     assert retire(site, HOME, FIRST).code is StatusCode.OK
-    site.run(5)
-    assert site.ask(FIRST, "accept_loss").code is StatusCode.OK
-    print("SAID", [(round(site.now), site.read("P", FIRST), site.run(5)) for _ in range(14)])
-    assert site.follow("P", for_s=90, at=FIRST) == ["unconfirmed"]
-    assert not has_picked(site, 1)
+    site.run(after_s)
+    assert site.ask(asked, "accept_loss").code is StatusCode.OK
+    assert site.read("P", asked) == "unconfirmed"
+    site.resume(0)
+    assert site.follow("P", for_s=60, at=asked) == ["delivered"]

@@ -47,12 +47,13 @@ def forgotten_diversions(belt: Belt, ledger: Replica, *, is_fifo: bool) -> set[s
     return {task for task in unlisted if not (belt.has_diverted(task) or belt.has_handed_over(task))}
 
 
-def unaccounted_for(tasks: Iterable[str], belt: Belt, ledger: Replica) -> list[str]:
+def unaccounted_for(tasks: Iterable[str], belt: Belt | None, ledger: Replica) -> list[str]:
     """Those that wait by the word of a ledger which says `lost`, though the lost history may have loaded
-    them. The belt's list may be just as old, so only a scanner shows that a parcel is still there."""
+    them. The belt's list may be just as old, so only a scanner shows that a parcel is still there.
+    A retired station's ledger has no belt."""
     if not ledger.header.has_gap:
         return []
-    seen = {label.task for label in belt.scan()} if belt.has_a_scanner() else set()
+    seen = {label.task for label in belt.scan()} if belt and belt.has_a_scanner() else set()
     return [
         row.task
         for row in filter(None, map(ledger.rows.get, tasks))

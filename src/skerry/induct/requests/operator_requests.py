@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from skerry.induct.loading.belt_list import unaccounted_for
 from skerry.induct.membership.station_evacuation import Evacuation, is_alive
 from skerry.induct.membership.station_retirement import Retirement
 from skerry.induct.requests.answering import Answering, Answers
@@ -11,6 +12,7 @@ from skerry.induct.requests.request_stamps import ACTS_WITHIN_S, stale
 from skerry.induct.roles.quorum_read import Evidence
 from skerry.induct.saving.intake import STALE
 from skerry.induct.service.robot_drains import quorum_size
+from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import LedgerHeader
 from skerry.model.node_names import NodeId, name_of
 from skerry.model.requests import ChuteStatus, EvacuationReport, Health, Reply
@@ -86,13 +88,18 @@ class OperatorRequests(Answering):
 
         def poll(now: float) -> TaskResponse | None:
             for ledger in ledgers:
-                is_due = ledger.recovered and ledger.header.has_gap
-                if is_due and (ledger is not self._own.ledger or self._intake.end_unaccounted_for()):
+                if ledger.recovered and ledger.header.has_gap and self._has_ended_unaccounted_for(ledger):
                     ledger.write_header(replace(ledger.header, accepted_epoch=ledger.header.gap_epoch))
             waiting = any(one.header.has_gap or one.committed_header != one.header for one in ledgers)
             return None if waiting else TaskResponse(StatusCode.OK)
 
         self._ask_intake(now, reply, self._polled(poll), Evidence(self._own))
+
+    def _has_ended_unaccounted_for(self, ledger: Replica) -> bool:
+        """A retired station's sequencer ends them as it takes office, and it may be another station."""
+        if ledger is self._own.ledger:
+            return self._intake.end_unaccounted_for()
+        return not unaccounted_for(ledger.rows, None, ledger) and ledger.has_committed_its_outcomes
 
     def confirm_plan(self, version: int, now: float, reply: Reply) -> None:
         """An operator says which plan is the newest: 200, or 409 if this station has another."""

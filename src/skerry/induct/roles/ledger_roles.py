@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from skerry.induct.chutes.belt_routing import BeltRouting
 from skerry.induct.chutes.states import ChuteStates
 from skerry.induct.config import InductConfig
+from skerry.induct.loading.belt_list import unaccounted_for
 from skerry.induct.loading.handover import HandoverControl
 from skerry.induct.outcomes.carrier_search import CarrierSearch
 from skerry.induct.outcomes.delivery import Delivery
@@ -274,6 +275,8 @@ class HeldLedger:
             )
         else:
             self._context.recorder.count("ledger_inherited")
+            for task in unaccounted_for(ledger.rows, None, ledger):  # no better outcome can come of them
+                sequencer.end(task, OutcomeKind.UNCONFIRMED)
         waits = InheritedWaits(self._stored_waits, ledger, handover)
         tracker = OverdueTracker(
             self._context,

@@ -130,8 +130,7 @@ class Intake:
         """
         for task in self._handover.unaccounted_for():
             self._sequencer.end(task, OutcomeKind.UNCONFIRMED)
-        rows = self._ledger.rows
-        return all(rows[task].open for task in self._ledger.commits.by_outcome[OutcomeKind.OPEN])
+        return self._ledger.has_committed_its_outcomes
 
     def cancel(self, task: str, admit: Admit) -> TaskResponse | None:
         """The parcel is off offer as soon as the row is written, so no docked robot can slip in between."""
