@@ -12,6 +12,9 @@ Before an acceptance is written, each old or adopted task that has no pickup is 
 Its token stays valid, so a receipt corrects it. Until then a belt with no scanner offers nothing, and a loading from the old list is not resumed.
 A sealed ledger already ended all its open tasks, and a retired station's ledger loads nothing.
 
+The text of promise 1 changed with this. It listed the cases of `unconfirmed`, and this one was not among them. A station that can't know whether a parcel has left must either load it again or say so, and promise 2 rules out the first.
+The audit's check C14 was left as it is, and fails in `lone-station-restored`. Bugs [1932](1932-one-scan-decides-at-an-accepted-loss.md) and [1933](1933-a-retired-ledgers-parcel-reads-waiting.md) were gaps in this fix.
+
 ## Test
 `tests/runtime/test_accepted_loss.py`.
 

@@ -14,8 +14,6 @@ from tests.known_issues import expect, known_issue
 @pytest.mark.parametrize(
     ("seed", "clause"),
     [
-        (100415029, "no outcome"),
-        (160419155, "no outcome"),
         pytest.param(100412155, "needless 503", marks=known_issue(1843, "a late return to service")),
         pytest.param(800411037, "hasty", marks=known_issue(1844, "carriers wait at a sound chute")),
         pytest.param(800414021, "fetchable", marks=known_issue(1845, "a silent belt's parcel is given up")),

@@ -1,5 +1,7 @@
 """Fuzz seeds in which a ledger answers 503, since it can't rule out another history."""
 
+import pytest
+
 from skerry.auction import STRATEGY
 from skerry_testbed.fuzz import run_trial
 from tests.known_issues import expect, known_issue
@@ -20,3 +22,9 @@ def test_a_new_site_of_three_saves_after_a_write_off_before_its_first_meeting():
 def test_a_backup_from_before_its_first_start_may_wait_for_its_keepers():
     failures = run_trial(100_868_073, STRATEGY, site_changes=True, late_copies=True).failures
     expect(not failures, failures)
+
+
+@pytest.mark.full
+@pytest.mark.parametrize("seed", [100_415_029, 160_419_155], ids=["bug 1842", "bug 1930"])
+def test_tasks_end_while_a_station_waits_for_its_eject_stations(seed):
+    assert not run_trial(seed, STRATEGY, site_changes=True, late_copies=True).failures
