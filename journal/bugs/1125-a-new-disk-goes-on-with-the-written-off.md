@@ -13,7 +13,7 @@ A mirror says 404 only once the ledger's owner, or else all its keepers, have sa
 
 A checkpoint of a later volume now proves a loss, so an owner that joins the written-off says `lost`. That alone left a moment open, since running mirrors let a station in before its keepers have answered. So it does not become the sequencer until it has judged their word.
 
-An owner that has got its ledger from its mirrors, onto an empty disk, saves and denies no task until half of its keepers know of nothing that it lacks. Its disk notes that, so a second restart does not end the wait. The tasks that it has go on meanwhile.
+An owner that has got its ledger from its mirrors, onto an empty disk, saves and denies no task until half of its keepers know of nothing that it lacks. Its disk notes that, so a second restart does not end the wait. At first the tasks that it had went on meanwhile, which was bug [1934](1934-a-new-disk-goes-on-with-ended-tasks.md).
 A keeper that tells of a loss counts as silent here, so a stolen key gains nothing by a lie.
 
 A sealed ledger saves no task until one of its keepers has stored the new volume, or an operator has confirmed the plan. Otherwise they would all let the written-off say 404.

@@ -14,3 +14,6 @@ The scan at the start of the epoch counts too. A loss that comes to light always
 
 ## Cost
 The station keeps the ids of one belt's queue.
+
+## What was tried and failed
+At first any parcel in that scan counted. But a driver that has yet to be read shows all that the belt's file lists ([1936](1936-an-unread-scanner-counts-as-a-witness.md)).

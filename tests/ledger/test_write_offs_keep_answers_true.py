@@ -15,7 +15,7 @@ from tests.induct.fake_site import EJECT, HOME, OTHER_EJECT
 from tests.known_issues import expect, known_issue
 from tests.ledger.test_changed_sites import cut
 from tests.ledger.test_old_volume_goes_on import FAR, LEFT, fork, save, three_written_off
-from tests.ledger.write_offs import WriteOff, in_a_word
+from tests.ledger.write_offs import ROBOT, WriteOff, in_a_word
 
 
 @pytest.mark.parametrize(("new_disk", "hears_keepers"), [(False, True), (True, True), (True, False)])
@@ -55,14 +55,41 @@ def test_a_new_disk_takes_new_tasks_once_half_of_its_keepers_vouch_for_its_mirro
         site.run(5)
     assert site.submit("q") is StatusCode.UNAVAILABLE
     assert "eject-0" in site.get(HOME, "health").detail
-    assert site.ask(HOME, "cancel", "p").code is StatusCode.OK
+    assert site.ask(HOME, "cancel", "p").code is StatusCode.UNAVAILABLE
+    assert site.outcome("p", HOME + 1) == "waiting"
     site.cut.remove(EJECT)
     site.run(2)
+    assert site.ask(HOME, "cancel", "p").code is StatusCode.OK
     assert site.submit("q") is StatusCode.SAVED
     site.cut.add(EJECT)
     site.restart(HOME)
     site.run(5)
     assert site.submit("r") is StatusCode.SAVED
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_new_disk_does_not_go_on_with_tasks_that_have_ended_since_a_write_off(restarts):
+    """Bug 1934."""
+    story = WriteOff(owner_is_far=False)
+    site = story.site
+    assert story.save("p") == "waiting"
+    label = site.hardware[HOME].belt["p"]
+    story.cut()
+    story.write_off()
+    assert story.read("p") == "unconfirmed"
+    site.crash(HOME, "empty", for_s=0.1)
+    site.hardware[HOME].parcels, site.hardware[HOME].diverted = {label.task: label}, set()
+    site.parted.clear()
+    site.cut = {*story.near[1:], *site.floor.eject_ids}
+    site.run(5)
+    if restarts:
+        site.restart(HOME)
+    site.start(ROBOT)
+    site.run(20)
+    assert not site.handovers
+    assert story.read("p") == story.cancel("p") == "UNAVAILABLE"
+    assert site.get(HOME, "page", Query()).code is StatusCode.UNAVAILABLE
+    assert site.get(HOME, "outcomes", 0, 10).code is StatusCode.UNAVAILABLE
 
 
 def test_an_earlier_confirmation_stands_in_for_no_keeper_that_has_yet_to_be_asked():

@@ -7,16 +7,17 @@ import pytest
 
 from skerry.model.tasks import StatusCode
 from skerry.runtime.drivers.bare_stand import BareStand
-from tests.induct.fake_site import FIRST, HOME, SECOND
+from skerry.runtime.drivers.threaded import ThreadedHardware
+from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, SECOND
 from tests.ledger.no_keepers import keep_no_checkpoints
 from tests.ledger.test_changed_sites import retire
 from tests.ledger.write_offs import read
 from tests.runtime.test_transfers import HANDLING_S, Site
 
 
-def restored_during_a_trip(monkeypatch, stations, disk):
+def restored_during_a_trip(monkeypatch, stations, disk, **config):
     """The carrier is paused, so it answers no roll call."""
-    site = Site(monkeypatch, inducts=stations, late=[0, 1])
+    site = Site(monkeypatch, inducts=stations, late=[0, 1], **config)
     assert site.submit("P") is StatusCode.SAVED
     site.back_up()
     table = site.belt_memory.table
@@ -73,7 +74,7 @@ def test_nor_after_a_crash_in_the_acceptance(monkeypatch, after_s):
     assert read(site, HOME, "P") in ("UNAVAILABLE", "unconfirmed") and not has_picked(site, 1)
 
 
-def test_nor_if_the_loss_shows_only_in_the_disks(monkeypatch):
+def lost_by_its_disks_alone(monkeypatch):
     keep_no_checkpoints(monkeypatch)
     site = Site(monkeypatch, inducts=4, late=[0, 1])
     assert site.submit("P") is StatusCode.SAVED
@@ -89,9 +90,32 @@ def test_nor_if_the_loss_shows_only_in_the_disks(monkeypatch):
     site.start(1)
     site.run(10)
     assert site.get(HOME, "health").phase == "lost"
+    return site
+
+
+def test_nor_if_the_loss_shows_only_in_the_disks(monkeypatch):
+    site = lost_by_its_disks_alone(monkeypatch)
     assert site.ask(HOME, "accept_loss").code is StatusCode.OK
     site.run(10)
     assert not has_picked(site, 1)
+
+
+def test_a_parcel_that_may_have_left_is_neither_cancelled_nor_redirected(monkeypatch):
+    """Bug 1935."""
+    site = lost_by_its_disks_alone(monkeypatch)
+    assert site.ask(HOME, "redirect", "P", OTHER_EJECT).code is StatusCode.UNAVAILABLE
+    assert site.ask(HOME, "cancel", "P").code is StatusCode.UNAVAILABLE
+
+
+@pytest.mark.parametrize("reason", ["eject_down", "no_robot"])
+def test_nor_is_it_given_up_as_if_it_were_on_the_belt(monkeypatch, reason):
+    """Bug 1935."""
+    site = restored_during_a_trip(monkeypatch, 2, "old", no_robot_s=60.0, standstill_max_s=30.0)
+    site.crash(EJECT if reason == "eject_down" else 1)
+    site.run(120)
+    assert site.counts["unconfirmed_ledger_damaged"] + site.counts[reason] == 1
+    assert site.ask(HOME, "accept_loss").code is StatusCode.OK
+    assert read(site, HOME, "P") == "unconfirmed"
 
 
 def test_a_loading_that_the_lost_history_gave_to_another_robot_is_not_resumed(monkeypatch):
@@ -144,6 +168,19 @@ def test_a_parcel_that_the_scanner_has_shown_since_the_loss_is_kept_though_one_s
     scanners[HOME].is_blind = False
     site.start(0)
     assert site.follow("P", for_s=60) == ["delivered"]
+
+
+def test_a_scanner_that_has_yet_to_be_read_has_shown_no_parcel(monkeypatch):
+    """Bug 1936. The driver's thread takes no turn after the restore."""
+
+    def stand(site, station):
+        is_restored = station == HOME and site.places["P"] != "stand"
+        return ThreadedHardware(Scanner(site), "belt", clock=lambda: site.now) if is_restored else BareStand()
+
+    monkeypatch.setattr(Site, "stand", stand)
+    site = restored_during_a_trip(monkeypatch, 1, "old")
+    assert site.ask(HOME, "accept_loss").code is StatusCode.OK
+    assert read(site, HOME, "P") == "unconfirmed"
 
 
 @pytest.mark.parametrize("moment", ["before Confirm", "before Go", "Begun", "lifted"])

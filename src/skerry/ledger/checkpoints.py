@@ -123,7 +123,7 @@ class Checkpoints:
 
     @property
     def yet_to_vouch(self) -> list[NodeId]:
-        """The keepers for which an owner on a new disk waits, before it saves or denies a task.
+        """The keepers for which an owner on a new disk waits, before it takes office or answers.
 
         Its old disk may have known that the mirrors which have let it in are written off.
         """

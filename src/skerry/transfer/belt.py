@@ -256,6 +256,10 @@ class InterlockedBelt:
     def has_a_scanner(self) -> bool:
         return self._has_scanner
 
+    def scanned(self) -> set[str]:
+        unscanned = self._monitor.unscanned()  # first, since a reading may come at any moment
+        return {label.task for label in self.scan()} - unscanned if self._has_scanner else set()
+
     def has_handed_over(self, task: str) -> bool:
         return task in self._gone
 

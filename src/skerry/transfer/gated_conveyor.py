@@ -47,6 +47,10 @@ class GatedConveyor(Monitor):
         labels = {label.task: label for label in seen} | self._coming
         return [label for task, label in labels.items() if task not in self._going]
 
+    def unscanned(self) -> set[str]:
+        shown = (label.task for label in self._conveyor.scan() or ())
+        return set(self._coming).difference(shown) | self._monitor.unscanned()
+
     def scan_head(self) -> Sequence[Label] | None:
         """A parcel that is still to come is not shown, since another may reach the head first."""
         if (seen := self._conveyor.scan_head()) is None:

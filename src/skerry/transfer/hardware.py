@@ -117,6 +117,10 @@ class Monitor:
     def on_listed(self, labels: Iterable[Label]) -> None:
         """At a start: these were admitted, but a crash may have lost the orders."""
 
+    def unscanned(self) -> set[str]:
+        """The tasks whose parcels `scan` shows only because they have been admitted."""
+        return set()
+
     def on_settled(self, task: str) -> None:
         """The station will ask no more about this unloading."""
 

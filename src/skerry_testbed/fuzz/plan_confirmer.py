@@ -52,7 +52,8 @@ class PlanConfirmer:
 
 
 def _waits_for_ejects(station: InductNode, now: float) -> bool:
-    return "confirm-plan" in station.requests.health(now).detail
+    detail = station.requests.health(now).detail
+    return "confirm-plan" in detail or "waiting for the ledger's checkpoint" in detail
 
 
 def _confirm(version: int, station: InductNode, now: float) -> None:

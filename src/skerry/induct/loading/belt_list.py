@@ -53,7 +53,7 @@ def unaccounted_for(tasks: Iterable[str], belt: Belt | None, ledger: Replica) ->
     A retired station's ledger has no belt."""
     if not ledger.header.has_gap:
         return []
-    seen = {label.task for label in belt.scan()} if belt and belt.has_a_scanner() else set()
+    seen = belt.scanned() if belt else set()
     return [
         row.task
         for row in filter(None, map(ledger.rows.get, tasks))

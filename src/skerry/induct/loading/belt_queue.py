@@ -107,7 +107,7 @@ class BeltQueue:
         )
         labels = sorted(self._belt.scan(), key=lambda one: self._serial(one.task))
         tasks = [label.task for label in labels]
-        self.scanned_at_start = set(tasks if self._belt.has_a_scanner() else ())
+        self.scanned_at_start = self._belt.scanned()
         tasks += (task for task, row in self._ledger.rows.items() if row.open and not row.picked)
         self._ranking.recall_arrivals(sorted(dict.fromkeys(tasks), key=self._serial), now)
         for label in labels:

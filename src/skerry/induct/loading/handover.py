@@ -13,7 +13,7 @@ No parcel is handed over twice, since it leaves the queue in the same step in wh
 and comes back only if the vehicle has never been told to lift it, or the belt has withdrawn it unpicked.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from math import inf
 
 from msgspec.structs import replace
@@ -137,9 +137,9 @@ class HandoverControl:
         row = self._ledger.committed.get(task) if task in self._forgotten else None
         return row is not None and row.open and not row.picked
 
-    def unaccounted_for(self) -> list[str]:
+    def unaccounted_for(self, tasks: Iterable[str]) -> list[str]:
         """One scan may miss a parcel, and none shows one that is being loaded."""
-        unseen = (task for task in self._ledger.rows if task not in self._queue.scanned_at_start)
+        unseen = (task for task in tasks if task not in self._queue.scanned_at_start)
         return unaccounted_for(unseen, self._belt, self._ledger)
 
     def is_past_recall(self, task: str) -> bool:

@@ -434,6 +434,8 @@ class OverdueTracker:
     def _end(self, row: Row, kind: OutcomeKind, counter: str) -> None:
         if row.proposed and row.is_free_to_change:  # a mirror may have opened that route already
             return
+        if self._handover and self._handover.unaccounted_for([row.task]):  # it may be in its chute
+            kind, counter = OutcomeKind.UNCONFIRMED, "unconfirmed_ledger_damaged"
         self._recorder.count(counter)
         if row.open and row.holders and row.eject not in row.holders and kind is OutcomeKind.UNCONFIRMED:
             self._ledger.write(row := row.bound_for(min(row.holders)))  # where a person has to look

@@ -97,8 +97,6 @@ class Denials:
     def on_message(self, sender: NodeId, message: SaidUnknown | AskVolume) -> None:
         if message.is_reply:
             self._awaited.discard((sender, message.nonce))
-        elif self._own.ledger.keepers_yet_to_vouch:
-            return
         elif isinstance(message, AskVolume):
             if self._own.intake is not None and self._own.ledger.installed.volume <= message.volume:
                 self._wire.send(sender, replace(message, is_reply=True))

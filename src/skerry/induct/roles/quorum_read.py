@@ -83,7 +83,7 @@ class Evidence:
             return False
         if answer.code in _PROMISE_NOTHING or (self.saved and answer.code is StatusCode.SAVED):
             return True
-        if not self._ledger.recovered:
+        if not self._ledger.recovered or self._ledger.keepers_yet_to_vouch:
             return False
         if self._ledger.header.horizon != self._horizon:
             self._begin()
@@ -96,7 +96,7 @@ class Evidence:
         if answer.gone and (answer.earlier or self.held.intake is None):  # it names the next attempt
             return self._has_every_row(now)
         if (status := answer.status) is None:
-            return not self._ledger.keepers_yet_to_vouch and self._has_asked(now)
+            return self._has_asked(now)
         attempt = status.task_request.attempt
         earlier = attempt - 1 if self._with_earlier else 0  # so many there may be
         # Only a quorum can say which attempt of a barcode is the newest, or that one was never saved.

@@ -75,7 +75,7 @@ class Readiness:
             return f"catching up: waiting for one of {in_words(ejects)} to store the write-off. {_OR_CONFIRM}"
         if ledger.task_count >= self._config.rows_max:
             return "the ledger is at its bound"
-        if ledger.disk_failing or not ledger.in_touch or ledger.keepers_yet_to_vouch:
+        if ledger.disk_failing or not ledger.in_touch:
             return self.trouble(self._own)
         return DISK_FAILING if self._own.fault == BELT_FILE_FAILING else None
 

@@ -27,6 +27,10 @@ _UNTOLD_S = 35.0  # a client that hasn't come back for its answer by now isn't g
 _RETURN_S = 5.0  # one that is still asking is back by now, so its task can count towards a full belt
 
 _MAY_BE_LATE = "this may be a late copy: repeat it with the stamp of this answer"
+_MAY_HAVE_LEFT = TaskResponse(
+    StatusCode.UNAVAILABLE,
+    detail="this parcel may have left in a part of the ledger that is lost: an operator has to accept that",
+)
 STALE = TaskResponse(StatusCode.STALE, detail=_MAY_BE_LATE)
 
 Admit = Callable[[], bool]
@@ -128,7 +132,7 @@ class Intake:
 
         Their tokens stay valid, so that a parcel which is on its way is still delivered.
         """
-        for task in self._handover.unaccounted_for():
+        for task in self._handover.unaccounted_for(self._ledger.rows):
             self._sequencer.end(task, OutcomeKind.UNCONFIRMED)
         return self._ledger.has_committed_its_outcomes
 
@@ -140,6 +144,8 @@ class Intake:
         if refusal := self._refusal_to_change(task):
             return refusal
         if row.open and task in self._handover.parcels:
+            if self._handover.unaccounted_for([task]):
+                return _MAY_HAVE_LEFT
             if not admit():
                 return STALE
             self._sequencer.end(task, OutcomeKind.CANCELLED)
@@ -155,6 +161,8 @@ class Intake:
             return None
         if isinstance(amendment, NewRoute) and (fault := amendment.fault_for(row, self._context)):
             return TaskResponse(StatusCode.INVALID, detail=fault)
+        if self._handover.unaccounted_for([task]):
+            return _MAY_HAVE_LEFT
         if not admit():
             return STALE
         if isinstance(amendment, NewRoute):

@@ -184,6 +184,11 @@ class ThreadedHardware(Monitor):
                     labels.pop(order.task, None)
         return list(labels.values())
 
+    def unscanned(self) -> set[str]:
+        with self._lock:
+            admitted = {order.task for order in self._orders if order.method == "admit"}
+            return admitted - {label.task for label in self._reading.scan or ()}
+
     def scan_head(self) -> Sequence[Label] | None:
         with self._lock:
             head = self._reading.head
