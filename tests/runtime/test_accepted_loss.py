@@ -6,15 +6,19 @@ The belt here has no scanner, and its list goes back with the ledger.
 import pytest
 
 from skerry.model.tasks import StatusCode
-from tests.induct.fake_site import HOME
+from skerry.runtime.drivers.bare_stand import BareStand
+from skerry.runtime.drivers.threaded import ThreadedHardware
+from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, SECOND
+from tests.known_issues import expect, known_issue
 from tests.ledger.no_keepers import keep_no_checkpoints
+from tests.ledger.test_changed_sites import retire
 from tests.ledger.write_offs import read
 from tests.runtime.test_transfers import HANDLING_S, Site
 
 
-def restored_during_a_trip(monkeypatch, stations, disk):
+def restored_during_a_trip(monkeypatch, stations, disk, **config):
     """The carrier is paused, so it answers no roll call."""
-    site = Site(monkeypatch, inducts=stations, late=[0, 1])
+    site = Site(monkeypatch, inducts=stations, late=[0, 1], **config)
     assert site.submit("P") is StatusCode.SAVED
     site.back_up()
     table = site.belt_memory.table
@@ -71,7 +75,7 @@ def test_nor_after_a_crash_in_the_acceptance(monkeypatch, after_s):
     assert read(site, HOME, "P") in ("UNAVAILABLE", "unconfirmed") and not has_picked(site, 1)
 
 
-def test_nor_if_the_loss_shows_only_in_the_disks(monkeypatch):
+def lost_by_its_disks_alone(monkeypatch):
     keep_no_checkpoints(monkeypatch)
     site = Site(monkeypatch, inducts=4, late=[0, 1])
     assert site.submit("P") is StatusCode.SAVED
@@ -87,9 +91,32 @@ def test_nor_if_the_loss_shows_only_in_the_disks(monkeypatch):
     site.start(1)
     site.run(10)
     assert site.get(HOME, "health").phase == "lost"
+    return site
+
+
+def test_nor_if_the_loss_shows_only_in_the_disks(monkeypatch):
+    site = lost_by_its_disks_alone(monkeypatch)
     assert site.ask(HOME, "accept_loss").code is StatusCode.OK
     site.run(10)
     assert not has_picked(site, 1)
+
+
+def test_a_parcel_that_may_have_left_is_neither_cancelled_nor_redirected(monkeypatch):
+    """Bug 1935."""
+    site = lost_by_its_disks_alone(monkeypatch)
+    assert site.ask(HOME, "redirect", "P", OTHER_EJECT).code is StatusCode.UNAVAILABLE
+    assert site.ask(HOME, "cancel", "P").code is StatusCode.UNAVAILABLE
+
+
+@pytest.mark.parametrize("reason", ["eject_down", "no_robot"])
+def test_nor_is_it_given_up_as_if_it_were_on_the_belt(monkeypatch, reason):
+    """Bug 1935."""
+    site = restored_during_a_trip(monkeypatch, 2, "old", no_robot_s=60.0, standstill_max_s=30.0)
+    site.crash(EJECT if reason == "eject_down" else 1)
+    site.run(120)
+    assert site.counts["unconfirmed_ledger_damaged"] + site.counts[reason] == 1
+    assert site.ask(HOME, "accept_loss").code is StatusCode.OK
+    assert read(site, HOME, "P") == "unconfirmed"
 
 
 def test_a_loading_that_the_lost_history_gave_to_another_robot_is_not_resumed(monkeypatch):
@@ -112,3 +139,98 @@ def test_a_loading_that_the_lost_history_gave_to_another_robot_is_not_resumed(mo
     assert site.ask(HOME, "accept_loss").code is StatusCode.OK
     site.run(10)
     assert not has_picked(site, 0)
+
+
+class Scanner(BareStand):
+    def __init__(self, site):
+        self._site, self._labels, self.is_blind = site, {}, False
+
+    def admit(self, label):
+        self._labels[label.task] = label
+
+    def scan(self):
+        waiting = (label for task, label in self._labels.items() if self._site.places[task] == "stand")
+        return [] if self.is_blind else list(waiting)
+
+
+def test_a_parcel_that_the_scanner_has_shown_since_the_loss_is_kept_though_one_scan_misses_it(monkeypatch):
+    """Bug 1932."""
+    scanners = {}
+    monkeypatch.setattr(Site, "stand", lambda site, station: scanners.setdefault(station, Scanner(site)))
+    site = Site(monkeypatch, inducts=1, late=[0, 1])
+    assert site.submit("P") is StatusCode.SAVED
+    site.back_up()
+    assert site.submit("LOST") is StatusCode.SAVED
+    site.crash(HOME, "old", for_s=0.1)
+    site.run(10)
+    assert site.get(HOME, "health").phase == "lost"
+    scanners[HOME].is_blind = True
+    assert site.ask(HOME, "accept_loss").code is StatusCode.OK
+    scanners[HOME].is_blind = False
+    site.start(0)
+    assert site.follow("P", for_s=60) == ["delivered"]
+
+
+def test_a_scanner_that_has_yet_to_be_read_has_shown_no_parcel(monkeypatch):
+    """Bug 1936. The driver's thread takes no turn after the restore."""
+
+    def stand(site, station):
+        is_restored = station == HOME and site.places["P"] != "stand"
+        return ThreadedHardware(Scanner(site), "belt", clock=lambda: site.now) if is_restored else BareStand()
+
+    monkeypatch.setattr(Site, "stand", stand)
+    site = restored_during_a_trip(monkeypatch, 1, "old")
+    assert site.ask(HOME, "accept_loss").code is StatusCode.OK
+    assert read(site, HOME, "P") == "unconfirmed"
+
+
+@pytest.mark.parametrize("moment", ["before Confirm", "before Go", "Begun", "lifted"])
+def test_a_robot_that_was_being_loaded_works_again_once_the_loss_is_accepted(monkeypatch, moment):
+    site = Site(monkeypatch, inducts=1, robots=1, late=[0])
+    assert site.submit("P") is StatusCode.SAVED
+    site.back_up()
+    site.once(HOME, moment, lambda site: site.kill(HOME, for_s=0.1, disk="old"))
+    site.start(0)
+    site.run(60)
+    assert site.get(HOME, "health").phase == "lost"
+    assert site.ask(HOME, "accept_loss").code is StatusCode.OK
+    assert site.submit("Q") is StatusCode.SAVED
+    assert site.follow("Q", for_s=100) == ["delivered"]
+    assert site.read("P") == ("unconfirmed" if site.places["P"] == "stand" else "delivered")
+
+
+@pytest.mark.parametrize("asked", [FIRST, SECOND])
+@pytest.mark.parametrize("after_s", [0, 5])
+def test_a_retired_station_s_parcel_on_its_way_does_not_read_waiting_either(monkeypatch, asked, after_s):
+    """Bug 1933."""
+    site = restored_during_a_trip(monkeypatch, 6, "old")
+    site.crash(HOME)
+    site.run(5)
+    assert retire(site, HOME, FIRST).code is StatusCode.OK
+    site.run(after_s)
+    assert site.ask(asked, "accept_loss").code is StatusCode.OK
+    assert site.read("P", asked) == "unconfirmed"
+    site.resume(0)
+    assert site.follow("P", for_s=60, at=asked) == ["delivered"]
+
+
+@known_issue(1937, "the start on the wrong disk has replaced the keepers' checkpoint")
+def test_one_start_on_the_wrong_disk_costs_no_parcel_once_the_right_one_is_back(monkeypatch):
+    site = Site(monkeypatch, inducts=1, late=[0, 1])
+    assert site.submit("P") is StatusCode.SAVED
+    site.back_up(HOME)
+    for disk in ("empty", "old"):
+        site.restart(HOME, disk)
+        site.run(10)
+    assert site.ask(HOME, "accept_loss").code is StatusCode.OK
+    site.start(0)
+    expect(site.follow("P", for_s=30) == ["delivered"], "it has ended unconfirmed")
+
+
+@known_issue(1938, "the belt's old list says that the parcel has not left")
+def test_a_carrier_that_reaches_its_chute_before_the_acceptance_is_unloaded(monkeypatch):
+    site = restored_during_a_trip(monkeypatch, 1, "old")
+    site.resume(0)
+    site.run(30)
+    assert site.ask(HOME, "accept_loss").code is StatusCode.OK
+    expect((read(site, HOME, "P"), site.places["P"]) == ("delivered", "eject-0"), site.places)
