@@ -18,7 +18,7 @@ The parcels still go down the wrong chutes, which is [1920](1920-a-stand-that-ha
 
 ## Cost
 At such a stand, a failed pick that has moved nothing now ends sound parcels `unconfirmed`: its own, and all until the stand has run empty. A pick that a robot's restart has cancelled counts as failed.
-Each loading at a first-in, first-out belt with no sensor goes through the ledger's rows once. That was not measured. Other belts are not affected.
+Each loading at a first-in, first-out belt with no sensor goes through the marked rows, which the ledger's index lists, latest first. Going through all rows took 135 ms at 262,144, and was not kept.
 
 ## What was tried and failed
 See 1920 for the designs that would stop the stand.

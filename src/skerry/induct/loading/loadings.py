@@ -241,11 +241,8 @@ class Loadings:
         """A stand that has lost a parcel gives each pick the next one, until it has run empty."""
         if not self._context.equipment.is_fifo or self._belt.has_a_sensor():
             return False
-        return any(
-            row.saved_at <= (one.picked_up_at or (inf if one.open else one.times.ended_at))
-            for one in self._ledger.rows.values()
-            if one.is_mistakable
-        )
+        marked = filter(None, map(self._ledger.rows.get, reversed(self._ledger.index.mistakable)))
+        return any(row.saved_at <= (one.picked_up_at or (inf if one.open else one.end.at)) for one in marked)
 
     def _may_start(self, loading: Loading, row: Row, now: float) -> bool:
         """The last checks of a loading that can still be called off."""
