@@ -169,6 +169,21 @@ def test_a_fork_that_is_only_stopped_off_its_cell_goes_on_with_its_drop(monkeypa
     assert site.follow("P") == ["delivered"]
 
 
+@pytest.mark.parametrize("is_cut", [False, True])
+def test_so_does_one_that_has_moved_on_by_the_time_it_tells_of_its_release(monkeypatch, is_cut):
+    """Bug 1928."""
+    site = site_with(monkeypatch, having(IsStoppable, settings=WITH_SENSOR), "P")
+    site.run(200, lambda: drop_is("running", site))
+    agv = site.agv
+    agv.is_stopped = True
+    site.run(5)
+    if is_cut:
+        site.cut_the_link()
+    agv.is_stopped, agv.lift = False, (agv.lift[0], site.now + 2)
+    agv.at += 0.6 * (4 - agv.at) / abs(4 - agv.at)
+    assert site.follow("P", for_s=100) == ["delivered"]
+
+
 @known_issue(1745, "its own move counts as a push")
 def test_a_fork_that_makes_its_drop_unheard_has_delivered(monkeypatch):
     site = site_with(monkeypatch, having(settings=WITH_SENSOR), "P")

@@ -6,14 +6,15 @@ from skerry.model.equipment import Equipment
 from skerry.model.task_id import barcode_of
 from tests.induct.fakes import HOME
 from tests.known_issues import expect, known_issue
-from tests.vehicles.habits import having
+from tests.vehicles.habits import NoSensor, having
 from tests.vehicles.test_habits_on_a_site import site_with
 
 
-def after_a_fumble(monkeypatch, parcels, belt="fifo", falls=True):
+def after_a_fumble(monkeypatch, parcels, belt="fifo", falls=True, has_sensor=True):
     """The first pick has just failed. Each later one gets the stand's head."""
-    kind = having(settings={"load_sensor": True})
-    site = site_with(monkeypatch, kind, parcels, settings={}, equipment=Equipment(belt=belt))
+    kind = having(settings={"load_sensor": True}) if has_sensor else having(NoSensor)
+    settings = {"trust_lifts": not has_sensor}
+    site = site_with(monkeypatch, kind, parcels, settings=settings, equipment=Equipment(belt=belt))
     agv, end_lift, picks = site.agv, site.agv.end_lift, []
 
     def fumble_once(action):
@@ -86,3 +87,11 @@ def test_the_next_parcel_is_not_carried_in_place_of_a_fallen_one(monkeypatch):
     site.run(60, lambda: site.places["Q"] != "stand")
     label = site.vehicles[0].driver._file.deck.label
     expect(site.places["Q"] == "stand" or barcode_of(label.task) == "Q", "it is bound for the other's chute")
+
+
+@known_issue(1927, "the stand goes on as if a person had taken the first parcel off")
+def test_a_parcel_that_a_loading_in_doubt_leaves_on_the_stand_is_not_taken_for_the_next(monkeypatch):
+    site = after_a_fumble(monkeypatch, "PQ", falls=False, has_sensor=False)
+    site.run(330)
+    assert site.read("P") == "unconfirmed" and site.places["Q"] == "stand"
+    expect(site.ask(HOME, "read", HOME, "Q").status.state.value != "delivered", "it reads delivered")
