@@ -1,5 +1,6 @@
 """A load shows a delivery only by a state that the vehicle has made after standing at the chute."""
 
+from datetime import UTC, datetime
 from math import inf
 
 import pytest
@@ -78,11 +79,18 @@ def test_the_reading_is_asked_for_as_soon_as_it_counts(monkeypatch):
     assert site.agv.lift
 
 
-def test_a_late_state_has_no_failed_pick_repeated(monkeypatch):
+class StampsWholeSeconds(Agv):
+    def timestamp(self):
+        return super().timestamp()[:-5] + "Z"
+
+
+@pytest.mark.parametrize("more", [(), (StampsWholeSeconds,)])
+def test_a_late_state_has_no_failed_pick_repeated(monkeypatch, more):
     """Bug 1921. The vehicle asserts that it gets no second load."""
-    site = site_with(monkeypatch, having(FailsWithTheParcelAboard, habits.SensorLags, lag_s=2.5), "P")
+    site = site_with(monkeypatch, having(*more, FailsWithTheParcelAboard, habits.SensorLags, lag_s=2.5), "P")
     site.run(60, lambda: site.agv.aboard)
     site.run(0.2)
+    site.agv.say()
     site.wired.delay_s = 2.9
     site.agv.say()
     site.run(6)
@@ -128,3 +136,21 @@ def test_one_that_ignores_requests_for_its_state_is_given_an_event_to_report(mon
     site = at_the_chute(monkeypatch, habits.IgnoresRequests)
     site.run(5.5)
     assert site.agv.lift
+
+
+@pytest.mark.parametrize(("more", "restarts"), [((), False), ((habits.IgnoresRequests,), True)])
+def test_a_clock_that_has_lost_time_delays_no_drop(monkeypatch, more, restarts):
+    """Bug 1929."""
+    site = site_with(monkeypatch, having(*more, settings={"load_sensor": True}), "", settings={})
+    site.run(20)
+    agv, stopped_at = site.agv, site.agv.said_at
+    agv.say = lambda: None
+    site.run(40)
+    del agv.say
+    lost_s = site.now - stopped_at - 1
+    agv.timestamp = lambda: datetime.fromtimestamp(1e9 + site.now - lost_s, UTC).isoformat()
+    if restarts:
+        site.restart_the_vehicle()
+    site.submit("P")
+    site.run(200, lambda: site.places["P"] == 0)
+    assert site.follow("P", for_s=20) == ["delivered"]

@@ -109,7 +109,7 @@ class Lifts:
         self._others: set[str] = set()  # other tools' lifts that it lists
         self._is_meddled_with = False
         self._cancelled: set[str] = set()
-        self._settled_at = -inf
+        self._settled_at = self._heard_at = -inf
         self._made_at = -inf  # the latest state, which may have come much later
 
     @property
@@ -174,7 +174,7 @@ class Lifts:
 
     def on_state(self, state: State, made_at: float, read_up_to: float, now: float) -> None:
         """It must be shown every state, since a vehicle may say FINISHED only once."""
-        self._made_at = made_at
+        self._made_at, self._heard_at = made_at, now
         if state.is_starting:
             self.on_upset()
             self._may_be_blind = not self._has_sensor
@@ -208,7 +208,7 @@ class Lifts:
         if not (attempt and isinstance(aim, Lift) and aim.delivers and attempt.lift == aim.id):
             return
         is_done, stands = self.is_done(aim, state), cell == aim.cell and not state.driving
-        attempt.stands_since = min(attempt.stands_since, self._made_at) if stands else inf
+        attempt.stands_since = min(attempt.stands_since, self._heard_at) if stands else inf
         if cell == aim.cell:
             is_shown = state.loads and self._made_at >= attempt.stands_since + SENSOR_LAG_S
             attempt.is_displaced &= not is_shown

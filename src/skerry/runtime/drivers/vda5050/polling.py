@@ -32,7 +32,7 @@ class Polling:
     def __init__(self, writer: Writer) -> None:
         self.heard_at = -inf
         self.made_at = -inf
-        """The latest state was made no later than this."""
+        """When the latest state was made, by its timestamp and its echoes."""
         self.echoes = False
         self.read_up_to = -inf
         """The latest state allows for all that was sent before this time."""
@@ -41,6 +41,7 @@ class Polling:
         self._writer = writer
         self._requests: dict[str, float] = {}  # when each was sent
         self._clock_s: float | None = None  # the vehicle's, in the latest state
+        self._clock_runs, self._header_id = False, 0
         self._listed = 0
         self._asked_at = self._prodded_at = -inf
         self._unanswered_since = inf
@@ -60,18 +61,22 @@ class Polling:
         listed = state.own(Kind.STATE_REQUEST)
         echoed = [self._requests[one.action_id] for one in listed if one.action_id in self._requests]
         self.echoes |= bool(echoed)
-        self._date(state.clock_s, now)
+        self.made_at = max([self._date(state, now), *echoed])
         assumed = min(self.made_at, now - (_ECHO_WITHIN_S if self.echoes else _READ_WITHIN_S))
         self.read_up_to = max(self.read_up_to, assumed, *echoed)
         self.heard_at, self._listed, self._unanswered_since = now, len(listed), inf
         self._unanswered.begin_anew()
 
-    def _date(self, clock_s: float | None, now: float) -> None:
-        """A clock that stands or goes back tells nothing, and a slow one must not put all work off."""
-        before_s, self._clock_s = self._clock_s, clock_s
-        gap_s = 0.0 if clock_s is None or before_s is None else clock_s - before_s
-        by_its_clock = self.made_at + gap_s * _DRIFT if gap_s > 0 else now
-        self.made_at = min(now, max(by_its_clock, now - self._overdue_s))
+    def _date(self, state: State, now: float) -> float:
+        """A clock tells nothing until it has run, or across a restart. A slow one must not stop all work."""
+        before_s, self._clock_s = self._clock_s, (clock_s := state.clock_s)
+        has_restarted, self._header_id = state.header_id < self._header_id, state.header_id
+        if clock_s is None or before_s is None or clock_s < before_s or has_restarted:
+            self._clock_runs = False
+            return now
+        self._clock_runs |= clock_s > before_s
+        by_its_clock = self.made_at + (clock_s - before_s) * _DRIFT if self._clock_runs else now
+        return min(now, max(by_its_clock, now - self._overdue_s))
 
     def is_silent(self, now: float) -> bool:
         timing = self._writer.sheet.protocol_limits.timing
