@@ -19,4 +19,4 @@ Each seed was replayed with `skerry fuzz --seed`, and traced through its history
 | 32255111 | cd0dfce3 | Two robots stand for 62 and 63 s in a lane of one cell, in which carriers take turns in the berth of a dead chute. | [702](bugs/702-slow-vehicles-in-a-crowd.md) |
 | 32255119 | cd0dfce3 | Spare robots never come back to their belts. | [1943](bugs/1943-spare-robots-rest-for-good.md) |
 | 500510085 | cd0dfce3 | A carrier that waits behind a split is given up. | [1942](bugs/1942-a-carrier-waits-behind-a-split.md) |
-| 560510255 | cd0dfce3 | The fuzzer's client stops asking for the end of a drain. | [1849](bugs/1849-the-check-of-recovery-fails-sound-sites.md) |
+| 560510255; 500511163 | cd0dfce3; cd11ed9c | The fuzzer's client stops asking for the end of a drain. | [1849](bugs/1849-the-check-of-recovery-fails-sound-sites.md) |
