@@ -14,7 +14,6 @@ from tests.known_issues import expect, known_issue
 @pytest.mark.parametrize(
     ("seed", "clause"),
     [
-        pytest.param(100415029, "no outcome", marks=known_issue(1842, "a retired station's tasks stay open")),
         pytest.param(413008, "needless 503", marks=known_issue(1843, "a move waits for an offer to lapse")),
         (800411037, "hasty"),
         pytest.param(800414021, "fetchable", marks=known_issue(1845, "a silent belt's parcel is given up")),

@@ -117,6 +117,10 @@ class Monitor:
     def on_listed(self, labels: Iterable[Label]) -> None:
         """At a start: these were admitted, but a crash may have lost the orders."""
 
+    def unscanned(self) -> set[str]:
+        """The tasks whose parcels `scan` shows only because they have been admitted."""
+        return set()
+
     def on_settled(self, task: str) -> None:
         """The station will ask no more about this unloading."""
 
@@ -172,6 +176,7 @@ class Pose(Struct, frozen=True):
     is_unheard: bool = False  # the vehicle is switched off, or its link is down
     failed_drop: str = ""  # the id of one that it has given up, and would begin anew if that were its aim
     load_lag_s: float = 0.0  # `loaded` may be so old, which includes any silence of the vehicle
+    fumbled_lift: str = ""  # the id of one that has failed with nothing aboard; said before it is tried again
 
 
 class Chassis(Protocol):

@@ -13,7 +13,7 @@ No parcel is handed over twice, since it leaves the queue in the same step in wh
 and comes back only if the vehicle has never been told to lift it, or the belt has withdrawn it unpicked.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from math import inf
 
 from msgspec.structs import replace
@@ -44,6 +44,7 @@ _STUCK_S = 10.0  # a loading that is this late is named as a fault
 _LONG_S = 60.0  # and so is a wait for a vehicle that is to come back, or for a parcel
 _UNSEEN_NAMED_S = 900.0  # a parcel that no sensor has seen is named for so long
 _NO_SENSOR = "no sensor saw it arrive: fit one, or set trust_lifts"
+_OUT_OF_ORDER = "a pick has failed: let the stand run empty"
 
 
 class HandoverControl:
@@ -127,6 +128,8 @@ class HandoverControl:
         if self._unseen:
             rivals = ", ".join(map(name_of, sorted(self._belt.rivals())))
             why = f"{rivals} may still be in a pick" if rivals else _NO_SENSOR
+            row = self._ledger.rows.get(self._unseen)
+            why = _OUT_OF_ORDER if row and row.is_mistakable else why
             yield f"its parcel {barcode_of(self._unseen)} has ended unconfirmed, since {why}"
 
     def on_ended_unseen(self, task: str, now: float) -> None:
@@ -137,8 +140,10 @@ class HandoverControl:
         row = self._ledger.committed.get(task) if task in self._forgotten else None
         return row is not None and row.open and not row.picked
 
-    def unaccounted_for(self) -> list[str]:
-        return unaccounted_for(self._ledger.rows, self._belt, self._ledger)
+    def unaccounted_for(self, tasks: Iterable[str]) -> list[str]:
+        """One scan may miss a parcel, and none shows one that is being loaded."""
+        unseen = (task for task in tasks if task not in self._queue.scanned_at_start)
+        return unaccounted_for(unseen, self._belt, self._ledger)
 
     def is_past_recall(self, task: str) -> bool:
         """Its carrier is committed, and its loading can no longer be called off."""

@@ -288,6 +288,8 @@ class OverdueTracker:
 
     def _end_unseen(self, row: Row) -> None:
         remedy = "look for the parcel. Give its vehicle or chute a sensor, or set the robot's trust_lifts"
+        if row.is_mistakable:
+            remedy = "a pick has failed: look for a fallen parcel, check chutes, and let the stand run empty"
         robot = None if row.carrier == NOBODY else name_of(row.carrier)
         self._recorder.event("parcel_unseen", task=row.task, robot=robot, remedy=remedy)
         if self._handover:
@@ -434,6 +436,8 @@ class OverdueTracker:
     def _end(self, row: Row, kind: OutcomeKind, counter: str) -> None:
         if row.proposed and row.is_free_to_change:  # a mirror may have opened that route already
             return
+        if self._handover and self._handover.unaccounted_for([row.task]):  # it may be in its chute
+            kind, counter = OutcomeKind.UNCONFIRMED, "unconfirmed_ledger_damaged"
         self._recorder.count(counter)
         if row.open and row.holders and row.eject not in row.holders and kind is OutcomeKind.UNCONFIRMED:
             self._ledger.write(row := row.bound_for(min(row.holders)))  # where a person has to look
