@@ -7,7 +7,7 @@ A campaign of the fuzzer at commit 163ac5b5 found it, in 800414021. The controll
 While a belt's driver fails, a scan gives its last reading. That lacked the parcel, and `HandoverControl.count_waiting` counted the whole silence as time in which the parcel was missing. Bug 1144 was the same mistake at the head of a first-in, first-out belt.
 
 ## Fix
-None yet. `count_waiting` should treat a fault of the belt like an emergency stop. Tried as a patch of two lines, that passed both tests below, and the quick tests of the fuzzer, the induct station and transfers. It was left out, since the long tests on virtual time had not finished. With it, a parcel that never comes to a belt whose fault never ends is given up only after 90 minutes.
+None yet.
 
 ## Test
 `test_a_parcel_that_comes_while_its_controller_is_silent_is_carried` is expected to fail, and so is the seed in `tests/fuzz/test_open_seeds.py`.
