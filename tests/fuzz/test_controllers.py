@@ -36,8 +36,8 @@ class Site(Failpoints):
             self._strike = None
             self.simulation.timeline.after(1, lambda: strike(node))
 
-    def outcomes(self):
-        self.simulation.run()
+    def outcomes(self, drain_s=None):
+        self.simulation.run(drain_s=drain_s)
         return {read.task: read.words for read in self.simulation.writer.history().of(events.OutcomeRead)}
 
 
@@ -79,12 +79,20 @@ class LateSite(Site):
         return self._travel_ms
 
 
-@pytest.mark.parametrize("silent_s", [5, pytest.param(60, marks=known_issue(1845, "it counts as missing"))])
+@pytest.mark.parametrize("silent_s", [5, 60])
 def test_a_parcel_that_comes_while_its_controller_is_silent_is_carried(silent_s):
+    """Bug 1845."""
     site = LateSite(Sensors(tracks=True), travel_ms=5000)
     site.simulation.timeline.after(4000, lambda: site.controller.restart(silent_s))
     (outcome,) = site.outcomes().values()
-    expect(outcome == "delivered", outcome)
+    assert outcome == "delivered"
+
+
+@pytest.mark.parametrize("silent_s", [60, pytest.param(10_000, marks=pytest.mark.full)])
+def test_the_task_of_one_that_never_comes_ends_all_the_same(silent_s):
+    site = LateSite(Sensors(tracks=True), travel_ms=None)
+    site.simulation.timeline.after(4000, lambda: site.controller.restart(silent_s))
+    assert list(site.outcomes(drain_s=6000).values()) == ["undeliverable (no_robot)"]
 
 
 @pytest.mark.parametrize("gate", [True, pytest.param(False, marks=known_issue(1846, "it may have left"))])

@@ -16,7 +16,7 @@ from tests.known_issues import expect, known_issue
     [
         pytest.param(413008, "needless 503", marks=known_issue(1843, "a move waits for an offer to lapse")),
         (800411037, "hasty"),
-        pytest.param(800414021, "fetchable", marks=known_issue(1845, "a silent belt's parcel is given up")),
+        (800414021, "fetchable"),
         pytest.param(800411017, "unconfirmed", marks=known_issue(1846, "a parcel that never came")),
         pytest.param(800417149, "unconfirmed", marks=known_issue(1846, "a rival may have taken it")),
         pytest.param(140413159, "unconfirmed", marks=known_issue(1847, "a pick beside a crashed robot")),

@@ -235,10 +235,11 @@ class HandoverControl:
         if not halted:
             self._queue.count_rests(tick_s, now)
         is_put_off, meets = is_stopped or bool(self.doubts), self._context.capabilities.meets
+        is_unseen = is_stopped or bool(self._belt.fault())  # the conveyor may stand still, or can't be read
         for parcel in (*self.parcels.values(), *(loading.parcel for loading in self.doubts.values())):
             is_claimed = any(one != NOBODY and meets(one, parcel.requires) for one in claimants)
             parcel.count_waiting(
-                tick_s, is_put_off=is_put_off or is_claimed or self._is_kept(parcel), is_stopped=is_stopped
+                tick_s, is_put_off=is_put_off or is_claimed or self._is_kept(parcel), is_stopped=is_unseen
             )
         was_unwatched, self._counted_at = now > self._counted_at + _UNWATCHED_S, now
         head = self.parcels.get(self._head.task or "")
