@@ -88,9 +88,8 @@ def test_no_robot_of_a_crowd_takes_ten_minutes_to_reach_a_chute_in_a_passage():
     expect(longest_s < 600, longest_s)
 
 
-@known_issue(1943, "each rest on the road ends as a jam, which begins another")
 def test_a_spare_robot_comes_back_to_a_belt_on_a_floor_with_no_parking():
-    """It finds the berth taken for three minutes. From then on the floor is its own."""
+    """Bug 1943. It finds the berth taken for three minutes. From then on the floor is its own."""
     aisle, shelves = "." * 31, ".@@@@@@@@@" * 3 + "."
     rows = [aisle, shelves, f"{aisle[:15]}E{aisle[16:]}", shelves, aisle, shelves, f"S{aisle[1:]}"]
     fleet = Fleet(rows, [(0, 0), (15, 2)])
@@ -102,4 +101,4 @@ def test_a_spare_robot_comes_back_to_a_belt_on_a_floor_with_no_parking():
     other.is_dead = False
     other.go(fleet.floor.ejects[0])
     assert fleet.run(60, lambda: other.is_there)
-    expect(fleet.run(900, lambda: spare.is_there), "it still drives round")
+    assert fleet.run(900, lambda: spare.is_there)

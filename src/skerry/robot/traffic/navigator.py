@@ -248,6 +248,8 @@ class TrafficNavigator:
         if driver.blocker is not None:
             self._jams += 1
             driver.shun(driver.blocker, self._jams * _JAM_COST_S)
+        elif isinstance(self._stack[-1], Rest):  # it only moves on: with a new rest each time, none would end
+            return LeaveJam(driver)
         if isinstance(errand := self._stack[0], Visit) and not errand.turns.awaited:
             self._stack[1:] = [errand.try_later(is_queueing=False)]
         elif self._stays_away(driver):
