@@ -20,3 +20,6 @@ Each seed was replayed with `skerry fuzz --seed`, and traced through its history
 | 32255119 | cd0dfce3 | Spare robots never come back to their belts. | [1943](bugs/1943-spare-robots-rest-for-good.md) |
 | 500510085 | cd0dfce3 | A carrier that waits behind a split is given up. | [1942](bugs/1942-a-carrier-waits-behind-a-split.md) |
 | 560510255; 500511163 | cd0dfce3; cd11ed9c | The fuzzer's client stops asking for the end of a drain. | [1849](bugs/1849-the-check-of-recovery-fails-sound-sites.md) |
+| 579200033 | cd11ed9c | A parcel is rightly given up as `chute_full` 2 s into a split of the wire. Its chute is emptied a second later, and the outcome is committed 25 s later. | [920](bugs/920-an-outcome-that-a-split-held-back.md) |
+| 819200005 | cd11ed9c | Parcels come onto a belt whose controller is silent. It passes with the fix. | [1845](bugs/1845-a-silent-belts-parcel-is-given-up.md) |
+| 30600013 | 0369a3db | A carrier in a crowded maze does not reach its chute in ten minutes. | [700](bugs/700-a-door-is-not-served-in-turn.md) |
