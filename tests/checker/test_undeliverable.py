@@ -347,6 +347,18 @@ class TestCannotSave:
         assert not replaced(*away, confirmed(40))
         assert not replaced(*away, confirmed(70), *paused(MIRRORS[0], 50, 80), *crashed(INDUCT, 75, 76))
 
+    def test_it_waits_for_half_of_its_three_keepers_and_for_no_other_eject_station(self) -> None:
+        def replaced(ejects: int, away: range, disk: str = "empty") -> Broken:
+            groups = [[name_of(node) for node in (INDUCT, *MIRRORS)]]
+            founding = Note(INDUCT, "replicas", {"induct": name_of(INDUCT), "groups": groups}, t=1)
+            crashes = (event for number in away for event in crashed(EJECT + number, 50, 900))
+            setup = replace(FOUR_REPLICAS, rows=["EEEEE" + "S" * ejects])
+            return refused(founding, *crashed(INDUCT, 60, 61, disk), *crashes, setup=setup)
+
+        assert not replaced(3, range(2)) and not replaced(7, range(2))
+        assert replaced(2, range(1)) == replaced(3, range(1)) == replaced(7, range(3, 7)) == NEEDLESS
+        assert replaced(3, range(2), "old") == NEEDLESS
+
     def test_on_two_hosts_an_emptied_eject_station_counts_once_a_serving_station_could_hear_it(self) -> None:
         def emptied(at: float, restarted: tuple[NodeId, ...], *more: Event, hosts: str = "aabb") -> Broken:
             named = {name_of(INDUCT + number): host for number, host in enumerate(hosts)}

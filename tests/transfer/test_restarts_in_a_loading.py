@@ -102,6 +102,17 @@ def test_a_parcel_that_is_picked_just_before_its_withdrawal_is_not_offered_again
     assert (site.follow("P"), site.counts["loading_withdrawn"], site.vehicles[1].lifted) == ([D], 0, set())
 
 
+@pytest.mark.parametrize(("counts", "outcome"), [(True, D), (False, U)])
+def test_nor_if_its_vehicle_keeps_no_list_of_picks(monkeypatch, counts, outcome):
+    site = TrackingSite(monkeypatch, robots=2, late=[1], counts=counts, give_up_s=90.0)
+    site.run(70 * counts)
+    withdraw = site.threads[HOME].withdraw
+    site.threads[HOME].withdraw = lambda task: (site.places.update(P=0), withdraw(task))
+    lose_a_robot_unheard(site, "kill", 30)
+    assert (site.follow("P"), site.places["P"]) == ([outcome], "eject-0")
+    assert (site.counts["loading_withdrawn"], site.vehicles[1].lifted) == (0, set())
+
+
 def test_a_belt_with_two_berths_withdraws_no_loading(monkeypatch):
     site = TrackingSite(monkeypatch, robots=2, late=[1], equipment=Equipment(berths=2))
     lose_a_robot_unheard(site, "kill", inf)

@@ -20,6 +20,11 @@ class IsSlowToMissItsLoad(Agv):
         return [{}] if self.now < self.fell_at + 2.5 else super().loads()
 
 
+class HasNoClock(Agv):
+    def timestamp(self):
+        return None
+
+
 def at_the_chute(monkeypatch, *more):
     """The robot has just heard of its arrival."""
     site = site_with(monkeypatch, having(IsSlowToMissItsLoad, *more), "P", settings={})
@@ -43,9 +48,10 @@ def test_silence_is_no_reading(monkeypatch, more, has_fallen):
     assert site.follow("P", for_s=500) == ["carrier_lost" if has_fallen else "delivered"]
 
 
-def test_nor_is_an_early_state_that_comes_late(monkeypatch):
+@pytest.mark.parametrize("more", [(), (HasNoClock,)])
+def test_nor_is_an_early_state_that_comes_late(monkeypatch, more):
     """Bug 1654."""
-    site = at_the_chute(monkeypatch)
+    site = at_the_chute(monkeypatch, *more)
     site.agv.aboard, site.agv.fell_at, site.places["P"] = 0, site.now - 1, "floor"
     site.wired.delay_s = 3.0
     site.agv.say()

@@ -12,6 +12,7 @@ from skerry_testbed.checker.intervals import Span, common, gaps, union
 from skerry_testbed.sim import Simulation
 
 _PATIENCE_S = 20
+_KEEPERS_PATIENCE_S = 80  # so that keepers which come back get to end a wait by themselves
 _NEEDLESS_S = 12.0
 
 
@@ -32,14 +33,14 @@ class PlanConfirmer:
             station = None if host.paused else host.node
             if not isinstance(station, InductNode):
                 self._waited_s[induct] = 0
-            elif station.plan_confirmation.doubt() or _waits_for_ejects(station, host.clock()):
+            elif patience_s := _patience_s(station, host.clock()):
                 self._waited_s[induct] += 1
                 now = self._simulation.timeline.now
                 self._waits[induct].append((now, now + 1))
-            if self._waited_s[induct] >= _PATIENCE_S:
-                self._waited_s[induct] = 0
-                host.call(partial(_confirm, self._newest()))
-                self._counts["operator: confirm a station's plan"] += 1
+                if self._waited_s[induct] >= patience_s:
+                    self._waited_s[induct] = 0
+                    host.call(partial(_confirm, self._newest()))
+                    self._counts["operator: confirm a station's plan"] += 1
 
     def needless_waits(self, evidence: Evidence) -> Iterator[str]:
         """It ends a wait before any client gives up, so the checker would never see one that had no cause."""
@@ -51,9 +52,11 @@ class PlanConfirmer:
                         yield f"{name_of(induct)} waited for witnesses of its plan {span}, with no cause"
 
 
-def _waits_for_ejects(station: InductNode, now: float) -> bool:
-    detail = station.requests.health(now).detail
-    return "confirm-plan" in detail or "waiting for the ledger's checkpoint" in detail
+def _patience_s(station: InductNode, now: float) -> int | None:
+    """None if it waits for nothing that an operator could confirm."""
+    if station.plan_confirmation.doubt() or "confirm-plan" in (detail := station.requests.health(now).detail):
+        return _PATIENCE_S
+    return _KEEPERS_PATIENCE_S if "waiting for the ledger's checkpoint" in detail else None
 
 
 def _confirm(version: int, station: InductNode, now: float) -> None:
