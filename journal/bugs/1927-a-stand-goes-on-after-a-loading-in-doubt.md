@@ -7,10 +7,20 @@ A tester tried the fix of [1802](1802-a-repeated-pick-gets-the-next-parcel.md) o
 The station goes on as if a person had taken that parcel off. The marks of 1802 come only from a pick that is repeated.
 
 ## Fix
-None has been tried, for lack of time. The station could mark the tasks behind such a loading too. But those marks could not end when its list runs empty, since the stand then still holds a parcel. It would have to stop until a person has looked, as for [1920](1920-a-stand-that-has-lost-a-parcel-goes-on.md).
+None yet. The stand would have to stop until a person has looked, as for [1920](1920-a-stand-that-has-lost-a-parcel-goes-on.md), and there is no command for that.
 
 ## Test
 `test_a_parcel_that_a_loading_in_doubt_leaves_on_the_stand_is_not_taken_for_the_next` is expected to fail.
 
 ## Cost
 None, as nothing has changed.
+
+## What was tried and failed
+The station counted a loading that had ended `unconfirmed`, with a carrier and no pickup, as a mark of 1802. So each task that was saved before that end was marked too, on a first-in, first-out belt with no sensor and no scanner. This bug's test then passed. The change was undone for two reasons.
+
+It only put the wrong answer off. The marks end when the station's list runs empty, but the stand then still holds a parcel. On virtual time, P's pick failed and Q ended `unconfirmed`. R was saved after that, and read `delivered` while it was still on the stand. With nothing behind P, the very next task did so. Marks that never end would be true, but the stand could then never deliver again.
+
+It also gave up sound parcels, since the station can't see whether the parcel in doubt has left.
+- When P was taken off in time, as the manual asks, Q and R reached their chute and ended `unconfirmed`. They are delivered without the change.
+- Seven cases of `test_no_crash_in_a_loading_lets_a_parcel_pass_the_head_or_stops_the_belt` failed, in which a robot is down for 100 s after a crash in its loading. Four have a blind belt. Three have a scanner at the head only, which the change overlooked and could have been taught. Another 600 quick tests of `tests/induct/test_fifo_belt.py`, `tests/vehicles/test_retried_picks.py` and `tests/transfer` passed.
+- Fuzz seeds 140000141 and 140000212 broke promise 1 with a needless `unconfirmed`, and pass without the change. They were among 100 seeds with first-in, first-out belts, whose run was stopped after 130 s, before all had ended.
