@@ -32,6 +32,17 @@ def test_only_a_new_disk_waits_and_only_for_half_of_its_keepers():
     assert restarted(*down(EJECT, 10), ejects=2).broken() == NEEDLESS
 
 
+def test_a_backup_counts_as_a_new_disk_only_if_it_is_empty():
+    """Bug 1781."""
+
+    def restored(node, t, *more):
+        return restarted(Note(node, "backup_is_empty", {}, t=t), *more, disk="old").broken()
+
+    most = *down(EJECT, 10), *down(EJECT + 1, 10)
+    assert not restored(INDUCT, 20, *most)
+    assert restored(INDUCT, 20) == restored(INDUCT, 5, *most) == restored(INDUCT + 1, 20, *most) == NEEDLESS
+
+
 def test_other_eject_stations_do_not_count():
     others = (event for number in range(3, 7) for event in down(EJECT + number, 10))
     assert restarted(*others, ejects=7).broken() == NEEDLESS

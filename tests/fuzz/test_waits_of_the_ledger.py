@@ -18,10 +18,9 @@ def test_a_new_site_of_three_saves_after_a_write_off_before_its_first_meeting():
     expect(not failures, failures)
 
 
-@known_issue(1781, "the checker does not know that this old disk is an empty one")
 def test_a_backup_from_before_its_first_start_may_wait_for_its_keepers():
-    failures = run_trial(100_868_073, STRATEGY, site_changes=True, late_copies=True).failures
-    expect(not failures, failures)
+    """Bug 1781."""
+    assert not run_trial(100_868_073, STRATEGY, site_changes=True, late_copies=True).failures
 
 
 @pytest.mark.full

@@ -82,6 +82,8 @@ class SimFleet:
                 self.disks[node].suffer(fate)
                 self.hardware.suffer(node, fate)
                 self._writer.write(events.Down(node, "crash", fate))
+                if fate == "old" and node in self.mirrors and not self.disks[node].load():
+                    self._writer.write(events.Note(node, "backup_is_empty", {}))
 
     def start(self, change: FaultChange) -> None:
         for node in change.nodes:

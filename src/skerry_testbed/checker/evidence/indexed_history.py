@@ -137,6 +137,11 @@ class Evidence:
         return held
 
     @cached_property
+    def empty_backups(self) -> set[tuple[NodeId, float]]:
+        """Which stations crashed when, and got an old disk from before their first write."""
+        return {(note.node, note.t) for note in self.history.of(Note) if note.what == "backup_is_empty"}
+
+    @cached_property
     def plan_confirmations(self) -> dict[NodeId, list[float]]:
         """For each station, when an operator told it that its plan is the newest."""
         times: dict[NodeId, list[float]] = {}

@@ -69,7 +69,7 @@ class Quorums:
         self._granted_s = {event.node: event.t for event in reversed(evidence.history.of(events.Retired))}
         self._signed_plans, self._ejects = evidence.plans, evidence.floor.eject_ids if evidence.floor else ()
         self._ejects_in_plan, self._confirmations = evidence.ejects_in_plan, evidence.plan_confirmations
-        self._ejects_named = evidence.ejects_named
+        self._ejects_named, self._empty_backups = evidence.ejects_named, evidence.empty_backups
         self._mirrors_of = evidence.planned_mirrors
         self._zones = {} if evidence.replanned else evidence.first_zones
         self._misplaced = cache(self._find_misplaced)
@@ -178,7 +178,8 @@ class Quorums:
             vouched_s = first_chance([*hindered, *self._outages.away(own)], start)
             return min([vouched_s, *(end for t, end in confirmed if t >= start)])
 
-        starts = (crash.end for crash in crashes if crash.disk == "empty" and founded_s <= crash.start)
+        emptied = (one for one in crashes if one.disk == "empty" or (own, one.start) in self._empty_backups)
+        starts = (crash.end for crash in emptied if founded_s <= crash.start)
         return [(start, end_of_wait(start)) for start in starts]
 
     def _out(self, replica: NodeId, viewer: NodeId) -> list[Span]:
