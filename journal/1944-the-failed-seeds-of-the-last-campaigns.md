@@ -23,3 +23,12 @@ Each seed was replayed with `skerry fuzz --seed`, and traced through its history
 | 579200033 | cd11ed9c | A parcel is rightly given up as `chute_full` 2 s into a split of the wire. Its chute is emptied a second later, and the outcome is committed 25 s later. | [920](bugs/920-an-outcome-that-a-split-held-back.md) |
 | 819200005 | cd11ed9c | Parcels come onto a belt whose controller is silent. It passes with the fix. | [1845](bugs/1845-a-silent-belts-parcel-is-given-up.md) |
 | 30600013 | 0369a3db | A carrier in a crowded maze does not reach its chute in ten minutes. | [700](bugs/700-a-door-is-not-served-in-turn.md) |
+
+## Totals
+The aim was 10,000 fresh trials after the last fix, and we did not reach it.
+
+| commit | trials | failed |
+| --- | --- | --- |
+| 163ac5b5 | 5,760 | 23 |
+| cd0dfce3 | 1,198 | 5 |
+| cd11ed9c | 700 | 1 |

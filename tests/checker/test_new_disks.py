@@ -41,6 +41,8 @@ def test_a_backup_counts_as_a_new_disk_only_if_it_is_empty():
     most = *down(EJECT, 10), *down(EJECT + 1, 10)
     assert not restored(INDUCT, 20, *most)
     assert restored(INDUCT, 20) == restored(INDUCT, 5, *most) == restored(INDUCT + 1, 20, *most) == NEEDLESS
+    assert restored(INDUCT, 22, *most) == NEEDLESS
+    assert restarted(Note(INDUCT, "blind_belt", {}, t=20), *most, disk="old").broken() == NEEDLESS
 
 
 def test_other_eject_stations_do_not_count():

@@ -86,3 +86,16 @@ def test_every_frame_is_charged_its_overhead(scenario):
     robot_frames, odd_bytes = divmod(sum(t.robot_air_bytes - t.robot_tx_bytes for t in traffic), 60)
     assert odd_bytes == 0
     assert 0 < robot_frames < sum(t.frames_sent for t in traffic)
+
+
+@pytest.mark.parametrize(
+    ("at_s", "disk", "notes"), [(59, "old", 1), (61, "old", 0), (59, "kept", 0), (59, "empty", 0)]
+)
+def test_only_a_backup_from_before_the_first_write_is_noted_as_empty(scenario, at_s, disk, notes):
+    """Bug 1781. The note excuses a wait. An old disk goes back by 60 s."""
+    fault = f'{{at_s = {at_s}, kind = "crash", target = "induct", for_s = 1, disk = "{disk}"}}'
+    scenario.write_text(f'duration_s = 63\nfloor.map = "corner.map"\nfleet.robots = 1\nfault = [{fault}]\n')
+    history = simulate(read_scenario(scenario), any_strategy("auction"))
+    (crash,) = history.of(events.Down)
+    noted = [(note.node, note.t) for note in history.of(events.Note) if note.what == "backup_is_empty"]
+    assert noted == [(crash.node, crash.t)] * notes

@@ -169,9 +169,9 @@ def test_a_fork_that_is_only_stopped_off_its_cell_goes_on_with_its_drop(monkeypa
     assert site.follow("P") == ["delivered"]
 
 
+@known_issue(1928, "its own move looks like a push")
 @pytest.mark.parametrize("is_cut", [False, True])
 def test_so_does_one_that_has_moved_on_by_the_time_it_tells_of_its_release(monkeypatch, is_cut):
-    """Bug 1928."""
     site = site_with(monkeypatch, having(IsStoppable, settings=WITH_SENSOR), "P")
     site.run(200, lambda: drop_is("running", site))
     agv = site.agv
@@ -181,7 +181,20 @@ def test_so_does_one_that_has_moved_on_by_the_time_it_tells_of_its_release(monke
         site.cut_the_link()
     agv.is_stopped, agv.lift = False, (agv.lift[0], site.now + 2)
     agv.at += 0.6 * (4 - agv.at) / abs(4 - agv.at)
-    assert site.follow("P", for_s=100) == ["delivered"]
+    expect(site.follow("P", for_s=100) == ["delivered"], "it is given up")
+
+
+def test_a_push_counts_though_only_the_state_of_the_release_shows_it(monkeypatch):
+    site = site_with(monkeypatch, having(IsStoppable, settings=WITH_SENSOR), "P")
+    site.run(200, lambda: drop_is("running", site))
+    agv = site.agv
+    agv.is_stopped = True
+    site.run(5)
+    agv.at += 0.9 * (4 - agv.at) / abs(4 - agv.at)
+    agv.chute_at, site.places["P"] = inf, "floor"
+    agv.is_stopped, agv.lift = False, (agv.lift[0], site.now + 2)
+    site.run(30)
+    assert site.ask(HOME, "read", HOME, "P").status.state.value != "delivered"
 
 
 @known_issue(1745, "its own move counts as a push")

@@ -100,7 +100,7 @@ class Lifts:
         self._doubted = ""  # until the robot has gone on to another lift
         self._previous: State | None = None
         self._stood_at_m: complex | None = None  # when it last was free to move
-        self._is_moved_by_hand = False  # from that place, as of its last state that was held
+        self._is_moved_by_hand = False  # from that place, as of its last state that was held or the next
         self._is_upset = False  # since the previous state
         self._was_away = True  # likewise
         self._back_at = -inf  # from a restart, or from a silence that may have hidden one
@@ -278,8 +278,7 @@ class Lifts:
         if stood_at_m is None or at_m is None:
             return True
         has_moved = abs(at_m - stood_at_m) > _BRAKING_M
-        if previous.is_held and (state.is_held or not previous.is_automatic):  # a released one moves itself
-            self._is_moved_by_hand = has_moved
+        self._is_moved_by_hand = has_moved and previous.is_held
         return has_moved
 
     def _note_return(self, previous: State | None, state: State, now: float) -> None:
