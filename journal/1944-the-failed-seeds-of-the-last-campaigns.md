@@ -31,4 +31,4 @@ The aim was 10,000 fresh trials after the last fix, and we did not reach it.
 | --- | --- | --- |
 | 163ac5b5 | 5,760 | 23 |
 | cd0dfce3 | 1,198 | 5 |
-| cd11ed9c | 700 | 1 |
+| cd11ed9c | 800 | 1 |
