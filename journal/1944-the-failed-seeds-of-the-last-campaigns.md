@@ -32,3 +32,6 @@ The aim was 10,000 fresh trials after the last fix, and we did not reach it.
 | 163ac5b5 | 5,760 | 23 |
 | cd0dfce3 | 1,198 | 5 |
 | cd11ed9c | 800 | 1 |
+| b4ae557e | 1,500 and a few more, stopped short of 1,600 | 4 |
+
+The last four are 500520019 (bug 1961), 800520213 (1962), 600520137 (1963) and 500520333, which has the message of 1849. Seed 32260007 had a task open at its usual end, with `central` too, and ends it when it is run on.
