@@ -17,11 +17,11 @@ import click
 import numpy as np
 from msgspec import msgpack
 
+from skerry.floors.floor import Floor, read_floor
+from skerry.floors.graph.network import Network
+from skerry.floors.lif import LifFile, LifOptions
+from skerry.floors.travel_times import TravelTimes
 from skerry.model.equipment import Equipment, TrafficSettings
-from skerry.model.floor import Floor, read_floor
-from skerry.model.graph.network import Network
-from skerry.model.lif import LifFile, LifOptions
-from skerry.model.travel_times import TravelTimes
 from skerry.robot.traffic import road_map_of
 from skerry.site_plan.signed_plan import Layout
 from skerry_testbed.fuzz.lif_sketch import Sketch

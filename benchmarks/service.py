@@ -20,7 +20,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from skerry.model.floor import Floor
+from skerry.floors.floor import Floor
 from skerry_testbed.baselines.central import any_strategy
 from skerry_testbed.checker.metrics.run_statistics import BatteryFigures, Spread
 from skerry_testbed.report import record_of

@@ -20,7 +20,7 @@ from pathlib import Path
 import click
 import numpy as np
 
-from skerry.model.floor import Floor, parse_floor
+from skerry.floors.floor import Floor, parse_floor
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import LEASE_S, RADIO_GAP_S, NodeContext
 from skerry.model.strategy import Availability, Participant

@@ -22,9 +22,9 @@ from types import SimpleNamespace
 import numpy as np
 from trials import seeds_of
 
+from skerry.floors.travel_times import TravelTimes
 from skerry.model.node_names import Kind
 from skerry.model.ports import UNKNOWN_PARCEL, NodeContext, Route, VehicleState
-from skerry.model.travel_times import TravelTimes
 from skerry.robot.berth_yielding import Turns
 from skerry.robot.traffic import TrafficNavigator
 from skerry_testbed.world.fleet_setup import FleetSetup

@@ -14,8 +14,8 @@ from math import ceil
 import click
 
 from skerry.auction import STRATEGY
+from skerry.floors.floor import map_text, parse_floor
 from skerry.induct import InductNode
-from skerry.model.floor import map_text, parse_floor
 from skerry.model.node_names import Kind, NodeId
 from skerry.model.requests import Reply
 from skerry.model.tasks import StatusCode, TaskRequest, TaskResponse

@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from skerry.admin.site_edits import forget_robots
 from skerry.admin.site_folder import SiteFolder
+from skerry.floors.floor import map_text
 from skerry.model.errors import MustStop
-from skerry.model.floor import map_text
 from skerry.model.node_names import Kind, id_of, kind_of
 from skerry.runtime.config_files import read_keys
 from skerry.site_plan import NodeKeyring, transfer

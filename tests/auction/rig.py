@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable
 from random import Random
 
 from skerry.auction import AuctionConfig, tuned
-from skerry.model.floor import Cell, Floor, parse_floor
+from skerry.floors.floor import Cell, Floor, parse_floor
 from skerry.model.node_names import NOBODY, Kind, NodeId
 from skerry.model.ports import DIGEST_AT, DIGEST_END
 from skerry.model.strategy import Auctioneer, Availability, Bidder, Participant

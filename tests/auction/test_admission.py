@@ -3,7 +3,7 @@
 import pytest
 
 from skerry.auction.bidding.config import BiddingConfig
-from skerry.model.floor import parse_floor
+from skerry.floors.floor import parse_floor
 from skerry.model.ports import LEASE_S
 from skerry.model.strategy import Availability
 from tests.auction.rig import INDUCT, OTHER_INDUCT, Rig

@@ -14,7 +14,7 @@ from skerry.auction.rebalancing.assignment import cheapest_columns
 from skerry.auction.rebalancing.chargers import chargers_of
 from skerry.auction.rebalancing.config import RebalancingConfig
 from skerry.auction.trip_times import nearest
-from skerry.model.floor import parse_floor
+from skerry.floors.floor import parse_floor
 from tests.auction.rig import INDUCT, OTHER_INDUCT, Member, Rig
 from tests.auction.test_stories import hall
 

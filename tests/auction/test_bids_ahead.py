@@ -8,7 +8,7 @@ from skerry.auction.bidding.config import BiddingConfig
 from skerry.auction.bidding.damping import Damping
 from skerry.auction.consensus.leases import INTERVAL_S
 from skerry.auction.rebalancing.bid_leases import BidLeases
-from skerry.model.layout import layout_of
+from skerry.floors.layout import layout_of
 from skerry.model.ports import LEASE_S
 from skerry.model.strategy import Availability
 from tests.auction.rig import INDUCT, OTHER_INDUCT, Rig

@@ -4,8 +4,8 @@ from dataclasses import replace
 
 import pytest
 
+from skerry.floors.floor import Cell, parse_floor
 from skerry.model.equipment import BatteryModel, Equipment
-from skerry.model.floor import Cell, parse_floor
 from skerry.model.ports import Docking
 from skerry.model.strategy import Availability, Bidder
 from tests.auction.rig import INDUCT, OTHER_INDUCT, Member, Rig

@@ -2,7 +2,7 @@
 
 import pytest
 
-from skerry.model.floor import Floor
+from skerry.floors.floor import Floor
 from skerry.model.node_names import NodeId
 from skerry.model.ports import LEASE_S
 from tests.auction.rig import CORRIDOR, INDUCT, OTHER_INDUCT, Rig

@@ -14,8 +14,8 @@ from skerry.auction.rebalancing.demand import RateEstimator
 from skerry.auction.rebalancing.marginal_value import Supply, table_for
 from skerry.auction.rebalancing.rebalancer import Rebalancer
 from skerry.auction.trip_times import Trips
+from skerry.floors.floor import parse_floor
 from skerry.model.equipment import Equipment, TrafficSettings
-from skerry.model.floor import parse_floor
 from skerry.model.node_names import NOBODY, NodeId
 from tests.auction.rig import CORRIDOR, INDUCT, OTHER_INDUCT, Member, Rig
 

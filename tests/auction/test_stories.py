@@ -5,7 +5,7 @@ from itertools import pairwise
 import pytest
 
 from skerry.auction.consensus.claim import Claim
-from skerry.model.floor import parse_floor
+from skerry.floors.floor import parse_floor
 from skerry.model.ports import LEASE_S
 from skerry.model.strategy import Availability
 from tests.auction.rig import EJECT, INDUCT, OTHER_INDUCT, Member, Rig

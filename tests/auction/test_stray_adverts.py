@@ -15,8 +15,8 @@ from skerry.auction.rebalancing.advert_kinds import (
 )
 from skerry.auction.rebalancing.adverts import Adverts
 from skerry.auction.rebalancing.chargers import chargers_of
+from skerry.floors.floor import parse_floor
 from skerry.model.equipment import BatteryModel, Equipment
-from skerry.model.floor import parse_floor
 from skerry.model.node_names import NOBODY
 from tests.auction.rig import INDUCT, Member, Rig
 

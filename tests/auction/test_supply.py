@@ -12,9 +12,9 @@ from skerry.auction.rebalancing.config import RebalancingConfig
 from skerry.auction.rebalancing.demand import DemandAdvertiser
 from skerry.auction.rebalancing.special_demand import OnBelt, SpecialDemand
 from skerry.auction.rebalancing.supply import SupplyView
+from skerry.floors.floor import parse_floor
 from skerry.model.capabilities import Capabilities
 from skerry.model.equipment import Equipment
-from skerry.model.floor import parse_floor
 from tests.auction.rig import CORRIDOR, INDUCT, Member, Rig
 from tests.auction.test_stories import hall
 

@@ -8,7 +8,7 @@ from random import Random
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from skerry.model.floor import parse_floor
+from skerry.floors.floor import parse_floor
 from skerry.model.node_names import NOBODY, Kind, NodeId
 from skerry.model.ports import LEASE_S, NodeContext
 from skerry.model.strategy import DOCK_SYNC_BYTES, Availability

@@ -6,10 +6,10 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
+from skerry.floors.floor import Floor, parse_floor
 from skerry.model.capabilities import Capabilities
 from skerry.model.equipment import BatteryModel, Equipment
 from skerry.model.errors import BadInput
-from skerry.model.floor import Floor, parse_floor
 from skerry.model.node_names import NOBODY, Kind, NodeId
 from skerry.model.ports import Docking, NodeContext
 from skerry.model.strategy import Availability, Participant

@@ -7,7 +7,7 @@ from msgspec import json
 from msgspec.structs import replace
 
 from skerry.auction import STRATEGY
-from skerry.model.floor import map_text, parse_floor
+from skerry.floors.floor import map_text, parse_floor
 from skerry_testbed.fuzz import trial
 from skerry_testbed.fuzz.random_scenario import HASTY, Case
 from skerry_testbed.world.scenario import Scenario

@@ -5,8 +5,8 @@ from multiprocessing import Pool
 import pytest
 
 from skerry.auction import STRATEGY
+from skerry.floors.floor import map_text, parse_floor
 from skerry.ledger.placement import Placement
-from skerry.model.floor import map_text, parse_floor
 from skerry.model.node_names import IDS
 from skerry_testbed.checker import Evidence, judge
 from skerry_testbed.fuzz.harsh_cases import draw_any_case

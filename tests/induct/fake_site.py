@@ -16,10 +16,10 @@ from typing import Any
 from msgspec.structs import replace
 
 from skerry.eject import EjectConfig, EjectNode
+from skerry.floors.floor import parse_floor
 from skerry.induct import InductConfig, InductNode
 from skerry.model.capabilities import NO_CAPABILITIES, Capabilities
 from skerry.model.equipment import Equipment
-from skerry.model.floor import parse_floor
 from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.tasks import StatusCode, TaskRequest, TaskResponse, TaskStatus
 from skerry.robot import RobotConfig, RobotNode

@@ -6,7 +6,7 @@ import pytest
 
 from skerry.api_schema import Station
 from skerry.client.site_problems import problems_of
-from skerry.model.floor import Floor
+from skerry.floors.floor import Floor
 from skerry.model.tasks import StatusCode
 from skerry.model.telemetry import Activity, RobotReport
 from skerry.robot import RobotConfig

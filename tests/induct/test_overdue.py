@@ -5,8 +5,8 @@ from random import Random
 
 import pytest
 
+from skerry.floors.floor import Floor
 from skerry.ledger.replica import Replica
-from skerry.model.floor import Floor
 from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, SECOND, FakeSite
 from tests.induct.fakes import DiskFate, Point, PowerCut

@@ -5,8 +5,8 @@ from itertools import pairwise
 
 import numpy as np
 
-from skerry.model.floor import map_text, parse_floor
-from skerry.model.layout import BARRED, STEP_COST, Role, Rule
+from skerry.floors.floor import map_text, parse_floor
+from skerry.floors.layout import BARRED, STEP_COST, Role, Rule
 
 
 def floor_of(*rows):

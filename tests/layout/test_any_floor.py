@@ -9,10 +9,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from skerry.floors.floor import floor_of, read_floor
+from skerry.floors.layout import derive_layout
+from skerry.floors.map_file import letters_of
 from skerry.model.errors import BadInput
-from skerry.model.floor import floor_of, read_floor
-from skerry.model.layout import derive_layout
-from skerry.model.map_file import letters_of
 from skerry_testbed.fuzz.one_way_floors import with_arrows
 from skerry_testbed.fuzz.random_scenario import draw_floor
 from skerry_testbed.fuzz.solid_cases import rooms, rubble, shelves

@@ -10,8 +10,8 @@ import pytest
 from click.testing import CliRunner
 
 from skerry.cli import skerry
+from skerry.floors.floor import map_text
 from skerry.model.errors import BadInput
-from skerry.model.floor import map_text
 from tests.layout.test_any_floor import SCENARIOS
 
 ROWS = [

@@ -6,11 +6,11 @@ from random import Random
 import numpy as np
 import pytest
 
-from skerry.model.floor import floor_of, read_floor
-from skerry.model.layout import BARRED, STEP_COST, TURN_COST, derive_layout
-from skerry.model.layout.cheapest_ways import cheapest_ways, costs_to_go
-from skerry.model.layout.guidance import derive_guidance
-from skerry.model.map_file import letters_of
+from skerry.floors.floor import floor_of, read_floor
+from skerry.floors.layout import BARRED, STEP_COST, TURN_COST, derive_layout
+from skerry.floors.layout.cheapest_ways import cheapest_ways, costs_to_go
+from skerry.floors.layout.guidance import derive_guidance
+from skerry.floors.map_file import letters_of
 from tests.layout.test_any_floor import SCENARIOS
 
 

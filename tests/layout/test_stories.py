@@ -2,11 +2,11 @@
 
 import pytest
 
+from skerry.floors.floor import Floor
+from skerry.floors.grid import EAST, WEST
+from skerry.floors.layout import BARRED, STEP_COST, Rule, derive_layout
+from skerry.floors.layout.text import as_text
 from skerry.model.errors import BadInput
-from skerry.model.floor import Floor
-from skerry.model.grid import EAST, WEST
-from skerry.model.layout import BARRED, STEP_COST, Rule, derive_layout
-from skerry.model.layout.text import as_text
 from skerry.model.node_names import Kind
 from tests.layout.rules import check, floor_of, lanes_of
 

@@ -3,8 +3,8 @@
 from pathlib import Path
 from random import Random
 
+from skerry.floors.layout import derive_layout
 from skerry.model.errors import BadInput
-from skerry.model.layout import derive_layout
 from skerry_testbed.fuzz.lif_cases import draw_sketch
 from skerry_testbed.fuzz.lif_sketch import Sketch
 

@@ -5,8 +5,8 @@ import math
 
 import pytest
 
+from skerry.floors.lif import LifFile, LifOptions, lif_text
 from skerry.model.errors import BadInput
-from skerry.model.lif import LifFile, LifOptions, lif_text
 from tests.lif.layouts import cells, own, random_floor, triangle
 
 

@@ -4,9 +4,9 @@ from pathlib import Path
 
 import pytest
 
+from skerry.floors.lif import LifFile, LifOptions
+from skerry.floors.waypoints import action_at, node_at
 from skerry.model.errors import BadInput
-from skerry.model.lif import LifFile, LifOptions
-from skerry.model.waypoints import action_at, node_at
 from tests.lif.layouts import cells, own, triangle
 
 

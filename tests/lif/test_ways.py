@@ -8,11 +8,11 @@ import numpy as np
 import pytest
 from scipy.sparse.csgraph import dijkstra
 
+from skerry.floors.layout import Rule, derive_layout
+from skerry.floors.layout.text import lanes_of
+from skerry.floors.routes import route
+from skerry.floors.waypoints import action_at, cell_near, waypoints
 from skerry.model.errors import BadInput
-from skerry.model.layout import Rule, derive_layout
-from skerry.model.layout.text import lanes_of
-from skerry.model.routes import route
-from skerry.model.waypoints import action_at, cell_near, waypoints
 from skerry_testbed.fuzz.lif_sketch import Sketch
 from tests.lif.layouts import cells, own, random_floor, triangle
 

@@ -6,8 +6,8 @@ from random import Random
 import numpy as np
 import pytest
 
-from skerry.model.routes import route
-from skerry.model.travel_times import TravelTimes
+from skerry.floors.routes import route
+from skerry.floors.travel_times import TravelTimes
 from skerry.strategies import DEFAULT, STRATEGIES
 from skerry_testbed.checker.evidence.floor_use import FloorUse
 from skerry_testbed.fuzz.lif_cases import LIF_SEEDS

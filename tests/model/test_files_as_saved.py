@@ -10,9 +10,9 @@ from skerry.admin.new_site import add_node, write_site
 from skerry.admin.site_edits import set_chute_closed
 from skerry.admin.site_folder import SiteFolder
 from skerry.client import Client, SortPlan
+from skerry.floors.floor import map_text, parse_floor, read_floor
+from skerry.floors.lif import LifFile, LifOptions
 from skerry.model.errors import BadInput
-from skerry.model.floor import map_text, parse_floor, read_floor
-from skerry.model.lif import LifFile, LifOptions
 from skerry.runtime.config_files import read_keys, read_secret
 from skerry.site_plan import describe
 from skerry_testbed.world.csv_arrivals import read_arrivals

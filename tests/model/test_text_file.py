@@ -2,8 +2,8 @@
 
 import pytest
 
+from skerry.floors.floor import read_floor
 from skerry.model.errors import BadInput
-from skerry.model.floor import read_floor
 from skerry.runtime.config_files import EjectFile, read_file
 from skerry_testbed.world.scenario import read_scenario
 

@@ -11,7 +11,7 @@ from random import Random
 
 from msgspec import Struct, inspect
 
-from skerry.model.floor import Floor, parse_floor
+from skerry.floors.floor import Floor, parse_floor
 from skerry.model.node_names import FIRST_MIRROR, NOBODY, Kind, kind_of
 from skerry.net import dock
 from skerry.net.authenticated_channel import Channel

@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from skerry.model.floor import parse_floor
+from skerry.floors.floor import parse_floor
 from skerry.net.radio import Transceiver
 from skerry.net.radio.transceiver import FORMER_KEY_S
 from tests.contexts import context_of

@@ -1,6 +1,6 @@
 """One-way rings, on which a drive and the drive back are as different as they can be."""
 
-from skerry.model.floor import Floor, map_text, parse_floor
+from skerry.floors.floor import Floor, map_text, parse_floor
 from skerry.model.node_names import Kind
 
 INDUCT, EJECT = Kind.INDUCT + 0, Kind.EJECT + 0

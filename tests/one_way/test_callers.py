@@ -10,15 +10,15 @@ from unittest.mock import Mock
 import pytest
 
 from skerry.auction.trip_times import Trips, nearest
+from skerry.floors import guard
+from skerry.floors.floor import map_text, parse_floor
+from skerry.floors.travel_times import TravelTimes
 from skerry.induct import InductConfig
 from skerry.induct.outcomes.trip_allowances import TripAllowances
-from skerry.model import guard
 from skerry.model.equipment import BatteryModel, Equipment
 from skerry.model.errors import BadInput
-from skerry.model.floor import map_text, parse_floor
 from skerry.model.ports import Label, VehicleState
 from skerry.model.strategy import Availability
-from skerry.model.travel_times import TravelTimes
 from skerry.robot import spare_charge
 from skerry.robot.outcome_trip import OutcomeTrip
 from skerry.robot.report_trip import ReportTrip

@@ -7,8 +7,8 @@ from random import Random
 import numpy as np
 import pytest
 
-from skerry.model.floor import UNREACHABLE
-from skerry.model.routes import cells_of, moves_near_the_line, moves_with_fewest_turns, route
+from skerry.floors.floor import UNREACHABLE
+from skerry.floors.routes import cells_of, moves_near_the_line, moves_with_fewest_turns, route
 from skerry_testbed.fuzz.one_way_floors import FIRST_ONE_WAY_SEED, on_one_way_floors, with_arrows
 from skerry_testbed.fuzz.random_scenario import draw_case, draw_floor
 

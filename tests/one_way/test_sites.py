@@ -10,8 +10,8 @@ from skerry.admin.locations import Location
 from skerry.admin.new_site import add_node, write_site
 from skerry.admin.site_edits import write_draft
 from skerry.admin.site_folder import SiteFolder
+from skerry.floors.floor import map_text, parse_floor, read_floor
 from skerry.model.errors import BadInput
-from skerry.model.floor import map_text, parse_floor, read_floor
 from skerry.runtime.drivers.bench_chassis import BenchChassis
 from skerry.site_plan.signed_plan import Layout
 from skerry.site_plan.succession import describe

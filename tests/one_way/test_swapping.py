@@ -4,7 +4,7 @@ import pytest
 from click.testing import CliRunner
 
 from skerry.cli import skerry
-from skerry.model.floor import map_text
+from skerry.floors.floor import map_text
 from tests.one_way.rings import ring_rows
 
 SCENARIO = """

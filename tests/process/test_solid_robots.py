@@ -3,7 +3,7 @@
 import json
 from pathlib import Path
 
-from skerry.model.floor import map_text
+from skerry.floors.floor import map_text
 from skerry_testbed.history import events, read_history
 from skerry_testbed.history.json_lines import hold_lines
 from tests.process.tiny_floor import Command, loopback_hosts

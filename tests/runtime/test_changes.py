@@ -16,7 +16,7 @@ from skerry.admin.plan_draft import read_draft
 from skerry.admin.site_folder import SiteFolder
 from skerry.cli import skerry as command_line
 from skerry.cli.plan_change import SiteChange
-from skerry.model.floor import read_floor
+from skerry.floors.floor import read_floor
 from skerry.runtime.config_files import Bench
 from skerry.runtime.drivers.bench_driver import bench_cell
 from tests.runtime.bench import FOUR_INDUCTS, MAP, bench, eventually, own_address, skerry

@@ -1,4 +1,4 @@
-from skerry.model.floor import parse_floor
+from skerry.floors.floor import parse_floor
 from tests.runtime.test_vda5050 import Talk
 
 MAP = "type octile\nheight 3\nwidth 8\nmap\n{}\n.@@@@@@.\n........"

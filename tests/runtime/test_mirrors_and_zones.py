@@ -7,7 +7,7 @@ import pytest
 
 from skerry.client import Client
 from skerry.console.site_view import SiteView
-from skerry.model.floor import map_text
+from skerry.floors.floor import map_text
 from tests.runtime.bench import Bench, eventually, running, skerry
 
 

@@ -7,7 +7,7 @@ import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from skerry.model.floor import Floor, parse_floor, read_floor
+from skerry.floors.floor import Floor, parse_floor, read_floor
 from skerry.model.node_names import Kind, id_of
 from skerry.model.ports import UNKNOWN_PARCEL, Docking, Label
 from skerry.runtime.config_files import Vda5050

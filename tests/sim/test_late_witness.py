@@ -3,7 +3,7 @@
 import pytest
 
 from skerry.auction import STRATEGY
-from skerry.model.floor import map_text, parse_floor
+from skerry.floors.floor import map_text, parse_floor
 from skerry_testbed.history import MemoryWriter
 from skerry_testbed.sim import Simulation
 from skerry_testbed.world.fleet_setup import FleetSetup

@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from skerry.auction import STRATEGY
-from skerry.model.floor import Floor
+from skerry.floors.floor import Floor
 from skerry.net.authenticated_channel import Channel
 from skerry.site_plan import PlanAcceptor
 from skerry.site_plan.transfer import RequestBallots

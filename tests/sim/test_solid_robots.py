@@ -5,7 +5,7 @@ from itertools import groupby
 import pytest
 
 from skerry.auction import STRATEGY
-from skerry.model.layout import Role, layout_of
+from skerry.floors.layout import Role, layout_of
 from skerry.model.node_names import Kind
 from skerry.model.tasks import State
 from skerry.robot.navigator import DirectNavigator

@@ -3,7 +3,7 @@
 import pytest
 
 from skerry.auction import STRATEGY
-from skerry.model.floor import map_text, parse_floor
+from skerry.floors.floor import map_text, parse_floor
 from skerry.model.node_names import Kind
 from skerry.robot.dock_session import DockSession
 from skerry_testbed.fuzz.trial import run_trial

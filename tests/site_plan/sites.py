@@ -2,7 +2,7 @@
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from skerry.model.floor import parse_floor
+from skerry.floors.floor import parse_floor
 from skerry.model.node_names import id_of
 from skerry.site_plan import Draft, Member, RadioSettings, Settings, SignedPlan, successor
 from skerry.site_plan.signed_plan import Layout

@@ -2,7 +2,7 @@
 
 import pytest
 
-from skerry.model.routes import route
+from skerry.floors.routes import route
 from skerry_testbed.fuzz.lif_sketch import Sketch
 from tests.known_issues import expect, known_issue
 from tests.lif.layouts import cells

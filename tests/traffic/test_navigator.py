@@ -4,8 +4,8 @@ from itertools import pairwise
 
 import pytest
 
-from skerry.model.floor import map_text, parse_floor
-from skerry.model.layout import Role, Rule
+from skerry.floors.floor import map_text, parse_floor
+from skerry.floors.layout import Role, Rule
 from skerry.model.ports import Docking
 from tests.known_issues import expect, known_issue
 from tests.traffic.drivers import Fleet

@@ -6,8 +6,8 @@ from random import Random
 
 import pytest
 
-from skerry.model.ground import ANY_HEADING
-from skerry.model.layout import BARRED
+from skerry.floors.ground import ANY_HEADING
+from skerry.floors.layout import BARRED
 from skerry.robot.traffic.road_map import RoadMap
 from skerry.robot.traffic.router import Router
 from tests.traffic.test_navigator import HALL

@@ -3,7 +3,7 @@
 from random import Random
 from unittest.mock import Mock
 
-from skerry.model.floor import parse_floor
+from skerry.floors.floor import parse_floor
 from skerry.model.node_names import Kind
 from skerry.runtime.drivers.bare_stand import BareStand
 from skerry.transfer import InterlockedBelt, InterlockedChute

@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
+from skerry.floors.floor import parse_floor
 from skerry.model.equipment import BatteryModel, Equipment
-from skerry.model.floor import parse_floor
 from skerry.transfer.interlock import HOLD_S, Go
 from tests.runtime import test_vehicle_on_chassis
 from tests.runtime.test_vehicle_on_chassis import EJECT, LABEL, LOAD, Rig

@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from skerry.model.waypoints import node_at
+from skerry.floors.waypoints import node_at
 from skerry.transfer.hardware import Lift
 from tests.lif.layouts import cells, own, random_floor, triangle
 from tests.vehicles.habits import having

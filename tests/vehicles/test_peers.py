@@ -20,7 +20,7 @@ import jsonschema_rs
 import pytest
 from paho.mqtt.client import CallbackAPIVersion, Client
 
-from skerry.model.floor import map_text
+from skerry.floors.floor import map_text
 from tests.runtime.bench import bench, eventually, own_address, skerry
 from tests.runtime.test_agv import AGV, start_broker
 

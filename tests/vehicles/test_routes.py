@@ -7,9 +7,9 @@ from unittest.mock import Mock
 
 import pytest
 
+from skerry.floors.floor import map_text, parse_floor
+from skerry.floors.layout import layout_of
 from skerry.model.equipment import Equipment, TrafficSettings
-from skerry.model.floor import map_text, parse_floor
-from skerry.model.layout import layout_of
 from skerry.robot.berth_yielding import Turns
 from skerry.robot.traffic import TrafficNavigator
 from skerry.transfer import ChassisVehicle

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from skerry.model.floor import parse_floor
+from skerry.floors.floor import parse_floor
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.scenario import parse_scenario
 

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from scipy.spatial.distance import pdist
 
-from skerry.model.grid import Grid
+from skerry.floors.grid import Grid
 from skerry_testbed.history.hold_rows import Change, rows_of
 from skerry_testbed.world.holds import Holds
 from skerry_testbed.world.leg import Leg

@@ -8,8 +8,8 @@ from random import Random
 import numpy as np
 import pytest
 
-from skerry.model.routes import moves_near_the_line, moves_with_fewest_turns
-from skerry.model.travel_times import TravelTimes
+from skerry.floors.routes import moves_near_the_line, moves_with_fewest_turns
+from skerry.floors.travel_times import TravelTimes
 from skerry_testbed.world.physical_events import FaultChange
 from skerry_testbed.world.physics import Physics
 from tests.world.floors import fleet_setup_of, open_rows

@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import Any, TypeVar
 
-from skerry.model.floor import Cell
+from skerry.floors.floor import Cell
 from skerry.model.node_names import Kind, kind_of
 from skerry.model.ports import WIRE_MTU, Label, NodeContext
 from skerry.model.task_id import NONCE_BYTES, TaskId

@@ -7,9 +7,9 @@ from math import hypot
 
 import numpy as np
 
-from skerry.model.floor import Cell, Floor
-from skerry.model.layout import Role, Rule, TrafficLayout
-from skerry.model.layout.text import LETTERS, lanes_of
+from skerry.floors.floor import Cell, Floor
+from skerry.floors.layout import Role, Rule, TrafficLayout
+from skerry.floors.layout.text import LETTERS, lanes_of
 from skerry.model.node_names import number_of
 
 _LOOKS = {  # a colour and what it stands for

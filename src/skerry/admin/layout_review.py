@@ -9,11 +9,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from skerry.model.floor import Cell, Floor
-from skerry.model.grid import EAST, SOUTH, ahead, opposite
-from skerry.model.layout import Rule, TrafficLayout
-from skerry.model.layout.capacity import Pace, bay_per_hour, block_per_hour, lane_per_hour
-from skerry.model.layout.guidance import derive_guidance
+from skerry.floors.floor import Cell, Floor
+from skerry.floors.grid import EAST, SOUTH, ahead, opposite
+from skerry.floors.layout import Rule, TrafficLayout
+from skerry.floors.layout.capacity import Pace, bay_per_hour, block_per_hour, lane_per_hour
+from skerry.floors.layout.guidance import derive_guidance
 from skerry.model.node_names import NodeId, name_of
 
 _NAMED = 8

@@ -20,13 +20,13 @@ from skerry.admin.plan_draft import LETTERS, LINKS
 from skerry.admin.plan_review import ONLY_ONE_COPY, SINGLE_COPY
 from skerry.admin.site_floor import new_floor_file, site_floor
 from skerry.admin.site_folder import SiteFolder, write_toml
+from skerry.floors.floor import map_text, parse_floor
+from skerry.floors.ground import At
+from skerry.floors.lif import LifOptions, is_lif
+from skerry.floors.map_file import PLAIN, map_rows, read_map
 from skerry.model.api_tokens import ApiToken, Role
 from skerry.model.capabilities import check_capability, with_bits
 from skerry.model.errors import BadInput, as_bad_input
-from skerry.model.floor import map_text, parse_floor
-from skerry.model.ground import At
-from skerry.model.lif import LifOptions, is_lif
-from skerry.model.map_file import PLAIN, map_rows, read_map
 from skerry.model.node_names import CAPACITY, IDS, Kind, NodeId, id_of, name_of, prefix_of
 from skerry.runtime.addresses import resolve
 from skerry.runtime.config_files import (

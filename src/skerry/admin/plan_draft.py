@@ -9,10 +9,10 @@ from msgspec.structs import replace
 from skerry.admin.locations import check_zone
 from skerry.admin.site_floor import site_floor
 from skerry.admin.uniqueness import check_nothing_is_shared
+from skerry.floors.floor import Floor
 from skerry.model.api_tokens import ApiToken
 from skerry.model.capabilities import check_capability
 from skerry.model.errors import BadInput
-from skerry.model.floor import Floor
 from skerry.model.node_names import NodeId, id_of, prefix_of
 from skerry.runtime.config_files import NodeTable, Positive, SiteFile, address_of, blaming, convert, read_file
 from skerry.site_plan import Draft, Member, MemberStatus, Settings

@@ -21,11 +21,11 @@ from skerry.admin.new_site import draw_on_map
 from skerry.admin.plan_draft import LINKS, read_draft
 from skerry.admin.site_floor import FloorFile, lif_file_of, site_floor
 from skerry.admin.site_folder import SiteFolder, write_toml
+from skerry.floors.floor import Floor, map_text, read_floor
+from skerry.floors.lif import is_lif
 from skerry.model.api_tokens import ApiToken, Role
 from skerry.model.capabilities import check_capability
 from skerry.model.errors import BadInput
-from skerry.model.floor import Floor, map_text, read_floor
-from skerry.model.lif import is_lif
 from skerry.model.node_names import Kind, id_of, kind_of, name_of, prefix_of
 from skerry.runtime.config_files import SiteFile, read_file
 from skerry.site_plan import MemberStatus, SignedPlan, SitePlan

@@ -10,9 +10,9 @@ from typing import NamedTuple
 
 from msgspec import to_builtins
 
+from skerry.floors.floor import Cell, Floor, map_text, read_floor
+from skerry.floors.lif import LifFile, LifOptions, Role, is_lif, lif_text
 from skerry.model.errors import BadInput
-from skerry.model.floor import Cell, Floor, map_text, read_floor
-from skerry.model.lif import LifFile, LifOptions, Role, is_lif, lif_text
 from skerry.runtime.config_files import SiteFile, read_plan
 
 

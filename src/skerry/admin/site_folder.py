@@ -26,9 +26,9 @@ from skerry.admin import token_renewal
 from skerry.admin.plan_draft import read_draft
 from skerry.admin.token_renewal import Renewal
 from skerry.admin.uniqueness import check_nothing_is_shared
+from skerry.floors.ground import At
 from skerry.model.api_tokens import token_hash
 from skerry.model.errors import BadInput, as_bad_input
-from skerry.model.ground import At
 from skerry.model.node_names import Kind, NodeId, name_of, prefix_of
 from skerry.runtime.config_files import blaming, read_keys, read_plan
 from skerry.site_plan import Draft, SignedPlan, SitePlan, successor

@@ -12,7 +12,7 @@ from skerry.auction.gossip.dock_sync import read_dock_sync, write_dock_sync
 from skerry.auction.planner import Planner
 from skerry.auction.rebalancing.adverts import Adverts, Unusable
 from skerry.auction.trip_times import basis_of_bids
-from skerry.model.floor import Cell
+from skerry.floors.floor import Cell
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext, Radio
 from skerry.model.strategy import Availability, ChuteNews

@@ -1,7 +1,7 @@
 """How long a robot needs to reach each induct station, from where and when it is next free."""
 
 from skerry.auction.consensus.claim import Claim
-from skerry.model.floor import Cell, Floor
+from skerry.floors.floor import Cell, Floor
 from skerry.model.node_names import Kind, NodeId
 from skerry.model.ports import NodeContext, Radio
 

@@ -9,12 +9,12 @@ from skerry.admin.layout_drawing import LEGEND, as_svg
 from skerry.admin.layout_review import review
 from skerry.admin.site_floor import new_floor_file
 from skerry.cli.lif_options import lif_options
+from skerry.floors.layout import derive_layout
+from skerry.floors.layout.capacity import Pace
+from skerry.floors.layout.text import as_text
+from skerry.floors.lif import LifOptions
 from skerry.model.equipment import Equipment
 from skerry.model.errors import BadInput, as_bad_input
-from skerry.model.layout import derive_layout
-from skerry.model.layout.capacity import Pace
-from skerry.model.layout.text import as_text
-from skerry.model.lif import LifOptions
 
 _POSITIVE = click.FloatRange(0, 1000, min_open=True)
 _AT_LEAST_0 = click.FloatRange(0, 1000)

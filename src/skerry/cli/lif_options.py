@@ -6,8 +6,8 @@ from typing import Any, cast, get_args
 
 import click
 
+from skerry.floors.lif import LifOptions, Role
 from skerry.model.errors import BadInput
-from skerry.model.lif import LifOptions, Role
 
 
 def lif_options(command: Callable[..., None]) -> Callable[..., None]:

@@ -22,9 +22,9 @@ from skerry.admin.plan_review import SINGLE_COPY
 from skerry.admin.protection import protection_in_words
 from skerry.admin.site_folder import SiteFolder
 from skerry.cli.lif_options import lif_options
+from skerry.floors.lif import LifOptions
 from skerry.model.errors import BadInput, MustStop, RunFailed
 from skerry.model.formats import FORMAT
-from skerry.model.lif import LifOptions
 from skerry.runtime.config_files import kind_in_file
 from skerry.runtime.drivers import deferred_sigterm
 from skerry.runtime.drivers.sqlite_disk import DiskLocked

@@ -9,7 +9,7 @@ from typing import Literal, Protocol
 from msgspec import Struct
 
 from skerry.client import Place
-from skerry.model.floor import Cell
+from skerry.floors.floor import Cell
 
 UNKNOWN = -1
 """The cell of a robot that has never been seen, or the charge of one without a battery."""

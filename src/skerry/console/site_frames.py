@@ -11,7 +11,7 @@ from skerry.client.site_problems import Trouble
 from skerry.console.page_model import LISTED, UNKNOWN, Alert, ChuteView, FloorView, Frame, StationState, Step
 from skerry.console.task_poller import TaskEntry
 from skerry.console.trends import trends
-from skerry.model.floor import Cell
+from skerry.floors.floor import Cell
 from skerry.model.tasks import State
 from skerry.model.telemetry import Activity
 

@@ -20,7 +20,7 @@ from msgspec import DecodeError, msgpack
 from msgspec.structs import replace
 
 from skerry.eject.receipt_store import DRAIN_KEY
-from skerry.model.layout.capacity import chute_turn_s
+from skerry.floors.layout.capacity import chute_turn_s
 from skerry.model.ledger_rows import ServiceMode, ServiceState
 from skerry.model.node_names import NodeId, number_of
 from skerry.model.ports import Chute, Disk, DiskError, NodeContext

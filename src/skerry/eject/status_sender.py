@@ -15,7 +15,7 @@ class StatusSender:
 
     def __init__(self, context: NodeContext, wire: Wire) -> None:
         self._wire = wire
-        self._collectors = collectors_of(context.me, context.floor)
+        self._collectors = collectors_of(context.me, context.floor.induct_ids)
         self._sent = 0
         self._seen: dict[NodeId, tuple[bytes, float]] = {}
         # Stations that start together do not all report at the same instant.
@@ -23,7 +23,7 @@ class StatusSender:
         self._send_at: float | None = None
 
     def on_plan(self, context: NodeContext) -> None:
-        self._collectors = collectors_of(context.me, context.floor)
+        self._collectors = collectors_of(context.me, context.floor.induct_ids)
 
     def on_report(self, robot: NodeId, packed: bytes, now: float) -> None:
         report = unpack_report(packed)

@@ -15,8 +15,8 @@ from skerry.eject.berth_queue import BerthQueue
 from skerry.eject.chute_state import ChuteCondition
 from skerry.eject.receipt_store import ReceiptStore
 from skerry.eject.visit import LAST_RETRY_S, LATELY_S, Visit
+from skerry.floors import guard
 from skerry.ledger.placement import EVERYWHERE
-from skerry.model import guard
 from skerry.model.evidence import Evidence
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry.model.permits import UnloadPermits

@@ -98,8 +98,8 @@ class Telemetry:
             self._learn(packed, now - age_s)
 
     def _collected(self) -> list[NodeId]:
-        floor = self._context.floor
-        return [eject for eject in floor.eject_ids if self._context.me in collectors_of(eject, floor)]
+        me, floor = self._context.me, self._context.floor
+        return [eject for eject in floor.eject_ids if me in collectors_of(eject, floor.induct_ids)]
 
     def _learn(self, packed: bytes, made_by: float) -> None:
         report = unpack_report(packed)

@@ -1,1 +1,1 @@
-"""The types that every part of Skerry shares: names, the floor, ports, tasks and strategies."""
+"""The types that every part of Skerry shares: names, ports, tasks and strategies."""

@@ -15,7 +15,7 @@ from typing import Protocol
 
 from msgspec import Struct
 
-from skerry.model.floor import Cell
+from skerry.model.cell import Cell
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Docking, NodeContext, Radio
 

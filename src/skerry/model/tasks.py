@@ -5,7 +5,7 @@ from enum import IntEnum, StrEnum
 from msgspec import Struct
 from msgspec.structs import force_setattr
 
-from skerry.model.floor import Cell
+from skerry.model.cell import Cell
 from skerry.model.node_names import NodeId
 
 STATION_HEADER = "Skerry-Station"

@@ -11,10 +11,11 @@ arrives. Without this, a report that arrived late would make a dead robot look a
 """
 
 import struct
+from collections.abc import Sequence
 from enum import StrEnum
 from typing import NamedTuple
 
-from skerry.model.floor import Cell, Floor
+from skerry.model.cell import Cell
 from skerry.model.node_names import Kind, NodeId, number_of
 from skerry.model.ports import Docking, NodeContext, VehicleState
 from skerry.model.vehicle_faults import VehicleFault
@@ -121,9 +122,8 @@ def latest(one: Sighting, other: Sighting) -> Sighting:
     return newer if newer.made_by <= implied else Sighting(newer.report, implied)
 
 
-def collectors_of(eject: NodeId, floor: Floor) -> list[NodeId]:
+def collectors_of(eject: NodeId, inducts: Sequence[NodeId]) -> list[NodeId]:
     """The induct stations that get its status. They are spread out, since neighbours may fail together."""
-    inducts = floor.induct_ids
     count = min(_COLLECTORS, len(inducts))
     return [inducts[(number_of(eject) + n * len(inducts) // count) % len(inducts)] for n in range(count)]
 

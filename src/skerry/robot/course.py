@@ -20,8 +20,8 @@ from math import inf
 
 from msgspec.structs import replace
 
-from skerry.model.floor import Cell
-from skerry.model.next_door import ASK_NEXT_DOOR_S, NEXT_DOOR_STAY_S, places_to_ask
+from skerry.floors.floor import Cell
+from skerry.floors.next_door import ASK_NEXT_DOOR_S, NEXT_DOOR_STAY_S, places_to_ask
 from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.ports import Label, NodeContext, VehicleState
 from skerry.model.strategy import Bidder, ChuteNews

@@ -18,8 +18,8 @@ from math import inf
 
 import numpy as np
 
-from skerry.model.floor import Cell
-from skerry.model.layout import layout_of
+from skerry.floors.floor import Cell
+from skerry.floors.layout import layout_of
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Docking, NodeContext, VehicleState
 from skerry.model.strategy import ChuteNews

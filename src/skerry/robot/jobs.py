@@ -8,7 +8,7 @@ from enum import Enum, auto
 from math import inf
 from typing import NamedTuple
 
-from skerry.model.floor import Cell, Floor
+from skerry.floors.floor import Cell, Floor
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Docking, Label, NodeContext, VehicleState
 from skerry.net.dock import REPEAT_S

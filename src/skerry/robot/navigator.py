@@ -9,7 +9,7 @@ from collections.abc import Collection
 from math import inf
 from typing import NamedTuple, Protocol
 
-from skerry.model.floor import Cell
+from skerry.floors.floor import Cell
 from skerry.model.ports import NodeContext, Vehicle, VehicleState
 from skerry.robot.berth_yielding import BerthYielding, Turns
 from skerry.robot.traffic import TrafficNavigator

@@ -6,7 +6,7 @@ nearest of the others, and so on round them all.
 
 from math import inf
 
-from skerry.model.floor import Cell, Floor
+from skerry.floors.floor import Cell, Floor
 from skerry.model.node_names import NodeId
 
 _PATIENCE_S = 45.0

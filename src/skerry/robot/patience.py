@@ -1,6 +1,6 @@
 """For how long a carrier waits at a chute that doesn't answer, before it uses the reject lane."""
 
-from skerry.model.floor import Floor
+from skerry.floors.floor import Floor
 from skerry.model.ports import Docking, NodeContext, VehicleState
 from skerry.robot import spare_charge
 from skerry.robot.dock_session import SILENT_S, DockSession

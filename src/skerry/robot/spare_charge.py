@@ -6,9 +6,9 @@ pays for standing there, and a part of it, the *reserve*, is kept for a detour t
 
 from math import inf
 
-from skerry.model import guard
-from skerry.model.floor import Cell
-from skerry.model.next_door import NEXT_DOOR_STAY_S
+from skerry.floors import guard
+from skerry.floors.floor import Cell
+from skerry.floors.next_door import NEXT_DOOR_STAY_S
 from skerry.model.node_names import Kind, NodeId
 from skerry.model.ports import Docking, NodeContext, VehicleState
 

@@ -21,9 +21,9 @@ from random import Random
 from msgspec import Struct
 
 from skerry.eject import EjectConfig, EjectNode
+from skerry.floors.floor import Floor
 from skerry.induct import InductConfig, InductNode
 from skerry.model.capabilities import Capabilities
-from skerry.model.floor import Floor
 from skerry.model.node_names import Kind, NodeId, is_mirror, kind_of
 from skerry.model.ports import (
     Link,

@@ -14,10 +14,10 @@ from typing import Annotated, Any, Literal, TypeVar
 import msgspec
 from msgspec import Meta, Struct, field
 
+from skerry.floors.ground import At
+from skerry.floors.lif import LifOptions
 from skerry.model.equipment import Equipment
 from skerry.model.errors import BadInput, as_bad_input
-from skerry.model.ground import At
-from skerry.model.lif import LifOptions
 from skerry.model.node_names import id_of, prefix_of
 from skerry.model.text_file import read_toml
 from skerry.site_plan import RadioSettings, SignedPlan

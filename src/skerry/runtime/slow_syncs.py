@@ -12,7 +12,7 @@ from math import inf
 
 from msgspec.structs import replace
 
-from skerry.model.floor import Cell
+from skerry.floors.floor import Cell
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Disk
 from skerry.model.strategy import Availability, Bidder, ChuteNews

@@ -18,16 +18,16 @@ from msgspec import DecodeError, Meta, Struct, msgpack
 from numpy.typing import NDArray
 
 from skerry import __version__
+from skerry.floors.floor import Cell, Floor
+from skerry.floors.graph import Tracks
+from skerry.floors.grid import Letters
+from skerry.floors.map_file import PLAIN
 from skerry.migration import unsealed_plan
 from skerry.model.api_tokens import ApiToken
 from skerry.model.capabilities import Capabilities
 from skerry.model.equipment import Equipment
 from skerry.model.errors import BadInput
-from skerry.model.floor import Cell, Floor
 from skerry.model.formats import FORMAT, PROTOCOL_LEVEL
-from skerry.model.graph import Tracks
-from skerry.model.grid import Letters
-from skerry.model.map_file import PLAIN
 from skerry.model.node_names import FIRST_MIRROR, Kind, NodeId, has_radio, is_mirror, kind_of
 from skerry.site_plan import seal
 from skerry.site_plan.seal import site_of

@@ -9,8 +9,8 @@ from collections.abc import Mapping
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
+from skerry.floors.floor import Cell
 from skerry.model.evidence import Evidence
-from skerry.model.floor import Cell
 from skerry.model.ports import Disk, DiskError, Label, Recorder
 from skerry.transfer.hardware import Lift
 

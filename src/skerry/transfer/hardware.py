@@ -12,7 +12,7 @@ from typing import Literal, Protocol, runtime_checkable
 
 from msgspec import Struct
 
-from skerry.model.floor import Cell
+from skerry.floors.floor import Cell
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Docking, Label, NodeContext, Route
 from skerry.model.vehicle_faults import VehicleFault

@@ -14,8 +14,8 @@ from math import inf
 
 from msgspec.structs import replace
 
+from skerry.floors.floor import Cell
 from skerry.model.evidence import Evidence
-from skerry.model.floor import Cell
 from skerry.model.node_names import Kind, id_of, kind_of
 from skerry.model.ports import (
     LIFT_PATIENCE_S,

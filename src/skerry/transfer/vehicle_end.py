@@ -21,9 +21,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from skerry.model import guard
+from skerry.floors import guard
+from skerry.floors.floor import Cell
 from skerry.model.evidence import Evidence
-from skerry.model.floor import Cell
 from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
 from skerry.model.ports import Datagram, Docking, Label, Link, NodeContext
 from skerry.transfer.deck import Deck, DeckFile

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from skerry.console.page_model import UNKNOWN, Alert, ChuteView, Frame, StationState
 from skerry.console.trends import trends
-from skerry.model.floor import Cell, Floor
+from skerry.floors.floor import Cell, Floor
 from skerry.model.node_names import NOBODY, Kind, NodeId, name_of
 from skerry.model.telemetry import Activity
 from skerry_testbed.checker.evidence.parcels import Parcel

@@ -18,9 +18,9 @@ from skerry.client import Place
 from skerry.client.transport import Transport, task_path
 from skerry.console.page_model import FloorView, Frame, NotYet, PageStatus, ParcelState, ParcelTrace
 from skerry.console.server import page_application, run
+from skerry.floors.layout.text import lanes_of
 from skerry.http_server import problem, read_body
 from skerry.model.errors import BadInput
-from skerry.model.layout.text import lanes_of
 from skerry.model.node_names import Kind, name_of
 from skerry.model.task_id import parse_task
 from skerry_testbed.dashboard import parcel_trace

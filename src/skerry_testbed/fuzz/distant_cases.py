@@ -10,7 +10,7 @@ from random import Random
 
 from msgspec.structs import replace
 
-from skerry.model.floor import Floor
+from skerry.floors.floor import Floor
 from skerry.model.node_names import Kind
 from skerry.model.task_id import barcode_of
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit

@@ -12,8 +12,8 @@ from contextlib import suppress
 from itertools import pairwise, product
 from random import Random
 
+from skerry.floors.floor import Floor
 from skerry.model.errors import BadInput
-from skerry.model.floor import Floor
 from skerry_testbed.fuzz.lif_sketch import Sketch
 from skerry_testbed.fuzz.random_scenario import Case
 from skerry_testbed.fuzz.solid_cases import with_solid_robots

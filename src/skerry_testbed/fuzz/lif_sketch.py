@@ -5,8 +5,8 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
-from skerry.model.floor import Floor
-from skerry.model.lif import LifFile, LifOptions
+from skerry.floors.floor import Floor
+from skerry.floors.lif import LifFile, LifOptions
 
 VEHICLE_TYPE = "agv"
 

@@ -8,9 +8,9 @@ from random import Random
 
 import numpy as np
 
-from skerry.model.floor import Floor, floor_of
-from skerry.model.grid import ARROWS
-from skerry.model.map_file import MARKS, PLAIN, letters_of
+from skerry.floors.floor import Floor, floor_of
+from skerry.floors.grid import ARROWS
+from skerry.floors.map_file import MARKS, PLAIN, letters_of
 
 FIRST_ONE_WAY_SEED = 60_000_000
 _RANGE = 100_000_000

@@ -11,8 +11,8 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from skerry.floors.floor import Floor, map_text, parse_floor
 from skerry.model.errors import BadInput
-from skerry.model.floor import Floor, map_text, parse_floor
 from skerry.model.node_names import NodeId
 from skerry_testbed.fuzz.one_way_floors import has_one_way_floor, with_arrows
 from skerry_testbed.sim import ConfigOverrides

@@ -12,9 +12,9 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from skerry.floors.floor import Floor, floor_of
+from skerry.floors.layout import Role, derive_layout
 from skerry.model.errors import BadInput
-from skerry.model.floor import Floor, floor_of
-from skerry.model.layout import Role, derive_layout
 from skerry_testbed.fuzz.one_way_floors import with_arrows
 from skerry_testbed.fuzz.random_scenario import Case
 from skerry_testbed.world.scenario import TrafficSpec

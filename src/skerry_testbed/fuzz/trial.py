@@ -9,7 +9,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from skerry.model.grid import ARROWS
+from skerry.floors.grid import ARROWS
 from skerry.model.node_names import name_of, prefix_of
 from skerry.model.strategy import Strategy
 from skerry.model.tasks import StatusCode

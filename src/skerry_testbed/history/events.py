@@ -14,9 +14,9 @@ import numpy as np
 from msgspec import UNSET, Struct, UnsetType
 from numpy.typing import ArrayLike, NDArray
 
-from skerry.model.floor import Cell, Floor, floor_of
-from skerry.model.graph import Tracks
-from skerry.model.map_file import letters_of
+from skerry.floors.floor import Cell, Floor, floor_of
+from skerry.floors.graph import Tracks
+from skerry.floors.map_file import letters_of
 from skerry.model.node_names import NodeId, name_of
 
 

@@ -13,8 +13,8 @@ from enum import IntEnum
 import numpy as np
 from numpy.typing import NDArray
 
+from skerry.floors.floor import Cell
 from skerry.model.errors import as_bad_input
-from skerry.model.floor import Cell
 from skerry.model.node_names import NodeId
 from skerry_testbed.history.events import Holds
 

@@ -13,7 +13,7 @@ from matplotlib.colors import ListedColormap, LogNorm
 from matplotlib.figure import Figure
 from matplotlib.ticker import MaxNLocator, NullLocator
 
-from skerry.model.layout.text import lanes_of
+from skerry.floors.layout.text import lanes_of
 from skerry.model.node_names import id_of, number_of
 from skerry_testbed.checker.metrics.run_statistics import Spread, by_station
 from skerry_testbed.checker.metrics.traffic_delay import TrafficDelay

@@ -9,7 +9,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from skerry.model.floor import Floor
+from skerry.floors.floor import Floor
 from skerry.model.node_names import NodeId
 from skerry.model.strategy import Strategy
 from skerry_testbed.history import History, MemoryWriter, Writer, events

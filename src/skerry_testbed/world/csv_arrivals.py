@@ -9,9 +9,9 @@ from difflib import SequenceMatcher
 from pathlib import Path
 from typing import NamedTuple
 
+from skerry.floors.floor import Floor
 from skerry.model.csv_file import letters_of, names_in, reading_csv
 from skerry.model.errors import BadInput
-from skerry.model.floor import Floor
 from skerry.model.node_names import NodeId, name_of
 from skerry.model.tasks import EJECTS_MAX
 from skerry_testbed.world.scenario import MOST_TASKS, OVERSIZE, ReplaySpec

@@ -8,11 +8,11 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
+from skerry.floors.floor import Cell, Floor
+from skerry.floors.layout import layout_of
+from skerry.floors.travel_times import TravelTimes
 from skerry.model.errors import BadInput
-from skerry.model.floor import Cell, Floor
-from skerry.model.layout import layout_of
 from skerry.model.node_names import IDS, Kind, NodeId, id_of, kind_of, name_of
-from skerry.model.travel_times import TravelTimes
 from skerry.robot.traffic import road_map_of
 from skerry_testbed.world.csv_arrivals import read_arrivals
 from skerry_testbed.world.scenario import OVERSIZE, FaultSpec, Scenario

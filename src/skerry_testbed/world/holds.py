@@ -29,9 +29,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from skerry.model.floor import Cell
-from skerry.model.grid import Grid
-from skerry.model.ground import Ground, Move
+from skerry.floors.floor import Cell
+from skerry.floors.grid import Grid
+from skerry.floors.ground import Ground, Move
 from skerry.model.node_names import NodeId
 from skerry_testbed.history.hold_rows import Change, HoldLog
 from skerry_testbed.world.leg import Leg

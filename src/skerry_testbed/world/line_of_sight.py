@@ -11,7 +11,7 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
-from skerry.model.floor import Cell, Floor
+from skerry.floors.floor import Cell, Floor
 
 _LEAST_CELLS = 1e-9  # a line that only touches a cell's corner doesn't cross it
 

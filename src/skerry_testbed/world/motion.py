@@ -14,10 +14,10 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from skerry.model.floor import Cell
-from skerry.model.ground import Move
+from skerry.floors.floor import Cell
+from skerry.floors.ground import Move
+from skerry.floors.routes import cells_of, moves_near_the_line, moves_with_fewest_turns, reverse
 from skerry.model.node_names import NodeId
-from skerry.model.routes import cells_of, moves_near_the_line, moves_with_fewest_turns, reverse
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.phases import Phase, legs_on_a_graph, phases_of
 from skerry_testbed.world.physical_events import Trip

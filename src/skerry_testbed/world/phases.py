@@ -10,8 +10,8 @@ from collections.abc import Sequence
 from itertools import groupby, pairwise
 from typing import NamedTuple
 
-from skerry.model.grid import quarter_turns
-from skerry.model.ground import Cell, Ground, Move
+from skerry.floors.grid import quarter_turns
+from skerry.floors.ground import Cell, Ground, Move
 from skerry_testbed.world.physical_events import Trip
 
 

@@ -9,7 +9,7 @@ import math
 
 from msgspec import Struct
 
-from skerry.model.floor import Cell
+from skerry.floors.floor import Cell
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Label
 from skerry.transfer.hardware import Lift

@@ -27,8 +27,8 @@ import math
 from collections import Counter
 from collections.abc import Callable, Container
 
+from skerry.floors.floor import Cell
 from skerry.model.equipment import PUSH_CLEAR_S
-from skerry.model.floor import Cell
 from skerry.model.node_names import Kind, NodeId
 from skerry.model.ports import Docking, Label, Route, VehicleState
 from skerry.transfer.hardware import Lift

@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from skerry.model.floor import Cell
+from skerry.floors.floor import Cell
 from skerry.model.node_names import NodeId
 
 

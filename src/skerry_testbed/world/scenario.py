@@ -12,10 +12,10 @@ import msgspec
 from msgspec import UNSET, Meta, Struct, UnsetType
 from msgspec.structs import replace
 
+from skerry.floors.floor import Floor, read_floor
+from skerry.floors.lif import LifFile, LifOptions, is_lif
 from skerry.model.equipment import BatteryModel, Equipment, TrafficSettings
 from skerry.model.errors import BadInput
-from skerry.model.floor import Floor, read_floor
-from skerry.model.lif import LifFile, LifOptions, is_lif
 from skerry.model.node_names import CAPACITY, Kind
 from skerry.model.text_file import read_toml
 

@@ -17,10 +17,10 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import Struct
 
 from skerry.eject import EjectConfig
+from skerry.floors.floor import Floor
 from skerry.induct import InductConfig
 from skerry.ledger.placement import Hosts, planned_mirrors
 from skerry.model.api_tokens import ApiToken
-from skerry.model.floor import Floor
 from skerry.model.node_names import Kind, NodeId, is_mirror, kind_of, name_of
 from skerry.model.ports import Disk, Recorder, WallClock
 from skerry.model.strategy import Strategy

@@ -9,10 +9,10 @@ import math
 from collections.abc import Callable, Container
 from itertools import pairwise
 
-from skerry.model.floor import Cell
+from skerry.floors.floor import Cell
+from skerry.floors.routes import cells_of, moves_near_the_line, moves_with_fewest_turns
 from skerry.model.node_names import Kind, NodeId, name_of
 from skerry.model.ports import Docking, Route, VehicleState
-from skerry.model.routes import cells_of, moves_near_the_line, moves_with_fewest_turns
 from skerry.transfer.hardware import Lift
 from skerry_testbed.history import events
 from skerry_testbed.world import physical_events as facts

@@ -4,7 +4,7 @@ import math
 from collections import deque
 from collections.abc import Container
 
-from skerry.model.floor import Cell, Floor
+from skerry.floors.floor import Cell, Floor
 from skerry.model.node_names import NodeId
 from skerry_testbed.world.holds import Holds
 

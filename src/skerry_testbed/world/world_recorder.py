@@ -10,9 +10,9 @@ import numpy as np
 
 import skerry
 import skerry_testbed
+from skerry.floors.layout.text import as_text, lanes_of
 from skerry.induct import InductConfig
 from skerry.ledger.placement import planned_mirrors
-from skerry.model.layout.text import as_text, lanes_of
 from skerry.model.node_names import Kind, kind_of
 from skerry.model.ports import LEASE_S, Docking
 from skerry_testbed.history import Writer, events

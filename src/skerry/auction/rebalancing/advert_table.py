@@ -29,8 +29,8 @@ from skerry.auction.rebalancing.advert_kinds import (
 )
 from skerry.auction.rebalancing.bid_leases import BidLeases
 from skerry.auction.rebalancing.chargers import FIRST_CHARGER, chargers_of
+from skerry.floors.floor import Floor
 from skerry.model.flat import Dice, FlatTable, cells_for, filled, number_at
-from skerry.model.floor import Floor
 from skerry.model.node_names import NOBODY, Kind, NodeId
 from skerry.model.strategy import ChuteNews
 

@@ -21,7 +21,7 @@ from skerry.auction.rebalancing.advert_kinds import (
     Unusable,
 )
 from skerry.auction.rebalancing.advert_table import AdvertTable
-from skerry.model.floor import Floor
+from skerry.floors.floor import Floor
 from skerry.model.node_names import NodeId
 
 __all__ = [

@@ -28,10 +28,10 @@ from skerry.auction.rebalancing.config import RebalancingConfig
 from skerry.auction.rebalancing.marginal_value import Supply, table_for
 from skerry.auction.rebalancing.supply import NOMINAL_SPEED_M_S, SupplyView
 from skerry.auction.trip_times import nearest
-from skerry.model.floor import Cell, Floor
+from skerry.floors.floor import Cell, Floor
+from skerry.floors.routes import cells_of, moves_near_the_line, route
 from skerry.model.node_names import NOBODY, NodeId, number_of
 from skerry.model.ports import NodeContext
-from skerry.model.routes import cells_of, moves_near_the_line, route
 
 _TURNING_S, _SOLID_TURNING_S = 1.0, 2.0
 """A robot that changes its goal loses about this long."""

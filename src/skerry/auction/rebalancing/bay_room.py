@@ -5,8 +5,8 @@ rebalancing sends none that would. One for which no bay has room parks.
 """
 
 from skerry.auction.rebalancing.supply import Outlook
-from skerry.model.layout import layout_of
-from skerry.model.layout.capacity import bay_per_hour, usual_pace
+from skerry.floors.layout import layout_of
+from skerry.floors.layout.capacity import bay_per_hour, usual_pace
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
 

@@ -6,7 +6,7 @@ travelling when a plan changes, so no plan moves an id from one kind of place to
 
 from functools import lru_cache
 
-from skerry.model.floor import Cell, Floor
+from skerry.floors.floor import Cell, Floor
 from skerry.model.node_names import CAPACITY, NOBODY, Kind, NodeId, number_of
 
 FIRST_CHARGER = Kind.EJECT + CAPACITY[Kind.EJECT]

@@ -20,7 +20,7 @@ from typing import NamedTuple
 import numpy as np
 
 from skerry.auction.rebalancing.config import RebalancingConfig
-from skerry.model.travel_times import Seconds
+from skerry.floors.travel_times import Seconds
 
 _LEAST_RATE = 0.008 / 1.1**24
 _RATE_RUNG = 1.1

@@ -17,7 +17,7 @@ from skerry.auction.rebalancing.adverts import USUAL_RATE, Adverts, StationDeman
 from skerry.auction.rebalancing.chargers import STANDBY_S, chargers_of
 from skerry.auction.rebalancing.config import RebalancingConfig
 from skerry.auction.rebalancing.marginal_value import Supply
-from skerry.model import guard
+from skerry.floors import guard
 from skerry.model.capabilities import covers
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext

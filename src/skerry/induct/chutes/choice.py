@@ -6,7 +6,7 @@ choice, since every candidate is one of the task's own chutes.
 
 from collections.abc import Callable, Sequence
 
-from skerry.model.layout.capacity import chute_turn_s
+from skerry.floors.layout.capacity import chute_turn_s
 from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.ports import NodeContext
 

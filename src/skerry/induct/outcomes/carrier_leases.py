@@ -14,6 +14,7 @@ hands, and a station may fail again and again, so each of these has a limit that
 
 from math import inf
 
+from skerry.floors.next_door import NEXT_DOOR_STAY_S
 from skerry.induct.config import InductConfig
 from skerry.induct.outcomes.carrier_search import CarrierSearch, is_on_its_way
 from skerry.induct.outcomes.carrier_timer import ASK_AHEAD_S, CarrierTimer
@@ -22,7 +23,6 @@ from skerry.induct.outcomes.eject_monitor import EjectMonitor
 from skerry.induct.outcomes.trip_allowances import TripAllowances
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import Row
-from skerry.model.next_door import NEXT_DOOR_STAY_S
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
 

@@ -3,13 +3,13 @@
 from functools import lru_cache
 from math import inf
 
+from skerry.floors import guard
+from skerry.floors.layout.capacity import usual_pace
+from skerry.floors.next_door import ASK_NEXT_DOOR_S, NEXT_DOOR_STAY_S, places_to_ask
 from skerry.induct.config import InductConfig
 from skerry.induct.outcomes.carrier_timer import ASK_AHEAD_S, CarrierTimer
 from skerry.ledger.replica import Replica
-from skerry.model import guard
-from skerry.model.layout.capacity import usual_pace
 from skerry.model.ledger_rows import Row
-from skerry.model.next_door import ASK_NEXT_DOOR_S, NEXT_DOOR_STAY_S, places_to_ask
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import LIFT_PATIENCE_S, NodeContext
 from skerry.net.dock import UNLOADING_TURN_S

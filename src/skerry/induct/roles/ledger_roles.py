@@ -16,6 +16,7 @@ from math import inf
 
 from msgspec.structs import replace
 
+from skerry.floors.floor import Floor
 from skerry.induct.chutes.belt_routing import BeltRouting
 from skerry.induct.chutes.states import ChuteStates
 from skerry.induct.config import InductConfig
@@ -33,7 +34,6 @@ from skerry.ledger.mirrored_outcomes import MirroredOutcomes
 from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
 from skerry.model.errors import MustStop
-from skerry.model.floor import Floor
 from skerry.model.ledger_rows import OutcomeKind, Row
 from skerry.model.node_names import NOBODY, NodeId, name_of
 from skerry.model.ports import Label, NodeContext

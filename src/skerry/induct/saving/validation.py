@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from math import isfinite
 
-from skerry.model.floor import Floor
+from skerry.floors.floor import Floor
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry.model.ports import NodeContext
 from skerry.model.task_id import ATTEMPT_MAX, is_barcode

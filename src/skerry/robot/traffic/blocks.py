@@ -11,8 +11,8 @@ first from the other side meets it before half way.
 from collections.abc import Iterator
 from math import inf
 
-from skerry.model.floor import Cell
-from skerry.model.layout import Block, Mouth
+from skerry.floors.floor import Cell
+from skerry.floors.layout import Block, Mouth
 from skerry.robot.traffic.driver import Driver
 
 _YIELDING_S = 0.1

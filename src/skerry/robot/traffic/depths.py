@@ -6,7 +6,7 @@ that a few robots fill them. A cell's *depth* is its steps to the nearest mouth 
 
 from collections.abc import Collection, Iterator
 
-from skerry.model.floor import Cell, Floor
+from skerry.floors.floor import Cell, Floor
 
 _LARGEST_POCKET = 30  # cells
 

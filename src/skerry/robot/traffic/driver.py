@@ -15,9 +15,9 @@ from random import Random
 
 from msgspec.structs import replace
 
-from skerry.model.floor import Cell
-from skerry.model.ground import ANY_HEADING
-from skerry.model.layout import BARRED, STEP_COST, Role
+from skerry.floors.floor import Cell
+from skerry.floors.ground import ANY_HEADING
+from skerry.floors.layout import BARRED, STEP_COST, Role
 from skerry.model.ports import Route, Vehicle, VehicleState
 from skerry.robot.traffic.obstacles import Obstacles
 from skerry.robot.traffic.road_map import RoadMap

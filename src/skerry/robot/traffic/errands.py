@@ -2,8 +2,8 @@
 
 from math import inf
 
-from skerry.model.floor import Cell
-from skerry.model.layout import Block, Mouth
+from skerry.floors.floor import Cell
+from skerry.floors.layout import Block, Mouth
 from skerry.model.ports import Docking, NodeContext
 from skerry.robot.berth_yielding import Turns
 from skerry.robot.traffic.driver import Driver

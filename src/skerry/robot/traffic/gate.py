@@ -13,8 +13,8 @@ from math import inf
 
 from msgspec.structs import replace
 
-from skerry.model.floor import Cell
-from skerry.model.layout import Mouth
+from skerry.floors.floor import Cell
+from skerry.floors.layout import Mouth
 from skerry.robot.traffic.driver import Driver
 from skerry.robot.traffic.manoeuvres import OVER, LeaveJam, Manoeuvre, Rest
 

@@ -9,7 +9,7 @@ its driving is no sign of a jam, and does not count.
 
 from math import inf
 
-from skerry.model.layout import Role
+from skerry.floors.layout import Role
 from skerry.robot.traffic.blocks import block_ahead
 from skerry.robot.traffic.driver import Driver
 from skerry.robot.traffic.gate import Gate

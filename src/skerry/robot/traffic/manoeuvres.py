@@ -5,8 +5,8 @@ when that one is over. Here are those that have no line: driving off, leaving a 
 from math import inf
 from typing import Final
 
-from skerry.model.floor import Cell
-from skerry.model.layout import Role
+from skerry.floors.floor import Cell
+from skerry.floors.layout import Role
 from skerry.robot.traffic.driver import Driver
 from skerry.robot.traffic.trail import ACROSS_M
 

@@ -12,8 +12,8 @@ from math import inf
 
 from msgspec.structs import replace
 
-from skerry.model.floor import Cell
-from skerry.model.layout import Block
+from skerry.floors.floor import Cell
+from skerry.floors.layout import Block
 from skerry.model.ports import Docking, NodeContext, Vehicle, VehicleState
 from skerry.model.telemetry import REPORT_EVERY_S
 from skerry.robot.berth_yielding import Turns

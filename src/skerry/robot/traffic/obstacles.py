@@ -8,7 +8,7 @@ from collections.abc import Iterable
 
 from msgspec import Struct
 
-from skerry.model.floor import Cell
+from skerry.floors.floor import Cell
 
 _STAYS_AFTER_S = 20.0
 _A_RETURN_S = 7.0  # coming back after so long counts as a wait of that length

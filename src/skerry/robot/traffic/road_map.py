@@ -10,11 +10,11 @@ from functools import lru_cache
 import numpy as np
 from numpy.typing import NDArray
 
+from skerry.floors.floor import Cell, Floor
+from skerry.floors.layout import STEP_COST, Role, Rule, layout_of
+from skerry.floors.layout.capacity import usual_pace
+from skerry.floors.layout.guidance import Guidance, guidance_rounds
 from skerry.model.equipment import Equipment
-from skerry.model.floor import Cell, Floor
-from skerry.model.layout import STEP_COST, Role, Rule, layout_of
-from skerry.model.layout.capacity import usual_pace
-from skerry.model.layout.guidance import Guidance, guidance_rounds
 from skerry.robot.traffic.depths import find_depths
 from skerry.robot.traffic.router import Router
 from skerry.robot.traffic.tolls import for_escapes, with_tolls

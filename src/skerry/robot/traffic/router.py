@@ -14,10 +14,10 @@ from itertools import chain
 import numpy as np
 from numpy.typing import NDArray
 
-from skerry.model.floor import Cell
-from skerry.model.grid import Grid
-from skerry.model.ground import FORBIDDEN_TURN, NOWHERE, Ground, Move
-from skerry.model.layout import BARRED, STEP_COST
+from skerry.floors.floor import Cell
+from skerry.floors.grid import Grid
+from skerry.floors.ground import FORBIDDEN_TURN, NOWHERE, Ground, Move
+from skerry.floors.layout import BARRED, STEP_COST
 
 _TURNING_BACK = 135  # degrees, from which a turn costs half as much again
 _PARKING_TOLL = 3 * STEP_COST

@@ -6,8 +6,8 @@ from itertools import pairwise
 import numpy as np
 from numpy.typing import NDArray
 
-from skerry.model.floor import Cell, Floor
-from skerry.model.layout import BARRED, STEP_COST, Role, Rule, TrafficLayout
+from skerry.floors.floor import Cell, Floor
+from skerry.floors.layout import BARRED, STEP_COST, Role, Rule, TrafficLayout
 
 _A_PLACE_TO_WAIT = STEP_COST
 _IN_BY_THE_EXIT = 30 * STEP_COST  # of a one-way passage

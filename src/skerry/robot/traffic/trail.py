@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from itertools import pairwise, starmap
 
-from skerry.model.floor import Cell
+from skerry.floors.floor import Cell
 
 ACROSS_M = 6.0
 

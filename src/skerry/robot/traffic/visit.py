@@ -12,9 +12,9 @@ from math import inf
 
 from msgspec.structs import replace
 
-from skerry.model.floor import Cell
-from skerry.model.layout import Bay
-from skerry.model.layout.capacity import cycle_s
+from skerry.floors.floor import Cell
+from skerry.floors.layout import Bay
+from skerry.floors.layout.capacity import cycle_s
 from skerry.model.ports import NodeContext
 from skerry.robot.berth_yielding import DRAINED_AWAY_S, turn_s
 from skerry.robot.traffic.driver import Driver

@@ -8,9 +8,9 @@ from fastapi import Depends, Request
 from msgspec.structs import replace
 
 from skerry.api_schema import GoneTask, Place, Task
+from skerry.floors.floor import Cell
 from skerry.induct import InductConfig, InductNode
 from skerry.model import tasks
-from skerry.model.floor import Cell
 from skerry.model.node_names import name_of
 from skerry.model.ports import NodeContext
 from skerry.model.requests import Health

@@ -14,8 +14,8 @@ import msgspec
 from fastapi import APIRouter, Query
 
 from skerry.api_schema import Chute, EjectList, EjectSighting, FloorPlan, RobotList, RobotSighting
-from skerry.model.layout import layout_of
-from skerry.model.layout.text import as_text, lanes_of
+from skerry.floors.layout import layout_of
+from skerry.floors.layout.text import as_text, lanes_of
 from skerry.model.node_names import name_of
 from skerry.model.requests import ChuteStatus
 from skerry.model.telemetry import SILENT_AFTER_S

@@ -6,9 +6,9 @@ from itertools import pairwise
 
 import numpy as np
 
-from skerry.model.floor import Cell, Floor
+from skerry.floors.floor import Cell, Floor
+from skerry.floors.routes import route
 from skerry.model.ports import NodeContext
-from skerry.model.routes import route
 from skerry.transfer.hardware import Aim, Lift, Pose
 
 _LONGEST_TICK_S = 0.5  # a longer gap was a pause, and a paused robot stands still

@@ -1,7 +1,7 @@
 """The vehicle driver `bench`."""
 
+from skerry.floors.floor import Cell, Floor
 from skerry.model.errors import BadInput
-from skerry.model.floor import Cell, Floor
 from skerry.runtime.config_files import Bench
 from skerry.runtime.drivers.bench_chassis import BenchChassis, pushed_clear
 from skerry.runtime.drivers.plugins import Driver, Place

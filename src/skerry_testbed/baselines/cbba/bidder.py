@@ -8,7 +8,7 @@ which the gossip has had no word for a while.
 from collections.abc import Sequence
 from math import inf
 
-from skerry.model.floor import Cell
+from skerry.floors.floor import Cell
 from skerry.model.node_names import Kind, NodeId, number_of
 from skerry.model.ports import NodeContext, Radio
 from skerry.model.strategy import Availability, ChuteNews

@@ -12,7 +12,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 
-from skerry.model.floor import Cell
+from skerry.floors.floor import Cell
 from skerry.model.ports import NodeContext
 from skerry.model.strategy import Availability
 from skerry_testbed.baselines.cbba.belief_message import UNCLAIMED, WinningBid

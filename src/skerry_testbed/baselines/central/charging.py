@@ -17,9 +17,9 @@ from math import exp, inf, sqrt
 
 import numpy as np
 
-from skerry.model import guard
+from skerry.floors import guard
+from skerry.floors.floor import Floor
 from skerry.model.equipment import Equipment
-from skerry.model.floor import Floor
 from skerry_testbed.baselines.central.demand import Floats
 from skerry_testbed.baselines.central.matching import Charge, ChargerOptions
 

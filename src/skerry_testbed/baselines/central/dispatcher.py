@@ -9,13 +9,13 @@ from math import inf
 import numpy as np
 
 from skerry.auction.rebalancing.chargers import STANDBY_S
-from skerry.model import guard
+from skerry.floors import guard
+from skerry.floors.floor import Cell, Floor
+from skerry.floors.travel_times import TravelTimes
 from skerry.model.equipment import Equipment
-from skerry.model.floor import Cell, Floor
 from skerry.model.node_names import Kind, NodeId, number_of
 from skerry.model.ports import Docking, Link
 from skerry.model.strategy import Availability
-from skerry.model.travel_times import TravelTimes
 from skerry.site_plan.transfer import MARK
 from skerry_testbed.baselines.central.charging import FULL, ChargingPolicy
 from skerry_testbed.baselines.central.demand import Demand, Floats, SpecialShares

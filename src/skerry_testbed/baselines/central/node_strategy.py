@@ -9,9 +9,9 @@ from math import inf
 
 from msgspec import Struct, msgpack
 
+from skerry.floors.floor import Cell, Floor
+from skerry.floors.layout.capacity import cycle_s, usual_pace
 from skerry.model.equipment import Equipment
-from skerry.model.floor import Cell, Floor
-from skerry.model.layout.capacity import cycle_s, usual_pace
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext, Radio
 from skerry.model.strategy import Availability, ChuteNews

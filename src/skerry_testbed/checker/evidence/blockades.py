@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from skerry.model.floor import Cell, Floor
+from skerry.floors.floor import Cell, Floor
 from skerry.model.node_names import NodeId
 from skerry_testbed.checker.evidence.errands import Errands
 from skerry_testbed.checker.evidence.floor_use import FloorUse

@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from skerry.model.floor import Cell
+from skerry.floors.floor import Cell
 from skerry.model.node_names import NodeId
 from skerry_testbed.checker.intervals import Span
 from skerry_testbed.history import History

@@ -4,8 +4,8 @@ import math
 from collections.abc import Callable, Iterator
 from functools import cached_property
 
+from skerry.floors.floor import Floor
 from skerry.model.errors import BadInput
-from skerry.model.floor import Floor
 from skerry.model.node_names import NodeId, id_of, name_of
 from skerry_testbed.checker.evidence.belt_order import BeltOrder
 from skerry_testbed.checker.evidence.chutes import Chutes

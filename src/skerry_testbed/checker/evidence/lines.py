@@ -16,7 +16,7 @@ from functools import cache
 
 import numpy as np
 
-from skerry.model.floor import Cell, Floor
+from skerry.floors.floor import Cell, Floor
 from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry_testbed.checker.evidence.blockades import Blockades, immobile
 from skerry_testbed.checker.evidence.errands import Errands

@@ -12,7 +12,7 @@ from typing import NamedTuple, cast
 import numpy as np
 from numpy.typing import NDArray
 
-from skerry.model.floor import Cell, Floor
+from skerry.floors.floor import Cell, Floor
 from skerry.model.node_names import NodeId
 from skerry_testbed.checker.evidence.blockades import Blockades, immobile
 from skerry_testbed.checker.evidence.errands import Errands

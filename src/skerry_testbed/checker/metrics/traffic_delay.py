@@ -10,7 +10,7 @@ from collections.abc import Iterable
 import numpy as np
 from msgspec import Struct
 
-from skerry.model.floor import Cell
+from skerry.floors.floor import Cell
 from skerry.model.node_names import Kind, kind_of
 from skerry_testbed.checker.evidence.blockades import immobile
 from skerry_testbed.checker.evidence.floor_use import Times

@@ -16,7 +16,7 @@ from functools import cache, cached_property
 import numpy as np
 from numpy.typing import NDArray
 
-from skerry.model.floor import Floor
+from skerry.floors.floor import Floor
 from skerry.model.node_names import NodeId, name_of
 from skerry_testbed.checker.evidence.indexed_history import Evidence
 from skerry_testbed.checker.evidence.parcels import Parcel

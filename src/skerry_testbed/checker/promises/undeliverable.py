@@ -25,10 +25,10 @@ import math
 from collections.abc import Iterator, Sequence
 from functools import partial
 
+from skerry.floors.floor import Floor
+from skerry.floors.travel_times import TravelTimes
 from skerry.model.equipment import Equipment
-from skerry.model.floor import Floor
 from skerry.model.node_names import Kind, NodeId
-from skerry.model.travel_times import TravelTimes
 from skerry_testbed.checker.evidence.indexed_history import Evidence
 from skerry_testbed.checker.evidence.outages import STOPS, Outage
 from skerry_testbed.checker.evidence.parcels import Parcel

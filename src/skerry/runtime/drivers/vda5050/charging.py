@@ -6,7 +6,7 @@ otherwise learnt: it is where a well filled battery takes no more. The robot is 
 
 from math import inf
 
-from skerry.model.graph import Action
+from skerry.floors.graph import Action
 from skerry.model.ports import Docking
 from skerry.runtime.drivers.vda5050.attempts import Attempts
 from skerry.runtime.drivers.vda5050.ids import Kind

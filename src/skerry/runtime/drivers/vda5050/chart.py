@@ -11,11 +11,11 @@ from contextlib import suppress
 import numpy as np
 from msgspec.structs import replace
 
-from skerry.model.floor import UNREACHABLE, Cell, Floor
-from skerry.model.graph import Edge, Node
+from skerry.floors.floor import UNREACHABLE, Cell, Floor
+from skerry.floors.graph import Edge, Node
+from skerry.floors.routes import route
+from skerry.floors.waypoints import Waypoint, cell_near, node_at, waypoints
 from skerry.model.ports import Disk, DiskError
-from skerry.model.routes import route
-from skerry.model.waypoints import Waypoint, cell_near, node_at, waypoints
 from skerry.runtime.config_files import Vda5050
 from skerry.runtime.drivers.vda5050.ids import Ids, Kind
 from skerry.runtime.drivers.vda5050.state import State

@@ -7,7 +7,7 @@ robot gives up its claims, so that others come in its place. It is still given i
 
 from math import inf
 
-from skerry.model.floor import Cell, Floor
+from skerry.floors.floor import Cell, Floor
 from skerry.runtime.drivers.vda5050.order import Order
 from skerry.runtime.drivers.vda5050.state import State
 from skerry.transfer.hardware import Aim, Lift

@@ -6,7 +6,7 @@ their drops apart. If the layout or the factsheet would make two of them alike, 
 
 from collections.abc import Iterator, Sequence
 
-from skerry.model.graph import Node
+from skerry.floors.graph import Node
 from skerry.runtime.config_files import Vda5050
 from skerry.runtime.drivers.vda5050.factsheet import ActionEntry, Factsheet
 

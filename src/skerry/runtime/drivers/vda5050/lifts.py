@@ -34,7 +34,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from math import inf
 
-from skerry.model.floor import Cell
+from skerry.floors.floor import Cell
 from skerry.model.ports import Disk, DiskError
 from skerry.runtime.drivers.vda5050.ids import LIFTS, Kind, unknown_lift
 from skerry.runtime.drivers.vda5050.state import State

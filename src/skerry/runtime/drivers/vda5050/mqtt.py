@@ -19,11 +19,11 @@ from paho.mqtt.client import MQTTMessage
 from paho.mqtt.enums import CallbackAPIVersion
 from paho.mqtt.reasoncodes import ReasonCode
 
+from skerry.floors.layout import layout_of
+from skerry.floors.waypoints import node_at
 from skerry.model.errors import BadInput, as_bad_input
-from skerry.model.layout import layout_of
 from skerry.model.ports import Disk, NodeContext, Route
 from skerry.model.vehicle_faults import VehicleFault
-from skerry.model.waypoints import node_at
 from skerry.runtime.config_files import Vda5050, address_of, read_secret
 from skerry.runtime.drivers import deferred_sigterm
 from skerry.runtime.drivers.vda5050.diagnosis import Finding

@@ -19,10 +19,10 @@ from typing import cast
 
 from msgspec.structs import replace
 
-from skerry.model.floor import Cell
-from skerry.model.graph import Edge, Node, Trajectory
-from skerry.model.graph.curves import Line
-from skerry.model.waypoints import Waypoint
+from skerry.floors.floor import Cell
+from skerry.floors.graph import Edge, Node, Trajectory
+from skerry.floors.graph.curves import Line
+from skerry.floors.waypoints import Waypoint
 from skerry.runtime.drivers.vda5050.chart import Chart, at_m_of
 from skerry.runtime.drivers.vda5050.ids import Kind
 from skerry.runtime.drivers.vda5050.state import State

@@ -7,7 +7,7 @@ from math import inf
 
 from msgspec.structs import replace
 
-from skerry.model.floor import Cell, Floor
+from skerry.floors.floor import Cell, Floor
 from skerry.model.ports import Disk, Docking, Route
 from skerry.model.vehicle_faults import VehicleFault
 from skerry.runtime.config_files import Vda5050

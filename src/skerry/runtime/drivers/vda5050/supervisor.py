@@ -13,9 +13,9 @@ another way, or stop the charging themselves. Only a lift needs more evidence, w
 
 from math import inf
 
-from skerry.model.floor import Cell
+from skerry.floors.floor import Cell
+from skerry.floors.waypoints import action_at
 from skerry.model.ports import Route
-from skerry.model.waypoints import action_at
 from skerry.runtime.drivers.vda5050.attempts import Attempts
 from skerry.runtime.drivers.vda5050.charging import Charging
 from skerry.runtime.drivers.vda5050.chart import Chart

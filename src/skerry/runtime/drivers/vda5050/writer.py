@@ -6,7 +6,7 @@ from typing import Literal
 
 from msgspec import json
 
-from skerry.model.graph import Action, Edge, Node, Trajectory
+from skerry.floors.graph import Action, Edge, Node, Trajectory
 from skerry.runtime.config_files import Vda5050
 from skerry.runtime.drivers.vda5050.dialect import edge_in_version_3, parameter_key
 from skerry.runtime.drivers.vda5050.factsheet import ActionEntry, Factsheet
