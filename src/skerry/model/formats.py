@@ -8,7 +8,7 @@ belongs to a higher one. So a later release of the same format can be installed 
 fields and messages come into use once a plan raises the level. A release refuses a plan above its own level.
 """
 
-FORMAT = 4
+FORMAT = 5
 """Of disks, plans, and every message on the wire, at the docks and on the radio."""
 
 PROTOCOL_LEVEL = 1
