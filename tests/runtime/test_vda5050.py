@@ -1,6 +1,7 @@
 """The pilot, told what a vehicle says, on explicit time."""
 
 import json
+from datetime import UTC, datetime
 from unittest.mock import ANY, Mock
 
 import pytest
@@ -38,12 +39,19 @@ IDLE = {
 class Talk:
     def __init__(self, floor=FLOOR, memory=None, **more):
         config = Vda5050(broker="b:1", manufacturer="m", serial_number="s", map_id="hall", **more)
-        self.sent = []
+        self.sent, self.header_id, self.order_id = [], 0, ""
         self.memory = memory or Memory()
         self.pilot = Pilot(floor, config, lambda topic, body: self.sent.append(body), self.memory)
 
+    def say(self, now, state):
+        """A vehicle that has forgotten its order has restarted, and counts its states anew."""
+        had_an_order, self.order_id = self.order_id, state.get("orderId")
+        self.header_id = 0 if had_an_order and not self.order_id else self.header_id + 1
+        header = {"headerId": self.header_id, "timestamp": datetime.fromtimestamp(now, UTC).isoformat()}
+        self.pilot.on_message("state", json.dumps(header | IDLE | state).encode(), now)
+
     def turn(self, now, aim, **state):
-        self.pilot.on_message("state", json.dumps(IDLE | state).encode(), now)
+        self.say(now, state)
         self.pose = self.pilot.pursue(aim, now)
         return self.sent.pop() if self.sent else None
 
@@ -130,7 +138,7 @@ class Carrier(Talk):
         self.sent.clear()
         for _ in range(4):
             self.now += 1
-            self.pilot.on_message("state", json.dumps(IDLE | state).encode(), self.now)
+            self.say(self.now, state)
             self.decks += [one.deck for one in self.vehicle.step(self.now)]
         return [body["orderId"] for body in self.sent if "orderId" in body]
 

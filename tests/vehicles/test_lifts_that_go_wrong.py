@@ -116,11 +116,9 @@ def test_nor_is_it_ordered_again_of_a_vehicle_that_no_longer_shows_its_load(monk
 
 
 @pytest.mark.parametrize("is_emptied", [False, True])
-@pytest.mark.parametrize(
-    "is_heard", [True, pytest.param(False, marks=known_issue(1926, "it may be a fork's own move"))]
-)
+@pytest.mark.parametrize("is_heard", [True, False])
 def test_a_short_push_counts_too(monkeypatch, is_emptied, is_heard):
-    """Bug 1924. The vehicle is still taken to be at its chute."""
+    """Bugs 1924 and 1926. The vehicle is still taken to be at its chute."""
     site = site_with(monkeypatch, having(IsStoppable, settings=WITH_SENSOR), "P")
     site.run(200, lambda: drop_is("running", site))
     agv = site.agv
@@ -136,7 +134,7 @@ def test_a_short_push_counts_too(monkeypatch, is_emptied, is_heard):
     site.run(1)
     agv.is_stopped = False
     site.run(30)
-    expect(site.ask(HOME, "read", HOME, "P").status.state.value != "delivered", "it reads delivered")
+    assert site.ask(HOME, "read", HOME, "P").status.state.value != "delivered"
 
 
 def test_a_drop_is_ordered_again_after_a_push_only_on_a_new_reading(monkeypatch):

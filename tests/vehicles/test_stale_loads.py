@@ -5,7 +5,6 @@ from math import inf
 
 import pytest
 
-from tests.known_issues import expect, known_issue
 from tests.vehicles import habits
 from tests.vehicles.habits import having
 from tests.vehicles.test_habits_on_a_site import site_with
@@ -105,8 +104,8 @@ def test_a_late_state_has_no_failed_pick_repeated(monkeypatch, more):
     assert site.follow("P") == ["delivered"]
 
 
-@known_issue(1960, "a state with no date counts as new")
 def test_nor_if_the_vehicle_dates_no_state(monkeypatch):
+    """Bug 1960."""
     kind = having(HasNoClock, FailsWithTheParcelAboard, habits.SensorLags, lag_s=2.5)
     site = site_with(monkeypatch, kind, "P")
     site.run(60, lambda: site.agv.aboard)
@@ -116,7 +115,7 @@ def test_nor_if_the_vehicle_dates_no_state(monkeypatch):
     site.run(6, lambda: site.agv.lift)
     site.wired.delay_s = 0.0
     site.run(10, lambda: site.agv.lift)
-    expect(not (site.agv.lift and site.agv.lift[0]["actionType"] == "pick"), "it picks again")
+    assert not (site.agv.lift and site.agv.lift[0]["actionType"] == "pick")
 
 
 class AnswersInItsNextReport(Agv):

@@ -15,13 +15,15 @@ person's hand. A sensor is *trusted* if it has shown the last lift promptly, and
 *in doubt* is not ordered again, and the vehicle visits a reject lane. Its task ends `unconfirmed`, unless the
 belt sees the parcel wait. The robot then wants that lift anew.
 
-After a lift that has ended without FINISHED, `loads` counts only once the sensor has had time.
+After a lift that has ended without FINISHED, `loads` counts only in a state that is proven to have been made
+once the sensor has had time (`polling.py`). If no such state comes, the lift is in doubt.
 
-A vehicle may leave its cell in the course of a lift. But a drop is *displaced* if the vehicle has moved while
-it was held or unheard, before the drop was seen to be made. That drop is cancelled, and delivers nothing.
-It is ordered again only if `loads` shows the parcel once the sensor has had time at the chute. A drop is in
-doubt if the vehicle was moved while held, but still counts as being at the chute, or if its load has gone
-before it has read the order.
+A vehicle may leave its cell in the course of a lift. But it counts as *pushed* if it has moved while it was
+held, or across a *gap* in its states, which may hide a hold. A drop is *displaced* if the vehicle was pushed
+from its chute before the drop was seen to be made. That drop is cancelled, and delivers nothing. It is
+ordered again only if `loads` shows the parcel once the sensor has had time at the chute. A drop is in doubt
+if the vehicle was pushed but still counts as being at the chute, or if its load has gone before it has read
+the order. If the state on which a drop was ordered may have been old, a later one has to show the load.
 
 A vehicle that starts may say that it is empty before it knows. So where a load is expected, an empty `loads`
 counts only once the sensor has had time. A sensor may also lose its load for good in a restart. Unless
@@ -37,11 +39,13 @@ from math import inf
 from skerry.floors.floor import Cell
 from skerry.model.ports import Disk, DiskError
 from skerry.runtime.drivers.vda5050.ids import LIFTS, Kind, unknown_lift
+from skerry.runtime.drivers.vda5050.polling import Polling
 from skerry.runtime.drivers.vda5050.state import State
 from skerry.transfer.deck import Deck
 from skerry.transfer.hardware import SENSOR_LAG_S, Aim, Lift
 
 _SETTLE_S = 1.0  # a vehicle may yet begin a lift that it has reported as cancelled, or has only just read
+_PROOF_WITHIN_S = 35.0  # a vehicle has to report every 30 s
 _BRAKING_M = 0.3  # how far a vehicle may still go once it is held in a lift
 _MOST_IN_DOUBT = 3  # with no good pick in between
 _FINISHED_KEPT = 64
@@ -78,19 +82,22 @@ class _Attempt:
     is_timed: bool = True  # no upset hides when it ended, and so how long the sensor took
     is_in_doubt: bool = False
     was_pushed: bool = False  # since the vehicle's place was last noted
+    was_left_aside: bool = False  # a push since then has ended away from where it began
     was_done: bool = False  # at that time
     is_displaced: bool = False
     stands_since: float = inf  # at the chute
     had_a_load: bool = False  # for a chute, when it was ordered
+    is_load_undated: bool = False  # the state that showed that load may have been old, and so far none is new
+    ordered_at: float = -inf
 
 
 class Lifts:
-    def __init__(self, memory: Disk, deck: Deck, *, has_sensor: bool) -> None:
+    def __init__(self, memory: Disk, deck: Deck, polling: Polling, *, has_sensor: bool) -> None:
         """`deck` is as the robot has found it at its start."""
         self.latest = ""
         """The id of the latest lift that the vehicle has been given, once that has been looked for."""
         self.was_a_pick = deck.label is not None
-        self._memory = memory
+        self._memory, self._polling = memory, polling
         self._inherited = deck.lift
         self._has_sensor = has_sensor
         self._stored_trust = memory.load().get(_SENSOR_KEY)
@@ -100,35 +107,43 @@ class Lifts:
         self._doubted = ""  # until the robot has gone on to another lift
         self._previous: State | None = None
         self._stood_at_m: complex | None = None  # when it last was free to move
-        self._is_moved_by_hand = False  # from that place, as of its last state that was held or the next
+        self._is_aside = False  # it is held, and has been moved from that place
         self._is_upset = False  # since the previous state
         self._was_away = True  # likewise
         self._back_at = -inf  # from a restart, or from a silence that may have hidden one
         self._may_be_blind = not has_sensor  # it has shown no load since it may have restarted
+        self._has_a_lift_to_make = False  # by the latest aim
         self._doubts = 0
         self._others: set[str] = set()  # other tools' lifts that it lists
         self._is_meddled_with = False
         self._cancelled: set[str] = set()
-        self._settled_at = self._heard_at = -inf
-        self._made_at = -inf  # the latest state, which may have come much later
+        self._settled_at = -inf
 
     @property
     def is_settling(self) -> bool:
         """An earlier state doesn't prove that a cancelled lift has stayed cancelled."""
-        return self._made_at < self._settled_at
+        return self._awaits_a_state_from(self._settled_at)
 
     @property
-    def awaits_its_sensor(self) -> bool:
-        """Even for a lift that is not the robot's aim, such as one that it has found in its file."""
-        is_just_back = self._made_at < self._back_at + SENSOR_LAG_S
-        return self._sensor_may_lag or (self._inherited is not None and is_just_back)
+    def wanted_from(self) -> float:
+        """A state that is made at this time or later would end a wait. It is infinite if there is none."""
+        times = [self._settled_at, self._sensed_from]
+        if self._inherited or self._has_a_lift_to_make:
+            times.append(self._back_at + SENSOR_LAG_S)
+        if (attempt := self._attempt) and attempt.is_displaced:
+            times.append(attempt.stands_since + SENSOR_LAG_S)
+        return min(filter(self._awaits_a_state_from, times), default=inf)
 
     @property
-    def _sensor_may_lag(self) -> bool:
+    def _sensed_from(self) -> float:
         """A lift that has ended without FINISHED may have moved the parcel, and even moved it back."""
         if (attempt := self._attempt) is None or attempt.stage not in (Stage.FAILED, Stage.GONE, Stage.UPSET):
-            return False
-        return self._made_at < attempt.since + SENSOR_LAG_S
+            return -inf
+        return attempt.since + SENSOR_LAG_S
+
+    def _awaits_a_state_from(self, time: float) -> bool:
+        """The wait also ends if the states that come have long proven nothing."""
+        return self._polling.made_at < time and self._polling.heard_at < time + _PROOF_WITHIN_S
 
     @property
     def are_untold(self) -> bool:
@@ -156,9 +171,10 @@ class Lifts:
 
     def on_ordered(self, lift: Lift, action_id: str, state: State, now: float) -> None:
         self.latest, self.was_a_pick, self._inherited = lift.id, lift.action == "pick", None
-        self._is_moved_by_hand = False
-        self._attempt = _Attempt(lift.id, action_id, self.was_a_pick, Stage.ORDERED, now, state.order_id)
-        self._attempt.had_a_load = lift.delivers and bool(state.loads)
+        attempt = _Attempt(lift.id, action_id, self.was_a_pick, Stage.ORDERED, now, state.order_id)
+        attempt.had_a_load = lift.delivers and bool(state.loads)
+        attempt.is_load_undated = self._polling.made_at < self._polling.read_up_to
+        self._attempt, attempt.ordered_at = attempt, now
 
     def recall(self, state: State, now: float, *, echoes: bool) -> None:
         """Finds the latest lift of a vehicle that shows no order, from the requests that it still lists.
@@ -172,16 +188,16 @@ class Lifts:
         else:
             self.latest = unknown_lift()
 
-    def on_state(self, state: State, made_at: float, read_up_to: float, now: float) -> None:
+    def on_state(self, state: State, now: float) -> None:
         """It must be shown every state, since a vehicle may say FINISHED only once."""
-        self._made_at, self._heard_at = made_at, now
         if state.is_starting:
             self.on_upset()
             self._may_be_blind = not self._has_sensor
             return
         previous, self._previous = self._previous, state
-        was_pushed = self._was_pushed(previous, state)
-        self._note_return(previous, state, now)
+        has_a_gap = self._was_away or previous is None or state.header_id != previous.header_id + 1
+        was_pushed = self._was_pushed(previous, state, has_a_gap=has_a_gap)
+        self._note_return(previous, state, now, has_a_gap=has_a_gap)
         is_upset, self._is_upset = self._is_upset or previous is None or _is_upset(previous, state), False
         if state.own_lift and (previous is None or state.order_id != previous.order_id):
             self.latest = state.own_lift
@@ -192,14 +208,16 @@ class Lifts:
         self._note_actions(state, now)
         if attempt := self._attempt:
             attempt.was_pushed |= was_pushed
-            stage = _next_stage(
-                attempt, state, now, is_upset=is_upset, is_read=read_up_to >= attempt.since + _SETTLE_S
-            )
+            attempt.was_left_aside |= was_pushed and not state.is_held
+            is_read = self._polling.read_up_to >= attempt.since + _SETTLE_S
+            stage = _next_stage(attempt, state, now, is_upset=is_upset, is_read=is_read)
             if stage is not attempt.stage:
                 attempt.stage, attempt.since = stage, now
                 self._doubts *= not (attempt.picks and stage is Stage.FINISHED)
             is_unread = stage is Stage.ORDERED and state.order_id == attempt.shown_before != ""
-            attempt.is_in_doubt |= is_unread and attempt.had_a_load and not state.loads
+            attempt.is_load_undated &= not (state.loads and self._polling.made_at >= attempt.ordered_at)
+            is_unproven = is_unread or attempt.is_load_undated
+            attempt.is_in_doubt |= is_unproven and attempt.had_a_load and not state.loads
             if stage in (Stage.FINISHED, Stage.GONE) and not attempt.is_sensed:
                 self._sense(attempt, state, now, is_upset=is_upset)
 
@@ -208,28 +226,28 @@ class Lifts:
         if not (attempt and isinstance(aim, Lift) and aim.delivers and attempt.lift == aim.id):
             return
         is_done, stands = self.is_done(aim, state), cell == aim.cell and not state.driving
-        attempt.stands_since = min(attempt.stands_since, self._heard_at) if stands else inf
+        attempt.stands_since = min(attempt.stands_since, self._polling.heard_at) if stands else inf
         if cell == aim.cell:
-            is_shown = state.loads and self._made_at >= attempt.stands_since + SENSOR_LAG_S
+            is_shown = state.loads and self._polling.made_at >= attempt.stands_since + SENSOR_LAG_S
             attempt.is_displaced &= not is_shown
-            is_left_there = is_done or not state.is_held
-            attempt.is_in_doubt |= self._is_moved_by_hand and is_left_there and not attempt.was_done
+            is_left_aside = attempt.was_left_aside or (self._is_aside and is_done)
+            attempt.is_in_doubt |= is_left_aside and not attempt.was_done
         else:
             attempt.is_displaced |= attempt.was_pushed and not attempt.was_done
-        attempt.was_pushed, attempt.was_done = False, is_done
-        self._is_moved_by_hand &= state.is_held
+        attempt.was_pushed, attempt.was_left_aside, attempt.was_done = False, False, is_done
 
     def is_displaced(self, lift: Lift) -> bool:
         return self._attempt is not None and self._attempt.lift == lift.id and self._attempt.is_displaced
 
     def verdict(self, aim: Aim, state: State, now: float) -> Verdict:
         """`state` may have the empty `loads` that a vehicle with a sensor means by leaving them out."""
+        self._has_a_lift_to_make = isinstance(aim, Lift)
         if self._is_meddled_with and not state.is_lifting:
             self._is_meddled_with, self.latest = False, unknown_lift()
             return Verdict.IN_DOUBT
         if isinstance(aim, Lift) and aim.id != self._doubted:
             self._doubted = ""
-        if verdict := self._doubt_of_an_empty_deck(aim, state, now):
+        if verdict := self._doubt_of_an_empty_deck(aim, state):
             return verdict
         if (attempt := self._attempt) is None:
             return Verdict.CLEAR
@@ -254,7 +272,7 @@ class Lifts:
     def stage_of(self, lift: Lift) -> Stage | None:
         return self._attempt.stage if self._attempt and self._attempt.lift == lift.id else None
 
-    def may_order(self, lift: Lift, read_up_to: float) -> bool:
+    def may_order(self, lift: Lift) -> bool:
         """Asked only after a verdict of CLEAR, for a lift that is not done."""
         attempt = self._attempt
         if (
@@ -266,43 +284,44 @@ class Lifts:
             return False
         if attempt is None or attempt.stage is not Stage.ORDERED:
             return self.stage_of(lift) in (None, Stage.FAILED, Stage.UPSET)
-        return read_up_to >= attempt.since + _SETTLE_S
+        return self._polling.read_up_to >= attempt.since + _SETTLE_S
 
-    def _was_pushed(self, previous: State | None, state: State) -> bool:
-        """Whether it has moved while it was held or unheard."""
-        if previous is None or not (previous.is_held or self._was_away):
-            self._stood_at_m = state.at_m
+    def _was_pushed(self, previous: State | None, state: State, *, has_a_gap: bool) -> bool:
+        """A state that has no position is a gap too, and the next that has one is judged."""
+        if (at_m := state.at_m) is None:
             return False
-        stood_at_m, at_m = self._stood_at_m, state.at_m
+        was_free = previous is not None and not (has_a_gap or previous.is_held or previous.at_m is None)
+        stood_at_m = at_m if was_free or self._stood_at_m is None else self._stood_at_m
         self._stood_at_m = stood_at_m if state.is_held else at_m
-        if stood_at_m is None or at_m is None:
-            return True
-        has_moved = abs(at_m - stood_at_m) > _BRAKING_M
-        self._is_moved_by_hand = has_moved and previous.is_held
-        return has_moved
+        was_pushed = abs(at_m - stood_at_m) > _BRAKING_M
+        self._is_aside = was_pushed and state.is_held
+        return was_pushed
 
-    def _note_return(self, previous: State | None, state: State, now: float) -> None:
+    def _note_return(self, previous: State | None, state: State, now: float, *, has_a_gap: bool) -> None:
         has_restarted = previous is not None and (
-            _has_restarted(previous, state) or (self._was_away and _has_forgotten_all(previous, state))
+            _has_restarted(previous, state) or (has_a_gap and _has_forgotten_all(previous, state))
         )
         if has_restarted or self._was_away:
             self._was_away, self._back_at = False, now
         self._may_be_blind = (self._may_be_blind or has_restarted) and not (self._has_sensor or state.loads)
 
-    def _doubt_of_an_empty_deck(self, aim: Aim, state: State, now: float) -> Verdict | None:
+    def _doubt_of_an_empty_deck(self, aim: Aim, state: State) -> Verdict | None:
         """None if the vehicle doesn't say that it is empty, or if that can be weighed as usual."""
         lift = aim if isinstance(aim, Lift) else self._inherited
         if state.loads != () or not lift or self.stage_of(lift) is Stage.FINISHED:
             return None
         if lift.action == "pick" and self.stage_of(lift) is None and lift is not self._inherited:
             return None
-        if (self._made_at if lift.delivers else now) < self._back_at + SENSOR_LAG_S:
+        if self._awaits_a_state_from(sensed_from := self._back_at + SENSOR_LAG_S):
             return Verdict.WAIT
-        if state.is_lifting or not (lift.delivers and self._may_be_blind):
+        is_blind = self._polling.made_at < sensed_from or (lift.delivers and self._may_be_blind)
+        if state.is_lifting or not is_blind:
+            return None
+        self._set_trust(False)
+        if lift.station == "reject":  # the vehicle then makes that drop, whatever its sensor says
             return None
         self._doubted = lift.id
         self._attempt = self._inherited = None
-        self._set_trust(False)
         return Verdict.IN_DOUBT
 
     def _weigh(self, attempt: _Attempt, wanted: Lift | None, state: State, now: float) -> Verdict:
@@ -314,8 +333,8 @@ class Lifts:
             if state.loads is not None and bool(state.loads) != attempt.picks:
                 return Verdict.CONTRADICTED if is_late else Verdict.WAIT
             attempt.is_sensed = True
-        if state.loads is not None and self._sensor_may_lag:
-            return Verdict.WAIT
+        if state.loads is not None and self._polling.made_at < self._sensed_from:
+            return Verdict.WAIT if self._awaits_a_state_from(self._sensed_from) else Verdict.IN_DOUBT
         has_failed_to_pick = stage is Stage.FAILED and attempt.picks  # perhaps with the parcel aboard
         if wanted is None:
             return Verdict.CLEAR
@@ -329,7 +348,12 @@ class Lifts:
             return Verdict.WAIT
         is_undone = state.loads is not None and self._trusts_sensor
         is_unknown = stage is Stage.GONE or (stage is Stage.UPSET and not is_undone)
-        return Verdict.IN_DOUBT if is_unknown or attempt.lift in self._finished else Verdict.CLEAR
+        if is_unknown or attempt.lift in self._finished:
+            return Verdict.IN_DOUBT
+        if stage is Stage.UPSET and self._polling.echoed_up_to < attempt.ordered_at:
+            # The order may still be on its way, and the vehicle would then carry out a second one too.
+            return Verdict.WAIT if now < attempt.since + _PROOF_WITHIN_S else Verdict.IN_DOUBT
+        return Verdict.CLEAR
 
     def _note_actions(self, state: State, now: float) -> None:
         own = state.own(*LIFTS)

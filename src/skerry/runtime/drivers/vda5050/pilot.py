@@ -30,7 +30,8 @@ from skerry.transfer.hardware import SENSOR_LAG_S, UNKNOWN_LIFT, Aim, Lift, Pose
 log = logging.getLogger(__name__)
 
 _ECHO_S = 3.0
-_READ_AFTER_S = SENSOR_LAG_S + 0.01  # so that rounding can't make the reading too early
+_ROUNDING_S = 0.01  # so that rounding can't make a reading too early
+_READ_AFTER_S = SENSOR_LAG_S + _ROUNDING_S
 _NO_STATE = "no state comes: check the vehicle, and manufacturer, serial_number, version and interface"
 
 
@@ -53,8 +54,8 @@ class Pilot:
         self._has_sensor = config.load_sensor and not config.ignore_loads
         self._writer = writer = Writer(config, Ids(filter(None, lifts)), publish)
         self._chart = Chart(floor, config, writer.ids, memory)
-        self._lifts = Lifts(memory, deck, has_sensor=self._has_sensor)
         self._polling = Polling(writer)
+        self._lifts = Lifts(memory, deck, self._polling, has_sensor=self._has_sensor)
         self._charging = Charging(writer, config.empty_percent)
         self._supervisor = Supervisor(self._chart, writer, self._lifts, self._polling, self._charging)
         self._headway = Headway()
@@ -67,6 +68,7 @@ class Pilot:
         self._located: tuple[Cell | None] | None = None  # by that state, once that has been worked out
         self._cell: Cell | None = None  # as last reported
         self._rests_at: Cell | None = None  # likewise, if it may have a parcel aboard
+        self._read_at_rest_from = inf
         self._lifted_at = deck.lift.cell if deck.lift else deck.cell
         self._has_worked = bool(deck.holds)
         self._first_heard_at = inf
@@ -152,7 +154,7 @@ class Pilot:
             return
         cell = pose.cell if pose and pose.done and (pose.loaded or self._lifts.was_a_pick) else None
         if cell != self._rests_at:
-            self._rests_at, self._polling.wanted_from = cell, inf if cell is None else now + _READ_AFTER_S
+            self._rests_at, self._read_at_rest_from = cell, inf if cell is None else now + _READ_AFTER_S
 
     def _on_state(self, state: State, now: float) -> None:
         self._first_heard_at = min(self._first_heard_at, now)
@@ -169,7 +171,7 @@ class Pilot:
         self._state = state
         self.unheard_why = Finding(VehicleFault.SILENT, _NO_STATE)
         self._polling.on_state(state, now)
-        self._lifts.on_state(state, self._polling.made_at, self._polling.read_up_to, now)
+        self._lifts.on_state(state, now)
         if self._supervisor.order:
             self._supervisor.order.on_state(state)
         self._diagnosis.note_errors(state)
@@ -210,8 +212,8 @@ class Pilot:
             if state and not polling.echoes:
                 polling.ask(latest, now)
         is_plugging = state is not None and state.is_doing(Kind.START_CHARGING) and not state.charging
-        is_working = is_plugging or (state is not None and state.is_busy) or self._lifts.is_settling
-        is_working |= self._lifts.awaits_its_sensor
+        is_working = is_plugging or (state is not None and state.is_busy) or self._lifts.wanted_from < inf
+        polling.wanted_from = min(self._read_at_rest_from, self._lifts.wanted_from + _ROUNDING_S)
         awaits_news = is_working or isinstance(aim, Lift) or self._supervisor.awaits_an_answer(now)
         polling.step(state, latest, now, awaits_news=awaits_news)
 

@@ -5,8 +5,9 @@ listing it in its state, where it stays until the next order (version 2) or unti
 So the wait between requests doubles with every few that are listed, until the vehicle's own reports come
 first. Its state then stops growing.
 
-A stalled link delivers old states. The vehicle's clock shows that, though it need not agree with the robot's:
-a state was made no longer after the one before it than their timestamps say.
+A stalled link delivers old states, so a state counts as no newer than the one before it without proof. There
+are two proofs. Its timestamp shows how much later it was made, though the vehicle's clock need not agree with
+the robot's. And a state that shows a request or an order was made after that was sent.
 """
 
 from math import inf
@@ -25,23 +26,24 @@ _ECHO_WITHIN_S = 10.0
 _DRIFT = 1.01  # the robot's clock may run so much faster than the vehicle's
 _FEW = 8
 _DOUBLINGS = 8  # they take the wait of a busy vehicle beyond its own reports
-_REQUESTS_KEPT = 64
+_IDS_KEPT = 64
 
 
 class Polling:
     def __init__(self, writer: Writer) -> None:
         self.heard_at = -inf
         self.made_at = -inf
-        """When the latest state was made, by its timestamp and its echoes."""
+        """The latest state is proven to have been made no sooner than this."""
+        self.echoed_up_to = -inf
+        """When the latest request or order was sent that the vehicle has shown."""
         self.echoes = False
         self.read_up_to = -inf
-        """The latest state allows for all that was sent before this time."""
+        """The latest state is taken to allow for all that was sent before this time. This is no proof."""
         self.wanted_from = inf
         """A state is needed that the vehicle has made no sooner than this."""
         self._writer = writer
-        self._requests: dict[str, float] = {}  # when each was sent
+        self._sent_at: dict[str, float] = {}  # by the id of a request or an order
         self._clock_s: float | None = None  # the vehicle's, in the latest state
-        self._clock_runs, self._header_id = False, 0
         self._listed = 0
         self._asked_at = self._prodded_at = -inf
         self._unanswered_since = inf
@@ -57,26 +59,30 @@ class Polling:
         self._unanswered.begin_anew()
         self._clearing.begin_anew()
 
+    def on_sent(self, its_id: str, now: float) -> None:
+        self._sent_at.setdefault(its_id, now)
+        if len(self._sent_at) > _IDS_KEPT:
+            del self._sent_at[next(iter(self._sent_at))]
+
     def on_state(self, state: State, now: float) -> None:
         listed = state.own(Kind.STATE_REQUEST)
-        echoed = [self._requests[one.action_id] for one in listed if one.action_id in self._requests]
-        self.echoes |= bool(echoed)
-        self.made_at = max([self._date(state, now), *echoed])
-        assumed = min(self.made_at, now - (_ECHO_WITHIN_S if self.echoes else _READ_WITHIN_S))
-        self.read_up_to = max(self.read_up_to, assumed, *echoed)
+        self.echoes |= any(one.action_id in self._sent_at for one in listed)
+        shown = (state.order_id, *(one.action_id for one in state.actions))
+        self.echoed_up_to = max(self.echoed_up_to, *(self._sent_at.get(one, -inf) for one in shown))
+        self.made_at = max(self._date(state, now), self.echoed_up_to)
+        read_within_s = _ECHO_WITHIN_S if self.echoes else _READ_WITHIN_S
+        assumed = min(max(self.made_at, now - self._overdue_s), now - read_within_s)
+        self.read_up_to = max(self.read_up_to, assumed, self.echoed_up_to)
         self.heard_at, self._listed, self._unanswered_since = now, len(listed), inf
         self._unanswered.begin_anew()
 
     def _date(self, state: State, now: float) -> float:
-        """A clock tells nothing until it has run, or across a restart. A slow one must not stop all work."""
+        """The first state counts as new, since every wait begins after it has come."""
         before_s, self._clock_s = self._clock_s, (clock_s := state.clock_s)
-        has_restarted, self._header_id = state.header_id < self._header_id, state.header_id
-        if clock_s is None or before_s is None or clock_s < before_s or has_restarted:
-            self._clock_runs = False
+        if self.heard_at == -inf:
             return now
-        self._clock_runs |= clock_s > before_s
-        by_its_clock = self.made_at + (clock_s - before_s) * _DRIFT if self._clock_runs else now
-        return min(now, max(by_its_clock, now - self._overdue_s))
+        run_s = 0.0 if clock_s is None or before_s is None else max(clock_s - before_s, 0.0)
+        return min(now, self.made_at + run_s * _DRIFT)
 
     def is_silent(self, now: float) -> bool:
         timing = self._writer.sheet.protocol_limits.timing
@@ -102,10 +108,11 @@ class Polling:
         is_due = now >= since + wait_s or (is_wanted and self._asked_at < self.wanted_from)
         if is_due and now >= self._asked_at + least_s and self._unanswered.take(now):
             self.ask(last_lift, now)
-        is_ignored = is_wanted and not self.echoes and self.heard_at < self.wanted_from
+        is_ignored = is_wanted and not self.echoes and self.made_at < self.wanted_from
         if is_ignored and self._prodded_at < self.wanted_from <= now - _READ_WITHIN_S:
             self._prodded_at = now
-            self._writer.send_instant(Kind.FACTSHEET_REQUEST)  # any action that it lists is an event
+            if request := self._writer.send_instant(Kind.FACTSHEET_REQUEST):  # to list it is an event
+                self.on_sent(request, now)
 
     def announce(self, lift: str, state: State, now: float) -> None:
         """Has the vehicle list this lift in place of the last."""
@@ -117,7 +124,7 @@ class Polling:
         self._asked_at = now
         if request := self._writer.send_instant(Kind.STATE_REQUEST, last_lift):
             self._unanswered_since = min(self._unanswered_since, now)
-            self._requests = dict([*self._requests.items(), (request, now)][-_REQUESTS_KEPT:])
+            self.on_sent(request, now)
 
     @property
     def _few(self) -> int:

@@ -178,7 +178,7 @@ class Supervisor:
             state.own_kind or not state.order_id
         )  # or else a drive does that
         if isinstance(aim, Lift) and cell == aim.cell and is_readied:
-            if self._lifts.may_order(aim, self._polling.read_up_to) and self._orders.take(now):
+            if self._lifts.may_order(aim) and self._orders.take(now):
                 self._order_lift(aim, state, now)
             return
         goal = aim.cell if isinstance(aim, Lift) else aim
@@ -250,4 +250,5 @@ class Supervisor:
 
     def _send(self, order: Order, now: float) -> None:
         self.order = order
+        self._polling.on_sent(order.id, now)
         self._writer.send_order(order.message, now)

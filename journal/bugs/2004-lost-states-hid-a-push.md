@@ -1,0 +1,16 @@
+# 2004. Lost states hid a push
+
+## How it showed
+On virtual time, a vehicle was stopped in its drop, pushed 0.9 m and released. Its states were lost meanwhile, on a link that stayed up, as QoS 0 allows. The parcel on the floor read `delivered`. It did so too if the states came, but had no position while the vehicle was stopped.
+
+## Cause
+Only a broken connection counted as a time in which the vehicle was unheard. And a state with no position made the driver forget where the vehicle had stood.
+
+## Fix
+Two states are taken to follow each other only if the `headerId` has risen by exactly one, and both have a position. Anything else is a gap, which counts as a hold ([1926](1926-a-short-push-that-is-unheard-delivers.md)). A vehicle that has forgotten everything across a gap is taken to have restarted.
+
+## Test
+`test_a_push_counts_though_its_states_are_lost_on_a_link_that_stays_up` and `test_a_push_counts_though_the_vehicle_has_no_position_meanwhile` fail without the fix.
+
+## Cost
+None for a vehicle that stands still in its drops. A fork that moves in them, and sends no `headerId` or shares one count between its topics, needs a sensor at its chutes.
