@@ -20,6 +20,7 @@ from skerry_testbed.history.events import (
     Groups,
     Handover,
     Incarnation,
+    Mispick,
     Note,
     OutcomeRead,
     Refuse,
@@ -129,6 +130,10 @@ class TestSaved:
 class TestOnePickup:
     def test_a_second_handover_even_to_the_same_robot(self) -> None:
         assert Story().delivered().add(Handover("a", 0, "token-a", t=5.05)).broken() == {(2, "twice")}
+
+    def test_a_pick_may_get_nothing_but_not_another_parcel(self) -> None:
+        assert not Story().delivered().add(Mispick("a", 0, got_another=False, t=4)).broken()
+        assert Story().delivered().add(Mispick("a", 0, got_another=True, t=4)).broken() == {(2, "mistaken")}
 
     def test_a_token_serves_once(self) -> None:
         story = Story().delivered().delivered("b").without(Handover)

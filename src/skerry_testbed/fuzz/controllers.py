@@ -53,7 +53,7 @@ class Controller:
         self._opened: set[str] = set()  # since it last started
         self._presented: set[str] = set()
         self._to_present: set[str] = set()  # again, once it is back
-        simulation.physics.presented[station] = self._presented
+        simulation.physics.picks.presented[station] = self._presented
         simulation.writer.write(events.Note(station, "controller", {"lag_s": lag_s, "roll_s": self._roll_s}))
         self._head, self._head_at_s = "", -math.inf
 

@@ -288,6 +288,14 @@ class Handover(Event):
         return self.t - self.lift_s
 
 
+class Mispick(Event):
+    """A pick that was ordered for this parcel has ended without it. A `Handover` names any that it got."""
+
+    task: str
+    robot: NodeId
+    got_another: bool
+
+
 class Drop(Event):
     task: str
     robot: NodeId

@@ -43,7 +43,7 @@ class SimHardware:
         setup, physics.lift_fails = physics.fleet_setup, failpoints.lift_fails
         self.world = Hardware(physics)
         self.world.sensors.update({node: failpoints.sensors(node) for node in setup.nodes})
-        physics.withdraws = lambda induct: self.world.sensors[induct].tracks
+        physics.picks.withdraws = lambda induct: self.world.sensors[induct].tracks
         self.files = {
             node: MemoryDisk(node, timeline, failpoints, "file") for node in (*setup.radios, *setup.mirrors)
         }

@@ -95,6 +95,7 @@ class Hardware:
     def __init__(self, physics: Physics) -> None:
         self.sensors: defaultdict[NodeId, Sensors] = defaultdict(Sensors)
         self._physics = physics
+        physics.picks.senses_load = lambda robot: self.sensors[robot].load
         self._aims: dict[
             NodeId, tuple[Aim | Route, int]
         ] = {}  # each with how often its robot had stopped by then
@@ -157,6 +158,7 @@ class Hardware:
             to_go_s=state.to_go_s if is_routed else None,
             stop_cell=state.stop_cell,
             sight=state.sight,
+            fumbled_lift=physics.lifts.fumbled.get(robot, ""),
         )
         return Report(self._aims_heard[robot], aim, pose)
 

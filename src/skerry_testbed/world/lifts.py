@@ -10,18 +10,24 @@ class Lifts:
         self.under_way: dict[NodeId, LiftBegan] = {}
         self.tokens: dict[tuple[str, NodeId], str] = {}
         """By task and robot."""
-        self.awaited: set[str] = set()
+        self.awaited: dict[str, GateOpened] = {}
         """The tasks for which a belt's gate is open."""
+        self.fumbled: dict[NodeId, str] = {}
+        """By robot: the id of the last pick that its vehicle has reported as failed."""
         self._latest: dict[NodeId, str] = {}
         self._made: dict[NodeId, Lift] = {}
 
     def on_gate_opened(self, fact: GateOpened) -> None:
         if fact.at < Kind.EJECT:
             self.tokens[fact.task, fact.robot] = fact.token or self.tokens.get((fact.task, fact.robot), "")
-            self.awaited.add(fact.task)
+            self.awaited[fact.task] = fact
 
     def on_gate_closed(self, fact: GateClosed) -> None:
-        self.awaited.discard(fact.task)
+        self.awaited.pop(fact.task, None)
+
+    def open_to(self, robot: NodeId, induct: NodeId) -> list[str]:
+        """The tasks for which this belt's gate is open to this robot."""
+        return [task for task, gate in self.awaited.items() if (gate.robot, gate.at) == (robot, induct)]
 
     def on_began(self, fact: LiftBegan) -> None:
         self.under_way[fact.robot], self._latest[fact.robot] = fact, fact.lift.id

@@ -13,7 +13,7 @@ class Parcels:
         self.labels: dict[tuple[NodeId, str], Label] = {}
         """Of every parcel that has been on a belt, by its station and task."""
         self.passed: set[tuple[NodeId, str]] = set()
-        """Likewise, of those that have left a belt on a vehicle, or gone down a chute."""
+        """The station and task of each parcel that has left a belt on a vehicle, or gone down a chute."""
         self._seen: set[ParcelFact] = set()
         # Picks less drops. A machine that replays the log may come to the drop first.
         self._decks: defaultdict[NodeId, dict[Label, int]] = defaultdict(dict)
@@ -38,7 +38,7 @@ class Parcels:
             case Unloaded():
                 self._load(fact.robot, label, -1)
                 if not fact.rejected:
-                    self.passed.add((fact.at, label.task))
+                    self.passed.add((fact.at, fact.meant or label.task))  # a chute's sensor reads no label
         return True
 
     def knows(self, fact: ParcelFact) -> bool:

@@ -88,6 +88,14 @@ class Loaded(_Fact, frozen=True):
     lift_s: float = 0.0  # since it began
 
 
+class Missed(_Fact, frozen=True):
+    """A pick has ended without the parcel for which it was ordered."""
+
+    task: str
+    robot: NodeId
+    got_another: bool
+
+
 class Unloaded(_Fact, frozen=True):
     """A drop has ended, into the chute of the eject station `at` or into its reject lane."""
 
@@ -97,6 +105,7 @@ class Unloaded(_Fact, frozen=True):
     rejected: bool
     charge: float = 1.0  # the robot's, if it uses the reject lane
     into_full: bool = False
+    meant: str = ""  # the task for which the drop was ordered, if that is another
 
 
 class FaultChange(_Fact, frozen=True):
@@ -114,4 +123,5 @@ class FaultChange(_Fact, frozen=True):
 
 
 ParcelFact = Admitted | Diverted | Loaded | Unloaded
-Fact = Trip | RanFlat | Towed | ChuteChanged | ParcelFact | GateOpened | GateClosed | LiftBegan | FaultChange
+TransferFact = GateOpened | GateClosed | LiftBegan | Missed
+Fact = Trip | RanFlat | Towed | ChuteChanged | ParcelFact | TransferFact | FaultChange

@@ -18,8 +18,8 @@ That is so for robots that pass through each other. `solid_physics` has the othe
 Nothing ticks. Each robot has one timer, which is set for its next report or change, and `_attend` then brings
 its berth, its charger and its battery up to date. A full chute has one too, for its emptying.
 
-Physics hides no bug: it never asks whether a parcel ought to change hands. One that is dropped into a full
-chute, or taken from behind the head of a first-in, first-out belt, is recorded for the checker to see.
+Physics hides no bug: it never asks whether a parcel ought to change hands. A pick gets the parcel that is
+there (`picks`), and a drop lets go of what is aboard, even into a full chute. The history names the true one.
 """
 
 import heapq
@@ -43,6 +43,7 @@ from skerry_testbed.world.lifts import Lifts
 from skerry_testbed.world.motion import Bodies, Motion
 from skerry_testbed.world.parcels import Parcels
 from skerry_testbed.world.physical_events import Fact, FaultChange
+from skerry_testbed.world.picks import Picks
 
 REPORT_S = 1.0
 STANDING_REPORT_S = 2.0
@@ -50,6 +51,7 @@ _LEAST_WAIT_S = 1e-6
 _SOON_CLEAR_S = 0.05  # a station may ask the next vehicle while a lift is about to end
 _BLOCKED_S = 0.5  # a vehicle that can't begin its lift looks again after this long, at the latest
 _RETRY_LIFT_S = 0.1  # after a lift has failed, so that a vehicle that waits for the berth gets its turn
+_RETRY_AT_A_STAND_S = 2.0  # as with a real vehicle, its robot hears of the failure first
 _LEAVING_S = 0.25  # for which one that drives out of a berth after its lift still has the dock link
 
 
@@ -65,9 +67,6 @@ class Physics:
         self.bodies: Bodies = self.motion
         self.parcels = Parcels()
         self.lifts = Lifts()
-        self.withdraws: Callable[[NodeId], bool] = lambda induct: False
-        self.presented: dict[NodeId, Container[str]] = {}
-        """The parcels for which a belt is open, if it has a controller that lags behind its station."""
         self.lift_fails: Callable[[NodeId], bool] = lambda robot: False
         """Asked as each lift ends."""
         self.full_chutes: set[NodeId] = set()
@@ -85,6 +84,8 @@ class Physics:
         self._handled_s = dict.fromkeys(fleet_setup.robots, -math.inf)  # when its loading or unloading ends
         self._served: dict[NodeId, dict[NodeId, float]] = {station: {} for station in self._cells}  # likewise
         equipment = fleet_setup.equipment
+        has_every_robot = len(self._mine) == len(fleet_setup.robots)
+        self.picks = Picks(self.parcels, self.lifts, goes_by_head=equipment.is_fifo and has_every_robot)
         self._berths = dict.fromkeys(fleet_setup.inducts, equipment.berths)
         self._berths |= dict.fromkeys(fleet_setup.ejects, 1)
         self._swaps = equipment.swap_s > 0
@@ -199,13 +200,20 @@ class Physics:
     # Belts and chutes.
 
     def admit(self, label: Label, now: float) -> None:
-        there = self.parcels.belts[label.induct].get(label.task) == label
-        if not there and (label.induct, label.task) not in self.parcels.passed:
+        """Nobody puts a parcel back on a stand."""
+        there, key = self.parcels.belts[label.induct].get(label.task), (label.induct, label.task)
+        was_taken_off = not there and label.induct in self.picks.stands and key in self.parcels.labels
+        if there != label and key not in self.parcels.passed and not was_taken_off:
             while self.parcels.knows(facts.Admitted(now, label)):  # relabelled and back again in one instant
                 now = math.nextafter(now, math.inf)
             self._decide(facts.Admitted(now, label))
 
     def divert(self, induct: NodeId, task: str, now: float) -> None:
+        """A station's order, which moves nothing on a stand."""
+        if induct not in self.picks.stands:
+            self.take_off(induct, task, now)
+
+    def take_off(self, induct: NodeId, task: str, now: float) -> None:
         if label := self.parcels.belts[induct].get(task):
             self._decide(facts.Diverted(now, label))
 
@@ -276,7 +284,7 @@ class Physics:
             self._on_lift_began(fact)
         elif isinstance(fact, facts.GateClosed):
             self.lifts.on_gate_closed(fact)
-        elif not isinstance(fact, facts.Towed | facts.ChuteChanged):
+        elif not isinstance(fact, facts.Towed | facts.ChuteChanged | facts.Missed):
             is_new = self.parcels.apply(fact)
             if is_new and isinstance(fact, facts.Loaded | facts.Unloaded):
                 self.lifts.on_made(fact.robot)
@@ -304,30 +312,48 @@ class Physics:
             return
         station, label = self._station_at(lift.cell), self.parcels.deck(robot)
         if station is None or self.bodies.cell(robot, now) != lift.cell or self.lift_fails(robot):
-            del self.lifts.under_way[robot]
-            self._retry_s[robot] = now + _RETRY_LIFT_S
-        elif lift.action == "pick" and self.withdraws(station) and not self._presents(station, lift.task):
-            self.lifts.on_made(robot)
+            self._fail_lift(began, station, now)
         elif lift.action == "pick":
-            # A parcel that is not on the belt is picked all the same, for the checker to see.
-            label = self.parcels.labels.get((station, lift.task), Label(lift.task, station, Kind.EJECT.value))
-            token = self.lifts.tokens.get((lift.task, robot), "")
-            self._decide(facts.Loaded(now, label, robot, token, now - began.t))
+            self._end_pick(began, station, now)
         elif label:
             rejected = lift.station == "reject"
             charge = self.state(robot, now).charge if rejected else 1.0
             into_full = not rejected and station in self.full_chutes
-            self._decide(facts.Unloaded(now, label, robot, station, rejected, charge, into_full))
+            meant = "" if lift.task == label.task else lift.task
+            self._decide(facts.Unloaded(now, label, robot, station, rejected, charge, into_full, meant))
             if not rejected:
                 self._chutes.add_parcel(station, now)
                 self._sense_chute(station, now)
         else:
             self.lifts.on_made(robot)
 
-    def _presents(self, induct: NodeId, task: str) -> bool:
-        """Also one that has left already, so that the checker sees a second pickup that was ordered."""
-        has_come = task in self.parcels.belts[induct] or (induct, task) in self.parcels.passed
-        return has_come and task in self.presented.get(induct, self.lifts.awaited)
+    def _end_pick(self, began: facts.LiftBegan, station: NodeId, now: float) -> None:
+        robot, meant, is_stand = began.robot, began.lift.task, station in self.picks.stands
+        label = self.picks.found(station, robot, meant)
+        mishap = self.picks.mishap() if is_stand else None
+        if label and not mishap:
+            if label.task != meant:
+                self._decide(facts.Missed(now, meant, robot, got_another=True))
+            token = self.lifts.tokens.get((meant, robot), "")
+            self._decide(facts.Loaded(now, label, robot, token, now - began.t))
+            return
+        if label and mishap == "knocks_off":
+            self._decide(facts.Diverted(now, label))
+        if is_stand and (mishap == "fails" or self.picks.senses_load(robot)):
+            self._fail_lift(began, station, now)
+            return
+        if is_stand:
+            self._decide(facts.Missed(now, meant, robot, got_another=False))
+        self.lifts.on_made(robot)
+
+    def _fail_lift(self, began: facts.LiftBegan, station: NodeId | None, now: float) -> None:
+        """The vehicle tries again for as long as the lift is its aim."""
+        robot, lift = began.robot, began.lift
+        del self.lifts.under_way[robot]
+        self._retry_s[robot] = now + _RETRY_LIFT_S
+        if lift.action == "pick" and station in self.picks.stands:
+            self._decide(facts.Missed(now, lift.task, robot, got_another=False))
+            self.lifts.fumbled[robot], self._retry_s[robot] = lift.id, now + _RETRY_AT_A_STAND_S
 
     def _sense_chute(self, eject: NodeId, now: float) -> None:
         self.wake(eject, self._chutes.emptied_at.get(eject, math.inf))

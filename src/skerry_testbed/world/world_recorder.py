@@ -44,6 +44,8 @@ class FactRecorder:
                 self._write(events.Settled(fact.task))
             case facts.Loaded():
                 self._write(events.Handover(fact.label.task, fact.robot, fact.token, fact.lift_s))
+            case facts.Missed():
+                self._write(events.Mispick(fact.task, fact.robot, fact.got_another))
             case facts.Unloaded():
                 at = None if fact.rejected else fact.at
                 self._write(events.Drop(fact.label.task, fact.robot, at, fact.charge, fact.into_full))

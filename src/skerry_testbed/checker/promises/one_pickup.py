@@ -1,4 +1,5 @@
 """Promise 2: one handover, against a one-time token, and only to the robot that the station's view names.
+No pick may get another parcel than the one for which it was ordered.
 
 That a repeated request gets the same token shows here only as the absence of a second handover.
 """
@@ -8,7 +9,7 @@ from skerry_testbed.checker.evidence.indexed_history import Evidence
 from skerry_testbed.checker.evidence.parcels import Parcel
 from skerry_testbed.checker.evidence.view_tracks import claimant_name
 from skerry_testbed.checker.findings import Finding
-from skerry_testbed.history.events import Handover
+from skerry_testbed.history.events import Handover, Mispick
 
 _ORDER_S = 1.0  # for an order to reach a vehicle
 
@@ -40,6 +41,10 @@ def check(evidence: Evidence) -> Finding:
         if handover.robot not in named:
             story = f"handed to {robot}; the station named {claimant_name(named[-1])}"
             finding.add("unnamed", t, task, story)
+    for pick in evidence.history.of(Mispick):
+        if pick.got_another:
+            story = f"{name_of(pick.robot)} was sent to pick it, and got another parcel"
+            finding.add("mistaken", pick.t, pick.task, story)
     for parcel in evidence.parcels.values():
         carriers = [handover.robot for handover in parcel.handovers]
         for drop in parcel.drops:

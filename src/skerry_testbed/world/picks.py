@@ -1,0 +1,52 @@
+"""Which parcel a pick finds at an induct station. A vehicle lifts what is there, whatever its order names.
+
+A *stand* is a first-in, first-out shelf with no controller, scanner or sensor. Its station can move nothing
+on it, so every pick gets its head, and only a person takes a parcel off.
+
+A belt with a controller presents a parcel to each robot for which its station has opened the gate. On a
+first-in, first-out belt that is the head. If no gate is open to the robot, a belt that can withdraw parcels
+gives it nothing. Any other belt gives it the parcel that was meant, even one that has left, so that the
+checker sees a pickup that should not have been ordered.
+"""
+
+from collections.abc import Callable, Container
+from typing import Literal
+
+from skerry.model.node_names import Kind, NodeId
+from skerry.model.ports import Label
+from skerry_testbed.world.lifts import Lifts
+from skerry_testbed.world.parcels import Parcels
+
+Mishap = Literal["fails", "misses", "knocks_off"]
+"""The vehicle gives the pick up, finishes it with nothing aboard, or pushes the parcel onto the floor."""
+
+
+class Picks:
+    def __init__(self, parcels: Parcels, lifts: Lifts, *, goes_by_head: bool) -> None:
+        """`goes_by_head`: the belts are first-in, first-out, and this machine sees every pick at once."""
+        self._parcels = parcels
+        self._lifts = lifts
+        self._goes_by_head = goes_by_head
+        self.stands: Container[NodeId] = ()
+        self.withdraws: Callable[[NodeId], bool] = lambda induct: False
+        self.presented: dict[NodeId, Container[str]] = {}
+        """The parcels for which a belt is open, if it has a controller that lags behind its station."""
+        self.mishap: Callable[[], Mishap | None] = lambda: None
+        """Asked as each pick at a stand ends."""
+        self.senses_load: Callable[[NodeId], bool] = lambda robot: True
+
+    def found(self, induct: NodeId, robot: NodeId, meant: str) -> Label | None:
+        """What this robot's pick takes from the station now, if it was ordered for the task `meant`."""
+        parcels, belt = self._parcels, self._parcels.belts[induct]
+        head = next(iter(belt.values()), None)
+        if induct in self.stands:
+            return head
+        gates = self._lifts.open_to(robot, induct)
+        task = meant if meant in gates else next((one for one in gates if one in belt), meant)
+        has_come = task in belt or (induct, task) in parcels.passed
+        is_presented = task in self.presented.get(induct, self._lifts.awaited)
+        if self.withdraws(induct) and not (has_come and is_presented):
+            return None
+        if self._goes_by_head and task in gates and task in belt:
+            return head
+        return parcels.labels.get((induct, task), Label(task, induct, Kind.EJECT.value))
