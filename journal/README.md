@@ -98,6 +98,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [230](230-leaving-jams-one-way.md) Robots leave a jam towards open floor.
 - [231](231-fewer-turns.md) A turn costs the robots behind as well.
 - [300](300-a-graph-of-cells.md) LIF layouts as a graph of cells.
+- [2240](2240-grants-at-crossings.md) Grants at crossings: a protocol that rests on no timeout and no disk.
 
 **The test world**
 - [20](20-links.md) Links that any shard can work out for itself.

@@ -129,10 +129,10 @@ def test_a_planted_bug_is_caught(
         list(explore(story, 1))
 
 
-def spin(folder: Path, *options: str, model_file: str = "ledger.pml") -> str:
+def spin(folder: Path, *options: str, model_file: str | Path = "ledger.pml") -> str:
     if not (shutil.which("spin") and shutil.which("cc")):
         pytest.skip("needs spin and a C compiler")
-    model = Path(__file__).with_name(model_file)
+    model = Path(__file__).parent / model_file
     for command in (
         ["spin", *(f"-D{option}" for option in options), "-a", shutil.copy(model, folder)],
         ["cc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-o", "pan", "pan.c"],

@@ -1,0 +1,88 @@
+"""In `grants.pml` no two vehicles ever cross at full speed, and each rule is needed for that."""
+
+import re
+from pathlib import Path
+
+import pytest
+
+from tests.induct.test_exploration import spin
+
+pytestmark = pytest.mark.full
+
+MODEL = Path(__file__).with_name("grants.pml")
+NEW_AXIS, NEW_OWNER = "FROM=AXIS_0 TO=AXIS_1", "FROM=OWNER_0 TO=OWNER_1"
+CONTACT = "pan:1: assertion violated (((base[me]+"
+
+
+@pytest.mark.parametrize(
+    "size",
+    [
+        "REQUESTS=2",
+        "TOWING RESTARTS=2 OWNER_RESTARTS=2",
+        "ROBOTS=3 RESTARTS=0",
+        f"{NEW_AXIS} RESTARTS=2 TOWING",
+        NEW_OWNER,
+        "FROM=OWNER_0 TO=OWNER_0",
+        "FROM=OWNER_0 TO=AXIS_1",
+        "FROM=AXIS_0 TO=OWNER_0",
+        "JOIN",
+    ],
+)
+def test_no_two_vehicles_are_ever_ordered_to_cross_at_full_speed(size, tmp_path):
+    report = spin(tmp_path, *size.split(), model_file=MODEL)
+    assert "errors: 0" in report
+    assert not re.search("Search not completed|too small", report)
+
+
+@pytest.mark.parametrize(
+    "bug",
+    [
+        # Remedies that rest on time or on a disk.
+        "GRANTS_LAPSE",
+        "WAIT_OUT_A_RESTART",
+        "TRUST_THE_DISK",
+        f"{NEW_AXIS} TRUST_THE_PLAN_ON_DISK",
+        # The holder's rules.
+        "REQUESTS=2 TAKE_ANY_GRANT",
+        "END_WHEN_THE_CANCEL_IS_SENT",
+        "END_WHEN_THE_VEHICLE_HAS_NO_BASE",
+        "NO_CANCEL_AFTER_A_RESTART",
+        # The owner's rules.
+        "REQUESTS=2 ANY_DONE_OF_THE_HOLDER",
+        "FOLLOW_BY_ANY_WAY",
+        "ROBOTS=3 REMEMBER_ONLY_THE_LAST_FOLLOWER",
+        "FREE_A_REMOVED_ROBOT",
+        # Roll calls.
+        "ANSWER_WHILE_A_PASSAGE_IS_OPEN",
+        "TAKE_OLD_ANSWERS",
+        "CALL_ALL_BUT_ONE",
+        # Plans.
+        f"{NEW_AXIS} CHANGE_IN_ONE_STEP",
+        f"{NEW_AXIS} NO_ROLL_CALL_FOR_A_PLAN",
+        f"{NEW_AXIS} ANSWER_WHILE_A_PASSAGE_IS_OPEN",
+        f"{NEW_AXIS} CALL_THE_ROBOTS_BEFORE_THE_STATIONS",
+        f"{NEW_AXIS} RIVAL_WITHOUT_A_VOTE",
+        f"{NEW_OWNER} RESTARTS=0 GRANT_UNDER_ANY_PLAN",
+        "JOIN GRANT_TO_A_NEW_ROBOT",
+        "JOIN ANSWER_ON_AN_UNCONFIRMED_PLAN",
+        # An assumption: a station runs on one computer at a time.
+        "SECOND_COPY",
+    ],
+)
+def test_each_rule_is_needed(bug, tmp_path):
+    assert CONTACT in spin(tmp_path, *bug.split(), model_file=MODEL)
+
+
+@pytest.mark.parametrize(
+    "ending",
+    [
+        "SHOW_FOLLOWING",
+        "SHOW_A_GRANT_AFTER_AN_EMPTY_DISK",
+        "SHOW_A_GRANT_AFTER_A_DEAD_HOLDER",
+        "SHOW_A_GRANT_AFTER_A_DEAD_HOLDER TOWING RESTARTS=0",
+        f"{NEW_OWNER} SHOW_A_GRANT_BY_A_NEW_OWNER",
+    ],
+)
+def test_each_good_ending_is_reached(ending, tmp_path):
+    report = spin(tmp_path, *ending.split(), model_file=MODEL)
+    assert "pan:1: assertion violated" in report and CONTACT not in report
