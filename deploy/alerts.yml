@@ -15,6 +15,11 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} can't save tasks. GET /readyz says why."
+      - alert: StandStopped
+        expr: skerry_stand_stopped == 1
+        labels: {severity: page}
+        annotations:
+          summary: "The stand of {{ $labels.instance }} needs a person. `skerry status` says what to do."
       - alert: MirrorBehind
         expr: skerry_mirrors_in_step < skerry_mirrors
         for: 5m

@@ -125,6 +125,13 @@ class Ledger(_Record):
     has_gap: Annotated[bool, _doc("Tasks may be missing, and an operator has yet to accept that.")] = False
 
 
+class StandStop(_Record):
+    """A stand that can't identify its parcels loads none until a person has said which is at its head."""
+
+    stop: Annotated[int, _doc("Name it in `POST /v1/station/head`.")]
+    after: Annotated[tuple[str, ...], _doc("Up to eight ids whose tasks have ended. Take them off.")] = ()
+
+
 class Station(_Record):
     """An induct station or a mirror. For one that is silent, the client makes up a record with no `time`, and
     the phase `down`, or `retired` if its replicas say so. So it does for one whose plan is unconfirmed."""
@@ -147,6 +154,7 @@ class Station(_Record):
     unfetched: Annotated[int, _doc("Waiting parcels whose line has not moved for `give_up_s`.")] = 0
     blocked: Annotated[int, _doc("Waiting parcels that none of their chutes can take now.")] = 0
     fault: Annotated[str, _doc("What is wrong with its belt's driver or its dock link, if anything.")] = ""
+    stand_stop: Annotated[StandStop | None, _doc("Null unless its stand waits for a person.")] = None
     mirrors: Annotated[tuple[str, ...], _doc("The stations that answer for this one while it is down.")] = ()
     mirrors_in_step: int = 0
     ledgers: Annotated[tuple[Ledger, ...], _doc("All that this station holds, its own among them.")] = ()

@@ -25,6 +25,7 @@ from skerry.client.replies import NO_ANSWER
 from skerry.client.sort_plan import route_fields
 from skerry.client.transport import task_path
 from skerry.model.csv_file import names_in
+from skerry.model.errors import BadInput
 from skerry.model.node_names import name_of
 from skerry.model.task_id import NEWEST, parse_task
 
@@ -229,6 +230,21 @@ def sort_plan(client: Client, csv: str) -> Reply:
 def drain(client: Client, node: str, undo: bool) -> Reply:
     """Take a robot, an induct station or a chute out of service. It finishes what it has."""
     return client.ask_to_drain(node, not undo)
+
+
+@_client_command
+@click.argument("station")
+@click.option("--stop", type=int, required=True, help="The stop's number, which `skerry status` shows.")
+@click.option("--head", metavar="BARCODE", help="The parcel that you see first on the stand.")
+@click.option("--empty", is_flag=True, help="You see no parcel on the stand.")
+def stand(client: Client, station: str, stop: int, head: str | None, empty: bool) -> Reply:
+    """Say which parcel is at the head of a stand that has stopped, so that it goes on.
+
+    First take off the parcels whose tasks have ended, and move any vehicle that has stalled in a pick.
+    """
+    if (head is not None) == empty:
+        raise BadInput("give either --head BARCODE or --empty")
+    return client.ask_to_name_head(station, stop, head)
 
 
 @_client_command

@@ -7,7 +7,7 @@ chutes serve each destination. `status_poller` joins what the stations have hear
 stations, and `site_problems` says what is wrong in that picture.
 """
 
-from skerry.api_schema import Evacuation, FloorPlan, GoneTask, Place, Station, Task
+from skerry.api_schema import Evacuation, FloorPlan, GoneTask, Place, StandStop, Station, Task
 from skerry.client.api import Client
 from skerry.client.batches import Redirection, Submission
 from skerry.client.cursor_file import CursorFile
@@ -39,6 +39,7 @@ __all__ = [
     "Reply",
     "Robot",
     "SortPlan",
+    "StandStop",
     "Station",
     "Submission",
     "Task",

@@ -185,6 +185,20 @@ class Client:
 
         return stored if (stored := self.transport.patiently(read)).ok else saved
 
+    def name_head(self, induct: str, stop: int, barcode: str | None) -> None:
+        """Passes on which parcel a person sees at the head of a stopped stand, or None if it is empty.
+
+        `stop` is from the station's `stand_stop` in a `status` that was read before they looked.
+        `Refused` with 409 says what they have to do first.
+        """
+        self.ask_to_name_head(induct, stop, barcode).as_type(object)
+
+    def ask_to_name_head(self, induct: str, stop: int, barcode: str | None) -> Reply:
+        """As `name_head`, but it returns the station's reply."""
+        self.transport.require_station(induct)
+        seen = {"stop": stop, "head": barcode}
+        return self.transport.insist_at_any([induct], "POST", "/v1/station/head", seen)
+
     def evacuate(self, induct: str) -> Evacuation:
         """Cancels those tasks of a silent induct station that have no carrier, so that their parcels may be
         moved to another belt. The station may return. `Refused` with 409: it answers, or is retired."""

@@ -9,7 +9,7 @@ from math import hypot
 
 from msgspec import Struct
 
-from skerry.api_schema import Place, Station
+from skerry.api_schema import Place, StandStop, Station
 from skerry.model.requests import DRAINED
 from skerry.model.telemetry import LOW_CHARGE, Activity
 from skerry.model.vehicle_faults import VehicleFault
@@ -66,6 +66,7 @@ class Trouble(StrEnum):
 
     STATION_DOWN = "station_down"
     STATION_NOT_READY = "station_not_ready"
+    STAND_STOPPED = "stand_stopped"
     HARDWARE_FAULT = "hardware_fault"
     RIVAL_PLAN = "rival_plan"
     STATION_FULL = "station_full"
@@ -132,6 +133,8 @@ def _of_station(station: Station) -> Iterator[Problem]:
     elif station.mirrors_in_step < len(station.mirrors):
         text = f"has only {station.mirrors_in_step} of its {len(station.mirrors)} mirrors in step"
         yield Problem(Trouble.REPLICA_BEHIND, name, text)
+    if station.stand_stop:
+        yield Problem(Trouble.STAND_STOPPED, name, _of_stand(name, station.stand_stop))
     if station.fault:
         yield Problem(Trouble.HARDWARE_FAULT, name, f"has a fault: {station.fault}")
     if station.hears_rival_plan:
@@ -149,6 +152,15 @@ def _of_station(station: Station) -> Iterator[Problem]:
     if station.held_up:
         text = f"{_has_parcels(station.held_up)} a robot has long been waiting to unload"
         yield Problem(Trouble.PARCELS_HELD_UP, name, text)
+
+
+def _of_stand(name: str, stop: StandStop) -> str:
+    ended = f" ({', '.join(stop.after)})" if stop.after else ""
+    return (
+        f"needs a person at its stand, which has stopped. Take off any parcel whose task has ended{ended}, "
+        "move any vehicle that has stalled in a pick, and say which parcel is now first: "
+        f"`skerry stand {name} --stop {stop.stop} --head BARCODE`, or `--empty`"
+    )
 
 
 def _has_parcels(count: int) -> str:

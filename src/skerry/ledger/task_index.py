@@ -27,13 +27,10 @@ class TaskIndex:
         self._uses: dict[str, list[_Use]] = {}  # by barcode, oldest first
         self._barcodes: list[str] = []  # in order
         self.pages: set[str] = set()  # the rows that are no tasks
-        self.mistakable: dict[str, None] = {}  # the tasks whose rows are, with the latest last
         self.tombstones = Tombstones()
 
     def add(self, row: Row) -> None:
         """Call it with every row that is new to the ledger, or has changed."""
-        if row.is_mistakable:
-            self.mistakable[row.task] = None
         if row.is_page:
             self.pages.add(row.task)
             if row.task.startswith(PAGE_PREFIX):
@@ -46,7 +43,6 @@ class TaskIndex:
                 insort(uses, _Use(parts.attempt, row.serial, row.task))
 
     def discard(self, task: str) -> None:
-        self.mistakable.pop(task, None)
         if task in self.pages:
             self.pages.remove(task)
             if task.startswith(PAGE_PREFIX):

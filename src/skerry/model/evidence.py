@@ -17,6 +17,6 @@ class Evidence(Flag):
     DROPPED = 4  # its vehicle has made its drop, and still nothing has seen it
     DENIED = 8  # only its vehicle's word shows that a drop which was ordered has not been made
     BROUGHT = 16  # seen at a chute, by that one's sensor or by the vehicle's, which then watches its drop
-    MISTAKABLE = 32  # its stand goes by order alone, and a failed pick may have knocked a parcel off that
+    MISTAKEN = 32  # its pick has got another parcel, or may have
 
-    OF_A_VEHICLE = SEEN | UNVOUCHED | MISTAKABLE  # all that a robot may tell
+    OF_A_VEHICLE = SEEN | UNVOUCHED | MISTAKEN  # all that a robot may tell

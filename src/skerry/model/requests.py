@@ -130,6 +130,13 @@ class LedgerHealth(Struct, frozen=True):
     has_gap: bool  # tasks may be missing, and an operator has yet to accept that
 
 
+class StandStop(Struct, frozen=True):
+    """A blind stand loads nothing until a person has named its head (`induct/loading/blind_stand.py`)."""
+
+    stop: int  # the person's word has to name this
+    after: tuple[str, ...]  # the first few barcodes whose tasks have ended, and whose parcels may be there
+
+
 class Health(Struct, frozen=True, kw_only=True):
     ready: bool  # it can save a task now, if it has room
     phase: str  # catching_up, serving, retired or lost
@@ -144,6 +151,7 @@ class Health(Struct, frozen=True, kw_only=True):
     unfetched: int = 0  # of those waiting: no robot has come for them, or for any ahead, for `give_up_s`
     blocked: int = 0  # of those waiting: none of their chutes can take them
     fault: str = ""  # of its belt's driver or its dock link
+    stand_stop: StandStop | None = None
     mirrors: tuple[NodeId, ...]
     mirrors_in_step: int
     ledgers: tuple[LedgerHealth, ...]  # all that this station holds

@@ -298,11 +298,14 @@ class InterlockedBelt:
     def _follow(self, task: str) -> None:
         entry = self._doubts[task]
         has_a_rival = self.has_a_sensor() and bool(self.rivals() - {entry.robot})
-        is_blind = self._context.equipment.is_fifo and not self.has_a_sensor()
-        by_order, hold = is_blind and self._conveyor.scan_head() is None, entry.hold or b""
+        by_order, hold = self.goes_by_order(), entry.hold or b""
         self._end.follow(
             task, entry.robot, hold, entry.label, has_a_rival=has_a_rival, goes_by_order=by_order
         )
+
+    def goes_by_order(self) -> bool:
+        is_blind = self._context.equipment.is_fifo and not self.has_a_sensor()
+        return is_blind and self._conveyor.scan_head() is None
 
     def _take_up(self, task: str) -> None:
         """An earlier incarnation may have seen the parcel, so a sensor that can't tell now is not blind."""

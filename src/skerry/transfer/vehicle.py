@@ -183,10 +183,12 @@ class ChassisVehicle:
             self._file.note(deck)
 
     def _watch_the_pick(self, pose: Pose) -> None:
-        """If one that has failed has knocked its parcel off the stand, its repeat gets the next."""
+        """A failed pick may have knocked its parcel off a blind stand, so a repeat could get the next."""
         deck = self._file.deck
         if deck.lift and deck.goes_by_order and pose.fumbled_lift == deck.lift.id:
-            self._file.note(deck.with_doubt(deck.lift.task, Evidence.MISTAKABLE))
+            remedy = "look for the parcel on and beside the stand, which stops once this task has ended"
+            self._context.recorder.event("pick_failed", task=deck.lift.task, remedy=remedy)
+            self._salvage(pose, knows_every_lift=True)
 
     def _head_for(self, goal: Cell | None) -> None:
         self._goal, self.end.has_goal, self._reported = goal, goal is not None, ()

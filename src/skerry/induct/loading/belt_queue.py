@@ -24,6 +24,7 @@ from skerry.induct.chutes.states import ChuteStates
 from skerry.induct.config import InductConfig
 from skerry.induct.loading.belt_list import forgotten_diversions, has_ended_on_the_belt, unaccounted_for
 from skerry.induct.loading.berths import Berths
+from skerry.induct.loading.blind_stand import BlindStand
 from skerry.induct.loading.loading import Loading
 from skerry.induct.loading.loadings import Loadings
 from skerry.induct.loading.parcel import Offer, Parcel
@@ -57,6 +58,7 @@ class BeltQueue:
         self._loadings = loadings
         self._config = config
         self._epoch = 0
+        self.stand = BlindStand(belt, ledger, context.recorder)
         self._ranking = Ranking(context, ledger, config)
         self._withholding = Withholding(chutes)
         self.withhold = self._withholding.ask
@@ -73,7 +75,7 @@ class BeltQueue:
 
     @property
     def is_paused(self) -> bool:
-        return self.called_off is not None or not self.knows_drains or self.is_undone
+        return self.called_off is not None or not self.knows_drains or self.is_undone or self.stand.is_held
 
     @property
     def has_offers(self) -> bool:
@@ -88,7 +90,8 @@ class BeltQueue:
         return task in self.parcels and self.parcels[task].offer is not None
 
     def awaits_diversion(self, task: str) -> bool:
-        return task in self._unlisted or task in self.parcels or self._belt.awaits_diversion(task)
+        is_listed = task in self._unlisted or task in self.parcels
+        return is_listed or self._belt.awaits_diversion(task) or self.stand.may_yet_stop_for(task)
 
     def obstacle(self, task: str) -> OutcomeKind | None:
         """Why a parcel has nowhere to go, as the outcome that would say so."""
@@ -102,6 +105,7 @@ class BeltQueue:
         """Takes in what the belt has at the start of an epoch, and returns it. Serials give the order."""
         self._epoch, self.is_undone = epoch, self._awaits_acceptance(self._ledger.rows)
         self._withholding.forget_silences()
+        self.stand.open()
         self._unlisted = forgotten_diversions(
             self._belt, self._ledger, is_fifo=self._context.equipment.is_fifo
         )
@@ -123,6 +127,7 @@ class BeltQueue:
         Rows can be committed in any order, but a first-in, first-out belt admits their parcels by serial. So
         the ledger still has their order if the belt's file comes back old or empty.
         """
+        self.stand.on_change(task)
         if task in self._coming or (self._context.equipment.is_fifo and self._is_to_come(task)):
             self._coming.add(task)
             self._unlisted.add(task)
@@ -263,6 +268,13 @@ class BeltQueue:
             if parcel.rest_s:
                 parcel.rest_s = max(parcel.rest_s - tick_s, 0.0)
                 self._follow_row(task, now)
+
+    def review_the_stand(self, now: float, *, halted: bool) -> None:
+        """Takes the parcels off offer while a blind stand is held, so that they draw no robots."""
+        was_held = self.stand.is_held
+        self.stand.review()
+        if self.stand.is_held != was_held:
+            self.review(now, in_halt=halted or self._auctioneer.fleet_halted(now))
 
     def resume_if_due(self, now: float, *, knows_drains: bool, halted: bool) -> None:
         if not self.is_paused:

@@ -44,7 +44,7 @@ _STUCK_S = 10.0  # a loading that is this late is named as a fault
 _LONG_S = 60.0  # and so is a wait for a vehicle that is to come back, or for a parcel
 _UNSEEN_NAMED_S = 900.0  # a parcel that no sensor has seen is named for so long
 _NO_SENSOR = "no sensor saw it arrive: fit one, or set trust_lifts"
-_OUT_OF_ORDER = "a pick has failed: let the stand run empty"
+_OUT_OF_ORDER = "its pick may have got another parcel"
 
 
 class HandoverControl:
@@ -80,6 +80,7 @@ class HandoverControl:
         self.needs_another_robot = self._pairing.needs_another_robot
         self._forgotten: set[str] = set()  # tasks whose pickup the belt's record has been found to lack
         self.parcels, self.awaits_diversion = self._queue.parcels, self._queue.awaits_diversion
+        self.stand, self.stop_stand = self._queue.stand, self._queue.stand.stop_now
         self.doubts = loadings.in_doubt
         self.robots = berths.robots
         self.still_has = belt.still_has
@@ -90,7 +91,7 @@ class HandoverControl:
 
     @property
     def is_held(self) -> bool:
-        """No loading can start before other stations have answered."""
+        """No loading can start before other stations have answered, or a blind stand may go on."""
         return self._queue.is_paused or self._loadings.wait_for_ledger
 
     def is_idle(self, now: float) -> bool:
@@ -104,7 +105,7 @@ class HandoverControl:
     @property
     def unfetched(self) -> int:
         """How many parcels have waited for `give_up_s` while the line did not move."""
-        free = (parcel for parcel in self.parcels.values() if not parcel.blocked_by)
+        free = (parcel for parcel in self.parcels.values() if not (parcel.blocked_by or self.stand.is_held))
         return sum(one.unvisited_s + one.put_off_s >= self._config.give_up_s for one in free)
 
     @property
@@ -129,11 +130,17 @@ class HandoverControl:
             rivals = ", ".join(map(name_of, sorted(self._belt.rivals())))
             why = f"{rivals} may still be in a pick" if rivals else _NO_SENSOR
             row = self._ledger.rows.get(self._unseen)
-            why = _OUT_OF_ORDER if row and row.is_mistakable else why
+            why = _OUT_OF_ORDER if row and row.is_mistaken else why
             yield f"its parcel {barcode_of(self._unseen)} has ended unconfirmed, since {why}"
 
     def on_ended_unseen(self, task: str, now: float) -> None:
         self._unseen, self._unseen_at = task, now
+
+    def end_stop(self) -> None:
+        """A person has put the stand in order, so the parcels' wait for a robot begins anew."""
+        self.stand.end_stop()
+        for parcel in self.parcels.values():
+            parcel.unvisited_s = parcel.put_off_s = 0.0
 
     def is_out_of_date(self, task: str) -> bool:
         """Its row says that it waits, but it was picked up before the station's files went back in time."""
@@ -206,6 +213,7 @@ class HandoverControl:
         # A lost history may have called a loading off, and given its parcel to another robot.
         for loading in () if self._queue.is_undone else list(self.doubts.values()):
             self._follow(loading, now, halted=halted)
+        self._queue.review_the_stand(now, halted=halted)
         self._queue.resume_if_due(now, knows_drains=knows_drains, halted=halted)
         self.undecided = False
         is_awaited = bool(self.robots) and self._queue.has_offers
@@ -263,7 +271,8 @@ class HandoverControl:
             # A diverted parcel had an outcome that this ledger lacks. Only `unconfirmed` contradicts none.
             is_in_doubt = parcel.may_have_left or self._belt.has_diverted(task)
             return OutcomeKind.UNCONFIRMED if is_in_doubt else OutcomeKind.NO_ROBOT
-        is_in_the_way = task == self._head.task and parcel.blocked_s >= self._config.blocked_head_s
+        holds_up_the_rest = task == self._head.task and not self.stand.is_held
+        is_in_the_way = holds_up_the_rest and parcel.blocked_s >= self._config.blocked_head_s
         if is_in_the_way and parcel.blocked_by is OutcomeKind.CHUTE_FULL:
             is_in_the_way = self._chutes.confirm_blocked(self._ledger.rows[task])
         return parcel.blocked_by if is_in_the_way else None

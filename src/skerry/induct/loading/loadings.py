@@ -14,7 +14,6 @@ from skerry.induct.loading.loading import Event, Loading, Stage
 from skerry.induct.loading.parcel import Parcel
 from skerry.induct.service.robot_drains import RobotDrains
 from skerry.ledger.replica import Replica
-from skerry.model.evidence import Evidence
 from skerry.model.ledger_rows import EPOCH_SHIFT, Row
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Belt, Label, NodeContext, Sight, Transfer
@@ -224,8 +223,6 @@ class Loadings:
         elif row.carrier == NOBODY:
             # The station may die in the pick, and lose all that it has.
             row = replace(row, was_unseen=self._belt.has_a_sensor(), hold=self._belt.hold_of(task))
-            if self._stood_behind_a_mistakable_parcel(row):
-                row = replace(row, evidence=row.evidence | Evidence.MISTAKABLE)
             self._ledger.write(replace(row, carrier=loading.robot, speed_m_s=loading.speed_m_s))
         elif committed and committed.carrier != NOBODY and committed.call_offs == row.call_offs:
             if committed.carrier != loading.robot:
@@ -236,13 +233,6 @@ class Loadings:
                 return
             if committed.eject != loading.parcel.eject:  # the belt had failed to note a redirection
                 self._belt.admit(Label(task, self._context.me, committed.eject))
-
-    def _stood_behind_a_mistakable_parcel(self, row: Row) -> bool:
-        """A stand that has lost a parcel gives each pick the next one, until it has run empty."""
-        if not self._context.equipment.is_fifo or self._belt.has_a_sensor():
-            return False
-        marked = filter(None, map(self._ledger.rows.get, reversed(self._ledger.index.mistakable)))
-        return any(row.saved_at <= (one.picked_up_at or (inf if one.open else one.end.at)) for one in marked)
 
     def _may_start(self, loading: Loading, row: Row, now: float) -> bool:
         """The last checks of a loading that can still be called off."""

@@ -288,8 +288,8 @@ class OverdueTracker:
 
     def _end_unseen(self, row: Row) -> None:
         remedy = "look for the parcel. Give its vehicle or chute a sensor, or set the robot's trust_lifts"
-        if row.is_mistakable:
-            remedy = "a pick has failed: look for a fallen parcel, check chutes, and let the stand run empty"
+        if row.is_mistaken:
+            remedy = "its pick may have got another parcel: look on its stand, and in chutes and reject lanes"
         robot = None if row.carrier == NOBODY else name_of(row.carrier)
         self._recorder.event("parcel_unseen", task=row.task, robot=robot, remedy=remedy)
         if self._handover:

@@ -1,6 +1,7 @@
-"""An operator's requests: health, drains, evacuations, retirements, and accepting a loss or a plan."""
+"""An operator's requests: health, drains, evacuations, retirements, a stand's head, a loss and a plan."""
 
 from collections.abc import Callable
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -100,6 +101,18 @@ class OperatorRequests(Answering):
         if ledger is self._own.ledger:
             return self._intake.end_unaccounted_for()
         return not unaccounted_for(ledger.rows, None, ledger) and ledger.has_committed_its_outcomes
+
+    def name_head(
+        self, stop: int, barcode: str | None, now: float, reply: Reply, stamp: str | None = None
+    ) -> None:
+        """A person says which parcel is at the head of a stopped stand, or None if it is empty.
+
+        200 (also on a repeat), 409 if that is not the expected parcel or the present stop, 503.
+        """
+        me = self._context.me
+        admit = partial(self.stamps.admit, me, stamp)
+        answers = self._polled(lambda _: self._intake.name_head(stop, barcode, admit))
+        self._ask_intake(now, self.stamps.marking(me, stamp, reply), answers, Evidence(self._own))
 
     def confirm_plan(self, version: int, now: float, reply: Reply) -> None:
         """An operator says which plan is the newest: 200, or 409 if this station has another."""

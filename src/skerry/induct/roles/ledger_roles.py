@@ -37,7 +37,7 @@ from skerry.model.errors import MustStop
 from skerry.model.ledger_rows import OutcomeKind, Row
 from skerry.model.node_names import NOBODY, NodeId, name_of
 from skerry.model.ports import Label, NodeContext
-from skerry.model.requests import NumberedOutcome, Query
+from skerry.model.requests import NumberedOutcome, Query, StandStop
 from skerry.model.strategy import Auctioneer
 from skerry.model.task_id import TaskId, parse_task
 from skerry.model.tasks import State, TaskRequest, TaskStatus
@@ -127,6 +127,10 @@ class HeldLedger:
     @property
     def fault(self) -> str:
         return self._handover.fault() if self._handover else ""
+
+    @property
+    def stand_stop(self) -> StandStop | None:
+        return self._handover.stand.stop if self._handover and self.intake else None
 
     @property
     def blocked(self) -> int:

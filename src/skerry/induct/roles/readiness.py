@@ -156,6 +156,7 @@ class Readiness:
             unfetched=own.unfetched,
             blocked=own.blocked,
             fault=own.fault,
+            stand_stop=None if self.retired else own.stand_stop,
             mirrors=tuple(ledger.peers),
             mirrors_in_step=len(self._in_step(ledger)),
             ledgers=tuple(

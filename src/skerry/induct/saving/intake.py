@@ -20,6 +20,7 @@ from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
 from skerry.model.ledger_rows import OutcomeKind, Row
 from skerry.model.ports import NodeContext
+from skerry.model.task_id import barcode_of
 from skerry.model.task_routes import Terms
 from skerry.model.tasks import StatusCode, TaskRequest, TaskResponse, TaskStatus
 
@@ -135,6 +136,33 @@ class Intake:
         for task in self._handover.unaccounted_for(self._ledger.rows):
             self._sequencer.end(task, OutcomeKind.UNCONFIRMED)
         return self._ledger.has_committed_its_outcomes
+
+    def name_head(self, stop: int, barcode: str | None, admit: Admit) -> TaskResponse | None:
+        """Ends a blind stand's stop, if the person has seen the parcel for which the next pick would be made.
+
+        Any other word changes nothing. A slip of theirs then ends no task, and they are told what to do.
+        """
+        stand, checked_at = self._handover.stand, self._ledger.header.stand_checked_at
+        if stop == checked_at > 0:
+            is_saved = self._ledger.committed_header.stand_checked_at == stop
+            return TaskResponse(StatusCode.OK) if is_saved else None
+        if (present := stand.stop) is None:
+            return TaskResponse(StatusCode.CONFLICT, detail="its stand is not stopped")
+        if present.stop != stop:
+            return TaskResponse(StatusCode.CONFLICT, detail="its stand has stopped anew: look at it again")
+        head = stand.head
+        if barcode != (head and barcode_of(head)):
+            status = self._status(head) if head and head in self._ledger.committed else None
+            return TaskResponse(StatusCode.CONFLICT, status, self._how_to_order(head, barcode))
+        if not admit():
+            return STALE
+        self._handover.end_stop()
+        return None
+
+    def _how_to_order(self, head: str | None, seen: str | None) -> str:
+        if seen is not None and seen not in map(barcode_of, self._handover.parcels):
+            return f"{seen} has no task that waits here: take it off the stand, and look again"
+        return f"{barcode_of(head or '')} should be the head: put it there, or cancel its task if it is gone"
 
     def cancel(self, task: str, admit: Admit) -> TaskResponse | None:
         """The parcel is off offer as soon as the row is written, so no docked robot can slip in between."""

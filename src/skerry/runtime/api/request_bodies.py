@@ -142,6 +142,15 @@ class NewPriority(BaseModel):
     priority: Priority
 
 
+class SeenHead(BaseModel):
+    model_config = ConfigDict(extra="forbid")
+
+    stop: Annotated[int, Field(ge=1, lt=2**63, strict=True)] = Field(
+        description="The station's `stand_stop.stop`, as it was before the person looked."
+    )
+    head: TaskId | None = Field(description="The barcode of the first parcel. Null if the stand is empty.")
+
+
 class NamedTask(BaseModel):
     """In a batch: what a request about one task has in its path and its query."""
 

@@ -8,7 +8,7 @@ from fastapi import APIRouter, Request, Response
 from fastapi.responses import PlainTextResponse
 from msgspec.structs import asdict
 
-from skerry.api_schema import Done, Drain, Evacuation, Ledger, Station
+from skerry.api_schema import Done, Drain, Evacuation, Ledger, StandStop, Station
 from skerry.model.node_names import Kind, id_of, is_mirror, kind_of, name_of
 from skerry.model.requests import EvacuationReport
 from skerry.model.tasks import BARE, StatusCode, TaskResponse
@@ -16,7 +16,7 @@ from skerry.runtime.api.backend import Backend, GivenBackend
 from skerry.runtime.api.errors import documented, require
 from skerry.runtime.api.metrics import MEDIA_TYPE, Metrics
 from skerry.runtime.api.operations_metrics import OperationsMetrics
-from skerry.runtime.api.request_bodies import EjectName, HolderName, InductName, NodeName, Stamp
+from skerry.runtime.api.request_bodies import EjectName, HolderName, InductName, NodeName, SeenHead, Stamp
 
 router = APIRouter()
 probes = APIRouter()
@@ -70,6 +70,7 @@ async def read_station(backend: GivenBackend) -> Station:
     fields: dict[str, Any] = asdict(health)
     fields.update({key: tuple(map(name_of, fields[key])) for key in ("mirrors", "retired", "written_off")})
     fields.update(ledgers=tuple(ledgers), hears_rival_plan=backend.context.plan_port.hears_rival)
+    fields.update(stand_stop=health.stand_stop and StandStop(**asdict(health.stand_stop)))
     time = datetime.fromtimestamp(backend.context.wall(), UTC)
     me = backend.context.me
     queue, zone = 0 if is_mirror(me) else backend.config.queue, backend.context.plan_port.zones.get(me)
@@ -81,6 +82,16 @@ async def accept_loss(backend: GivenBackend, stamp: Stamp = BARE) -> Done:
     """After too many disks were lost: take tasks again, though some may be missing."""
     answer = await backend.runner.ask(partial(backend.station.requests.accept_loss, stamp=stamp))
     return _done(answer, "the loss is accepted")
+
+
+@router.post("/station/head", responses=documented(409, 412, 428))
+async def name_head(backend: GivenBackend, seen: SeenHead, stamp: Stamp = BARE) -> Done:
+    """A person says which parcel is at the head of this station's stopped stand, which then goes on.
+
+    409: that is not the first parcel that waits, or not the present stop. The detail says what to do.
+    """
+    request = partial(backend.station.requests.name_head, seen.stop, seen.head, stamp=stamp)
+    return _done(await backend.runner.ask(request), "that stop is over")
 
 
 @router.post("/station/confirm-plan", responses=documented(409))
