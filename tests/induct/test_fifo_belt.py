@@ -12,6 +12,7 @@ from skerry.model.tasks import StatusCode, TaskRequest
 from skerry.runtime.drivers.bare_stand import BareStand
 from tests.induct.fake_site import EJECT, OTHER_EJECT, on_time
 from tests.induct.fakes import HOME, FakeAuctioneer
+from tests.induct.stand_attendant import attend
 from tests.known_issues import expect, known_issue
 from tests.runtime.transfer_site import MOMENTS, Site
 
@@ -63,6 +64,12 @@ class FifoSite(Site):
     def __init__(self, monkeypatch, scanner=True, **more):
         self.conveyor = FifoConveyor(self) if scanner else BlindConveyor(self)
         super().__init__(monkeypatch, equipment=Equipment(berths=2, belt="fifo"), late=ROBOTS, **more)
+        if not scanner:
+            attend(self, self._see_the_head)
+
+    def _see_the_head(self):
+        self.conveyor.scan_head()
+        return next(iter(self.conveyor.line), None)
 
     def stand(self, station):
         return self.conveyor if station == HOME else BareStand()

@@ -1,11 +1,11 @@
-"""A pick that is ordered again may get another parcel, at a stand that goes by order alone."""
+"""A failed pick is not ordered again at a stand that goes by order alone, since it may get another parcel."""
 
 import pytest
 
 from skerry.model.equipment import Equipment
-from skerry.model.task_id import barcode_of
+from skerry.model.tasks import StatusCode
 from tests.induct.fakes import HOME
-from tests.known_issues import expect, known_issue
+from tests.induct.stand_attendant import stop_of
 from tests.vehicles.habits import NoSensor, having
 from tests.vehicles.test_habits_on_a_site import site_with
 
@@ -49,49 +49,36 @@ def keep_the_station_down(site):
     site.crash(HOME, "kept", 30)
 
 
-def test_a_parcel_that_a_failed_pick_knocks_off_a_bare_stand_is_not_delivered(monkeypatch):
-    """Bug 1802. Nor is the next, whose pick gets the third."""
-    site = after_a_fumble(monkeypatch, "PQ")
-    assert site.follow("P", "Q", for_s=60) == ["unconfirmed"] * 2
-    assert [site.places[one] for one in "PQR"] == ["floor", "eject-0", "eject-0"]
+def put_the_stand_in_order(site):
+    assert stop_of(site).after == ("P",)
+    site.places["P"] = "taken away"
+    assert site.ask(HOME, "name_head", stop_of(site).stop, "Q").code is StatusCode.OK
+
+
+@pytest.mark.parametrize("has_sensor", [True, False])
+@pytest.mark.parametrize("falls", [True, False])
+def test_a_failed_pick_stops_a_bare_stand_until_a_person_has_named_its_head(monkeypatch, falls, has_sensor):
+    """Bugs 1802, 1920 and 1927."""
+    site = after_a_fumble(monkeypatch, "PQ", falls=falls, has_sensor=has_sensor)
+    assert site.follow("P", "Q", for_s=330) == ["unconfirmed", "waiting"]
+    assert [site.places[one] for one in "PQR"] == ["floor" if falls else "stand", "stand", "stand"]
+    put_the_stand_in_order(site)
+    assert site.follow("Q") == ["delivered"]
 
 
 @pytest.mark.parametrize(
     "fault", [kill_the_robot, kill_the_station, replace_the_stations_files, keep_the_station_down]
 )
 @pytest.mark.parametrize("after_s", [0, 1, 3.5, 6, 12])
-def test_nor_after_a_restart(monkeypatch, fault, after_s):
+def test_no_restart_lets_the_pick_be_repeated(monkeypatch, fault, after_s):
     site = after_a_fumble(monkeypatch, "PQ")
     site.run(after_s)
     fault(site)
-    said = site.follow("P", "Q", for_s=80)
-    assert site.places["Q"] != "stand" and not {"delivered", "picked_up", "carrier_lost"} & {*said}
-
-
-def test_a_stand_that_has_run_empty_is_in_order_again(monkeypatch):
-    site = after_a_fumble(monkeypatch, "PQ", falls=False)
-    site.run(200, lambda: site.places["Q"] == 0)
-    site.run(1)
-    site.submit("R")
-    assert site.follow("P", "Q", "R", for_s=60) == ["unconfirmed", "unconfirmed", "delivered"]
+    assert (site.follow("P", "Q", for_s=330), site.places["Q"]) == (["unconfirmed", "waiting"], "stand")
+    put_the_stand_in_order(site)
+    assert site.follow("Q") == ["delivered"]
 
 
 def test_a_stand_that_gives_any_parcel_leaves_no_doubt(monkeypatch):
     site = after_a_fumble(monkeypatch, "P", belt="any", falls=False)
     assert site.follow("P") == ["delivered"]
-
-
-@known_issue(1920, "the stand gives the second pick its next parcel")
-def test_the_next_parcel_is_not_carried_in_place_of_a_fallen_one(monkeypatch):
-    site = after_a_fumble(monkeypatch, "PQ")
-    site.run(60, lambda: site.places["Q"] != "stand")
-    label = site.vehicles[0].driver._file.deck.label
-    expect(site.places["Q"] == "stand" or barcode_of(label.task) == "Q", "it is bound for the other's chute")
-
-
-@known_issue(1927, "the stand goes on as if a person had taken the first parcel off")
-def test_a_parcel_that_a_loading_in_doubt_leaves_on_the_stand_is_not_taken_for_the_next(monkeypatch):
-    site = after_a_fumble(monkeypatch, "PQ", falls=False, has_sensor=False)
-    site.run(330)
-    assert site.read("P") == "unconfirmed" and site.places["Q"] == "stand"
-    expect(site.ask(HOME, "read", HOME, "Q").status.state.value != "delivered", "it reads delivered")

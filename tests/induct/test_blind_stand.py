@@ -1,0 +1,241 @@
+"""A stand with no controller stops until a person has named its head. Each pick is checked against that."""
+
+from math import inf
+
+import pytest
+
+from skerry.model.equipment import Equipment
+from skerry.model.tasks import NO_STAMP, StatusCode
+from tests.induct.fake_site import EJECT, FIRST, OTHER_EJECT, on_time
+from tests.induct.fakes import HOME
+from tests.induct.stand_attendant import stop_of
+from tests.runtime.transfer_site import Site
+
+
+class StandSite(Site):
+    """`line` has the barcodes that are on the stand, and only a pick or a story takes one off."""
+
+    def __init__(self, monkeypatch, parcels="", **more):
+        self.line = []
+        more.setdefault("equipment", Equipment(belt="fifo"))
+        super().__init__(monkeypatch, late=[0], robots=1, **more)
+        self.put_on(parcels)
+
+    def moment(self, station, name, robot, running):
+        if (station, name) == (HOME, "lifted"):
+            assert self.vehicles[robot].load == self.line.pop(0), "the pick has got another parcel"
+        super().moment(station, name, robot, running)
+
+    def put_on(self, parcels, **more):
+        for parcel in parcels:
+            assert self.submit(parcel, **more) is StatusCode.SAVED
+            self.line.append(parcel)
+
+    def cancel(self, parcels):
+        for parcel in parcels:
+            assert self.ask(HOME, "cancel", parcel).code is StatusCode.OK
+
+    def say(self, head, stop=None, **more):
+        return self.ask(HOME, "name_head", stop or stop_of(self).stop, head, **more)
+
+    def take_off_and_say(self, parcels):
+        self.line = [one for one in self.line if one not in parcels]
+        assert self.say(next(iter(self.line), None)).code is StatusCode.OK
+
+
+@pytest.fixture
+def stopped(monkeypatch):
+    site = StandSite(monkeypatch, "abc")
+    site.cancel("a")
+    site.start(0)
+    site.run(5)
+    return site
+
+
+def test_a_cancelled_head_is_not_picked_for_the_next(stopped):
+    """Bug 2003."""
+    stopped.run(60)
+    assert (stopped.line, stop_of(stopped).after) == (list("abc"), ("a",))
+    assert not stopped.auctioneers[HOME].ranks, "its parcels draw robots"
+    stopped.take_off_and_say("a")
+    assert (stopped.follow(*"bc"), stop_of(stopped)) == (["delivered"] * 2, None)
+
+
+def test_a_diverted_head_is_not_picked_and_those_behind_it_are_not_diverted_in_the_stop(monkeypatch):
+    """Bug 2003."""
+    site = StandSite(monkeypatch)
+    site.ask(HOME, "drain_chute", EJECT, True)
+    site.put_on("ab")
+    site.put_on("c", eject=OTHER_EJECT)
+    site.start(0)
+    assert site.follow(*"abc", for_s=90) == ["chute_full", "waiting", "waiting"]
+    site.ask(HOME, "drain_chute", EJECT, False)
+    site.take_off_and_say("a")
+    assert site.follow(*"bc") == ["delivered"] * 2
+
+
+def test_each_cancel_stops_the_stand_only_once_the_parcels_ahead_have_left(monkeypatch):
+    site = StandSite(monkeypatch, "abcdef")
+    site.cancel("bcf")
+    assert stop_of(site) is None
+    site.start(0)
+    for ahead, ended in [("a", "bc"), ("de", "f")]:
+        assert site.follow(*ahead) == ["delivered"] * len(ahead)
+        site.run(20)
+        assert stop_of(site).after == tuple(ended)
+        site.take_off_and_say(ended)
+    site.put_on("g")
+    assert site.follow("g") == ["delivered"]
+
+
+@pytest.mark.parametrize(
+    ("head", "advice"),
+    [("a", "a has no task"), ("x", "x has no task"), ("c", "b should be"), (None, "b should be")],
+)
+def test_a_word_that_skerry_does_not_expect_changes_nothing_and_gets_advice(stopped, head, advice):
+    before, answer = stop_of(stopped), stopped.say(head)
+    assert (answer.code, answer.status.task_request.barcode) == (StatusCode.CONFLICT, "b")
+    assert answer.detail.startswith(advice)
+    assert (stopped.follow(*"bc", for_s=20), stop_of(stopped)) == (["waiting"] * 2, before)
+
+
+def test_the_stand_goes_on_without_a_parcel_that_is_gone_once_that_is_cancelled(stopped):
+    stopped.cancel("b")
+    stopped.take_off_and_say("ab")
+    assert stopped.follow("c") == ["delivered"]
+
+
+def test_a_barcode_that_has_come_again_has_the_place_of_its_new_attempt(stopped):
+    assert stopped.submit("a", attempt=2) is StatusCode.SAVED
+    assert stopped.say("a").detail.startswith("b should be")
+    stopped.line = list("bca")
+    assert stopped.say("b").code is StatusCode.OK
+    assert stopped.follow(*"bca") == ["delivered"] * 3
+
+
+def test_a_word_does_not_cover_a_task_that_has_ended_since_the_person_looked(monkeypatch):
+    site = StandSite(monkeypatch, "a")
+    site.cancel("a")
+    site.line, seen = [], stop_of(site).stop
+    site.put_on("b")
+    site.cancel("b")
+    assert site.say(None, seen).code is StatusCode.CONFLICT
+    assert stop_of(site).after == ("a", "b")
+
+
+def test_a_repeated_word_ends_no_later_stop(monkeypatch):
+    site = StandSite(monkeypatch, "a")
+    site.cancel("a")
+    first = stop_of(site).stop
+    site.take_off_and_say("a")
+    site.put_on("b")
+    site.cancel("b")
+    assert site.say(None, first).code is StatusCode.OK
+    assert stop_of(site).after == ("b",)
+
+
+def test_a_late_copy_of_a_word_that_was_refused_changes_nothing(monkeypatch):
+    site = StandSite(monkeypatch, "ab")
+    site.cancel("a")
+    stamp = site.nodes[HOME].requests.stamps.latest
+    assert site.say("c", stamp=stamp).code is StatusCode.CONFLICT
+    assert [site.say("b", stamp=one).code for one in (stamp, NO_STAMP)] == [StatusCode.STALE] * 2
+    assert site.say("b", stamp=site.nodes[HOME].requests.stamps.latest).code is StatusCode.OK
+
+
+def test_a_stand_that_has_not_stopped_takes_no_word(monkeypatch):
+    assert StandSite(monkeypatch, "a").say("a", stop=2**62).code is StatusCode.CONFLICT
+
+
+@pytest.mark.parametrize("disk", ["kept", "old", "empty"])
+@pytest.mark.parametrize("cancelled", ["a", "b"])
+def test_the_stop_and_the_word_outlast_pruning_and_a_restart(monkeypatch, disk, cancelled):
+    def restart():
+        site.crash(HOME, disk, for_s=1)
+        site.belt_memory.table = site.belt_memory.table if disk == "kept" else {}
+        site.run(10)
+
+    site = StandSite(monkeypatch, "abc", retention_s=5.0)
+    site.cancel(cancelled)
+    site.run(40)
+    restart()
+    site.start(0)
+    site.run(60)
+    assert (site.line[0], site.ask(HOME, "read", HOME, cancelled).code) == (cancelled, StatusCode.GONE)
+    site.crash(0, for_s=15)
+    site.take_off_and_say(cancelled)
+    restart()
+    assert (site.follow("c"), stop_of(site)) == (["delivered"], None)
+
+
+def test_neither_a_cancel_nor_a_word_counts_before_it_is_committed(monkeypatch):
+    def lose_acknowledgements(point):
+        return inf if point.what == "wire" and point.to == HOME else 0.0
+
+    site = StandSite(monkeypatch, "ab")
+    site.fate = lose_acknowledgements
+    assert (site.ask(HOME, "cancel", "a").code, stop_of(site)) == (StatusCode.UNAVAILABLE, None)
+    site.fate = on_time
+    site.run(10)
+    site.fate = lose_acknowledgements
+    assert site.say("b").code is StatusCode.UNAVAILABLE
+    assert stop_of(site).after == ("a",)
+
+
+def test_an_evacuation_stops_the_stand(monkeypatch):
+    site = StandSite(monkeypatch, "a", inducts=6)
+    site.crash(HOME)
+    site.run(30)
+    assert any(site.ask(FIRST, "evacuate", HOME).code is StatusCode.OK for _ in range(10))
+    site.start(HOME)
+    site.run(10)
+    assert stop_of(site).after == ("a",)
+
+
+def test_a_ledger_that_has_lost_its_tasks_stops_the_stand(monkeypatch):
+    site = StandSite(monkeypatch, "a")
+    site.run(10)
+    for station in site.inducts:
+        site.crash(station, "empty", for_s=1)
+    site.belt_memory.table = {}
+    site.run(30)
+    assert site.ask(HOME, "accept_loss").code is StatusCode.OK
+    site.put_on("b")
+    site.start(0)
+    assert site.follow("b", for_s=30) == ["waiting"]
+    site.take_off_and_say("a")
+    assert site.follow("b") == ["delivered"]
+
+
+def test_a_doubt_that_no_row_shows_stops_the_stand(monkeypatch):
+    site = StandSite(monkeypatch, "a")
+    site.call(HOME, lambda node, now: node._handover.stop_stand())
+    site.start(0)
+    assert site.follow("a", for_s=30) == ["waiting"]
+    site.take_off_and_say("")
+    assert site.follow("a") == ["delivered"]
+
+
+def test_tasks_end_if_nobody_comes(monkeypatch):
+    site = StandSite(monkeypatch, "ab", no_robot_s=40.0, standstill_max_s=20.0)
+    site.cancel("a")
+    site.start(0)
+    assert site.follow("b", for_s=55) == ["waiting"]
+    assert (site.follow("b", for_s=10), stop_of(site).after) == (["no_robot"], ("a", "b"))
+
+
+def test_a_word_at_the_last_moment_gives_them_their_whole_wait_again(monkeypatch):
+    site = StandSite(monkeypatch, "ab", no_robot_s=40.0, standstill_max_s=20.0)
+    site.cancel("a")
+    site.run(55)
+    site.take_off_and_say("a")
+    site.run(30)
+    site.start(0)
+    assert site.follow("b") == ["delivered"]
+
+
+def test_a_pick_that_no_sensor_has_shown_holds_the_next_until_its_task_has_ended(monkeypatch):
+    site = StandSite(monkeypatch, "ab", sensor=False, settings={})
+    site.start(0)
+    assert site.follow(*"ab", for_s=90) == ["unconfirmed", "waiting"]
+    assert (site.line, stop_of(site).after) == (["b"], ("a",))
