@@ -26,6 +26,17 @@ tests:
         exp_alerts:
           - exp_labels: {instance: lost, severity: page}
             exp_annotations: {summary: "lost can't save tasks. GET /readyz says why."}
+  - name: a stand that has stopped pages at once
+    interval: 1m
+    input_series:
+      - {series: 'skerry_stand_stopped{instance="a"}', values: 0 1}
+    alert_rule_test:
+      - {alertname: StandStopped, eval_time: 0m, exp_alerts: []}
+      - alertname: StandStopped
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: page}
+            exp_annotations: {summary: "The stand of a needs a person. `skerry status` says what to do."}
   - name: the first refusal pages
     interval: 1m
     input_series:

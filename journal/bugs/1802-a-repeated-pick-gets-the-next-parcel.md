@@ -21,4 +21,4 @@ At such a stand, a failed pick that has moved nothing now ends sound parcels `un
 Each loading at a first-in, first-out belt with no sensor goes through the marked rows, which the ledger's index lists, latest first. Going through all rows took 135 ms at 262,144, and was not kept.
 
 ## What was tried and failed
-See 1920 for the designs that would stop the stand.
+The marks have since been replaced by [a stop of the stand](../2140-a-blind-stand-stops.md).

@@ -1,4 +1,4 @@
-# 1927. A stand goes on after a loading in doubt (open)
+# 1927. A stand goes on after a loading in doubt
 
 ## How it showed
 A tester tried the fix of [1802](1802-a-repeated-pick-gets-the-next-parcel.md) on real processes. A vehicle with no load sensor failed one pick at a first-in, first-out stand with no controller, and the task ended `unconfirmed` with its parcel still there. Each later pick got the parcel before its own, and read `delivered`. A power cut of a vehicle and its robot in a pick did the same.
@@ -7,13 +7,13 @@ A tester tried the fix of [1802](1802-a-repeated-pick-gets-the-next-parcel.md) o
 The station goes on as if a person had taken that parcel off. The marks of 1802 come only from a pick that is repeated.
 
 ## Fix
-None yet. The stand would have to stop until a person has looked, as for [1920](1920-a-stand-that-has-lost-a-parcel-goes-on.md), and there is no command for that.
+The stand [stops until a person has named its head](../2140-a-blind-stand-stops.md), whenever a task has ended with no proven pickup. The marks are gone.
 
 ## Test
-`test_a_parcel_that_a_loading_in_doubt_leaves_on_the_stand_is_not_taken_for_the_next` is expected to fail.
+`test_a_failed_pick_stops_a_bare_stand_until_a_person_has_named_its_head`, and the others in `tests/vehicles/test_retried_picks.py`.
 
 ## Cost
-None, as nothing has changed.
+The stand stands still until somebody comes, even if the parcel is where it should be.
 
 ## What was tried and failed
 The station counted a loading that had ended `unconfirmed`, with a carrier and no pickup, as a mark of 1802. So each task that was saved before that end was marked too, on a first-in, first-out belt with no sensor and no scanner. This bug's test then passed. The change was undone for two reasons.

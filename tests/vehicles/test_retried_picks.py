@@ -60,7 +60,7 @@ def put_the_stand_in_order(site):
 def test_a_failed_pick_stops_a_bare_stand_until_a_person_has_named_its_head(monkeypatch, falls, has_sensor):
     """Bugs 1802, 1920 and 1927."""
     site = after_a_fumble(monkeypatch, "PQ", falls=falls, has_sensor=has_sensor)
-    assert site.follow("P", "Q", for_s=330) == ["unconfirmed", "waiting"]
+    assert site.follow("P", "Q", for_s=60) == ["unconfirmed", "waiting"]
     assert [site.places[one] for one in "PQR"] == ["floor" if falls else "stand", "stand", "stand"]
     put_the_stand_in_order(site)
     assert site.follow("Q") == ["delivered"]
@@ -74,9 +74,21 @@ def test_no_restart_lets_the_pick_be_repeated(monkeypatch, fault, after_s):
     site = after_a_fumble(monkeypatch, "PQ")
     site.run(after_s)
     fault(site)
-    assert (site.follow("P", "Q", for_s=330), site.places["Q"]) == (["unconfirmed", "waiting"], "stand")
+    assert (site.follow("P", "Q", for_s=80), site.places["Q"]) == (["unconfirmed", "waiting"], "stand")
     put_the_stand_in_order(site)
     assert site.follow("Q") == ["delivered"]
+
+
+@pytest.mark.parametrize("vehicle_too", [False, True])
+def test_a_pick_that_a_restart_has_cut_short_is_not_repeated(monkeypatch, vehicle_too):
+    kind = having(settings={"load_sensor": True})
+    site = site_with(monkeypatch, kind, equipment=Equipment(belt="fifo"))
+    site.run(200, lambda: site.agv.lift and site.agv.lift[0]["actionType"] == "pick")
+    site.places["P"], site.vehicles[0].presented = "floor", "Q"
+    site.kill_the_robot()
+    if vehicle_too:
+        site.restart_the_vehicle()
+    assert (site.follow("P", "Q", for_s=80), site.places["Q"]) == (["unconfirmed", "waiting"], "stand")
 
 
 def test_a_stand_that_gives_any_parcel_leaves_no_doubt(monkeypatch):

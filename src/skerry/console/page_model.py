@@ -8,7 +8,7 @@ from typing import Literal, Protocol
 
 from msgspec import Struct
 
-from skerry.client import Place
+from skerry.client import Place, StandStop
 from skerry.floors.floor import Cell
 
 UNKNOWN = -1
@@ -58,6 +58,7 @@ class StationState(Struct, frozen=True):
     state: str  # in a word or two
     mood: Literal["good", "warn", "bad", "off"]
     detail: str = ""
+    stand_stop: StandStop | None = None
 
 
 class ChuteView(Struct, frozen=True):

@@ -41,6 +41,12 @@ class _Drain(Struct, tag="drain", tag_field="command", forbid_unknown_fields=Tru
     on: bool
 
 
+class _NameHead(Struct, tag="name_head", tag_field="command", forbid_unknown_fields=True):
+    induct: str
+    stop: int
+    head: str | None
+
+
 class _AboutATask(Struct, tag_field="command", kw_only=True, forbid_unknown_fields=True):
     uid: str = ""
 
@@ -53,6 +59,9 @@ class _Cancel(_AboutATask, tag="cancel"):
 
 class _Redirect(_Cancel, tag="redirect"):
     eject: str  # one name or several
+
+
+_Command = _Drain | _NameHead | _Cancel | _Redirect
 
 
 def site_application(site: Path, ca_file: Path | None, token: str | None) -> FastAPI:
@@ -93,7 +102,7 @@ class _Visitors:
         if not (token := _token_of(request)):
             return problem(401, "that needs a token")
         try:
-            command = msgspec.json.decode(await read_body(request), type=_Drain | _Cancel | _Redirect)
+            command = msgspec.json.decode(await read_body(request), type=_Command)
             stamp = request.headers.get(STAMP_HEADER)
             return await asyncio.to_thread(self._carry_out, command, token, stamp)
         except msgspec.DecodeError as error:
@@ -103,7 +112,7 @@ class _Visitors:
         except Unknown as error:
             return problem(503, f"It may or may not have been done, so try again: {error}")
 
-    def _carry_out(self, command: _Drain | _Cancel, token: str, stamp: str | None) -> Response:
+    def _carry_out(self, command: _Command, token: str, stamp: str | None) -> Response:
         station, method, path, body = self._request_for(command)
         with Client(self._site, self._ca_file, token=token) as hub:
             reply = hub.transport.ask(station, method, path, body, stamp=stamp or NO_STAMP)
@@ -111,18 +120,20 @@ class _Visitors:
             detail = f"this may be a late copy: repeat it with this answer's {STAMP_HEADER} header"
             fresh = {STAMP_HEADER: hub.transport.last_stamp(station)}
             return problem(int(StatusCode.STALE if stamp else StatusCode.NEEDS_STAMP), detail, fresh)
-        if isinstance(command, _Drain):
+        if isinstance(command, _Drain | _NameHead):
             return as_json({"detail": f"{reply.as_type(Done).detail}."})
         task = reply.as_type(Task)
         self._view.tasks.add([task], task.induct)
         fate = f"is {task.state}" if task.ended else f"now goes to {task.eject}"
         return as_json({"detail": f"{task.id} {fate}."})
 
-    def _request_for(self, command: _Drain | _Cancel) -> tuple[str, str, str, dict[str, object] | None]:
+    def _request_for(self, command: _Command) -> tuple[str, str, str, dict[str, object] | None]:
         """The station, and the method, path and body."""
         if isinstance(command, _Drain):
             station = command.node if kind_of(id_of(command.node)) is Kind.INDUCT else self._view.fittest
             return station, "PUT" if command.on else "DELETE", f"/v1/nodes/{command.node}/drain", None
+        if isinstance(command, _NameHead):
+            return command.induct, "POST", "/v1/station/head", {"stop": command.stop, "head": command.head}
         path = partial(task_path, command.barcode, command.attempt, uid=command.uid)
         station, owner = self._view.leader_of(command.induct), f"&{urlencode({'induct': command.induct})}"
         if isinstance(command, _Redirect):

@@ -35,7 +35,8 @@ class Deck(Struct, frozen=True):
     was_shown: bool = False  # the parcel, by the sensor, since its pick began
     was_missed: bool = False  # and then not, for so long that a later load may be another
     needs_showing: bool = False  # a chute relies on that sensor for the parcel's drop
-    goes_by_order: bool = False  # as in the `Go` of the last lift that a station ordered
+    goes_by_order: bool = False  # the last lift that a station ordered is a pick at a blind stand
+    given_up: str = ""  # the id of such a pick that has not ended well, and is never made again
     doubt: tuple[str, Evidence] = ("", Evidence.NONE)  # the last task whose pick has left one, and which
 
     @property

@@ -93,11 +93,17 @@ def salvaged(deck: Deck, pose: Pose, *, knows_every_lift: bool) -> Deck:
     is_empty = pose.loaded is False and not (pose.may_hide_a_load or vanished)
     label = None if is_empty else pose.label or UNKNOWN_PARCEL
     kept = Deck(label, None, deck.cell, deck.rejected, holds, dropped=deck.dropped, doubt=deck.doubt)
-    return replace(kept, has_vanished=vanished)
+    given_up = under_way if under_way and deck.goes_by_order else deck.given_up
+    return replace(kept, has_vanished=vanished, given_up=given_up)
 
 
 def undone(deck: Deck, lift: Lift, pose: Pose) -> Deck:
-    """Takes a lift for one that never began, so that its station can order it again."""
+    """Takes a lift for one that never began, so that its station can order it again.
+
+    A pick at a blind stand may have knocked its parcel off, and a repeat would get the next. It is given up.
+    """
+    if lift.action == "pick" and deck.goes_by_order:
+        return salvaged(deck, pose, knows_every_lift=True)
     label = None if lift.action == "pick" else deck.label or pose.label or UNKNOWN_PARCEL
     label = UNKNOWN_PARCEL if pose.loaded is None else label
     holds = tuple((one, begun and one.hex() != lift.id) for one, begun in deck.holds)

@@ -76,6 +76,7 @@ class _Order:
     is_refuted: bool = False  # nor had it long after the vehicle's "moved", which no longer counts
     may_withdraw: bool = False
     is_withdrawn: bool = False
+    is_given_up: bool = False  # by its vehicle
     evidence: Evidence = Evidence.NONE  # the vehicle's
     was_blind: bool = False  # a `Go` has allowed the lift, though the parcel had not been seen to wait
     has_a_load: bool = False  # as in the latest `Begun`, unless the vehicle has since asked to go on
@@ -257,6 +258,8 @@ class StationEnd:
         if order.state in (OrderState.HELD, OrderState.CONFIRMED):
             if self.sight(task) is not Sight.UNREAD:
                 self._start(task, order)
+        elif order.is_given_up:
+            return Transfer.REFUTED
         elif self._has_moved(task, order):
             self._last_moved = {task: self.evidence(task)}
             self.forget(task)
@@ -374,6 +377,8 @@ class StationEnd:
                 order.note(Event.MOVED)
                 order.said_moved_at = min(order.said_moved_at, self.now)
                 order.evidence = answer.evidence & Evidence.OF_A_VEHICLE
+            case Ended(is_given_up=True) if order.go.goes_by_order:
+                order.is_given_up = True
             case Ended():
                 order.note(Event.NOT_MOVED)
                 order.said_unmoved_at = self.now

@@ -186,7 +186,7 @@ class ChassisVehicle:
         """A failed pick may have knocked its parcel off a blind stand, so a repeat could get the next."""
         deck = self._file.deck
         if deck.lift and deck.goes_by_order and pose.fumbled_lift == deck.lift.id:
-            remedy = "look for the parcel on and beside the stand, which stops once this task has ended"
+            remedy = "look for the parcel on and beside the stand, which now stops"
             self._context.recorder.event("pick_failed", task=deck.lift.task, remedy=remedy)
             self._salvage(pose, knows_every_lift=True)
 

@@ -347,6 +347,8 @@ class VehicleEnd:
         begun = dict(deck.holds).get(go.hold)
         if begun is None and go.deck and pose and pose.label and pose.label.task == go.task:
             begun = True  # its scanner shows the pick that its file has lost
+        if begun is None and go.hold.hex() == deck.given_up:
+            return Ended(go.nonce, False, is_given_up=True)
         is_unknown = begun is None and not go.is_waiting  # its disk is old or empty
         if pose is None or is_unknown or self._has_lost_touch:
             return None

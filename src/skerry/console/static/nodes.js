@@ -1,6 +1,7 @@
 // The induct stations and mirrors by name, the list of what is wrong, and the card of the node that was chosen.
 
 import { $, count, duration, element, lengthOf, list, operate } from "./page.js";
+import { StandForm } from "./stand.js";
 
 const NAMED_IN_FULL = 20; // with more induct stations, their buttons show only their numbers
 const CHUTES_LISTED = 200;
@@ -15,6 +16,7 @@ export class Nodes {
     this.inducts = numbered(Object.keys(plan.inducts));
     this.ejects = numbered(Object.keys(plan.ejects));
     this.mirrors = numbered(plan.mirrors);
+    this.stand = new StandForm();
     // These buttons are made once and then changed, since one that is replaced under the pointer loses clicks.
     const many = this.inducts.size > NAMED_IN_FULL;
     this.chips = [...this.inducts.keys(), ...plan.mirrors].map((name) => {
@@ -122,6 +124,7 @@ export class Nodes {
     $("node-name").textContent = name;
     $("drain").hidden = this.plan.mode !== "site" || this.mirrors.has(name);
     $("drain").textContent = this.#isDrained(name) ? "Put back in service" : "Drain";
+    this.stand.show(name, this.present.stations[this.inducts.get(name)]?.stand_stop);
     list($("node-facts"), this.facts(name), (fact) => element("li", {}, fact));
   }
 }
