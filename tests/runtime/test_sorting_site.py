@@ -129,10 +129,12 @@ def test_a_fifo_belt_keeps_its_order_and_diverts_a_head_that_has_nowhere_to_go(s
     hub.submit("urgent", "LEEDS", priority=9)
     hub.client.cancel("cancelled", HOME)
     site.start("robot-0", "robot-1")
+    assert hub.ended("blocked").reason == "chute_full"
+    stopped = eventually(lambda: hub.client.status(wait=False).stations[0].stand_stop)
+    hub.client.name_head(HOME, stopped.stop, "second")
     carried = [hub.ended(barcode) for barcode in ("first", "second", "urgent")]
     assert {task.state for task in carried} == {"delivered"} and carried[0].robot == "robot-1"
     assert carried == sorted(carried, key=lambda task: task.picked_up_at)
-    assert hub.ended("blocked").reason == "chute_full"
     events = [json.loads(line) for line in site.log(HOME).splitlines() if '"parcel_diverted"' in line]
     assert [event["task"].partition("#")[0] for event in events] == ["cancelled", "blocked"]
 

@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from audit.site.attendant import attend
 from audit.site.clients import Chutes, Parcel, Writer, accept_loss_at, drain, send
 from audit.site.deployment import SetupFailed, Site
 from audit.site.record import Record
@@ -61,6 +62,8 @@ class Stage:
             site.install(node)
         site.start(*(node for node in site.nodes() if not node.startswith(tuple(without))))
         self.warehouse = Warehouse(site, self.seed)
+        if settings.get("belt") == "fifo":
+            self.warehouse.spawn(attend, self.warehouse)
         need(self.settle(judged=False), "the new site did not become ready")
         return site, self.warehouse, Writer(self.warehouse)
 
