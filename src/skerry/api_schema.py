@@ -2,14 +2,13 @@
 
 The server generates its OpenAPI document from these records, and `skerry.client` returns them. A station
 always sends every field. The bodies of requests are in `runtime/api/request_bodies.py`.
+The records speak to Pydantic through its hooks, since importing it would slow the start of every command.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from datetime import datetime
-from typing import Annotated, ClassVar, dataclass_transform
-
-from pydantic import ConfigDict, Field
-from pydantic.json_schema import SkipJsonSchema
+from typing import Annotated, ClassVar, NoReturn, dataclass_transform
 
 from skerry.model.requests import Protection
 from skerry.model.tasks import OUTCOMES, State
@@ -17,15 +16,32 @@ from skerry.model.telemetry import Activity
 from skerry.model.vehicle_faults import VehicleFault
 
 
-def _doc(description: str) -> object:
-    return Field(description=description)
+class _Description:
+    def __init__(self, text: str) -> None:
+        self._text = text
+
+    def __get_pydantic_json_schema__(
+        self, schema: object, handler: Callable[[object], dict[str, object]]
+    ) -> dict[str, object]:
+        return handler(schema) | {"description": self._text}
+
+
+class _NeverSent:
+    def __get_pydantic_json_schema__(self, schema: object, handler: object) -> NoReturn:
+        from pydantic_core import PydanticOmit
+
+        raise PydanticOmit
+
+
+_doc = _Description
+_NoneIfSilent = Annotated[None, _NeverSent()]  # only in a record that the client makes up
 
 
 @dataclass_transform(frozen_default=True, kw_only_default=True)
 class _Record:
     """Makes each subclass a frozen dataclass, which both Pydantic and msgspec can read and write."""
 
-    __pydantic_config__: ClassVar = ConfigDict(json_schema_serialization_defaults_required=True)
+    __pydantic_config__: ClassVar = {"json_schema_serialization_defaults_required": True}
 
     def __init_subclass__(cls) -> None:
         dataclass(frozen=True, kw_only=True)(cls)
@@ -133,10 +149,10 @@ class Station(_Record):
     ready: Annotated[bool, _doc("It can save a task now, if it has room.")] = False
     phase: str
     detail: Annotated[str, _doc("Why it isn't ready, and what protection it lacks.")] = ""
-    protection: Protection | SkipJsonSchema[None] = None
+    protection: Protection | _NoneIfSilent = None
     drained: bool = False
     time: Annotated[
-        datetime | SkipJsonSchema[None], _doc("By its own clock, which also gives its tasks their times.")
+        datetime | _NoneIfSilent, _doc("By its own clock, which also gives its tasks their times.")
     ] = None
     epoch: int = 0
     queue: Annotated[int, _doc("How many waiting parcels it holds before it refuses.")] = 0

@@ -37,6 +37,12 @@ def test_status_exits_with_1_when_something_is_wrong(site_with_a_dead_station):
     assert done.returncode == 1, f"exit status {done.returncode}"
 
 
+def test_status_says_which_deliveries_it_has_not_counted(site_with_a_dead_station):
+    """Bug 2011."""
+    said = status(site_with_a_dead_station.folder).stdout
+    assert re.search(r"last start, and induct-[01] started .* ago\. Those of induct-2 are unknown", said)
+
+
 def test_status_reports_a_dead_station_that_an_old_endpoints_file_lacks(site_with_a_dead_station, tmp_path):
     site, older = site_with_a_dead_station, tmp_path / "endpoints.json"
     urls = {name: site.urls[name] for name in ("induct-0", "induct-1")}

@@ -279,3 +279,12 @@ def test_a_rounded_barcode_is_refused_however_its_exponent_is_written(site, tmp_
 def test_a_rounded_barcode_is_refused_though_its_decimal_comma_has_it_quoted(site, tmp_path):
     status, said = run_batch(site, tmp_path, "submit", 'barcode,eject\n"4,00638E+12",eject-0\n')
     assert status == 2 and "a spreadsheet has rounded it" in said
+
+
+def test_a_cell_that_keeps_its_zeros_by_a_formula_is_read_as_it_is_shown(site, hub, tmp_path):
+    """Bug 2006."""
+    text = 'barcode,eject,destination\n="0034",eject-0,="01"\n"=""0035""",eject-0,"=""02"""\n=A1,eject-0,=B\n'
+    assert run_batch(site, tmp_path, "submit", text)[0] == 0
+    assert [hub.task(one, "induct-0").destination for one in ("0034", "0035", "=A1")] == ["01", "02", "=B"]
+    assert run_batch(site, tmp_path, "cancel", 'barcode\n="0034"\n')[0] == 0
+    assert hub.task("0034", "induct-0").state == "cancelled"

@@ -94,6 +94,6 @@ def test_a_cursor_tells_the_repeat_of_an_early_outcome_from_its_correction():
     assert text == "0:9"
 
 
-def test_a_station_with_a_head_start_is_the_only_one_that_is_asked():
-    race = Race(lambda _: threading.Event().wait(0.4), ["busy", "mirror"], (), head_start_s=60)
+def test_a_patient_race_asks_only_the_first_station():
+    race = Race(lambda _: threading.Event().wait(0.4), ["busy", "mirror"], (), is_patient=lambda: True)
     assert next(iter(race)) == ("busy", False) and list(race.unasked) == ["mirror"]

@@ -5,7 +5,8 @@ import re
 import pytest
 from playwright.sync_api import expect
 
-from skerry.client import Client
+from skerry.client import Client, Refused, Submission
+from tests.archive.records import DAY, NOON, store, task
 from tests.console.browser import chromium_page
 from tests.console.test_page import follow
 from tests.runtime.bench import FOUR_INDUCTS, NO_STAMP, SKERRY, STAMP_HEADER, bench, eventually
@@ -96,6 +97,9 @@ def test_a_parcel_is_found_in_a_ledger_that_can_not_be_listed(site, hub, page):
     expect(page.locator("#news")).to_contain_text("2 of 3 induct stations answer")
     page.fill("#search", "wanted")
     expect(page.locator("#found")).to_contain_text("induct-2, waiting")
+    expect(page.locator("#rate")).to_have_text("unknown")  # bug 2011
+    expect(page.locator("#p50")).to_contain_text("induct-2")
+    expect(page.locator("#delivered")).to_contain_text("an unknown number")
 
 
 def test_a_search_for_a_chute_lists_all_its_parcels(site, hub, page):
@@ -149,3 +153,78 @@ def test_drained_robots_do_not_count_as_working(site, hub, page):
     open_console(site, page)
     expect(page.locator("#others")).to_contain_text("2 drained")
     expect(page.locator("#working")).to_have_text("0")
+
+
+def test_a_parcel_that_nobody_answers_for_is_marked_in_the_list(site, hub, page):
+    """Bug 2061."""
+    hub.submit("P", "induct-0", "eject-0")
+    open_console(site, page)
+    page.fill("#search", "P")
+    expect(page.locator("#found .faint")).to_have_text("induct-0, waiting")
+    expect(page.locator("#rate")).to_have_text("0")
+    site.kill(*INDUCTS)
+    expect(page.locator("#found .faint")).to_have_text("induct-0, waiting (old news)")
+    expect(page.locator("#waiting")).to_have_text("an unknown number on the belts")
+
+
+def test_enter_opens_only_the_very_barcode(site, hub, page):
+    """Bug 2061."""
+    hub.submit("X-10", "induct-0", "eject-0")
+    open_console(site, page)
+    page.fill("#search", "X-1")
+    expect(page.locator("#found li")).to_have_count(1)
+    opened = []
+    page.on("request", lambda request: "/api/parcel?" in request.url and opened.append(request.url))
+    page.press("#search", "Enter")
+    for _ in range(3):  # the search that Enter began has long been answered by then
+        page.wait_for_event("response", lambda response: "/api/parcel" in response.url)
+    assert not opened
+    page.fill("#search", "X-10")
+    page.press("#search", "Enter")
+    expect(page.locator("#story-id")).to_have_text("X-10")
+
+
+def test_a_console_that_starts_in_an_outage_says_what_the_first_station_waits_for(site, page):
+    """Bug 2062."""
+    site.kill(*INDUCTS, "eject-0", "eject-1")
+    open_console(site, page)
+    site.start("induct-1")
+    expect(page.locator("#about")).to_contain_text("induct-1 has answered")
+
+
+def test_an_operators_slips_are_named_plainly(site, hub, page):
+    """Bug 2063."""
+    hub.submit_many(Submission(barcode, "induct-0", "eject-0") for barcode in ("first", "second"))
+    open_console(site, page)
+    follow(page, "first")
+    page.fill("#to", "ejcet-1")
+    page.click("#redirect")
+    expect(page.locator("#said")).to_have_text("The site has no chute named 'ejcet-1'.")
+    follow(page, "second")
+    expect(page.locator("#to")).to_have_value("")
+    page.fill("#to", "eject-1")
+    page.fill("#token", "wrong")
+    page.click("#redirect")
+    expect(page.locator("#said")).to_contain_text("not one of the fleet's")
+    hub.cancel("first", "induct-0")
+    with pytest.raises(Refused, match="the task has ended"):
+        hub.redirect("first", "induct-0", "eject-1")
+
+
+def test_the_search_reaches_the_archive_or_says_why_not(site, page):
+    archive = site.folder / "archive.db"
+    open_console(site, page)
+    page.fill("#search", barcode := "<b>OLD</b>#1@2")
+    expect(page.locator("#archive")).to_contain_text("`skerry archive` keeps older parcels")
+    archive.write_text("This is no database, but it is long enough to be taken for one.")
+    expect(page.locator("#archive")).to_contain_text("can't read this archive")
+    archive.unlink()
+    store(archive, NOON, task(barcode, NOON - DAY, reason="chute_full"), task(barcode, attempt=2))
+    expect(page.locator("#found .faint")).to_have_text(["induct-0, delivered", "induct-0, undeliverable"])
+    expect(page.get_by_text("This list may lack older tasks")).to_be_visible()  # it stopped long ago
+    page.press("#search", "Enter")
+    expect(page.locator("#steps li").last).to_contain_text(re.compile(r"Jun 2025 .*delivered at eject-"))
+    expect(page.locator("#note")).to_have_text("This is from the archive.")
+    expect(page.locator("#parcel-commands")).to_be_hidden()
+    page.fill("#search", "OLD")
+    expect(page.locator("#archive")).to_contain_text("needs its whole barcode")

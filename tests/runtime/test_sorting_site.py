@@ -98,6 +98,9 @@ def test_a_wave_is_sorted_past_a_full_chute_and_a_drained_one(site):
     hub.await_conditions("", "", "", "")
     assert hub.metric("skerry_chute_deliveries_total") == {"eject-1": 1, "eject-2": 1, "eject-3": 2}
     assert hub.metric("skerry_destination_deliveries_total") == {"LEEDS": 2, ODD: 1, "": 1}
+    for authorization in ("", "Bearer guessed"):  # bug 2007
+        page = site.ask("GET", "/metrics", headers={"Authorization": authorization}).text
+        assert "skerry_chute_deliveries_total" in page and "LEEDS" not in page
     eventually(lambda: not hub.client.status().problems)
 
 

@@ -17,6 +17,7 @@ from typing import Any
 import click
 from msgspec import to_builtins
 
+from skerry.cli.site_options import ca_option, site_option_with
 from skerry.cli.site_status import hub_in_words, read_hub
 from skerry.cli.task_words import all_gone_in_words, evacuation_in_words, tasks_in_words
 from skerry.client import Client, Found, Refused, Reply, SortPlan, Task, Unknown
@@ -44,15 +45,8 @@ def site_command(command: Callable[..., int]) -> click.Command:
     """Gives a function a `Client` and `as_json`, and exits with the status that it returns."""
 
     @click.command(context_settings={"show_default": True})
-    @click.option(
-        "--site",
-        type=click.Path(path_type=Path),
-        default=".",
-        envvar="SKERRY_SITE",
-        show_envvar=True,
-        help="An endpoints.json, or its folder.",
-    )
-    @click.option("--ca", type=click.Path(path_type=Path), help="Trust this certificate, for TLS.")
+    @site_option_with()
+    @ca_option
     @click.option("--patience", default=10.0, help="Seconds for which to repeat a request with no answer.")
     @click.option("--json", "as_json", is_flag=True, help="Print the answer as JSON.")
     @functools.wraps(command)

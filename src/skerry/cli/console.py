@@ -16,9 +16,12 @@ from skerry.model.errors import as_bad_input
 @click.option("--listen", metavar="ADDRESS", default="127.0.0.1", help="Other machines need a token to look.")
 @click.option("--port", type=click.IntRange(0, 65535), default=7380, help="0: any that is free.")
 @click.option("--ca", type=click.Path(path_type=Path), help="Trust this certificate, for the stations' TLS.")
-def console(site: Path, listen: str, port: int, ca: Path | None) -> None:
+@click.option(
+    "--archive", type=click.Path(path_type=Path), help="The file to search. Default: as `skerry trace`."
+)
+def console(site: Path, listen: str, port: int, ca: Path | None, archive: Path | None) -> None:
     """Show a running site in a browser, until interrupted. SITE is an endpoints.json, or its folder."""
-    app = site_application(site, ca, os.environ.get("SKERRY_TOKEN"))
+    app = site_application(site, ca, os.environ.get("SKERRY_TOKEN"), archive)
     run(app, listen_and_announce("Console", listen, port))
 
 

@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 
 from skerry.client import Client, HubStatus, Reply, Station
+from skerry.client.site_problems import duration_in_words
 from skerry.ledger.zones import zone_losses_in_words
 from skerry.model.errors import BadInput
 from skerry.model.node_names import id_of, is_mirror
@@ -73,6 +74,18 @@ def _chutes_in_words(status: HubStatus) -> Iterator[str]:
             most = ", ".join(f"{name} ({count:,})" for name, count in named.most_common(_LISTED))
             more = f", and {len(named) - _LISTED:,} more in --json" if len(named) > _LISTED else ""
             yield f"deliveries by {what}: {most}{more}"
+    if status.counted_s:
+        yield _what_is_counted(status)
+
+
+def _what_is_counted(status: HubStatus) -> str:
+    latest = min(status.counted_s, key=status.counted_s.__getitem__)
+    ago = duration_in_words(status.counted_s[latest])
+    line = f"Deliveries count from each station's last start, and {latest} started {ago} ago."
+    belts = [one.name for one in status.stations if not is_mirror(id_of(one.name))]
+    if unknown := [name for name in belts if name not in status.counted_s]:
+        line += f" Those of {', '.join(unknown)} are unknown."
+    return f"{line} `skerry report` has whole figures."
 
 
 def _station_in_words(station: Station, shared: str) -> str:

@@ -176,9 +176,9 @@ class Connections:
         read: Callable[[str], T],
         stations: Iterable[str],
         stop_at: float = inf,
-        head_start_s: float = 0.0,
+        is_patient: Callable[[], bool] = bool,
     ) -> Race[T]:
-        return Race(read, stations, self._silent_at, stop_at, head_start_s)
+        return Race(read, stations, self._silent_at, stop_at, is_patient)
 
     def each(self, call: Callable[[str], T], inducts: Iterable[str] | None = None) -> dict[str, T]:
         """Calls a function for every station at the same time, so that silent ones delay it only once."""

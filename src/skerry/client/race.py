@@ -30,22 +30,22 @@ class Race(Generic[T]):
         stations: Iterable[str],
         silent: Container[str],
         stop_at: float = inf,
-        head_start_s: float = 0.0,
+        is_patient: Callable[[], bool] = bool,
     ) -> None:
-        """Those that were `silent` last time are asked in their turn, but not waited for. The first station
-        has `head_start_s` more than the others."""
+        """Those that were `silent` last time are asked in their turn, but not waited for. While the race
+        `is_patient`, a slow station brings in no others."""
         self._call = call
         self._silent = silent
         self._stop_at = stop_at
-        self._head_start_s = head_start_s
+        self._is_patient = is_patient
         self._running: dict[str, Future[T]] = {}
         self.unasked = deque(stations)
 
     def __iter__(self) -> Iterator[tuple[str, T]]:
-        width, wait_s = 1, _SLOW_S + self._head_start_s
+        width = 1
         while self._begin(width):
-            done = wait(self._running.values(), wait_s if self.unasked else None, FIRST_COMPLETED).done
-            width, wait_s = len(done) or 4 * width, _SLOW_S
+            done = wait(self._running.values(), _SLOW_S if self.unasked else None, FIRST_COMPLETED).done
+            width = len(done) or (0 if self._is_patient() else 4 * max(width, 1))
             for station in [station for station, result in self._running.items() if result in done]:
                 yield station, self._running.pop(station).result()
 

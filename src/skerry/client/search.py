@@ -5,7 +5,8 @@ save one. While stations are down, that promise is waited for only if the barcod
 delay no search for another's parcel.
 """
 
-from collections.abc import Sequence
+import time
+from collections.abc import Callable, Sequence
 from functools import partial
 from http import HTTPStatus
 from typing import NamedTuple
@@ -20,6 +21,9 @@ from skerry.model.tasks import EARLIER_MAX
 
 ANY_REMOVED = "any station that was removed"
 """Among those that are unanswered, if too few stations say which ledgers they hold."""
+
+_FEW = 8  # the reads of so many ledgers may all race at once
+_ALL_SLOW_S = 2.0
 
 
 class _Earlier(Struct):
@@ -43,25 +47,49 @@ class Found(_Pair):
 
 
 def search(
-    transport: Transport, path: str, inducts: Sequence[str] | None, among: Sequence[str] | None
+    transport: Transport,
+    path: str,
+    inducts: Sequence[str] | None = None,
+    among: Sequence[str] | None = None,
+    *,
+    is_archived: bool = False,
 ) -> Found:
+    """A barcode that `is_archived` has been found elsewhere already."""
     read = partial(transport.read_ledger, path=path, among=among, is_search=True)
     read_briefly = partial(read, is_brief=True)
     survey = in_background(partial(transport.held_ledgers, among, BRIEF_S)) if inducts is None else None
-    replies = transport.each(read_briefly, transport.inducts if inducts is None else inducts)
+    replies = _read_each(transport, read_briefly, transport.inducts if inducts is None else inducts)
     held = HeldLedgers([], are_all=True)
     if survey:
         held = survey.result()
         if not (held.are_all and all(map(_is_read, replies.values()))):
             held = transport.held_ledgers(among)  # those reads have waited for stations that were starting
-        replies |= transport.each(read_briefly, [name for name in held.inducts if name not in replies])
+        replies |= _read_each(transport, read_briefly, [name for name in held.inducts if name not in replies])
         replies = {name: reply for name, reply in replies.items() if name not in held.never_started}
-    if held.all_answer or not any(reply.ok for reply in replies.values()):
-        replies |= transport.each(
-            read, [name for name, reply in replies.items() if reply.is_not_saved_so_far]
-        )
+    if held.all_answer or not (is_archived or any(reply.ok for reply in replies.values())):
+        unsure = [name for name, reply in replies.items() if reply.is_not_saved_so_far]
+        replies |= _read_each(transport, read, unsure)
     replies = {name: _with_all_earlier(transport, name, reply, among) for name, reply in replies.items()}
-    return _found_in(replies, are_all=held.are_all)
+    return _found_in(replies, are_all=held.are_all, is_archived=is_archived)
+
+
+def _read_each(transport: Transport, read: Callable[..., Reply], inducts: Sequence[str]) -> dict[str, Reply]:
+    """Of many stations, one counts as slow only once it has taken twice as long as half of them did.
+
+    Otherwise a busy hub, or a busy client, would bring every station in for every ledger.
+    """
+    began, took_s, half = time.monotonic(), list[float](), len(inducts) // 2
+
+    def is_patient() -> bool:
+        limit_s = 2 * took_s[half - 1] if len(took_s) >= half else _ALL_SLOW_S
+        return time.monotonic() < began + limit_s
+
+    def timed(induct: str) -> Reply:
+        reply = read(induct, is_patient=is_patient if len(inducts) > _FEW else None)
+        took_s.append(time.monotonic() - began)
+        return reply
+
+    return transport.each(timed, inducts)
 
 
 def _with_all_earlier(transport: Transport, induct: str, reply: Reply, among: Sequence[str] | None) -> Reply:
@@ -82,9 +110,9 @@ def _is_read(reply: Reply) -> bool:
     return reply.ok or reply.has_no_task or reply.is_not_saved_so_far
 
 
-def _found_in(replies: dict[str, Reply], *, are_all: bool) -> Found:
+def _found_in(replies: dict[str, Reply], *, are_all: bool, is_archived: bool) -> Found:
     found = Found([], [] if are_all else [ANY_REMOVED])
-    is_found = any(reply.ok for reply in replies.values())
+    is_found = is_archived or any(reply.ok for reply in replies.values())
     for induct, reply in replies.items():
         if is_found and reply.is_not_saved_so_far:
             found.away = (*found.away, induct)

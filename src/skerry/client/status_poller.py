@@ -44,6 +44,8 @@ class HubStatus(Struct, frozen=True):
     stopped_by_zone: dict[str, list[str]] | None = (
         None  # the belts outside a zone that its loss would stop now
     )
+    counted_s: dict[str, float] = {}
+    """The counts of deliveries cover only these stations, and each for the seconds since it started."""
 
 
 class _Answers(NamedTuple):
@@ -88,6 +90,7 @@ class StatusPoller:
         self._chutes: dict[str, list[tuple[float, Chute]]] = {}  # when each told a station, and what
         self._by_chute: Counter[str] = Counter()
         self._by_destination: Counter[str] = Counter()
+        self._counted_s: dict[str, float] = {}
         self._robots_silent_after_s = SILENT_AFTER_S
         self._round_began = -inf
 
@@ -155,7 +158,8 @@ class StatusPoller:
             )
         problems = problems_of(stations, robots, ejects, unasked)
         by_destination = dict(sorted(self._by_destination.items()))
-        return HubStatus(stations, robots, ejects, problems, by_destination, self._stopped_by_zone())
+        stopped = self._stopped_by_zone()
+        return HubStatus(stations, robots, ejects, problems, by_destination, stopped, self._counted_s)
 
     def _stopped_by_zone(self) -> dict[str, list[str]] | None:
         """None for a site without zones."""
@@ -237,6 +241,8 @@ class StatusPoller:
 
     def _learn_chutes(self, answers: list[_Answers]) -> None:
         self._chutes, self._by_chute, self._by_destination = {}, Counter(), Counter()
+        belts = [answer for answer in answers if _has_radio(answer.station.name)]
+        self._counted_s = dict(sorted((one.station.name, one.ejects.listening_s) for one in belts))
         for answer in answers:
             one = answer.ejects
             self._by_chute.update(one.delivered_by_chute)

@@ -96,7 +96,7 @@ class Transport(Connections):
         self.require_ledger(induct)
 
         def read(station: str) -> Reply:
-            return self._ask_ledger(induct, _of_ledger(path, induct), [station], inf, False, False)
+            return self._ask_ledger(induct, _of_ledger(path, induct), [station], inf, False, bool)
 
         return self.patiently(partial(self._at_station_or_heir, induct, read))
 
@@ -302,16 +302,23 @@ class Transport(Connections):
         among: Sequence[str] | None,
         is_search: bool = False,
         is_brief: bool = False,
+        is_patient: Callable[[], bool] | None = None,
     ) -> Reply:
         """Reads from a station's ledger: at the station, or at one that has a replica if that is quicker.
 
         If it `is_brief`, a mirror's "no such task so far" is taken once the station has had `BRIEF_S`.
+        While it `is_patient`, no replica is asked in place of a station that is only slow.
         """
         path = _of_ledger(path, induct)
-        # One that has just answered is busy and not dead, and racing every read would add to the site's load.
-        is_busy = not is_search and time.monotonic() < self._answered_at.get(induct, -inf) + _BUSY_S
-        ask = partial(self._ask_ledger, induct, path, among, self.stop_at(), is_brief, is_busy)
+        is_patient = is_patient or (bool if is_search else self.patience_with(induct))
+        ask = partial(self._ask_ledger, induct, path, among, self.stop_at(), is_brief, is_patient)
         return self.patiently(ask, is_search=is_search)
+
+    def patience_with(self, induct: str) -> Callable[[], bool]:
+        """A station that has just answered is busy and not dead. Racing its reads would add to the load."""
+        now = time.monotonic()
+        until = now + _BUSY_S if now < self._answered_at.get(induct, -inf) + _BUSY_S else -inf
+        return lambda: time.monotonic() < until
 
     def _ask_ledger(
         self,
@@ -320,7 +327,7 @@ class Transport(Connections):
         among: Sequence[str] | None,
         stop_at: float,
         is_brief: bool,
-        is_busy: bool,
+        is_patient: Callable[[], bool],
     ) -> Reply:
         def ask(station: str) -> Reply:
             return self._send(
@@ -328,7 +335,7 @@ class Transport(Connections):
             ).reply
 
         replies, subject, began = [], _subject(path), time.monotonic()
-        race = self.race(ask, self.candidates(induct, among), stop_at, _BUSY_S * is_busy)
+        race = self.race(ask, self.candidates(induct, among), stop_at, is_patient)
         for station, reply in race:
             own = race.wait_for(induct, began + BRIEF_S) if reply.is_not_saved_so_far else None
             if own and (own.ok or own.has_no_task):

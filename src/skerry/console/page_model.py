@@ -12,7 +12,7 @@ from skerry.client import Place
 from skerry.floors.floor import Cell
 
 UNKNOWN = -1
-"""The cell of a robot that has never been seen, or the charge of one without a battery."""
+"""The cell of a robot that has never been seen, the charge of one without a battery, or an unread queue."""
 LISTED = 200
 """The longest list of a site's parcels or problems. The page says when one may have been cut short."""
 
@@ -95,6 +95,9 @@ class Frame(Struct, frozen=True, kw_only=True):
     alerts: list[Alert]
     news_age_s: float | None = None  # since any station of a site last answered
 
+    unread: list[str] = []
+    """The stations whose parcels have not all been read lately. While there is one, the trends are empty, and
+    `longest_wait_s` and `delivered` are only lower bounds."""
     longest_wait_s: float
     wait_p50_s: float | None  # of the parcels picked up in the last window
     wait_p99_s: list[float | None]  # a trend; its last point is now
@@ -118,6 +121,7 @@ class ParcelState(Struct):
     attempt: int = 1
     cutoff_in_s: int | None = None  # negative once it has passed; None once the task has ended
     note: str = ""  # where this state was read, if not from the parcel's own station
+    is_stale: bool = False  # nobody has lately said that it is still so
     ejects: tuple[str, ...] = ()
     overflow: str | None = None
     destination: str | None = None
@@ -142,6 +146,8 @@ class PageStatus(Struct, frozen=True, kw_only=True):
     # A site's deliveries in the last hour, the greatest count first.
     by_chute: list[tuple[str, int]] = []
     by_destination: list[tuple[str, int]] = []
+    archive: str = ""  # what to say of a site's archive if the search finds nothing
+    archive_warning: str = ""  # why what the search has found may not be all
 
 
 class PageSource(Protocol):

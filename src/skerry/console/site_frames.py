@@ -10,7 +10,7 @@ from skerry.client import Eject, FloorPlan, HubStatus, Place, Station
 from skerry.client.site_problems import Trouble
 from skerry.console.page_model import LISTED, UNKNOWN, Alert, ChuteView, FloorView, Frame, StationState, Step
 from skerry.console.task_poller import TaskEntry
-from skerry.console.trends import trends
+from skerry.console.trends import Trends, trends
 from skerry.floors.floor import Cell
 from skerry.model.tasks import State
 from skerry.model.telemetry import Activity
@@ -60,13 +60,18 @@ def layout_of(name: str, floor: FloorPlan) -> FloorView:
 
 
 def frame_of(
-    t: float, floor: FloorPlan, status: HubStatus, entries: Sequence[TaskEntry], age_s: float
+    t: float,
+    floor: FloorPlan,
+    status: HubStatus,
+    entries: Sequence[TaskEntry],
+    unread: list[str],
+    age_s: float,
 ) -> Frame:
     stations = _stations_of(floor.inducts, status)
     on_belts = [entry for entry in entries if entry.task.state in (State.WAITING, State.CLAIMED)]
-    queues = Counter(entry.task.induct for entry in on_belts)
+    queues = {**Counter(entry.task.induct for entry in on_belts), **dict.fromkeys(unread, UNKNOWN)}
     saved, picked_up, delivered = np.array([_times(entry) for entry in entries]).reshape(-1, 3).T
-    figures = trends(saved, picked_up, delivered, t, WINDOW_S, TREND_S)
+    figures = Trends(None, [], []) if unread else trends(saved, picked_up, delivered, t, WINDOW_S, TREND_S)
     robots, ejects = status.robots, status.ejects
     cell_of = _cell_finder(floor)
     return Frame(
@@ -79,7 +84,7 @@ def frame_of(
         charges=[UNKNOWN if robot.charge is None else round(100 * robot.charge) for robot in robots],
         activities=[robot.activity or "" for robot in robots],
         ages_s=[_whole(robot.age_s) for robot in robots],
-        queues=[queues[station.name] if station.waiting is None else station.waiting for station in stations],
+        queues=[queues.get(one.name, 0) if one.waiting is None else one.waiting for one in stations],
         stations=[_state_of(station) for station in stations],
         mirrors=list(map(_state_of, _stations_of(floor.mirrors, status))),
         down=_down(stations, status),
@@ -88,6 +93,7 @@ def frame_of(
         eject_ages_s=[_whole(eject.age_s) for eject in ejects],
         alerts=[Alert(one.node, one.text, one.kind not in _MILD) for one in status.problems[:LISTED]],
         news_age_s=age_s,
+        unread=unread,
         longest_wait_s=max([0.0, *(t - entry.saved for entry in on_belts)]),
         wait_p50_s=figures.wait_p50_s,
         wait_p99_s=figures.wait_p99_s,

@@ -22,6 +22,7 @@ from fastapi import Depends, FastAPI, HTTPException, Request, Response
 from msgspec import Meta, Struct
 
 from skerry.api_schema import Done
+from skerry.archive import archive_of
 from skerry.client import Client, Refused, Task, Unknown
 from skerry.client.transport import task_path
 from skerry.console.server import as_json, page_application
@@ -55,10 +56,14 @@ class _Redirect(_Cancel, tag="redirect"):
     eject: str  # one name or several
 
 
-def site_application(site: Path, ca_file: Path | None, token: str | None) -> FastAPI:
+def site_application(
+    site: Path, ca_file: Path | None, token: str | None, archive: Path | None = None
+) -> FastAPI:
     """It starts though no station answers, but not if they refuse its token."""
     client = Client(site, ca_file, patience_s=0.0, token=token)
-    view = SiteView((site if site.is_dir() else site.parent).resolve().name, client)
+    view = SiteView(
+        (site if site.is_dir() else site.parent).resolve().name, client, archive or archive_of(site)
+    )
     view.poll_status_once()
     if view.poller.floor is None and view.poller.refusal is not None:
         source = "SKERRY_TOKEN" if token else f"{site}: token"
@@ -126,7 +131,10 @@ class _Visitors:
         path = partial(task_path, command.barcode, command.attempt, uid=command.uid)
         station, owner = self._view.leader_of(command.induct), f"&{urlencode({'induct': command.induct})}"
         if isinstance(command, _Redirect):
-            return station, "POST", path("/redirect") + owner, {"eject": names_in(command.eject)}
+            chutes = names_in(command.eject)
+            if unknown := [name for name in chutes if name not in self._view.layout().ejects]:
+                raise Refused(422, f"The site has no chute named {unknown[0][:80]!r}.")
+            return station, "POST", path("/redirect") + owner, {"eject": chutes}
         return station, "POST", path("/cancel") + owner, None
 
     async def _may_look(self, token: str) -> bool:

@@ -14,16 +14,22 @@ import zlib
 from bisect import bisect_right
 from collections import Counter
 from collections.abc import Callable
+from concurrent.futures import Future
+from functools import partial
 from math import inf
 from operator import itemgetter
+from pathlib import Path
 
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from skerry.archive import ArchivedTask
 from skerry.client import Client, HubStatus, Place, Task
 from skerry.client.site_problems import duration_in_words
 from skerry.client.status_poller import StatusPoller
+from skerry.client.threads import in_background
 from skerry.client.transport import is_heir
+from skerry.console.archive_search import ArchiveSearch
 from skerry.console.page_model import LISTED, FloorView, Frame, NotYet, PageStatus, ParcelState, ParcelTrace
 from skerry.console.site_frames import TREND_S, WINDOW_S, frame_of, layout_of, steps_of
 from skerry.console.task_poller import TaskEntry, TaskPoller
@@ -42,7 +48,8 @@ _LOOK_UP_AGAIN_S = 5.0
 class SiteView:
     """Keeps the last hour of a site's frames and tasks, and answers the page from them."""
 
-    def __init__(self, name: str, client: Client) -> None:
+    def __init__(self, name: str, client: Client, archive: Path | None = None) -> None:
+        self._archive = ArchiveSearch(archive)
         self._name = name
         self._client = client
         # Unix time that never jumps, so that frames stay in order.
@@ -54,6 +61,7 @@ class SiteView:
         self._layout: FloorView | None = None
         self._frames: list[tuple[float, bytes]] = []  # replaced whole, so that readers need no lock
         self._looked_up = ("", -inf)
+        self._looking: Future[None] | None = None
 
     @property
     def answering(self) -> list[str]:
@@ -75,6 +83,18 @@ class SiteView:
         held = [ledger.induct for station in self._status.stations for ledger in station.ledgers]
         return [name for name in dict.fromkeys([*self._client.inducts, *held]) if not is_mirror(id_of(name))]
 
+    @property
+    def _unread(self) -> list[str]:
+        """The stations of which the table may lack tasks. One that nobody holds and is retired has none."""
+        stations, now = self._status.stations, self._now()
+        held = {ledger.induct for station in stations for ledger in station.ledgers}
+        gone = {station.name for station in stations if station.phase == "retired"} - held
+        unlisted = (
+            [name for name in self.poller.floor.inducts if name not in held] if self.poller.floor else []
+        )
+        names = [name for name in dict.fromkeys([*self._ledgers, *unlisted]) if name not in gone]
+        return [name for name in names if now - self.tasks.whole_at.get(name, -inf) > _STALE_S]
+
     def start(self) -> None:
         for round_of_reads in (self.poll_status_once, self.read_tasks_once):
             threading.Thread(target=_repeat, args=(round_of_reads,), daemon=True).start()
@@ -95,7 +115,8 @@ class SiteView:
             self._layout, kept = layout_of(self._name, floor), []
         now = self._now()
         age_s = now - max(self.poller.answered_at.values())
-        frame = frame_of(now, floor, status, self.tasks.table.entries(), age_s)
+        unread = self._unread  # before the entries, which another thread adds to
+        frame = frame_of(now, floor, status, self.tasks.table.entries(), unread, age_s)
         kept = kept[bisect_right(kept, now - TREND_S, key=itemgetter(0)) :]
         self._frames = [*kept, (now, zlib.compress(msgpack.encode(frame), 1))]
 
@@ -107,6 +128,8 @@ class SiteView:
 
     def layout(self) -> FloorView:
         if self._layout is None or not self._frames:
+            if up := next((one for one in self._status.stations if one.phase != "down"), None):
+                raise NotYet(f"{up.name} has answered, but can't show the site yet: {up.detail}")
             details = [station.detail for station in self._status.stations]
             raise NotYet(f"no station has answered yet ({details[0]})" if details else "asking the stations")
         return self._layout
@@ -123,7 +146,7 @@ class SiteView:
         return replace(frame, first=frames[0][0], last=frames[-1][0])
 
     async def status(self, t: float) -> PageStatus:
-        entries = self.tasks.table.entries()
+        silent, entries = self._unread, self.tasks.table.entries()
         failed = [entry for entry in entries if entry.task.state is State.UNDELIVERABLE]
         unended = [entry for entry in entries if not entry.task.ended]
         urgent = [one for one in unended if _cutoff_in_s(one) < NEAR_CUTOFF_S and not one.task.overdue]
@@ -132,7 +155,6 @@ class SiteView:
             *heapq.nsmallest(LISTED, urgent, key=_cutoff_in_s),
             *heapq.nlargest(LISTED, failed, key=lambda entry: entry.ended),
         ]
-        silent = [induct for induct in self._ledgers if self._unread_s(induct) > _STALE_S]
         since = self._now() - TREND_S
         delivered = [one.task for one in entries if one.task.state is State.DELIVERED and one.ended > since]
         by_destination = Counter(task.destination for task in delivered if task.destination)
@@ -141,11 +163,17 @@ class SiteView:
             silent=silent,
             by_chute=Counter(task.eject for task in delivered).most_common(),
             by_destination=by_destination.most_common(LISTED),
+            archive=self._archive.trouble,
+            archive_warning=self._archive.warning,
         )
 
     async def search(self, text: str, t: float, limit: int) -> list[ParcelState]:
-        """By part of a barcode, a node or a destination. An exact barcode comes first, then the newest."""
-        await self._look_up(text)
+        """By part of a barcode, a node or a destination. An exact barcode comes first, then the newest.
+
+        The archive is searched only for a whole barcode.
+        """
+        self._look_up(text)
+        archived = await asyncio.to_thread(self._archive.find, text)
         wanted = text.lower()
 
         def is_named(task: Task) -> bool:
@@ -159,21 +187,21 @@ class SiteView:
 
         entries = self.tasks.table.entries()
         matches = (entry for entry in entries if wanted in entry.task.id.lower() or is_named(entry.task))
-        found = heapq.nlargest(limit, matches, key=rank)
+        forgotten = [entry for entry in archived if self.tasks.table.get(entry.task.uid) is None]
+        found = heapq.nlargest(limit, [*matches, *forgotten], key=rank)
         return [self._state_of(entry) for entry in found]
 
     async def trace(self, task: str, t: float) -> ParcelTrace | None:
-        entry = self.tasks.table.get(task)
+        entry = self.tasks.table.get(task) or await asyncio.to_thread(self._archive.get, task)
         return None if entry is None else ParcelTrace(self._state_of(entry), list(steps_of(entry)))
 
-    async def _look_up(self, barcode: str) -> None:
-        """The table may lack tasks of a station that is down, or whose ledger can't be listed just now."""
-        answering = self.answering
-        down = [one for one in self._ledgers if one not in answering or self._unread_s(one) > _STALE_S]
-        last, at = self._looked_up
-        if down and is_barcode(barcode) and (barcode != last or self._now() > at + _LOOK_UP_AGAIN_S):
+    def _look_up(self, barcode: str) -> None:
+        """Asks the replicas of unread ledgers. No search waits for that, since the page searches again."""
+        (last, at), unread = self._looked_up, self._unread
+        is_due = barcode != last or self._now() > at + _LOOK_UP_AGAIN_S
+        if unread and is_barcode(barcode) and is_due and (self._looking is None or self._looking.done()):
             self._looked_up = barcode, self._now()
-            await asyncio.to_thread(self.tasks.look_up, barcode, down, answering)
+            self._looking = in_background(partial(self.tasks.look_up, barcode, unread, self.answering))
 
     def _state_of(self, entry: TaskEntry) -> ParcelState:
         task, cutoff_in_s = entry.task, _cutoff_in_s(entry)
@@ -190,6 +218,7 @@ class SiteView:
             reason=task.reason,
             cutoff_in_s=None if cutoff_in_s == inf else round(cutoff_in_s),
             note=self._provenance(entry),
+            is_stale=self._is_stale(entry),
             ejects=task.ejects,
             overflow=task.overflow,
             destination=task.destination,
@@ -198,12 +227,15 @@ class SiteView:
 
     def _provenance(self, entry: TaskEntry) -> str:
         induct = entry.task.induct
-        if not entry.task.ended and (unread_s := self._now() - entry.read) > _STALE_S:
-            return f"No station answers for {induct}. This is {duration_in_words(unread_s)} old."
+        if isinstance(entry.task, ArchivedTask):
+            return "This is from the archive."
+        if self._is_stale(entry):
+            age = duration_in_words(self._now() - entry.read)
+            return f"No station answers for {induct}. This is {age} old."
         return "" if induct in self.answering else f"{induct} is down. This is from a replica of its ledger."
 
-    def _unread_s(self, induct: str) -> float:
-        return self._now() - self.tasks.read_at.get(induct, -inf)
+    def _is_stale(self, entry: TaskEntry) -> bool:
+        return not entry.task.ended and self._now() - entry.read > _STALE_S
 
     def _now(self) -> float:
         return self._origin + time.monotonic()

@@ -84,8 +84,8 @@ class TaskPoller:
 
     def __init__(self, client: Client, clock: Callable[[], float]) -> None:
         self.table = TaskTable()
-        self.read_at: dict[str, float] = {}
-        """When each station's open tasks were last listed."""
+        self.whole_at: dict[str, float] = {}
+        """When the table last had all of a station's open tasks and outcomes."""
         self.clock_offsets_s: dict[str, float] = {}
         self._client = client
         self._clock = clock
@@ -108,16 +108,17 @@ class TaskPoller:
         with suppress(Refused, Unknown, BadInput):  # the last, if a new plan has just removed a station
             listed = list(self._client.tasks(induct, answering, open=True))
             self.add(listed, induct)
-            self.read_at[induct] = self._clock()
-            self._read_outcomes(induct, answering)
+            if self._read_outcomes(induct, answering):
+                self.whole_at[induct] = self._clock()
             still_open = {task.uid for task in listed}
             gone = [task for task in self.table.open_tasks(induct) if task.uid not in still_open]
             for task in gone[:_SINGLE_READS]:
                 self._read_one(task, answering)
 
-    def _read_outcomes(self, induct: str, answering: Sequence[str]) -> None:
+    def _read_outcomes(self, induct: str, answering: Sequence[str]) -> bool:
+        """Returns whether it has reached the last."""
         if self._clock() < self._stream_at.get(induct, -inf):
-            return
+            return False
         deadline, after = time.monotonic() + _CATCH_UP_S, self._positions.get(induct, 0)
         try:
             stream = ledger_outcomes(self._client.transport, induct, after, follow=False, among=answering)
@@ -125,11 +126,14 @@ class TaskPoller:
                 if task:
                     self.add([task], induct)
                     if time.monotonic() > deadline:
-                        return
+                        return False
         except LedgerGap as gap:  # it shows only the last hour, so it goes on without them
             self._positions[induct] = gap.position
         except (Refused, Unknown):  # every station has just been asked in vain, so that is done seldom
             self._stream_at[induct] = self._clock() + _RETRY_STREAM_S
+        else:
+            return True
+        return False
 
     def _read_one(self, task: Task, answering: Sequence[str]) -> None:
         try:

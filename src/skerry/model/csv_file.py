@@ -12,6 +12,8 @@ from skerry.model.errors import BadInput
 from skerry.model.text_file import read_text
 
 _DELIMITERS = ",;\t"
+_KEPT_AS_TEXT = re.compile(r'\s*="((?:[^"]|"")*)"\s*')
+"""Exports write ="007", so that a spreadsheet keeps the zeros. Everybody who opens the file sees 007."""
 
 
 class WrittenCell(NamedTuple):
@@ -45,7 +47,7 @@ def reading_csv(path: Path, most_mb: int, errors: Literal["strict", "replace"] =
         nonlocal lines_before
         try:
             for cells in reader:
-                yield [cell.strip() for cell in cells]
+                yield [_as_shown(WrittenCell(cell, False)).text.strip() for cell in cells]
                 lines_before = reader.line_num
         except csv.Error as error:  # a quote that is left open shows only many lines later
             raise BadInput(f"{error}: check the quotes from line {lines_before + 1} on") from None
@@ -54,12 +56,18 @@ def reading_csv(path: Path, most_mb: int, errors: Literal["strict", "replace"] =
         """Python's reader doesn't say which cells had quotes."""
         row = "\n".join(lines[lines_before : reader.line_num])
         quoted, plain = list(one_cell.finditer(row))[column].groups()
-        return WrittenCell(plain, False) if quoted is None else WrittenCell(quoted.replace('""', '"'), True)
+        cell = WrittenCell(plain, False) if quoted is None else WrittenCell(quoted.replace('""', '"'), True)
+        return _as_shown(cell)
 
     try:
         yield Table(filter(any, stripped()), delimiter, as_written)
     except (csv.Error, BadInput) as error:
         raise BadInput(f"{path}:{max(reader.line_num, 1)}: {error}") from None
+
+
+def _as_shown(cell: WrittenCell) -> WrittenCell:
+    formula = _KEPT_AS_TEXT.fullmatch(cell.text)
+    return WrittenCell(formula[1].replace('""', '"'), True) if formula else cell
 
 
 def letters_of(heading: str) -> str:

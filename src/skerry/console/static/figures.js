@@ -1,22 +1,27 @@
 // What stands around the floor: the islands, the three figures with their charts, and the promises.
 
 import { chargeColour, islandColours, sharp } from "./floor.js";
-import { $, clock, count, duration, element, list, seconds } from "./page.js";
+import { $, clock, count, duration, element, list, seconds, some } from "./page.js";
 
 const TREND_POINTS = 61;
 const ISLANDS_LISTED = 5;
 const CHARGE_BINS = 20;
 const AXIS_PX = 13;
 
+/** A count that lacks some stations' parcels is only a lower bound. */
+const counted = (number, isWhole) => (isWhole ? count(number) : number ? `at least ${count(number)}` : "an unknown number");
+
 export function showFigures(frame, plan) {
-  $("p99").textContent = seconds(frame.wait_p99_s.at(-1));
-  $("p50").textContent = `p50 ${seconds(frame.wait_p50_s)}`;
-  $("rate").textContent = count(frame.deliveries_an_hour.at(-1));
+  const isWhole = !frame.unread.length;
+  $("p99").textContent = isWhole ? seconds(frame.wait_p99_s.at(-1)) : "unknown";
+  $("p50").textContent = isWhole ? `p50 ${seconds(frame.wait_p50_s)}` : `not read: ${some(frame.unread)}`;
+  $("rate").textContent = isWhole ? count(frame.deliveries_an_hour.at(-1)) : "unknown";
   const refused = frame.refused == null ? " in the last hour" : `, ${count(frame.refused)} refused`;
-  $("delivered").textContent = `${count(frame.delivered)} delivered${refused}`;
+  $("delivered").textContent = `${counted(frame.delivered, isWhole)} delivered${refused}`;
   for (const label of document.querySelectorAll(".window")) label.textContent = `over ${duration(plan.window_s)}`;
-  const waiting = frame.queues.reduce((sum, queue) => sum + queue, 0);
-  $("waiting").textContent = `${count(waiting)} on the belts, the longest for ${seconds(frame.longest_wait_s)}`;
+  const known = frame.queues.filter((queue) => queue >= 0);
+  const waiting = counted(known.reduce((sum, queue) => sum + queue, 0), known.length === frame.queues.length);
+  $("waiting").textContent = `${waiting} on the belts${isWhole ? `, the longest for ${seconds(frame.longest_wait_s)}` : ""}`;
   const ago = `${duration(plan.trend_s)} ago`;
   trend($("waits"), frame.wait_p99_s, "#ffc552", ago, seconds);
   trend($("rates"), frame.deliveries_an_hour, "#4cd7a0", ago, count);
@@ -84,6 +89,7 @@ export function showRuling({ promises, until, note }, t) {
 
 function trend(canvas, values, colour, ago, inWords) {
   const pen = sharp(canvas);
+  if (!values.length) return;
   const [width, height] = [canvas.clientWidth, canvas.clientHeight - AXIS_PX];
   axis(canvas, pen, [ago, `highest ${inWords(Math.max(0, ...values))}`, "now"]);
   const top = 1.1 * Math.max(1, ...values);

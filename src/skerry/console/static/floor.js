@@ -240,7 +240,7 @@ export class Floor {
       pen.textAlign = !upright ? "center" : outwards < 0 ? "right" : "left";
       const [dx, dy] = upright ? [outwards * (half + 3), 0] : [0, outwards * (half + fontPx / 2 + 2)];
       if (this.scale > 2) pen.fillText(this.scale < NAMES_FROM_PX || upright ? name.split("-")[1] : name, x + dx, y + dy + 1);
-      if (!queue) return;
+      if (queue <= 0) return;
       const length = half * (1 + (7 * queue) / this.plan.queue);
       pen.fillStyle = queue >= this.plan.queue ? BAD : QUEUE;
       pen.textAlign = upright ? "center" : "left";
@@ -292,7 +292,6 @@ export class Floor {
     const { pen, radius, canvas } = this;
     pen.font = "11px system-ui, sans-serif";
     pen.textAlign = "center";
-    pen.fillStyle = "#8a97ab";
     // A label is left out where it would run into another, or into an induct station's crowd.
     const taken = Object.keys(this.plan.inducts).map((name) => [...this.#find(name), 45, 42]);
     const label = (name, text, below) => {
@@ -303,7 +302,9 @@ export class Floor {
       taken.push([x, y, reach + 3, 12]);
       pen.fillText(text, x, y);
     };
+    pen.fillStyle = "#f2f6fc"; // a chute's number may lie on its green cell
     for (const name of Object.keys(this.plan.ejects)) label(name, name.split("-")[1], 1);
+    pen.fillStyle = "#8a97ab";
     this.plan.robots.forEach((name, robot) => {
       const charge = this.frame.charges[robot];
       label(name, name.split("-")[1] + (charge < 0 ? "" : ` · ${charge}%`), -1);

@@ -127,7 +127,9 @@ async function nextStatus() {
   [marks, statusAt] = [status.marks, askedAt];
   if (status.promises) showRuling(status.promises, t);
   parcels.showTroubles(status.troubles, status.silent);
-  nodes.showDeliveries(status.by_chute, status.by_destination);
+  nodes.showDeliveries(status.by_chute, status.by_destination, !status.silent.length);
+  $("archive").textContent = status.archive;
+  $("archive-warning").textContent = status.archive_warning;
   controls?.showMarks(marks, askedAt);
 }
 

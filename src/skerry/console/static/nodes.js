@@ -47,7 +47,7 @@ export class Nodes {
   show(frame, present) {
     Object.assign(this, { frame, present });
     [...frame.stations, ...frame.mirrors].forEach(({ state, mood, detail }, number) => {
-      const [chip, queue] = [this.chips[number], frame.queues[number] ?? 0];
+      const [chip, queue] = [this.chips[number], Math.max(0, frame.queues[number] ?? 0)];
       Object.assign(chip, { className: mood, title: [state, detail].filter(Boolean).join(": ") });
       chip.style.setProperty("--full", `${(100 * queue) / this.plan.queue}%`);
       chip.lastChild.textContent = mood === "good" || mood === "warn" ? queue || "" : state;
@@ -84,12 +84,12 @@ export class Nodes {
     if (this.inducts.has(name)) {
       const number = this.inducts.get(name);
       const { state, detail } = frame.stations[number];
-      return [state, `${frame.queues[number]} of ${this.plan.queue} waiting`, place(this.plan.inducts[name]), zone, detail].filter(Boolean);
+      return [state, frame.queues[number] < 0 ? "its queue is unknown" : `${frame.queues[number]} of ${this.plan.queue} waiting`, place(this.plan.inducts[name]), zone, detail].filter(Boolean);
     }
     const trouble = [DOWN[frame.down[name]], outOfService].filter(Boolean);
     if (this.ejects.has(name)) {
       const age = frame.eject_ages_s[this.ejects.get(name)];
-      const delivered = this.deliveries?.has(name) && `${count(this.deliveries.get(name))} delivered in the last hour`;
+      const delivered = this.deliveries?.has(name) && `${this.atLeast}${count(this.deliveries.get(name))} delivered in the last hour`;
       return [trouble.join(", "), delivered, heard(age), place(this.plan.ejects[name])].filter(Boolean);
     }
     const robot = this.robots.get(name);
@@ -99,15 +99,18 @@ export class Nodes {
     return facts.filter(Boolean);
   }
 
-  showDeliveries(byChute, byDestination) {
+  /** While some station's parcels are unread, each count is only a lower bound. */
+  showDeliveries(byChute, byDestination, isWhole) {
     this.deliveries = new Map(byChute);
+    this.atLeast = isWhole ? "" : "at least ";
     const search = (text) => Object.assign($("search"), { value: text }).dispatchEvent(new Event("input"));
     for (const [id, counts] of [["by-chute", byChute.slice(0, CHUTES_LISTED)], ["by-destination", byDestination]]) {
       list($(id), counts.map(([name]) => name), (name) => {
         const spans = [element("span", { title: name }, name), element("span", { className: "faint" })];
         return element("li", {}, element("button", { onclick: () => search(name) }, ...spans));
       });
-      $(id).querySelectorAll(".faint").forEach((span, number) => (span.textContent = count(counts[number][1])));
+      $(id).querySelectorAll(".faint").forEach((span, number) => (span.textContent = this.atLeast + count(counts[number][1])));
+      $(id).classList.toggle("partial", !isWhole);
     }
   }
 

@@ -27,6 +27,7 @@ export const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));
 export const count = (number) => Math.round(number).toLocaleString("en");
 /** The length of a list, which the server cuts short at `most`. */
 export const lengthOf = ({ length }, most) => (length >= most ? `${count(length)} or more` : length ? count(length) : "");
+export const some = (names) => names.slice(0, 5).join(", ") + (names.length > 5 ? ` and ${names.length - 5} more` : "");
 export const seconds = (s) => (s == null ? "–" : `${s.toFixed(s < 100 ? 1 : 0)} s`);
 
 export function duration(s) {
@@ -77,7 +78,8 @@ export async function attempt(command) {
     said = { textContent: await command(), className: "" };
   } catch (error) {
     const textContent =
-      error.status === 401 ? "That needs the fleet's token. Enter it above."
+      error.status === 401 && $("token").value.trim() ? "The token above is not one of the fleet's."
+      : error.status === 401 ? "That needs the fleet's token. Enter it above."
       : error.status ? error.message
       : `No answer came (${error.message}). It may or may not have been done.`;
     said = { textContent, className: "error" };

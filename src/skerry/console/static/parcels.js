@@ -1,10 +1,15 @@
 // The side panel's parcels: the search, one parcel's story with its commands, and the parcels in trouble.
 
-import { $, ask, clock, duration, element, lengthOf, list, operate } from "./page.js";
+import { $, ask, clock, duration, element, lengthOf, list, operate, some } from "./page.js";
 
 const words = (text) => text.replaceAll("_", " ");
 const title = ({ id, barcode, attempt }) => (barcode ? barcode + (attempt > 1 ? ` (attempt ${attempt})` : "") : id);
 const cutoff = (s) => (s < 0 ? `cutoff missed by ${duration(-s)}` : `cutoff in ${duration(s)}`);
+/** The archive has parcels of other days. */
+function day(t) {
+  const [then, today] = [new Date(1000 * t), new Date()].map((date) => date.toLocaleDateString("en-GB", { dateStyle: "medium" }));
+  return then === today ? "" : `${then} `;
+}
 
 export class Parcels {
   #followed = null;
@@ -21,8 +26,9 @@ export class Parcels {
     $("search").addEventListener("keydown", async ({ key }) => {
       if (key !== "Enter") return;
       const text = $("search").value;
-      const [first] = await this.#search();
-      if (text === $("search").value && this.#followed == null) this.follow(first?.id ?? null);
+      // A parcel whose barcode only contains the text is another parcel, and its buttons would act on it.
+      const meant = (await this.#search()).find(({ id, barcode }) => (barcode ?? id) === text.trim());
+      if (text === $("search").value && this.#followed == null) this.follow(meant?.id ?? null);
     });
     $("close").addEventListener("click", () => this.follow(null));
     $("eject-names").replaceChildren(...Object.keys(plan.ejects).map((value) => element("option", { value })));
@@ -43,6 +49,7 @@ export class Parcels {
   /** What was on show goes at once, with its buttons, since the answer may be slow to come. */
   follow(id) {
     this.#followed = id;
+    $("to").value = "";
     this.#show(null, null);
     return this.refresh();
   }
@@ -79,7 +86,7 @@ export class Parcels {
     $("cancel").hidden = state === "picked_up";
     const steps = story.steps.map((step) => ({ ...step, later: t != null && step.t > t }));
     list($("steps"), steps, (step) => {
-      const time = element("time", { className: "faint" }, clock(step.t, 1));
+      const time = element("time", { className: "faint" }, (this.plan.mode === "site" ? day(step.t) : "") + clock(step.t, 1));
       return element("li", { className: step.later ? "later" : "" }, time, step.text);
     });
   }
@@ -98,8 +105,7 @@ export class Parcels {
         return reason ? `${words(reason)}; ${where}` : where;
       });
     }
-    const some = silent.slice(0, 5).join(", ") + (silent.length > 5 ? ` and ${silent.length - 5} more` : "");
-    $("silent").textContent = silent.length ? `No news of the parcels of ${some}.` : "";
+    $("silent").textContent = silent.length ? `No news of the parcels of ${some(silent)}.` : "";
   }
 
   async #search() {
@@ -111,6 +117,8 @@ export class Parcels {
       const spans = [element("span", {}, text), element("span", { className: "faint" })];
       return element("li", {}, element("button", { onclick: () => this.follow(id) }, ...spans));
     });
-    parent.querySelectorAll(".faint").forEach((span, number) => (span.textContent = describe(parcels[number])));
+    parent.querySelectorAll(".faint").forEach((span, number) => {
+      span.textContent = describe(parcels[number]) + (parcels[number].is_stale ? " (old news)" : "");
+    });
   }
 }

@@ -190,7 +190,9 @@ class Intake:
         return row.bound_for(self._chutes.best_for(row, self._context.me, keep=False))
 
     def _refusal_to_change(self, task: str) -> TaskResponse | None:
-        if self._ledger.rows[task].picked or not self._ledger.committed[task].open:
+        if not self._ledger.committed[task].open:
+            return TaskResponse(StatusCode.CONFLICT, self._status(task), "the task has ended")
+        if self._ledger.rows[task].picked:
             return TaskResponse(StatusCode.CONFLICT, self._status(task), "the parcel has left the belt")
         if self._handover.is_past_recall(task):
             return TaskResponse(StatusCode.CONFLICT, self._status(task), "the parcel is being loaded")

@@ -31,6 +31,7 @@ class OperationsMetrics:
         self._context = backend.context
         self._started_at: float | None = backend.context.wall()  # None once earlier outcomes are skipped
         self._cursor = 0
+        self._with_destinations = False
         self._inherited_cursors: dict[NodeId, int] = {}
         self._registry = registry = CollectorRegistry()
         self._outcomes = Counter("skerry_outcomes", "Tasks that ended.", ["state"], registry=registry)
@@ -46,7 +47,9 @@ class OperationsMetrics:
             self._outcomes.labels(state)
         registry.register(self)
 
-    def page(self) -> bytes:
+    def page(self, with_destinations: bool = False) -> bytes:
+        """A destination is a client's own text, and may be a person's address."""
+        self._with_destinations = with_destinations
         self.count_outcomes()
         return generate_latest(self._registry)
 
@@ -74,7 +77,10 @@ class OperationsMetrics:
         yield from self._robots()
         yield from self._ejects()
         station = self._backend.station
-        yield from _of_chutes(station.chute_report(self._backend.now()), station.telemetry.ejects)
+        report = station.chute_report(self._backend.now())
+        yield from _of_chutes(report, station.telemetry.ejects)
+        if self._with_destinations:
+            yield _of_destinations(report)
         yield _of_drains(dict.fromkeys(station.telemetry.ejects, 0) | station.drain_versions())
 
     def _count_own(self, task: TaskStatus) -> None:
@@ -169,6 +175,10 @@ def _of_chutes(report: ChuteReport, reporting: Iterable[NodeId]) -> Iterator[Met
     by_chute = CounterMetricFamily("skerry_chute_deliveries", "This station's parcels.", labels=["eject"])
     for eject, count in sorted(report.delivered_by_chute.items()):
         by_chute.add_metric([name_of(eject)], count)
+    yield from (full, drained, blocked, age, by_chute)
+
+
+def _of_destinations(report: ChuteReport) -> Metric:
     by_destination = CounterMetricFamily(
         "skerry_destination_deliveries",
         "This station's parcels. The label is empty for those with none, or beyond the first 1,024 names.",
@@ -176,4 +186,4 @@ def _of_chutes(report: ChuteReport, reporting: Iterable[NodeId]) -> Iterator[Met
     )
     for destination, count in sorted(report.delivered_by_destination.items()):
         by_destination.add_metric([destination], count)
-    yield from (full, drained, blocked, age, by_chute, by_destination)
+    return by_destination

@@ -15,6 +15,7 @@ from skerry.model.tasks import BARE, StatusCode, TaskResponse
 from skerry.runtime.api.backend import Backend, GivenBackend
 from skerry.runtime.api.errors import documented, require
 from skerry.runtime.api.metrics import MEDIA_TYPE, Metrics
+from skerry.runtime.api.middleware import HAS_TOKEN
 from skerry.runtime.api.operations_metrics import OperationsMetrics
 from skerry.runtime.api.request_bodies import EjectName, HolderName, InductName, NodeName, Stamp
 
@@ -167,8 +168,8 @@ async def check_readiness(backend: GivenBackend) -> Done:
 
 @probes.get("/metrics", response_class=PlainTextResponse)
 async def read_metrics(backend: GivenBackend, request: Request) -> Response:
-    """In Prometheus's text format."""
+    """In Prometheus's text format. Deliveries by destination are shown only to a request with a token."""
     metrics: Metrics = request.app.state.metrics
     operations: OperationsMetrics = request.app.state.operations_metrics
     page = metrics.page(backend.health(), backend.station.tables())
-    return Response(page + operations.page(), media_type=MEDIA_TYPE)
+    return Response(page + operations.page(with_destinations=request.scope[HAS_TOKEN]), media_type=MEDIA_TYPE)
