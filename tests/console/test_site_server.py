@@ -85,6 +85,8 @@ def test_the_console_needs_nothing_of_the_test_bed():
     packages = {name.split(".")[1] for name in modules if name.startswith("skerry.")}
     assert packages == {
         "api_schema",
+        "archive",
+        "floors",
         "cli",
         "client",
         "compiled",

@@ -30,6 +30,7 @@ from skerry.console.site_view import SiteView
 from skerry.http_server import note_token, problem, read_body
 from skerry.model.csv_file import names_in
 from skerry.model.errors import BadInput
+from skerry.model.node_labels import looks_like_a_name
 from skerry.model.node_names import Kind, id_of, kind_of
 from skerry.model.tasks import NO_STAMP, STAMP_HEADER, StatusCode
 
@@ -132,7 +133,7 @@ class _Visitors:
         station, owner = self._view.leader_of(command.induct), f"&{urlencode({'induct': command.induct})}"
         if isinstance(command, _Redirect):
             chutes = names_in(command.eject)
-            if unknown := [name for name in chutes if name not in self._view.layout().ejects]:
+            if unknown := [name for name in chutes if not looks_like_a_name(name)]:
                 raise Refused(422, f"The site has no chute named {unknown[0][:80]!r}.")
             return station, "POST", path("/redirect") + owner, {"eject": chutes}
         return station, "POST", path("/cancel") + owner, None
