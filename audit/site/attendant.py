@@ -13,4 +13,5 @@ def attend(warehouse: Warehouse) -> None:
                 waiting = send(site, station, "GET", "/v1/tasks?state=waiting", timeout=1)[1].get("tasks", ())
                 first = min(waiting, key=lambda task: task["saved_at"] or "", default={})
                 word = {"stop": stopped["stop"], "head": first.get("id")}
-                writer.insist(dict(station=station, method="POST", path="/v1/station/head", body=word), 1)
+                request = {"station": station, "method": "POST", "path": "/v1/station/head", "body": word}
+                writer.insist(request, patience=1)
