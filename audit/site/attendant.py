@@ -11,7 +11,7 @@ def attend(warehouse: Warehouse) -> None:
         for station in site.running("induct"):
             if stopped := send(site, station, "GET", "/v1/station", timeout=1)[1].get("stand_stop"):
                 waiting = send(site, station, "GET", "/v1/tasks?state=waiting", timeout=1)[1].get("tasks", ())
-                first = min(waiting, key=lambda task: task["saved_at"] or "", default={})
+                first: dict[str, str] = min(waiting, key=lambda task: task["saved_at"] or "", default={})
                 word = {"stop": stopped["stop"], "head": first.get("id")}
                 request = {"station": station, "method": "POST", "path": "/v1/station/head", "body": word}
                 writer.insist(request, patience=1)
