@@ -168,6 +168,9 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [1944](1944-the-failed-seeds-of-the-last-campaigns.md) The failed seeds of the last campaigns, each with its bug.
 
 **Seeing a site**
+- [340](340-the-archive.md) An archive that is only a client.
+- [416](416-breaking-the-archive.md) Breaking the archive.
+- [417](417-a-trace-in-under-a-second.md) A trace in under a second.
 - [80](80-robot-status.md) Telling dead robots from quiet ones, in a few bytes a second.
 - [81](81-the-console.md) A console that is only a client, and one page for sites and runs.
 - [82](82-one-stream.md) One stream of outcomes from many ledgers, and metrics with no centre.
