@@ -39,6 +39,7 @@ from skerry.runtime.config_files import (
     blaming,
     read_file,
 )
+from skerry.runtime.drivers.declared import PORTS, real_kinds
 from skerry.runtime.drivers.udp_link import bind_udp
 from skerry.whole_file import write_file
 
@@ -121,7 +122,9 @@ def write_site(
     return list(map(name_of, located))
 
 
-def add_node(folder: SiteFolder, kind: str, at: At | None, host: str | None, zone: str | None = None) -> Path:
+def add_node(
+    folder: SiteFolder, kind: str, at: At | None, host: str | None, zone: str | None = None, driver: str = ""
+) -> Path:
     """Gives a new node the next name, and writes its own file. Nothing runs it until the plan is applied.
 
     `kind` is the prefix of that name. A station that is given no zone takes that of any other on its host.
@@ -148,7 +151,16 @@ def add_node(folder: SiteFolder, kind: str, at: At | None, host: str | None, zon
     _append_nodes(folder, {node: _node_table(node, at, Location(host, zone), ports)})
     if isinstance(at, tuple) and kind in LETTERS:
         draw_on_map(site.floor.map, *at, LETTERS[kind])
-    return folder.write_node_file(node, signed.site, host, at)
+    return folder.write_node_file(node, signed.site, host, at, driver)
+
+
+def driver_for_new(folder: SiteFolder, kind: str) -> str:
+    """The real driver that the site's other nodes of this kind have, if any. A real site gets no stand-in."""
+    signed = folder.plan()
+    kinds = real_kinds(folder.path, signed.site)
+    is_real = kinds or read_file(folder.draft_file, SiteFile).equipment.declared
+    otherwise = "vda5050" if kind == "robot" and is_real else ""
+    return kinds.get(PORTS[kind], otherwise) if kind in PORTS else ""
 
 
 def _default_zone(site: SiteFile, kind: str, host: str) -> str:

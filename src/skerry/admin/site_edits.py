@@ -25,10 +25,13 @@ from skerry.floors.floor import Floor, map_text, read_floor
 from skerry.floors.lif import is_lif
 from skerry.model.api_tokens import ApiToken, Role
 from skerry.model.capabilities import check_capability
+from skerry.model.equipment import Equipment
 from skerry.model.errors import BadInput
 from skerry.model.node_names import Kind, id_of, kind_of, name_of, prefix_of
+from skerry.model.real_hardware import Real
 from skerry.runtime.config_files import SiteFile, read_file
-from skerry.site_plan import MemberStatus, SignedPlan, SitePlan
+from skerry.runtime.drivers.declared import real_by, real_kinds
+from skerry.site_plan import Draft, MemberStatus, SignedPlan, SitePlan
 from skerry.whole_file import write_file
 
 Aisle = tuple[int, int, int, int]
@@ -85,6 +88,22 @@ def set_aisle_closed(folder: SiteFolder, aisle: Aisle | str, closed: bool) -> No
         if not closed and this not in aisles:
             raise BadInput(f"{folder.draft_file}: floor.closed: has no {this}, only {aisles}")
         site["floor"]["closed"] = [other for other in aisles if other != this] + [this] * closed
+
+
+def with_real_hardware(folder: SiteFolder, draft: Draft) -> Draft:
+    """The draft also declares the real hardware that the nodes' own files name."""
+    real, settings = real_by(real_kinds(folder.path, folder.plan().site)), draft.settings
+    if real <= settings.equipment.declared:
+        return draft
+    equipment = replace(settings.equipment, real="vehicles" if real is Real.VEHICLES else "stations")
+    return draft._replace(settings=replace(settings, equipment=equipment))
+
+
+def keep_real_hardware(folder: SiteFolder, equipment: Equipment) -> None:
+    """Writes into `site.toml` what `with_real_hardware` has added, so that the file agrees with the plan."""
+    if equipment.declared > read_file(folder.draft_file, SiteFile).equipment.declared:
+        with editing(folder) as site:
+            site.setdefault("equipment", tomlkit.table())["real"] = equipment.real
 
 
 def add_token(folder: SiteFolder, name: str, role: Role) -> str:

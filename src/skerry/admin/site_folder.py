@@ -31,6 +31,7 @@ from skerry.model.api_tokens import token_hash
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.node_names import Kind, NodeId, name_of, prefix_of
 from skerry.runtime.config_files import blaming, read_keys, read_plan
+from skerry.runtime.drivers.declared import PORTS
 from skerry.site_plan import Draft, SignedPlan, SitePlan, successor
 from skerry.site_plan.link_keys import KEY_BYTES, public_key_of, with_radio_key
 from skerry.site_plan.seal import site_of
@@ -183,8 +184,9 @@ class SiteFolder:
         write_file(path, "".join(f"{key.hex()}\n" for key in keys).encode(), secret=True)
         return public_key_of(secret).hex()
 
-    def write_node_file(self, node: NodeId, site: str, host: str, start: At | None) -> Path:
-        """`start` is where a robot's bench vehicle first stands."""
+    def write_node_file(self, node: NodeId, site: str, host: str, start: At | None, driver: str = "") -> Path:
+        """`start` is where a robot's bench vehicle first stands. With a `driver`, the node's hardware gets
+        only that `kind`, since the other settings of two machines differ."""
         name = name_of(node)
         keys: dict[str, object] = {"name": name, "site_id": site, "plan": self.plan_file.name}
         keys |= {"key_file": f"{name}.key", "disk": f"state/{name}.db"}
@@ -193,6 +195,8 @@ class SiteFolder:
         elif prefix_of(node) == "robot":
             keys |= {"deck_memory": f"state/{name}.deck", "radio_interface": host}
             keys |= {"vehicle": {"kind": "bench", "start": start, "speed_m_s": 1.5}}
+        if driver:
+            keys[PORTS[prefix_of(node)].value] = {"kind": driver}
         write_toml(path := self.path / f"{name}.toml", keys)
         return path
 

@@ -7,15 +7,17 @@ import sys
 
 import click
 
-from skerry.admin.new_site import add_node
+from skerry.admin.new_site import add_node, driver_for_new
 from skerry.admin.plan_draft import read_draft
 from skerry.admin.site_edits import (
     Aisle,
+    keep_real_hardware,
     remove_node,
     set_aisle_closed,
     set_capability,
     set_chute_closed,
     set_zone,
+    with_real_hardware,
     write_draft,
 )
 from skerry.admin.site_folder import SiteFolder
@@ -25,6 +27,7 @@ from skerry.model.errors import BadInput
 from skerry.model.node_names import IDS, Kind, name_of
 from skerry.runtime.addresses import resolve
 from skerry.runtime.config_files import blaming
+from skerry.runtime.drivers.declared import PORTS
 from skerry.site_plan import Draft
 from skerry.site_plan.rollout import Rollout
 
@@ -52,6 +55,7 @@ def diff(change: SiteChange) -> None:
 def apply(change: SiteChange, yes: bool) -> None:
     """Show what has been edited, sign it as the next version, and give it to the running stations."""
     signed = change.decide(_draft(change.folder), None if yes else "Apply it?")
+    keep_real_hardware(change.folder, signed.plan.settings.equipment)
     change.save(signed)
     change.report(signed, change.spread(signed))
     change.follow_growth(signed)
@@ -107,8 +111,13 @@ def add(
     folder: SiteFolder,
 ) -> None:
     """Write a new node into site.toml and the map, under the next free name, and write its own file."""
-    path = add_node(folder, kind, at or node, host, zone)
+    driver = driver_for_new(folder, kind)
+    path = add_node(folder, kind, at or node, host, zone, driver)
     click.echo(f"Added {path.stem}. Next: `skerry plan apply`, and then `skerry {kind} {path}`")
+    if driver:
+        click.echo(f"The site is real, so first fill in the [{PORTS[kind]}] of that file, for {driver}.")
+    elif kind == "robot":
+        click.echo("Its [vehicle] is a stand-in that moves nothing. On a real site, first replace that.")
 
 
 @plan.command()
@@ -182,4 +191,4 @@ def _draft(folder: SiteFolder) -> Draft:
         with blaming(folder.draft_file, f"nodes.{name_of(node)}"):
             for address in filter(None, (member.dock, member.wire, member.http)):
                 resolve(address)
-    return draft._replace(edited_from=folder.edited_from())
+    return with_real_hardware(folder, draft)._replace(edited_from=folder.edited_from())

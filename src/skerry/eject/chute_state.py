@@ -132,7 +132,7 @@ class ChuteCondition:
         if now >= self._ask_at:
             inducts = self._context.ledger_stations
             turn = number // chutes_a_read(len(inducts)) + self._asked
-            self._wire.send(inducts[turn % len(inducts)], AskDrain())
+            self._wire.send(inducts[turn % len(inducts)], AskDrain(self._context.hardware.real))
             self._asked += 1
             self._ask_at = now + max(_ASK_AGAIN_S, ASK_DRAIN_GAP_S * len(floor.eject_ids))
         return self._ask_at

@@ -3,6 +3,7 @@
 There is one entry for each node at most, and nothing is stored: after a restart the table fills again.
 It decides nothing, but a report of an emergency stop may make the belt wait longer for a robot, and one of a
 carrier in this station's line has idle robots make way. A late carrier's reports put off its void.
+A report also tells that the site is real (`stand_in_guard.py`).
 """
 
 from collections.abc import Mapping
@@ -11,6 +12,7 @@ from typing import NamedTuple
 
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
+from skerry.model.real_hardware import Real
 from skerry.model.strategy import Auctioneer
 from skerry.model.telemetry import SILENT_AFTER_S, Activity, Sighting, collectors_of, latest, unpack_report
 from skerry.net.wire.messages import EjectStatus
@@ -106,6 +108,8 @@ class Telemetry:
         if report and report.robot in self._context.robots and self._context.floor.has_cell(report.cell):
             sighting, known = Sighting(report, made_by), self._robots.get(report.robot)
             self._robots[report.robot] = sighting if known is None else latest(known, sighting)
+            if report.site_is_real:
+                self._context.hardware.learn(Real.VEHICLES)
             if report.activity is Activity.ESTOPPED:
                 self.stop_reported_at = max(self.stop_reported_at, made_by)
             waits_loaded = report.loaded and report.activity is Activity.QUEUING

@@ -8,6 +8,8 @@ from typing import Annotated, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
 
+from skerry.model.real_hardware import Real
+
 PUSH_CLEAR_S = 10.0
 """A vehicle that has broken down in a berth is pushed clear after this long."""
 
@@ -65,6 +67,12 @@ class Equipment(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     traffic: TrafficSettings | UnsetType = UNSET
     # On a first-in, first-out belt only the parcel at the head can be loaded or diverted. Unset means "any".
     belt: Literal["any", "fifo"] | UnsetType = UNSET
+    # Which hardware is real. `skerry plan apply` fills this in from the nodes' own files.
+    real: Literal["stations", "vehicles"] | UnsetType = UNSET
+
+    @property
+    def declared(self) -> Real:
+        return Real.NOTHING if self.real is UNSET else Real[self.real.upper()]
 
     @property
     def is_fifo(self) -> bool:

@@ -40,7 +40,8 @@ TICKS = 1 << 16
 
 _LAYOUT = struct.Struct(">HHBBI")  # robot, stamp, incarnation, charge; held up, cell, loaded and activity
 _CELL_BITS = 27
-_UNPLACED = 0x80  # in the byte that follows if the vehicle has a fault
+# One more byte follows if the vehicle has a fault, or the site is real.
+_UNPLACED, _REAL, _NO_FAULT = 0x80, 0x40, 0x3F
 _FULL_CHARGE = 200
 _NO_BATTERY = 255
 _LONGEST_DELAY_S = 600.0
@@ -74,19 +75,21 @@ class RobotReport(NamedTuple):
     held_up: bool = False  # another robot has just stood in its way for seconds
     fault: VehicleFault | None = None
     placed: bool = True  # False if that fault has kept it from ever knowing its cell
+    site_is_real: bool = False  # its vehicle is real, or it knows of another that is
 
     def pack(self) -> bytes:
         charge = _NO_BATTERY if self.charge is None else round(_FULL_CHARGE * min(max(self.charge, 0), 1))
         place = self.held_up << _CELL_BITS | self.cell
         state = place << 4 | self.loaded << 3 | _ACTIVITIES.index(self.activity)
-        fault = [_FAULTS.index(self.fault) | _UNPLACED * (not self.placed)] if self.fault else []
-        return _LAYOUT.pack(self.robot, self.stamp, self.incarnation, charge, state) + bytes(fault)
+        fault = _FAULTS.index(self.fault) | _UNPLACED * (not self.placed) if self.fault else _NO_FAULT
+        more = [fault | _REAL * self.site_is_real] if self.fault or self.site_is_real else []
+        return _LAYOUT.pack(self.robot, self.stamp, self.incarnation, charge, state) + bytes(more)
 
 
 def unpack_report(packed: bytes) -> RobotReport | None:
     """None if these bytes are no robot's report."""
-    more = packed[_LAYOUT.size :]
-    if len(packed) - _LAYOUT.size not in (0, 1) or (more and more[0] & ~_UNPLACED >= len(_FAULTS)):
+    more = packed[-1] if len(packed) > _LAYOUT.size else _NO_FAULT
+    if len(packed) - _LAYOUT.size not in (0, 1) or len(_FAULTS) <= more & _NO_FAULT < _NO_FAULT:
         return None
     robot, stamp, incarnation, level, state = _LAYOUT.unpack_from(packed)
     if robot >= Kind.INDUCT:
@@ -94,10 +97,9 @@ def unpack_report(packed: bytes) -> RobotReport | None:
     charge = level / _FULL_CHARGE if level <= _FULL_CHARGE else None
     held_up, cell = divmod(state >> 4, 1 << _CELL_BITS)
     loaded, activity = bool(state & 8), _ACTIVITIES[state & 7]
-    fault, placed = (_FAULTS[more[0] & ~_UNPLACED], more[0] < _UNPLACED) if more else (None, True)
-    return RobotReport(
-        robot, stamp, incarnation, charge, cell, loaded, activity, bool(held_up), fault, placed
-    )
+    fault = None if more & _NO_FAULT == _NO_FAULT else _FAULTS[more & _NO_FAULT]
+    rest = bool(held_up), fault, not (fault and more & _UNPLACED), bool(more & _REAL)
+    return RobotReport(robot, stamp, incarnation, charge, cell, loaded, activity, *rest)
 
 
 class Sighting(NamedTuple):

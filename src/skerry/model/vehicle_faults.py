@@ -26,6 +26,7 @@ class VehicleFault(StrEnum):
     LIFTS_UNTOLD = "lifts_untold"
     LIFT_GIVEN_UP = "lift_given_up"
     DECK_FILE = "deck_file"
+    STAND_IN = "stand_in"
 
     @property
     def in_words(self) -> str:
@@ -54,4 +55,5 @@ _WORDS = {
     VehicleFault.LIFTS_UNTOLD: "has a vehicle that doesn't say how its lifts end",
     VehicleFault.LIFT_GIVEN_UP: "has given up a lift: mend it, and restart the robot",
     VehicleFault.DECK_FILE: "can't write its deck file: free or replace its disk",
+    VehicleFault.STAND_IN: "is a stand-in on a site with real hardware: give it a real `[vehicle]`",
 }

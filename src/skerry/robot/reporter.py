@@ -1,6 +1,7 @@
 """What a robot reports of itself, for people to look at (`model.telemetry`)."""
 
 from skerry.model.ports import Docking, NodeContext, VehicleState
+from skerry.model.real_hardware import Real
 from skerry.model.telemetry import TICK_S, TICKS, Activity, RobotReport
 from skerry.model.vehicle_faults import VehicleFault
 
@@ -16,7 +17,8 @@ class Reporter:
     def unplaced(self, fault: VehicleFault, now: float) -> bytes:
         """For a vehicle that has yet to give its first state."""
         head = self._context.me, self._stamp(now), self._incarnation
-        return RobotReport(*head, None, 0, False, Activity.IDLE, fault=fault, placed=False).pack()
+        report = RobotReport(*head, None, 0, False, Activity.IDLE, fault=fault, placed=False)
+        return report._replace(site_is_real=self._site_is_real).pack()
 
     def packed(
         self, state: VehicleState, drained: bool, now: float, held_up: bool, fault: VehicleFault | None
@@ -31,7 +33,12 @@ class Reporter:
             activity=_activity(state, drained),
             held_up=held_up,
             fault=fault,
+            site_is_real=self._site_is_real,
         ).pack()
+
+    @property
+    def _site_is_real(self) -> bool:
+        return self._context.hardware.real is Real.VEHICLES
 
     def _stamp(self, now: float) -> int:
         return (self._first_tick + int(now / TICK_S)) % TICKS

@@ -245,6 +245,7 @@ class Assembly:
         context.floor, context.robots = self._unpacked.floor, self._unpacked.robots
         context.capabilities, context.headings_deg = self._unpacked.capabilities, self._unpacked.headings_deg
         context.handling_s, context.equipment = settings.handling_s, settings.equipment
+        context.hardware.learn(settings.equipment.declared)
         context.keyring, context.site_key = keyring, keyring.radio_key()
         context.site_key_revoked_in = self.signed.plan.radio_revoked_in
         context.mirrors = tuple(filter(self.signed.plan.has, self.signed.plan.mirrors_ever_named))

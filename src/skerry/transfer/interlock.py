@@ -39,6 +39,7 @@ from msgspec import DecodeError, Struct, msgpack
 from skerry.model.evidence import Evidence
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Label, NodeContext
+from skerry.model.real_hardware import Real
 
 HOLD_S = 3.0
 ANSWER_S = 0.25
@@ -64,6 +65,7 @@ class Ask(Struct, frozen=True, tag=True, array_like=True):
     ticket: bytes = b""
     hold: bytes = b""  # its name, if the station has one for it
     has_a_sensor: bool = False
+    real: Real = Real.NOTHING  # what the station knows of the site's hardware
 
 
 class Ticket(Struct, frozen=True, tag=True, array_like=True):

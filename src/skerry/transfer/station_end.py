@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from skerry.model.evidence import Evidence
 from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.ports import LIFT_PATIENCE_S, Label, Link, NodeContext, Sight, Transfer
+from skerry.model.real_hardware import Real
 from skerry.transfer.dock_delays import DockDelays
 from skerry.transfer.evidence import shows_a_move, shows_no_pick, sight_at, takes_the_vehicles_word
 from skerry.transfer.hardware import SLIDE_S, Gate, monitor_of
@@ -120,7 +121,8 @@ class StationEnd:
                 return None
             hold = self.loading_hold(task, robot) if loading else b""
             senses = self._monitor.has_a_sensor() and self._monitor.can_tell()
-            ask = Ask(self.nonce(), self._context.me, robot, task, loading, hold=hold, has_a_sensor=senses)
+            me, real = self._context.me, self._context.hardware.real
+            ask = Ask(self.nonce(), me, robot, task, loading, hold=hold, has_a_sensor=senses, real=real)
             awaited_until = -inf if is_repeat else self.now + ANSWER_S
             asking = self._asking[robot] = _Asking(ask, self.now + _ROUND_TRIP_S, awaited_until)
             self._delays.on_asked(ask.nonce, self.now)
@@ -254,6 +256,18 @@ class StationEnd:
         """Sends or repeats the `Go`, which is also the question."""
         if (order := self.orders.get(task)) is None:
             return Transfer.IN_DOUBT
+        result = self._result(task, order)
+        if self._context.hardware.real is Real.STATIONS and order.is_loading:
+            self._judge_the_stand_in(task, order, result)
+        return result
+
+    def _judge_the_stand_in(self, task: str, order: _Order, result: Transfer) -> None:
+        """A belt loads stand-ins only until its sensor first fails to show a pick of theirs."""
+        is_unseen = result is Transfer.MOVED and Evidence.SEEN not in self.evidence(task)
+        if is_unseen or order.is_refuted or result is Transfer.REFUTED:
+            self._context.hardware.learn(Real.VEHICLES)
+
+    def _result(self, task: str, order: _Order) -> Transfer:
         if order.state in (OrderState.HELD, OrderState.CONFIRMED):
             if self.sight(task) is not Sight.UNREAD:
                 self._start(task, order)

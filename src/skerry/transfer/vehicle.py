@@ -73,7 +73,7 @@ class ChassisVehicle:
             unused_holds,
             lambda: chassis.speed_m_s,
             bench=bench,
-            is_trusted=bench or trust_lifts,
+            is_trusted=bench or trust_lifts or context.hardware.is_stand_in,
         )
         self._inherits_lift = self._file.deck.lift is not None
         self._first_heard_at, self._stepped_at = inf, -inf
@@ -95,6 +95,8 @@ class ChassisVehicle:
         """What keeps the vehicle from working, for the robot's reports."""
         if fault := self._fault_finder and self._fault_finder.fault():
             return fault
+        if self.end.is_refused:
+            return VehicleFault.STAND_IN
         if self.end.jammed:
             return VehicleFault.LIFT_GIVEN_UP
         return VehicleFault.DECK_FILE if self._file.is_failing else None

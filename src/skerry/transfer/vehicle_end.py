@@ -26,6 +26,7 @@ from skerry.floors.floor import Cell
 from skerry.model.evidence import Evidence
 from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
 from skerry.model.ports import Datagram, Docking, Label, Link, NodeContext
+from skerry.model.real_hardware import Real
 from skerry.transfer.deck import Deck, DeckFile
 from skerry.transfer.deck_checks import is_missing, sensor_agrees
 from skerry.transfer.hardware import Lift, Pose
@@ -121,6 +122,8 @@ class VehicleEnd:
         self._is_hold_new = False  # it was written since the time was last set
         self._cleared_at = -inf  # when its station last ordered the lift under way
         self._follower: _Follower | None = None
+        self.is_refused = False  # it is a stand-in, and the site is real
+        self._has_met_a_controller = False
 
     def advance(self, now: float) -> None:
         """A hold runs from when its write has ended, since the station hears of it no sooner."""
@@ -128,12 +131,15 @@ class VehicleEnd:
         if self.hold and self._is_hold_new:
             self.hold = self.hold._replace(until=self.hold.until + took_s)
         self._is_hold_new = False
+        if self._context.hardware.real is Real.VEHICLES:
+            self._refuse_a_stand_in()
         if self.hold and now >= self.hold.until:
             self.hold = None
 
     @property
     def can_lift(self) -> bool:
-        return not (self._file.is_failing or self.jammed)
+        is_idle_for_good = self.is_refused and self._file.deck.label is None
+        return not (self._file.is_failing or self.jammed or is_idle_for_good)
 
     @property
     def standing_at(self) -> Cell | None:
@@ -179,7 +185,8 @@ class VehicleEnd:
     def evidence(self, task: str, loaded: bool | None) -> Evidence:
         """A vehicle whose sensor has lost the parcel is not trusted."""
         word = Evidence.UNVOUCHED if self._is_missing else self._bare_word
-        return self._file.deck.doubt_of(task) | (Evidence.SEEN if loaded else word)
+        is_seen = loaded and not self._context.hardware.is_stand_in
+        return self._file.deck.doubt_of(task) | (Evidence.SEEN if is_seen else word)
 
     @property
     def _is_missing(self) -> bool:
@@ -288,6 +295,8 @@ class VehicleEnd:
             self._first_nonce = self._first_nonce or ask.nonce
             if ask.nonce == self._first_nonce:
                 return Held(ask.nonce, None)
+        if ask.loading and not self._is_a_safe_pair(ask):
+            return Held(ask.nonce, None)
         fits = self.can_lift and self._fits(ask.station, ask.task, loading=ask.loading)
         if not fits or self.standing_at != self._berth(ask.station):
             return Held(ask.nonce, None)
@@ -311,6 +320,27 @@ class VehicleEnd:
         self.hold = Hold(hold_id, ask.nonce, ask.station, ask.task, until, berth, ask.has_a_sensor)
         self._defer_stop(HOLD_S)
         return Held(ask.nonce, hold_id)
+
+    def _is_a_safe_pair(self, ask: Ask) -> bool:
+        """A station that takes the site for a trial may offer a parcel that its belt can't present. A real
+        vehicle's reports soon tell it better."""
+        hardware = self._context.hardware
+        if not hardware.is_stand_in:
+            return ask.real >= hardware.real
+        hardware.learn(ask.real)
+        if not hardware.real.allows_a_stand_in(has_a_sensor=ask.has_a_sensor):
+            self._refuse_a_stand_in()
+        elif hardware.real and not self._has_met_a_controller:
+            self._has_met_a_controller = True
+            remedy = "unless the belt's controller is a model, give this robot a real [vehicle]"
+            self._context.recorder.event("stand_in_at_real_belt", at=name_of(ask.station), remedy=remedy)
+        return not self.is_refused
+
+    def _refuse_a_stand_in(self) -> None:
+        if self._context.hardware.is_stand_in and not self.is_refused:
+            self.is_refused = True
+            remedy = "give this robot a real [vehicle] in its file and restart it, or remove it from the plan"
+            self._context.recorder.event("stand_in_refused", why="the site has real hardware", remedy=remedy)
 
     def _confirms(self, hold: bytes) -> bool:
         """Whether `_account_for` would answer this loading's first `Go`, and the disk would take its lift."""

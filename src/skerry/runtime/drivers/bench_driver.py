@@ -24,4 +24,4 @@ def bench_cell(floor: Floor, vehicle: Bench, last: Cell | None, plan_version: in
     return pushed_clear(floor, last)
 
 
-DRIVER = Driver(Bench, _open)
+DRIVER = Driver(Bench, _open, is_stand_in=True)

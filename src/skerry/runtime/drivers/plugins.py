@@ -57,6 +57,7 @@ class Driver(Generic[_S]):
 
     settings: type[_S]  # the rest of the port's table
     open: Callable[[_S, Place], object]
+    is_stand_in: bool = False  # it is a vehicle's, and moves nothing; a belt's or a chute's is always real
 
 
 @dataclass(frozen=True, slots=True)
@@ -84,13 +85,17 @@ class Chosen:
         return hardware
 
 
+def load_driver(port: Port, kind: str) -> Driver[Any]:
+    shipped = {name: f"{__package__}.{module}:DRIVER" for name, module in _SHIPPED.get(port, {}).items()}
+    return load_plugin(f"skerry.{port}s", kind, Driver, f"{port} driver", shipped)
+
+
 def choose(port: Port, table: Mapping[str, Any], source: Path) -> Chosen:
     rest = dict(table)
     with blaming(source, f"{port}.kind"):
         if not isinstance(kind := rest.pop("kind", None), str):
             raise BadInput("expected the name of a driver")
-        shipped = {name: f"{__package__}.{module}:DRIVER" for name, module in _SHIPPED.get(port, {}).items()}
-        driver: Driver[Any] = load_plugin(f"skerry.{port}s", kind, Driver, f"{port} driver", shipped)
+        driver = load_driver(port, kind)
     return Chosen(port, kind, driver, convert(rest, driver.settings, source, port), source)
 
 

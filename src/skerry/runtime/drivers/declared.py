@@ -1,0 +1,50 @@
+"""Which real hardware the node files in a folder declare."""
+
+from collections.abc import Mapping
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec import Struct
+
+from skerry.model.errors import BadInput
+from skerry.model.real_hardware import Real
+from skerry.runtime.config_files import read_file
+from skerry.runtime.drivers.plugins import Port, load_driver
+
+PORTS = {"robot": Port.VEHICLE, "induct": Port.BELT, "eject": Port.CHUTE}
+"""By the prefix of a node's name, the port whose hardware handles parcels."""
+
+
+class _Table(Struct):
+    kind: str
+
+
+class _NodeFile(Struct):
+    site_id: str
+    vehicle: _Table | None = None
+    belt: _Table | None = None
+    chute: _Table | None = None
+
+
+def real_kinds(folder: Path, site_id: str) -> dict[Port, str]:
+    """One real driver's name for each port that has any. A file that can't be read is left out."""
+    named: dict[tuple[Port, str], None] = {}
+    for prefix, port in PORTS.items():
+        for path in sorted(folder.glob(f"{prefix}-*.toml")):
+            with suppress(BadInput):
+                node = read_file(path, _NodeFile)
+                if node.site_id == site_id and (table := getattr(node, port)):
+                    named[port, table.kind] = None
+    return {port: kind for port, kind in named if not (port is Port.VEHICLE and _is_stand_in(kind))}
+
+
+def real_by(kinds: Mapping[Port, str]) -> Real:
+    return Real.VEHICLES if Port.VEHICLE in kinds else Real.STATIONS if kinds else Real.NOTHING
+
+
+def _is_stand_in(kind: str) -> bool:
+    """A driver that is not installed on this machine counts as real."""
+    try:
+        return load_driver(Port.VEHICLE, kind).is_stand_in
+    except BadInput:
+        return False
