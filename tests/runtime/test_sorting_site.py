@@ -98,6 +98,9 @@ def test_a_wave_is_sorted_past_a_full_chute_and_a_drained_one(site):
     hub.await_conditions("", "", "", "")
     assert hub.metric("skerry_chute_deliveries_total") == {"eject-1": 1, "eject-2": 1, "eject-3": 2}
     assert hub.metric("skerry_destination_deliveries_total") == {"LEEDS": 2, ODD: 1, "": 1}
+    for authorization in ("", "Bearer guessed"):  # bug 2007
+        page = site.ask("GET", "/metrics", headers={"Authorization": authorization}).text
+        assert "skerry_chute_deliveries_total" in page and "LEEDS" not in page
     eventually(lambda: not hub.client.status().problems)
 
 
@@ -129,10 +132,12 @@ def test_a_fifo_belt_keeps_its_order_and_diverts_a_head_that_has_nowhere_to_go(s
     hub.submit("urgent", "LEEDS", priority=9)
     hub.client.cancel("cancelled", HOME)
     site.start("robot-0", "robot-1")
+    assert hub.ended("blocked").reason == "chute_full"
+    stopped = eventually(lambda: hub.client.status(wait=False).stations[0].stand_stop)
+    hub.client.name_head(HOME, stopped.stop, "second")
     carried = [hub.ended(barcode) for barcode in ("first", "second", "urgent")]
     assert {task.state for task in carried} == {"delivered"} and carried[0].robot == "robot-1"
     assert carried == sorted(carried, key=lambda task: task.picked_up_at)
-    assert hub.ended("blocked").reason == "chute_full"
     events = [json.loads(line) for line in site.log(HOME).splitlines() if '"parcel_diverted"' in line]
     assert [event["task"].partition("#")[0] for event in events] == ["cancelled", "blocked"]
 

@@ -17,6 +17,7 @@ from typing import Any
 import click
 from msgspec import to_builtins
 
+from skerry.cli.site_options import ca_option, site_option_with
 from skerry.cli.site_status import hub_in_words, read_hub
 from skerry.cli.task_words import all_gone_in_words, evacuation_in_words, tasks_in_words
 from skerry.client import Client, Found, Refused, Reply, SortPlan, Task, Unknown
@@ -25,6 +26,7 @@ from skerry.client.replies import NO_ANSWER
 from skerry.client.sort_plan import route_fields
 from skerry.client.transport import task_path
 from skerry.model.csv_file import names_in
+from skerry.model.errors import BadInput
 from skerry.model.node_names import name_of
 from skerry.model.task_id import NEWEST, parse_task
 
@@ -44,15 +46,8 @@ def site_command(command: Callable[..., int]) -> click.Command:
     """Gives a function a `Client` and `as_json`, and exits with the status that it returns."""
 
     @click.command(context_settings={"show_default": True})
-    @click.option(
-        "--site",
-        type=click.Path(path_type=Path),
-        default=".",
-        envvar="SKERRY_SITE",
-        show_envvar=True,
-        help="An endpoints.json, or its folder.",
-    )
-    @click.option("--ca", type=click.Path(path_type=Path), help="Trust this certificate, for TLS.")
+    @site_option_with()
+    @ca_option
     @click.option("--patience", default=10.0, help="Seconds for which to repeat a request with no answer.")
     @click.option("--json", "as_json", is_flag=True, help="Print the answer as JSON.")
     @functools.wraps(command)
@@ -229,6 +224,21 @@ def sort_plan(client: Client, csv: str) -> Reply:
 def drain(client: Client, node: str, undo: bool) -> Reply:
     """Take a robot, an induct station or a chute out of service. It finishes what it has."""
     return client.ask_to_drain(node, not undo)
+
+
+@_client_command
+@click.argument("station")
+@click.option("--stop", type=int, required=True, help="The stop's number, which `skerry status` shows.")
+@click.option("--head", metavar="BARCODE", help="The parcel that you see first on the stand.")
+@click.option("--empty", is_flag=True, help="You see no parcel on the stand.")
+def stand(client: Client, station: str, stop: int, head: str | None, empty: bool) -> Reply:
+    """Say which parcel is at the head of a stand that has stopped, so that it goes on.
+
+    First take off the parcels whose tasks have ended, and move any vehicle that has stalled in a pick.
+    """
+    if (head is not None) == empty:
+        raise BadInput("give either --head BARCODE or --empty")
+    return client.ask_to_name_head(station, stop, head)
 
 
 @_client_command

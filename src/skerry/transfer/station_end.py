@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from skerry.model.evidence import Evidence
 from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.ports import LIFT_PATIENCE_S, Label, Link, NodeContext, Sight, Transfer
+from skerry.model.real_hardware import Real
 from skerry.transfer.dock_delays import DockDelays
 from skerry.transfer.evidence import shows_a_move, shows_no_pick, sight_at, takes_the_vehicles_word
 from skerry.transfer.hardware import SLIDE_S, Gate, monitor_of
@@ -76,6 +77,7 @@ class _Order:
     is_refuted: bool = False  # nor had it long after the vehicle's "moved", which no longer counts
     may_withdraw: bool = False
     is_withdrawn: bool = False
+    is_given_up: bool = False  # by its vehicle
     evidence: Evidence = Evidence.NONE  # the vehicle's
     was_blind: bool = False  # a `Go` has allowed the lift, though the parcel had not been seen to wait
     has_a_load: bool = False  # as in the latest `Begun`, unless the vehicle has since asked to go on
@@ -120,7 +122,8 @@ class StationEnd:
                 return None
             hold = self.loading_hold(task, robot) if loading else b""
             senses = self._monitor.has_a_sensor() and self._monitor.can_tell()
-            ask = Ask(self.nonce(), self._context.me, robot, task, loading, hold=hold, has_a_sensor=senses)
+            me, real = self._context.me, self._context.hardware.real
+            ask = Ask(self.nonce(), me, robot, task, loading, hold=hold, has_a_sensor=senses, real=real)
             awaited_until = -inf if is_repeat else self.now + ANSWER_S
             asking = self._asking[robot] = _Asking(ask, self.now + _ROUND_TRIP_S, awaited_until)
             self._delays.on_asked(ask.nonce, self.now)
@@ -254,9 +257,23 @@ class StationEnd:
         """Sends or repeats the `Go`, which is also the question."""
         if (order := self.orders.get(task)) is None:
             return Transfer.IN_DOUBT
+        result = self._result(task, order)
+        if self._context.hardware.real is Real.STATIONS and order.is_loading:
+            self._judge_the_stand_in(task, order, result)
+        return result
+
+    def _judge_the_stand_in(self, task: str, order: _Order, result: Transfer) -> None:
+        """A belt loads stand-ins only until its sensor first fails to show a pick of theirs."""
+        is_unseen = result is Transfer.MOVED and Evidence.SEEN not in self.evidence(task)
+        if is_unseen or order.is_refuted or result is Transfer.REFUTED:
+            self._context.hardware.learn(Real.VEHICLES)
+
+    def _result(self, task: str, order: _Order) -> Transfer:
         if order.state in (OrderState.HELD, OrderState.CONFIRMED):
             if self.sight(task) is not Sight.UNREAD:
                 self._start(task, order)
+        elif order.is_given_up:
+            return Transfer.REFUTED
         elif self._has_moved(task, order):
             self._last_moved = {task: self.evidence(task)}
             self.forget(task)
@@ -374,6 +391,8 @@ class StationEnd:
                 order.note(Event.MOVED)
                 order.said_moved_at = min(order.said_moved_at, self.now)
                 order.evidence = answer.evidence & Evidence.OF_A_VEHICLE
+            case Ended(is_given_up=True) if order.go.goes_by_order:
+                order.is_given_up = True
             case Ended():
                 order.note(Event.NOT_MOVED)
                 order.said_unmoved_at = self.now
