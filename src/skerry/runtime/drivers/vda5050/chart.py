@@ -56,23 +56,26 @@ class Chart:
         )
         if not state.driving and state.last_node_id:
             named = [one for one in (*ahead, *beside) if self.node(one).id == state.last_node_id]
-            if (reached := self._nearest(at_m, named, _STOPS_SHORT_M)) is not None:
+            if (reached := self._nearest(state, named, _STOPS_SHORT_M)) is not None:
                 return reached
         if cell is not None and (self.floor.reachable[cell] or self._routed_on.reachable[cell]):
             return cell
         # A lift may move it off the floor, into the belt or the chute, and a drive may cut a corner.
         stations = [self.floor.cell_of(one) for one in (*self.floor.induct_ids, *self.floor.eject_ids)]
         found = (
-            self._nearest(at_m, [] if lifted_at is None else [lifted_at], _INTO_A_STATION_M),
-            self._nearest(at_m, stations, self.floor.cell_m),
-            self._nearest(at_m, [*ahead, *beside] if has_worked else [], self.floor.cell_m),
-            self._nearest(at_m, stations if has_worked else [], _INTO_A_STATION_M),
+            self._nearest(state, [] if lifted_at is None else [lifted_at], _INTO_A_STATION_M),
+            self._nearest(state, stations, self.floor.cell_m),
+            self._nearest(state, [*ahead, *beside] if has_worked else [], self.floor.cell_m),
+            self._nearest(state, stations if has_worked else [], _INTO_A_STATION_M),
         )
         return next((one for one in found if one is not None), None)
 
     def has_the_map_of(self, state: State) -> bool:
-        nodes = self.floor.tracks.nodes if self.floor.tracks else ()
-        return state.map_id in ("", self._map_id) or any(node.map_id == state.map_id for node in nodes)
+        """A vehicle may leave its map's id out only if the floor has no other map."""
+        map_ids = (node.map_id for node in (self.floor.tracks.nodes if self.floor.tracks else ()))
+        if not state.map_id:
+            return len({map_id or self._map_id for map_id in map_ids}) <= 1
+        return state.map_id == self._map_id or state.map_id in map_ids
 
     def way_out(self, closed: Cell) -> Cell:
         open_cells = np.flatnonzero(self.floor.reachable)
@@ -112,7 +115,9 @@ class Chart:
         middle = at_m_of(self.node(cell))
         beside_m = {}
         for other in self.floor.ground.neighbours(cell) if self.floor.tracks else ():
-            along_m = (at_m - middle) * cmath.rect(1, -cmath.phase(at_m_of(self.node(other)) - middle))
+            if not (line := at_m_of(self.node(other)) - middle):  # an elevator leads there
+                continue
+            along_m = (at_m - middle) * cmath.rect(1, -cmath.phase(line))
             if (
                 along_m.real > ON_A_NODE_M
                 and abs(along_m.imag) < _ON_A_TRACK_M
@@ -151,9 +156,12 @@ class Chart:
             replace(edge, id=self._ids.new(Kind.EDGE)) if self._ids.digits and not self.floor.tracks else edge
         )
 
-    def _nearest(self, at_m: complex, cells: Sequence[Cell], within_m: float) -> Cell | None:
-        nodes = (self.node(cell) for cell in cells if self.floor.reachable[cell])
-        apart = [(abs(at_m_of(node) - at_m), node.cell) for node in nodes]
+    def _nearest(self, state: State, cells: Sequence[Cell], within_m: float) -> Cell | None:
+        """Only cells on the vehicle's own map count, since all levels of a building have the same origin."""
+        nodes = (node_at(self.floor, cell) for cell in cells if self.floor.reachable[cell])
+        own_m = (state.at_m or 0j) - self._origin_m
+        on_its_map = (node for node in nodes if not state.map_id or node.map_id in ("", state.map_id))
+        apart = [(abs(at_m_of(node) - own_m), node.cell) for node in on_its_map]
         return min(apart)[1] if apart and min(apart)[0] < within_m else None
 
     def _store_aisles(self) -> None:

@@ -10,6 +10,7 @@ from math import inf
 from skerry.floors.floor import Cell, Floor
 from skerry.runtime.drivers.vda5050.order import Order
 from skerry.runtime.drivers.vda5050.state import State
+from skerry.runtime.drivers.vda5050.supervisor import Supervisor
 from skerry.transfer.hardware import Aim, Lift
 
 _STALLED_S = 120.0  # longer than a queue stands behind a lift that fails
@@ -32,7 +33,13 @@ class Headway:
         self._seen_at: dict[Cell, float] = {}
 
     def watch(
-        self, floor: Floor, aim: Aim, cell: Cell | None, state: State | None, attempts: int, now: float
+        self,
+        floor: Floor,
+        aim: Aim,
+        cell: Cell | None,
+        state: State | None,
+        supervisor: Supervisor,
+        now: float,
     ) -> None:
         """A lift has a limit of its own, and the wait for a charger can rightly be long.
 
@@ -44,12 +51,16 @@ class Headway:
         if state and cell is not None and abs((state.at_m or 0) - self._stood_at_m) >= floor.cell_m / 2:
             self._stood_at_m, self._standing_s, self._trying_since = state.at_m or 0j, 0.0, now
             self._seen_at = {}
-        if state is None or not state.takes_orders or abs(state.theta - self._theta) > _TURNED_RAD:
+        is_excused = state is None or not state.takes_orders or supervisor.is_at_a_door(state)
+        if is_excused or (state and abs(state.theta - self._theta) > _TURNED_RAD):
             self._trying_since, self._theta = now, state.theta if state else 0.0
-        is_there = aim == cell and not (state and state.is_busy)
+        is_there = False
+        if state and cell is not None and aim == cell:
+            is_there = not state.is_busy and supervisor.has_reached(cell, state)
         should_drive = not (aim is None or isinstance(aim, Lift) or is_there or aim in floor.chargers)
         self._standing_s += gap_s * should_drive
-        self.is_stalled = should_drive and (self._standing_s >= _STALLED_S or attempts >= _STALLED_ATTEMPTS)
+        is_in_vain = self._standing_s >= _STALLED_S or supervisor.attempts_at(aim) >= _STALLED_ATTEMPTS
+        self.is_stalled = should_drive and is_in_vain
 
     def sight(self, order: Order | None, state: State, heard_at: float) -> tuple[Cell, ...]:
         """One that says that it drives is blocked only if a later state finds it in the same place."""
@@ -57,7 +68,7 @@ class Headway:
         if onward != self._heading_for:
             self._heading_for, self._trying_since = onward, self._watched_at
         now, until = self._watched_at, heard_at if state.driving else self._watched_at
-        if until >= self._trying_since + (_STOPPED_S if state.safety_state.field_violation else _BLOCKED_S):
+        if until >= self._trying_since + (_STOPPED_S if state.has_a_protective_stop else _BLOCKED_S):
             self._seen_at |= dict.fromkeys(onward, now)
         self._seen_at = {cell: at for cell, at in self._seen_at.items() if now < at + _REMEMBERED_S}
         return tuple(self._seen_at)

@@ -11,7 +11,8 @@ from skerry.runtime.config_files import Vda5050
 from skerry.runtime.drivers.vda5050.factsheet import ActionEntry, Factsheet
 
 _REJECT = "reject"
-_OF_THE_LOAD = ("lhd", "loadType", "loadId")  # a layout's other parameters may describe its chute
+_DEVICE = ("lhd", "loadHandlingDevice")  # version 3.0.1 has renamed it
+_OF_THE_LOAD = (*_DEVICE, "loadType", "loadId")  # a layout's other parameters may describe its chute
 
 
 class LiftParameters:
@@ -29,6 +30,7 @@ class LiftParameters:
             usual["stationName"] = node.station or station
             usual |= ({"height": node.station_height_m} if node.station_height_m else {}) | layouts
         if (listed := self._listed(action)) is not None:
+            usual = {name: usual[key] for key in _DEVICE if key in usual for name in _DEVICE} | usual
             usual = {key: usual[key] for key in sorted(listed, key=listed.__getitem__) if key in usual}
         marks = config.reject_parameters if rejects else {}
         given = {**marks, **config.action_parameters, **marks}

@@ -19,7 +19,7 @@ After a lift that has ended without FINISHED, `loads` counts only in a state tha
 once the sensor has had time (`polling.py`). If no such state comes, the lift is in doubt.
 
 A vehicle may leave its cell in the course of a lift. But it counts as *pushed* if it has moved while it was
-held, or across a *gap* in its states, which may hide a hold. A drop is *displaced* if the vehicle was pushed
+stopped, or across a *gap* in its states, which may hide a stop. A drop is *displaced* if the vehicle was pushed
 from its chute before the drop was seen to be made. That drop is cancelled, and delivers nothing. It is
 ordered again only if `loads` shows the parcel once the sensor has had time at the chute. A drop is in doubt
 if the vehicle was pushed but still counts as being at the chute, or if its load has gone before it has read
@@ -38,6 +38,7 @@ from math import inf
 
 from skerry.floors.floor import Cell
 from skerry.model.ports import Disk, DiskError
+from skerry.runtime.drivers.vda5050.chart import Chart, at_m_of
 from skerry.runtime.drivers.vda5050.ids import LIFTS, Kind, unknown_lift
 from skerry.runtime.drivers.vda5050.polling import Polling
 from skerry.runtime.drivers.vda5050.state import State
@@ -92,7 +93,7 @@ class _Attempt:
 
 
 class Lifts:
-    def __init__(self, memory: Disk, deck: Deck, polling: Polling, *, has_sensor: bool) -> None:
+    def __init__(self, memory: Disk, deck: Deck, polling: Polling, chart: Chart, *, has_sensor: bool) -> None:
         """`deck` is as the robot has found it at its start."""
         self.latest = ""
         """The id of the latest lift that the vehicle has been given, once that has been looked for."""
@@ -106,8 +107,9 @@ class Lifts:
         self._finished: deque[str] = deque(maxlen=_FINISHED_KEPT)
         self._doubted = ""  # until the robot has gone on to another lift
         self._previous: State | None = None
-        self._stood_at_m: complex | None = None  # when it last was free to move
-        self._is_aside = False  # it is held, and has been moved from that place
+        # Where it was when it last was free to move. The robot's own restart is a gap too.
+        self._stood_at_m = at_m_of(chart.node(deck.lift.cell)) if deck.lift and deck.lift.delivers else None
+        self._is_aside = False  # it is stopped, and has been moved from that place
         self._is_upset = False  # since the previous state
         self._was_away = True  # likewise
         self._back_at = -inf  # from a restart, or from a silence that may have hidden one
@@ -208,7 +210,7 @@ class Lifts:
         self._note_actions(state, now)
         if attempt := self._attempt:
             attempt.was_pushed |= was_pushed
-            attempt.was_left_aside |= was_pushed and not state.is_held
+            attempt.was_left_aside |= was_pushed and not state.is_stopped
             is_read = self._polling.read_up_to >= attempt.since + _SETTLE_S
             stage = _next_stage(attempt, state, now, is_upset=is_upset, is_read=is_read)
             if stage is not attempt.stage:
@@ -290,11 +292,11 @@ class Lifts:
         """A state that has no position is a gap too, and the next that has one is judged."""
         if (at_m := state.at_m) is None:
             return False
-        was_free = previous is not None and not (has_a_gap or previous.is_held or previous.at_m is None)
+        was_free = previous is not None and not (has_a_gap or previous.is_stopped or previous.at_m is None)
         stood_at_m = at_m if was_free or self._stood_at_m is None else self._stood_at_m
-        self._stood_at_m = stood_at_m if state.is_held else at_m
+        self._stood_at_m = stood_at_m if state.is_stopped else at_m
         was_pushed = abs(at_m - stood_at_m) > _BRAKING_M
-        self._is_aside = was_pushed and state.is_held
+        self._is_aside = was_pushed and state.is_stopped
         return was_pushed
 
     def _note_return(self, previous: State | None, state: State, now: float, *, has_a_gap: bool) -> None:

@@ -32,6 +32,7 @@ from skerry.transfer.hardware import Lift
 _LEAST_LEAD_M = 4.0
 _LEAD_S = 2.0
 _POINTS_OF_A_CURVE = 32
+_LET_IT_DRIVE = ("NONE", "SINGLE")  # blocking types
 _BASE_LEADS, _LONGEST_BASE_LEADS = 1.5, 3.0
 
 
@@ -59,6 +60,8 @@ class Order:
         """The vehicle has shown its latest update."""
         self.is_void = False
         """It has been cancelled, or is to be."""
+        self.arrived_at_m: complex | None = None
+        """Where the vehicle stood when it first reported the last node."""
         self.message: Body = {}
         self._chart, self._writer, self._loaded = chart, writer, loaded
         self._lead_m = max(_LEAST_LEAD_M, _LEAD_S * writer.speed_m_s)  # the least that is kept released
@@ -69,6 +72,7 @@ class Order:
         self._update_id = -1
         self._released = 0  # the place in `_stops` at which the base ends
         self._finished: set[str] = set()  # the ids of the layout's actions that the vehicle has finished
+        self._beside: dict[str, int] = {}  # the sequence id for each action that lets the vehicle drive
         stops = chart.waypoints(cells, self._lead_m, loaded=loaded)
         if before and before.has_served(cells, state):
             stops = [Waypoint(replace(stops[0].node, actions=()), None)]
@@ -107,6 +111,22 @@ class Order:
         )  # its next report may be from the end
         return is_straight and is_short and self._released < len(self._stops) - 1 and self._room > 0
 
+    def is_at_a_door(self, state: State) -> bool:
+        """Whether the layout keeps the vehicle waiting, in a door's action or on its way to another map.
+
+        An action that lets the vehicle drive counts only while the vehicle is on that action's node.
+        """
+        if state.order_id != self.id:
+            return False
+        last, stops = max(state.last_node_sequence_id // 2, 0), self._stops[: self._released + 1]
+        is_on_it = last < len(stops) and self._places[last] == self._at
+        own_node = 2 * last if is_on_it else None
+        begun = (
+            one for one in state.own(Kind.LAYOUT_ACTION) if one.is_open and one.action_status != "WAITING"
+        )
+        changes_maps = len({stop.node.map_id for stop in stops[last : last + 2]}) > 1 and state.is_busy
+        return changes_maps or any(self._beside.get(one.action_id, own_node) == own_node for one in begun)
+
     def has_served(self, cells: list[Cell], state: State) -> bool:
         """Whether these cells are just its last, and the vehicle has finished the required actions there."""
         if cells != self.cells[-1:] or state.order_id != self.id or self._released < len(self._stops) - 1:
@@ -125,6 +145,9 @@ class Order:
         if state.order_id == self.id:
             self.is_taken = True
             self.is_up_to_date |= state.order_update_id >= self._update_id
+            is_at_the_end = self._released == len(self._stops) - 1 and not (state.driving or self.is_void)
+            if is_at_the_end and self.arrived_at_m is None and state.last_node_id == self._stops[-1].node.id:
+                self.arrived_at_m = state.at_m
             self._finished.update(
                 one.action_id for one in state.own(Kind.LAYOUT_ACTION) if one.action_status == "FINISHED"
             )
@@ -142,6 +165,7 @@ class Order:
     def go_on_along(self, cells: Sequence[Cell]) -> None:
         """From the end of the base, in place of what has not been released."""
         self.aim, self.cells = cells[-1], [*self.cells[: self._places[self._released]], *cells]
+        self.arrived_at_m = None
         onward = self._chart.waypoints(cells, self._lead_m, loaded=self._loaded)[1:]
         self._lay_out(self._stops[: self._released + 1] + onward)
 
@@ -167,6 +191,10 @@ class Order:
                 del nodes[-1], edges[-1]
                 break
             self._released, self._last_node = index, nodes[-1]
+        for part in (*nodes, *edges):
+            actions = cast(list[Body], part["actions"])
+            ids = (str(one["actionId"]) for one in actions if one["blockingType"] in _LET_IT_DRIVE)
+            self._beside |= dict.fromkeys(ids, cast(int, part["sequenceId"]))
 
     @property
     def _room(self) -> int:

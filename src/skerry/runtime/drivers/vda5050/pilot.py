@@ -55,7 +55,7 @@ class Pilot:
         self._writer = writer = Writer(config, Ids(filter(None, lifts)), publish)
         self._chart = Chart(floor, config, writer.ids, memory)
         self._polling = Polling(writer)
-        self._lifts = Lifts(memory, deck, self._polling, has_sensor=self._has_sensor)
+        self._lifts = Lifts(memory, deck, self._polling, self._chart, has_sensor=self._has_sensor)
         self._charging = Charging(writer, config.empty_percent)
         self._supervisor = Supervisor(self._chart, writer, self._lifts, self._polling, self._charging)
         self._headway = Headway()
@@ -135,7 +135,7 @@ class Pilot:
         if state and not self._lifts.latest:
             self._recall(state, now)
         cell = self._locate(state) if state and self._lifts.latest else None
-        self._headway.watch(self._chart.floor, aim, cell, state, self._supervisor.attempts_at(aim), now)
+        self._headway.watch(self._chart.floor, aim, cell, state, self._supervisor, now)
         if state and cell is not None:
             pose, finding = self._steer(aim, route, cell, state, now)
         else:
@@ -235,7 +235,7 @@ class Pilot:
             aim.cell if isinstance(aim, Lift) else self._lifted_at if cell == self._lifted_at else None
         )
         # A robot that chooses the route has to go on steering while another vehicle is in the way.
-        halted = not state.takes_orders or (state.safety_state.field_violation and not route)
+        halted = not state.takes_orders or (state.has_a_protective_stop and not route)
         self._lifts.note_place(aim, cell, state)
         verdict = self._lifts.verdict(aim, state, now)
         if finding := self._what_stops_all_work(verdict):

@@ -153,8 +153,18 @@ class State(Struct, rename="camel"):
 
     @property
     def is_held(self) -> bool:
-        """By a person or by an emergency stop."""
-        return self.paused or self.safety_state.e_stop not in ("NONE", "") or not self.is_automatic
+        """By a person, or by an emergency stop that a person has to release."""
+        return self.paused or self.safety_state.e_stop not in ("NONE", "", "AUTOACK") or not self.is_automatic
+
+    @property
+    def has_a_protective_stop(self) -> bool:
+        """Its protective field or its bumper has stopped it. Version 2 may call that an emergency stop."""
+        return self.safety_state.field_violation or self.safety_state.e_stop == "AUTOACK"
+
+    @property
+    def is_stopped(self) -> bool:
+        """It doesn't move by itself."""
+        return self.is_held or self.has_a_protective_stop
 
     @property
     def takes_orders(self) -> bool:

@@ -18,13 +18,13 @@ from skerry.floors.waypoints import action_at
 from skerry.model.ports import Route
 from skerry.runtime.drivers.vda5050.attempts import Attempts
 from skerry.runtime.drivers.vda5050.charging import Charging
-from skerry.runtime.drivers.vda5050.chart import Chart
+from skerry.runtime.drivers.vda5050.chart import Chart, at_m_of
 from skerry.runtime.drivers.vda5050.ids import Kind
 from skerry.runtime.drivers.vda5050.lifts import Lifts, Stage
 from skerry.runtime.drivers.vda5050.order import Order
 from skerry.runtime.drivers.vda5050.polling import Polling
 from skerry.runtime.drivers.vda5050.state import State
-from skerry.runtime.drivers.vda5050.writer import Body, Writer
+from skerry.runtime.drivers.vda5050.writer import ON_A_NODE_M, Body, Writer
 from skerry.transfer.hardware import Aim, Lift
 
 _IN_FLIGHT_S = 3.0  # an order that the state doesn't show by now was lost or refused
@@ -34,7 +34,7 @@ _PLAIN_ATTEMPTS = 3
 _AT_THE_END_S = 2.0  # it has nothing left to do, and yet lists something
 _STANDING_S = 10.0
 _TURNING_S = 30.0  # it says that it drives
-_ACTING_S = 120.0  # in an action that the layout asks for, such as waiting for a door
+_AT_A_DOOR_S = 120.0  # or in an elevator; each further attempt has as much more
 
 
 class Supervisor:
@@ -52,6 +52,10 @@ class Supervisor:
         self._least_steps = inf  # that it has been from this aim
         self._route: Route = ()  # that the order follows, if the robot has chosen one
         self._stood_at_m, self._stood_in, self._stands_since = complex(inf), "", -inf
+        self._was_at_a_door = False
+        self._arrival: tuple[Cell, complex] | None = None  # the end of the last drive that it has finished
+        self._untaken = 0  # the orders that have been sent since it last showed a new one
+        self._ordered_while_charging = self._works_while_charging = False
 
     def begin_anew(self) -> None:
         for attempts in (self._orders, self._cancels, self._charging.attempts):
@@ -65,14 +69,29 @@ class Supervisor:
         return self._orders.count if aim == self._aim else 0
 
     def is_refused(self, now: float) -> bool:
+        """Attempts also add up for a vehicle that takes each order, and is blocked."""
         is_untaken = self.order is not None and not self.order.is_taken
-        return is_untaken and self._orders.have_failed(_PLAIN_ATTEMPTS, now)
+        refusals = self._untaken - self.awaits_an_answer(now)
+        return is_untaken and refusals >= _PLAIN_ATTEMPTS and self._orders.have_failed(_PLAIN_ATTEMPTS, now)
+
+    def is_at_a_door(self, state: State) -> bool:
+        return self.order is not None and self.order.is_at_a_door(state)
+
+    def has_reached(self, cell: Cell, state: State) -> bool:
+        """Whether it is on the cell's node, or has reported that node where it stands.
+
+        A vehicle that was stopped short of the node is in the cell too, but can't lift or charge there.
+        """
+        places_m = [at_m_of(self._chart.node(cell))]
+        places_m += [self._arrival[1]] if self._arrival and self._arrival[0] == cell else []
+        is_plugged_in = state.charging and cell in self._chart.floor.chargers
+        return is_plugged_in or any(abs((state.at_m or 0j) - one) <= ON_A_NODE_M for one in places_m)
 
     def steer(self, aim: Aim, route: Route, cell: Cell, state: State, now: float) -> bool:
         """True if the aim is reached and the vehicle stands still."""
         self._watch(aim, cell, state, now)
         is_busy = state.is_busy and not self._is_only_listed(state, now)
-        stays = not isinstance(aim, Lift) and aim in (None, cell)
+        stays = aim is None or (aim == cell and self.has_reached(cell, state))
         on_charger = stays and not is_busy and cell in self._chart.floor.chargers
         plugging = self._charging.step(state, now, on_charger=on_charger, leaves=not stays)
         if plugging and self._writer.sheet.offers(plugging, "INSTANT"):
@@ -86,18 +105,25 @@ class Supervisor:
         if aim is None or (self._lifts.is_done(aim, state) if isinstance(aim, Lift) else stays):
             self._stand(plugging, cell, state, now)
             return not self.awaits_an_answer(now)
-        if state.takes_orders and self._writer.may_order(now) and not self._charging.holds_it_back(now):
+        is_on_a_pad = self._works_while_charging and cell not in self._chart.floor.chargers
+        is_held_back = self._charging.holds_it_back(now) and not is_on_a_pad
+        if state.takes_orders and self._writer.may_order(now) and not is_held_back:
             self._set_off(aim, route, cell, state, now)
         return False
 
     def _watch(self, aim: Aim, cell: Cell, state: State, now: float) -> None:
         """Only getting nearer is progress, so a vehicle that is sent to and fro runs out of attempts too."""
         floor, at_m = self._chart.floor, state.at_m or 0j
+        if order := self.order:
+            order.on_cell(cell, state)
+            if order.arrived_at_m is not None and not isinstance(order.aim, Lift):
+                self._arrival = order.cells[-1], order.arrived_at_m
+                self._works_while_charging |= self._ordered_while_charging and state.charging
+        self._untaken *= state.order_id == self._stood_in
+        was_at_a_door, self._was_at_a_door = self._was_at_a_door, self.is_at_a_door(state)
         has_moved_on = abs(at_m - self._stood_at_m) >= floor.cell_m / 2 or state.order_id != self._stood_in
-        if has_moved_on or not state.takes_orders or state.is_lifting:
+        if has_moved_on or was_at_a_door != self._was_at_a_door or not state.takes_orders or state.is_lifting:
             self._stood_at_m, self._stood_in, self._stands_since = at_m, state.order_id, now
-        if self.order:
-            self.order.on_cell(cell, state)
         goal = aim.cell if isinstance(aim, Lift) else aim
         steps = 0 if goal is None or goal == cell else int(floor.steps_to(goal)[cell])
         if aim != self._aim or steps < self._least_steps:
@@ -148,8 +174,8 @@ class Supervisor:
     def _is_stuck(self, order: Order, state: State, now: float) -> bool:
         """Once the attempts have run out it keeps its order, and so goes on if its way is cleared."""
         stood_s = (self._polling.heard_at if state.driving else now) - self._stands_since
-        if any(one.action_status == "RUNNING" for one in state.own(Kind.LAYOUT_ACTION)):
-            return stood_s >= _ACTING_S
+        if order.is_at_a_door(state):
+            return stood_s >= _AT_A_DOOR_S * (1 + self._orders.count)
         if len(order.base) == 1 and not state.driving:
             return stood_s >= _AT_THE_END_S
         return stood_s >= (_TURNING_S if state.driving else _STANDING_S) and self._orders.is_due(now)
@@ -174,10 +200,7 @@ class Supervisor:
             self._send(self._drive([cell], state, self._plugging(plugging, cell)), now)
 
     def _set_off(self, aim: Lift | Cell, route: Route, cell: Cell, state: State, now: float) -> None:
-        is_readied = not state.charging and (
-            state.own_kind or not state.order_id
-        )  # or else a drive does that
-        if isinstance(aim, Lift) and cell == aim.cell and is_readied:
+        if isinstance(aim, Lift) and cell == aim.cell and self._is_ready_for(aim, state):
             if self._lifts.may_order(aim) and self._orders.take(now):
                 self._order_lift(aim, state, now)
             return
@@ -200,18 +223,28 @@ class Supervisor:
             self._chart.avoid(last.next_stretch, now)
         self._route = route
         cells, other = self._way(cell, goal, route, now), self._chart.towards(cell, state.at_m or 0j)
-        if other is not None and other not in cells[1:2]:  # it first has to end the step that it is on
+        if other is not None and cells[1:] and other != cells[1]:  # it first ends the step that it is on
             leads_here = self._chart.floor.may_move(other, cell)
             cells = [other, *cells] if leads_here else [cell, *self._way(other, goal, route, now)]
         self._send(order := self._drive(cells, state, self._unplugging(cell, state)), now)
+        self._ordered_while_charging = state.charging and cells == [cell]
         order.begin_on(cell)
+
+    def _is_ready_for(self, lift: Lift, state: State) -> bool:
+        """If it is not, a drive makes it so. A vehicle may go on charging all the same, from a pad."""
+        is_there = self._lifts.stage_of(lift) is not None or self.has_reached(lift.cell, state)
+        is_ours = state.own_kind is not None or not state.order_id
+        return is_there and is_ours and (self._works_while_charging or not state.charging)
 
     def _order_lift(self, lift: Lift, state: State, now: float) -> None:
         """An order that is sent again keeps its id, so the vehicle carries it out once."""
         order, chart, writer = self.order, self._chart, self._writer
         if not order or order.aim != lift or order.is_void or self._lifts.stage_of(lift) is not Stage.ORDERED:
             order_id = writer.ids.new(Kind(lift.action), lift.id)
-            actions = [writer.lift(lift, order_id, chart.node(lift.cell))]
+            actions = [
+                *self._unplugging(lift.cell, state),
+                writer.lift(lift, order_id, chart.node(lift.cell)),
+            ]
             order = Order(
                 order_id, lift, [lift.cell], state, chart, writer, order, loaded=False, last_actions=actions
             )
@@ -249,6 +282,6 @@ class Supervisor:
         return [self._writer.plugging(kind, action_at(self._chart.floor, cell, kind))] if kind else []
 
     def _send(self, order: Order, now: float) -> None:
-        self.order = order
+        self.order, self._untaken = order, self._untaken + 1
         self._polling.on_sent(order.id, now)
         self._writer.send_order(order.message, now)
