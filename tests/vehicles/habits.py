@@ -251,6 +251,69 @@ class ChargesUntilAnOrderStopsIt(ChargesUntilItsNextOrder):
 
 
 @habit
+class ChargesWheneverItStands(Agv):
+    """From a pad in each berth. It takes orders meanwhile, and `stopCharging` changes nothing."""
+
+    def state(self):
+        state = super().state()
+        state["batteryState" if self.version == 2 else "powerSupply"]["charging"] = not self.driving
+        return state
+
+
+class CallsItsFieldAnEmergencyStop(Agv):
+    """Version 2 defines AUTOACK so. The stop ends once its order no longer leads into the obstacle."""
+
+    def state(self):
+        state = super().state()
+        state["safetyState"] = {"eStop": "AUTOACK" if self.blocked else "NONE", "fieldViolation": False}
+        return state
+
+    def cancel(self):
+        super().cancel()
+        self.blocked = False
+
+
+class WaitsAtDoors(Agv):
+    """`openDoor` takes time. Unless its blocking type is NONE, the vehicle stands meanwhile."""
+
+    door_s, status, openings, opening = 15.0, "RUNNING", 0, None
+
+    def pass_node(self, node):
+        super().pass_node(node)
+        for action in (one for one in node["actions"] if one["actionType"] == "openDoor"):
+            self.opening, self.openings = (action, self.now + self.door_s), self.openings + 1
+            self.mark(action, self.status)
+
+    def tick(self, now):
+        if self.opening and now >= self.opening[1]:
+            self.mark(self.opening[0], "FINISHED")
+            self.opening, self.driving = None, False
+            self.say()
+        super().tick(now)
+
+    def drive(self, gap_s, tolerance_m=0.0):
+        self.driving = False
+        if not self.opening or self.opening[0]["blockingType"] == "NONE":
+            super().drive(gap_s, tolerance_m)
+
+    def cancel(self):
+        super().cancel()
+        self.opening = None
+
+
+class RidesElevators(Agv):
+    """It stands until it appears on the next node's map."""
+
+    ride_s, ridden_s = 40.0, 0.0
+
+    def drive(self, gap_s, tolerance_m=0.0):
+        rides = self.nodes[0]["nodePosition"]["mapId"] != self.map_id
+        self.ridden_s, self.driving = (self.ridden_s + gap_s) * rides, False
+        if not rides or self.ridden_s >= self.ride_s:
+            super().drive(gap_s, tolerance_m)
+
+
+@habit
 class HasATightFactsheet(Agv):
     """It refuses whatever goes beyond that."""
 

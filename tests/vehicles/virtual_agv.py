@@ -18,6 +18,7 @@ class Agv:
     reports_every_s = 30.0
     full_percent = 100.0
     speed_m_s = 2.0
+    map_id = "hall"
     settings = ()  # of its robot
 
     def __init__(self, publish, at=0j, on_lift=lambda kind, station: None):
@@ -40,7 +41,7 @@ class Agv:
         return [{}] * self.aboard if self.has_sensor else None
 
     def state(self):
-        position = {"x": self.at.real, "y": self.at.imag, "theta": self.theta, "mapId": "hall"}
+        position = {"x": self.at.real, "y": self.at.imag, "theta": self.theta, "mapId": self.map_id}
         state = {
             "headerId": self.header_id,
             "timestamp": self.timestamp(),
@@ -107,7 +108,8 @@ class Agv:
 
     def objection_to(self, order):
         stays_plugged = self.charging and "stopCharging" not in json.dumps(order["nodes"][0])
-        if self.mode != "AUTOMATIC" or stays_plugged or not self.is_idle:
+        is_elsewhere = order["nodes"][0]["nodePosition"]["mapId"] != self.map_id
+        if self.mode != "AUTOMATIC" or stays_plugged or is_elsewhere or not self.is_idle:
             return "orderError"
         return "noRouteError" if abs(place_of(order["nodes"][0]) - self.at) > 0.2 else ""
 
@@ -187,6 +189,7 @@ class Agv:
     def pass_node(self, node):
         self.last_node, self.driving = (node["nodeId"], node["sequenceId"]), bool(self.nodes)
         self.theta = node["nodePosition"].get("theta", self.theta)
+        self.map_id = node["nodePosition"]["mapId"]
         for action in node["actions"]:
             if action["actionType"] in ("pick", "drop"):
                 self.lift = action, self.now + LIFT_S
