@@ -40,7 +40,9 @@ def test_a_push_in_a_protective_stop_counts(monkeypatch, stop):
 
 def test_a_push_counts_though_the_robot_was_down(monkeypatch):
     """Bug 2004."""
-    site = site_with(monkeypatch, having(IsStoppable, habits.FinishesCancelledLifts, settings=WITH_SENSOR), "P")
+    site = site_with(
+        monkeypatch, having(IsStoppable, habits.FinishesCancelledLifts, settings=WITH_SENSOR), "P"
+    )
     site.run(200, lambda: drop_is("running", site))
     site.crash(0, "kept", 4)
     push_in_its_drop(site)

@@ -126,6 +126,7 @@ class Supervisor:
             self._stood_at_m, self._stood_in, self._stands_since = at_m, state.order_id, now
         goal = aim.cell if isinstance(aim, Lift) else aim
         steps = 0 if goal is None or goal == cell else int(floor.steps_to(goal)[cell])
+        steps -= goal == cell and self.has_reached(cell, state)
         if aim != self._aim or steps < self._least_steps:
             self._aim, self._least_steps = aim, steps
             self._orders.begin_anew()
