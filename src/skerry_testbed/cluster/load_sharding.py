@@ -16,13 +16,17 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from skerry.model.node_names import NodeId
+from skerry.model.ports import Label
 from skerry.model.tasks import OUTCOMES, StatusCode
 from skerry_testbed.cluster.event_log import Entry
 from skerry_testbed.history import MemoryWriter, events
 from skerry_testbed.machine.run_context import RunContext
+from skerry_testbed.world.attendant import Stands
 from skerry_testbed.world.load import Arrival, Load
 from skerry_testbed.world.load_client import LoadClient, LoadClientConfig
-from skerry_testbed.world.physical_events import Admitted, FaultChange
+from skerry_testbed.world.parcels import Parcels
+from skerry_testbed.world.physical_events import Admitted, Diverted, FaultChange, ParcelFact
 
 _AHEAD_S = 0.2
 _FOLLOW_AFTER_S = 2.0
@@ -65,6 +69,10 @@ class LoadShards:
         nothing.arrivals = []
         config = LoadClientConfig(read_together=True)
         self.client = LoadClient(nothing, run_context.mirrors, _Relay(self._now, self._record), config)
+        self._parcels = Parcels()  # as the world server has told of them, if there are stands
+        self._has_stands = bool(load.scenario.stand)
+        if self._has_stands:
+            self.client.tend(Stands(run_context.fleet_setup.inducts, self._on_stand, self._take_off))
 
     @property
     def settled(self) -> bool:
@@ -99,6 +107,8 @@ class LoadShards:
 
     def learn(self, entry: Entry) -> None:
         """Takes what any machine has recorded, this one included."""
+        if self._has_stands and isinstance(entry, ParcelFact):
+            self._parcels.apply(entry)
         match entry:
             case FaultChange():
                 self.client.apply(entry)
@@ -108,6 +118,14 @@ class LoadShards:
                 self._admitted(Arrival.of(label.task, entry.t, label.induct, label.eject))
             case events.Ack() | events.Refuse() | events.OutcomeRead() if entry.task in self._standings:
                 self._advance(self._standings[entry.task], entry)
+
+    def _on_stand(self, induct: NodeId) -> list[Label]:
+        return list(self._parcels.belts[induct].values())
+
+    def _take_off(self, induct: NodeId, task: str, now: float) -> None:
+        taken_off = Diverted(now, self._parcels.belts[induct][task])
+        self._parcels.apply(taken_off)
+        self._publish(taken_off)
 
     def _admitted(self, arrival: Arrival) -> None:
         """A parcel that we did not submit is an outside client's. It is followed like any other."""

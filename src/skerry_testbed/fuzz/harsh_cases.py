@@ -18,6 +18,7 @@ from 600,000,000   sites have mirrors and zones (see `zone_cases`), and some are
 from 700,000,000   stations are evacuated (see `evacuation_operator`), and every answer is cross-examined
 from 800,000,000   controllers, orderly restarts and single cut links (see `upkeep_cases`)
 from 900,000,000   slow robots and distant chutes (see `distant_cases`)
+from 1,000,000,000 stands that a person tends (see `stand_cases`)
 """
 
 import dataclasses
@@ -34,6 +35,7 @@ from skerry_testbed.fuzz.lif_cases import LIF_SEEDS, on_a_lif_layout
 from skerry_testbed.fuzz.one_way_floors import FIRST_ONE_WAY_SEED
 from skerry_testbed.fuzz.random_scenario import SHORT_RETENTION_S, Case, draw_case, draw_floor
 from skerry_testbed.fuzz.solid_cases import REPLANNED_SOLID_SEEDS, SOLID_SEEDS, with_solid_robots
+from skerry_testbed.fuzz.stand_cases import STAND_SEEDS, draw_stand_case
 from skerry_testbed.fuzz.transfer_nemesis import FIRST_SEED
 from skerry_testbed.fuzz.upkeep_cases import UPKEEP_SEEDS, for_the_upkeep
 from skerry_testbed.fuzz.zone_cases import ZONE_SEEDS, draw_zone_case
@@ -75,6 +77,8 @@ def draw_any_case(seed: int) -> Case:
     if seed in EVACUATION_SEEDS:
         case = _cross_examined(draw_evacuation_case(seed), rng)
         return _pruning(case, rng) if rng.random() < 0.2 else case
+    if seed in STAND_SEEDS:
+        return draw_stand_case(seed)
     if seed in DISTANT_SEEDS:
         return draw_distant_case(seed)
     case = draw_case(seed)

@@ -224,6 +224,19 @@ class Redirected(Event):
     requires: tuple[str, ...] | None = None
 
 
+class StandSeen(Event):
+    """The person who tends a stand has asked whether it has stopped."""
+
+    induct: NodeId
+    stopped: bool
+
+
+class HeadNamed(Event):
+    """The station has taken that person's word for which parcel is at the head."""
+
+    induct: NodeId
+
+
 class OutcomeRead(Event, tag="outcome"):
     """As read from the API. Reading a task again later, whatever it then says, is what tests finality."""
 

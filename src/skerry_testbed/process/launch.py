@@ -49,6 +49,8 @@ def launch(
         )
     if machines.count > 1 and scenario.chutes.holds:
         raise BadInput("chutes.holds runs on one machine only: machines don't share a chute's level")
+    if machines.count > 1 and scenario.stand:
+        raise BadInput("[stand] runs on one machine only: machines don't agree at once on a stand's head")
     _clear_earlier_run(run_context)
     supervisor = Supervisor(run_context)
     try:

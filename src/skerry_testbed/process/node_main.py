@@ -110,7 +110,7 @@ class _Incarnation:
         wire = UnpluggableWire(self._wire, plugged)
         file = self._transfer_file("belt")
         self._await_start()
-        conveyor = EmulatedConveyor(world.ask)
+        conveyor = EmulatedConveyor(world.ask, senses=not run_context.fleet_setup.scenario.stand)
         induct.run(server, radio=radio, conveyor=conveyor, belt_file=file, dock=dock, wire=wire)
 
     def as_eject(self) -> NoReturn:

@@ -30,7 +30,7 @@ from skerry_testbed.process.fork_server import ChildStopped, Signal, Spawn, fork
 from skerry_testbed.process.world_rpc_server import RpcServer
 from skerry_testbed.world.hardware import Hardware, Pursue
 from skerry_testbed.world.load import Load
-from skerry_testbed.world.physical_events import Admitted, ChuteChanged, Fact, FaultChange
+from skerry_testbed.world.physical_events import Admitted, ChuteChanged, Fact, FaultChange, ParcelFact
 from skerry_testbed.world.radio_links import TICK_S, Links
 from skerry_testbed.world.scenario_site import note_of_signing
 from skerry_testbed.world.solid_physics import physics_of
@@ -82,9 +82,11 @@ class WorldServer:
         )
         writer = run_context.writer(event_log.EXPORT_NAME)
         self._exporter = event_log.EventLogExporter(writer)
-        WorldRecorder(run_context.fleet_setup, writer).start(
+        recorder = WorldRecorder(run_context.fleet_setup, writer)
+        recorder.start(
             run_context.strategy.name, "up" if run_context.endless else "run", run_context.site.induct_config
         )
+        recorder.hardware(self._hardware)
         writer.write(note_of_signing(run_context.plan.plan, 0.0))
         stream = f"-{self._membership.replicator.stream:08x}" if self._membership else ""
         self._writer = run_context.writer(connectivity.NAME + stream)
@@ -203,7 +205,7 @@ class WorldServer:
 
     def _record(self, entry: Entry) -> None:
         self._exporter.write(entry)
-        if isinstance(entry, _FOR_COORDINATOR):
+        if isinstance(entry, _FOR_COORDINATOR) or (self._hardware.stands and isinstance(entry, ParcelFact)):
             self._coordinator.queue(world_rpc.Logged(pack(entry)))
 
     def _apply(self, fact: Fact) -> None:

@@ -123,7 +123,8 @@ class SimFleet:
             syncs.station, _ = assembly.induct(self._radio(me), dock, wire, conveyor, file, syncs.offload)
             return syncs.station
         chassis, file = hardware.chassis(me), LabelledDisk(hardware.files[me], site, me, "deck")
-        robot, vehicle = assembly.robot(self._radio(me), dock, chassis, file, trust_lifts=self._is_blind(me))
+        trusted = self._is_blind(me) and not self._fleet_setup.scenario.stand  # whose picks may miss
+        robot, vehicle = assembly.robot(self._radio(me), dock, chassis, file, trust_lifts=trusted)
         hardware.report_to(me, vehicle, chassis)
         return robot
 

@@ -41,9 +41,7 @@ class SimHardware:
     ) -> None:
         self._physics, self._hosts, self._timeline, self._failpoints = physics, hosts, timeline, failpoints
         setup, physics.lift_fails = physics.fleet_setup, failpoints.lift_fails
-        self.world = Hardware(physics)
-        self.world.sensors.update({node: failpoints.sensors(node) for node in setup.nodes})
-        physics.picks.withdraws = lambda induct: self.world.sensors[induct].tracks
+        self.world = Hardware(physics, {node: failpoints.sensors(node) for node in setup.nodes})
         self.files = {
             node: MemoryDisk(node, timeline, failpoints, "file") for node in (*setup.radios, *setup.mirrors)
         }

@@ -10,7 +10,7 @@ from skerry_testbed.sim.failpoints import Failpoints
 from skerry_testbed.sim.node_process import Host
 from skerry_testbed.sim.timeline import Timeline, ms_of
 from skerry_testbed.world.active_faults import ActiveFaults
-from skerry_testbed.world.client_requests import Request
+from skerry_testbed.world.client_requests import Request, StandStatus
 from skerry_testbed.world.load_client import ANSWER_S, LoadClient
 
 START_UNIX_S = 1_800_000_000.0
@@ -64,6 +64,14 @@ def deliver(request: Request, reply: Reply, station: InductNode, now: float) -> 
     arrival, stamp, reply = request.arrival, request.stamp, station.gated(reply)
     if request.verb == "drain":
         station.requests.drain_chute(request.eject, request.on, now, reply, stamp)
+    elif request.verb == "look":
+        stop = station.requests.health(now).stand_stop
+        reply(StandStatus(StatusCode.OK, stop=stop.stop if stop else None))
+    elif request.verb == "look_up" and (head := request.head):
+        station.requests.read(request.induct, head.barcode, now, reply, head.attempt, stamp)
+    elif request.stop is not None:
+        barcode = request.head.barcode if request.head else None
+        station.requests.name_head(request.stop, barcode, now, reply, stamp)
     elif arrival is None:
         station.requests.retire(request.induct, now, reply, request.accept_loss, stamp)
     elif request.verb == "submit":

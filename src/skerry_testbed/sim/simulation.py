@@ -18,9 +18,9 @@ from skerry_testbed.sim.fleet import ConfigOverrides, SimFleet
 from skerry_testbed.sim.http import SimHttp
 from skerry_testbed.sim.network import Network
 from skerry_testbed.sim.timeline import Timeline, ms_of
+from skerry_testbed.world.attendant import Stands
 from skerry_testbed.world.fault_schedule import FaultSchedule
 from skerry_testbed.world.fleet_setup import FleetSetup
-from skerry_testbed.world.hardware import Sensors
 from skerry_testbed.world.load import Load
 from skerry_testbed.world.load_client import LoadClient, drained
 from skerry_testbed.world.physical_events import ChuteChanged, Fact, FaultChange
@@ -61,6 +61,7 @@ class Simulation:
             self.physics, self._network, self.timeline, self.writer, strategy, config, self._failpoints
         )
         self.client = LoadClient(self.load, self.fleet.mirrors, self.writer, config.client)
+        self.client.tend(Stands(self.fleet.hardware.world.stands, self.physics.scan, self.physics.take_off))
 
     @property
     def wire_is_split(self) -> bool:
@@ -100,7 +101,7 @@ class Simulation:
 
     def start(self) -> None:
         self._world_recorder.start(self._strategy.name, "sim", self.fleet.site.induct_config)
-        self._record_hardware()
+        self._world_recorder.hardware(self.fleet.hardware.world)
         self.fleet.deployment.start()
         self._world_recorder.batteries(self.physics, 0.0)
         self._tick()
@@ -174,19 +175,6 @@ class Simulation:
         mesh = self._links.at(self.timeline.now)
         self._network.air.tune(mesh)
         self._world_recorder.groups(mesh)
-
-    def _record_hardware(self) -> None:
-        """Where it differs from a scenario's, which has every sensor, and belts that can't withdraw."""
-        for node, sensors in self.fleet.hardware.world.sensors.items():
-            if sensors != Sensors():
-                has = [name for name, has_it in sensors._asdict().items() if has_it]
-                self.writer.write(events.Note(node, "sensors", {"has": has}))
-        for induct in self.fleet_setup.inducts:
-            sensors = self.fleet.hardware.world.sensors[induct]
-            if sensors.tracks and self.fleet_setup.equipment.berths == 1:
-                self.writer.write(events.Note(induct, "withdrawing_belt", {}))
-            elif not sensors.see_a_parcel_wait:
-                self.writer.write(events.Note(induct, "blind_belt", {}))
 
     def _record_amounts(self) -> None:
         self._world_recorder.driven(self.physics, self.timeline.now)

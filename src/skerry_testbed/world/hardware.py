@@ -6,6 +6,7 @@ It knows nothing of the interlock. It pursues the aim that it was last given, un
 """
 
 from collections import Counter, defaultdict
+from collections.abc import Mapping
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -13,11 +14,13 @@ from msgspec import Struct
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Label, Route, VehicleState
 from skerry.transfer.hardware import Aim, Lift, Pose
+from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.physics import Physics
+from skerry_testbed.world.picks import mishaps_of
 
 
 class Sensors(NamedTuple):
-    """What one node's hardware can tell. In a scenario, all have everything."""
+    """What one node's hardware can tell. In a scenario without stands, all have everything."""
 
     load: bool = True  # a vehicle's: whether anything is aboard
     load_name: bool = True  # a name for that
@@ -29,6 +32,24 @@ class Sensors(NamedTuple):
     @property
     def see_a_parcel_wait(self) -> bool:
         return self.tracks or (self.scanner and self.gate)
+
+    @property
+    def are_a_stands(self) -> bool:
+        """If its parcels leave in order."""
+        return not (self.scanner or self.gate or self.tracks)
+
+
+def sensors_with_stands(fleet_setup: FleetSetup) -> dict[NodeId, Sensors]:
+    """What the scenario's table `[stand]` gives each node. Empty if it has none."""
+    if not (spec := fleet_setup.scenario.stand):
+        return {}
+    sensors = dict.fromkeys(fleet_setup.inducts, Sensors(scanner=False, gate=False))
+    sensors |= dict.fromkeys(fleet_setup.ejects, Sensors(gate=spec.chute_sensors))
+    rng = fleet_setup.scenario.rng("vehicles' sensors")
+    for robot in fleet_setup.robots:
+        load, reads = rng.random() < spec.load_sensor_share, rng.random() < spec.reader_share
+        sensors[robot] = Sensors(load, load_name=reads, label=False)
+    return sensors
 
 
 class _Call(Struct, frozen=True, array_like=True, tag=True):
@@ -92,9 +113,15 @@ class Report(Struct, frozen=True, array_like=True):
 
 
 class Hardware:
-    def __init__(self, physics: Physics) -> None:
-        self.sensors: defaultdict[NodeId, Sensors] = defaultdict(Sensors)
+    def __init__(self, physics: Physics, drawn: Mapping[NodeId, Sensors] | None = None) -> None:
+        """`drawn` has a fuzzer's choice of sensors, which counts unless the scenario has stands."""
+        setup = physics.fleet_setup
+        self.sensors = defaultdict(Sensors, sensors_with_stands(setup) or drawn or {})
+        in_order = setup.inducts if setup.equipment.is_fifo or setup.scenario.stand else ()
+        self.stands = [induct for induct in in_order if self.sensors[induct].are_a_stands]
         self._physics = physics
+        physics.picks.stands, physics.picks.mishap = self.stands, mishaps_of(setup.scenario)
+        physics.picks.withdraws = lambda induct: self.sensors[induct].tracks
         physics.picks.senses_load = lambda robot: self.sensors[robot].load
         self._aims: dict[
             NodeId, tuple[Aim | Route, int]

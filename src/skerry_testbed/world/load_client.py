@@ -35,6 +35,7 @@ from skerry.model.tasks import (
     TaskStatus,
 )
 from skerry_testbed.history import Writer, events
+from skerry_testbed.world.attendant import Attendant, Stands
 from skerry_testbed.world.chute_drains import ChuteDrains
 from skerry_testbed.world.client_requests import Request
 from skerry_testbed.world.fault_schedule import FaultSchedule
@@ -88,6 +89,7 @@ class LoadClient:
         self._mirrors = mirrors
         self._write = writer.write
         self._config = (config or LoadClientConfig()).within(load.scenario.stations.retention_s)
+        self._scenario = load.scenario
         self._arrivals = list(load.arrivals)
         self._tasks: dict[str, _Task] = {}
         self._unsettled = {arrival.task for arrival in load.arrivals}
@@ -97,9 +99,11 @@ class LoadClient:
         self._retired_without_loss: set[NodeId] = set()
         self._stamps: dict[NodeId, str] = {}
         self._last_readings: int | None = None  # how many are still out
+        self._read_all_s = 0.0  # when the last reading began
         self._serials = itertools.count()
         self._agenda: list[tuple[float, int, Request]] = []
         self.drains = ChuteDrains(sorted(mirrors), self._plan, self._write)
+        self._attendant: Attendant | None = None
         for arrival in load.arrivals:
             self._plan(arrival.at_s, Request("submit", arrival.induct, arrival.induct, arrival))
 
@@ -162,6 +166,11 @@ class LoadClient:
             self._retire_s.setdefault(node, at_s)
             self._plan(at_s, Request("retire", mirrors[0], node))
 
+    def tend(self, stands: Stands) -> None:
+        """Gives these stands a person, from the start of the run."""
+        self._attendant = Attendant(stands, self._scenario, self._plan, self.cancel, self._write)
+        self._attendant.start(0.0)
+
     def add(self, arrival: Arrival) -> None:
         """A task that is not in the load."""
         self._arrivals.append(arrival)
@@ -201,10 +210,13 @@ class LoadClient:
     def resume(self) -> None:
         """After the last reading, it takes tasks again, and polls for their outcomes."""
         self._last_readings, self._config = None, replace(self._config, polls=True)
+        if self._attendant:
+            self._attendant.start(self._read_all_s)
 
     def read_all(self, now: float) -> None:
         """Drops whatever else it meant to do, and starts the last reading."""
         self._agenda.clear()
+        self._read_all_s = now
         saved = filter(self.saved, self._arrivals)
         arrivals = [arrival for arrival in saved if self._retained(self._tasks[arrival.task], now)]
         for number, arrival in enumerate(arrivals):
@@ -233,6 +245,9 @@ class LoadClient:
                 return
             answer = TaskResponse(StatusCode.UNAVAILABLE)
         request = replace(request, stale_tries=0)
+        if self._attendant and request.is_an_attendants:
+            self._attendant.on_answer(request, answer, now)
+            return
         if request.verb == "drain":
             self.drains.on_answer(request, answer, now)
             return

@@ -16,9 +16,18 @@ from skerry.model.node_names import Kind, NodeId
 from skerry.model.ports import Label
 from skerry_testbed.world.lifts import Lifts
 from skerry_testbed.world.parcels import Parcels
+from skerry_testbed.world.scenario import Scenario, StandSpec
 
 Mishap = Literal["fails", "misses", "knocks_off"]
 """The vehicle gives the pick up, finishes it with nothing aboard, or pushes the parcel onto the floor."""
+
+
+def mishaps_of(scenario: Scenario) -> Callable[[], Mishap | None]:
+    """Each call draws what goes wrong with one pick at a stand."""
+    spec, rng = scenario.stand or StandSpec(), scenario.rng("picks")
+    mishaps: tuple[Mishap | None, ...] = ("fails", "misses", "knocks_off", None)
+    shares = spec.fail_share, spec.miss_share, spec.knock_share
+    return lambda: rng.choices(mishaps, (*shares, 1 - sum(shares)))[0]
 
 
 class Picks:

@@ -95,6 +95,17 @@ class StationsSpec(_Table, frozen=True):
     belt: Literal["any", "fifo"] = "any"
 
 
+class StandSpec(_Table, frozen=True):
+    tend_s: tuple[Positive, Positive] = (5, 30)
+    slip_share: Share = 0.0
+    fail_share: Share = 0.0
+    miss_share: Share = 0.0
+    knock_share: Share = 0.0
+    load_sensor_share: Share = 1.0
+    reader_share: Share = 0.0
+    chute_sensors: bool = True
+
+
 class ChutesSpec(_Table, frozen=True):
     per_destination: Annotated[int, Meta(ge=1, le=8)] = 1
     holds: Annotated[int, Meta(ge=0, le=1_000_000)] = 0
@@ -187,6 +198,7 @@ class Scenario(_Table, frozen=True):
     # needs chargers on the map, and one machine. Turn it on to size a fleet or its chargers.
     battery: BatterySpec | None = None
     stations: StationsSpec = StationsSpec()
+    stand: StandSpec | UnsetType = UNSET
     # With traffic, robots are solid, and the checker judges promise 7 (journal/130-holds.md). It is off
     # because robots don't yet route round each other, so that a fleet locks up, and because it needs one
     # machine. Turn it on to work on the robots' traffic rules.
@@ -299,6 +311,13 @@ def _contradictions(scenario: Scenario) -> Iterator[tuple[str, str]]:
         yield "fleet.speed_m_s", "[slowest, fastest]"
     if scenario.battery and scenario.battery.start[0] > scenario.battery.start[1]:
         yield "battery.start", "[least, most]"
+    if stand := scenario.stand:
+        if scenario.stations.belt != "fifo":
+            yield "stations.belt", '"fifo" with [stand], which gives up only its head'
+        if stand.tend_s[0] > stand.tend_s[1]:
+            yield "stand.tend_s", "[soonest, latest]"
+        if stand.fail_share + stand.miss_share + stand.knock_share > 1:
+            yield "stand", "at most 1 for fail_share, miss_share and knock_share together"
     if scenario.chutes.empty_s[0] > scenario.chutes.empty_s[1]:
         yield "chutes.empty_s", "[soonest, latest]"
     if (overflow := scenario.chutes.overflow) and not _is_name(overflow, ("eject",)):

@@ -18,6 +18,7 @@ from skerry.model.ports import LEASE_S, Docking
 from skerry_testbed.history import Writer, events
 from skerry_testbed.world import physical_events as facts
 from skerry_testbed.world.fleet_setup import FleetSetup
+from skerry_testbed.world.hardware import Hardware, Sensors
 from skerry_testbed.world.physical_events import Fact, FaultChange
 from skerry_testbed.world.physics import Physics
 from skerry_testbed.world.radio_links import Mesh
@@ -127,6 +128,21 @@ class WorldRecorder(FactRecorder):
             bays = {station: events.BayCells(bay.berths, bay.line) for station, bay in layout.bays.items()}
             lanes = lanes_of(floor, layout.lanes)
             self._write(events.Layout(bays, layout.parking, as_text(floor, layout), lanes))
+
+    def hardware(self, hardware: Hardware) -> None:
+        """Where it differs from the usual, which has every sensor, and belts that can't withdraw."""
+        for node, sensors in hardware.sensors.items():
+            if sensors != Sensors():
+                has = [name for name, has_it in sensors._asdict().items() if has_it]
+                self._write(events.Note(node, "sensors", {"has": has}))
+        for induct in self._fleet_setup.inducts:
+            sensors = hardware.sensors[induct]
+            if sensors.tracks and self._fleet_setup.equipment.berths == 1:
+                self._write(events.Note(induct, "withdrawing_belt", {}))
+            elif not sensors.see_a_parcel_wait:
+                self._write(events.Note(induct, "blind_belt", {}))
+        for induct in hardware.stands:
+            self._write(events.Note(induct, "stand", {}))
 
     def groups(self, mesh: Mesh, t: float = math.nan) -> None:
         """Records them if they have changed."""

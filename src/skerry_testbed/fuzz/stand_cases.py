@@ -1,0 +1,47 @@
+"""The seeds whose induct stations are stands, which a person tends (`world/attendant.py`).
+
+Picks fail, miss and knock parcels off, and vehicles have load sensors and barcode readers or not. Half of the
+cases sort to chutes that fill, so that heads are diverted. Most also have the faults of `transfer_nemesis`.
+"""
+
+import dataclasses
+from collections.abc import Sequence
+from random import Random
+
+from msgspec.structs import replace
+
+from skerry_testbed.fuzz.chute_cases import draw_chute_case
+from skerry_testbed.fuzz.random_scenario import Case, draw_case
+from skerry_testbed.world.scenario import StandSpec
+
+STAND_SEEDS = range(1_000_000_000, 1_100_000_000)
+
+_DRAIN_FACTOR = 3  # each parcel may have to wait for the person, and for the delivery of the one before
+
+
+def with_stands(seeds: Sequence[int], plain: Sequence[int]) -> list[int]:
+    """These seeds, and one of this kind for every fourth plain one."""
+    return [*seeds, *(STAND_SEEDS[seed] for seed in plain if seed % 4 == 0 and 0 <= seed < len(STAND_SEEDS))]
+
+
+def draw_stand_case(seed: int) -> Case:
+    rng = Random(f"stands/{seed}")
+    case = draw_chute_case(seed) if rng.random() < 0.5 else draw_case(seed)
+    load_sensor_share = rng.choice((1, 1, 0.5, 0))
+    stand = StandSpec(
+        tend_s=rng.choice(((1, 5), (5, 30), (5, 30), (20, 60))),
+        slip_share=rng.choice((0, 0.3)),
+        fail_share=rng.choice((0, 0.1)),
+        miss_share=rng.choice((0, 0.1)),
+        knock_share=rng.choice((0, 0.1)),
+        load_sensor_share=load_sensor_share,
+        reader_share=rng.choice((0, 0, 0.5, 1)),
+        chute_sensors=load_sensor_share < 1 or rng.random() < 0.5,
+    )
+    scenario = replace(
+        case.scenario,
+        stand=stand,
+        stations=replace(case.scenario.stations, belt="fifo"),
+        drain_s=_DRAIN_FACTOR * case.scenario.drain_s,
+    )
+    return dataclasses.replace(case, scenario=scenario, slow_transfers=rng.random() < 0.6)
