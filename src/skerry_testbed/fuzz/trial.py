@@ -202,6 +202,7 @@ def run_trial(
     overran = open_at_s >= usual_end_s
     if settled and not failures:
         nemesis.loses_parcels = False
+        simulation.physics.picks.mishap = lambda: None
         if site_operator:
             site_operator.reopen_the_last_chute()
         try:
@@ -272,6 +273,10 @@ def _seen_from_outside(history: History) -> Iterator[str]:
                 yield f"refused: {event.status}"
             case events.Flat():
                 yield "world: flat battery"
+            case events.Mispick():
+                yield "stand: a pick got nothing"
+            case events.HeadNamed():
+                yield "stand: a person named its head"
             case events.Redirected():
                 yield f"redirect: {event.status}"
             case events.Drop(at=None):

@@ -16,14 +16,14 @@ import aiohttp
 import msgspec
 from yarl import URL
 
-from skerry.api_schema import GoneTask, Task, TaskPage
+from skerry.api_schema import GoneTask, Station, Task, TaskPage
 from skerry.model import tasks
 from skerry.model.errors import RunFailed
 from skerry.model.node_names import NodeId, id_of, name_of
 from skerry.model.requests import PAGE_MAX
 from skerry.model.tasks import Redirect, StatusCode, TaskRequest, TaskResponse, TaskStatus
 from skerry_testbed.machine.run_context import RunContext
-from skerry_testbed.world.client_requests import Request
+from skerry_testbed.world.client_requests import Request, StandStatus
 from skerry_testbed.world.load_client import ANSWER_S, LoadClient
 
 _CONNECTIONS_A_STATION = 128
@@ -131,6 +131,13 @@ class HttpSender:
         arrival, induct = request.arrival, name_of(request.induct)
         if request.verb == "drain":
             return "PUT" if request.on else "DELETE", f"/v1/nodes/{name_of(request.eject)}/drain", None
+        if request.verb == "look":
+            return "GET", "/v1/station", None
+        if request.verb == "look_up" and (head := request.head):
+            return "GET", f"/v1/tasks/{quote(head.barcode, safe='')}?attempt={head.attempt}", None
+        if request.verb == "name_head":
+            seen = request.head.barcode if request.head else None
+            return "POST", "/v1/station/head", {"stop": request.stop, "head": seen}
         if arrival is None:
             return "POST", f"/v1/nodes/{induct}/retire?accept_loss={str(request.accept_loss).lower()}", None
         if request.verb == "submit":
@@ -168,7 +175,10 @@ def _answer(request: Request, status: int, data: bytes) -> TaskResponse:
         eject = None if gone.eject is None else id_of(gone.eject)
         told = tasks.GoneTask(gone.id, id_of(gone.induct), gone.attempt, gone.state, gone.reason, eject)
         return TaskResponse(code, gone=told)
-    if request.arrival is None or code not in (StatusCode.OK, StatusCode.SAVED):
+    if request.verb == "look" and code is StatusCode.OK:
+        stop = msgspec.json.decode(data, type=Station).stand_stop
+        return StandStatus(code, stop=stop.stop if stop else None)
+    if not (request.arrival or request.verb == "look_up") or code not in (StatusCode.OK, StatusCode.SAVED):
         return TaskResponse(code, detail=data.decode(errors="replace"))  # the operator reads its remedy
     return TaskResponse(code, _status_of(msgspec.json.decode(data, type=Task)))
 

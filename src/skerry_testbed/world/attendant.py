@@ -11,6 +11,7 @@ If Skerry then expects a parcel that is not on the stand, the person cancels its
 answer is given up. The last request may also *slip*: it is forgotten, sent late, or sent again later.
 """
 
+import re
 from collections.abc import Callable, Collection, Sequence
 from dataclasses import dataclass
 
@@ -22,12 +23,12 @@ from skerry.model.task_id import TaskId, parse_task
 from skerry.model.tasks import OUTCOMES, StatusCode, TaskResponse
 from skerry_testbed.history import events
 from skerry_testbed.world.client_requests import Request, StandStatus
-from skerry_testbed.world.load import Arrival
 from skerry_testbed.world.scenario import Scenario, StandSpec
 
 _TAKE_OFF_S = 1.0, 3.0
 _SAY_S = 0.5, 3.0  # from looking at the head until the word is sent
 _LATE_S = 5.0, 90.0
+_EXPECTED = re.compile(r"(\w+) should be the head")  # in a refusal of the word
 
 
 @dataclass(frozen=True, slots=True)
@@ -45,7 +46,7 @@ class Attendant:
         stands: Stands,
         scenario: Scenario,
         plan: Callable[[float, Request], None],
-        cancel: Callable[[Arrival, float], None],
+        cancel: Callable[[NodeId, str, float], None],
         write: Callable[[events.Event], None],
     ) -> None:
         self._stands = stands
@@ -97,13 +98,11 @@ class Attendant:
         self._come_back(request.induct, now)
 
     def _on_word(self, induct: NodeId, answer: TaskResponse | None, now: float) -> None:
-        if answer and answer.code is StatusCode.CONFLICT and answer.status:
-            asked = answer.status.task_request
-            expected = Arrival(now, asked.barcode, induct, asked.eject, 0.0, asked.attempt)
-            if all(_id_of(label).name != expected.task for label in self._stands.parcels(induct)):
-                self._cancel(expected, now)
-        elif answer and answer.code is StatusCode.OK:
+        if answer and answer.code is StatusCode.OK:
             self._write(events.HeadNamed(induct))
+        elif expected := answer and _EXPECTED.search(answer.detail):
+            if all(_id_of(label).barcode != expected[1] for label in self._stands.parcels(induct)):
+                self._cancel(induct, expected[1], now)
 
     def _come_back(self, induct: NodeId, now: float) -> None:
         self._plan(now + self._rng.uniform(*self._spec.tend_s), Request("look", induct, induct))

@@ -168,7 +168,7 @@ class LoadClient:
 
     def tend(self, stands: Stands) -> None:
         """Gives these stands a person, from the start of the run."""
-        self._attendant = Attendant(stands, self._scenario, self._plan, self.cancel, self._write)
+        self._attendant = Attendant(stands, self._scenario, self._plan, self._cancel_barcode, self._write)
         self._attendant.start(0.0)
 
     def add(self, arrival: Arrival) -> None:
@@ -188,6 +188,11 @@ class LoadClient:
         if arrival.task in self._tasks and self._last_readings is None:
             self._write(events.Cancel(arrival.task))
             self._plan(now, Request("cancel", arrival.induct, arrival.induct, arrival))
+
+    def _cancel_barcode(self, induct: NodeId, barcode: str, now: float) -> None:
+        uses = (one for one in reversed(self._arrivals) if (one.induct, one.barcode) == (induct, barcode))
+        if newest := next(uses, None):
+            self.cancel(newest, now)
 
     def redirect(self, arrival: Arrival, route: Redirect, now: float) -> None:
         """Asks once for a task that has been submitted to be sent to other chutes."""

@@ -12,6 +12,7 @@ from skerry_testbed.checker.evidence.chutes import Chutes
 from skerry_testbed.checker.evidence.islands import Islands, NodeIndex
 from skerry_testbed.checker.evidence.outages import Outages
 from skerry_testbed.checker.evidence.parcels import Parcel, parcels_of
+from skerry_testbed.checker.evidence.stands import Stands
 from skerry_testbed.checker.evidence.view_tracks import Track
 from skerry_testbed.checker.evidence.views_by_task import ViewsByTask
 from skerry_testbed.checker.intervals import Span
@@ -65,6 +66,10 @@ class Evidence:
     @cached_property
     def belt_order(self) -> BeltOrder:
         return BeltOrder(self.history, self.parcels)
+
+    @cached_property
+    def stands(self) -> Stands:
+        return Stands(self.history, self.parcels)
 
     def robots_for(self, parcel: Parcel) -> list[NodeId]:
         """Those that meet its requirements."""

@@ -34,6 +34,7 @@ class Parcel:
     agreed: list[events.Agreed] = field(default_factory=list)
     settled: events.Settled | None = None  # the last
     handovers: list[events.Handover] = field(default_factory=list)
+    mispicks: list[events.Mispick] = field(default_factory=list)
     drops: list[events.Drop] = field(default_factory=list)
     reads: list[events.OutcomeRead] = field(default_factory=list)
 
@@ -166,6 +167,8 @@ class Parcel:
                 self.settled = None
             case events.Handover():
                 self.handovers.append(event)
+            case events.Mispick():
+                self.mispicks.append(event)
             case events.Drop():
                 self.drops.append(event)
             case events.OutcomeRead():

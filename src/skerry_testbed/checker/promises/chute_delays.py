@@ -113,6 +113,7 @@ class ChuteDelays:
             for eject in parcel.destinations
         )
         excused = [*common(*map(_noticed, unusable)), *self._unable(submit.induct)]
+        excused += _noticed(evidence.stands.held(submit.induct))
         for waited in _lasting(gaps([*excused, *gaps(self._chutes.any_closed)], start, end), _IDLE_S):
             if (robot := self._idle_robot(parcel, submit.induct, *waited)) is not None:
                 yield (

@@ -2,6 +2,7 @@
 
 Its vehicle has no load sensor, and its chute's sensor was kept from showing the drop. If any station has no
 sensor, a run trusts the vehicle's word. Then its belt's sensor must have been kept from showing the pick too.
+A scenario with stands trusts no vehicle, since its picks may miss.
 An orderly stop of a station waits for its lift, so it hides only one that another fault has held up.
 """
 
@@ -19,10 +20,11 @@ _READ_S = 2.0  # by then a station has read its sensor, and stored what that sho
 
 def was_unseen(evidence: Evidence, parcel: Parcel, induct: NodeId) -> bool:
     handover, delivery = parcel.handover, parcel.delivery
+    trusts_nobody = evidence.setup is not None and "stand" in evidence.setup.scenario
     if (
         not handover
         or senses(evidence, handover.robot, "load")
-        or not senses(evidence, induct, "gate", "tracks")
+        or not (trusts_nobody or senses(evidence, induct, "gate", "tracks"))
     ):
         return False
 
@@ -35,7 +37,7 @@ def was_unseen(evidence: Evidence, parcel: Parcel, induct: NodeId) -> bool:
     chute = delivery.at if delivery else None
     if delivery and chute and senses(evidence, chute, "gate") and not was_blinded(chute, delivery.t):
         return False
-    if delivery and _every_station_senses(evidence):
+    if trusts_nobody or (delivery and _every_station_senses(evidence)):
         return True
     retire, read_at = evidence.retired.get(induct), parcel.outcomes[0].t
     has_forgotten = (retire and retire.t <= read_at) or any(
