@@ -270,6 +270,13 @@ class Divert(Event):
     induct: NodeId
 
 
+class KnockedOff(Event):
+    """A pick has pushed a parcel off a stand, onto the floor."""
+
+    task: str
+    induct: NodeId
+
+
 class Agreed(Event):
     """A vehicle has agreed to a transfer. `Handover` or `Drop` is the end of its lift, if that comes."""
 

@@ -57,6 +57,7 @@ class Admitted(_Fact, frozen=True):
 
 class Diverted(_Fact, frozen=True):
     label: Label
+    knocked_off: bool = False  # by a pick, so that its station does not know
 
 
 class GateOpened(_Fact, frozen=True):

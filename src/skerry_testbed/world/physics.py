@@ -338,7 +338,7 @@ class Physics:
             self._decide(facts.Loaded(now, label, robot, token, now - began.t))
             return
         if label and mishap == "knocks_off":
-            self._decide(facts.Diverted(now, label))
+            self._decide(facts.Diverted(now, label, knocked_off=True))
         if is_stand and (mishap == "fails" or self.picks.senses_load(robot)):
             self._fail_lift(began, station, now)
             return

@@ -35,6 +35,8 @@ class FactRecorder:
         match fact:
             case facts.Admitted(label=label):
                 self._write(events.Admit(label.task, label.induct, label.eject))
+            case facts.Diverted(label=label, knocked_off=True):
+                self._write(events.KnockedOff(label.task, label.induct))
             case facts.Diverted(label=label):
                 self._write(events.Divert(label.task, label.induct))
             case facts.GateOpened() if fact.at < Kind.EJECT and not fact.token:

@@ -28,6 +28,7 @@ class Parcel:
     cancel: events.Cancel | None = None
     admit: events.Admit | None = None
     divert: events.Divert | None = None
+    knocked_off: events.KnockedOff | None = None
     label: NodeId | None = None  # the eject station on the parcel's last label
     priorities: list[events.Prioritise] = field(default_factory=list)
     redirects: list[events.Redirect | events.Redirected] = field(default_factory=list)
@@ -44,9 +45,9 @@ class Parcel:
 
     @property
     def left_belt_at(self) -> float:
-        """When its lift began, or it was diverted."""
+        """When its lift began, or it was diverted or knocked off."""
         lifted = self.handovers[0].began if self.handovers else math.inf
-        return min(lifted, self.divert.t) if self.divert else lifted
+        return min([lifted, *(event.t for event in (self.divert, self.knocked_off) if event)])
 
     @property
     def delivery(self) -> events.Drop | None:
@@ -159,6 +160,8 @@ class Parcel:
                 self.priorities.append(event)
             case events.Divert():
                 self.divert = self.divert or event
+            case events.KnockedOff():
+                self.knocked_off = event
             case events.Agreed():
                 self.agreed.append(event)
             case events.Settled():
