@@ -5,12 +5,27 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
-from skerry.model.node_names import NodeId
+from skerry.model.equipment import PUSH_CLEAR_S
+from skerry.model.node_names import Kind, NodeId
 from skerry_testbed.checker.intervals import Span
 from skerry_testbed.history import History
-from skerry_testbed.history.events import Apart, Down, Drain, Fault, FaultEnd, Flat, Incarnation, Up
+from skerry_testbed.history.events import (
+    Agreed,
+    Apart,
+    Down,
+    Drain,
+    Fault,
+    FaultEnd,
+    Flat,
+    Incarnation,
+    Note,
+    Setup,
+    Start,
+    Up,
+)
 
 STOPS = ("crash", "pause")
+_ORDER_S = 3.0  # from a vehicle's agreeing to a transfer until its lift begins
 _HARMLESS_TO_A_STATION = ("mute", "deaf", "split", "clock_jump", "freeze", "full", "drain")
 
 
@@ -77,6 +92,22 @@ class Outages:
                 case FaultEnd():
                     for outage in by_fault.pop(event.number, ()):
                         outage.end = event.t
+        if any("stand" in setup.scenario for setup in history.of(Setup)):
+            for outage in list(self._left_by_crashes(history)):
+                self._of[outage.node].append(outage)
+
+    def _left_by_crashes(self, history: History) -> Iterator[Outage]:
+        """What keeps a restarted vehicle with few sensors from knowing its load. Only the fuzzer records that
+        by itself, and a scenario with stands has such vehicles too."""
+        lift_s = _ORDER_S + history.of(Start)[0].handling_s
+        for note in (note for note in history.of(Note) if note.what == "sensors" and note.node < Kind.INDUCT):
+            orders = [agreed.t for agreed in history.of(Agreed) if agreed.robot == note.node]
+            for crash in (outage for outage in self.of(note.node) if outage.kind == "crash"):
+                if "load" not in note.fields["has"]:
+                    yield Outage(note.node, "no_sensor", crash.start, crash.start)
+                was_lifting = any(0 <= crash.start - t <= lift_s for t in orders)
+                if was_lifting and crash.start + PUSH_CLEAR_S <= crash.end < math.inf:
+                    yield Outage(note.node, "moved_in_a_lift", crash.end, crash.end)
 
     def __iter__(self) -> Iterator[Outage]:
         for outages in self._of.values():
