@@ -22,6 +22,7 @@ from fastapi import Depends, FastAPI, HTTPException, Request, Response
 from msgspec import Meta, Struct
 
 from skerry.api_schema import Done
+from skerry.archive import archive_of
 from skerry.client import Client, Refused, Task, Unknown
 from skerry.client.transport import task_path
 from skerry.console.server import as_json, page_application
@@ -29,6 +30,7 @@ from skerry.console.site_view import SiteView
 from skerry.http_server import note_token, problem, read_body
 from skerry.model.csv_file import names_in
 from skerry.model.errors import BadInput
+from skerry.model.node_labels import looks_like_a_name
 from skerry.model.node_names import Kind, id_of, kind_of
 from skerry.model.tasks import NO_STAMP, STAMP_HEADER, StatusCode
 
@@ -39,6 +41,12 @@ _TOKENS_KEPT = 256
 class _Drain(Struct, tag="drain", tag_field="command", forbid_unknown_fields=True):
     node: str
     on: bool
+
+
+class _NameHead(Struct, tag="name_head", tag_field="command", forbid_unknown_fields=True):
+    induct: str
+    stop: int
+    head: str | None
 
 
 class _AboutATask(Struct, tag_field="command", kw_only=True, forbid_unknown_fields=True):
@@ -55,10 +63,17 @@ class _Redirect(_Cancel, tag="redirect"):
     eject: str  # one name or several
 
 
-def site_application(site: Path, ca_file: Path | None, token: str | None) -> FastAPI:
+_Command = _Drain | _NameHead | _Cancel | _Redirect
+
+
+def site_application(
+    site: Path, ca_file: Path | None, token: str | None, archive: Path | None = None
+) -> FastAPI:
     """It starts though no station answers, but not if they refuse its token."""
     client = Client(site, ca_file, patience_s=0.0, token=token)
-    view = SiteView((site if site.is_dir() else site.parent).resolve().name, client)
+    view = SiteView(
+        (site if site.is_dir() else site.parent).resolve().name, client, archive or archive_of(site)
+    )
     view.poll_status_once()
     if view.poller.floor is None and view.poller.refusal is not None:
         source = "SKERRY_TOKEN" if token else f"{site}: token"
@@ -93,7 +108,7 @@ class _Visitors:
         if not (token := _token_of(request)):
             return problem(401, "that needs a token")
         try:
-            command = msgspec.json.decode(await read_body(request), type=_Drain | _Cancel | _Redirect)
+            command = msgspec.json.decode(await read_body(request), type=_Command)
             stamp = request.headers.get(STAMP_HEADER)
             return await asyncio.to_thread(self._carry_out, command, token, stamp)
         except msgspec.DecodeError as error:
@@ -103,7 +118,7 @@ class _Visitors:
         except Unknown as error:
             return problem(503, f"It may or may not have been done, so try again: {error}")
 
-    def _carry_out(self, command: _Drain | _Cancel, token: str, stamp: str | None) -> Response:
+    def _carry_out(self, command: _Command, token: str, stamp: str | None) -> Response:
         station, method, path, body = self._request_for(command)
         with Client(self._site, self._ca_file, token=token) as hub:
             reply = hub.transport.ask(station, method, path, body, stamp=stamp or NO_STAMP)
@@ -111,22 +126,27 @@ class _Visitors:
             detail = f"this may be a late copy: repeat it with this answer's {STAMP_HEADER} header"
             fresh = {STAMP_HEADER: hub.transport.last_stamp(station)}
             return problem(int(StatusCode.STALE if stamp else StatusCode.NEEDS_STAMP), detail, fresh)
-        if isinstance(command, _Drain):
+        if isinstance(command, _Drain | _NameHead):
             return as_json({"detail": f"{reply.as_type(Done).detail}."})
         task = reply.as_type(Task)
         self._view.tasks.add([task], task.induct)
         fate = f"is {task.state}" if task.ended else f"now goes to {task.eject}"
         return as_json({"detail": f"{task.id} {fate}."})
 
-    def _request_for(self, command: _Drain | _Cancel) -> tuple[str, str, str, dict[str, object] | None]:
+    def _request_for(self, command: _Command) -> tuple[str, str, str, dict[str, object] | None]:
         """The station, and the method, path and body."""
         if isinstance(command, _Drain):
             station = command.node if kind_of(id_of(command.node)) is Kind.INDUCT else self._view.fittest
             return station, "PUT" if command.on else "DELETE", f"/v1/nodes/{command.node}/drain", None
+        if isinstance(command, _NameHead):
+            return command.induct, "POST", "/v1/station/head", {"stop": command.stop, "head": command.head}
         path = partial(task_path, command.barcode, command.attempt, uid=command.uid)
         station, owner = self._view.leader_of(command.induct), f"&{urlencode({'induct': command.induct})}"
         if isinstance(command, _Redirect):
-            return station, "POST", path("/redirect") + owner, {"eject": names_in(command.eject)}
+            chutes = names_in(command.eject)
+            if unknown := [name for name in chutes if not looks_like_a_name(name)]:
+                raise Refused(422, f"The site has no chute named {unknown[0][:80]!r}.")
+            return station, "POST", path("/redirect") + owner, {"eject": chutes}
         return station, "POST", path("/cancel") + owner, None
 
     async def _may_look(self, token: str) -> bool:
