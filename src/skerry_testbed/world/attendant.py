@@ -100,9 +100,9 @@ class Attendant:
     def _on_word(self, induct: NodeId, answer: TaskResponse | None, now: float) -> None:
         if answer and answer.code is StatusCode.OK:
             self._write(events.HeadNamed(induct))
-        elif expected := answer and _EXPECTED.search(answer.detail):
-            if all(_id_of(label).barcode != expected[1] for label in self._stands.parcels(induct)):
-                self._cancel(induct, expected[1], now)
+        expected = _EXPECTED.search(answer.detail) if answer else None
+        if expected and all(_id_of(label).barcode != expected[1] for label in self._stands.parcels(induct)):
+            self._cancel(induct, expected[1], now)
 
     def _come_back(self, induct: NodeId, now: float) -> None:
         self._plan(now + self._rng.uniform(*self._spec.tend_s), Request("look", induct, induct))

@@ -15,7 +15,7 @@ from skerry.model.tasks import State
 from skerry_testbed.checker.evidence.parcels import Parcel
 from skerry_testbed.checker.intervals import Span
 from skerry_testbed.history import History
-from skerry_testbed.history.events import Down, HeadNamed, Note, StandSeen
+from skerry_testbed.history.events import Down, Handover, HeadNamed, Mispick, Note, StandSeen
 
 
 class Stands:
@@ -61,6 +61,6 @@ class Stands:
 
     def _unshown_picks(self, parcels: list[Parcel]) -> Iterator[Span]:
         for parcel in parcels:
-            for pick in (*parcel.handovers, *parcel.mispicks):
-                if pick.robot in self._blind:
-                    yield pick.t, parcel.outcomes[0].t if parcel.outcomes else math.inf
+            picks: list[Handover | Mispick] = [*parcel.handovers, *parcel.mispicks]
+            ended_s = parcel.outcomes[0].t if parcel.outcomes else math.inf
+            yield from ((pick.t, ended_s) for pick in picks if pick.robot in self._blind)

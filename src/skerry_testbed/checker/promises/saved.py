@@ -116,7 +116,7 @@ def unjustified(
     causes = UndeliverableCauses(evidence, parcel, submit, read)
     if read.reason == UNCONFIRMED and (
         causes.was_sealed()
-        or any(pick.t <= read.t + evidence.clock_error_s for pick in parcel.mispicks)
+        or causes.pick_went_wrong()
         or causes.left_in_doubt()
         or causes.may_have_come_and_gone()
         or was_unseen(evidence, parcel, submit.induct)

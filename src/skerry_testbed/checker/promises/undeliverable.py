@@ -15,6 +15,7 @@ How long a station has to wait is what the run's `Start` says that it was config
                      the carrier then stopped or used the reject lane;
                      or its vehicle agreed to a transfer, and a fault kept it from telling the result,
                      or interrupted a loading whose robot was then drained;
+                     or its pick at a stand got nothing, or was interrupted;
                      or a write-off sealed its ledger
 
 It *has no chute* if each is gone or out of service, or it has blocked the head of a first-in, first-out belt.
@@ -248,6 +249,19 @@ class UndeliverableCauses:
     def was_sealed(self) -> bool:
         """A write-off left its ledger no majority, and so ended it wherever it was."""
         return self._quorums.was_sealed(self._submit.t, self._by)
+
+    def pick_went_wrong(self) -> bool:
+        """A pick at a stand got nothing, or its robot stopped in it. A repeat could get another parcel."""
+        parcel, induct = self._parcel, self._submit.induct
+        if induct not in self._evidence.stands:
+            return False
+        ended_s = self.handover.t + _MOMENT_S if self.handover else self._by
+        return any(pick.t <= self._by for pick in parcel.mispicks) or any(
+            outage.kind in (*STOPS, "flat")
+            for agreed in parcel.agreed
+            if agreed.at == induct and agreed.t <= self._by
+            for outage in self._outages.during(agreed.robot, agreed.t, ended_s)
+        )
 
     def left_in_doubt(self) -> bool:
         """Nobody could know what came of a transfer that was still the latest when this was decided."""
