@@ -242,7 +242,8 @@ def _of_blockers(robots: Sequence[Robot]) -> Iterator[Problem]:
     stopped = {
         robot: robot.place
         for robot in robots
-        if robot.place and (robot.silent or robot.activity in (Activity.FLAT, Activity.ESTOPPED))
+        if robot.place
+        and (robot.silent or robot.activity in (Activity.FLAT, Activity.ESTOPPED, Activity.BLOCKED))
     }
     held_up: dict[Robot, list[str]] = {}
     for robot in robots:

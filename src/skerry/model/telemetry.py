@@ -58,9 +58,10 @@ class Activity(StrEnum):
     DRAINED = "drained"  # it stands, and an operator has taken it out of service
     ESTOPPED = "estopped"
     FLAT = "flat"
+    BLOCKED = "blocked"  # a report gives this by its fault
 
 
-_ACTIVITIES = tuple(Activity)  # all eight values of three bits
+_ACTIVITIES = tuple(Activity)[:8]  # all the values of three bits
 _FAULTS = tuple(VehicleFault)
 
 
@@ -76,6 +77,12 @@ class RobotReport(NamedTuple):
     fault: VehicleFault | None = None
     placed: bool = True  # False if that fault has kept it from ever knowing its cell
     site_is_real: bool = False  # its vehicle is real, or it knows of another that is
+
+    @property
+    def shown_activity(self) -> Activity:
+        """A vehicle that has long been blocked counts as halted, but nobody has to release it."""
+        is_blocked = self.fault in (VehicleFault.BLOCKED, VehicleFault.NO_HEADWAY)
+        return Activity.BLOCKED if is_blocked and self.activity is not Activity.FLAT else self.activity
 
     def pack(self) -> bytes:
         charge = _NO_BATTERY if self.charge is None else round(_FULL_CHARGE * min(max(self.charge, 0), 1))

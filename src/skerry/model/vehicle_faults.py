@@ -27,6 +27,7 @@ class VehicleFault(StrEnum):
     LIFT_GIVEN_UP = "lift_given_up"
     DECK_FILE = "deck_file"
     STAND_IN = "stand_in"
+    BLOCKED = "blocked"
 
     @property
     def in_words(self) -> str:
@@ -49,11 +50,12 @@ _WORDS = {
     VehicleFault.PAUSED: "has a vehicle that is paused",
     VehicleFault.FATAL_ERROR: "has a vehicle with a fatal error",
     VehicleFault.REFUSES: "has a vehicle that refuses its orders",
-    VehicleFault.NO_HEADWAY: "has a vehicle that makes no headway: clear its way",
+    VehicleFault.NO_HEADWAY: "has a vehicle that is blocked, or makes no headway: clear its way",
     VehicleFault.NOT_CHARGING: "has a vehicle that gets no charge from its charger",
     VehicleFault.LOAD_SENSOR: "has a vehicle whose load sensor contradicts its last lift: look at its deck",
     VehicleFault.LIFTS_UNTOLD: "has a vehicle that doesn't say how its lifts end",
     VehicleFault.LIFT_GIVEN_UP: "has given up a lift: mend it, and restart the robot",
     VehicleFault.DECK_FILE: "can't write its deck file: free or replace its disk",
     VehicleFault.STAND_IN: "is a stand-in on a site with real hardware: give it a real `[vehicle]`",
+    VehicleFault.BLOCKED: "has a vehicle that is blocked by something in its protective field: clear its way",
 }

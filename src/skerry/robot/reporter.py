@@ -23,6 +23,9 @@ class Reporter:
     def packed(
         self, state: VehicleState, drained: bool, now: float, held_up: bool, fault: VehicleFault | None
     ) -> bytes:
+        activity = _activity(state, drained)
+        if activity is Activity.QUEUING and fault is VehicleFault.BLOCKED:  # by the one before it in the line
+            fault = None
         return RobotReport(
             robot=self._context.me,
             stamp=self._stamp(now),
@@ -30,7 +33,7 @@ class Reporter:
             charge=state.charge if self._context.equipment.battery else None,
             cell=state.cell,
             loaded=state.deck is not None,
-            activity=_activity(state, drained),
+            activity=activity,
             held_up=held_up,
             fault=fault,
             site_is_real=self._site_is_real,

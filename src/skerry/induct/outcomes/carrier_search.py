@@ -10,6 +10,7 @@ from skerry.induct.fleet_sightings import Telemetry
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
 from skerry.model.telemetry import SILENT_AFTER_S, Activity, RobotReport, Sighting
+from skerry.model.vehicle_faults import VehicleFault
 from skerry.net.wire.messages import AskRobotReport, PassedOnReport, Wire
 
 _ASK_EVERY_S = 10.0
@@ -17,7 +18,7 @@ _ASK_EVERY_S = 10.0
 
 def is_on_its_way(report: RobotReport) -> bool:
     is_busy = report.held_up or report.activity in (Activity.DRIVING, Activity.CHARGING)
-    return is_busy and report.fault is None and report.activity is not Activity.FLAT
+    return is_busy and report.fault in (None, VehicleFault.BLOCKED) and report.activity is not Activity.FLAT
 
 
 class CarrierSearch:

@@ -75,7 +75,7 @@ async def list_robots(
             name=name_of(report.robot),
             age_s=round(now - made_by, 2),
             place=backend.place_of(report.cell) if report.placed else None,
-            activity=report.activity,
+            activity=report.shown_activity,
             loaded=report.loaded,
             charge=report.charge,
             stamp=report.stamp,

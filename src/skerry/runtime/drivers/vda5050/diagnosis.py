@@ -25,7 +25,7 @@ _EVENTS = {
     VehicleFault.NO_HEADWAY: "vehicle_stalled",
     VehicleFault.LOAD_SENSOR: "load_sensor_disagrees",
 }
-_ALREADY_OLD = (VehicleFault.NO_HEADWAY, VehicleFault.LOAD_SENSOR, VehicleFault.REFUSES)
+_ALREADY_OLD = (VehicleFault.BLOCKED, VehicleFault.NO_HEADWAY, VehicleFault.LOAD_SENSOR, VehicleFault.REFUSES)
 
 
 class Finding(NamedTuple):

@@ -1,8 +1,9 @@
 """Tells the robot when its vehicle should be driving and gets nowhere.
 
 After a few seconds that is *sight*: the next cell seems to be taken. VDA 5050 has no other way to say so, and
-a robot that chooses its own routes then waits or plans round it. After minutes the vehicle is *stalled*: its
-robot gives up its claims, so that others come in its place. It is still given its orders.
+a robot that chooses its own routes then waits or plans round it. If its protective field keeps stopping it
+in one place, it is *blocked*, and its robot says so. After minutes the vehicle is *stalled*: its robot gives
+up its claims, so that others come in its place. It is still given its orders.
 """
 
 from math import inf
@@ -15,7 +16,8 @@ from skerry.transfer.hardware import Aim, Lift
 
 _STALLED_S = 120.0  # longer than a queue stands behind a lift that fails
 _STALLED_ATTEMPTS = 9  # they take longer than that
-_BLOCKED_S = 4.0
+_BLOCKED_S = 15.0  # longer than it waits for one that passes or lifts
+_STANDING_S = 4.0
 _STOPPED_S = 1.0  # by something in its protective field
 _REMEMBERED_S = 8.0  # while it stands there, and tries other ways
 _TURNED_RAD = 0.3
@@ -24,7 +26,8 @@ _LONGEST_GAP_S = 2.0  # a longer one was a pause of the robot
 
 class Headway:
     def __init__(self) -> None:
-        self.is_stalled = False
+        self.is_blocked = self.is_stalled = False
+        self._stopped_since = inf  # by its protective field, there
         self._stood_at_m = complex(inf)
         self._standing_s = 0.0  # there, while it should have been driving
         self._watched_at = -inf
@@ -50,7 +53,7 @@ class Headway:
         self._watched_at = now
         if state and cell is not None and abs((state.at_m or 0) - self._stood_at_m) >= floor.cell_m / 2:
             self._stood_at_m, self._standing_s, self._trying_since = state.at_m or 0j, 0.0, now
-            self._seen_at = {}
+            self._seen_at, self._stopped_since = {}, inf
         is_excused = state is None or not state.takes_orders or supervisor.is_at_a_door(state)
         if is_excused or (state and abs(state.theta - self._theta) > _TURNED_RAD):
             self._trying_since, self._theta = now, state.theta if state else 0.0
@@ -61,6 +64,11 @@ class Headway:
         self._standing_s += gap_s * should_drive
         is_in_vain = self._standing_s >= _STALLED_S or supervisor.attempts_at(aim) >= _STALLED_ATTEMPTS
         self.is_stalled = should_drive and is_in_vain
+        if state and state.has_a_protective_stop and (should_drive or state.is_busy):
+            self._stopped_since = min(self._stopped_since, now)
+        elif is_excused or not should_drive:  # a cancel alone may clear the field, until the next order
+            self._stopped_since = inf
+        self.is_blocked = now >= self._stopped_since + _BLOCKED_S
 
     def sight(self, order: Order | None, state: State, heard_at: float) -> tuple[Cell, ...]:
         """One that says that it drives is blocked only if a later state finds it in the same place."""
@@ -68,7 +76,7 @@ class Headway:
         if onward != self._heading_for:
             self._heading_for, self._trying_since = onward, self._watched_at
         now, until = self._watched_at, heard_at if state.driving else self._watched_at
-        if until >= self._trying_since + (_STOPPED_S if state.has_a_protective_stop else _BLOCKED_S):
+        if until >= self._trying_since + (_STOPPED_S if state.has_a_protective_stop else _STANDING_S):
             self._seen_at |= dict.fromkeys(onward, now)
         self._seen_at = {cell: at for cell, at in self._seen_at.items() if now < at + _REMEMBERED_S}
         return tuple(self._seen_at)

@@ -235,7 +235,7 @@ class Pilot:
             aim.cell if isinstance(aim, Lift) else self._lifted_at if cell == self._lifted_at else None
         )
         # A robot that chooses the route has to go on steering while another vehicle is in the way.
-        halted = not state.takes_orders or (state.has_a_protective_stop and not route)
+        halted = not state.takes_orders or (self._headway.is_blocked and not route)
         self._lifts.note_place(aim, cell, state)
         verdict = self._lifts.verdict(aim, state, now)
         if finding := self._what_stops_all_work(verdict):
@@ -316,6 +316,8 @@ class Pilot:
             return Finding(fault, f"it takes no order, and {shortfalls or diagnosis.errors_of(state)}")
         if self._headway.is_stalled:
             return Finding(VehicleFault.NO_HEADWAY, "it has long got no nearer to its goal")
+        if self._headway.is_blocked:
+            return Finding(VehicleFault.BLOCKED, "something is in its protective field")
         if self._charging.docking is Docking.WAITING_FOR_CHARGER:
             return Finding(VehicleFault.NOT_CHARGING, diagnosis.errors_of(state))
         return None

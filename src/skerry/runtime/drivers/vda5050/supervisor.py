@@ -82,10 +82,14 @@ class Supervisor:
 
         A vehicle that was stopped short of the node is in the cell too, but can't lift or charge there.
         """
-        places_m = [at_m_of(self._chart.node(cell))]
+        chart, at_m = self._chart, state.at_m or 0j
+        places_m = [at_m_of(chart.node(cell))]
         places_m += [self._arrival[1]] if self._arrival and self._arrival[0] == cell else []
-        is_plugged_in = state.charging and cell in self._chart.floor.chargers
-        return is_plugged_in or any(abs((state.at_m or 0j) - one) <= ON_A_NODE_M for one in places_m)
+        if any(abs(at_m - one) <= ON_A_NODE_M for one in places_m):
+            return True
+        onward = chart.towards(cell, at_m)
+        is_past_it = onward is not None and not chart.floor.may_move(onward, cell)  # on a one-way track
+        return is_past_it or (state.charging and cell in chart.floor.chargers)
 
     def steer(self, aim: Aim, route: Route, cell: Cell, state: State, now: float) -> bool:
         """True if the aim is reached and the vehicle stands still."""
@@ -224,7 +228,7 @@ class Supervisor:
             self._chart.avoid(last.next_stretch, now)
         self._route = route
         cells, other = self._way(cell, goal, route, now), self._chart.towards(cell, state.at_m or 0j)
-        if other is not None and cells[1:] and other != cells[1]:  # it first ends the step that it is on
+        if other is not None and other not in cells[1:2]:  # it first has to end the step that it is on
             leads_here = self._chart.floor.may_move(other, cell)
             cells = [other, *cells] if leads_here else [cell, *self._way(other, goal, route, now)]
         self._send(order := self._drive(cells, state, self._unplugging(cell, state)), now)
