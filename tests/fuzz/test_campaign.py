@@ -66,7 +66,8 @@ def test_a_larger_fixed_sample_passes_and_reaches_the_rare_paths():
 
 def test_cases_cover_every_fault_and_small_sites():
     cases = [*map(draw_case, range(100)), *map(draw_chute_case, CHUTE_SEEDS[:10])]
-    assert {fault.kind for case in cases for fault in case.scenario.fault} == set(FaultKind.__args__)
+    of_ghosts = set(FaultKind.__args__) - {"blocked"}
+    assert {fault.kind for case in cases for fault in case.scenario.fault} == of_ghosts
     assert {len(case.floor.inducts) for case in cases} == {1, 2, 3, 4, 5, 6, 7}
 
 

@@ -1,11 +1,13 @@
 """Solid robots as real processes."""
 
 import json
+from math import dist
 from pathlib import Path
 
 from skerry.floors.floor import map_text
 from skerry_testbed.history import events, read_history
 from skerry_testbed.history.json_lines import hold_lines
+from skerry_testbed.history.pose_lines import pose_lines
 from tests.process.tiny_floor import Command, loopback_hosts
 
 ROWS = ["..............", "......E.......", *[".............."] * 4, "......S.......", ".............."]
@@ -34,6 +36,17 @@ def test_one_robot_is_towed_comes_back_and_delivers(tmp_path: Path) -> None:
     lines = list(map(json.loads, hold_lines(history)))
     assert [line["ev"] for line in lines].count("tow") == len(history.of(events.Tow)) == 1
     assert [line["cell"] for line in lines if line["ev"] == "hold"].count([6, 6]) >= 2
+
+
+def test_a_vehicle_with_a_scanner_is_towed_comes_back_and_delivers(tmp_path: Path) -> None:
+    (scenario := scenario_in(tmp_path)).write_text(f"{SCENARIO}scanner = {{ brake_m_s2 = 10.0 }}")
+    with Command("run", scenario, tmp_path / "out") as run:
+        assert run.finish() == 0
+    report = json.loads((run.out / "report.json").read_text())
+    assert (report["delivered"], report["contacts"], report["protective_stops"]) == (2, 0, 0)
+    assert (report["promises"][-1]["status"], report["promises"][-1]["not_judged"]) == ("kept", "")
+    places = [(line["x"], line["y"]) for line in map(json.loads, pose_lines(read_history(run.out)))]
+    assert min(dist(place, (6, 6)) for place in places) <= 0.021
 
 
 def test_they_are_refused_on_several_machines(tmp_path: Path) -> None:

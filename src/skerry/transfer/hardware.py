@@ -14,6 +14,7 @@ from msgspec import Struct
 
 from skerry.floors.floor import Cell
 from skerry.model.node_names import NodeId
+from skerry.model.orders import Order, Progress
 from skerry.model.ports import Docking, Label, NodeContext, Route
 from skerry.model.vehicle_faults import VehicleFault
 
@@ -177,6 +178,7 @@ class Pose(Struct, frozen=True):
     failed_drop: str = ""  # the id of one that it has given up, and would begin anew if that were its aim
     load_lag_s: float = 0.0  # `loaded` may be so old, which includes any silence of the vehicle
     fumbled_lift: str = ""  # the id of one that has failed with nothing aboard; said before it is tried again
+    progress: Progress | None = None  # of a vehicle that takes orders
 
 
 class Chassis(Protocol):
@@ -205,3 +207,11 @@ class RouteFollower(Protocol):
 
     def follow(self, route: Route, now: float) -> Pose | None:
         """Called in place of `pursue` while the aim is to reach the route's end by that route."""
+
+
+class OrderTaker(Protocol):
+    """A chassis whose vehicle drives only what has been released to it. Its poses have `progress`."""
+
+    def release(self, order: Order, now: float) -> Pose | None:
+        """Called in place of `pursue`, until the vehicle stands where it is to lift. The pose is `done` once
+        the vehicle has taken this order, or refused it, and stands with no base left."""

@@ -4,12 +4,14 @@ It sees the recorded history and nothing else. `evidence` sorts that into parcel
 Each module of `promises` then looks for a counter-example, and `metrics` works out the figures.
 """
 
+from skerry_testbed.checker.evidence.contacts import contacts_of
 from skerry_testbed.checker.evidence.indexed_history import Evidence
 from skerry_testbed.checker.evidence.traffic import traffic_of
 from skerry_testbed.checker.findings import Finding, Judgement, Violation
 from skerry_testbed.checker.promises import (
     agreement,
     lease,
+    no_contact,
     no_gridlock,
     one_pickup,
     open_refusal,
@@ -23,7 +25,7 @@ __all__ = ["Evidence", "Finding", "Judgement", "Violation", "judge"]
 
 def judge(run: History | Evidence) -> Judgement:
     evidence = run if isinstance(run, Evidence) else Evidence(run)
-    traffic = traffic_of(evidence)
+    traffic, contacts = traffic_of(evidence), contacts_of(evidence)
     return Judgement(
         [
             saved.check(evidence),
@@ -34,5 +36,6 @@ def judge(run: History | Evidence) -> Judgement:
             open_refusal.check(evidence),
             *([no_gridlock.check(evidence, traffic)] if traffic else []),
             right_chute.check(evidence),
+            *([] if contacts is None else [no_contact.check(evidence, contacts)]),
         ]
     )

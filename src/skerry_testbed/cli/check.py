@@ -2,12 +2,14 @@
 
 import os
 import sys
+from functools import partial
 from pathlib import Path
 
 import click
 
 from skerry_testbed.history import read_history
 from skerry_testbed.history.json_lines import hold_lines, lines
+from skerry_testbed.history.pose_lines import pose_lines
 from skerry_testbed.report import conclude
 from skerry_testbed.report.compare import compare as compare_runs
 
@@ -33,14 +35,16 @@ def compare(runs: tuple[Path, ...], out: Path) -> None:
 @click.argument("run", metavar="DIR", type=_RUN)
 @click.option("--task", help="Only what is about this task.")
 @click.option("--holds", is_flag=True, help="Only the cells that solid robots took and gave up, and tows.")
-def history(run: Path, task: str | None, holds: bool) -> None:
+@click.option(
+    "--poses", is_flag=True, help="Only where each vehicle with a scanner was, in metres, every 0.1 s."
+)
+def history(run: Path, task: str | None, holds: bool, poses: bool) -> None:
     """Print a run's history as JSON lines, in time order."""
-    if holds and task is not None:
-        raise click.UsageError("--holds and --task exclude each other")
+    if holds + poses + (task is not None) > 1:
+        raise click.UsageError("--holds, --poses and --task exclude each other")
+    printed = hold_lines if holds else pose_lines if poses else partial(lines, task=task)
     try:
-        sys.stdout.buffer.writelines(
-            hold_lines(read_history(run)) if holds else lines(read_history(run), task)
-        )
+        sys.stdout.buffer.writelines(printed(read_history(run)))
         sys.stdout.flush()
     except BrokenPipeError:
         # The reader (`head`, say) has had enough. Python would complain again as it flushes at exit.

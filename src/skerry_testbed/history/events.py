@@ -75,6 +75,10 @@ class Setup(Event):
     def cells(self, letter: str) -> list[Cell]:
         return [cell for cell, found in enumerate("".join(self.rows)) if found == letter]
 
+    def y_as_written(self, y_m: float) -> float:
+        """A pose's y runs up the page, as a layout's does. A map counts its rows downwards."""
+        return y_m if self.tracks else 0.0 - y_m
+
     def floor(self) -> Floor:
         return floor_of(letters_of(self.rows), self.cell_m, self.tracks or None)
 
@@ -369,6 +373,15 @@ class Holds(Event):
 
     for_s: float
     rows: bytes
+
+
+class Poses(Event):
+    """Where the bodies of vehicles with scanners were from `t` on, as a block of `pose_rows`."""
+
+    for_s: float
+    body_m: float  # the side of each square
+    rows: bytes
+    protective_stops: list[NodeId]  # a robot for each that began in this time
 
 
 class Tow(Event):

@@ -25,6 +25,8 @@ class Change(IntEnum):
     TOW = 2  # it has freed its cells, and is taken off the floor at this one
     BOUND = 3  # it has a route that ends on this cell
     UNBOUND = 4  # it stands on this cell, and has no route
+    BLOCK = 5  # a body that is no robot is put on this cell; the row's robot means nothing
+    UNBLOCK = 6
 
 
 ROW = np.dtype([("t", "<f8"), ("change", "u1"), ("robot", "<u2"), ("cell", "<u4")])

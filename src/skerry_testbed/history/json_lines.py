@@ -21,6 +21,7 @@ from skerry_testbed.history.events import (
     Holds,
     Layout,
     Note,
+    Poses,
     Positions,
     Setup,
     Start,
@@ -42,7 +43,9 @@ _encode = msgspec.json.Encoder(enc_hook=str).encode
 def lines(history: History, task: str | None = None) -> Iterator[bytes]:
     """All of it, or only what is about one task, or about all those that have one barcode."""
     events = (e for e in history.events if task is None or _is_about(getattr(e, "task", ""), task))
-    in_order = sorted(_timed(event for event in events if not isinstance(event, Holds)), key=itemgetter(0))
+    in_order = sorted(
+        _timed(event for event in events if not isinstance(event, Holds | Poses)), key=itemgetter(0)
+    )
     # At one instant, views come first: a station names a robot before it hands over, and a crash wipes last.
     others = ((t, _encode(shown(event, t))) for t, event in in_order)
     timed = heapq.merge(_views(history, task), others, key=itemgetter(0))

@@ -32,7 +32,8 @@ from skerry_testbed.process.emulated_drivers import ChassisNews, EmulatedDock, W
 from skerry_testbed.process.fork_server import Spawn
 from skerry_testbed.process.memory_sampler import learn_classes, sample_memory_regularly
 from skerry_testbed.process.old_or_empty_disk import RollbackDisk
-from skerry_testbed.world.emulated_hardware import EmulatedChassis, EmulatedChute, EmulatedConveyor
+from skerry_testbed.world.emulated_hardware import EmulatedChute, EmulatedConveyor
+from skerry_testbed.world.route_orders import chassis_of
 
 _UPTIME_S = 1000.0
 _BACKLOG = 1024
@@ -81,7 +82,7 @@ class _Incarnation:
         recorder = drivers.RobotRecorder(self._writer, self._node, self._run_context.shared_memory.claiming)
         assembly = self._assemble(recorder, Random())
         world = self._world_client
-        chassis = EmulatedChassis(self._run_context.fleet_setup.speeds_m_s[self._node], world.tell)
+        chassis = chassis_of(self._run_context.fleet_setup, self._node, world.tell)
         dock, news = EmulatedDock(world, alone=False), ChassisNews(world, chassis)
         file = self._transfer_file("deck")
         robot, vehicle = assembly.robot(radio, dock, chassis, file)

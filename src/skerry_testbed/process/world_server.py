@@ -288,7 +288,7 @@ class WorldServer:
                     else:
                         self._pass_docked(to, call.message)
             case Pursue():
-                self._hardware.pursue(node, call.aim, now)
+                self._hardware.pursue(node, call.aim, now, call.order)
             case world_rpc.NameTask():
                 if self._membership:
                     self._membership.publish(events.TaskKey(node, call.task_key, call.task, t=call.t))

@@ -144,6 +144,9 @@ def _flow(record: Record) -> Table:
     ]
     if flow.overlaps is not None:
         rows.append(("Overlaps; long stands", f"{flow.overlaps:,}; {flow.long_stands:,}"))
+    if flow.contacts is not None:
+        counts = f"{flow.contacts:,}; {flow.protective_stops:,}; {flow.long_stands:,}"
+        rows.append(("Contacts; protective stops; long stands", counts))
     return Table("Parcels", rows)
 
 

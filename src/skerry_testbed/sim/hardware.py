@@ -22,6 +22,7 @@ from skerry_testbed.world import hardware as calls
 from skerry_testbed.world.emulated_hardware import EmulatedChassis, EmulatedChute, EmulatedConveyor
 from skerry_testbed.world.hardware import Answer, Hardware, Pursue, Report, StationCall
 from skerry_testbed.world.physics import Physics
+from skerry_testbed.world.route_orders import chassis_of
 from skerry_testbed.world.scenario import DiskFate
 
 _SENSING = (calls.Scan, calls.HasPassed, calls.IsWaiting, calls.IsClear)
@@ -57,7 +58,7 @@ class SimHardware:
         if lift and lift.cell != physics.state(me, self._timeline.now).cell:
             self._failpoints.on_moved_in_a_lift(me)
         cable = self._cables[me] = _Cable()
-        return EmulatedChassis(physics.fleet_setup.speeds_m_s[me], partial(self._pursue, me, cable))
+        return chassis_of(physics.fleet_setup, me, partial(self._pursue, me, cable))
 
     def report_to(self, robot: NodeId, vehicle: ChassisVehicle, chassis: EmulatedChassis) -> None:
         self._vehicles[robot] = vehicle, chassis
@@ -129,7 +130,7 @@ class SimHardware:
     def _pursue(self, robot: NodeId, cable: _Cable, call: Pursue) -> None:
         if cable.attached:
             self._failpoints.touch(robot, "vehicle")
-            self.world.pursue(robot, call.aim, self._timeline.now)
+            self.world.pursue(robot, call.aim, self._timeline.now, call.order)
             self._failpoints.touch(robot, "vehicle")
 
     def _hear(

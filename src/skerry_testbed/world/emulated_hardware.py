@@ -5,8 +5,9 @@ from collections.abc import Callable, Sequence
 from msgspec.structs import replace
 
 from skerry.model.node_names import NodeId
+from skerry.model.orders import Order
 from skerry.model.ports import Label, NodeContext, Route
-from skerry.transfer.hardware import Aim, Monitor, Pose
+from skerry.transfer.hardware import Aim, Monitor, OrderTaker, Pose
 from skerry_testbed.world import hardware
 from skerry_testbed.world.hardware import Answer, Pursue, Report, StationCall
 
@@ -42,6 +43,30 @@ class EmulatedChassis:
             self._aim, self._aims_told = aim, self._aims_told + 1
             self._tell(Pursue(aim))
         return replace(pose, done=False, to_go_m=None, to_go_s=None)
+
+
+class OrderedChassis(EmulatedChassis, OrderTaker):
+    """Of a vehicle that has only a scanner. `pursue` takes a lift on the cell where it stands, or None."""
+
+    def __init__(self, speed_m_s: float, tell: Callable[[Pursue], None]) -> None:
+        super().__init__(speed_m_s, tell)
+        self.order: Order | None = None
+        """The last that it told."""
+
+    @property
+    def is_at_rest(self) -> bool:
+        """Whether the vehicle has heard all that it was told, and has no order left to carry out."""
+        report = self.latest
+        is_current = report is not None and report.aims_heard == self._aims_told
+        return report is not None and is_current and (report.pose.done or report.aim is not None)
+
+    def release(self, order: Order, now: float) -> Pose | None:
+        if self.latest is None:
+            return None
+        if order != self.order or self._aim is not None:
+            self.order, self._aim, self._aims_told = order, None, self._aims_told + 1
+            self._tell(Pursue(None, order))
+        return self.latest.pose if self.is_at_rest else replace(self.latest.pose, done=False)
 
 
 class EmulatedConveyor(Monitor):

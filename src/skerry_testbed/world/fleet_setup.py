@@ -112,7 +112,7 @@ class FleetSetup:
         # A free cell that shelving walls in is no place to start from.
         cells: list[Cell] = np.flatnonzero(self.floor.reachable).tolist()
         rng, robots = self.scenario.rng("cells"), len(self.robots)
-        if self.scenario.traffic and (touching := self.floor.ground.touching):
+        if self.scenario.traffic and (touching := self._too_close(cells)):
             apart: set[Cell] = set()
             for cell in cells:
                 if apart.isdisjoint(touching.get(cell, ())):
@@ -123,3 +123,11 @@ class FleetSetup:
                 f"fleet.robots: expected at most {len(cells):,} with [traffic], one for each free cell"
             )
         return rng.sample(cells, robots) if robots <= len(cells) else rng.choices(cells, k=robots)
+
+    def _too_close(self, cells: list[Cell]) -> Mapping[Cell, Sequence[Cell]]:
+        """For each cell of a graph, those on which no other robot may start. Squares stand at any angle."""
+        ground, scanner = self.floor.ground, self.scenario.scanner
+        if not (scanner and self.floor.tracks):
+            return ground.touching
+        apart_m = scanner.body_m * 2**0.5 + 2 * scanner.position_error_m
+        return {cell: ground.within(cell, apart_m / self.floor.cell_m) for cell in cells}

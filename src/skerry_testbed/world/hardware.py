@@ -11,6 +11,7 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from skerry.model.node_names import NodeId
+from skerry.model.orders import Order
 from skerry.model.ports import Label, Route, VehicleState
 from skerry.transfer.hardware import Aim, Lift, Pose
 from skerry_testbed.world.physics import Physics
@@ -39,6 +40,7 @@ class Pursue(_Call, frozen=True):
     """The only call that has no answer."""
 
     aim: Aim | Route
+    order: Order | None = None  # for a vehicle with a scanner, whose aim is then None
 
 
 class IsClear(_Call, frozen=True):
@@ -121,9 +123,11 @@ class Hardware:
                 physics.divert(station, call.task, now)
         return Answer()
 
-    def pursue(self, robot: NodeId, aim: Aim | Route, now: float) -> None:
+    def pursue(self, robot: NodeId, aim: Aim | Route, now: float, order: Order | None = None) -> None:
         physics = self._physics
         self._aims_heard[robot] += 1
+        if order:
+            physics.release(robot, order, now)
         if physics.active_faults.running(robot):
             self._aims[robot] = aim, physics.stops[robot]
             state = physics.state(robot, now)
@@ -157,6 +161,7 @@ class Hardware:
             to_go_s=state.to_go_s if is_routed else None,
             stop_cell=state.stop_cell,
             sight=state.sight,
+            progress=physics.progress(robot),
         )
         return Report(self._aims_heard[robot], aim, pose)
 

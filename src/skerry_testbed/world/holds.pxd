@@ -26,8 +26,8 @@ cdef class Holds:
     cdef double _turn_s, _sense_s, _sight_steps, _now
     cdef object _rng, _ground
     cdef bytes _is_inland
-    cdef list _sight_offsets, _in_sight, _holders, _timers
-    cdef dict _asking, _waiting, _touching
+    cdef list _sight_offsets, _in_sight, _holders, _timers, _to_block
+    cdef dict _asking, _waiting, _touching, _obstacles
     cdef bint _frozen
 
     @cython.locals(timers=list, vehicle=Vehicle, due_s=double)
@@ -48,8 +48,10 @@ cdef class Holds:
     cdef _answer(self, Vehicle vehicle, double now)
     cdef _withdraw(self, Vehicle vehicle)
     cdef _hold(self, Vehicle vehicle, long long cell, double limit, double now)
-    @cython.locals(waiter=Vehicle, leg=Leg)
+    @cython.locals(leg=Leg)
     cdef _free(self, Vehicle vehicle, double now)
+    @cython.locals(waiter=Vehicle)
+    cdef _vacate(self, long long cell, double now)
     cdef _wake(self, Vehicle vehicle, double at_s)
     @cython.locals(behind=double, coming=double)
     cdef double _part(self, Vehicle vehicle, double now)

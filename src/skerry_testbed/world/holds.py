@@ -125,6 +125,8 @@ class Holds:
         self._timers: list[tuple[float, NodeId]] = []
         self._now = 0.0
         self._frozen = False
+        self._obstacles: dict[Cell, Vehicle] = {}
+        self._to_block: list[Cell] = []
         for vehicle in self.vehicles:
             self._holders[vehicle.last] = vehicle
             self.log.add(0.0, _HOLD, vehicle.robot, vehicle.last)
@@ -198,6 +200,27 @@ class Holds:
         assert not vehicle.held
         self._hold(vehicle, cell, inf, now)
         self._show_change(cell)
+
+    def block(self, cells: Sequence[Cell], now: float) -> None:
+        """From now on, just these cells have a body that is no robot, each as soon as it is free."""
+        now = self.advance(now)
+        for cell in sorted(self._obstacles.keys() - set(cells)):
+            del self._obstacles[cell]
+            self.log.add(now, Change.UNBLOCK, 0, cell)
+            self._vacate(cell, now)
+            self._show_change(cell)
+        self._to_block = [cell for cell in cells if cell not in self._obstacles]
+        self._place_obstacles(now)
+
+    def _place_obstacles(self, now: float) -> None:
+        for cell in self._to_block.copy():
+            holders = [self._holders[one] for one in (cell, *self._touching.get(cell, ()))]
+            if not [holder for holder in holders if holder and holder.robot != _NONE]:
+                self._to_block.remove(cell)
+                obstacle = self._holders[cell] = self._obstacles[cell] = Vehicle(_NONE, cell, Leg(0.0, 0.0))
+                obstacle.standing = False  # so that it is shown no change
+                self.log.add(now, Change.BLOCK, 0, cell)
+                self._show_change(cell)
 
     # Questions.
 
@@ -354,8 +377,13 @@ class Holds:
             leg.top = min(vehicle.top, min(vehicle.limits[1:], default=inf))
             if now < leg.brake_s:
                 leg.drive_to(leg.end, now)
-        self._holders[cell] = None
         self.log.add(now, _FREE, vehicle.robot, cell)
+        self._vacate(cell, now)
+        if self._to_block:
+            self._place_obstacles(now)
+
+    def _vacate(self, cell: Cell, now: float) -> None:
+        self._holders[cell] = None
         for waiter in self._waiting.pop(cell, ()):
             waiter.awaited = _NONE
             self._wake(waiter, now)

@@ -13,7 +13,7 @@ time, those in the dock are the ones being served and, while berths remain, thos
 time, `Berths` gives out the berths. A robot that crashes, pauses or runs flat in the dock blocks its berth
 until it runs again or is pushed clear. Swap times and batteries need all robots on one machine.
 
-That is so for robots that pass through each other. `solid_physics` has the other kind.
+That is so for robots that pass through each other. `bay_physics` has the other kinds.
 
 Nothing ticks. Each robot has one timer, which is set for its next report or change, and `_attend` then brings
 its berth, its charger and its battery up to date. A full chute has one too, for its emptying.
@@ -30,6 +30,7 @@ from collections.abc import Callable, Container
 from skerry.floors.floor import Cell
 from skerry.model.equipment import PUSH_CLEAR_S
 from skerry.model.node_names import Kind, NodeId
+from skerry.model.orders import Order, Progress
 from skerry.model.ports import Docking, Label, Route, VehicleState
 from skerry.transfer.hardware import Lift
 from skerry_testbed.history import events
@@ -122,6 +123,13 @@ class Physics:
         """A vehicle that passes through others has no use for a route but its end."""
         self.drive(robot, route[-1], now)
 
+    def release(self, robot: NodeId, order: Order, now: float) -> None:
+        raise ValueError(f"robot-{robot} gave an order to a vehicle that has no scanner")
+
+    def progress(self, robot: NodeId) -> Progress | None:
+        """Of a vehicle that takes orders, as of the last call for its `state`."""
+        return None
+
     def begin_lift(self, robot: NodeId, lift: Lift, now: float) -> None:
         """Unless the vehicle has to wait for a berth. It is then owed a report when it may have one."""
         station = self._floor.station_at(lift.cell)
@@ -192,9 +200,9 @@ class Physics:
                 self.wake(robot, now + STANDING_REPORT_S)
         return reports
 
-    def take_holds(self, now: float) -> events.Holds | None:
+    def take_blocks(self, now: float) -> list[events.Event]:
         """What solid vehicles have done since the last call."""
-        return None
+        return []
 
     # Belts and chutes.
 

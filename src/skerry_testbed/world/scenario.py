@@ -17,6 +17,7 @@ from skerry.floors.lif import LifFile, LifOptions, is_lif
 from skerry.model.equipment import BatteryModel, Equipment, TrafficSettings
 from skerry.model.errors import BadInput
 from skerry.model.node_names import CAPACITY, Kind
+from skerry.model.scanner import Scanner
 from skerry.model.text_file import read_toml
 
 # Upper limits also keep out TOML's `inf` and `nan`.
@@ -28,7 +29,7 @@ Count = Annotated[int, Meta(ge=1, le=1_000_000)]
 Copies = Annotated[int, Meta(ge=1, le=16)]
 
 FaultKind = Literal[
-    "crash", "pause", "mute", "deaf", "split", "wire_cut", "clock_jump", "freeze", "full", "drain"
+    "crash", "pause", "mute", "deaf", "split", "wire_cut", "clock_jump", "freeze", "full", "drain", "blocked"
 ]
 Target = Literal["robot", "induct", "eject"]
 When = Literal["any", "claiming", "carrying", "docked", "busiest"]
@@ -51,6 +52,7 @@ _TARGETS: dict[FaultKind, tuple[Target, ...]] = {
     "wire_cut": ("induct",),
     "full": ("eject",),
     "drain": ("eject",),
+    "blocked": ("induct",),
 }
 
 CAPTURE_RATIO = 1.2
@@ -191,6 +193,10 @@ class Scenario(_Table, frozen=True):
     # because robots don't yet route round each other, so that a fleet locks up, and because it needs one
     # machine. Turn it on to work on the robots' traffic rules.
     traffic: TrafficSpec | None = None
+    # With a scanner, solid vehicles have no holds, like real ones, and the checker judges promise 9
+    # (journal/2220-a-vehicle-with-only-a-scanner.md). It is off because today's rules of traffic break that
+    # promise (bug 2021). Turn it on to judge rules that are meant for real vehicles.
+    scanner: Scanner | None = None
     chutes: ChutesSpec = ChutesSpec()
     radio: RadioSpec = RadioSpec()
     clocks: ClocksSpec = ClocksSpec()
@@ -310,6 +316,13 @@ def _contradictions(scenario: Scenario) -> Iterator[tuple[str, str]]:
             yield "traffic.sense_s", f"0, or at least {SHORTEST_SENSE_S}"
         if traffic.sight_m > (most_m := LONGEST_SIGHT_CELLS * scenario.floor.cell_m):
             yield "traffic.sight_m", f"at most {LONGEST_SIGHT_CELLS} cells ({most_m:g} m)"
+    if scanner := scenario.scanner:
+        if not scenario.traffic:
+            yield "scanner", "a [traffic] table beside it"
+        if scanner.order_s[0] > scanner.order_s[1]:
+            yield "scanner.order_s", "[soonest, latest]"
+        if scanner.body_m + 2 * scanner.position_error_m >= scenario.floor.cell_m:
+            yield "scanner.body_m", "less than floor.cell_m, with position_error_m added on each side"
     for table, mixes in (("load", scenario.load), ("burst", scenario.burst)):
         for n, mix in enumerate(mixes):
             if mix.cutoff_s[0] > mix.cutoff_s[1]:
@@ -324,6 +337,8 @@ def _contradictions(scenario: Scenario) -> Iterator[tuple[str, str]]:
     for n, fault in enumerate(scenario.fault):
         if 0 < fault.every_s < SHORTEST_PERIOD_S:
             yield f"fault[{n}].every_s", period
+        if fault.kind == "blocked" and not scenario.traffic:
+            yield f"fault[{n}].kind", "a [traffic] table with blocked, since ghosts pass through any body"
         for key, expected in _misfits(fault):
             yield f"fault[{n}].{key}", expected
 

@@ -6,16 +6,16 @@ from collections.abc import Container
 
 from skerry.floors.floor import Cell, Floor
 from skerry.model.node_names import NodeId
-from skerry_testbed.world.holds import Holds
+from skerry_testbed.world.solid_bodies import SolidBodies
 
 _NO_ROOM_S = 1.0  # a robot for which no cell is free is tried again after this long
 
 
 class Towing:
-    def __init__(self, floor: Floor, holds: Holds, bay_cells: Container[Cell], tow_s: float) -> None:
+    def __init__(self, floor: Floor, bodies: SolidBodies, bay_cells: Container[Cell], tow_s: float) -> None:
         self.towed: set[NodeId] = set()
         self._floor = floor
-        self._holds = holds
+        self._bodies = bodies
         self._bay_cells = bay_cells
         self._tow_s = tow_s
         self._due_s: dict[NodeId, float] = {}  # by robot: when it is to be towed, or put back
@@ -44,18 +44,22 @@ class Towing:
             return False
         del self._due_s[robot]
         self.towed.add(robot)
-        self._holds.tow(robot, now)
+        self._bodies.tow(robot, now)
         return True
 
     def _put_back(self, robot: NodeId, now: float) -> None:
         """On the free cell outside the bays to which the drive would be shortest."""
-        origin = self._holds.cell(robot, now)
+        origin = self._bodies.cell(robot, now)
         seen, cells = {origin}, deque([origin])
         while cells:
             cell = cells.popleft()
-            if cell not in self._bay_cells and self._floor.reachable[cell] and self._holds.is_free(cell, now):
+            if (
+                cell not in self._bay_cells
+                and self._floor.reachable[cell]
+                and self._bodies.is_free(cell, now)
+            ):
                 self.towed.remove(robot)
-                self._holds.put_back(robot, cell, now)
+                self._bodies.put_back(robot, cell, now)
                 return
             unseen = [near for near in self._floor.ways_out(cell) if near not in seen]
             seen.update(unseen)

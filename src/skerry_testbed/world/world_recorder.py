@@ -141,8 +141,8 @@ class WorldRecorder(FactRecorder):
         self.holds(physics, now)
 
     def holds(self, physics: Physics, now: float) -> None:
-        """They go with the positions, and once more when the run ends."""
-        if block := physics.take_holds(now):
+        """The holds and the poses go with the positions, and once more when the run ends."""
+        for block in physics.take_blocks(now):
             self._write(block)
 
     def batteries(self, physics: Physics, now: float) -> None:
@@ -161,7 +161,11 @@ def _portable(scenario: dict[str, Any]) -> dict[str, Any]:
     """A history depends neither on the folder in which the scenario lay, nor on the keys that it has no use
     for: those of solid robots, and those that name a fault's victims."""
     scenario["floor"]["map"] = scenario["floor"]["map"].rpartition("/")[2]
-    for table, key in [(scenario, "traffic"), *product(scenario["fault"], ("nodes", "area"))]:
+    for table, key in [
+        (scenario, "traffic"),
+        (scenario, "scanner"),
+        *product(scenario["fault"], ("nodes", "area")),
+    ]:
         if not table[key]:
             del table[key]
     return scenario

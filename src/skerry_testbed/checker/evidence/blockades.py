@@ -1,7 +1,8 @@
 """When a fault blocked a solid robot's only way.
 
 A robot that has crashed, paused or run flat keeps its cells until it recovers or is towed. Those cells are
-*dead*. Another robot is *cut off* while every way from its cell to its goal leads through a dead one. Robots
+*dead*, like a blocked berth.
+ Another robot is *cut off* while every way from its cell to its goal leads through a dead one. Robots
 that run are no obstacle here, since they could make way. On a graph, the cells that touch a dead one
 can't be entered either.
 """
@@ -99,6 +100,8 @@ class Blockades:
 
 
 def _dead_cells(evidence: Evidence, floor: Floor, floor_use: FloorUse) -> Iterator[tuple[Cell, float, float]]:
+    for cell, start, end in floor_use.blocked:
+        yield from ((dead, start, end) for dead in (cell, *floor.ground.touching.get(cell, ())))
     for robot, trail in floor_use.trails.items():
         for start, end in immobile(evidence, robot):
             held = trail.between(start, end)

@@ -16,7 +16,7 @@ from skerry.floors.floor import Cell
 from skerry.model.node_names import NodeId
 from skerry_testbed.checker.intervals import Span
 from skerry_testbed.history import History
-from skerry_testbed.history.events import Holds
+from skerry_testbed.history.events import Holds, Poses
 from skerry_testbed.history.hold_rows import Change, Rows, rows_of
 
 Times = NDArray[np.float64]
@@ -66,7 +66,11 @@ class FloorUse:
         self.end = min(end, max((block.t + block.for_s for block in blocks), default=0.0))
         """Nothing is known of the time after this."""
         rows = rows_of(blocks)
-        self._routes = _routes_of(rows[rows["change"] >= Change.BOUND])
+        self._routes = _routes_of(rows[np.isin(rows["change"], (Change.BOUND, Change.UNBOUND))])
+        self.blocked = list(_blocked(rows[rows["change"] >= Change.BLOCK]))
+        """Each cell that had a body which was no robot, with from and until when."""
+        self.are_exclusive = not history.of(Poses)
+        """A vehicle with a scanner has no holds. It counts as holding the cell that it is nearest to."""
         rows = rows[rows["change"] <= Change.FREE]
         times, robots, cells = np.append(rows["t"], math.inf), rows["robot"], rows["cell"].astype(np.int64)
         # Rows are compared by their numbers, which are exact, and not by their rounded times.
@@ -139,6 +143,16 @@ def _pair_up(takes: NDArray[np.bool_], keys: NDArray[np.int64]) -> tuple[NDArray
     followed = keys[order[:-1]] == keys[order[1:]]
     ends[order[:-1][followed]] = order[1:][followed]
     return np.flatnonzero(takes), ends[takes]
+
+
+def _blocked(rows: Rows) -> Iterator[tuple[Cell, float, float]]:
+    since: dict[Cell, float] = {}
+    for t, change, _, cell in rows.tolist():
+        if change == Change.BLOCK:
+            since[cell] = t
+        else:
+            yield cell, since.pop(cell), t
+    yield from ((cell, t, math.inf) for cell, t in since.items())
 
 
 def _routes_of(rows: Rows) -> dict[NodeId, list[Route]]:

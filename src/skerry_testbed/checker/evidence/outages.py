@@ -11,7 +11,7 @@ from skerry_testbed.history import History
 from skerry_testbed.history.events import Apart, Down, Drain, Fault, FaultEnd, Flat, Incarnation, Up
 
 STOPS = ("crash", "pause")
-_HARMLESS_TO_A_STATION = ("mute", "deaf", "split", "clock_jump", "freeze", "full", "drain")
+_HARMLESS_TO_A_STATION = ("mute", "deaf", "split", "clock_jump", "freeze", "full", "drain", "blocked")
 
 
 @dataclass(slots=True)

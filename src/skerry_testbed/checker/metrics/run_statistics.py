@@ -14,6 +14,7 @@ from msgspec import Struct
 
 from skerry.model.node_names import NodeId, name_of
 from skerry.model.tasks import State
+from skerry_testbed.checker.evidence.contacts import contacts_of
 from skerry_testbed.checker.evidence.indexed_history import Evidence
 from skerry_testbed.checker.evidence.parcels import Parcel
 from skerry_testbed.checker.evidence.traffic import traffic_of
@@ -24,7 +25,7 @@ from skerry_testbed.checker.metrics.merges import Churn, Merge, churn, merges
 from skerry_testbed.checker.metrics.resource_cost import share
 from skerry_testbed.checker.metrics.traffic_delay import TrafficDelay, traffic_delay
 from skerry_testbed.checker.metrics.who_chose import Chooser, shares
-from skerry_testbed.history.events import Battery, Driven, Drop, Flat
+from skerry_testbed.history.events import Battery, Driven, Drop, Flat, Poses
 
 
 class BatteryFigures(Struct, frozen=True):
@@ -129,6 +130,8 @@ class Flow(Struct, frozen=True):
     )
     overlaps: int | None = None  # these two are of the whole run, and only of solid robots
     long_stands: int | None = None
+    contacts: int | None = None  # these two are of the whole run, and only of vehicles with scanners
+    protective_stops: int | None = None
 
 
 class Figures(Struct, frozen=True):
@@ -195,7 +198,8 @@ def _flow(evidence: Evidence) -> Flow:
     trips_s = [
         p.delivery.t - p.handover.t - evidence.start.handling_s for p in saved if p.handover and p.delivery
     ]
-    traffic = traffic_of(evidence)
+    traffic, contacts = traffic_of(evidence), contacts_of(evidence)
+    stops = sum(len(block.protective_stops) for block in evidence.history.of(Poses))
     return Flow(
         submitted=len(parcels),
         saved=len(saved),
@@ -212,8 +216,10 @@ def _flow(evidence: Evidence) -> Flow:
         driven_empty_m=sum(metres.empty_m * part for metres, part in driven),
         driven_loaded_m=sum(metres.loaded_m * part for metres, part in driven),
         mean_loaded_trip_s=known_mean(trips_s),
-        overlaps=len(list(traffic.floor_use.overlaps())) if traffic else None,
+        overlaps=len(list(traffic.floor_use.overlaps())) if traffic and contacts is None else None,
         long_stands=len(traffic.long_stands) if traffic else None,
+        contacts=None if contacts is None else len(contacts),
+        protective_stops=None if contacts is None else stops,
     )
 
 

@@ -31,13 +31,16 @@ class TrafficDelay(Struct, frozen=True):
 def traffic_delay(evidence: Evidence, start: float, end: float) -> TrafficDelay | None:
     if (traffic := traffic_of(evidence)) is None:
         return None
+    allowed_s = evidence.start.turn_s
+    if not traffic.floor_use.are_exclusive:  # such a vehicle seems to stand on a cell as it drives over it
+        allowed_s += traffic.floor.cell_m / min(evidence.speeds_m_s)
     lost_s = np.zeros(traffic.floor.free.size)
     for robot, trail in traffic.floor_use.trails.items():
         idle = [*traffic.errands.at_ease(robot), *traffic.errands.handling[robot]]
         driving = gaps([*idle, *immobile(evidence, robot), *evidence.freezes], start, end)
         left_s = np.minimum(trail.freed_s, np.append(trail.taken_s[1:], math.inf))
         stood_s = _elapsed_s(driving, left_s) - _elapsed_s(driving, trail.reached_s)
-        np.add.at(lost_s, trail.cell, np.maximum(stood_s - evidence.start.turn_s, 0.0))
+        np.add.at(lost_s, trail.cell, np.maximum(stood_s - allowed_s, 0.0))
     in_bays_s = {Kind.INDUCT: 0.0, Kind.EJECT: 0.0}
     for station, bay in traffic.layout.bays.items():
         in_bays_s[kind_of(station)] += float(lost_s[[*bay.berths, *bay.line]].sum())

@@ -16,19 +16,19 @@ from skerry_testbed.checker.findings import Finding
 from skerry_testbed.checker.intervals import gaps
 from skerry_testbed.checker.promises import saved
 
-_UNRECORDED_S = 2.0
+UNRECORDED_S = 2.0
 """Holds are recorded a second at a time, so a run that is under way, or was killed, lacks its last."""
 
 
 def check(evidence: Evidence, traffic: Traffic) -> Finding:
     floor, floor_use = traffic.floor, traffic.floor_use
     finding = Finding(7, "No gridlock", {"cells held": len(floor_use)})
-    if floor_use.end < evidence.end - _UNRECORDED_S:
+    if floor_use.end < evidence.end - UNRECORDED_S:
         finding.not_judged = f"the time after {floor_use.end:.0f} s, for which no holds were recorded"
-    for overlap in floor_use.overlaps():
+    for overlap in floor_use.overlaps() if floor_use.are_exclusive else ():
         story = f"{name_of(overlap.intruder)} took {list(floor.xy(overlap.cell))}"
         finding.add("overlap", overlap.t, None, f"{story}, which {name_of(overlap.holder)} held")
-    for overlap in floor_use.brushes(floor.ground.touching):
+    for overlap in floor_use.brushes(floor.ground.touching if floor_use.are_exclusive else {}):
         story = f"{name_of(overlap.intruder)} took {floor.place(overlap.cell)}"
         finding.add(
             "overlap", overlap.t, None, f"{story}, too close to a cell that {name_of(overlap.holder)} held"

@@ -1,0 +1,20 @@
+"""The data sheet of a vehicle that has only a scanner to keep it from others. See docs/scanners.md."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+_Metres = Annotated[float, Meta(ge=0, le=5)]
+_Seconds = Annotated[float, Meta(ge=0, le=60)]
+
+
+class Scanner(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    body_m: Annotated[float, Meta(ge=0.05, le=10)] = 0.7  # the side of its square body
+    side_m: _Metres = 0.1  # its field is this much wider than the body, on each side
+    front_m: _Metres = 0.25  # and this much longer than its stopping distance
+    response_s: Annotated[float, Meta(ge=0, le=2)] = 0.1  # at most, from a body in the field until it brakes
+    brake_m_s2: Annotated[float, Meta(ge=0.1, le=100)] = 3.0  # in a protective stop
+    restart_s: _Seconds = 2.0  # after a protective stop, from when the field is clear
+    warning_field: bool = True  # it brakes in time for what it sees, and so avoids most protective stops
+    order_s: tuple[_Seconds, _Seconds] = (0.1, 0.3)  # from an order until the vehicle acts on it
+    position_error_m: Annotated[float, Meta(ge=0, le=1)] = 0.02  # from where it believes that it is
