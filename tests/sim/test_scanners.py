@@ -114,7 +114,7 @@ def test_a_vehicle_whose_robot_stops_drives_out_its_base_and_no_further(kind):
 
 
 def test_a_vehicle_that_runs_flat_brakes_to_a_stop():
-    simulation, vehicle = driving_alone("[battery]\nrun_s = 100\nstart = [0.04, 0.04]")
+    simulation, vehicle = driving_alone("[battery]\nrun_s = 100\nstart = [0.025, 0.025]")
     simulation.run(0)
     history = simulation.writer.history()
     (flat,), places = history.of(events.Flat), places_of(history)
@@ -143,14 +143,17 @@ def test_the_commands_report_contacts_and_print_poses(tmp_path):
     report = json.loads((out / "report.json").read_text())
     assert (report["contacts"], report["protective_stops"], report["promises"][-1]["promise"]) == (0, 0, 9)
     lines = list(
-        map(json.loads, CliRunner().invoke(history_command, [str(out), "--poses"]).output.splitlines())
+        map(
+            json.loads,
+            CliRunner().invoke(history_command, [str(out), "--poses"]).output.splitlines(),
+        )
     )
     assert [(line["ev"], line["t"], line["robot"]) for line in lines] == [
         ("pose", tenth / 10, f"robot-{robot}")
         for tenth in range(round(report["end_s"] * 10))
         for robot in range(3)
     ]
-    holds = CliRunner().invoke(history_command, [str(out), "--holds"]).output.splitlines()
+    holds = CliRunner().invoke(history_command, [str(out), "--holds"]).stdout.splitlines()
     for line, hold in zip(lines, map(json.loads, holds[:3]), strict=False):
         assert dist((line["x"], line["y"]), hold["cell"]) <= 0.021
 
@@ -158,7 +161,7 @@ def test_the_commands_report_contacts_and_print_poses(tmp_path):
 @pytest.mark.parametrize("tables", ["[traffic]\n", SCANNERS], ids=["holds", "scanners"])
 def test_no_robot_gets_into_a_blocked_berth_and_waiting_for_it_is_no_gridlock(tables):
     fault = '[[fault]]\nkind = "blocked"\ntarget = "induct"\ncount = 2\nat_s = 40\nfor_s = 120\n'
-    history = history_of(1, f"[stations]\nberths = 2\n{tables}{fault}", per_hour=200)
+    history = history_of(1, f"[stations]\nberths = 2\n{tables}{fault}")
     record, traffic = record_of(history), traffic_of(Evidence(history))
     berths = {cell for at, bay in traffic.layout.bays.items() if at < Kind.EJECT for cell in bay.berths}
     assert {cell for cell, _, _ in traffic.floor_use.blocked} == berths and len(berths) == 4

@@ -48,7 +48,7 @@ class ScannerPhysics(BayPhysics):
         """A lift is as late as any other order."""
         if self._lifts_ordered.get(robot, ("",))[0] != lift.id:
             self._lifts_ordered[robot] = lift.id, now + self._rng.uniform(*self._order_s)
-        if now < (begins_s := self._lifts_ordered[robot][1]):
+        if now < (begins_s := max(self._lifts_ordered[robot][1], self._retry_s.get(robot, now))):
             self.wake(robot, begins_s)
         else:
             super().begin_lift(robot, lift, now)
