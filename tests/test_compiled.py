@@ -42,20 +42,34 @@ def python(folder: Path, *arguments: str, **env: str) -> subprocess.CompletedPro
     return subprocess.run(command, cwd=folder, env=env, capture_output=True, text=True, check=True)
 
 
-@pytest.mark.parametrize("path", sorted((ROOT / "src").rglob("*.pxd")), ids=lambda path: path.stem)
+HOT = sorted((ROOT / "src").rglob("*.pxd"))
+CLASS = re.compile(r"^cdef class (\w+)\(?(\w*).*\n((?: .*\n|\n)*)", re.MULTILINE)
+
+
+def declared_in(body: str) -> set[str]:
+    return set(re.findall(r"(\w+)(?:,|$)", "\n".join(re.findall(r"cdef [^(]*?\n", body)), re.MULTILINE))
+
+
+def inherited_from(base: str) -> set[str]:
+    if not base:
+        return set()
+    ((_, its_base, body),) = (one for path in HOT for one in CLASS.findall(path.read_text()) if one[0] == base)
+    return declared_in(body) | inherited_from(its_base)
+
+
+@pytest.mark.parametrize("path", HOT, ids=lambda path: path.stem)
 def test_a_compiled_class_declares_just_the_attributes_that_it_sets(path: Path) -> None:
     """Without this, a developer who has no compiler could break the compiled build and not know."""
     classes = ast.parse(path.with_suffix(".py").read_text()).body
-    for name, body in re.findall(r"^cdef class (\w+).*\n((?: .*\n|\n)*)", path.read_text(), re.MULTILINE):
-        declared = re.findall(r"(\w+)(?:,|$)", "\n".join(re.findall(r"cdef [^(]*?\n", body)), re.MULTILINE)
+    for name, base, body in CLASS.findall(path.read_text()):
         (source,) = (node for node in classes if isinstance(node, ast.ClassDef) and node.name == name)
-        assert set(declared) == {
+        assert declared_in(body) == {
             node.attr
             for node in ast.walk(source)
             if isinstance(node, ast.Attribute)
             and isinstance(node.ctx, ast.Store)
             and ast.unparse(node.value) == "self"
-        }
+        } - inherited_from(base)
 
 
 @pytest.fixture

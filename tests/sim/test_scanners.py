@@ -145,7 +145,7 @@ def test_the_commands_report_contacts_and_print_poses(tmp_path):
     lines = list(
         map(
             json.loads,
-            CliRunner().invoke(history_command, [str(out), "--poses"]).output.splitlines(),
+            CliRunner().invoke(history_command, [str(out), "--poses"]).stdout.splitlines(),
         )
     )
     assert [(line["ev"], line["t"], line["robot"]) for line in lines] == [

@@ -52,7 +52,7 @@ def test_shipped_scenarios_load_and_can_be_sent_to_another_process(path):
         ("[fleet]\nspeed_m_s = [1]", "fleet.speed_m_s: expected array of length 2"),
         ("warmup_s = 901", "warmup_s: expected at most duration_s (900)"),
         ("[[load]]\n[[load]]\nfrom_s = 9\nto_s = 8", "load[1].to_s: expected at least from_s (9)"),
-        ("[[fault]]\nkind = 'fire'", "fault[0].kind: expected one of clock_jump, crash,"),
+        ("[[fault]]\nkind = 'fire'", "fault[0].kind: expected one of blocked, clock_jump, crash,"),
         ("[[fault]]\nwhen = 'busiest'", "fault[0].when: expected one of any, claiming,"),
         ("[[fault]]\nkind = 'mute'\ntarget = 'eject'", "fault[0].target: expected robot or induct"),
         ("[[fault]]\nkind = 'pause'\ndisk = 'old'", "fault[0].disk: expected only with a crash"),
