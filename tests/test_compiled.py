@@ -53,7 +53,9 @@ def declared_in(body: str) -> set[str]:
 def inherited_from(base: str) -> set[str]:
     if not base:
         return set()
-    ((_, its_base, body),) = (one for path in HOT for one in CLASS.findall(path.read_text()) if one[0] == base)
+    ((_, its_base, body),) = (
+        one for path in HOT for one in CLASS.findall(path.read_text()) if one[0] == base
+    )
     return declared_in(body) | inherited_from(its_base)
 
 

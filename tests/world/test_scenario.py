@@ -5,6 +5,7 @@ import msgspec
 import pytest
 
 from skerry.model.errors import BadInput
+from skerry.model.scanner import Scanner
 from skerry_testbed.world.scenario import (
     BatterySpec,
     BurstSpec,
@@ -24,6 +25,7 @@ def test_the_defaults_are_those_that_the_format_shows():
     defaults = Scenario(
         battery=BatterySpec(),
         traffic=TrafficSpec(),
+        scanner=Scanner(),
         load=(LoadSpec(to_s=900),),
         burst=(BurstSpec(),),
         fault=(FaultSpec(for_s=30),),
