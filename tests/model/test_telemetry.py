@@ -14,7 +14,7 @@ def seen(made_s: float, delay_s: float = 0.0, incarnation: int = 1, origin: int 
 
 
 def test_a_report_is_ten_bytes_that_begin_with_the_robot() -> None:
-    for activity in Activity:
+    for activity in set(Activity) - {Activity.BLOCKED}:  # a report gives that one by its fault
         for charge in (None, 0.0, 0.735, 1.0):
             report = RobotReport(0x1234, 65535, 255, charge, 18_000_000, True, activity)
             packed = report.pack()

@@ -1,11 +1,19 @@
 """Doors, elevators, charging pads and protective stops are ordinary parts of a floor."""
 
 from math import inf
+from random import Random
+from unittest.mock import Mock
 
 import pytest
 
+from skerry.model.equipment import Equipment, TrafficSettings
+from skerry.model.telemetry import unpack_report
+from skerry.model.vehicle_faults import VehicleFault
+from skerry.robot.reporter import Reporter
+from skerry.transfer import ChassisVehicle
 from skerry.transfer.hardware import Lift
 from skerry_testbed.fuzz.lif_sketch import Sketch
+from tests.contexts import context_of
 from tests.lif.layouts import cells, own, triangle
 from tests.vehicles import habits
 from tests.vehicles.habits import having
@@ -13,7 +21,7 @@ from tests.vehicles.rigs import Wired
 from tests.vehicles.test_gaps_and_dates import outcome_after, push_in_its_drop
 from tests.vehicles.test_habits_on_a_site import site_with
 from tests.vehicles.test_lifts_that_go_wrong import WITH_SENSOR, IsStoppable
-from tests.vehicles.test_routes import AISLE, RING
+from tests.vehicles.test_routes import AISLE, RING, SolidRobot
 from tests.vehicles.test_where_parcels_go import drop_is, drops_of, taking, with_parameters
 from tests.vehicles.virtual_agv import Agv
 
@@ -50,9 +58,9 @@ def test_a_push_counts_though_the_robot_was_down(monkeypatch):
 
 
 def corridor(blocking="HARD"):
-    """A belt, a door and a chute, 6 m apart."""
+    """A belt, a door and a chute, 6 m apart on a ring."""
     sketch = Sketch()
-    sketch.track(*(sketch.node(complex(6 * at), name) for at, name in enumerate("ABC")), both_ways=True)
+    sketch.track(*map(sketch.node, (0j, 6 + 0j, 12 + 0j, 12 + 9j, 9j), "ABCDE"), "A")
     door = {"actionType": "openDoor", "requirementType": "REQUIRED", "blockingType": blocking}
     own(sketch.nodes["B"])["actions"] = [door]
     sketch.station("A", "pick", "BELT")
@@ -61,11 +69,12 @@ def corridor(blocking="HARD"):
 
 
 def two_levels():
-    """The belt is on the ground. An elevator leads from B to UP, and the chute is upstairs."""
+    """The belt is on the ground. One elevator leads up to the chute, and another down again."""
     sketch = Sketch()
-    places = {"A": 0j, "B": 6 + 0j, "UP": 6 + 0j, "C": 6 + 6j}
-    sketch.track(*(sketch.node(at, name) for name, at in places.items()), both_ways=True)
-    sketch.nodes["UP"]["mapId"] = sketch.nodes["C"]["mapId"] = "upper"
+    places = {"A": 0j, "B": 6 + 0j, "UP": 6 + 0j, "C": 6 + 6j, "DOWN": 6j, "D": 6j}
+    sketch.track(*(sketch.node(at, name) for name, at in places.items()), "A")
+    for name in ("UP", "C", "DOWN"):
+        sketch.nodes[name]["mapId"] = "upper"
     sketch.station("A", "pick", "BELT")
     sketch.station("C", "drop", "CHUTE")
     return sketch.floor()
@@ -88,6 +97,21 @@ def test_a_ride_in_an_elevator_is_not_cancelled():
     """Bug 2024."""
     wired = Wired(having(habits.RidesElevators), two_levels())
     assert wired.reach(wired.floor.ejects[0], within_s=50) and not wired.agv.times_of("cancelOrder")
+
+
+@pytest.mark.parametrize(
+    ("floor", "kind"),
+    [
+        (corridor, having(habits.WaitsAtDoors, door_s=70.0)),
+        (two_levels, having(habits.RidesElevators, ride_s=70.0)),
+    ],
+)
+def test_a_solid_robot_takes_neither_for_a_jam(floor, kind):
+    """Bug 2024."""
+    robot = SolidRobot(floor(), Equipment(traffic=TrafficSettings(line=1)), 1, 0j, [], kind)
+    for tick in range(800):
+        robot.step(tick / 10)
+    assert robot.trips == 2 and not robot.wired.agv.times_of("cancelOrder")
 
 
 def test_an_action_that_lets_the_vehicle_drive_on_delays_no_lift():
@@ -143,3 +167,26 @@ def test_a_blocked_vehicle_that_takes_its_orders_is_not_said_to_refuse_them():
     wired = Wired(Agv, AISLE, delay_s=0.2)
     wired.agv.is_in_the_way = lambda at: at.real > 10
     assert not wired.run(40, 300, lambda pose: wired.pilot.fault() == "refuses")
+
+
+@pytest.mark.parametrize("more", [(), (habits.CallsItsFieldAnEmergencyStop,)])
+def test_status_says_that_it_is_blocked_and_where(more):
+    """Bug 2022. A stop of a few seconds is no problem, and none is an emergency stop."""
+    wired, reporter = (
+        Wired(having(*more), AISLE),
+        Reporter(context := context_of(0, AISLE, 1.0, b"", Random(0), float, Mock()), 0),
+    )
+    wired.agv.is_in_the_way = lambda at: at.real > 10
+    vehicle, shown = ChassisVehicle(context, wired.pilot, Mock(), wired.memory), []
+    vehicle.drive(40)
+    for tick in range(1400):
+        wired.tick(now := tick / 10)
+        for state in vehicle.step(now):
+            report = unpack_report(reporter.packed(state, False, now, False, vehicle.fault()))
+            shown.append((report.shown_activity, report.fault))
+    assert list(dict.fromkeys(shown)) == [
+        ("driving", None),
+        ("blocked", "blocked"),
+        ("blocked", "no_headway"),
+    ]
+    assert report.cell == 10 and "is blocked" in VehicleFault.BLOCKED.in_words

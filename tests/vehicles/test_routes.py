@@ -132,8 +132,8 @@ def test_a_vehicle_has_its_stations_heading_before_it_lifts(start):
 class SolidRobot:
     """Its vehicle stops for the others, as a real one's scanner would make it."""
 
-    def __init__(self, floor, equipment, number, at, fleet):
-        self.wired, self.floor, self.trips, self.state = Wired(Agv, floor, at), floor, number % 2, None
+    def __init__(self, floor, equipment, number, at, fleet, kind=Agv):
+        self.wired, self.floor, self.trips, self.state = Wired(kind, floor, at), floor, number % 2, None
         agv = self.wired.agv
         agv.is_in_the_way = lambda to: any(
             abs(other.wired.agv.at - to) < min(0.9, abs(other.wired.agv.at - agv.at))

@@ -173,6 +173,7 @@ class Pose(Struct, frozen=True):
     to_go_s: float | None = None  # likewise
     stop_cell: Cell | None = None  # of a solid vehicle, as in `VehicleState`
     sight: tuple[Cell, ...] = ()  # likewise
+    is_at_a_door: bool = False  # as in `VehicleState`
     may_hide_a_load: bool = False  # its sensor has been slow, or has never shown one
     is_unheard: bool = False  # the vehicle is switched off, or its link is down
     failed_drop: str = ""  # the id of one that it has given up, and would begin anew if that were its aim

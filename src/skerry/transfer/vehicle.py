@@ -204,7 +204,10 @@ class ChassisVehicle:
         is_in_vain = pose.halted and deck.label is None and self._is_at_a_belt(pose.cell)
         can_lift, held = end.can_lift and not is_in_vain, end.hold is not None
         is_routed = goal is not None and not (held or deck.lift) and pose.to_go_m is not None
-        halt, route = (pose.halted, pose.stalled), (goal, is_routed, pose.stop_cell, pose.sight)
+        halt, route = (
+            (pose.halted, pose.stalled, pose.is_at_a_door),
+            (goal, is_routed, pose.stop_cell, pose.sight),
+        )
         load = deck.label, deck.lift, bool(pose.loaded and not deck.lift)
         report = (route, load, halt, pose.docking, can_lift, held, pose.charge > 0)
         if report == self._reported:
@@ -235,6 +238,7 @@ class ChassisVehicle:
             unproven=end.unproven is not None and deck.label == end.unproven,
             forgets_rejects=self._bench,
             stalled=pose.stalled,
+            is_at_a_door=pose.is_at_a_door,
             stop_cell=pose.stop_cell,
             sight=pose.sight,
             recalled_to=self._recalled_to(pose),

@@ -91,7 +91,8 @@ class Driver:
     def can_drive(self) -> bool:
         state = self.state
         holds_still = state.held and state.recalled_to is None
-        return not (state.handling or holds_still or (state.halted and not state.stalled))
+        is_kept = (state.halted or state.is_at_a_door) and not state.stalled
+        return not (state.handling or holds_still or is_kept)
 
     @property
     def has_a_neighbour(self) -> bool:

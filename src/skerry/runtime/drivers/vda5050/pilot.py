@@ -254,7 +254,8 @@ class Pilot:
             pose = replace(pose, done=done, charge=self._charging.charge, docking=self._charging.docking)
             pose = replace(self._with_its_load(pose, aim, state, now), presumed_empty=presumed_empty)
             followed = self._supervisor.order if route[1:] else None
-            pose = replace(pose, sight=self._headway.sight(followed, state, self._polling.heard_at))
+            sight = self._headway.sight(followed, state, self._polling.heard_at)
+            pose = replace(pose, sight=sight, is_at_a_door=self._supervisor.is_at_a_door(state))
         else:
             self._supervisor.steer(self._cell, (), cell, state, now)
         return pose, diagnosis.of_its_mode(state) or self._what_holds_it_up(state, now)
