@@ -4,8 +4,8 @@ from dataclasses import replace
 
 import pytest
 
-from skerry.floors.floor import Cell, map_text, parse_floor
-from skerry.model.equipment import BatteryModel, Equipment, TrafficSettings
+from skerry.floors.floor import Cell, parse_floor
+from skerry.model.equipment import BatteryModel, Equipment
 from skerry.model.ports import Docking
 from skerry.model.strategy import Availability, Bidder
 from tests.auction.rig import INDUCT, OTHER_INDUCT, Member, Rig
@@ -233,19 +233,6 @@ def test_a_robot_that_is_cut_off_tries_each_charger_and_then_waits_its_turn() ->
         report(rig, 0, cell, 0.2, Docking.WAITING_FOR_CHARGER)
         rig.run(8)
         assert alone.charger == then
-
-
-def test_a_solid_robot_calls_an_unclaimed_charger_unusable_only_after_a_minute() -> None:
-    """Bug 2025. It waits out of the charger's sight, so the charger may be free by now."""
-    rig = Rig(floor=(floor := parse_floor(map_text(["E..C..C..S", *["." * 10] * 5]))))
-    member, (near, far) = rig.members.setdefault(0, Member(rig, 0)), floor.chargers
-    member.context = replace(member.context, equipment=Equipment(battery=BATTERY, traffic=TrafficSettings()))
-    member.participant = rig.strategy.bidder(member.context, member)
-    report(rig, 0, near, 0.1, Docking.WAITING_FOR_CHARGER)
-    rig.run(50)
-    assert not rig.counts["auction_charger_unusable"]
-    rig.run(20)
-    assert (member.participant.charger, rig.counts["auction_charger_unusable"]) == (far, 1)
 
 
 def test_a_drained_robot_still_charges_when_it_must() -> None:

@@ -60,7 +60,7 @@ def test_a_push_counts_though_the_robot_was_down(monkeypatch):
 def corridor(blocking="HARD"):
     """A belt, a door and a chute, 6 m apart on a ring."""
     sketch = Sketch()
-    sketch.track(*map(sketch.node, (0j, 6 + 0j, 12 + 0j, 12 + 9j, 9j), "ABCDE"), "A")
+    sketch.track(*map(sketch.node, (0j, 6 + 0j, 12 + 0j, 12 + 9j, 9j), "ABCDE"), "A", both_ways=True)
     door = {"actionType": "openDoor", "requirementType": "REQUIRED", "blockingType": blocking}
     own(sketch.nodes["B"])["actions"] = [door]
     sketch.station("A", "pick", "BELT")

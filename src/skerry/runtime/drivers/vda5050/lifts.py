@@ -19,8 +19,8 @@ After a lift that has ended without FINISHED, `loads` counts only in a state tha
 once the sensor has had time (`polling.py`). If no such state comes, the lift is in doubt.
 
 A vehicle may leave its cell in the course of a lift. But it counts as *pushed* if it has moved while it was
-stopped, or across a *gap* in its states, which may hide a stop. A drop is *displaced* if the vehicle was pushed
-from its chute before the drop was seen to be made. That drop is cancelled, and delivers nothing. It is
+stopped, or across a *gap* in its states, which may hide a stop. A drop is *displaced* if the vehicle was
+pushed from its chute before the drop was seen to be made. That drop is cancelled, and delivers nothing. It is
 ordered again only if `loads` shows the parcel once the sensor has had time at the chute. A drop is in doubt
 if the vehicle was pushed but still counts as being at the chute, or if its load has gone before it has read
 the order. If the state on which a drop was ordered may have been old, a later one has to show the load.
