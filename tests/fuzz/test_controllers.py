@@ -41,12 +41,26 @@ class Site(Failpoints):
         return {read.task: read.words for read in self.simulation.writer.history().of(events.OutcomeRead)}
 
 
-@pytest.mark.parametrize("silent_s", [0.1, pytest.param(120, marks=known_issue(1494, "it picked nothing"))])
-def test_a_loading_waits_for_a_controller_that_falls_silent_in_its_pick(silent_s):
+class SiteWithoutAScanner(Site):
+    def sensors(self, node):
+        return super().sensors(node)._replace(scanner=False)
+
+
+@pytest.mark.parametrize(
+    ("kind", "silent_s"),
+    [
+        (Site, 0.1),
+        (Site, 5),
+        (Site, 120),
+        pytest.param(SiteWithoutAScanner, 120, marks=known_issue(1494, "it picked nothing")),
+    ],
+)
+def test_a_loading_waits_for_a_controller_that_falls_silent_in_its_pick(kind, silent_s):
+    """Bug 2012: a parcel that the pick has missed is loaded again, if a scanner shows it."""
     toml = "duration_s = 2\nburst = [{at_s = 1, tasks = 1}]"
-    site = Site(toml, lambda robot: site.controller.restart(silent_s), load_sensors=True)
+    site = kind(toml, lambda robot: site.controller.restart(silent_s), load_sensors=True)
     (outcome,) = site.outcomes().values()
-    expect(outcome != "undeliverable (unconfirmed)", outcome)
+    expect(outcome == "delivered", outcome)
 
 
 @pytest.mark.parametrize("down_s", [1, 60])

@@ -4,7 +4,7 @@ from math import inf
 from typing import NamedTuple
 
 from skerry.model.evidence import Evidence
-from skerry.model.node_names import NodeId
+from skerry.model.node_names import NodeId, name_of
 from skerry.model.ports import LIFT_PATIENCE_S, Link, NodeContext, Sight, Transfer
 from skerry.transfer.hardware import SLIDE_S, FullSensor, Gate, monitor_of
 from skerry.transfer.interlock import HOLD_S, MARK, DeferStop, MayResume, Resume, never_defer, unseal
@@ -13,6 +13,7 @@ from skerry.transfer.station_end import StationEnd
 
 _FOLLOWED = 256  # unloadings in doubt; an older one stays in doubt for good
 _STAYS_OPEN_S = 60.0  # a slow gate counts as full meanwhile, so its carrier may have to come again
+_LONG_AWAITED_S = LIFT_PATIENCE_S + SLIDE_S
 _TURN_S = 1.0
 _REST_S = SLIDE_S + 2.0  # a counter that has lost track finds it again once nothing can be sliding
 _REST_EVERY_S = 30.0
@@ -42,6 +43,7 @@ class InterlockedChute:
         self._opening: _Opening | None = None
         self._sensed: str | None = None  # the last unloading, if the sensor could tell when it began
         self._rested_at = -inf
+        self._awaited: set[str] = set()  # the unloadings whose parcels the gate still watches for
 
     def advance(self, now: float) -> None:
         self._end.now = now
@@ -84,10 +86,11 @@ class InterlockedChute:
         self._sensed = task if end.sight(task) is Sight.UNPASSED else None
         end.take_berth()
         end.follow(task, robot, hold, None)
+        self._awaited.add(task)
         end.result(task)
         if len(end.orders) > _FOLLOWED:
             end.forget(oldest := next(iter(end.orders)))
-            self._monitor.on_settled(oldest)
+            self._settle(oldest)
         return True
 
     def _open(self, task: str, robot: NodeId) -> bytes | None:
@@ -132,7 +135,16 @@ class InterlockedChute:
         return self._end.is_unseen(task)
 
     def fault(self) -> str:
-        return self._end.fault()
+        return self._end.fault() or self._why_it_is_blind()
+
+    def _why_it_is_blind(self) -> str:
+        end = self._end
+        for task in sorted(self._awaited) if self._monitor.has_a_sensor() else ():
+            order = end.orders[task]
+            if end.now >= order.lifted_by + _LONG_AWAITED_S and end.sight(task) is Sight.BLIND:
+                why = f"its sensor can't tell parcels apart while {name_of(order.robot)} may yet drop one"
+                return f"{why}: start that robot, or remove it from the plan"
+        return ""
 
     def quiet_until(self) -> float:
         return self._end.quiet_until()
@@ -145,8 +157,12 @@ class InterlockedChute:
         if result is Transfer.MOVED:
             self._rest_if_needed(task)
         if result is not Transfer.IN_DOUBT or self._will_never_pass(task):
-            self._monitor.on_settled(task)
+            self._settle(task)
         return result
+
+    def _settle(self, task: str) -> None:
+        self._awaited.discard(task)
+        self._monitor.on_settled(task)
 
     def _rest_if_needed(self, task: str) -> None:
         """Only for a vehicle with no sensor of its own, and not so often that a line builds up."""
@@ -158,11 +174,17 @@ class InterlockedChute:
             self._rested_at = end.now
 
     def _will_never_pass(self, task: str) -> bool:
-        """Its vehicle made its drop long ago. A counter that still awaited it could tell of no other."""
-        order = self._end.orders.get(task)
-        if order is None or not order.is_refuted or self._end.now < order.said_moved_at + LIFT_PATIENCE_S:
+        """Its vehicle made its drop long ago, or can no longer make it. A counter that still awaited the
+        parcel could tell of no other. Silence shows neither, since a vehicle can drop without its robot."""
+        end = self._end
+        if task not in self._awaited or (order := end.orders.get(task)) is None:
             return False
-        order.said_moved_at = inf  # so it is true only once
+        if order.is_refuted and end.now >= order.said_moved_at + LIFT_PATIENCE_S:
+            return True
+        is_removed = order.robot not in self._context.robots and end.now >= order.lifted_by + _LONG_AWAITED_S
+        if not (is_removed or end.now >= order.said_clear_at + SLIDE_S):
+            return False
+        order.is_refuted = end.is_unseen(task)  # the sensor's verdict has to outlast its watch
         return True
 
     def _is_denied(self, task: str) -> bool:

@@ -109,6 +109,7 @@ class Begun(Struct, frozen=True, tag=True, array_like=True):
     nonce: bytes
     needs_a_berth: bool = False  # it has been pushed clear, and waits to go on
     has_a_load: bool = False  # it was halted with that, and will ask before it tries this pick again
+    has_missed: bool = False  # the pick has finished, so it is not tried again, and its sensor shows no load
 
 
 class Ended(Struct, frozen=True, tag=True, array_like=True):
@@ -141,6 +142,8 @@ class AskClear(Struct, frozen=True, tag=True, array_like=True):
 
 
 class Clear(Struct, frozen=True, tag=True, array_like=True):
+    """It also answers the `Go` of a drop that the vehicle can no longer make."""
+
     nonce: bytes
 
 

@@ -26,6 +26,7 @@ from skerry.transfer.interlock import (
     NONCE_BYTES,
     Ask,
     Begun,
+    Clear,
     Confirm,
     Confirmed,
     DeferStop,
@@ -72,6 +73,7 @@ class _Order:
     said_begun_at: float = -inf  # most lately
     said_unmoved_at: float = -inf  # likewise
     said_moved_at: float = inf
+    said_clear_at: float = inf  # from then on its vehicle could no longer make this drop
     calls_back: bool = True  # otherwise its `Go` has no ticket, and so renews no hold
     was_unsensed: bool = False  # at the first `Go`, the gate had not seen the parcel pass
     is_refuted: bool = False  # nor had it long after the vehicle's "moved", which no longer counts
@@ -81,6 +83,8 @@ class _Order:
     evidence: Evidence = Evidence.NONE  # the vehicle's
     was_blind: bool = False  # a `Go` has allowed the lift, though the parcel had not been seen to wait
     has_a_load: bool = False  # as in the latest `Begun`, unless the vehicle has since asked to go on
+    has_missed: bool = False  # as in the latest `Begun`
+    was_unread: bool = False  # its hardware was silent at some time during the lift
 
     @property
     def is_loading(self) -> bool:
@@ -208,12 +212,12 @@ class StationEnd:
         return is_unpicked and not order.go.begun
 
     def is_abandoned(self, task: str) -> bool:
-        """Its vehicle has long given no sign of a lift, and the sensors show that it has made none."""
+        """The sensors show that its vehicle has made no pick, and that vehicle has long given no sign of
+        one, or has finished one with nothing aboard after the belt had been out of action."""
         order = self.orders[task]
         lift_s = self._context.handling_s + LIFT_PATIENCE_S * (order.state is OrderState.LIFTING)
-        return self.now >= order.stirred_at + QUIET_S + lift_s and shows_no_pick(
-            self.sight(task), order.state
-        )
+        is_over = self.now >= order.stirred_at + QUIET_S + lift_s or (order.has_missed and order.was_unread)
+        return is_over and shows_no_pick(self.sight(task), order.state)
 
     def is_seen_waiting(self, task: str) -> bool:
         """By a sensor that has had time to show whatever lift the vehicle has told of."""
@@ -379,11 +383,14 @@ class StationEnd:
         match answer:
             case Confirmed():
                 order.note(Event.CONFIRMED)
+            case Clear():
+                order.said_clear_at = min(order.said_clear_at, self.now)
             case Begun():
                 order.note(Event.BEGUN)
                 order.go, order.urgent_until = replace(order.go, begun=True), -inf
                 order.said_begun_at = order.stirred_at = self.now
-                order.has_a_load = answer.has_a_load
+                order.has_a_load, order.has_missed = answer.has_a_load, answer.has_missed
+                order.was_unread |= self.sight(order.go.task) is Sight.UNREAD
                 order.due = self.now + _REMIND_S
                 if answer.needs_a_berth:
                     order.expected_until = self.now + HOLD_S

@@ -349,6 +349,7 @@ class ChassisVehicle:
         end, deck, picks = self.end, self._file.deck, lift.action == "pick"
         patience_s = self._context.handling_s + LIFT_PATIENCE_S
         rejects = lift.station == "reject"  # only a drop that has finished shows that the deck is clear
+        end.missed_pick = lift.id if picks and pose.done and pose.loaded is False and not end.jammed else ""
         if pose.done and pose.loaded is None and end.has_a_rival and self._unshown_s < SENSOR_LAG_S:
             self._unshown_s += gap_s
         elif pose.done and not end.jammed and pose.loaded in (None, picks):

@@ -96,6 +96,7 @@ class VehicleEnd:
         self.pose: Pose | None = None
         self.has_goal = False
         self.jammed = False  # a lift has been given up, so a person has to look, and restart the robot
+        self.missed_pick = ""  # the id of one that has finished with nothing aboard
         self.stays_away = False  # its robot is drained
         self.hold: Hold | None = None  # while it is in force
         self.recheck: Recheck | None = None  # while an interrupted pick may not go on
@@ -210,6 +211,17 @@ class VehicleEnd:
             self._follower = _Follower(signal, tell)
         if answer:
             tell(answer)
+        if isinstance(signal, Go) and self._will_never_drop(signal, station):
+            tell(Clear(signal.nonce))
+
+    def _will_never_drop(self, go: Go, station: NodeId) -> bool:
+        """Whether the vehicle is at rest or elsewhere, with no lift, and no longer has this parcel."""
+        deck, pose = self._file.deck, self.pose
+        if go.deck or deck.lift or deck.carries(go.task) or go.hold in deck.used_holds:
+            return False
+        if pose is None or pose.halted or pose.is_unheard:
+            return False
+        return pose.done or self._context.station_at(pose.cell) != station
 
     def answer(self, station: NodeId, signal: Signal) -> Signal | None:
         is_here = self.pose is not None and self._context.station_at(self.pose.cell) == station
@@ -385,7 +397,8 @@ class VehicleEnd:
         if begun:
             is_lifting = deck.lift and deck.lift.id == go.hold.hex()
             needs_a_berth = pose.docking is Docking.WAITING_FOR_BERTH
-            lifting = Begun(go.nonce, needs_a_berth, self.is_halted_with_a_load)
+            has_missed = self.missed_pick == go.hold.hex()
+            lifting = Begun(go.nonce, needs_a_berth, self.is_halted_with_a_load, has_missed)
             return lifting if is_lifting else self._moved(go)
         may_be_used = (go.deck or self._bench) and go.hold in self._inherited
         if pose.loaded is None and (go.begun or may_be_used) and not go.is_waiting:

@@ -293,7 +293,7 @@ class ThreadedHardware(Monitor):
             for task, (is_waiting, has_passed) in seen.items():
                 watch = watches[task]
                 is_waiting = False if has_passed else is_waiting
-                if reading.scan is not None and not (has_passed or hasattr(driver, "is_waiting")):
+                if reading.scan is not None and is_waiting is None:
                     is_scanned = any(label.task == task for label in reading.scan)
                     is_waiting = (is_scanned and has_passed is False) or None  # a scanner may miss a parcel
                 watch.had_passed |= bool(has_passed) and not watch.is_read
