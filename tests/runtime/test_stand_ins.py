@@ -56,6 +56,15 @@ def test_a_real_vehicle_takes_the_head_of_a_default_belt_and_no_stand_in_follows
     assert "stand_in_refused" in site.log("robot-1") and not picked(site, "robot-1")
 
 
+def test_a_stand_from_which_a_stand_in_has_picked_stops_when_the_first_real_vehicle_comes(site):
+    site.start("induct-0", "eject-0", "robot-1")
+    site.submit("A")
+    site.await_state("A", "delivered")
+    make_real(site, "robot-0")
+    site.start("robot-0")
+    eventually(lambda: "stand_stopped" in site.log("induct-0"))
+
+
 @pytest.mark.parametrize("witness", ["the plan", "a file beside it", "a chute"])
 def test_a_stand_in_that_comes_first_is_refused(site, witness):
     if witness == "a chute":

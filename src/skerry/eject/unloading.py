@@ -105,6 +105,8 @@ class Unloading:
         if visit := self._arrived(robot, arrived.label, arrived.token, unproven_in, now):
             visit.echoed |= arrived.visit == visit.number
             visit.battery_low, visit.avoid = arrived.battery_low, arrived.avoid
+            if Evidence.MISTAKEN in arrived.evidence & ~visit.evidence and visit.backoff.tries:
+                self._ask_anew(visit, now)  # the ledger has to hear of that
             visit.evidence = arrived.evidence & Evidence.OF_A_VEHICLE
             visit.may_charge, visit.bound_for = arrived.may_charge, arrived.bound_for
             visit.away_s = min(max(0.0, arrived.away_s), _AWAY_MAX_S)

@@ -18,6 +18,7 @@ from skerry.model.evidence import Evidence
 from skerry.model.ledger_rows import LedgerHeader
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext
+from skerry.model.real_hardware import Real
 
 
 class StandInGuard:
@@ -47,3 +48,5 @@ class StandInGuard:
         for row in loaded:
             if row.open and Evidence.SEEN not in row.evidence:
                 ledger.write(replace(row, evidence=row.evidence | Evidence.UNVOUCHED))
+        if real is Real.VEHICLES and (loaded or ledger.header.horizon):
+            self._handover.stop_stand()

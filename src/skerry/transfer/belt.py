@@ -19,6 +19,7 @@ begins with a roll call of the vehicles.
 """
 
 from collections.abc import Container, Mapping, Sequence
+from itertools import chain, islice
 from math import inf
 
 from msgspec import Struct, msgpack
@@ -27,6 +28,7 @@ from msgspec.structs import replace
 from skerry.model.evidence import Evidence
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Disk, DiskError, Label, Link, NodeContext, Sight, Transfer
+from skerry.transfer.barcodes import digests_of
 from skerry.transfer.belt_order import BeltOrder
 from skerry.transfer.hardware import Conveyor, monitor_of
 from skerry.transfer.interlock import MARK, AskClear, Clear, DeferStop, MayResume, Resume, never_defer, unseal
@@ -38,6 +40,7 @@ _REMEMBERED = 4096  # parcels handed over, and as many diverted, so that none is
 _RIVALS = ""  # their key in the file, which no task has
 _BLAMELESS = "#"  # likewise, of the rivals that can have taken no other's parcel
 _ASK_RIVALS_S = 1.0
+_LATELY_LEFT = 8  # parcels handed over, and as many diverted, that may in truth still be on the belt
 
 
 class _Entry(Struct, frozen=True, array_like=True):
@@ -299,8 +302,16 @@ class InterlockedBelt:
         entry = self._doubts[task]
         has_a_rival = self.has_a_sensor() and bool(self.rivals() - {entry.robot})
         by_order, hold = self.goes_by_order(), entry.hold or b""
+        left = (islice(reversed(tasks), _LATELY_LEFT) for tasks in (self._gone, self._diverted))
+        others = digests_of(chain(*left, self._waiting))
         self._end.follow(
-            task, entry.robot, hold, entry.label, has_a_rival=has_a_rival, goes_by_order=by_order
+            task,
+            entry.robot,
+            hold,
+            entry.label,
+            has_a_rival=has_a_rival,
+            goes_by_order=by_order,
+            others=others,
         )
 
     def goes_by_order(self) -> bool:

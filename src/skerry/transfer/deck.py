@@ -37,11 +37,16 @@ class Deck(Struct, frozen=True):
     needs_showing: bool = False  # a chute relies on that sensor for the parcel's drop
     goes_by_order: bool = False  # the last lift that a station ordered is a pick at a blind stand
     given_up: str = ""  # the id of such a pick that has not ended well, and is never made again
+    others: bytes = b""  # as in the `Go` of its parcel's pick
     doubt: tuple[str, Evidence] = ("", Evidence.NONE)  # the last task whose pick has left one, and which
 
     @property
     def used_holds(self) -> tuple[bytes, ...]:
         return tuple(one for one, begun in self.holds if begun)
+
+    @property
+    def is_mistaken(self) -> bool:
+        return self.label is not None and Evidence.MISTAKEN in self.doubt_of(self.label.task)
 
     def carries(self, task: str) -> bool:
         return self.label is not None and self.label.task == task

@@ -103,6 +103,7 @@ class Go(Struct, frozen=True, tag=True, array_like=True):
     may_withdraw: bool = False  # so a pick that is interrupted goes on only after a `MayResume`
     has_a_rival: bool = False  # so the belt needs what the vehicle's sensor shows, even if that is slow
     goes_by_order: bool = False  # nothing but their order on the stand shows which parcel a pick gets
+    others: bytes = b""  # digests of the barcodes that a pick could get by mistake (`barcodes.py`)
 
 
 class Begun(Struct, frozen=True, tag=True, array_like=True):

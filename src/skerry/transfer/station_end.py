@@ -164,6 +164,7 @@ class StationEnd:
         *,
         has_a_rival: bool = False,
         goes_by_order: bool = False,
+        others: bytes = b"",
     ) -> None:
         """Takes up an order. It is `result` that sends the `Go`."""
         monitor = self._monitor
@@ -176,6 +177,7 @@ class StationEnd:
             may_withdraw=deck is not None and may_move_on,
             has_a_rival=has_a_rival,
             goes_by_order=goes_by_order,
+            others=others,
         )
         self.orders[task] = _Order(robot, go, may_withdraw=monitor.withdraws())
 
@@ -243,7 +245,7 @@ class StationEnd:
         if order.go.has_a_rival:
             return order.evidence | Evidence.UNVOUCHED
         is_seen = shows_a_move(self.sight(task), was_waiting=not (order.was_blind or order.is_refuted))
-        return Evidence.SEEN if is_seen else order.evidence
+        return Evidence.SEEN | (order.evidence & Evidence.MISTAKEN) if is_seen else order.evidence
 
     def awaits_the_sensor(self) -> bool:
         """Whether a parcel is being moved, or has been, and may be on its way to the sensor."""

@@ -29,6 +29,7 @@ from skerry.model.ports import (
 )
 from skerry.model.vehicle_faults import VehicleFault
 from skerry.transfer import deck_checks
+from skerry.transfer.barcodes import BarcodeCheck
 from skerry.transfer.deck import DeckFile
 from skerry.transfer.hardware import SENSOR_LAG_S, Chassis, FaultFinder, Lift, Pose, RouteFollower
 from skerry.transfer.interlock import MARK, DeferStop, never_defer
@@ -76,6 +77,7 @@ class ChassisVehicle:
             is_trusted=bench or trust_lifts or context.hardware.is_stand_in,
         )
         self._inherits_lift = self._file.deck.lift is not None
+        self._barcodes = BarcodeCheck()
         self._first_heard_at, self._stepped_at = inf, -inf
         self._missing_since = inf  # the parcel, by the sensor
         self._tried: Lift | None = None  # the lift of the last step
@@ -192,6 +194,19 @@ class ChassisVehicle:
             self._context.recorder.event("pick_failed", task=deck.lift.task, remedy=remedy)
             self._salvage(pose, knows_every_lift=True)
 
+    def _check_the_barcode(self, pose: Pose) -> None:
+        """The label stays on a wrong parcel, so that its chute tells the ledger, and turns the robot away."""
+        deck = self._file.deck
+        if deck.label is None or deck.label == UNKNOWN_PARCEL or deck.is_mistaken:
+            return
+        if self._barcodes.shows_another(deck, pose):
+            task, remedy = (
+                deck.label.task,
+                "look for that parcel in a reject lane, and for its own on the belt",
+            )
+            self._context.recorder.event("wrong_parcel", task=task, load_id=pose.load_id, remedy=remedy)
+            self._file.note(deck.with_doubt(task, Evidence.MISTAKEN))
+
     def _head_for(self, goal: Cell | None) -> None:
         self._goal, self.end.has_goal, self._reported = goal, goal is not None, ()
         self._route = ()
@@ -205,7 +220,7 @@ class ChassisVehicle:
         can_lift, held = end.can_lift and not is_in_vain, end.hold is not None
         is_routed = goal is not None and not (held or deck.lift) and pose.to_go_m is not None
         halt, route = (pose.halted, pose.stalled), (goal, is_routed, pose.stop_cell, pose.sight)
-        load = deck.label, deck.lift, bool(pose.loaded and not deck.lift)
+        load = deck.label, deck.lift, deck.doubt, bool(pose.loaded and not deck.lift)
         report = (route, load, halt, pose.docking, can_lift, held, pose.charge > 0)
         if report == self._reported:
             if pose.cell == deck.cell and pose.charge == self._reported_charge:
@@ -288,6 +303,9 @@ class ChassisVehicle:
             return None
         self._file.last_lift = pose.last_lift
         self._first_heard_at = min(self._first_heard_at, now)
+        if not is_first:  # the file has yet to be checked
+            self._check_the_barcode(pose)
+            deck = self._file.deck
         if lift != self._tried:
             self._tried, self._pursued_at, self._lifting_s, self._unshown_s = lift, now, 0.0, 0.0
         if is_first and not self._bench and deck_checks.was_lost(deck, pose):

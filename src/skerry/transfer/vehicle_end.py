@@ -368,7 +368,7 @@ class VehicleEnd:
 
     def _on_go(self, go: Go) -> None:
         hold, pose, deck = self.hold, self.pose, self._file.deck
-        if not (hold and pose and hold.id == go.hold and sensor_agrees(deck, pose)):
+        if not (hold and pose and hold.id == go.hold and sensor_agrees(deck, pose)) or deck.is_mistaken:
             return
         cell, loading = self._berth(hold.station), kind_of(hold.station) is Kind.INDUCT
         if (
@@ -380,7 +380,9 @@ class VehicleEnd:
             lift = Lift(hold.id.hex(), "pick" if loading else "drop", cell, name_of(hold.station), hold.task)
             holds = tuple((one, begun or one == hold.id) for one, begun in deck.holds)
             lifting = Deck(label, lift, cell, None, holds, deck.load_id, doubt=deck.doubt)
-            lifting = replace(lifting, goes_by_order=go.goes_by_order)
+            lifting = replace(
+                lifting, goes_by_order=go.goes_by_order, others=go.others if loading else deck.others
+            )
             self.begin(replace(lifting, was_loaded=bool(pose.loaded), may_be_withdrawn=go.may_withdraw))
 
     def _account_for(self, go: Go, sender: NodeId) -> Begun | Ended | None:
@@ -465,7 +467,9 @@ class VehicleEnd:
         deck, pose, kind = self._file.deck, self.pose, Kind.INDUCT if loading else Kind.EJECT
         if pose is None or not self._context.floor.has(station) or kind_of(station) is not kind:
             return False
-        return deck.label is None and sensor_agrees(deck, pose) if loading else deck.carries(task)
+        if loading:
+            return deck.label is None and sensor_agrees(deck, pose)
+        return deck.carries(task) and not deck.is_mistaken
 
 
 def _is_settled(pose: Pose) -> bool:

@@ -128,7 +128,8 @@ class BeltQueue:
         the ledger still has their order if the belt's file comes back old or empty.
         """
         self.stand.on_change(task)
-        if task in self._coming or (self._context.equipment.is_fifo and self._is_to_come(task)):
+        keeps_order = self._context.equipment.is_fifo or self._context.hardware.gives_only_its_head
+        if task in self._coming or (keeps_order and self._is_to_come(task)):
             self._coming.add(task)
             self._unlisted.add(task)
         else:

@@ -175,6 +175,9 @@ class Delivery:
             self._recorder.count("clearance_unknown_task" if row is None else "clearance_wrong_carrier")
             self._refuse(incarnation, request)
             return
+        if row.deliverable and Evidence.MISTAKEN in request.evidence:
+            yield from self._send_on(incarnation, request, row, None)
+            return
         if request.unused and row.deliverable:
             row = self.recall.release(row, request.label.eject, request.unused, is_denied=request.is_denied)
         if row.deliverable and not self._director.is_welcome(row, request):

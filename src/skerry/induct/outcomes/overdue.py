@@ -151,7 +151,7 @@ class OverdueTracker:
         if self._can_decide:
             self._end_inherited(tick_s, now)
             for row in self.open_rows():
-                if Evidence.DROPPED in row.evidence:
+                if Evidence.DROPPED in row.evidence or (row.picked and row.is_mistaken):
                     self._end_dropped(row)
                 else:
                     self._end_if_stranded(row, is_at_a_chute=False)

@@ -1,0 +1,46 @@
+"""Whether the name that a vehicle gives its load shows that the load is another parcel.
+
+That name may be the parcel's barcode, or only the vehicle's own number. It counts as a barcode if it is that
+of another parcel which is on the belt or has lately left it, or if the vehicle has been reporting barcodes.
+"""
+
+from collections.abc import Iterable
+from itertools import islice
+from zlib import crc32
+
+from skerry.model.task_id import barcode_of
+from skerry.transfer.deck import Deck
+from skerry.transfer.hardware import Pose
+
+_DIGESTS_MAX = 128  # they have to fit into a `Go`
+_DIGEST_BYTES = 4
+_COUNTER_DIGITS = 3  # a vehicle that counts its loads would often meet a barcode that is so short a number
+
+
+def digests_of(tasks: Iterable[str]) -> bytes:
+    return b"".join(_digest(barcode_of(task)) for task in islice(tasks, _DIGESTS_MAX))
+
+
+class BarcodeCheck:
+    def __init__(self) -> None:
+        self._reads_barcodes = False
+
+    def shows_another(self, deck: Deck, pose: Pose) -> bool:
+        """A name that the belt doesn't know is judged only at the chute, since the barcode may come late."""
+        name = pose.load_id
+        if not (deck.label and pose.loaded and name) or (name.isdecimal() and len(name) <= _COUNTER_DIGITS):
+            return False
+        if name == barcode_of(deck.label.task):
+            self._reads_barcodes = True
+            return False
+        digest, others = _digest(name), deck.others
+        if any(others.startswith(digest, at) for at in range(0, len(others), _DIGEST_BYTES)):
+            return True
+        if not (self._reads_barcodes and deck.needs_showing):
+            return False
+        self._reads_barcodes = False  # it may have gone over to numbers, which must not cost every parcel
+        return True
+
+
+def _digest(barcode: str) -> bytes:
+    return crc32(barcode.encode(errors="replace")).to_bytes(_DIGEST_BYTES)
