@@ -75,6 +75,10 @@ class Setup(Event):
     def cells(self, letter: str) -> list[Cell]:
         return [cell for cell, found in enumerate("".join(self.rows)) if found == letter]
 
+    def y_as_written(self, y_m: float) -> float:
+        """A pose's y runs up the page, as a layout's does. A map counts its rows downwards."""
+        return y_m if self.tracks else 0.0 - y_m
+
     def floor(self) -> Floor:
         return floor_of(letters_of(self.rows), self.cell_m, self.tracks or None)
 
@@ -224,6 +228,19 @@ class Redirected(Event):
     requires: tuple[str, ...] | None = None
 
 
+class StandSeen(Event):
+    """The person who tends a stand has asked whether it has stopped."""
+
+    induct: NodeId
+    stopped: bool
+
+
+class HeadNamed(Event):
+    """The station has taken that person's word for which parcel is at the head."""
+
+    induct: NodeId
+
+
 class OutcomeRead(Event, tag="outcome"):
     """As read from the API. Reading a task again later, whatever it then says, is what tests finality."""
 
@@ -252,6 +269,13 @@ class Admit(Event):
 
 class Divert(Event):
     """A parcel has been taken off a belt for a person to deal with."""
+
+    task: str
+    induct: NodeId
+
+
+class KnockedOff(Event):
+    """A pick has pushed a parcel off a stand, onto the floor."""
 
     task: str
     induct: NodeId
@@ -377,6 +401,15 @@ class Holds(Event):
 
     for_s: float
     rows: bytes
+
+
+class Poses(Event):
+    """Where the bodies of vehicles with scanners were from `t` on, as a block of `pose_rows`."""
+
+    for_s: float
+    body_m: float  # the side of each square
+    rows: bytes
+    protective_stops: list[NodeId]  # a robot for each that began in this time
 
 
 class Tow(Event):
