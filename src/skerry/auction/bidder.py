@@ -101,7 +101,7 @@ class DefaultBidder(BidderSteps):
             is_loaded = availability.free_in_s > before.free_in_s + self._context.handling_s
             has_moved_up = self._planner.place(availability) != self._planner.place(before)
             is_changed = availability.available != before.available or availability.docking != before.docking
-            if is_loaded or has_moved_up or is_changed:
+            if is_loaded or has_moved_up or is_changed or availability.waits_unseen != before.waits_unseen:
                 self._review_s = 0.0
         self._availability, self._availability_at = availability, now
 

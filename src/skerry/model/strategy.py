@@ -40,6 +40,7 @@ class Availability(Struct, frozen=True):
     drive: tuple[Cell, float] | None = None  # the vehicle's goal and its own time to there, if it can tell
     stalled: bool = False  # halted, and not by the fleet's stop, so nobody should count on it
     exact_cell: Cell | None = None  # for a solid robot in a berth or a line, `cell` is the station's
+    waits_unseen: bool = False  # a solid robot waits for a charger, too far off to see whether it is taken
 
 
 class Participant(Protocol):

@@ -77,8 +77,8 @@ class TrafficNavigator:
             return replace(state, cell=floor.cell_of(station), goal=target)
         if target is None or (state.cell == target and state.goal is None):
             return state
-        if self._stack and self._stack[-1].is_queueing:
-            at_charger = isinstance(self._stack[0], Charge)
+        at_charger = bool(self._stack) and isinstance(self._stack[0], Charge)
+        if (at_charger and target in state.sight) or (self._stack and self._stack[-1].is_queueing):
             docking = Docking.WAITING_FOR_CHARGER if at_charger else Docking.WAITING_FOR_BERTH
             return replace(state, cell=target, goal=None, to_go_m=0.0, docking=docking)
         to_go_s = self._driver.to_go_s(state) if self._driver and len(self._stack) == 1 else None
