@@ -3,6 +3,8 @@
 The robots have only their navigators, so no change elsewhere in a node can shift these histories.
 """
 
+from itertools import product
+
 import pytest
 from msgspec.structs import replace
 
@@ -86,6 +88,25 @@ def test_no_robot_of_a_crowd_takes_ten_minutes_to_reach_a_chute_in_a_passage():
     stops = [stop for induct in fleet.floor.inducts for stop in (induct, *fleet.floor.ejects)]
     longest_s = max(fleet.shuttle(660, stops))
     expect(longest_s < 600, longest_s)
+
+
+@known_issue(2032, "at a crossing of two-way corridors, a robot is turned back again and again")
+def test_no_robot_takes_five_minutes_to_get_over_a_crossing_of_two_way_corridors():
+    """Four rooms of 7 by 7 cells lie at the ends of a cross, whose arms are 12 cells long."""
+    size, middle = 39, 19
+    cells = [["@"] * size for _ in range(size)]
+    for along, across in product(range(size), range(-3, 4)):
+        if across == 0 or not 7 <= along < size - 7:
+            cells[middle + across][along] = cells[along][middle + across] = "."
+    cells[middle - 2][2] = cells[2][middle - 2] = "E"
+    cells[middle + 2][size - 3] = cells[size - 3][middle + 2] = "S"
+    rows, far = ["".join(row) for row in cells], size - 6
+    starts = [at for n in (19, 20, 21, 18) for at in ((5, n), (far, n), (n, 5), (n, far))]
+    for seed in range(3):
+        fleet = Fleet(rows, starts, "[traffic]\nline = 3", seed)
+        stops = [stop for pair in zip(fleet.floor.inducts, fleet.floor.ejects, strict=True) for stop in pair]
+        longest_s = max(fleet.shuttle(900, stops))
+        expect(longest_s < 300, longest_s)
 
 
 def test_a_spare_robot_comes_back_to_a_belt_on_a_floor_with_no_parking():

@@ -25,6 +25,7 @@ from skerry.auction.consensus.claim_table import JUMPED, ClaimTable
 from skerry.auction.consensus.leases import interval_at
 from skerry.auction.gossip.broadcast import Gossip
 from skerry.auction.gossip.dock_sync import read_dock_sync, write_dock_sync
+from skerry.auction.rebalancing.advert_kinds import MOST_MOVES
 from skerry.auction.rebalancing.adverts import Adverts
 from skerry.auction.rebalancing.adviser import Adviser
 from skerry.auction.rebalancing.demand import DemandAdvertiser
@@ -194,6 +195,9 @@ class DefaultAuctioneer:
 
     def take_reports(self) -> list[bytes]:
         return self._gossip.reports.collect()
+
+    def tell_to_rest(self, robots: Sequence[NodeId], now: float) -> None:
+        self._adviser.publish(dict.fromkeys(robots[:MOST_MOVES], NOBODY), self._gossip.clock.at(now))
 
     def award(self, ready: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
         return self.award_among(dict.fromkeys(self._parcels, ready), now)

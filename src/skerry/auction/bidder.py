@@ -52,7 +52,7 @@ class DefaultBidder(BidderSteps):
     def _take_plan(self) -> None:
         """Makes everything else that is derived from the plan."""
         context, config, adverts, gossip = self._context, self._config, self._adverts, self._gossip
-        self._basis = basis_of_bids(context, self._radio)
+        self._basis, adverts.robot = basis_of_bids(context, self._radio), context.me
         self._bundle = Bundle(context, self._table, adverts, gossip, config.bidding)
         self._planner = Planner(context, self._bundle, adverts, gossip, config)
         self._review_s = self._renew_s = 0.0
@@ -110,6 +110,9 @@ class DefaultBidder(BidderSteps):
 
     def on_silent_dock(self, induct: NodeId, now: float) -> None:
         self._planner.on_silent_dock(induct, now, self._gossip.clock.at(now))
+
+    def told_to_rest_at(self, now: float) -> float:
+        return now - (self._gossip.clock.at(now) - self._adverts.told_to_rest_s)
 
     def report_chute(self, chute: NodeId, news: ChuteNews, now: float) -> None:
         logical_now_s = self._gossip.clock.at(now)

@@ -5,7 +5,7 @@ It decides nothing, but a report of an emergency stop may make the belt wait lon
 carrier in this station's line has idle robots make way. A late carrier's reports put off its void.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from math import inf
 from typing import NamedTuple
 
@@ -72,16 +72,20 @@ class Telemetry:
         self._planned_robots = frozenset(context.robots)
         self._hand_over_at = now + SILENT_AFTER_S
 
-    def step(self, now: float) -> None:
-        """Needs no timer: reports arrive in frames, and a station that hears frames is stepped."""
-        if now >= self._collect_at:
-            self._collect_at = now + _COLLECT_EVERY_S
-            self._started_at = min(self._started_at, now)
-            if now >= self._hand_over_at:
-                self._ejects = {eject: self._ejects[eject] for eject in self._collected()}
-                self._hand_over_at = inf
-            for packed in self._auctioneer.take_reports():
-                self._learn(packed, now)
+    def step(self, now: float) -> Sequence[NodeId]:
+        """Gives the robots whose reports have come by radio. It needs no timer: reports arrive in frames,
+        and a station that hears frames is stepped."""
+        if now < self._collect_at:
+            return ()
+        self._collect_at = now + _COLLECT_EVERY_S
+        self._started_at = min(self._started_at, now)
+        if now >= self._hand_over_at:
+            self._ejects = {eject: self._ejects[eject] for eject in self._collected()}
+            self._hand_over_at = inf
+        reports = self._auctioneer.take_reports()
+        for packed in reports:
+            self._learn(packed, now)
+        return [int.from_bytes(packed[:2], "big") for packed in reports]
 
     def on_dock_report(self, robot: NodeId, packed: bytes, now: float) -> None:
         if packed[:2] == robot.to_bytes(2, "big"):

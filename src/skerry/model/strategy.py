@@ -4,13 +4,14 @@ A strategy is a `Bidder` in each robot and an `Auctioneer` in each induct statio
 node's view. Safety does not rest on them: whatever they decide, the station's ledger gives one token.
 
 A class that inherits from `Bidder` or `Auctioneer` may leave out the methods that return nothing, and
-`dock_sync`, `is_awaited`, `fleet_halted`, `take_reports` and `award_among`. docs/research.md has a worked
-example.
+`dock_sync`, `is_awaited`, `told_to_rest_at`, `fleet_halted`, `take_reports` and `award_among`.
+docs/research.md has a worked example.
 """
 
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from enum import Enum, auto
+from math import inf
 from typing import Protocol
 
 from msgspec import Struct
@@ -91,6 +92,10 @@ class Bidder(Participant, Protocol):
     def on_silent_dock(self, induct: NodeId, now: float) -> None:
         """The robot has stood at this station for some seconds and it doesn't answer, or is drained."""
 
+    def told_to_rest_at(self, now: float) -> float:
+        """When a station last said that this robot is still drained (`Auctioneer.tell_to_rest`)."""
+        return -inf
+
     def report_chute(self, chute: NodeId, news: ChuteNews, now: float) -> None:
         """What this robot has found at a chute. A strategy may tell other robots."""
 
@@ -133,6 +138,10 @@ class Auctioneer(Participant, Protocol):
         """The robots' status reports that have arrived since the last call. The station calls it about twice
         a second. A strategy keeps a bounded number meanwhile."""
         return []
+
+    def tell_to_rest(self, robots: Sequence[NodeId], now: float) -> None:
+        """These robots have just reported, and are still drained. If a strategy doesn't pass that on to them,
+        they keep coming to a dock to ask."""
 
     def award(self, ready: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
         """The dock is free, and these robots stand on it empty (longest first), which is a bid for any

@@ -110,6 +110,9 @@ class JobChooser:
             return Job(Purpose.STAND_CLEAR)
         assert state.deck is None, "a robot that can unload its parcel does so first"
         if self._store.drained:
+            if now < (until := self._parking.rests_until(now)):
+                self.due = min(self.due, until)
+                return Job(Purpose.PARK)
             floor = self._context.floor
             if state.docking is Docking.WAITING_FOR_BERTH:  # in the line it can't even ask
                 self._parking.on_asked(self._parking.station(floor, state.cell), now)

@@ -117,6 +117,9 @@ class BidderBesideSyncs(Bidder):
     def on_silent_dock(self, induct: NodeId, now: float) -> None:
         self._bidder.on_silent_dock(induct, max(now, self._stepped_at))
 
+    def told_to_rest_at(self, now: float) -> float:
+        return self._bidder.told_to_rest_at(max(now, self._stepped_at))
+
     def report_chute(self, chute: NodeId, news: ChuteNews, now: float) -> None:
         self._bidder.report_chute(chute, news, max(now, self._stepped_at))
 

@@ -157,7 +157,7 @@ class StationDemand(NamedTuple):
 class Advice(NamedTuple):
     source: Target  # the id of standing by the station, since its own is taken by its demand
     stamp_s: float
-    goals: dict[NodeId, NodeId]  # by robot
+    goals: dict[NodeId, NodeId]  # by robot; NOBODY tells a drained robot to stay parked
 
     def pack(self) -> bytes:
         moves = (MOVE.pack(robot, induct) for robot, induct in self.goals.items())

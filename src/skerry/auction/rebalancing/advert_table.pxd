@@ -20,6 +20,8 @@ cdef class AdvertTable(AdvertStore):
     cdef readonly object _inducts, _chargers, _nearest
     cdef readonly tuple advice
     cdef public long long reserve_of
+    cdef public long long robot
+    cdef public double told_to_rest_s
     cdef public bint is_called
     cdef Py_ssize_t _stations, _chutes, _first_standby
     cdef bint _are_chains_whole

@@ -6,6 +6,7 @@ A node hears dozens of new adverts a second, so all this reads them where they l
 
 from array import array
 from collections.abc import Sequence
+from math import inf
 from random import Random
 
 from skerry.auction.gossip.advert_store import AdvertStore
@@ -60,6 +61,9 @@ class AdvertTable(AdvertStore):
         super().__init__(_NEXT + 1, max(_INTENT_BYTES, _DEMAND_BYTES, _MOST_ADVICE_BYTES))
         self.advice: tuple[NodeId, float] = NOBODY, 0.0
         """The station to which this robot was last advised to go, and when."""
+        self.robot = NOBODY
+        self.told_to_rest_s = -inf
+        """When a station last said that `robot`, which holds this table, is still drained."""
         self.reserve_of = NOBODY
         self.is_called = False
         """The robot is to decide anew: it has been advised, or the station whose reserve it is has spoken."""
@@ -179,7 +183,7 @@ class AdvertTable(AdvertStore):
     def forget(self, logical_now_s: float) -> None:
         super().forget(logical_now_s)
         self.unusable.clear()
-        self.advice = NOBODY, 0.0
+        self.advice, self.told_to_rest_s = (NOBODY, 0.0), -inf
         self.leases = BidLeases()
         self._are_chains_whole = False
         for number in range(self._stations):
@@ -253,8 +257,11 @@ class AdvertTable(AdvertStore):
         self._hold(data, at, end - at)
         move_at = at + _HEAD_BYTES
         while move_at < end:
-            if number_at(data, move_at, 2) == self.leases.bidder and stamp_s >= self.advice[1]:
-                self.advice = number_at(data, move_at + 2, 2), stamp_s
+            robot, goal = number_at(data, move_at, 2), number_at(data, move_at + 2, 2)
+            if goal == NOBODY and robot == self.robot:
+                self.told_to_rest_s = max(self.told_to_rest_s, stamp_s)
+            elif robot == self.leases.bidder and stamp_s >= self.advice[1]:
+                self.advice = goal, stamp_s
                 self.is_called = True
             move_at += _MOVE_BYTES
         return self._is_about_near_station(number_at(data, at, 2))

@@ -120,8 +120,11 @@ class Adviser:
             return
         if moves := dict(islice(self._moves(docks, logical_now_s), MOST_MOVES)):
             context.recorder.count("auction_advice_given", len(moves))
-            advice = Advice(self._source, adverts.next_stamp_s(self._source, logical_now_s), moves)
-            self._publisher.advertise(advice.pack(), logical_now_s)
+            self.publish(moves, logical_now_s)
+
+    def publish(self, goals: dict[NodeId, NodeId], logical_now_s: float) -> None:
+        advice = Advice(self._source, self._adverts.next_stamp_s(self._source, logical_now_s), goals)
+        self._publisher.advertise(advice.pack(), logical_now_s)
 
     def _recall_advice(self, logical_now_s: float) -> None:
         advised = self._advised

@@ -57,6 +57,9 @@ class CbbaBidder:
     def report(self, packed: bytes, now: float) -> None:
         """This strategy carries no status reports."""
 
+    def told_to_rest_at(self, now: float) -> float:
+        return -inf
+
     def report_chute(self, chute: NodeId, news: ChuteNews, now: float) -> None:
         """CBBA has no message for that."""
 

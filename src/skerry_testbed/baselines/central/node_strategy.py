@@ -103,6 +103,9 @@ class CentralBidder(_NoDockSync):
     def report(self, packed: bytes, now: float) -> None:
         """This strategy carries no status reports."""
 
+    def told_to_rest_at(self, now: float) -> float:
+        return -inf
+
     def report_chute(self, chute: NodeId, news: ChuteNews, now: float) -> None:
         """The dispatcher knows nothing of chutes."""
 
@@ -187,6 +190,9 @@ class CentralAuctioneer(_NoDockSync):
 
     def fleet_halted(self, now: float) -> bool:
         return False
+
+    def tell_to_rest(self, robots: Sequence[NodeId], now: float) -> None:
+        """No status report comes by radio, so none is answered."""
 
     def take_reports(self) -> list[bytes]:
         return []
