@@ -5,12 +5,14 @@ from pathlib import Path
 import click
 from msgspec.structs import replace
 
+from skerry.admin.crossing_review import review_crossings
 from skerry.admin.layout_drawing import LEGEND, as_svg
 from skerry.admin.layout_review import review
 from skerry.admin.site_floor import new_floor_file
 from skerry.cli.lif_options import lif_options
 from skerry.floors.layout import derive_layout
 from skerry.floors.layout.capacity import Pace
+from skerry.floors.layout.crossings import derive_crossings
 from skerry.floors.layout.text import as_text
 from skerry.floors.lif import LifOptions
 from skerry.model.equipment import Equipment
@@ -33,6 +35,9 @@ _AT_LEAST_0 = click.FloatRange(0, 1000)
 @click.option("--turn-s", type=_AT_LEAST_0, default=0.5, help="For a quarter turn.")
 @click.option("--handling-s", type=_AT_LEAST_0, default=3.0, help="To load or to unload.")
 @click.option("--sense-s", type=_AT_LEAST_0, default=0.2, help="From asking for a cell until holding it.")
+@click.option("--crossings", is_flag=True, help="Show the main axes, the crossings and their owners instead.")
+@click.option("--eject-radios", is_flag=True, help="With --crossings: eject stations can own them too.")
+@click.option("--reach-m", type=_AT_LEAST_0, default=14.0, help="With --crossings: how far an owner reaches.")
 @lif_options
 def layout(
     map_path: Path,
@@ -43,6 +48,9 @@ def layout(
     ejects: int,
     accel_m_s2: float,
     turn_s: float,
+    crossings: bool,
+    eject_radios: bool,
+    reach_m: float,
     lif: LifOptions,
     **timing: float,
 ) -> None:
@@ -53,6 +61,8 @@ def layout(
     """
     if out and out.suffix.lower() != ".svg":
         raise BadInput(f"--out {out}: expected a name that ends in .svg")
+    if out and crossings:
+        raise BadInput("--crossings prints text, and can't be used with --out")
     lif = replace(lif, speed_m_s=timing["speed_m_s"])
     floor, *_, notes = new_floor_file(map_path, lif, timing["cell_m"], inducts, ejects)
     for note in notes:
@@ -61,6 +71,10 @@ def layout(
         derived = derive_layout(floor, berths, line)
     except BadInput as error:
         raise BadInput(f"{map_path}: {error}") from None
+    if crossings:
+        radios = (*floor.induct_ids, *(floor.eject_ids if eject_radios else ()))
+        click.echo("\n".join(review_crossings(floor, derive_crossings(floor, derived, radios, reach_m))))
+        return
     if out:
         with as_bad_input(f"{out}: can't write the drawing", OSError):
             out.write_text(as_svg(floor, derived), encoding="utf-8")

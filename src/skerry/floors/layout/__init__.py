@@ -16,6 +16,7 @@ nearby, and robots that still have the earlier plan agree with the others everyw
     costs      prices each move for a router
 
 `guidance` adds tolls that spread the traffic, and `capacity` estimates what bays and blocks can serve.
+`crossings` says where a vehicle that has only a scanner must creep.
 """
 
 from functools import lru_cache

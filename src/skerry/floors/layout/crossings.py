@@ -1,0 +1,88 @@
+"""Who has to creep where, among vehicles that have only a scanner (journal/2240-grants-at-crossings.md).
+
+An *axis* of a cell is a move and its opposite, and has the number of the lower. A vehicle that enters a cell
+along its *main axis* needn't creep, and any other does. That axis is one by which a lane comes in. Of several
+it is the one along which the floor is most open, so traffic along an aisle goes before traffic across it.
+
+A *crossing* is a cell into which lanes come along several axes, on open floor or at a junction of tracks. Its
+*owner* is the nearest station that has a radio and a clear line to it. A crossing with an owner has no use
+for its main axis: everybody creeps there who has no grant.
+
+Two robots that disagreed on any of this could touch. So it follows from each cell's surroundings, in
+integers, and not from the guidance, which a change anywhere on the floor can shift.
+"""
+
+from collections.abc import Collection, Mapping
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from skerry.floors.floor import Cell, Floor
+from skerry.floors.layout.records import TrafficLayout
+from skerry.model.node_names import NodeId
+
+_WIDEST_AISLE = 4  # cells
+_PARTS = 1000  # of a cell, to which a graph's positions are rounded
+
+
+class Crossings(Struct, frozen=True, eq=False):
+    main_axes: NDArray[np.uint8]
+    """By cell."""
+    cells: tuple[Cell, ...]
+    owners: Mapping[Cell, NodeId]
+    """Of the crossings that have one."""
+
+    def has_right_of_way(self, floor: Floor, origin: Cell, goal: Cell) -> bool:
+        """Whether this step needs neither a creep nor a grant."""
+        ground = floor.ground
+        heading = ground.heading_after(origin, goal)
+        return goal not in self.owners and self.main_axes.item(goal) in (heading, ground.opposite(heading))
+
+
+def derive_crossings(
+    floor: Floor, layout: TrafficLayout, radios: Collection[NodeId], reach_m: float
+) -> Crossings:
+    """`radios` are the stations that can own a crossing, within `reach_m` of them."""
+    ground = floor.ground
+    is_joined = ground.open | ground.backwards(ground.open)
+    runs = np.zeros(is_joined.shape, np.uint8)  # by move and cell: the steps straight on, up to a limit
+    for _ in range(_WIDEST_AISLE):
+        runs = is_joined * (1 + ground.on_arrival(runs))
+    half, comes_in = len(ground.moves) // 2, ground.backwards(layout.lanes)
+    breadths, has_a_lane = 1 + (runs + runs[::-1])[:half], (comes_in | comes_in[::-1])[:half]
+    main_axes = np.where(has_a_lane.any(axis=0), breadths * has_a_lane, breadths).argmax(axis=0)
+    is_open = is_joined.sum(axis=0) > 2 if floor.tracks else (breadths > _WIDEST_AISLE).all(axis=0)
+    cells = np.flatnonzero(is_open & (has_a_lane.sum(axis=0) > 1))
+    return Crossings(
+        main_axes.astype(np.uint8), tuple(cells.tolist()), _owners(floor, cells, radios, reach_m)
+    )
+
+
+def _owners(
+    floor: Floor, crossings: NDArray[np.intp], radios: Collection[NodeId], reach_m: float
+) -> dict[Cell, NodeId]:
+    """Of two stations that are equally near, the one with the lower id wins."""
+    points = np.rint(floor.ground.points * _PARTS).astype(np.int64)
+    xs, ys = points[:, crossings]
+    nearest = np.full(len(crossings), round(reach_m / floor.cell_m * _PARTS) ** 2 + 1)
+    owners: dict[Cell, NodeId] = {}
+    for station in sorted(radios):
+        x, y = points[:, floor.cell_of(station)]
+        squares = (xs - x) ** 2 + (ys - y) ** 2
+        won = np.flatnonzero(squares < nearest)
+        if not floor.tracks:
+            won = won[_has_a_clear_line(floor, floor.cell_of(station), crossings[won])]
+        nearest[won] = squares[won]
+        owners |= dict.fromkeys(crossings[won].tolist(), station)
+    return owners
+
+
+def _has_a_clear_line(floor: Floor, origin: Cell, cells: NDArray[np.intp]) -> NDArray[np.bool_]:
+    """Whether no shelving lies on the straight line to each of these cells of a grid."""
+    start = np.array(divmod(origin, floor.width))[:, None, None]
+    offsets = np.stack(np.divmod(cells, floor.width))[:, :, None] - start
+    lengths = np.maximum(np.abs(offsets).max(axis=0), 1)
+    steps = np.minimum(np.arange(lengths.max(initial=0)), lengths)
+    rows, columns = start + (2 * offsets * steps + lengths) // (2 * lengths)
+    return np.asarray(floor.free[rows, columns].all(axis=1))
