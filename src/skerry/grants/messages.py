@@ -1,0 +1,62 @@
+"""What robots and stations say about crossings. Any message may be lost, late or repeated.
+
+A `plan` is the start of a plan's hash. A `number` names one request of one robot, for ever.
+"""
+
+from msgspec import Struct
+
+from skerry.floors.ground import Cell, Move
+from skerry.model.node_names import NodeId
+
+
+class Ask(Struct, frozen=True, array_like=True):
+    number: int
+    cell: Cell
+    way: Move  # the vehicle's heading as it enters the cell
+
+
+class Grant(Struct, frozen=True, array_like=True):
+    """It also asks the robot to say `Done`, if this request is over."""
+
+    robot: NodeId
+    number: int
+    cell: Cell
+
+
+class Done(Struct, frozen=True, array_like=True):
+    """This request will never bring the vehicle into the cell, or never again."""
+
+    number: int
+    cell: Cell
+
+
+class Call(Struct, frozen=True, array_like=True):
+    """A roll call."""
+
+    plan: bytes
+    station: NodeId
+    nonce: int
+    missing: tuple[NodeId, ...] = ()  # once few have yet to answer; until then it calls everybody
+
+
+class Present(Struct, frozen=True, array_like=True):
+    station: NodeId
+    nonce: int
+
+
+class ThisPlan(Struct, frozen=True, array_like=True):
+    """An induct station's answer to `which_plan`. It gives none until its own plan is confirmed."""
+
+    nonce: int
+    plan: bytes
+
+
+class Report(Struct, frozen=True, array_like=True):
+    """A robot's part of its beacon."""
+
+    robot: NodeId
+    plan: bytes
+    asks: tuple[Ask, ...] = ()
+    dones: tuple[Done, ...] = ()
+    presents: tuple[Present, ...] = ()
+    which_plan: int | None = None  # a nonce, until the robot's plan is confirmed

@@ -1,0 +1,110 @@
+"""What the random runs don't judge: who goes first, dead holders, and the bounds of the tables."""
+
+from random import Random
+
+from msgspec.structs import replace
+
+from skerry.grants.holder import MOST_PASSAGES, Holder
+from skerry.grants.messages import Ask, Done, Grant, Report, ThisPlan
+from skerry.grants.owner import KEEPS_ITS_PLACE_S, MOST_AT_A_CROSSING, REPEAT_S, Owner, Terms
+
+PLAN, STATION, CELL, EAST, SOUTH = b"plan", 100, 7, 2, 3
+ROBOTS = frozenset(range(20))
+TERMS = Terms(PLAN, frozenset([CELL]), ROBOTS, ROBOTS)
+
+
+def started(robot, seed=0, plan=PLAN):
+    holder = Holder(robot, plan, Random(f"{robot}/{seed}"))
+    holder.on_progress(holder.order_id, 0)
+    holder.on_this_plan(ThisPlan(holder.take_report().which_plan, plan))
+    return holder
+
+
+def called(robots=ROBOTS):
+    owner = Owner(STATION, TERMS, Random(0))
+    for holder in map(started, robots):
+        holder.on_call(owner.roll_call.call)
+        owner.on_report(holder.take_report(), 0.0)
+    return owner
+
+
+def ask(owner, robot, way, now=0.0, plan=PLAN):
+    return [grant.robot for grant in owner.on_report(Report(robot, plan, (Ask(1, CELL, way),)), now)]
+
+
+def done(owner, robot, now=0.0):
+    return [grant.robot for grant in owner.on_report(Report(robot, PLAN, dones=(Done(1, CELL),)), now)]
+
+
+def test_robots_follow_each_other_until_one_waits_to_come_by_another_way():
+    owner = called()
+    assert [ask(owner, robot, way) for robot, way in enumerate((EAST, EAST, SOUTH, EAST))] == [
+        [0],
+        [1],
+        [],
+        [],
+    ]
+    assert [done(owner, robot) for robot in (1, 0, 2)] == [[], [2], [3]]
+
+
+def test_a_dead_holder_costs_only_the_other_ways_their_speed_until_it_restarts():
+    owner = called()
+    assert (ask(owner, 0, EAST), ask(owner, 1, SOUTH, 3600.0)) == ([0], [])
+    later = 3600.0 + KEEPS_ITS_PLACE_S
+    assert (ask(owner, 2, EAST, later), done(owner, 2, later)) == ([2], [])
+    holder = Holder(0, PLAN, Random(1))
+    holder.on_progress(started(0).order_id, 0)  # about an order from before the restart
+    holder.on_grant(*owner.repeats(later))
+    assert holder.take_report().dones == (), "its vehicle may still have the order"
+    holder.on_progress(holder.order_id, 0)
+    holder.on_grant(*owner.repeats(later + REPEAT_S))
+    owner.on_report(holder.take_report(), later + REPEAT_S)
+    assert ask(owner, 1, SOUTH, later + REPEAT_S) == [1]
+
+
+def test_a_persons_word_frees_the_crossing_of_a_holder_that_never_returns():
+    owner = called()
+    ask(owner, 0, EAST)
+    owner.on_plan(replace(TERMS, plan=b"removed", askers=ROBOTS - {0}))
+    assert ask(owner, 1, SOUTH, plan=b"removed") == []
+    owner.on_plan(replace(TERMS, plan=b"off", robots=ROBOTS - {0}, askers=ROBOTS - {0}))
+    assert (ask(owner, 0, EAST, plan=b"off"), ask(owner, 1, SOUTH, plan=b"off")) == ([], [1])
+
+
+def test_an_owner_names_the_robot_that_it_waits_for_and_calls_no_other():
+    owner, other = called(ROBOTS - {5}), started(6)
+    other.on_call(owner.roll_call.call)
+    assert (owner.roll_call.call.missing, other.take_report().presents) == ((5,), ())
+    assert ask(owner, 0, EAST, 3600.0) == []
+
+
+def test_an_owner_ignores_a_request_under_another_plan_and_a_robot_a_call():
+    owner, holder = Owner(STATION, TERMS, Random(0)), started(0, plan=b"other")
+    holder.on_call(owner.roll_call.call)
+    assert (holder.take_report().presents, ask(called(), 0, EAST, plan=b"other")) == ((), [])
+
+
+def test_a_robot_that_never_stops_answers_once_its_older_passages_are_over():
+    holder, owner = started(0), Owner(STATION, TERMS, Random(0))
+    assert holder.order(holder.take_main_axis(), 1)
+    holder.on_call(owner.roll_call.call)
+    assert holder.order(holder.take_main_axis(), 2) and not holder.take_report().presents
+    holder.on_progress(holder.order_id, 1)
+    assert holder.take_report().presents
+
+
+def test_a_grant_that_comes_after_the_choice_to_creep_is_given_back():
+    holder = started(0)
+    number = holder.ask(CELL, EAST)
+    assert not holder.order(number, 1)
+    holder.take_report()
+    holder.on_grant(Grant(0, number, CELL))
+    assert not holder.is_granted(number) and holder.take_report().dones == (Done(number, CELL),)
+
+
+def test_a_full_table_makes_a_vehicle_creep():
+    holder, owner = started(0), called()
+    assert sum(holder.ask(cell, EAST) is not None for cell in range(50)) == 4
+    assert sum(holder.take_main_axis() is not None for _ in range(50)) == MOST_PASSAGES - 4
+    assert sum(len(ask(owner, robot, EAST)) for robot in sorted(ROBOTS)) == MOST_AT_A_CROSSING
+    assert sum(len(done(owner, robot)) for robot in sorted(ROBOTS)) == MOST_AT_A_CROSSING
