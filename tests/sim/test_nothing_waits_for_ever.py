@@ -127,7 +127,9 @@ def test_a_drained_robot_hears_its_undoing_though_the_station_at_which_it_parked
 
 @pytest.mark.parametrize("dead", [0, 1, 2])
 def test_a_drained_robot_that_takes_turns_in_a_berth_parks_at_the_nearest_living_station(dead: int) -> None:
+    """Its radio is mute. Otherwise it would rest while any station said that it is still drained."""
     site = SimSite(fleet_setup_of(["E...E...E...E...E", "." * 17, "S" + "." * 16], BODIES, [(0, 1)]))
+    site.simulation.inject(FaultSpec(kind="mute"), [0])
     site.run(1)
     assert site.ask(HOME, "drain_robot", 0, True).code is StatusCode.OK
     site.run(60)

@@ -5,6 +5,7 @@ import pytest
 from skerry.floors.layout import Role
 from skerry.model.ports import Docking
 from skerry.model.tasks import StatusCode
+from skerry_testbed.world.scenario import FaultSpec
 from tests.sim.sim_site import HOME, SimSite
 from tests.sim.test_solid_robots import ROWS
 from tests.world.floors import fleet_setup_of
@@ -33,13 +34,14 @@ def test_a_drained_robot_comes_to_rest_and_works_again_once_it_is_put_back(toml)
 
 
 def test_a_drained_robot_that_hears_no_station_goes_on_asking_at_a_dock():
-    fleet_setup = fleet_setup_of(ROWS, "radio.loss = 1.0\n[traffic]", [(8, 5)])
+    fleet_setup = fleet_setup_of(ROWS, "[traffic]", [(8, 5)])
     site = SimSite(fleet_setup)
+    site.simulation.inject(FaultSpec(kind="mute"), [0])
     site.run(1)
     assert site.ask(HOME, "drain_robot", 0, True).code is StatusCode.OK
     site.save("p")
     site.run(100)
-    assert Role.BERTH in {fleet_setup.layout.roles[cell] for cell in cells_visited(site, 100)}
+    assert {Role.BERTH, Role.PARKING} <= {fleet_setup.layout.roles[cell] for cell in cells_visited(site, 100)}
 
 
 def test_a_resting_robot_asks_elsewhere_once_its_station_falls_silent():
