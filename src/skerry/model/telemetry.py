@@ -17,7 +17,6 @@ from typing import NamedTuple
 
 from skerry.model.cell import Cell
 from skerry.model.node_names import Kind, NodeId, number_of
-from skerry.model.ports import Docking, NodeContext, VehicleState
 from skerry.model.vehicle_faults import VehicleFault
 
 REPORT_EVERY_S = 6.0
@@ -41,7 +40,8 @@ TICKS = 1 << 16
 
 _LAYOUT = struct.Struct(">HHBBI")  # robot, stamp, incarnation, charge; held up, cell, loaded and activity
 _CELL_BITS = 27
-_UNPLACED = 0x80  # in the byte that follows if the vehicle has a fault
+# One more byte follows if the vehicle has a fault, or the site is real.
+_UNPLACED, _REAL, _NO_FAULT = 0x80, 0x40, 0x3F
 _FULL_CHARGE = 200
 _NO_BATTERY = 255
 _LONGEST_DELAY_S = 600.0
@@ -75,19 +75,21 @@ class RobotReport(NamedTuple):
     held_up: bool = False  # another robot has just stood in its way for seconds
     fault: VehicleFault | None = None
     placed: bool = True  # False if that fault has kept it from ever knowing its cell
+    site_is_real: bool = False  # its vehicle is real, or it knows of another that is
 
     def pack(self) -> bytes:
         charge = _NO_BATTERY if self.charge is None else round(_FULL_CHARGE * min(max(self.charge, 0), 1))
         place = self.held_up << _CELL_BITS | self.cell
         state = place << 4 | self.loaded << 3 | _ACTIVITIES.index(self.activity)
-        fault = [_FAULTS.index(self.fault) | _UNPLACED * (not self.placed)] if self.fault else []
-        return _LAYOUT.pack(self.robot, self.stamp, self.incarnation, charge, state) + bytes(fault)
+        fault = _FAULTS.index(self.fault) | _UNPLACED * (not self.placed) if self.fault else _NO_FAULT
+        more = [fault | _REAL * self.site_is_real] if self.fault or self.site_is_real else []
+        return _LAYOUT.pack(self.robot, self.stamp, self.incarnation, charge, state) + bytes(more)
 
 
 def unpack_report(packed: bytes) -> RobotReport | None:
     """None if these bytes are no robot's report."""
-    more = packed[_LAYOUT.size :]
-    if len(packed) - _LAYOUT.size not in (0, 1) or (more and more[0] & ~_UNPLACED >= len(_FAULTS)):
+    more = packed[-1] if len(packed) > _LAYOUT.size else _NO_FAULT
+    if len(packed) - _LAYOUT.size not in (0, 1) or len(_FAULTS) <= more & _NO_FAULT < _NO_FAULT:
         return None
     robot, stamp, incarnation, level, state = _LAYOUT.unpack_from(packed)
     if robot >= Kind.INDUCT:
@@ -95,10 +97,9 @@ def unpack_report(packed: bytes) -> RobotReport | None:
     charge = level / _FULL_CHARGE if level <= _FULL_CHARGE else None
     held_up, cell = divmod(state >> 4, 1 << _CELL_BITS)
     loaded, activity = bool(state & 8), _ACTIVITIES[state & 7]
-    fault, placed = (_FAULTS[more[0] & ~_UNPLACED], more[0] < _UNPLACED) if more else (None, True)
-    return RobotReport(
-        robot, stamp, incarnation, charge, cell, loaded, activity, bool(held_up), fault, placed
-    )
+    fault = None if more & _NO_FAULT == _NO_FAULT else _FAULTS[more & _NO_FAULT]
+    rest = bool(held_up), fault, not (fault and more & _UNPLACED), bool(more & _REAL)
+    return RobotReport(robot, stamp, incarnation, charge, cell, loaded, activity, *rest)
 
 
 class Sighting(NamedTuple):
@@ -126,53 +127,3 @@ def collectors_of(eject: NodeId, inducts: Sequence[NodeId]) -> list[NodeId]:
     """The induct stations that get its status. They are spread out, since neighbours may fail together."""
     count = min(_COLLECTORS, len(inducts))
     return [inducts[(number_of(eject) + n * len(inducts) // count) % len(inducts)] for n in range(count)]
-
-
-class Reporter:
-    """Makes one robot's reports from its vehicle's state."""
-
-    def __init__(self, context: NodeContext, incarnation: int) -> None:
-        self._context = context
-        # The incarnation is random. Starting the clock from it keeps two incarnations' stamps far apart.
-        self._first_tick, self._incarnation = divmod(incarnation, 256)
-
-    def unplaced(self, fault: VehicleFault, now: float) -> bytes:
-        """For a vehicle that has yet to give its first state."""
-        head = self._context.me, self._stamp(now), self._incarnation
-        return RobotReport(*head, None, 0, False, Activity.IDLE, fault=fault, placed=False).pack()
-
-    def packed(
-        self, state: VehicleState, drained: bool, now: float, held_up: bool, fault: VehicleFault | None
-    ) -> bytes:
-        return RobotReport(
-            robot=self._context.me,
-            stamp=self._stamp(now),
-            incarnation=self._incarnation,
-            charge=state.charge if self._context.equipment.battery else None,
-            cell=state.cell,
-            loaded=state.deck is not None,
-            activity=_activity(state, drained),
-            held_up=held_up,
-            fault=fault,
-        ).pack()
-
-    def _stamp(self, now: float) -> int:
-        return (self._first_tick + int(now / TICK_S)) % TICKS
-
-
-def _activity(state: VehicleState, drained: bool) -> Activity:
-    if state.charge <= 0:
-        return Activity.FLAT
-    if state.halted:
-        return Activity.ESTOPPED
-    if state.handling:
-        return Activity.HANDLING
-    if state.docking is Docking.ON_CHARGER:
-        return Activity.CHARGING
-    if state.docking in (Docking.WAITING_FOR_BERTH, Docking.WAITING_FOR_CHARGER):
-        return Activity.QUEUING
-    if state.goal is not None:
-        return Activity.DRIVING
-    if drained:
-        return Activity.DRAINED
-    return Activity.IDLE if state.deck is None else Activity.QUEUING

@@ -39,6 +39,7 @@ from msgspec import DecodeError, Struct, msgpack
 from skerry.model.evidence import Evidence
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Label, NodeContext
+from skerry.model.real_hardware import Real
 
 HOLD_S = 3.0
 ANSWER_S = 0.25
@@ -64,6 +65,7 @@ class Ask(Struct, frozen=True, tag=True, array_like=True):
     ticket: bytes = b""
     hold: bytes = b""  # its name, if the station has one for it
     has_a_sensor: bool = False
+    real: Real = Real.NOTHING  # what the station knows of the site's hardware
 
 
 class Ticket(Struct, frozen=True, tag=True, array_like=True):
@@ -115,6 +117,7 @@ class Ended(Struct, frozen=True, tag=True, array_like=True):
     ticket: bytes = b""  # for renewing a hold that is unused
     will_come: bool = False  # it is fit to take the order up, once it has done what it is doing
     evidence: Evidence = Evidence.NONE  # that a lift which it has made has moved anything
+    is_given_up: bool = False  # it began this pick at a blind stand, can't vouch for it, and won't repeat it
 
 
 class MayResume(Struct, frozen=True, tag=True, array_like=True):
