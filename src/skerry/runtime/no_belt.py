@@ -28,7 +28,7 @@ class NoAuction(Auctioneer):
     def _ignore(self, *arguments: Any, **named: Any) -> None:
         pass
 
-    open = close = expect = require = on_dock_sync = on_plan = _ignore
+    open = close = expect = require = tell_to_rest = on_dock_sync = on_plan = _ignore
 
 
 class NoBeltFile:
