@@ -68,6 +68,19 @@ def corridor(blocking="HARD"):
     return sketch.floor()
 
 
+def lattice():
+    """Tracks run side by side, so a robot could leave a jam. A row of doors parts the belt from the chute."""
+    sketch = Sketch()
+    rows = [[sketch.node(complex(x, y)) for x in range(9)] for y in range(6)]
+    for nodes in (*rows, *zip(*rows, strict=True)):
+        sketch.track(*nodes, both_ways=True)
+    for row in rows:
+        own(sketch.nodes[row[4]])["actions"] = [{"actionType": "openDoor", "requirementType": "REQUIRED"}]
+    sketch.station(rows[0][0], "pick")
+    sketch.station(rows[0][8], "drop")
+    return sketch.floor()
+
+
 def two_levels():
     """The belt is on the ground. One elevator leads up to the chute, and another down again."""
     sketch = Sketch()
@@ -102,7 +115,7 @@ def test_a_ride_in_an_elevator_is_not_cancelled():
 @pytest.mark.parametrize(
     ("floor", "kind"),
     [
-        (corridor, having(habits.WaitsAtDoors, door_s=70.0)),
+        (lattice, having(habits.WaitsAtDoors, door_s=70.0)),
         (two_levels, having(habits.RidesElevators, ride_s=70.0)),
     ],
 )
@@ -111,6 +124,7 @@ def test_a_solid_robot_takes_neither_for_a_jam(floor, kind):
     robot = SolidRobot(floor(), Equipment(traffic=TrafficSettings(line=1)), 1, 0j, [], kind)
     for tick in range(800):
         robot.step(tick / 10)
+        robot.navigator.due = 0.0  # its radio wakes a real robot all the time
     assert robot.trips == 2 and not robot.wired.agv.times_of("cancelOrder")
 
 
