@@ -9,10 +9,10 @@ A parcel is given up only on evidence. The time in which the belt could not be r
 ## Fix
 That time is now excused, for up to `standstill_max_s`. The belt tells a late vehicle that shows no load to wait, and it then tries again.
 
-**It stays open for a vehicle that finishes its pick with nothing aboard.** A finished lift is never repeated, since a load sensor may lag. Nor can the parcel go to another robot, since a controller that has restarted may have missed the pick.
+**It stays open for a vehicle that finishes its pick with nothing aboard,** unless [a scanner sees the parcel wait](2012-a-missed-pick-at-a-belt-with-a-scanner.md). A finished lift is never repeated, since a load sensor may lag. Nor can the parcel go to another robot, since a controller that has restarted may have missed the pick.
 
 ## Test
-`test_a_pick_that_fails_while_its_belts_controller_is_silent_waits_for_that`. `test_a_loading_waits_for_a_controller_that_falls_silent_in_its_pick` shows the rest, and is expected to fail.
+`test_a_pick_that_fails_while_its_belts_controller_is_silent_waits_for_that`. `test_a_loading_waits_for_a_controller_that_falls_silent_in_its_pick` shows the rest, and is expected to fail without a scanner.
 
 ## Cost
 A vehicle stays in the berth of a silent belt for up to `standstill_max_s` longer.
