@@ -22,6 +22,8 @@ Each `Ask` carries the level. A stand-in refuses for good if that forbids it, an
 
 A first draft sent the chute's level in `ChuteState`. That is repeated only for a few seconds, so a station that started later would have missed it. `AskDrain` is repeated until a station answers.
 
+At first such a belt also gave up a head whose chute had been full for 15 s, as a declared first-in, first-out belt does. That stopped the stand until a person came, though the chute was soon emptied. It now waits, as it did in 0.4.0.
+
 ## Costs
 - A real robot's report has one more byte.
 - A blind stand stops once when the first real vehicle is heard, if anything was picked from it before. That includes the upgrade of a real site.

@@ -271,7 +271,9 @@ class HandoverControl:
             # A diverted parcel had an outcome that this ledger lacks. Only `unconfirmed` contradicts none.
             is_in_doubt = parcel.may_have_left or self._belt.has_diverted(task)
             return OutcomeKind.UNCONFIRMED if is_in_doubt else OutcomeKind.NO_ROBOT
-        holds_up_the_rest = task == self._head.task and not self.stand.is_held
+        # A diversion stops a blind stand until a person comes, so only a plan that says "fifo" asks for one.
+        may_wait = self._context.hardware.is_fifo_unasked and self._belt.goes_by_order()
+        holds_up_the_rest = task == self._head.task and not (self.stand.is_held or may_wait)
         is_in_the_way = holds_up_the_rest and parcel.blocked_s >= self._config.blocked_head_s
         if is_in_the_way and parcel.blocked_by is OutcomeKind.CHUTE_FULL:
             is_in_the_way = self._chutes.confirm_blocked(self._ledger.rows[task])
