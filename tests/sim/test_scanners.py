@@ -1,6 +1,7 @@
 """Whole sites whose vehicles have only scanners, and blocked berths."""
 
 import json
+from itertools import combinations
 from math import dist
 
 import pytest
@@ -20,6 +21,7 @@ from skerry_testbed.history import MemoryWriter, events
 from skerry_testbed.history.pose_lines import pose_lines
 from skerry_testbed.report import record_of
 from skerry_testbed.sim import Simulation, simulate
+from skerry_testbed.sim.fleet import ConfigOverrides
 from skerry_testbed.world.scenario import SCENARIOS, FaultSpec, parse_scenario, read_scenario
 from tests.known_issues import expect, known_issue
 from tests.sim.test_solid_robots import BODY, ROWS, history_of
@@ -135,6 +137,22 @@ def test_vehicles_that_hold_each_other_up_for_good_break_promise_7():
     assert [(one.clause, one.story[:7]) for one in stands] == [("long stand", f"robot-{n}") for n in (0, 1)]
 
 
+def test_the_poses_of_vehicles_with_holds_follow_their_cells_and_stay_a_cell_apart():
+    toml = f"duration_s = 30\nfleet.robots = 6\n{BODY}[traffic]\ntow_s = 5\n[[burst]]\nat_s = 1\ntasks = 9\n"
+    fault = '[[fault]]\nat_s = 10\nfor_s = 10\nnodes = ["robot-0"]\n'
+    simulation = Simulation(fleet_setup_of(ROWS, toml + fault), STRATEGY, MemoryWriter)
+    truth = {}
+    simulation.run(
+        0, lambda second: truth.update({10 * second: simulation.physics.bodies.positions(second)[0]})
+    )
+    places = [places_of(simulation.writer.history(), f"robot-{robot}") for robot in range(6)]
+    assert [tenth for tenth in range(300) if tenth not in places[0]] == list(range(150, 200))
+    for tenth in range(10, 300, 10):
+        there = {robot: own[tenth] for robot, own in enumerate(places) if tenth in own}
+        assert all(dist(place, truth[tenth][:, robot]) < 0.5 for robot, place in there.items())
+        assert min(dist(*two) for two in combinations(there.values(), 2)) > 0.99
+
+
 def test_the_commands_report_contacts_and_print_poses(tmp_path):
     (tmp_path / "shed.toml").write_text(
         f'duration_s = 5\nfloor.map = "{SCENARIOS / "small.map"}"\nfleet.robots = 3\n{SCANNERS}'
@@ -198,7 +216,22 @@ def test_a_berth_is_blocked_only_once_its_robot_has_left(tables):
     )
 
 
+def test_a_parcel_may_be_given_up_at_a_belt_that_stays_blocked():
+    faults = '[[fault]]\nkind = "blocked"\nnodes = ["induct-0", "induct-1"]\nat_s = 0\n'
+    toml = f"duration_s = 5\ndrain_s = 200\n[traffic]\n[[burst]]\nat_s = 1\ntasks = 1\n{faults}"
+    config = ConfigOverrides(induct={"no_robot_s": 100.0, "standstill_max_s": 20.0})
+    simulation = Simulation(fleet_setup_of(ROWS, toml, [(12, 4)]), STRATEGY, MemoryWriter, config)
+    simulation.run()
+    record = record_of(simulation.writer.history())
+    assert record.figures.flow.undeliverables_by_reason == {"no_robot": 1}
+    assert record.judgement.violations == []
+
+
 @known_issue(2021, "vehicles that have only a scanner touch each other, and deadlock")
 def test_a_dozen_vehicles_with_scanners_share_a_room():
-    record = record_of(history_of(12, SCANNERS, per_hour=900))
+    toml = f"duration_s = 60\nfleet.robots = 12\n{BODY}{SCANNERS}[[load]]\nper_hour = 1800\n"
+    simulation = Simulation(fleet_setup_of(ROWS, toml), STRATEGY, MemoryWriter)
+    simulation.run(30)
+    record = record_of(simulation.writer.history())
+    assert {violation.promise for violation in record.judgement.violations} <= {7, 9}
     expect(record.promises_kept, [str(violation) for violation in record.judgement.violations[:3]])

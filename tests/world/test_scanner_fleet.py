@@ -216,3 +216,13 @@ def contacts_at_a_blind_crossing(creep_m_s, margin_m=0.02, phases=150, **vehicle
 def test_a_vehicle_that_creeps_across_a_lane_is_never_touched_but_one_at_twice_the_speed_is(warning_field):
     assert contacts_at_a_blind_crossing(0.15, warning_field=warning_field) == 0
     assert contacts_at_a_blind_crossing(0.30, warning_field=warning_field) > 0
+
+
+def test_the_record_is_true_of_a_stop_that_ends_just_as_a_tick_does():
+    for ticks in range(1, 10):
+        floor = ScannerFloor((2, 9), accel_m_s2=3.0, **EXACT)
+        floor.order(0, line((2, 9), (2, 3)))
+        floor.run(ticks * 0.05)
+        floor.order(0, [], 2)
+        floor.run(1)
+        assert np.diff(floor.recorded(0, np.arange(0, floor.now, 0.01))[1]).min() >= -ACCURACY_M

@@ -35,9 +35,7 @@ def compare(runs: tuple[Path, ...], out: Path) -> None:
 @click.argument("run", metavar="DIR", type=_RUN)
 @click.option("--task", help="Only what is about this task.")
 @click.option("--holds", is_flag=True, help="Only the cells that solid robots took and gave up, and tows.")
-@click.option(
-    "--poses", is_flag=True, help="Only where each vehicle with a scanner was, in metres, every 0.1 s."
-)
+@click.option("--poses", is_flag=True, help="Only where each solid robot was, in metres, every 0.1 s.")
 def history(run: Path, task: str | None, holds: bool, poses: bool) -> None:
     """Print a run's history as JSON lines, in time order."""
     if holds + poses + (task is not None) > 1:

@@ -12,8 +12,8 @@ cdef class PoseWriter:
 
     @cython.locals(square=Square)
     cpdef stands(self, double now)
-    @cython.locals(square=Square, since=double, dx=double, dy=double, length=double)
-    cpdef moved(self, double start, double for_s, double x, double y, double heading, double accel)
+    @cython.locals(square=Square, since=double, dx=double, dy=double)
+    cpdef moved(self, double start, double for_s, double x, double y, double heading, double gain)
     cdef _write(self, double t, double x, double y, double heading)
 
 cdef double _rounded(double number, double parts)

@@ -1,7 +1,5 @@
 """Writes one body's rows of `history/pose_rows.py`: a new one whenever the last no longer describes it."""
 
-from math import hypot
-
 from skerry_testbed.history.pose_rows import ACCURACY_M, OFF_THE_FLOOR, PoseLog
 from skerry_testbed.world.squares import Square
 
@@ -23,8 +21,9 @@ class PoseWriter:
             self._vx = self._vy = self._ax = self._ay = self._spin = 0.0
             self._write(now, square.x, square.y, square.heading)
 
-    def moved(self, start: float, for_s: float, x: float, y: float, heading: float, accel: float) -> None:
-        """It has come from this pose to its present one, in a straight line and with this acceleration."""
+    def moved(self, start: float, for_s: float, x: float, y: float, heading: float, gain: float) -> None:
+        """It has come from this pose to its present one, in a straight line. `gain` is its acceleration,
+        divided by the length of that line."""
         square, since = self._square, start + for_s - self._t
         if (
             abs(self._x + since * (self._vx + since * self._ax / 2) - square.x) <= _TOLERANCE_M
@@ -34,10 +33,9 @@ class PoseWriter:
         ):
             return
         dx, dy = square.x - x, square.y - y
-        length = hypot(dx, dy)
         # A body that came to rest early in the tick must not seem to overshoot and roll back.
-        accel = max(accel, -2 * length / (for_s * for_s)) / length if length else 0.0
-        self._ax, self._ay = _rounded(accel * dx, _COARSE), _rounded(accel * dy, _COARSE)
+        gain = max(gain, -2 / (for_s * for_s))
+        self._ax, self._ay = _rounded(gain * dx, _COARSE), _rounded(gain * dy, _COARSE)
         self._vx = _rounded(dx / for_s - self._ax * for_s / 2, _FINE)
         self._vy = _rounded(dy / for_s - self._ay * for_s / 2, _FINE)
         self._spin = _rounded((square.heading - heading) / for_s, _FINE)

@@ -35,7 +35,7 @@ cdef class ScannerFleet:
     cpdef tuple positions(self, double now)
     @cython.locals(tick=cython.longlong, start=double, awake=list, vehicle=Member, violated=bint, tripped=bint)
     cdef _run_tick(self)
-    @cython.locals(x=double, y=double, heading=double, passed=cython.longlong, driving=bint, accel=double)
+    @cython.locals(x=double, y=double, heading=double, passed=cython.longlong, driving=bint, gain=double)
     cdef _move(self, Member vehicle, long long tick)
     cdef _rest(self, Member vehicle, double now)
     @cython.locals(cell=cython.longlong, onward=cython.longlong, edge=Edge)

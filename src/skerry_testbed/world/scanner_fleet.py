@@ -259,13 +259,13 @@ class ScannerFleet:
             vehicle.passed,
             vehicle.driving,
         )
-        accel = vehicle.move(tick)
+        gain = vehicle.move(tick)
         if vehicle.passed != passed or vehicle.driving != driving:
             self.changed.add(vehicle.number)
         if vehicle.x != x or vehicle.y != y or vehicle.heading != heading or vehicle.passed != passed:
             self._follow_its_cell(vehicle, (tick + 1) * self._tick_s)
             self._squares.put(vehicle)
-            vehicle.writer.moved(tick * self._tick_s, self._tick_s, x, y, heading, accel)
+            vehicle.writer.moved(tick * self._tick_s, self._tick_s, x, y, heading, gain)
             if vehicle.watchers:
                 self._wake_watchers(vehicle)
 

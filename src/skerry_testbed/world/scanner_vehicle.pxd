@@ -2,7 +2,7 @@ cimport cython
 
 from skerry_testbed.world.squares cimport Square, Squares
 
-cdef double _REAR_M, _WARNING_M, _SPARE_M, _LEAST_M, _DRIFT, _ROUNDING, _INFINITY, _SLIGHT_BEND_RAD
+cdef double _REAR_M, _WARNING_M, _SPARE_M, _LEAST_M, _LEAST_M_S, _DRIFT, _ROUNDING, _INFINITY, _SLIGHT_BEND_RAD
 
 cdef class Build:
     cdef readonly double tick_s, response_s, brake, accel, turn_rad, side_m, front_m, error_m

@@ -19,6 +19,7 @@ _REAR_M = 0.03  # the field of a vehicle that reverses is this much longer than 
 _WARNING_M = 0.05  # the warning field stops it this far before a body would be in the protective field
 _SPARE_M = 0.002  # what it keeps between a body and the protective field as it closes up
 _LEAST_M = 0.001  # a shorter edge has no direction
+_LEAST_M_S = 1e-4  # rounding must not leave a vehicle rolling
 _DRIFT = 0.02  # of its error, in metres a metre
 _ROUNDING = 1e-9
 _INFINITY = inf  # as a C number
@@ -140,7 +141,7 @@ class ScannerVehicle(Square):
                 self._spin = 0.0
 
     def move(self, tick: int) -> float:
-        """Carries the decision out. Gives its acceleration."""
+        """Carries the decision out. Gives its acceleration, divided by the distance that it drove."""
         edge, was, self.speed = self.base[0], self.speed, self._next_speed
         if self._spin or self.turning:
             self.heading += self._spin
@@ -174,7 +175,7 @@ class ScannerVehicle(Square):
         )
         if not self.base:
             self.violated = False
-        return (self.speed - was) / self.build.tick_s
+        return (self.speed - was) / self.build.tick_s / self._step if self._step else 0.0
 
     def _add_edge(self, to: Point, number_offset: int) -> None:
         number, before = self.released + number_offset, self.base[-1] if self.base else None
@@ -219,7 +220,7 @@ class ScannerVehicle(Square):
             safe = self._outside_the_field(room_m - _SPARE_M)
             if safe < wanted:
                 wanted, rate = max(safe, speed - build.brake * tick_s), build.brake
-        self._next_speed = max(wanted, 0.0)
+        self._next_speed = wanted = wanted if wanted > _LEAST_M_S else 0.0
         self._step = (speed + wanted) / 2 * tick_s if wanted > 0 else speed * speed / (2 * rate)
         if self._step > to_stop_m - _ROUNDING or (
             speed and wanted <= 0 and to_stop_m < self._step + _LEAST_M

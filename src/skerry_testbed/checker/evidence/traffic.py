@@ -62,6 +62,11 @@ class Traffic:
             return []
         return self.blockades.cut_off(robot, start, end) + self._lines.behind_faults(robot, start, end)
 
+    def is_blocked(self, station: NodeId, start: float, end: float) -> bool:
+        """Whether a body that is no robot stood on each of its berths for all this time."""
+        blocked = {cell for cell, since, until in self.floor_use.blocked if since <= start and end <= until}
+        return station in self.layout.bays and blocked.issuperset(self.layout.bays[station].berths)
+
     def _long_stands(self, robot: NodeId) -> list[LongStand]:
         evidence, errands, trail = self._evidence, self.errands, self.floor_use.trails[robot]
         excused = [*immobile(evidence, robot), *evidence.freezes, *errands.handling[robot]]

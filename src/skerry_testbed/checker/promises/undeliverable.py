@@ -183,6 +183,8 @@ class UndeliverableCauses:
         """A robot fetched a parcel that no priority could put first, or was sound and idle all the while."""
         evidence = self._evidence
         lead_s = evidence.start.no_robot_s / 2
+        if (traffic := traffic_of(evidence)) and traffic.is_blocked(self._submit.induct, by - lead_s, by):
+            return False
         if any(one.t > self._submit.t + lead_s for one, _ in pickups):
             return True
         if evidence.setup and evidence.setup.scenario.get("battery"):  # it may lack the charge for a trip
