@@ -69,7 +69,7 @@ def _interpolated(history: History, setup: Setup) -> Iterator[_Pose]:
 def _knots(rows: Rows) -> list[tuple[float, int]]:
     """When one robot came to the middle of a cell, when it set off from there, and when it was towed."""
     held: list[int] = []
-    knots = []
+    knots: list[tuple[float, int]] = []
     for t, change, _, cell in rows.tolist():
         if change == Change.FREE:
             held.remove(cell)
