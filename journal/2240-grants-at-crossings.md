@@ -1,6 +1,6 @@
 # Grants at crossings: a protocol that rests on no timeout and no disk
 
-This is a design with a checked model, `tests/grants/grants.pml`. No node runs it yet.
+This design has a checked model, `tests/grants/grants.pml`, and its two state machines are in `grants/`. No node runs them yet.
 
 ## The problem
 
@@ -20,7 +20,7 @@ A vehicle enters a cell by a *way*, which is the move from the cell before. For 
 | creeps | creeps | yes | This is a case of the row above. They may block each other, and one then backs up. |
 | full speed | full speed, by another way | **no** | Neither sees round the corner. |
 
-Vehicles that can meet head on have a limit of their own, which the plan gives and no grant lifts.
+[Entry 2242](2242-the-safe-speeds.md) gives the speeds for which this holds. Vehicles that can meet head on have a limit of their own, which the plan gives and no grant lifts.
 A vehicle that has reported the cell's middle has *passed*: it is in the field of every way in, and that order can't bring it into the cell again.
 So the model needs no positions. **Its invariant is that all vehicles with an order to enter one cell at full speed come by one way.**
 A grant is thus no lock on the cell. It is only leave to omit the creep, and anybody may creep at any time.
@@ -43,12 +43,12 @@ The model also assumes these things:
 | `Ask` | robot, owner | number, cell, way | 8 + 4 + 1 |
 | `Grant` | owner, robot | robot, number, cell | 2 + 8 + 4 |
 | `Done` | robot, owner | number, cell | 8 + 4 |
-| `RollCall` | a station, all robots | nonce | 8 |
+| `Call` | a station, all robots | plan, station, nonce, and the last few robots that are missing | 8 + 2 + 8, and up to 16 |
 | `Present` | robot, that station | station, nonce | 2 + 8 |
-| `WhichPlan`, `ThisPlan` | robot, an induct station, and back | nonce; nonce and the plan's stamp | 8; 8 and the stamp |
+| `which_plan`, `ThisPlan` | robot, an induct station, and back | nonce; nonce and plan | 8; 8 + 8 |
 
 A robot numbers its requests upwards from a random number that it draws at each start. Its messages ride in its beacon, which also has 8 bytes of its plan's hash.
-With at most four of `Ask`, four of `Done` and two of `Present`, that is 128 bytes, and about 46 for a robot that drives across open floor.
+With at most four of `Ask`, four of `Done` and two of `Present`, that is 128 bytes if they are packed tightly, and about 46 for a robot that drives across open floor.
 Any station that hears a message passes it on by wire, and docks carry them too. Every message may be lost, late or repeated, so relays keep no state and need no rules.
 
 ### The robot
@@ -66,7 +66,7 @@ A *passage* is one entry into a cell at full speed, whether by a grant or along 
 - A passage along a main axis begins as granted. One that is over never opens again, so a second try has a new number.
 - The robot says `Done` when a request is over, **and in answer to any `Grant` whose number is not open.** So it needs no memory of old requests, or of earlier starts.
 - After a start it cancels whatever its vehicle has been told. Until the vehicle confirms that, it says no `Done` and no `Present`, and begins no passage.
-- After a start it also creeps into every cell, and says no `Present`, until an induct station has answered its `WhichPlan` with a plan that is no newer than its own.
+- After a start it also creeps into every cell, and says no `Present`, until an induct station has answered its `which_plan` with the plan that it holds.
 
 ### The owner
 
@@ -76,7 +76,7 @@ For each crossing it holds the grants that are not yet done, and the requests th
 - A grant ends only by a `Done` with its robot and number, or when a person has stated that the robot is switched off for good and its vehicle is off the floor.
 - It repeats a `Grant` that stays open. That asks the holder whether it is done, and it also clears a grant that a late `Ask` has caused.
 - It keeps its grants when it adopts a plan.
-- Timers decide only who goes next, when to repeat, and when to advise the waiting to creep.
+- It grants in the order of asking, so a stream of followers ends when another way waits. Timers decide only when a request loses its place, and when to repeat.
 
 ### The roll call
 
@@ -107,7 +107,7 @@ If it never returns, a person's word frees the crossing. Its removal from the pl
 
 ## What failed
 
-Each row is a bug that is planted in the model. `tests/grants/test_grants_model.py` has all 24, and the model finds a contact for each.
+Each row is a bug that is planted in the model. `tests/grants/test_grants_model.py` has these and the others, 24 in all, and the model finds a contact for each.
 
 | remedy | how it fails |
 | --- | --- |
@@ -128,7 +128,7 @@ So the first two remedies that were proposed, creeping after a stall and a plan 
 - **One silent robot keeps every owner that restarts from granting.** After a power cut that is the whole site, until the robot is started or declared off. This has not been measured, and it is worse than having no grants, since both axes creep.
 - **A restarted robot creeps into every cell until it hears an induct station,** by radio, through a relay or at a dock. With no radio that is its whole first trip.
 
-Two designs would shorten the first wait. Neither was modelled.
+[Licences](2241-excusing-silent-robots.md) remove most of the first wait. Two other designs were not modelled.
 
 - *A quorum of stations remembers which robots an owner has granted to.* The roll call then needs only those. It costs a quorum's synced write whenever a robot comes into an owner's area.
 - *A sweep,* as after the reset of a railway's axle counter. A robot that has driven a way in from end to end proves that no older holder stands on it. It needs no person, but a way that no route uses is never cleared, and a vehicle that is put back by hand defeats it.
@@ -137,4 +137,14 @@ Two designs would shorten the first wait. Neither was modelled.
 
 A message is a bit that stays set, so one state stands for every loss, delay, repeat and relay. The runs without a bug have up to three robots, two requests each, two restarts of each kind, two owners and three plans, though not all at once.
 The largest has 2.8 million states. A first version that chose the change of rule inside one run did not end in a minute, so each change is now a run of its own.
-The model checks safety. Of progress it shows only that five good endings can be reached.
+The model checks safety. Of progress it shows only that some good endings can be reached.
+
+`tests/grants/test_any_faults.py` runs the real `Holder` and `Owner` under the same faults, at random, with two crossings and many passages at once. After each run the faults end, and each way must be granted again.
+Single random steps seldom reached a contact: of eight planted bugs, two showed in none of 600 runs. With a step that takes a whole passage at once, seven show in 2 to 43% of the runs. The eighth, which believes a vehicle's report from before the restart, has a story instead.
+
+## What is left to build
+
+1. A beacon that carries `Report`, and the relay of it and of `Grant`, `Call` and `ThisPlan` by wire, radio and dock. A repeated `Grant` must reach a robot that is far away.
+2. The navigator's use of `Holder`. An answer that means "wait, another is passing" would let it tell a busy crossing from a silent owner.
+3. The plan's part: `Terms`, a person's word that a robot is off, the plan between, and its roll call. A robot that is only removed stays on the owners' roll.
+4. One roll call for many owners, licences, and the robots that `skerry status` has to name.

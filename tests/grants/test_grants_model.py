@@ -11,6 +11,7 @@ pytestmark = pytest.mark.full
 
 MODEL = Path(__file__).with_name("grants.pml")
 NEW_AXIS, NEW_OWNER = "FROM=AXIS_0 TO=AXIS_1", "FROM=OWNER_0 TO=OWNER_1"
+LICENCES = "LICENCES=2 OWNER_RESTARTS=2"
 CONTACT = "pan:1: assertion violated (((base[me]+"
 
 
@@ -26,6 +27,7 @@ CONTACT = "pan:1: assertion violated (((base[me]+"
         "FROM=OWNER_0 TO=AXIS_1",
         "FROM=AXIS_0 TO=OWNER_0",
         "JOIN",
+        LICENCES,
     ],
 )
 def test_no_two_vehicles_are_ever_ordered_to_cross_at_full_speed(size, tmp_path):
@@ -65,6 +67,12 @@ def test_no_two_vehicles_are_ever_ordered_to_cross_at_full_speed(size, tmp_path)
         f"{NEW_OWNER} RESTARTS=0 GRANT_UNDER_ANY_PLAN",
         "JOIN GRANT_TO_A_NEW_ROBOT",
         "JOIN ANSWER_ON_AN_UNCONFIRMED_PLAN",
+        # Licences.
+        f"{LICENCES} CLOSE_ON_SILENCE_ALONE",
+        f"{LICENCES} READ_AN_OLD_LICENCE",
+        f"{LICENCES} VOUCH_BEFORE_THE_CLOSING_IS_STORED",
+        f"{LICENCES} VOUCH_BEFORE_THE_ROLL_CALL",
+        f"{LICENCES} GRANT_AFTER_VOUCHING",
         # An assumption: a station runs on one computer at a time.
         "SECOND_COPY",
     ],
@@ -81,6 +89,7 @@ def test_each_rule_is_needed(bug, tmp_path):
         "SHOW_A_GRANT_AFTER_A_DEAD_HOLDER",
         "SHOW_A_GRANT_AFTER_A_DEAD_HOLDER TOWING RESTARTS=0",
         f"{NEW_OWNER} SHOW_A_GRANT_BY_A_NEW_OWNER",
+        f"{LICENCES} SHOW_A_GRANT_WITHOUT_A_SILENT_ROBOT",
     ],
 )
 def test_each_good_ending_is_reached(ending, tmp_path):

@@ -1,0 +1,104 @@
+"""The speeds at which vehicles that have only a scanner can't touch. They follow from the vehicles' data.
+
+A vehicle is a square of side 2h. Its *path* is the band that its body sweeps. Its *field* is a strip ahead
+that is s wider on each side, and f longer than its stopping distance. At a speed u, with the response time r
+and the braking b, that distance is D(u) = u r + u^2 / 2b. Once a body is in the field, the vehicle stands
+within T = r + v / b, where v is the fleet's top speed. It may still speed up during its response time, at the
+rate g. That takes at most L(u) = g r (r / 2 + u / b) of the margin f.
+
+So one vehicle may have to give the other the time T to stop, and then stop itself. At a speed u it covers
+u T + D(u) in doing so. Call the speed at which that is m the *speed within* m.
+
+**Against a lane.** The fast vehicle stops f - L(v) short of where it saw the slow one, so the slow one keeps
+to the speed within that. **Head on** at one limit u, the later of the two to see the other would stop
+f - L(u) short of it, and the other covers at most D(u) meanwhile. So D(u) + L(u) = f.
+
+**Across a lane,** at an angle a between the two headings. Let x be the distance from the creeper's middle to
+the point where the middles' lines cross. Its two front corners are then x sin a - h (sin a +- cos a) from the
+lane's line. A contact begins with one vehicle's front edge, since a side only slides along itself.
+
+1. The creep begins where the nearer corner enters the lane's field, which is h + s from the lane's line.
+2. From there that corner has s / sin a to go to the lane's path, and the creeper keeps to the speed within
+   that. A vehicle that sees the corner stands before it arrives. One that slides past the corner, or was past
+   it already, is in the creeper's field by then, and the creeper stands before it arrives.
+3. The creep ends once any vehicle that still comes must stop outside the creeper's path. If a is acute, that
+   vehicle would meet the path first on the creeper's side of the lane. So it is enough that the corner which
+   faces that vehicle has reached the lane's path, at x sin a = h + h (sin a + cos a).
+4. If a is obtuse, the creeper also moves against the lane, and keeps to the limit for that. The other vehicle
+   would meet its path first on the far side of the lane, which is 2h |cot a| sooner. What is left of the
+   margin f covers some of that, and the creep goes on for the rest.
+5. Each vehicle is up to e from where it believes that it is, so the creep is 2e / sin a longer at each end.
+   Errors change no speed, since a scanner sees the bodies where they are.
+
+The other vehicle's speed is anything up to v, so all this holds between two that creep as well. It assumes
+that both drive straight from the start of the creep to the crossing.
+"""
+
+from dataclasses import dataclass
+from math import cos, pi, sin, sqrt
+from typing import NamedTuple
+
+from skerry.model.scanner import Scanner
+
+_USED = 0.95  # of each margin, so that some room is left between two that have stopped
+
+
+class Creep(NamedTuple):
+    """The distances are from the vehicle's middle to the crossing's, and are negative beyond it."""
+
+    from_m: float
+    to_m: float
+    limit_m_s: float
+
+
+@dataclass(frozen=True, slots=True)
+class SafeSpeeds:
+    """A speed is 0 if the scanner has no margin for it. Such vehicles must never meet in that way."""
+
+    scanner: Scanner
+    top_m_s: float  # of the fastest vehicle on the floor
+    accel_m_s2: float  # of the quickest
+
+    @property
+    def head_on_m_s(self) -> float:
+        """For both of two vehicles that may meet on a two-way track."""
+        return self._covering(self._front_left_m(0.0), after_s=self._gained_m_s / self.scanner.brake_m_s2)
+
+    @property
+    def against_a_lane_m_s(self) -> float:
+        """For a vehicle that may meet one at top speed."""
+        return self._covering(self._front_left_m(self.top_m_s), after_s=self._stop_s)
+
+    def creep(self, angle_rad: float = pi / 2) -> Creep:
+        """For a vehicle that crosses or joins a lane, at this angle between its heading and the lane's. Where
+        several lanes may be met, it has to keep to the creep of each."""
+        assert 0 < angle_rad < pi, "parallel vehicles follow each other, or meet head on"
+        scanner, across, along = self.scanner, sin(angle_rad), cos(angle_rad)
+        half_m, error_m = scanner.body_m / 2, 2 * scanner.position_error_m
+        limit_m_s = self._covering(scanner.side_m / across, after_s=self._stop_s)
+        from_m = (half_m * (1 + across + abs(along)) + scanner.side_m + error_m) / across
+        to_m = (half_m * (1 + across + along) - error_m) / across
+        if (against := -along) > 0:
+            limit_m_s = min(limit_m_s, self.against_a_lane_m_s / against)
+            left_m = _USED * self._front_left_m(self.top_m_s) - against * limit_m_s * self._stop_s
+            to_m -= max(0.0, scanner.body_m / across - left_m / against)
+        return Creep(from_m, to_m, limit_m_s)
+
+    @property
+    def _stop_s(self) -> float:
+        return self.scanner.response_s + self.top_m_s / self.scanner.brake_m_s2
+
+    @property
+    def _gained_m_s(self) -> float:
+        return self.accel_m_s2 * self.scanner.response_s
+
+    def _front_left_m(self, speed_m_s: float) -> float:
+        scanner = self.scanner
+        lost_m = self._gained_m_s * (scanner.response_s / 2 + speed_m_s / scanner.brake_m_s2)
+        return max(0.0, scanner.front_m - lost_m)
+
+    def _covering(self, margin_m: float, after_s: float) -> float:
+        """The speed at which a vehicle uses this margin, if it drives on for so long and then stops."""
+        brake_m_s2, unbraked_s = self.scanner.brake_m_s2, after_s + self.scanner.response_s
+        speed_m_s = brake_m_s2 * (sqrt(unbraked_s**2 + 2 * _USED * margin_m / brake_m_s2) - unbraked_s)
+        return min(speed_m_s, self.top_m_s)
