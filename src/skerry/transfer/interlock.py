@@ -103,12 +103,14 @@ class Go(Struct, frozen=True, tag=True, array_like=True):
     may_withdraw: bool = False  # so a pick that is interrupted goes on only after a `MayResume`
     has_a_rival: bool = False  # so the belt needs what the vehicle's sensor shows, even if that is slow
     goes_by_order: bool = False  # nothing but their order on the stand shows which parcel a pick gets
+    others: bytes = b""  # digests of the barcodes that a pick could get by mistake (`barcodes.py`)
 
 
 class Begun(Struct, frozen=True, tag=True, array_like=True):
     nonce: bytes
     needs_a_berth: bool = False  # it has been pushed clear, and waits to go on
     has_a_load: bool = False  # it was halted with that, and will ask before it tries this pick again
+    has_missed: bool = False  # the pick has finished, so it is not tried again, and its sensor shows no load
 
 
 class Ended(Struct, frozen=True, tag=True, array_like=True):
@@ -141,6 +143,8 @@ class AskClear(Struct, frozen=True, tag=True, array_like=True):
 
 
 class Clear(Struct, frozen=True, tag=True, array_like=True):
+    """It also answers the `Go` of a drop that the vehicle can no longer make."""
+
     nonce: bytes
 
 
