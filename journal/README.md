@@ -101,6 +101,8 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [231](231-fewer-turns.md) A turn costs the robots behind as well.
 - [300](300-a-graph-of-cells.md) LIF layouts as a graph of cells.
 - [2240](2240-grants-at-crossings.md) Grants at crossings: a protocol that rests on no timeout and no disk.
+- [2241](2241-excusing-silent-robots.md) Licences, which excuse silent robots from an owner's roll call.
+- [2242](2242-the-safe-speeds.md) The safe speeds of vehicles that have only a scanner.
 
 **The test world**
 - [20](20-links.md) Links that any shard can work out for itself.
