@@ -7,7 +7,7 @@ On virtual time, a vehicle was stopped in its drop, pushed 0.9 m and released. I
 Only a broken connection counted as a time in which the vehicle was unheard. And a state with no position made the driver forget where the vehicle had stood.
 
 ## Fix
-Two states are taken to follow each other only if the `headerId` has risen by exactly one, and both have a position. Anything else is a gap, which counts as a hold ([1926](1926-a-short-push-that-is-unheard-delivers.md)). A vehicle that has forgotten everything across a gap is taken to have restarted.
+Two states are taken to follow each other only if the `headerId` has risen by exactly one, both have a position, and the first says that nothing has stopped the vehicle. Anything else is a gap, which counts as a hold ([1926](1926-a-short-push-that-is-unheard-delivers.md)). A vehicle that has forgotten everything across a gap is taken to have restarted.
 A robot that starts in a drop does not know where its vehicle stood, and takes the chute's node for that place.
 
 ## Test

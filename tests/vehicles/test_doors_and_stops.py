@@ -35,8 +35,10 @@ def test_a_vehicle_that_calls_its_protective_stop_an_emergency_stop_is_led_round
     assert wired.reach(15, within_s=60)
 
 
-@pytest.mark.parametrize("stop", [{"eStop": "AUTOACK"}, {"fieldViolation": True}])
+@pytest.mark.parametrize("stop", [{"eStop": "AUTOACK"}, {"eStop": "NONE", "fieldViolation": True}, None])
 def test_a_push_in_a_protective_stop_counts(monkeypatch, stop):
+    """A state with no `safetyState` may hide such a stop."""
+
     def state(agv):
         return Agv.state(agv) | ({"safetyState": stop} if agv.is_stopped else {})
 
@@ -174,6 +176,17 @@ def test_a_vehicle_that_is_stopped_short_of_its_berth_has_not_arrived(aim):
     assert len(wired.agv.orders) > 2 and not any("pick" in one["orderId"] for one in wired.agv.orders)
     wired.agv.is_in_the_way = lambda at: False
     assert wired.reach(aim) and wired.agv.at == 0
+
+
+def test_a_failed_pick_is_not_ordered_again_short_of_its_berth():
+    """Bug 2030."""
+    wired = Wired(having(habits.FailsEveryOtherLift), AISLE)
+    wired.run(PICK, 10, lambda pose: wired.agv.has_failed)
+    wired.agv.at, wired.agv.is_in_the_way = 0.45 + 0j, lambda at: at.real < 0.3
+    wired.run(PICK, 30)
+    assert sum("pick" in one["orderId"] for one in wired.agv.orders) == 1
+    wired.agv.is_in_the_way = lambda at: False
+    assert wired.reach(PICK)
 
 
 def test_a_blocked_vehicle_that_takes_its_orders_is_not_said_to_refuse_them():

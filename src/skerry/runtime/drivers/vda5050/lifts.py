@@ -292,7 +292,7 @@ class Lifts:
         """A state that has no position is a gap too, and the next that has one is judged."""
         if (at_m := state.at_m) is None:
             return False
-        was_free = previous is not None and not (has_a_gap or previous.is_stopped or previous.at_m is None)
+        was_free = previous is not None and previous.is_shown_to_be_free and not has_a_gap
         stood_at_m = at_m if was_free or self._stood_at_m is None else self._stood_at_m
         self._stood_at_m = stood_at_m if state.is_stopped else at_m
         was_pushed = abs(at_m - stood_at_m) > _BRAKING_M

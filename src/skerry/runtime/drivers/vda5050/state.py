@@ -38,7 +38,7 @@ class _Battery(Struct, rename="camel"):
 
 
 class _Safety(Struct, frozen=True, rename="camel"):
-    e_stop: str = "NONE"
+    e_stop: str = ""
     field_violation: bool = False
 
 
@@ -165,6 +165,11 @@ class State(Struct, rename="camel"):
     def is_stopped(self) -> bool:
         """It doesn't move by itself."""
         return self.is_held or self.has_a_protective_stop
+
+    @property
+    def is_shown_to_be_free(self) -> bool:
+        """It says where it is, and that nothing has stopped it."""
+        return self.at_m is not None and self.safety_state.e_stop == "NONE" and not self.is_stopped
 
     @property
     def takes_orders(self) -> bool:

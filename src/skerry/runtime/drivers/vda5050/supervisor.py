@@ -237,7 +237,7 @@ class Supervisor:
 
     def _is_ready_for(self, lift: Lift, state: State) -> bool:
         """If it is not, a drive makes it so. A vehicle may go on charging all the same, from a pad."""
-        is_there = self._lifts.stage_of(lift) is not None or self.has_reached(lift.cell, state)
+        is_there = self._lifts.stage_of(lift) is Stage.ORDERED or self.has_reached(lift.cell, state)
         is_ours = state.own_kind is not None or not state.order_id
         return is_there and is_ours and (self._works_while_charging or not state.charging)
 
