@@ -17,6 +17,8 @@ A power cut can leave a count behind or torn. So the count file holds it twice, 
 has to be noticed, one slot is synced before the other is written, and two bad slots are corruption too.
 That sync may *lag*, so that a commit takes only one. Damage then goes unnoticed only in the commits of the
 last seconds before a power cut, and the file passes for an old one, which mirrors elsewhere make up for.
+
+A disk that notices restores (`restore_mark.py`) keeps its entries after one, and gains `DISK_RESTORED`.
 """
 
 import glob
@@ -32,7 +34,8 @@ from math import inf
 from pathlib import Path
 
 from skerry.model.errors import BadInput, RunFailed
-from skerry.model.ports import DiskError
+from skerry.model.ports import DISK_RESTORED, DiskError
+from skerry.runtime.drivers.restore_mark import RestoreMark
 
 log = logging.getLogger(__name__)
 
@@ -50,6 +53,8 @@ _WRONG_PATH = (FileExistsError, IsADirectoryError, NotADirectoryError, Permissio
 _KEPT_ASIDE = 3
 _READ_BYTES = 1 << 20
 _COMMITS_KEY = "disk/commits"
+_MARK_KEY = "disk/mark"
+_OWN_KEYS = _COMMITS_KEY, _MARK_KEY
 _COUNT_BYTES = 8
 _SLOTS = (0, 4096)  # in blocks of their own, so that one torn write can't spoil both
 _PROBE_EVERY_S = 5.0
@@ -86,7 +91,9 @@ class DiskLocked(RunFailed):
 class SqliteDisk:
     """A node's `Disk`, in one SQLite file."""
 
-    def __init__(self, path: Path, *, syncs_count: bool = False, count_lags: bool = False) -> None:
+    def __init__(
+        self, path: Path, *, syncs_count: bool = False, count_lags: bool = False, notices_restores: bool = False
+    ) -> None:
         """A count that lags is synced by `is_writable`."""
         self._path, self._syncs_count, self._count_lags = path, syncs_count, count_lags
         self._synced_count, self._sync_count_at = 0, -inf
@@ -99,6 +106,12 @@ class SqliteDisk:
             if count_lags:
                 self._db.executescript(_LONG_LOG)
             self._commits = max(_commits_in(self._db), _read_count(path) or 0)
+            self._mark, self._found = None, dict[str, bytes]()  # entries that the file has yet to get
+            if notices_restores:
+                self._mark = RestoreMark(path, _value_of(self._db, _MARK_KEY), _commits_in(self._db))
+                if self._mark.shows_a_copy and _has_entries(self._db):
+                    log.warning("disk_restored", extra={"path": str(path)})
+                    self._found[DISK_RESTORED] = b""
             with suppress(DiskError):
                 self._begin_counting()
             self.follows_corrupt_file = bool(_files_set_aside(path))
@@ -127,7 +140,8 @@ class SqliteDisk:
     def load(self) -> Mapping[str, bytes]:
         """A node calls it as it starts, and must not take a read that failed for an empty disk."""
         try:
-            return dict(self._db.execute("SELECT key, value FROM entries WHERE key != ?", (_COMMITS_KEY,)))
+            entries = self._db.execute("SELECT key, value FROM entries WHERE key NOT IN (?, ?)", _OWN_KEYS)
+            return dict(chain(entries, self._found.items()))
         except sqlite3.Error as error:
             raise RunFailed(f"{self._path}: can't read the node's disk: {error}") from None
 
@@ -136,6 +150,8 @@ class SqliteDisk:
         if not self._is_counting:
             self._begin_counting()
         self._write(changes)
+        if self._mark and changes:
+            self._mark.advance(self._commits)
         try:
             self._write_count(sync=self._syncs_count and not self._count_lags)
         except OSError as error:
@@ -171,6 +187,8 @@ class SqliteDisk:
         try:
             if _is_unnumbered(self._db):
                 self._write({})
+            if self._mark:
+                self._renew_mark(self._mark)
             if self._commits:
                 self._db.execute("PRAGMA wal_checkpoint")
             if self._syncs_count:
@@ -180,6 +198,14 @@ class SqliteDisk:
         except (OSError, sqlite3.Error) as error:
             raise DiskError(str(error)) from error
         self._is_counting = True
+
+    def _renew_mark(self, mark: RestoreMark) -> None:
+        """After a crash at any point, the next start comes to the same verdict as this one."""
+        identity = mark.make(_commits_in(self._db), keeps_evidence=bool(self._found))
+        _sync_folder(self._path)
+        self._write({_MARK_KEY: identity, **self._found})
+        self._found = {}
+        mark.remove_earlier()
 
     def _write(self, changes: Mapping[str, bytes | None]) -> None:
         self._commits += 1
@@ -300,12 +326,20 @@ def _inspect(db: sqlite3.Connection) -> str:
 
 
 def _commits_in(db: sqlite3.Connection) -> int:
-    row = db.execute("SELECT value FROM entries WHERE key = ?", (_COMMITS_KEY,)).fetchone()
-    return int.from_bytes(row[0]) if row else 0
+    return int.from_bytes(_value_of(db, _COMMITS_KEY) or b"")
+
+
+def _value_of(db: sqlite3.Connection, key: str) -> bytes | None:
+    row = db.execute("SELECT value FROM entries WHERE key = ?", (key,)).fetchone()
+    return row[0] if row else None
+
+
+def _has_entries(db: sqlite3.Connection) -> bool:
+    return db.execute("SELECT 1 FROM entries WHERE key NOT IN (?, ?)", _OWN_KEYS).fetchone() is not None
 
 
 def _is_unnumbered(db: sqlite3.Connection) -> bool:
-    return not _commits_in(db) and db.execute("SELECT 1 FROM entries").fetchone() is not None
+    return not _commits_in(db) and _has_entries(db)
 
 
 def _has_two_slots(db: sqlite3.Connection) -> bool:
@@ -342,6 +376,10 @@ def _replace_count_file(path: Path, commits: int) -> None:
         file.flush()
         os.fsync(file.fileno())
     draft.rename(_count_file(path))
+    _sync_folder(path)
+
+
+def _sync_folder(path: Path) -> None:
     folder = os.open(path.parent, os.O_RDONLY)
     try:
         os.fsync(folder)

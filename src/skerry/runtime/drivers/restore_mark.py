@@ -1,0 +1,76 @@
+"""How a node finds out that its disk's files are a copy, such as a backup that has been put back.
+
+An empty file beside the disk is its *mark*. The disk stores the mark's *identity*, which is the time at
+which the file system made that file. No tool can copy that time, and a reboot, a chown, a chmod or a step of
+the clock leaves it alone. So a restore that makes the files anew shows in the identity.
+
+A restore may instead write over the files that are there, which keeps their identities. So the mark's name
+ends in the number of the disk's last change, and it is renamed once that change is synced. The backup has no
+file of that name, so the mark stays, and is ahead of the disk. A crash can only leave it behind.
+
+Each start makes a new mark, since an overlay file system copies a file of a lower layer to rename it.
+A snapshot of a whole file system brings every identity back, and goes unnoticed.
+"""
+
+import ctypes
+import glob
+import os
+import secrets
+from contextlib import suppress
+from pathlib import Path
+
+_AT_FDCWD, _STATX_BTIME = -100, 0x800
+_STATX_BYTES, _STATX_MASK, _STATX_BIRTH = 256, slice(0, 4), slice(80, 92)  # as in statx(2)
+
+
+class RestoreMark:
+    """The mark of the disk at `path`. `identity` is what that disk has stored, and `commits` its number."""
+
+    def __init__(self, path: Path, identity: bytes | None, commits: int) -> None:
+        self._path = path
+        self._stem = f"{path}-mark-{secrets.token_hex(4)}"
+        self._file: str | None = None
+        self._earlier = list(path.parent.glob(f"{glob.escape(path.name)}-mark-{'?' * 8}-*[0-9]"))
+        self._stored = [mark for mark in self._earlier if _identity_of(mark) == identity]
+        is_ahead = any(_number_of(mark) > commits for mark in self._earlier)
+        self.shows_a_copy = is_ahead or (identity is not None and not self._stored)
+        """A disk of an earlier release has stored no identity, and has no mark."""
+
+    def make(self, commits: int, *, keeps_evidence: bool) -> bytes:
+        """Returns the new mark's identity. The disk has to sync the folder before it stores that."""
+        if not keeps_evidence:
+            _remove([mark for mark in self._earlier if mark not in self._stored])
+        if self._file is None:
+            Path(file := f"{self._stem}-{commits}").touch()
+            self._file = file
+        return _identity_of(Path(self._file))
+
+    def remove_earlier(self) -> None:
+        """Call it once the disk has stored the new identity."""
+        _remove(self._earlier)
+
+    def advance(self, commits: int) -> None:
+        """A mark that lags raises no alarm, so this needs no sync, and may fail."""
+        assert self._file is not None
+        with suppress(OSError):
+            os.rename(self._file, file := f"{self._stem}-{commits}")
+            self._file = file
+
+
+def _remove(marks: list[Path]) -> None:
+    for mark in marks:
+        mark.unlink(missing_ok=True)
+
+
+def _number_of(mark: Path) -> int:
+    number = mark.name.rpartition("-")[2]
+    return int(number) if number.isdecimal() else 0
+
+
+def _identity_of(file: Path) -> bytes:
+    """Where files have no time of birth, the inode's number has to do, though a copy may get the same."""
+    status = ctypes.create_string_buffer(_STATX_BYTES)
+    if ctypes.CDLL(None, use_errno=True).statx(_AT_FDCWD, os.fsencode(file), 0, _STATX_BTIME, status):
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), str(file))
+    has_birth = ctypes.c_uint32.from_buffer_copy(status.raw[_STATX_MASK]).value & _STATX_BTIME
+    return status.raw[_STATX_BIRTH] if has_birth else file.stat().st_ino.to_bytes(8)
