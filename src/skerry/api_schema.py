@@ -155,6 +155,10 @@ class Station(_Record):
     zone: Annotated[str | None, _doc("The computers that it may fail together with.")] = None
     needs_zones: Annotated[tuple[str, ...], _doc("Other zones whose loss would now stop its belt.")] = ()
     hears_rival_plan: Annotated[bool, _doc("A node that it has lately heard by radio holds one.")] = False
+    gets_undated: Annotated[bool, _doc("It has had a submission with no date in the last day.")] = False
+    forgetting: Annotated[
+        float, _doc("How much is gone, from 0 to 1, of the time until it refuses submissions with no date.")
+    ] = 0.0
 
     @property
     def is_full(self) -> bool:

@@ -169,11 +169,18 @@ def _options_for(task: Task) -> str:
 @click.option("--cutoff", metavar="TIME", help="The shipping cutoff, as RFC 3339.")
 @click.option("--priority", default=0, help="0 to 9; higher goes first.")
 @click.option(
-    "--scanned-at", metavar="TIME", help="When the parcel came, as RFC 3339. It guards a late repeat."
+    "--scanned-at",
+    metavar="TIME",
+    help="When the parcel came, as RFC 3339, and the same in every repeat. A station that has forgotten old "
+    "tasks requires it.",
 )
 @click.option("--attempt", default=1, help="Raise it each time that the barcode comes to this station anew.")
 def submit(client: Client, task: str, induct: str, attempt: int, route: _Route, **fields: object) -> Reply:
-    """Ask for a parcel to be carried. TASK is its barcode."""
+    """Ask for a parcel to be carried. TASK is its barcode.
+
+    \b
+    skerry submit P-1 --induct induct-0 --eject eject-1 --scanned-at "$(date -Iseconds)"
+    """
     return client.transport.submit(induct, task, attempt, {**route(), **fields})
 
 
@@ -239,6 +246,18 @@ def evacuate(client: Client, station: str) -> Reply:
     Move only those that it lists as cancelled. The station may return, and nothing is retired.
     """
     return client.ask_to_evacuate(station)
+
+
+@_client_command
+@click.argument("station")
+def moved(client: Client, station: str) -> Reply:
+    """Tell an induct station that says `lost` that its ledger's files were only moved.
+
+    Use it only if each station was stopped before its files were copied, and has not run on the old files
+    since. After a restore from a backup, accept the loss instead.
+    """
+    client.transport.require_station(station)
+    return client.transport.insist_at_any([station], "POST", "/v1/station/moved")
 
 
 @_client_command

@@ -60,7 +60,8 @@ def batch(
     """Submit, cancel or redirect many tasks. CSV has a line for each.
 
     Its header names the columns: barcode, and any options of the command for one task, such as induct,
-    attempt and eject.
+    attempt and eject. Give every submission a scanned_at, which a station that has forgotten old tasks
+    requires.
     """
     plan = None if sort_plan is None else SortPlan(sort_plan)
     lines = _read_lines(client, csv, action, induct, plan)

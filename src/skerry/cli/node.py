@@ -234,4 +234,5 @@ def init(
         click.echo(f"  skerry {kind} {out / first}.toml" + (f"    # up to {others[-1]}" if others else ""))
     for line in protection_in_words(SiteFolder(out).plan().plan):
         click.echo(line)
-    click.echo(f"Then: skerry submit PARCEL-1 --induct induct-0 --eject eject-0 --site {out}")
+    task = 'PARCEL-1 --induct induct-0 --eject eject-0 --scanned-at "$(date -Iseconds)"'
+    click.echo(f"Then: skerry submit {task} --site {out}")

@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 
 from skerry.client import Client, HubStatus, Reply, Station
+from skerry.client.site_problems import Trouble, undated_in_words
 from skerry.ledger.zones import zone_losses_in_words
 from skerry.model.errors import BadInput
 from skerry.model.node_names import id_of, is_mirror
@@ -56,6 +57,10 @@ def _lines(status: HubStatus) -> Iterator[str]:
         )  # fmt: skip
         yield f"eject stations: {_counted(states)}"
         yield from _chutes_in_words(status)
+    listed = {problem.node for problem in status.problems if problem.kind is Trouble.UNDATED_SUBMISSIONS}
+    for station in status.stations:
+        if station.gets_undated and station.name not in listed:
+            yield f"note: {station.name} {undated_in_words(station)}"
     yield "\nWhat is wrong:" if status.problems else "\nNothing is wrong."
     for kind, group in groupby(status.problems, lambda problem: problem.kind):
         problems = list(group)

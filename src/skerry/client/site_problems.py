@@ -17,6 +17,7 @@ from skerry.model.vehicle_faults import VehicleFault
 _BLOCKING_CELLS = 15
 """A robot may have driven on since its last report, and those that it holds up back off and try again."""
 _NAMED = 3
+_WARNS_FROM = 0.5  # of the time until a station forgets tasks, as in deploy/alerts.yml
 
 
 class Robot(Struct, frozen=True, kw_only=True):
@@ -84,6 +85,7 @@ class Trouble(StrEnum):
     ROBOT_ESTOPPED = "robot_estopped"
     ROBOT_LOW = "robot_low"
     REPLICA_BEHIND = "replica_behind"
+    UNDATED_SUBMISSIONS = "undated_submissions"
     NOT_HEARD_YET = "not_heard_yet"
 
 
@@ -121,6 +123,16 @@ def duration_in_words(seconds: float) -> str:
     return f"{seconds / 60:.0f} min" if seconds < 7200 else f"{seconds / 3600:.0f} h"
 
 
+def undated_in_words(station: Station) -> str:
+    """It goes on from the station's name."""
+    if station.forgetting >= 1:
+        return "refuses submissions that lack scanned_at, and has had one in the last day: send scanned_at"
+    return (
+        "has had a submission without scanned_at in the last day. It will refuse those once it forgets old "
+        f"tasks, and {int(100 * station.forgetting)}% of the time until then is gone: send scanned_at"
+    )
+
+
 def _of_station(station: Station) -> Iterator[Problem]:
     name = station.name
     if station.down:
@@ -137,6 +149,8 @@ def _of_station(station: Station) -> Iterator[Problem]:
     if station.hears_rival_plan:
         text = "has heard a node on a rival plan, which can't work with it: run `skerry plan apply`"
         yield Problem(Trouble.RIVAL_PLAN, name, text)
+    if station.gets_undated and station.forgetting >= _WARNS_FROM:
+        yield Problem(Trouble.UNDATED_SUBMISSIONS, name, undated_in_words(station))
     if station.is_full:
         yield Problem(Trouble.STATION_FULL, name, "is full, and turns parcels away")
     if station.unfetched:

@@ -3,6 +3,9 @@
 A task is *forgotten* if its tombstone has been overwritten, or if a release before 0.3.0 pruned it and left
 none. Its repeat has the same `scanned_at`, by a clock that may have a *lead* over the station's. So the
 header keeps a bound on the leads of all the tasks that the ledger has saved.
+
+A submission is *undated* if it has neither a `scanned_at` nor a position. A ledger that has forgotten a task
+refuses those, so the header notes the last one, and operators are warned long before.
 """
 
 from math import ceil, inf
@@ -15,6 +18,8 @@ CLOCKS_DIFFER_S = 86_400
 
 _USUAL_LEAD_S = 30  # so much is always allowed for, and the bound rises by no less
 _KEPT_BY_EARLIER_RELEASES_S = 60  # an outcome, before they pruned it
+_NOTE_UNDATED_EVERY_S = 3600
+_WARNS_OF_UNDATED_S = 86_400
 _NEVER = 1  # as a Unix time, since 0 is the default of earlier releases' headers
 
 
@@ -36,6 +41,21 @@ def note_lead(ledger: Replica, lead_s: float) -> None:
         ledger.write_header(LedgerHeader(scan_lead_s=beyond_s + _USUAL_LEAD_S))
 
 
+def note_undated(ledger: Replica, wall: float) -> None:
+    if wall >= ledger.header.undated_at + _NOTE_UNDATED_EVERY_S and ledger.can_write:
+        ledger.write_header(LedgerHeader(undated_at=int(wall)))
+
+
+def is_recent(undated_at: int, wall: float) -> bool:
+    """The warning ends a day after the last undated submission."""
+    return undated_at > 0 and abs(wall - undated_at) < _WARNS_OF_UNDATED_S
+
+
+def share_until_forgetting(ledger: Replica) -> float:
+    """How many tasks it has pruned, as a share of those that it can remember. 1 once it has forgotten any."""
+    return 1.0 if ledger.header.untraced_until else ledger.index.tombstones.share_used
+
+
 def forgotten_until(ledger: Replica, wall: float) -> float:
     """No forgotten task was saved after this Unix time."""
     untraced_until = (ledger.header.untraced_until or -inf) - _KEPT_BY_EARLIER_RELEASES_S
@@ -43,7 +63,10 @@ def forgotten_until(ledger: Replica, wall: float) -> float:
 
 
 def latest_forgotten_scan(ledger: Replica, wall: float) -> float:
-    """Nor had any a later `scanned_at`. Where that refuses no recent scan, it allows for any lead."""
+    """Returns the latest `scanned_at` that a forgotten task can have had.
+
+    Where that refuses no recent scan, it allows for any lead.
+    """
     header = ledger.header
     lead_s = min(_USUAL_LEAD_S + header.scan_lead_s, CLOCKS_DIFFER_S)
     any_lead_until = max(header.unmeasured_until, wall - 2 * CLOCKS_DIFFER_S)

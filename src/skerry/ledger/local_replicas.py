@@ -10,6 +10,7 @@ A ledger that comes back from the mirrors brings none of those, so at every star
 """
 
 from collections.abc import Callable, Mapping, Set
+from contextlib import suppress
 from math import inf
 
 from skerry.ledger.environment import ReplicaEnvironment
@@ -20,7 +21,7 @@ from skerry.ledger.replica import Replica
 from skerry.ledger.storage import LedgerStorage, owners_in
 from skerry.ledger.witnesses import PlanWitnesses, is_covered, is_regrouped, one_may_be_silent
 from skerry.model.node_names import NodeId, is_mirror
-from skerry.model.ports import Disk, NodeContext
+from skerry.model.ports import DISK_RESTORED, Disk, DiskError, NodeContext
 from skerry.model.roll_call import RollCall
 from skerry.net.wire.messages import Wire
 from skerry.net.wire.replication import (
@@ -70,6 +71,9 @@ class LocalReplicas:
         for owner in sorted(owners_in(stored) | self._planned_here() | {context.me}):
             self._open(owner, stored)
         self.own = self._replicas[context.me]
+        if DISK_RESTORED in stored and all(storage.flush() for storage in self._storages.values()):
+            with suppress(DiskError):  # the next start would then doubt the disk again
+                disk.commit({DISK_RESTORED: None})
         self.told_by = {context.me}
         """The stations that have passed on all their drains and retirements since this one started."""
         self.told_by_founded = {context.me}

@@ -79,7 +79,7 @@ def can_recover(
     planned: Sequence[tuple[NodeId, ...]],
 ) -> bool:
     """Whether these members prove that no generation has followed theirs, and hold all that it committed."""
-    lost = lost_disks(generation, statuses)
+    lost = lost_disks(generation, statuses) | restored_disks(statuses)
     outgrown = is_outgrown(generation, witnesses, planned)
     for group in generation.groups:
         size, heard = len(group), [node for node in group if node in statuses]
@@ -123,6 +123,11 @@ def lost_disks(generation: Generation, statuses: Mapping[NodeId, ReplicaStatus])
             or has_gone_back(node, statuses)
         )
     }
+
+
+def restored_disks(statuses: Mapping[NodeId, ReplicaStatus]) -> set[NodeId]:
+    """Their rows are used, but may be of any age. Unlike a lost disk, such a one may only have been moved."""
+    return {node for node, status in statuses.items() if status.is_restored}
 
 
 def has_gone_back(node: NodeId, statuses: Mapping[NodeId, ReplicaStatus]) -> bool:

@@ -77,6 +77,11 @@ class Tombstones:
     def page_count(self) -> int:
         return len(self._pages)
 
+    @property
+    def share_used(self) -> float:
+        """It reaches 1 when the first tombstone is overwritten."""
+        return min(self._last_number() / _ring_size(), 1.0)
+
     def put(self, key: str, contents: bytes) -> None:
         self.remove(key)
         place = _place_of(key)

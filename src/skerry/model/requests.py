@@ -150,3 +150,5 @@ class Health(Struct, frozen=True, kw_only=True):
     retired: tuple[NodeId, ...]  # the induct stations that it knows to be
     written_off: tuple[NodeId, ...]  # some of those
     needs_zones: tuple[str, ...] = ()  # other zones whose loss would now stop its belt
+    undated_at: int = 0  # as in its ledger's header
+    forgetting: float = 0.0  # how much is gone of the time until its ledger forgets tasks, from 0 to 1

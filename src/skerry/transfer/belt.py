@@ -99,7 +99,8 @@ class InterlockedBelt:
         self._has_scanner = seen is not None
         self._repeat_diversions(entries)
         for label in seen or ():  # an old file lacks some
-            if not any(label.task in known for known in (self._gone, self._diverted, self._waiting)):
+            is_known = any(label.task in known for known in (self._gone, self._diverted, self._waiting))
+            if not is_known and label.eject != NOBODY:
                 self._waiting[label.task], self._serials[label.task] = label, 0
                 self._line.admit(label.task)
         for task, entry in self._doubts.items():  # first, since its carrier may soon be at its chute
@@ -259,6 +260,10 @@ class InterlockedBelt:
     def scanned(self) -> set[str]:
         unscanned = self._monitor.unscanned()  # first, since a reading may come at any moment
         return {label.task for label in self.scan()} - unscanned if self._has_scanner else set()
+
+    def unlisted(self) -> set[str]:
+        seen = {label.task for label in self._conveyor.scan() or ()}
+        return seen.difference(self._gone, self._diverted, self._waiting, self._doubts)
 
     def has_handed_over(self, task: str) -> bool:
         return task in self._gone

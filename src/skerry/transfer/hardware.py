@@ -52,7 +52,8 @@ class Conveyor(Gate, Protocol):
         """Lets a parcel on, or gives one that is there this label."""
 
     def scan(self) -> Sequence[Label] | None:
-        """The parcels that its scanner sees. It may miss one."""
+        """The parcels that its scanner sees. It may miss one. A parcel that has not been admitted may be
+        shown as `Label(barcode, NOBODY, NOBODY)`."""
 
     def scan_head(self) -> Sequence[Label] | None:
         """Only asked of a first-in, first-out belt: the parcel that stands at its head, if one does, or

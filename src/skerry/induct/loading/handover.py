@@ -145,6 +145,9 @@ class HandoverControl:
         unseen = (task for task in tasks if task not in self._queue.scanned_at_start)
         return unaccounted_for(unseen, self._belt, self._ledger)
 
+    def unlisted(self) -> set[str]:
+        return self._belt.unlisted()
+
     def is_past_recall(self, task: str) -> bool:
         """Its carrier is committed, and its loading can no longer be called off."""
         loading, row = self.doubts.get(task), self._ledger.committed.get(task)

@@ -16,6 +16,7 @@ from skerry.induct.membership.station_retirement import LedgerCensus
 from skerry.induct.pending_requests import PendingRequests, Steps
 from skerry.induct.requests.denials import Denials
 from skerry.induct.requests.request_stamps import Stamps
+from skerry.induct.requests.stamp_witness import StampWitness
 from skerry.induct.roles.ledger_roles import HeldLedger
 from skerry.induct.roles.quorum_read import GAP, OUT_OF_DATE, Evidence
 from skerry.induct.roles.readiness import RETIRED, Readiness
@@ -71,11 +72,13 @@ class Answering:
         self._plan_confirmation = plan_confirmation
         self._pending = pending
         self._wake_up = wake_up
+        self.witness = StampWitness(context, self._own)
         self.stamps = Stamps(
             wire.incarnation,
             lambda: self._own.ledger.header.evacuated_epoch,
             context.recorder,
             lambda: wire.now,
+            lambda: self.witness.testimony,
         )
         self.denials = Denials(wire, self._own, self.stamps, pending)
         self.relayed_pings = RelayedPings(context.me, wire, census)
@@ -121,6 +124,7 @@ class Answering:
 
         def steps() -> Steps:
             while not self._readiness.retired:
+                self.witness.judge(self._wire.now)
                 if evidence and evidence.is_undone:
                     reply(kind(StatusCode.UNAVAILABLE, detail=GAP))
                     return

@@ -20,6 +20,9 @@ from skerry.model.tasks import StatusCode, TaskResponse
 
 _CHUTE_ANSWERS_S = 1.0
 _PENDING = TaskResponse(StatusCode.PENDING, detail="it is saved, and the eject station has yet to store it")
+_NOT_ONLY_MOVED = TaskResponse(
+    StatusCode.CONFLICT, detail="more than a move shows that tasks may be missing: accept the loss instead"
+)
 
 
 class OperatorRequests(Answering):
@@ -82,18 +85,44 @@ class OperatorRequests(Answering):
         if not self.stamps.admit(self._context.me, stamp):
             reply(stale(stamp))
             return
-        whose = {self._context.me, *self._registry.retired}
-        covered = (held.ledger for owner, held in self._held.items() if owner in whose)
-        ledgers = [ledger for ledger in covered if ledger.header.has_gap]
+        ledgers = self._ledgers_with_gaps()
 
         def poll(now: float) -> TaskResponse | None:
             for ledger in ledgers:
                 if ledger.recovered and ledger.header.has_gap and self._has_ended_unaccounted_for(ledger):
-                    ledger.write_header(replace(ledger.header, accepted_epoch=ledger.header.gap_epoch))
+                    header = ledger.header
+                    epoch = max(header.gap_epoch, header.restored_epoch if header.is_restored else 0)
+                    ledger.write_header(LedgerHeader(gap_epoch=epoch, accepted_epoch=epoch))
             waiting = any(one.header.has_gap or one.committed_header != one.header for one in ledgers)
             return None if waiting else TaskResponse(StatusCode.OK)
 
         self._ask_intake(now, reply, self._polled(poll), Evidence(self._own))
+
+    def dismiss_restore(self, now: float, reply: Reply, stamp: str | None = None) -> None:
+        """An operator says that the disks which were found to be copies lack nothing. It covers the same
+        ledgers as `accept_loss`, and ends no task. 409 if anything else suggests a loss."""
+        if not self.stamps.admit(self._context.me, stamp):
+            reply(stale(stamp))
+            return
+
+        def answers() -> Answers:
+            ledgers = self._ledgers_with_gaps()
+            while not all(ledger.header.may_have_been_moved for ledger in ledgers):
+                yield _NOT_ONLY_MOVED
+            while any(one.header.is_restored or one.committed_header != one.header for one in ledgers):
+                for ledger in ledgers:
+                    if ledger.recovered and ledger.header.is_restored:
+                        ledger.write_header(LedgerHeader(dismissed_epoch=ledger.header.restored_epoch))
+                yield None
+            while True:
+                yield _NOT_ONLY_MOVED if self._ledgers_with_gaps() else TaskResponse(StatusCode.OK)
+
+        self._ask_intake(now, reply, answers(), Evidence(self._own))
+
+    def _ledgers_with_gaps(self) -> list[Replica]:
+        whose = {self._context.me, *self._registry.retired}
+        covered = (held.ledger for owner, held in self._held.items() if owner in whose)
+        return [ledger for ledger in covered if ledger.header.has_gap]
 
     def _has_ended_unaccounted_for(self, ledger: Replica) -> bool:
         """A retired station's sequencer ends them as it takes office, and it may be another station."""

@@ -12,6 +12,7 @@ submissions it had yet to read.
 
 A stale write changes nothing, and gets 412. If its client is still there, it repeats the write with the stamp
 of that answer. Nobody repeats a late copy. No disk is involved.
+The last part of a stamp has another purpose (`stamp_witness.py`).
 
 Several stations take a drain, an evacuation or a retirement, and none knows what another has answered. So for
 those a stamp also *expires*, by the clock of the station that gave it, before its client may ask another.
@@ -36,7 +37,7 @@ ACTS_WITHIN_S = 2.0
 
 _EXPIRES_S = WRITE_LIFE_S - ACTS_WITHIN_S - 0.5  # the rest is for clocks that run at different rates
 
-_SHAPE = re.compile("(?P<issuer>[0-9a-f.]+)-(?P<ms>-?[0-9]{1,18})-(?P<count>[0-9]{1,18})")
+_SHAPE = re.compile("(?P<issuer>[0-9a-f.]+)-(?P<ms>-?[0-9]{1,18})-(?P<count>[0-9]{1,18})-[0-9a-f.]+")
 
 _NEEDS_STAMP = TaskResponse(
     StatusCode.NEEDS_STAMP,
@@ -64,17 +65,19 @@ class Stamps:
         evacuated_epoch: Callable[[], int],
         recorder: Recorder,
         clock: Callable[[], float],
+        testimony: Callable[[], str],
     ) -> None:
         self._incarnation = incarnation
         self._evacuated_epoch = evacuated_epoch
         self._clock = clock
+        self._testimony = testimony
         self._recorder = recorder
         self._count = 0
         self._marked_at = [0] * BUCKETS  # for each bucket, the count when a subject in it was last marked
 
     @property
     def latest(self) -> str:
-        return f"{self._issuer}-{int(1000 * self._clock())}-{self._count}"
+        return f"{self._issuer}-{int(1000 * self._clock())}-{self._count}-{self._testimony()}"
 
     def mark(self, subject: Subject) -> None:
         """Makes every stamp so far stale for this subject."""

@@ -22,14 +22,13 @@ from skerry.induct.saving.amendments import Amendment, NewPriority, NewRoute
 from skerry.induct.saving.intake import STALE
 from skerry.induct.saving.late_redirect import LateRedirect
 from skerry.induct.saving.validation import PRIORITIES, fault_in, fault_in_route
-from skerry.ledger.forgotten_tasks import forgotten_until, note_lead
+from skerry.ledger.forgotten_tasks import forgotten_until, note_lead, note_undated
 from skerry.model.node_names import NodeId
 from skerry.model.requests import Reply
 from skerry.model.task_id import NEWEST, TaskId, parse_task
 from skerry.model.tasks import (
     BARE,
     MAY_BE_FORGOTTEN,
-    STAMP_HEADER,
     Redirect,
     StatusCode,
     TaskRequest,
@@ -38,10 +37,11 @@ from skerry.model.tasks import (
 
 _MAY_BE_FORGOTTEN = TaskResponse(StatusCode.UNAVAILABLE, detail=MAY_BE_FORGOTTEN)
 _NO_NEWER = "{}\nnewer attempts"  # as the subject of a refusal
+_NO_DATE = "{}\nwith no date"  # as the subject of a refusal that a date overcomes
 _UNDATED = TaskResponse(
-    StatusCode.NEEDS_STAMP,
-    detail="this station has forgotten old tasks, and this may repeat one, so nothing changed: add "
-    f"scanned_at. Or, if the task is new, repeat it with this answer's {STAMP_HEADER}",
+    StatusCode.INVALID,
+    detail="scanned_at: required, since this station has forgotten old tasks and this may repeat one. "
+    "Nothing changed. Send the time at which the parcel was scanned, and the same time in every repeat",
 )
 _BEING_LOADED = "the parcel is being loaded, but that may yet be called off; try again"
 
@@ -72,6 +72,7 @@ class TaskWrites(InheritedWrites):
         since = self.stamps.latest if stamp in (None, BARE) else stamp
         chutes = ", ".join(map(str, task_request.route.chutes))
         to_this_eject = f"{barcode} to {chutes}"  # a 422 says nothing of any other
+        is_undated = position is None and scanned_at is None
 
         once_committed = self.denials.for_this_client()
         refusal: TaskResponse | None = None  # it stands while it is being committed, though room may come
@@ -81,7 +82,9 @@ class TaskWrites(InheritedWrites):
                 return False
             is_recent = self._intake.recent_writes.may_include(barcode, self._wire.now)
             subjects = barcode, to_this_eject, task.name, _NO_NEWER.format(barcode)
-            was_refused = any(map(self.denials.may_include, subjects))
+            was_refused = any(map(self.denials.may_include, subjects)) or (
+                is_undated and self.denials.may_include(_NO_DATE.format(barcode))
+            )
             return was_refused or (is_recent and ledger.index.newest_attempt(barcode) > 0)
 
         def admit() -> bool:
@@ -90,6 +93,8 @@ class TaskWrites(InheritedWrites):
             )
             if evidence.saved and scanned_at is not None:
                 note_lead(ledger, scanned_at - self._context.wall())
+            elif evidence.saved and is_undated:
+                note_undated(ledger, self._context.wall())
             return evidence.saved
 
         def decide(now: float) -> TaskResponse | None:
@@ -99,8 +104,9 @@ class TaskWrites(InheritedWrites):
                     return too_late
                 if position is not None and position < ledger.header.horizon:
                     return _MAY_BE_FORGOTTEN
-                is_undated = position is None and scanned_at is None
-                if stamp == BARE and is_undated and forgotten_until(ledger, wall) > -inf:
+                may_repeat = is_undated and forgotten_until(ledger, wall) > -inf
+                if may_repeat and not self._intake.sees_without_a_task(barcode):
+                    note_undated(ledger, wall)
                     return _UNDATED
             return self._intake.submit(task_request, now, self._readiness.obstacle(), admit)
 
@@ -119,6 +125,7 @@ class TaskWrites(InheritedWrites):
                 refusal = None
             if refusal:
                 subject = barcode if refusal.code is StatusCode.FULL else to_this_eject
+                subject = _NO_DATE.format(barcode) if refusal is _UNDATED else subject
                 return once_committed(refusal, barcode, subject)
             if answer is STALE and since != stamp and not needs_stamp() and order.is_next(barcode):
                 detail = "another request for this id has overtaken it"

@@ -21,7 +21,7 @@ _TOO_OLD = (
 )
 _TOO_BUSY = (
     "this station has forgotten a task whose scanner's clock may have been ahead, and have shown this very "
-    "time. It can't tell whether this is a repeat. If it is none, leave scanned_at out"
+    "time. It can't tell whether this is a repeat. If it is none, send Skerry-Position for scanned_at"
 )
 
 

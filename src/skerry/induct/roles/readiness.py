@@ -7,6 +7,7 @@ from skerry.induct.roles.ledger_roles import HeldLedger, Primary, TakingOver
 from skerry.induct.roles.pause_fence import PauseFence
 from skerry.induct.roles.quorum_read import GAP
 from skerry.induct.service.service_registry import ServiceRegistry
+from skerry.ledger.forgotten_tasks import share_until_forgetting
 from skerry.ledger.local_replicas import LocalReplicas
 from skerry.ledger.replica import Replica
 from skerry.ledger.zones import zones_that_stop
@@ -20,6 +21,10 @@ RETIRED = "this station has been retired; its mirrors answer for its tasks"
 
 _MUST_GROW = "no task is saved until the ledger has moved to the stations that the plan gives it"
 _OR_CONFIRM = "If they can't be started, see 'Confirm a plan' in the runbook"
+_MAY_HAVE_MOVED = (
+    "too many disks of the ledger are copies, so tasks may be missing. If they are backups, an operator has "
+    "to accept the loss. If the stations were stopped and their files only moved, run `skerry moved {}`"
+)
 _LOOKING = "looking for this station's ledger: waiting for"
 
 
@@ -68,7 +73,7 @@ class Readiness:
         """Why a station that is serving can't save a new task, if it can't."""
         ledger = self._own.ledger
         if _lacks_tasks(ledger):
-            return GAP
+            return _MAY_HAVE_MOVED.format(name_of(self._me)) if ledger.header.may_have_been_moved else GAP
         if self.drained:
             return DRAINED
         if ejects := ledger.keepers_unaware_of_seal:
@@ -166,6 +171,8 @@ class Readiness:
             retired=tuple(sorted(self._registry.retired)),
             written_off=tuple(sorted(self._registry.written_off)),
             needs_zones=self._needed_zones(ledger),
+            undated_at=ledger.header.undated_at,
+            forgetting=share_until_forgetting(ledger),
         )
 
     def _needed_zones(self, ledger: Replica) -> tuple[str, ...]:

@@ -20,6 +20,7 @@ from skerry.ledger.replica import Replica
 from skerry.ledger.sequencer import Sequencer
 from skerry.model.ledger_rows import OutcomeKind, Row
 from skerry.model.ports import NodeContext
+from skerry.model.task_id import barcode_of
 from skerry.model.task_routes import Terms
 from skerry.model.tasks import StatusCode, TaskRequest, TaskResponse, TaskStatus
 
@@ -117,6 +118,11 @@ class Intake:
             del self._untold[answer.status.task]
         elif answer.status and answer.status.task_request.attempt != task_request.attempt:
             self._recorder.count("submit_overtaken")
+
+    def sees_without_a_task(self, barcode: str) -> bool:
+        """The belt's scanner shows such a parcel, so a task for it would carry nothing twice."""
+        rows = self._ledger.rows
+        return any(barcode_of(seen) == barcode and seen not in rows for seen in self._handover.unlisted())
 
     def is_in_doubt(self, task: str) -> bool:
         """Its loading has been ordered. It can't be changed now, but may come back onto the belt."""

@@ -67,6 +67,7 @@ class ReplicaStatus(Struct, frozen=True, array_like=True):
     newcomers: frozenset[NodeId] = frozenset()  # a recovery has waited for them to tell of a later generation
     # Its `committed_upto` may then be a migration's guess, and two of three replicas may have been a quorum.
     is_from_earlier_release: bool = False
+    is_restored: bool = False  # its disk is a copy, and it has installed no generation since it found that
 
 
 class Checkpoint(Struct, frozen=True, array_like=True):

@@ -54,6 +54,7 @@ def build_app(backend: Backend, metrics: Metrics, tokens: Mapping[str, ApiToken]
         metrics=metrics,
         name=name_of(backend.context.me),
         stamp=lambda: backend.station.requests.stamps.latest,
+        on_stamp=lambda stamp: backend.station.requests.witness.hear(stamp),
         position=lambda: backend.station.requests.position,
         retention_s=lambda: backend.config.retention_s,
         unconfirmed=partial(_unconfirmed, backend),

@@ -17,6 +17,7 @@ from prometheus_client import (
 )
 
 from skerry.induct import InductConfig
+from skerry.ledger.forgotten_tasks import is_recent
 from skerry.model.node_names import prefix_of
 from skerry.model.ports import NodeContext
 from skerry.model.requests import DRAINED, Health
@@ -37,6 +38,8 @@ _GAUGES = {
     "mirrors": "Stations that should hold a copy of this ledger.",
     "mirrors_in_step": "Stations that do.",
     "zones_needed": "Other zones whose loss would now stop this belt.",
+    "gets_undated": "1 if the station has had a submission with no date in the last day.",
+    "forgetting_ratio": "How much is gone of the time until the station refuses submissions with no date.",
 }
 
 
@@ -115,6 +118,8 @@ class Metrics:
             "mirrors": len(health.mirrors),
             "mirrors_in_step": health.mirrors_in_step,
             "zones_needed": len(health.needs_zones),
+            "gets_undated": is_recent(health.undated_at, self._context.wall()),
+            "forgetting_ratio": health.forgetting,
         }
         for name, reading in readings.items():
             self._gauges[name].set(reading)

@@ -121,8 +121,8 @@ class NewTask(_Route):
     )
     scanned_at: Time | None = Field(
         None,
-        description="When the parcel came to this station. With it, even a repeat that is older than the"
-        " station's tombstones gets 410. It is no part of the task.",
+        description="When the parcel came to this station, the same in every repeat. Always send it: a"
+        " station that has forgotten old tasks answers 422 without it. It is no part of the task.",
     )
 
     @property

@@ -9,6 +9,7 @@ from fastapi.responses import PlainTextResponse
 from msgspec.structs import asdict
 
 from skerry.api_schema import Done, Drain, Evacuation, Ledger, Station
+from skerry.ledger.forgotten_tasks import is_recent
 from skerry.model.node_names import Kind, id_of, is_mirror, kind_of, name_of
 from skerry.model.requests import EvacuationReport
 from skerry.model.tasks import BARE, StatusCode, TaskResponse
@@ -70,6 +71,7 @@ async def read_station(backend: GivenBackend) -> Station:
     fields: dict[str, Any] = asdict(health)
     fields.update({key: tuple(map(name_of, fields[key])) for key in ("mirrors", "retired", "written_off")})
     fields.update(ledgers=tuple(ledgers), hears_rival_plan=backend.context.plan_port.hears_rival)
+    fields["gets_undated"] = is_recent(fields.pop("undated_at"), backend.context.wall())
     time = datetime.fromtimestamp(backend.context.wall(), UTC)
     me = backend.context.me
     queue, zone = 0 if is_mirror(me) else backend.config.queue, backend.context.plan_port.zones.get(me)
@@ -81,6 +83,16 @@ async def accept_loss(backend: GivenBackend, stamp: Stamp = BARE) -> Done:
     """After too many disks were lost: take tasks again, though some may be missing."""
     answer = await backend.runner.ask(partial(backend.station.requests.accept_loss, stamp=stamp))
     return _done(answer, "the loss is accepted")
+
+
+@router.post("/station/moved", responses=documented(409, 412, 428))
+async def dismiss_restore(backend: GivenBackend, stamp: Stamp = BARE) -> Done:
+    """The disks that this station takes for backups were only moved, after their stations had stopped.
+
+    409: something else shows that tasks may be missing.
+    """
+    answer = await backend.runner.ask(partial(backend.station.requests.dismiss_restore, stamp=stamp))
+    return _done(answer, f"{name_of(backend.context.me)} trusts its disks")
 
 
 @router.post("/station/confirm-plan", responses=documented(409))

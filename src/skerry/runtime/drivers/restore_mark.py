@@ -27,9 +27,8 @@ class RestoreMark:
     """The mark of the disk at `path`. `identity` is what that disk has stored, and `commits` its number."""
 
     def __init__(self, path: Path, identity: bytes | None, commits: int) -> None:
-        self._path = path
         self._stem = f"{path}-mark-{secrets.token_hex(4)}"
-        self._file: str | None = None
+        self._file: Path | None = None
         self._earlier = list(path.parent.glob(f"{glob.escape(path.name)}-mark-{'?' * 8}-*[0-9]"))
         self._stored = [mark for mark in self._earlier if _identity_of(mark) == identity]
         is_ahead = any(_number_of(mark) > commits for mark in self._earlier)
@@ -41,9 +40,9 @@ class RestoreMark:
         if not keeps_evidence:
             _remove([mark for mark in self._earlier if mark not in self._stored])
         if self._file is None:
-            Path(file := f"{self._stem}-{commits}").touch()
+            (file := Path(f"{self._stem}-{commits}")).touch()
             self._file = file
-        return _identity_of(Path(self._file))
+        return _identity_of(self._file)
 
     def remove_earlier(self) -> None:
         """Call it once the disk has stored the new identity."""
@@ -53,8 +52,7 @@ class RestoreMark:
         """A mark that lags raises no alarm, so this needs no sync, and may fail."""
         assert self._file is not None
         with suppress(OSError):
-            os.rename(self._file, file := f"{self._stem}-{commits}")
-            self._file = file
+            self._file = self._file.rename(f"{self._stem}-{commits}")
 
 
 def _remove(marks: list[Path]) -> None:

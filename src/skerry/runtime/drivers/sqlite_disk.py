@@ -92,7 +92,12 @@ class SqliteDisk:
     """A node's `Disk`, in one SQLite file."""
 
     def __init__(
-        self, path: Path, *, syncs_count: bool = False, count_lags: bool = False, notices_restores: bool = False
+        self,
+        path: Path,
+        *,
+        syncs_count: bool = False,
+        count_lags: bool = False,
+        notices_restores: bool = False,
     ) -> None:
         """A count that lags is synced by `is_writable`."""
         self._path, self._syncs_count, self._count_lags = path, syncs_count, count_lags
