@@ -21,6 +21,7 @@ from skerry.induct import InductConfig, InductNode
 from skerry.model.capabilities import NO_CAPABILITIES, Capabilities
 from skerry.model.equipment import Equipment
 from skerry.model.node_names import Kind, NodeId, kind_of
+from skerry.model.ports import DISK_RESTORED
 from skerry.model.tasks import StatusCode, TaskRequest, TaskResponse, TaskStatus
 from skerry.robot import RobotConfig, RobotNode
 from tests.contexts import FixedPlan, context_of
@@ -221,7 +222,8 @@ class FakeSite:
         self.nodes.pop(node, None)
         self._paused.pop(node, None)
         hardware = self.hardware[node]
-        hardware.table = {"kept": hardware.table, "old": hardware.backup, "empty": {}}[disk]
+        copy = {**hardware.backup, DISK_RESTORED: b""} if node in self.inducts else hardware.backup
+        hardware.table = {"kept": hardware.table, "old": hardware.backup, "copy": copy, "empty": {}}[disk]
         if node in self.vehicles:
             self.vehicles[node].stop()
         self.at(self.now + for_s, partial(self.start, node))

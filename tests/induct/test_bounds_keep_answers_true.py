@@ -9,15 +9,12 @@ from skerry.model.tasks import BARE, StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, UNIX_S, FakeSite
 from tests.induct.test_late_copies import stamp
 from tests.induct.test_tombstones import P, end, overwrite_tombstones, with_a_pruned_task
-from tests.known_issues import expect, known_issue
+from tests.known_issues import expect
 
 NEW = TaskRequest("new", EJECT)
 
 
-@pytest.mark.parametrize(
-    "wrapped",
-    [False, pytest.param(True, marks=known_issue(1123, "a new stamp passes for a new task"))],
-)
+@pytest.mark.parametrize("wrapped", [False, True])
 def test_an_undated_repeat_with_a_new_stamp_is_never_saved_again(monkeypatch, wrapped):
     site = with_a_pruned_task()
     if wrapped:
@@ -32,7 +29,7 @@ def test_a_bare_repeat_is_never_saved_again(monkeypatch, wrapped):
     if wrapped:
         overwrite_tombstones(site, monkeypatch)
     answer = site.ask(HOME, "submit", P, stamp=BARE)
-    expect(answer.code in (StatusCode.GONE, StatusCode.NEEDS_STAMP), answer.code)
+    expect(answer.code in (StatusCode.GONE, StatusCode.INVALID), answer.code)
 
 
 @pytest.mark.parametrize("wrapped", [False, True])

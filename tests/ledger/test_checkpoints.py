@@ -4,7 +4,6 @@ import pytest
 
 from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite
-from tests.known_issues import expect, known_issue
 from tests.ledger.test_changed_sites import retire
 from tests.ledger.write_offs import read
 
@@ -241,11 +240,14 @@ def test_a_slow_keeper_spends_little_of_its_time_on_checkpoints(stations):
     assert len(syncs) <= 4 and len(syncs[-1]) == stations
 
 
-@known_issue(1127, "a site that goes back on every disk looks as after a power cut")
-def test_a_lone_station_that_is_restored_with_its_eject_stations_does_not_deny_a_saved_task():
+@pytest.mark.parametrize("witness", ["its disk", "a stamp"])
+def test_a_lone_station_that_is_restored_with_its_eject_stations_does_not_deny_a_saved_task(witness):
+    """Bug 1127. With neither witness, see `test_histories_that_look_alike.py`."""
     site = saved_since_the_backup(FakeSite(1, robots=0))
+    stamp = site.nodes[HOME].requests.stamps.latest
     for eject in (EJECT, OTHER_EJECT):
         site.crash(eject, "old", for_s=1)
-    restore(site)
-    told = read(site, HOME, "p")
-    expect(told in ("cancelled", "UNAVAILABLE"), told)
+    restore(site, "copy" if witness == "its disk" else "old")
+    if witness == "a stamp":
+        site.nodes[HOME].requests.witness.hear(stamp)
+    assert read(site, HOME, "p") in ("cancelled", "UNAVAILABLE")
