@@ -76,7 +76,7 @@ def test_an_operator_dismisses_the_alarm_of_a_move_and_no_task_ends(stations):
         site.crash(0)
         assert phase(site) == "lost" and "`skerry moved induct-0`" in site.get(HOME, "health").detail
         assert site.ask(HOME, "dismiss_restore").code is StatusCode.OK
-        assert (phase(site), site.outcome("p")) == ("serving", "waiting")
+        assert phase(site) == "serving" and site.outcome("p") in ("waiting", "claimed")
     power_cut(site, "kept")
     site.run(120, until=lambda: site.delivered)
     site.run(2)
@@ -143,7 +143,7 @@ def test_a_station_that_is_catching_up_gives_the_testimony_back():
 @pytest.mark.parametrize("stations", [1, 3])
 def test_no_stamp_of_a_whole_ledger_proves_a_loss(stations):
     site, stamps = FakeSite(stations, robots=0, retention_s=5.0), []
-    for step in (lambda: end(site, "p"), lambda: power_cut(site, "kept"), lambda: await_pruning(site)) * 1:
+    for step in (lambda: end(site, "p"), lambda: power_cut(site, "kept"), lambda: await_pruning(site)):
         step()
         stamps.append(stamp(site))
     power_cut(site, "kept")

@@ -26,7 +26,7 @@ at_s = 2
 kind = "crash"
 target = "induct"
 for_s = 1
-disk = "old"
+disk = "snapshot"
 
 [[fault]]
 at_s = 2

@@ -22,7 +22,7 @@ load = [{per_hour = 2000}]
 fault = [
     {at_s = 3, kind = "split", count = 2, for_s = 6},
     {at_s = 8, kind = "crash", when = "carrying", for_s = 4, disk = "empty"},
-    {at_s = 10, kind = "crash", target = "induct", when = "busiest", for_s = 2, disk = "old"},
+    {at_s = 10, kind = "crash", target = "induct", when = "busiest", for_s = 2, disk = "snapshot"},
     {at_s = 12, kind = "pause", target = "eject", for_s = 2},
     {at_s = 17, kind = "wire_cut", for_s = 2},
 ]

@@ -19,7 +19,7 @@ from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.requests import Protection
 from skerry.site_plan import Member, SignedPlan
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
-from skerry_testbed.fuzz.random_scenario import Case
+from skerry_testbed.fuzz.random_scenario import SHARE_NOTICED, Case
 from skerry_testbed.fuzz.site_operator import SiteOperator, changes_the_site
 from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.disk import MemoryDisk
@@ -57,6 +57,7 @@ def with_time_to_rebuild(case: Case) -> Case:
 class BackupOperator(SiteOperator):
     def __init__(self, simulation: Simulation, case: Case, bound: DiskLossLimit) -> None:
         self._backups: list[Backup] = []
+        self._restores_rng = case.scenario.rng("restored backups")
         super().__init__(simulation, case, bound)
         bound.reserve_all()
 
@@ -133,6 +134,8 @@ class BackupOperator(SiteOperator):
                 simulation.inject(FaultSpec(kind="crash", for_s=for_s), [node])
         for node in old:
             simulation.fleet.disks[node] = backup.disks[node].copy(node)
+            if self._restores_rng.random() < SHARE_NOTICED:
+                simulation.fleet.disks[node].notice_restore()
             self._deployment.machines[node].plan_file = backup.plan_file if old_plan else self.plans[-1]
         changes = (
             ("was replaced", backup.disks.keys() - set(inducts) and set(inducts) - backup.disks.keys()),

@@ -19,7 +19,7 @@ from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.drain_operator import DrainOperator
 from skerry_testbed.fuzz.evacuation_operator import EvacuationOperator
 from skerry_testbed.fuzz.late_copies import LateCopies
-from skerry_testbed.fuzz.random_scenario import DISK_FATES, Case, outage_s
+from skerry_testbed.fuzz.random_scenario import DISK_FATES, SHARE_NOTICED, Case, outage_s
 from skerry_testbed.fuzz.write_off_witness import WriteOffWitness
 from skerry_testbed.history import events
 from skerry_testbed.sim import Failpoints, Simulation
@@ -90,6 +90,7 @@ class Nemesis(Failpoints):
         rng, fleet_setup, after = self._rng, simulation.fleet_setup, simulation.timeline.after
         duration_ms = ms_of(fleet_setup.scenario.duration_s)
         nodes = fleet_setup.of_kind
+        self._restores_rng = fleet_setup.scenario.rng("restores")
         self._syncs_rng = fleet_setup.scenario.rng("syncs")
         self._longest_sync_ms = self._syncs_rng.choice((0, 0, 3, 20, 60))
         if self._longest_sync_ms and self._syncs_rng.random() < _SHARE_WITH_BLACKOUT:
@@ -178,7 +179,9 @@ class Nemesis(Failpoints):
         return rng.uniform(0, rng.choice((0.1, 3, 30)))
 
     def disk_after(self, node: NodeId, crash: FaultChange) -> DiskFate:
-        return self._bound.allow(node, crash.disk)
+        """Most disks that go back do so unnoticed, which is the harder case."""
+        is_unnoticed = crash.disk == "old" and self._restores_rng.random() >= SHARE_NOTICED
+        return self._bound.allow(node, "snapshot" if is_unnoticed else crash.disk)
 
     def _link_faults(self) -> _LinkFaults:
         choice = self._rng.choice

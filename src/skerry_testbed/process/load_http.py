@@ -134,11 +134,12 @@ class HttpSender:
         if arrival is None:
             return "POST", f"/v1/nodes/{induct}/retire?accept_loss={str(request.accept_loss).lower()}", None
         if request.verb == "submit":
-            asked = arrival.task_request(self._run_context.shared_memory.start_unix[0])
+            asked = arrival.task_request(start := self._run_context.shared_memory.start_unix[0])
+            scanned_at = datetime.fromtimestamp(start + arrival.at_s, UTC).isoformat()
             cutoff = datetime.fromtimestamp(asked.cutoff or 0.0, UTC).isoformat()
             route = Redirect(asked.ejects, asked.overflow, asked.destination, asked.requires or None)
             body = {"id": asked.barcode, "cutoff": cutoff, "attempt": asked.attempt, **_fields_of(route)}
-            return "POST", "/v1/tasks", body
+            return "POST", "/v1/tasks", body | {"scanned_at": scanned_at}
         path, which = f"/v1/tasks/{quote(arrival.barcode, safe='')}", f"?attempt={arrival.attempt}"
         if request.verb == "cancel":
             return "POST", f"{path}/cancel{which}", None

@@ -69,7 +69,8 @@ class _Incarnation:
         if self._node < Kind.EJECT:
             self._writer.create_files()
         folder = run_context.folder / "disks" / name
-        self._disk = RollbackDisk(folder, self._writer.clock, spawn.disk, spawn.crashed_at)
+        holds_tasks = Kind.INDUCT <= self._node < Kind.EJECT
+        self._disk = RollbackDisk(folder, self._writer.clock, spawn.disk, spawn.crashed_at, holds_tasks)
         run_context.shared_memory.claiming[self._node_index] = False
         self._world_client = WorldClient(run_context, spawn.node, listens=True, ready=False)
 

@@ -8,12 +8,13 @@ was. The log has one file a minute, and keeps three.
 import shutil
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
 
 from skerry.runtime.drivers.sqlite_disk import SqliteDisk
-from skerry_testbed.world.scenario import OLD_DISK_S, DiskFate
+from skerry_testbed.world.scenario import GONE_BACK, OLD_DISK_S, DiskFate
 
 _FILES_KEPT = 3
 
@@ -21,25 +22,38 @@ _Undo = tuple[float, dict[str, bytes | None]]
 
 
 class RollbackDisk:
-    """A `SqliteDisk` that starts as the fault says: kept, old or empty."""
+    """A `SqliteDisk` that starts as the fault says: kept, old, a snapshot or empty."""
 
-    def __init__(self, folder: Path, clock: Callable[[], float], fate: DiskFate, crashed_at: float) -> None:
+    def __init__(
+        self,
+        folder: Path,
+        clock: Callable[[], float],
+        fate: DiskFate,
+        crashed_at: float,
+        notices_restores: bool = False,
+    ) -> None:
         self._folder = folder
         self._clock = clock
         self._minute: int | None = None
         self.home = folder / "disk"  # all that is the node's own
-        path = self.home / "node.sqlite"
-        self._disk = SqliteDisk(path)
+        opened = partial(SqliteDisk, self.home / "node.sqlite", notices_restores=notices_restores)
+        self._disk = opened()
         self._table = dict(self._disk.load())
-        if fate == "old":
+        if fate in GONE_BACK:
             # Newest first, so that for each key the oldest value in the last minute is the one left.
             undos = [changes for t, changes in self._undos() if t > crashed_at - OLD_DISK_S]
             self.commit({key: value for changes in reversed(undos) for key, value in changes.items()})
+        if fate == "old":
+            self._disk.close()
+            for file in list(self.home.iterdir()):  # as a restore makes the files anew
+                Path(shutil.copy(file, folder / "restoring")).replace(file)
+            self._disk = opened()
+            self._table = dict(self._disk.load())
         elif fate == "empty":
             self._log(dict(self._table))
             self._disk.close()
             shutil.rmtree(self.home)
-            self._disk, self._table = SqliteDisk(path), {}
+            self._disk, self._table = opened(), {}
 
     def load(self) -> Mapping[str, bytes]:
         return dict(self._table)  # as read from the file at the start, which spares a copy of the plan

@@ -4,12 +4,12 @@ from collections import deque
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 
-from skerry.model.node_names import NodeId
-from skerry.model.ports import DiskError
+from skerry.model.node_names import Kind, NodeId, kind_of
+from skerry.model.ports import DISK_RESTORED, DiskError
 from skerry_testbed.sim.failpoints import Failpoints, Port
 from skerry_testbed.sim.node_process import Host, Steps
 from skerry_testbed.sim.timeline import Timeline, ms_of
-from skerry_testbed.world.scenario import OLD_DISK_S, DiskFate
+from skerry_testbed.world.scenario import GONE_BACK, OLD_DISK_S, DiskFate
 
 
 @dataclass(slots=True)
@@ -72,9 +72,16 @@ class MemoryDisk:
         """Called at the crash."""
         if fate == "empty":
             self._write(dict.fromkeys(self._table))
-        elif fate == "old":
+        elif fate in GONE_BACK:
             since_s = self._timeline.now - self._failpoints.old_disk_s()
             self._write({key: value for at_s, key, value in reversed(self._undo) if at_s >= since_s})
+            if fate == "old":
+                self.notice_restore()
+
+    def notice_restore(self) -> None:
+        """As the real driver does, if the files that hold a station's ledgers are a copy."""
+        if self._table and self._port == "disk" and kind_of(self._node) is Kind.INDUCT:
+            self._write({DISK_RESTORED: b""})
 
     def _write(self, changes: Mapping[str, bytes | None]) -> None:
         now = self._timeline.now

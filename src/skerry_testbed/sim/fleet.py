@@ -26,6 +26,7 @@ from skerry_testbed.sim.timeline import Timeline
 from skerry_testbed.world.load_client import LoadClientConfig
 from skerry_testbed.world.physical_events import FaultChange
 from skerry_testbed.world.physics import Physics
+from skerry_testbed.world.scenario import GONE_BACK
 from skerry_testbed.world.scenario_site import NodeSettings, ScenarioSite
 
 _LATEST_CLOCK_START_S = 1e6
@@ -82,7 +83,7 @@ class SimFleet:
                 self.disks[node].suffer(fate)
                 self.hardware.suffer(node, fate)
                 self._writer.write(events.Down(node, "crash", fate))
-                if fate == "old" and node in self.mirrors and not self.disks[node].load():
+                if fate in GONE_BACK and node in self.mirrors and not self.disks[node].load():
                     self._writer.write(events.Note(node, "backup_is_empty", {}))
 
     def start(self, change: FaultChange) -> None:

@@ -62,12 +62,14 @@ class SimHttp:
 
 def deliver(request: Request, reply: Reply, station: InductNode, now: float) -> None:
     arrival, stamp, reply = request.arrival, request.stamp, station.gated(reply)
+    station.requests.witness.hear(stamp or "")
     if request.verb == "drain":
         station.requests.drain_chute(request.eject, request.on, now, reply, stamp)
     elif arrival is None:
         station.requests.retire(request.induct, now, reply, request.accept_loss, stamp)
     elif request.verb == "submit":
-        station.requests.submit(arrival.task_request(START_UNIX_S), now, reply, stamp)
+        scanned_at = START_UNIX_S + arrival.at_s
+        station.requests.submit(arrival.task_request(START_UNIX_S), now, reply, stamp, scanned_at=scanned_at)
     elif request.verb == "read":
         station.requests.read(request.induct, arrival.barcode, now, reply, arrival.attempt, stamp)
     elif request.route:
