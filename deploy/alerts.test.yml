@@ -161,3 +161,18 @@ tests:
         exp_alerts:
           - exp_labels: {eject: eject-2, severity: page}
             exp_annotations: {summary: "eject-2 is full. Empty it, or parcels with no other chute will be undeliverable."}
+  - name: undated submissions are a problem once half of the time is gone
+    interval: 1m
+    input_series:
+      - {series: 'skerry_gets_undated{instance="a"}', values: 1x5}
+      - {series: 'skerry_forgetting_ratio{instance="a"}', values: 0.49 0.49 0.5x3}
+      - {series: 'skerry_gets_undated{instance="b"}', values: 0x5}
+      - {series: 'skerry_forgetting_ratio{instance="b"}', values: 1x5}
+    alert_rule_test:
+      - {alertname: UndatedSubmissions, eval_time: 1m, exp_alerts: []}
+      - alertname: UndatedSubmissions
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: ticket}
+            exp_annotations:
+              summary: "a gets submissions without scanned_at, and refuses those once it forgets tasks."

@@ -108,6 +108,11 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.robot }} is nearly flat, and is not charging."
+      - alert: UndatedSubmissions
+        expr: skerry_gets_undated == 1 and skerry_forgetting_ratio >= 0.5
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} gets submissions without scanned_at, and refuses those once it forgets tasks."
       - alert: WrongTokens
         expr: sum by (instance) (increase(skerry_http_answers_total{code="401"}[10m])) > 20
         labels: {severity: ticket}

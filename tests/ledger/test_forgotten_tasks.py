@@ -92,9 +92,11 @@ def test_a_task_that_was_pruned_before_there_were_tombstones_is_not_saved_again(
     assert site.ask(HOME, "cancel", "new").code is StatusCode.OK
     await_pruning(site)
     site.restart(HOME)
-    assert site.ask(HOME, "submit", P, stamp=BARE).code is StatusCode.NEEDS_STAMP
+    assert site.ask(HOME, "submit", P, stamp=BARE).code is StatusCode.INVALID
     assert site.ask(HOME, "submit", P, scanned_at=UNIX_S).code is StatusCode.GONE
-    assert site.ask(HOME, "submit", TaskRequest("q", EJECT), stamp=stamp(site)).code is StatusCode.SAVED
+    assert site.ask(HOME, "submit", P, stamp=stamp(site)).code is StatusCode.INVALID
+    answer = site.ask(HOME, "submit", TaskRequest("q", EJECT), scanned_at=UNIX_S + site.now)
+    assert answer.code is StatusCode.SAVED
 
 
 def test_an_upgraded_ledger_that_has_forgotten_nothing_takes_a_bare_submission():

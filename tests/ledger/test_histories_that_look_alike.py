@@ -1,4 +1,4 @@
-"""Why no refusal mends what is left of bugs 1123, 1125 and 1127.
+"""Why an undated submission is refused (bug 1123), and why no refusal mends the rest of 1125 and 1127.
 
 Each story has two histories. A station's answer is wrong in one, and is what a sound site has to give in the
 other. From its start on, the station gets the same input in both: its disk, and every datagram and its time.
@@ -9,7 +9,7 @@ from itertools import count
 import pytest
 
 from skerry.model.tasks import StatusCode
-from tests.induct.fake_site import EJECT, HOME, OTHER_EJECT, FakeSite
+from tests.induct.fake_site import EJECT, HOME, OTHER_EJECT, UNIX_S, FakeSite
 from tests.induct.test_late_copies import stamp
 from tests.induct.test_tombstones import P, await_pruning, end, overwrite_tombstones
 from tests.ledger.write_offs import WriteOff
@@ -29,7 +29,8 @@ def input_until_it_saves(site: FakeSite, starting: list[int]) -> list[object]:
     on_wire = station.on_wire
     station.on_wire = lambda *datagram: got.append(datagram) or on_wire(*datagram)
     site.run(10)
-    assert site.ask(HOME, "submit", P, stamp=stamp(site)).code is StatusCode.SAVED
+    answer = site.ask(HOME, "submit", P, stamp=stamp(site), scanned_at=UNIX_S + site.now)
+    assert answer.code is StatusCode.SAVED
     assert len(got) > 5
     return got
 
@@ -66,7 +67,7 @@ def test_a_forgotten_write_off_looks_like_a_dead_station_and_a_dead_chute(disk):
 
 
 @pytest.mark.parametrize("stations", [1, 6])
-def test_a_restore_of_every_disk_looks_like_a_power_cut(stations):
+def test_a_snapshot_of_every_disk_looks_like_a_power_cut(stations):
     def history(*, restores: bool) -> list[object]:
         site = FakeSite(stations, robots=0)
         end(site, "earlier")

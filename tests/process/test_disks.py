@@ -1,6 +1,8 @@
 from collections.abc import Mapping
+from contextlib import closing
 from pathlib import Path
 
+from skerry.model.ports import DISK_RESTORED
 from skerry_testbed.process.old_or_empty_disk import RollbackDisk
 from skerry_testbed.world.scenario import DiskFate
 
@@ -34,6 +36,15 @@ def test_going_back_passes_through_an_earlier_loss(tmp_path: Path) -> None:
     incarnation(tmp_path, 0, "kept", {10: {"a": b"1"}})
     assert incarnation(tmp_path, 100, "empty", {101: {"b": b"2"}}) == {}
     assert incarnation(tmp_path, 110, "old", {}) == {"a": b"1"}
+
+
+def test_an_induct_station_notices_an_old_disk_but_no_snapshot(tmp_path: Path) -> None:
+    for fate, more in (("old", {DISK_RESTORED: b""}), ("snapshot", {})):
+        for at, value in ((10, b"1"), (100, b"2")):
+            with closing(RollbackDisk(tmp_path / fate, lambda at=at: at, "kept", at, True)) as disk:
+                disk.commit({"a": value})
+        with closing(RollbackDisk(tmp_path / fate, lambda: 110, fate, 110, True)) as disk:
+            assert disk.load() == {"a": b"1", **more}
 
 
 def test_the_undo_log_is_bounded(tmp_path: Path) -> None:

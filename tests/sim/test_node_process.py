@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from skerry.model.node_names import Kind
-from skerry.model.ports import DIGEST_AT
+from skerry.model.ports import DIGEST_AT, DISK_RESTORED
 from skerry_testbed.sim.disk import MemoryDisk
 from skerry_testbed.sim.failpoints import Failpoints
 from skerry_testbed.sim.network import Network
@@ -138,6 +138,17 @@ def test_an_old_disk_is_as_it_was_60_s_before_the_crash(fate, left):
     timeline.advance(100_000)
     disk.suffer(fate)
     assert disk.load() == left
+
+
+@pytest.mark.parametrize(("fate", "more"), [("old", {DISK_RESTORED: b""}), ("snapshot", {})])
+def test_an_induct_station_notices_an_old_disk_but_no_snapshot(fate, more):
+    timeline = Timeline()
+    disk = MemoryDisk(Kind.INDUCT, timeline, Failpoints())
+    disk.commit({"a": b"1"})
+    timeline.advance(100_000)
+    disk.commit({"a": b"2"})
+    disk.suffer(fate)
+    assert disk.load() == {"a": b"1", **more}
 
 
 def test_on_shared_air_a_frame_is_late_by_its_backoff_its_airtime_and_the_scenarios_delay():

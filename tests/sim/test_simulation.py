@@ -89,7 +89,8 @@ def test_every_frame_is_charged_its_overhead(scenario):
 
 
 @pytest.mark.parametrize(
-    ("at_s", "disk", "notes"), [(59, "old", 1), (61, "old", 0), (59, "kept", 0), (59, "empty", 0)]
+    ("at_s", "disk", "notes"),
+    [(59, "old", 1), (59, "snapshot", 1), (61, "old", 0), (59, "kept", 0), (59, "empty", 0)],
 )
 def test_only_a_backup_from_before_the_first_write_is_noted_as_empty(scenario, at_s, disk, notes):
     """Bug 1781. The note excuses a wait. An old disk goes back by 60 s."""

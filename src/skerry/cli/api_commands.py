@@ -179,7 +179,7 @@ def submit(client: Client, task: str, induct: str, attempt: int, route: _Route, 
     """Ask for a parcel to be carried. TASK is its barcode.
 
     \b
-    skerry submit P-1 --induct induct-0 --eject eject-1 --scanned-at "$(date -Iseconds)"
+    skerry submit P-1 --induct induct-0 --eject eject-1 --scanned-at "$(date -u +%FT%TZ)"
     """
     return client.transport.submit(induct, task, attempt, {**route(), **fields})
 
@@ -250,14 +250,28 @@ def evacuate(client: Client, station: str) -> Reply:
 
 @_client_command
 @click.argument("station")
+def accept_loss(client: Client, station: str) -> Reply:
+    """Let an induct station that says `lost` take tasks again, though some may be missing.
+
+    Each waiting task ends `unconfirmed`, unless a scanner shows its parcel. There is no undo.
+    """
+    return _tell(client, station, "accept-loss")
+
+
+@_client_command
+@click.argument("station")
 def moved(client: Client, station: str) -> Reply:
     """Tell an induct station that says `lost` that its ledger's files were only moved.
 
     Use it only if each station was stopped before its files were copied, and has not run on the old files
-    since. After a restore from a backup, accept the loss instead.
+    since. After a restore from a backup, use `skerry accept-loss` instead.
     """
+    return _tell(client, station, "moved")
+
+
+def _tell(client: Client, station: str, word: str) -> Reply:
     client.transport.require_station(station)
-    return client.transport.insist_at_any([station], "POST", "/v1/station/moved")
+    return client.transport.insist_at_any([station], "POST", f"/v1/station/{word}")
 
 
 @_client_command

@@ -234,5 +234,5 @@ def init(
         click.echo(f"  skerry {kind} {out / first}.toml" + (f"    # up to {others[-1]}" if others else ""))
     for line in protection_in_words(SiteFolder(out).plan().plan):
         click.echo(line)
-    task = 'PARCEL-1 --induct induct-0 --eject eject-0 --scanned-at "$(date -Iseconds)"'
+    task = 'PARCEL-1 --induct induct-0 --eject eject-0 --scanned-at "$(date -u +%FT%TZ)"'
     click.echo(f"Then: skerry submit {task} --site {out}")

@@ -22,8 +22,9 @@ RETIRED = "this station has been retired; its mirrors answer for its tasks"
 _MUST_GROW = "no task is saved until the ledger has moved to the stations that the plan gives it"
 _OR_CONFIRM = "If they can't be started, see 'Confirm a plan' in the runbook"
 _MAY_HAVE_MOVED = (
-    "too many disks of the ledger are copies, so tasks may be missing. If they are backups, an operator has "
-    "to accept the loss. If the stations were stopped and their files only moved, run `skerry moved {}`"
+    "too many disks of the ledger are copies, so tasks may be missing. If they are backups, run "
+    "`skerry accept-loss {0}`. If the stations were stopped and their files only moved, run "
+    "`skerry moved {0}`"
 )
 _LOOKING = "looking for this station's ledger: waiting for"
 
