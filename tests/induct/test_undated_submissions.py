@@ -6,7 +6,6 @@ from skerry.api_schema import Station
 from skerry.cli.site_status import _lines
 from skerry.client import HubStatus
 from skerry.client.site_problems import problems_of
-from skerry.ledger.forgotten_tasks import is_recent
 from skerry.ledger.tombstones import PER_PAGE, Tombstone
 from skerry.model.ledger_rows import OutcomeKind
 from skerry.model.tasks import BARE, StatusCode, TaskRequest
@@ -52,12 +51,12 @@ def test_a_late_copy_of_a_refused_submission_is_not_saved_when_its_parcel_comes(
 def test_a_station_remembers_an_undated_submission_for_a_day():
     site = FakeSite(robots=0)
     assert site.ask(HOME, "submit", NEW, scanned_at=UNIX_S).code is StatusCode.SAVED
-    assert not is_recent(site.get(HOME, "health").undated_at, UNIX_S + site.now)
+    assert not site.get(HOME, "health").gets_undated
     assert site.submit("undated") is StatusCode.SAVED
     site.restart(HOME, "empty")
     site.run(5)
-    noted = site.get(HOME, "health").undated_at
-    assert is_recent(noted, UNIX_S + 86_000) and not is_recent(noted, UNIX_S + 87_000)
+    for site.wall_error_s in (0, 86_000, 87_000):
+        assert site.get(HOME, "health").gets_undated == (site.wall_error_s < 86_400)
 
 
 def test_a_station_counts_towards_the_time_at_which_it_refuses(monkeypatch):

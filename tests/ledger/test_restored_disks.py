@@ -156,8 +156,17 @@ def test_a_forged_or_garbled_stamp_proves_nothing():
     site = saved_since_the_backup(FakeSite(3, robots=0))
     last, another_stations = stamp(site), stamp(site, HOME + 1)
     power_cut(site, "old")
-    start = last.rindex("-") + 1
-    changed = [last[:at] + "01"[last[at] == "0"] + last[at + 1 :] for at in range(start, len(last))]
-    for given in (*changed, last[:-1], last + "0", last + "\N{SNOWMAN}", another_stations, "", "none", "-.."):
+    size = last.index("-")
+    changed = [last[:at] + "01"[last[at] == "0"] + last[at + 1 :] for at in range(size)]
+    for given in (
+        *changed,
+        last[: size - 1],
+        "0" + last,
+        "\N{SNOWMAN}" + last,
+        another_stations,
+        "",
+        "none",
+        "-..",
+    ):
         show(site, given)
     assert read(site, HOME, "p") == "NOT_FOUND"

@@ -46,8 +46,9 @@ def note_undated(ledger: Replica, wall: float) -> None:
         ledger.write_header(LedgerHeader(undated_at=int(wall)))
 
 
-def is_recent(undated_at: int, wall: float) -> bool:
+def gets_undated(ledger: Replica, wall: float) -> bool:
     """The warning ends a day after the last undated submission."""
+    undated_at = ledger.header.undated_at
     return undated_at > 0 and abs(wall - undated_at) < _WARNS_OF_UNDATED_S
 
 

@@ -1,6 +1,6 @@
 """A client's stamp as a witness that the station's ledger has gone back in time.
 
-Every stamp ends in a *testimony*: the highest number that the ledger had committed and synced, with a tag
+Every stamp begins with a *testimony*: the highest number that the ledger had committed and synced, with a tag
 under the station's own key. A whole ledger still has a number that high. So a testimony from beyond the
 ledger proves a loss, even if every disk of the site has come back from a snapshot. One whose tag is wrong
 proves nothing.
@@ -46,7 +46,7 @@ class StampWitness:
 
     def hear(self, stamp: str) -> None:
         """Takes any text that a client has sent as its stamp."""
-        signed = stamp.rpartition("-")[2]
+        signed = stamp.partition("-")[0]
         text = signed.rpartition(".")[0]
         if not (signed.isascii() and hmac.compare_digest(signed, self._with_tag(text))):
             return

@@ -172,7 +172,7 @@ class Readiness:
             retired=tuple(sorted(self._registry.retired)),
             written_off=tuple(sorted(self._registry.written_off)),
             needs_zones=self._needed_zones(ledger),
-            undated_at=ledger.header.undated_at,
+            gets_undated=own.gets_undated,
             forgetting=share_until_forgetting(ledger),
         )
 

@@ -17,7 +17,6 @@ from prometheus_client import (
 )
 
 from skerry.induct import InductConfig
-from skerry.ledger.forgotten_tasks import is_recent
 from skerry.model.node_names import prefix_of
 from skerry.model.ports import NodeContext
 from skerry.model.requests import DRAINED, Health
@@ -118,7 +117,7 @@ class Metrics:
             "mirrors": len(health.mirrors),
             "mirrors_in_step": health.mirrors_in_step,
             "zones_needed": len(health.needs_zones),
-            "gets_undated": is_recent(health.undated_at, self._context.wall()),
+            "gets_undated": health.gets_undated,
             "forgetting_ratio": health.forgetting,
         }
         for name, reading in readings.items():

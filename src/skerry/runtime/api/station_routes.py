@@ -9,7 +9,6 @@ from fastapi.responses import PlainTextResponse
 from msgspec.structs import asdict
 
 from skerry.api_schema import Done, Drain, Evacuation, Ledger, Station
-from skerry.ledger.forgotten_tasks import is_recent
 from skerry.model.node_names import Kind, id_of, is_mirror, kind_of, name_of
 from skerry.model.requests import EvacuationReport
 from skerry.model.tasks import BARE, StatusCode, TaskResponse
@@ -72,7 +71,6 @@ async def read_station(backend: GivenBackend) -> Station:
     fields: dict[str, Any] = asdict(health)
     fields.update({key: tuple(map(name_of, fields[key])) for key in ("mirrors", "retired", "written_off")})
     fields.update(ledgers=tuple(ledgers), hears_rival_plan=backend.context.plan_port.hears_rival)
-    fields["gets_undated"] = is_recent(fields.pop("undated_at"), backend.context.wall())
     time = datetime.fromtimestamp(backend.context.wall(), UTC)
     me = backend.context.me
     queue, zone = 0 if is_mirror(me) else backend.config.queue, backend.context.plan_port.zones.get(me)
