@@ -76,6 +76,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [184](184-one-chute-holds-permits.md) Changing chutes and late redirects: one chute holds permits at a time.
 - [185](185-news-of-full-chutes.md) News of full chutes: pushed to stations, and not sent to robots.
 - [192](192-first-in-first-out-belts.md) First-in, first-out belts, and a belt that remembers its diversions.
+- [2140](2140-a-blind-stand-stops.md) A stand that can't identify its parcels stops until a person names its head.
 - [193](193-requirements-at-the-dock.md) Requirements at the dock.
 - [194](194-sort-plans-and-the-chutes-button.md) Sort plans, and a chute's button.
 - [215](215-choosing-a-chute.md) Choosing a chute.
@@ -89,6 +90,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [126](126-a-local-layout.md) Lanes, bays and blocks from nothing but a cell's surroundings.
 - [127](127-guidance.md) Guidance, which no local rule could replace.
 - [130](130-holds.md) A world with solid robots: holds, sight and towing.
+- [2220](2220-a-vehicle-with-only-a-scanner.md) A vehicle that has only a scanner, and finding its contacts.
 - [131](131-judging-gridlock.md) Judging gridlock from the history.
 - [140](140-each-robot-routes-itself.md) Each robot routes itself.
 - [141](141-blocks-by-sight.md) Doors and dead ends, with a sight of one cell.

@@ -5,6 +5,7 @@ import msgspec
 import pytest
 
 from skerry.model.errors import BadInput
+from skerry.model.scanner import Scanner
 from skerry_testbed.world.scenario import (
     BatterySpec,
     BurstSpec,
@@ -24,6 +25,7 @@ def test_the_defaults_are_those_that_the_format_shows():
     defaults = Scenario(
         battery=BatterySpec(),
         traffic=TrafficSpec(),
+        scanner=Scanner(),
         load=(LoadSpec(to_s=900),),
         burst=(BurstSpec(),),
         fault=(FaultSpec(for_s=30),),
@@ -45,6 +47,9 @@ def test_shipped_scenarios_load_and_can_be_sent_to_another_process(path):
         ("speed = 1", "speed: unknown key: expected one of name, seed,"),
         ("[radio]\nlos = 1", "radio.los: unknown key: expected one of range_m,"),
         ("[radio]\nloss = 1.5", "radio.loss: expected float <= 1.0"),
+        ("[stand]", 'stations.belt: expected "fifo" with [stand]'),
+        ("stations.belt = 'fifo'\nstand.tend_s = [9, 1]", "stand.tend_s: expected [soonest, latest]"),
+        ("stations.belt = 'fifo'\nstand = {fail_share = 1, miss_share = 1}", "stand: expected at most 1"),
         ("duration_s = nan", "duration_s: expected float > 0"),
         ("duration_s = inf", "duration_s: expected float <="),
         ("[fleet]\nrobots = 'many'", "fleet.robots: expected int, got str"),
@@ -52,7 +57,7 @@ def test_shipped_scenarios_load_and_can_be_sent_to_another_process(path):
         ("[fleet]\nspeed_m_s = [1]", "fleet.speed_m_s: expected array of length 2"),
         ("warmup_s = 901", "warmup_s: expected at most duration_s (900)"),
         ("[[load]]\n[[load]]\nfrom_s = 9\nto_s = 8", "load[1].to_s: expected at least from_s (9)"),
-        ("[[fault]]\nkind = 'fire'", "fault[0].kind: expected one of clock_jump, crash,"),
+        ("[[fault]]\nkind = 'fire'", "fault[0].kind: expected one of blocked, clock_jump, crash,"),
         ("[[fault]]\nwhen = 'busiest'", "fault[0].when: expected one of any, claiming,"),
         ("[[fault]]\nkind = 'mute'\ntarget = 'eject'", "fault[0].target: expected robot or induct"),
         ("[[fault]]\nkind = 'pause'\ndisk = 'old'", "fault[0].disk: expected only with a crash"),
