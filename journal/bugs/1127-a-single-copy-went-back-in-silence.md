@@ -14,8 +14,10 @@ A replica that hears of a checkpoint later, and lacks it, only proposes a genera
 
 A ledger that lacks its checkpoint says `lost`. Until that is accepted it loads nothing, and neither shows nor changes an old task that lacks a final outcome.
 
+That left the restores that include the eject stations. Now [a disk notices that it is a copy, and a client's stamp is a witness](../2120-a-disk-notices-its-restore.md).
+
 ## What is left
-These two histories give a station the same disk and the same datagrams (`test_a_restore_of_every_disk_looks_like_a_power_cut` in `tests/ledger/test_histories_that_look_alike.py`).
+If every disk comes back from a snapshot of its file system, only a stamp can show it. Until one comes, these two histories give a station the same disk and the same datagrams (`test_a_snapshot_of_every_disk_looks_like_a_power_cut` in `tests/ledger/test_histories_that_look_alike.py`).
 
 1. Every node is backed up. A task is saved and ends. Then every node is restored, and started.
 2. The power fails at the time of that backup, and comes back.
@@ -27,7 +29,7 @@ The eject stations may have no later checkpoint than the backup. Then no disk on
   It could wait for them on the word of the third. But that word looks just like a lie, and the threat model of 0.3.0 says that an eject station's stolen key can stop no other node.
 
 ## Test
-`tests/ledger/test_checkpoints.py`, whose last story is the part that is left, and `test_a_lone_station_does_not_deny_a_saved_task` in `tests/ledger/test_no_loss_is_silent.py`.
+`tests/ledger/test_checkpoints.py`, `tests/ledger/test_restored_disks.py`, `tests/runtime/test_restore_mark.py`, `tests/runtime/test_restored_site.py`, and `test_a_lone_station_does_not_deny_a_saved_task` in `tests/ledger/test_no_loss_is_silent.py`.
 
 ## Cost
 On one or two replicas, each commit takes one more round trip and one more sync, and costs every eject station a sync. The first commit after most of them have died waits for 1 s.
