@@ -18,7 +18,6 @@ from skerry_testbed.checker.evidence.chances import (
 )
 from skerry_testbed.checker.evidence.indexed_history import Evidence
 from skerry_testbed.checker.intervals import Span, union
-from skerry_testbed.world.scenario import GONE_BACK
 
 WithoutQuorum = Callable[[Callable[[NodeId], list[Span]]], list[Span]]
 """Given when each replica was away, when too few were left to recover a ledger."""
@@ -182,7 +181,7 @@ class PlanWaits:
         for t in self._starts_on_new_disks.get(eject, []):
             crashes = [outage for outage in outages if outage.kind == "crash" and outage.start <= t]
             down_since = max((start for start, _ in union(crash.span for crash in crashes)), default=t)
-            gone_back = (crash.start for crash in crashes if crash.disk in GONE_BACK)
+            gone_back = (crash.start for crash in crashes if crash.disk in ("old", "snapshot"))
             yield from (start for start in gone_back if start >= down_since)
 
     def _granted(self, t: float) -> set[NodeId]:
