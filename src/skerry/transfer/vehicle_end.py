@@ -96,6 +96,7 @@ class VehicleEnd:
         self.pose: Pose | None = None
         self.has_goal = False
         self.jammed = False  # a lift has been given up, so a person has to look, and restart the robot
+        self.missed_pick = ""  # the id of one that has finished with nothing aboard
         self.stays_away = False  # its robot is drained
         self.hold: Hold | None = None  # while it is in force
         self.recheck: Recheck | None = None  # while an interrupted pick may not go on
@@ -210,6 +211,17 @@ class VehicleEnd:
             self._follower = _Follower(signal, tell)
         if answer:
             tell(answer)
+        if isinstance(signal, Go) and self._will_never_drop(signal, station):
+            tell(Clear(signal.nonce))
+
+    def _will_never_drop(self, go: Go, station: NodeId) -> bool:
+        """Whether the vehicle is at rest or elsewhere, with no lift, and no longer has this parcel."""
+        deck, pose = self._file.deck, self.pose
+        if go.deck or deck.lift or deck.carries(go.task) or go.hold in deck.used_holds:
+            return False
+        if pose is None or pose.halted or pose.is_unheard:
+            return False
+        return pose.done or self._context.station_at(pose.cell) != station
 
     def answer(self, station: NodeId, signal: Signal) -> Signal | None:
         is_here = self.pose is not None and self._context.station_at(self.pose.cell) == station
@@ -356,7 +368,7 @@ class VehicleEnd:
 
     def _on_go(self, go: Go) -> None:
         hold, pose, deck = self.hold, self.pose, self._file.deck
-        if not (hold and pose and hold.id == go.hold and sensor_agrees(deck, pose)):
+        if not (hold and pose and hold.id == go.hold and sensor_agrees(deck, pose)) or deck.is_mistaken:
             return
         cell, loading = self._berth(hold.station), kind_of(hold.station) is Kind.INDUCT
         if (
@@ -368,7 +380,9 @@ class VehicleEnd:
             lift = Lift(hold.id.hex(), "pick" if loading else "drop", cell, name_of(hold.station), hold.task)
             holds = tuple((one, begun or one == hold.id) for one, begun in deck.holds)
             lifting = Deck(label, lift, cell, None, holds, deck.load_id, doubt=deck.doubt)
-            lifting = replace(lifting, goes_by_order=go.goes_by_order)
+            lifting = replace(
+                lifting, goes_by_order=go.goes_by_order, others=go.others if loading else deck.others
+            )
             self.begin(replace(lifting, was_loaded=bool(pose.loaded), may_be_withdrawn=go.may_withdraw))
 
     def _account_for(self, go: Go, sender: NodeId) -> Begun | Ended | None:
@@ -385,7 +399,8 @@ class VehicleEnd:
         if begun:
             is_lifting = deck.lift and deck.lift.id == go.hold.hex()
             needs_a_berth = pose.docking is Docking.WAITING_FOR_BERTH
-            lifting = Begun(go.nonce, needs_a_berth, self.is_halted_with_a_load)
+            has_missed = self.missed_pick == go.hold.hex()
+            lifting = Begun(go.nonce, needs_a_berth, self.is_halted_with_a_load, has_missed)
             return lifting if is_lifting else self._moved(go)
         may_be_used = (go.deck or self._bench) and go.hold in self._inherited
         if pose.loaded is None and (go.begun or may_be_used) and not go.is_waiting:
@@ -452,7 +467,9 @@ class VehicleEnd:
         deck, pose, kind = self._file.deck, self.pose, Kind.INDUCT if loading else Kind.EJECT
         if pose is None or not self._context.floor.has(station) or kind_of(station) is not kind:
             return False
-        return deck.label is None and sensor_agrees(deck, pose) if loading else deck.carries(task)
+        if loading:
+            return deck.label is None and sensor_agrees(deck, pose)
+        return deck.carries(task) and not deck.is_mistaken
 
 
 def _is_settled(pose: Pose) -> bool:
