@@ -28,6 +28,8 @@ from msgspec import msgpack
 
 from audit.site.record import Record
 
+MARK = "-mark-"  # in the name of the file by which an induct station notices a copy
+
 Backup = dict[Path, bytes]
 
 
@@ -480,7 +482,24 @@ class Site:
 
     def backup(self, node: str) -> Backup:
         """Of a node that is not running: its disk and its plan file."""
-        return {path: path.read_bytes() for path in (*self._disk_files(node), self.home(node) / "site.plan")}
+        return self._snapshot([*self._disk_files(node), *self._marks(node), self.home(node) / "site.plan"])
+
+    def _marks(self, node: str) -> list[Path]:
+        return list(self.home(node).glob(f"state/{node}.db{MARK}*"))
+
+    def _snapshot(self, files: Iterable[Path]) -> Backup:
+        """It keeps a link to the file by which a station notices a copy, so no restore here is noticed."""
+        backup = {path: path.read_bytes() for path in files}
+        for mark in (path for path in backup if MARK in path.name):
+            with suppress(FileExistsError):
+                (self.work / mark.name).hardlink_to(mark)
+        return backup
+
+    def _roll_back(self, node: str, backup: Backup) -> None:
+        for mark in self._marks(node):
+            mark.unlink()
+        for path, contents in backup.items():
+            path.hardlink_to(self.work / path.name) if MARK in path.name else path.write_bytes(contents)
 
     def replace_disk(
         self, node: str, kind: str, backup: Backup | None = None, newest_plan: bool = False
@@ -488,8 +507,7 @@ class Site:
         """`kind` is old, empty or corrupt. The plan file stays as it was, unless `newest_plan`."""
         for path in self._disk_files(node):
             path.write_bytes(os.urandom(path.stat().st_size)) if kind == "corrupt" else path.unlink()
-        for path, contents in (backup or {}).items():
-            path.write_bytes(contents)
+        self._roll_back(node, backup or {})
         if newest_plan:
             self.install(node)
         is_newest = (self.home(node) / "site.plan").read_bytes() == (self.folder / "site.plan").read_bytes()
@@ -497,13 +515,12 @@ class Site:
 
     def backup_state(self, node: str) -> Backup:
         """Of a node that is not running: every file in its `state` folder."""
-        return {path: path.read_bytes() for path in (self.home(node) / "state").iterdir()}
+        return self._snapshot((self.home(node) / "state").iterdir())
 
     def replace_state(self, node: str, backup: Backup) -> None:
         for path in self.backup_state(node):
             path.unlink()
-        for path, contents in backup.items():
-            path.write_bytes(contents)
+        self._roll_back(node, backup)
         self.carrying.pop(node, None)
         self.record.add("disk", node=node, kind="old" if backup else "empty", whole_state=True)
 

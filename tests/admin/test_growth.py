@@ -1,6 +1,7 @@
 """A site grows from one or two computers, or shrinks to a single copy, by the operator's own commands."""
 
 import json
+import os
 import shutil
 from unittest.mock import Mock
 
@@ -26,6 +27,11 @@ def growing(site, monkeypatch):  # noqa: F811
     site.reader = site.run("token", "add", "reader", "--role", "read")[1].split()[0]
     assert site.run(*APPLY)[0] == site.run("plan", "add", "induct", "--at", "1", "1")[0] == 0
     return site
+
+
+def as_in_a_snapshot(source, target):
+    """A link keeps the identity of the file by which a station would notice the restore."""
+    (os.link if "-mark-" in os.fspath(source) else shutil.copy2)(source, target)
 
 
 def secrets_in(folder):
@@ -149,7 +155,7 @@ def test_a_growth_that_is_done_bears_a_lost_disk_and_a_site_restored_to_before_i
         real.start(*first)
         real.await_ready()
         real.kill(*first)
-        shutil.copytree(real.folder, backup)
+        shutil.copytree(real.folder, backup, copy_function=as_in_a_snapshot)
         real.start(*first)
         assert real.submit("BEFORE").status_code == 201
         for x in (1, 2):
@@ -168,7 +174,7 @@ def test_a_growth_that_is_done_bears_a_lost_disk_and_a_site_restored_to_before_i
 
         real.kill(*first, *added)
         shutil.rmtree(real.folder / "state")
-        shutil.copytree(backup, real.folder, dirs_exist_ok=True)
+        shutil.copytree(backup, real.folder, copy_function=as_in_a_snapshot, dirs_exist_ok=True)
         real.start(*first)
         real.await_ready()
         assert real.insist("GET", "/v1/tasks/BEFORE").status_code == real.submit("BEFORE").status_code == 401
