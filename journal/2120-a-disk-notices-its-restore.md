@@ -16,6 +16,9 @@ The check must never fire at a restart, a power cut, a reboot, a step of the clo
 
 After `cp -a` in place, every inode and every byte is as after a power cut and a `chown`. So only a change to the folder can show that restore. A backup may be taken at any instant, so every commit makes one.
 
+It noticed `cp`, `cp -a`, `tar`, a renamed backup, and `rsync` with and without `--inplace` and `--delete`, and `cp -a` on tmpfs and on an ext4 with no times of birth too.
+It stayed quiet after a `chown`, a bind mount, a mount of the same ext4 on another device, and three mounts of an overlay. Files that begin in an overlay's lower layer raise one alarm if a `chown` copies them up. No real power cut was tried.
+
 ## What it costs
 A commit takes one rename, which is not synced. These are the medians of 500 commits of one row, in µs, on ext4 and four busy cores. The runs alternated, and the difference is within their spread.
 
