@@ -6,8 +6,6 @@ from skerry_testbed.history import events, read_history
 from tests.process.tiny_floor import Command, scenario_in
 
 STANDS = """
-[stations]
-belt = "fifo"
 [stand]
 tend_s = [0.5, 1]
 fail_share = 0.5

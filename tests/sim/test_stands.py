@@ -1,8 +1,7 @@
 """A site whose one induct station is a stand, and the person who tends it."""
 
-from msgspec.structs import replace
-
 from skerry.auction import STRATEGY
+from skerry.induct.stand_in_guard import StandInGuard
 from skerry_testbed.checker import judge
 from skerry_testbed.history import MemoryWriter, events
 from skerry_testbed.sim import Simulation
@@ -13,15 +12,14 @@ FOUR_PARCELS = """
 duration_s = 10
 drain_s = 3000
 fleet.robots = 1
-stations.belt = "fifo"
 burst = [{at_s = 5, tasks = 4}]
 [stand]
 tend_s = [60, 60]
 """
 
 
-def run(keys="", cancelled=None, setup=None):
-    simulation = Simulation(setup or fleet_setup_of(ROWS, FOUR_PARCELS + keys), STRATEGY, MemoryWriter)
+def run(keys="", cancelled=None):
+    simulation = Simulation(fleet_setup_of(ROWS, FOUR_PARCELS + keys), STRATEGY, MemoryWriter)
     if cancelled is not None:
         arrival = simulation.load.arrivals[cancelled]
         simulation.timeline.after(5500, lambda: simulation.client.cancel(arrival, 5.5))
@@ -53,9 +51,7 @@ def test_no_parcel_reads_delivered_that_a_vehicle_without_a_sensor_has_knocked_o
     assert len(history.of(events.KnockedOff)) == 4
 
 
-def test_the_checker_sees_a_stand_that_its_station_takes_for_a_belt_that_presents_any_parcel():
-    """Bug 2001. A site's launch never pairs the two, and a scenario file is refused."""
-    setup = fleet_setup_of(ROWS, FOUR_PARCELS)
-    scenario = replace(setup.scenario, stations=replace(setup.scenario.stations, belt="any"))
-    history = run(cancelled=1, setup=type(setup)(scenario, setup.floor))
-    assert {"mistaken", "untrue"} <= {violation.clause for violation in judge(history).violations}
+def test_the_checker_sees_a_station_that_takes_its_stand_for_a_belt_that_presents_any_parcel(monkeypatch):
+    """Bug 2001."""
+    monkeypatch.setattr(StandInGuard, "learn", lambda self: None)
+    assert {"mistaken", "untrue"} <= {violation.clause for violation in judge(run(cancelled=1)).violations}

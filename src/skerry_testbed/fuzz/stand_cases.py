@@ -2,6 +2,7 @@
 
 Picks fail, miss and knock parcels off, and vehicles have load sensors and barcode readers or not. Half of the
 cases sort to chutes that fill, so that heads are diverted. Most also have the faults of `transfer_nemesis`.
+Half of the plans have the default belt, so that the stations must find out for themselves that it is a stand.
 """
 
 import dataclasses
@@ -41,7 +42,7 @@ def draw_stand_case(seed: int) -> Case:
     scenario = replace(
         case.scenario,
         stand=stand,
-        stations=replace(case.scenario.stations, belt="fifo"),
+        stations=replace(case.scenario.stations, belt="fifo" if rng.random() < 0.5 else "any"),
         drain_s=_DRAIN_FACTOR * case.scenario.drain_s,
     )
     return dataclasses.replace(case, scenario=scenario, slow_transfers=rng.random() < 0.6)

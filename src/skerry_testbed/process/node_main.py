@@ -32,7 +32,12 @@ from skerry_testbed.process.emulated_drivers import ChassisNews, EmulatedDock, W
 from skerry_testbed.process.fork_server import Spawn
 from skerry_testbed.process.memory_sampler import learn_classes, sample_memory_regularly
 from skerry_testbed.process.old_or_empty_disk import RollbackDisk
-from skerry_testbed.world.emulated_hardware import EmulatedChassis, EmulatedChute, EmulatedConveyor
+from skerry_testbed.world.emulated_hardware import (
+    EmulatedChassis,
+    EmulatedChute,
+    EmulatedConveyor,
+    declare_hardware,
+)
 
 _UPTIME_S = 1000.0
 _BACKLOG = 1024
@@ -153,4 +158,6 @@ class _Incarnation:
             return float(start_unix[0] + error.skew_s + error.rate * true_clock() + jump_s[self._node_index])
 
         site, plan = self._run_context.site, self._run_context.plan
-        return Assembly(self._node, site.computer(self._node, plan, self._disk, random, wall, recorder))
+        assembly = Assembly(self._node, site.computer(self._node, plan, self._disk, random, wall, recorder))
+        declare_hardware(assembly.context, fleet_setup.scenario)
+        return assembly

@@ -23,6 +23,7 @@ from skerry_testbed.sim.network import Network
 from skerry_testbed.sim.node_process import Host, Steps
 from skerry_testbed.sim.ports import SimLink, SimRadio, SimRecorder
 from skerry_testbed.sim.timeline import Timeline
+from skerry_testbed.world.emulated_hardware import declare_hardware
 from skerry_testbed.world.load_client import LoadClientConfig
 from skerry_testbed.world.physical_events import FaultChange
 from skerry_testbed.world.physics import Physics
@@ -108,6 +109,7 @@ class SimFleet:
         plan_file, recorder = self.deployment.plan_file(me), self._recorders[me]
         computer = self.site.computer(me, plan_file, self.disks[me], rng, self._wall(me), recorder)
         assembly = Assembly(me, replace(computer, defer_stop=partial(self._failpoints.defer_stop, me)))
+        declare_hardware(assembly.context, self._fleet_setup.scenario)
         dock, wire = self.deployment.connect(
             assembly,
             SimLink(me, "dock", self._failpoints, self._network.dock),

@@ -4,11 +4,21 @@ from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
-from skerry.model.node_names import NodeId
+from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.ports import Label, NodeContext, Route
+from skerry.model.real_hardware import Real
 from skerry.transfer.hardware import Aim, Monitor, Pose
 from skerry_testbed.world import hardware
 from skerry_testbed.world.hardware import Answer, Pursue, Report, StationCall
+from skerry_testbed.world.scenario import Scenario
+
+
+def declare_hardware(context: NodeContext, scenario: Scenario) -> None:
+    """With stands, a node is told what its launch on a site tells it of real vehicles and of a bare stand."""
+    if scenario.stand and kind_of(context.me) is Kind.ROBOT:
+        context.hardware.learn(Real.VEHICLES)
+    elif scenario.stand and kind_of(context.me) is Kind.INDUCT:
+        context.hardware.gives_only_its_head = True
 
 
 class EmulatedChassis:

@@ -13,6 +13,7 @@ from msgspec import Struct
 
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Label, Route, VehicleState
+from skerry.model.task_id import barcode_of
 from skerry.transfer.hardware import Aim, Lift, Pose
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.physics import Physics
@@ -23,7 +24,7 @@ class Sensors(NamedTuple):
     """What one node's hardware can tell. In a scenario without stands, all have everything."""
 
     load: bool = True  # a vehicle's: whether anything is aboard
-    load_name: bool = True  # a name for that
+    load_name: bool = True  # the barcode of that load
     label: bool = True  # its label
     scanner: bool = True  # a belt's
     gate: bool = True  # a belt's or a chute's: that a parcel has passed
@@ -177,7 +178,7 @@ class Hardware:
             state.charge,
             state.docking,
             loaded=deck is not None if sensors.load else None,
-            load_id=deck.task if deck and sensors.load_name else "",
+            load_id=barcode_of(deck.task) if deck and sensors.load_name else "",
             last_lift=physics.lifts.latest(robot),
             finished_picks=None if sensors.load else physics.lifts.finished_picks(robot),
             label=deck if sensors.label else None,

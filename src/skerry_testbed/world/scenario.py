@@ -312,8 +312,6 @@ def _contradictions(scenario: Scenario) -> Iterator[tuple[str, str]]:
     if scenario.battery and scenario.battery.start[0] > scenario.battery.start[1]:
         yield "battery.start", "[least, most]"
     if stand := scenario.stand:
-        if scenario.stations.belt != "fifo":
-            yield "stations.belt", '"fifo" with [stand], which gives up only its head'
         if stand.tend_s[0] > stand.tend_s[1]:
             yield "stand.tend_s", "[soonest, latest]"
         if stand.fail_share + stand.miss_share + stand.knock_share > 1:

@@ -106,7 +106,7 @@ class WorldRecorder(FactRecorder):
             chute_full_s=config.chute_full_s,
             blocked_head_s=config.blocked_head_s,
             withhold_s=config.withhold_s,
-            belt=scenario.stations.belt,
+            belt="fifo" if scenario.stand else scenario.stations.belt,
             capabilities=self._fleet_setup.capabilities,
         )
         self._write(start)
