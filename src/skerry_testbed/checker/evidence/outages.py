@@ -25,8 +25,8 @@ from skerry_testbed.history.events import (
 )
 
 STOPS = ("crash", "pause")
+_HARMLESS_TO_A_STATION = ("mute", "deaf", "split", "clock_jump", "freeze", "full", "drain", "blocked")
 _ORDER_S = 3.0  # from a vehicle's agreeing to a transfer until its lift begins
-_HARMLESS_TO_A_STATION = ("mute", "deaf", "split", "clock_jump", "freeze", "full", "drain")
 
 
 @dataclass(slots=True)
