@@ -5,6 +5,7 @@ from itertools import pairwise
 import pytest
 
 from skerry.ledger.placement import planned_mirrors
+from skerry.model.node_names import Kind
 from skerry.model.tasks import State, StatusCode, TaskRequest, TaskResponse, TaskStatus
 from skerry_testbed.history import MemoryWriter, events
 from skerry_testbed.world.load import Load
@@ -168,3 +169,13 @@ def test_only_a_station_that_never_returns_is_retired_after_five_minutes(saved):
     retires = [(at_s, to) for at_s, verb, to in saved.asked if verb == "retire"]
     assert retires == [(320, saved.mirrors[0]), (321, saved.mirrors[1])]
     assert [event.node for event in saved.told(events.Retire)] == [saved.home]
+
+
+def test_a_drain_that_was_pending_at_the_last_reading_is_asked_for_again_once_the_client_resumes():
+    run, eject = Run(), int(Kind.EJECT)
+    run.client.apply(FaultChange(1.0, 0, "drain", (eject,)))
+    run.until(5, lambda request: TaskResponse(StatusCode.PENDING))
+    run.client.read_all(5.0)
+    run.client.resume()
+    run.until(6, lambda request: TaskResponse(StatusCode.OK))
+    assert not run.client.drains.pending

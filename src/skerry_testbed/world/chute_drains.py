@@ -47,12 +47,17 @@ class ChuteDrains:
             if self._faults[eject] == int(change.on) and eject not in self._asking:
                 self._ask(eject, self._inducts[change.serial % len(self._inducts)], change.t)
 
+    def resume(self, now: float) -> None:
+        """The last reading has dropped the requests that were to be repeated."""
+        for eject in sorted(self._asking):
+            self._ask(eject, self._inducts[0], now)
+
     def on_answer(self, request: Request, answer: TaskResponse | None, now: float) -> None:
         eject, code = request.eject, answer.code if answer else None
         if code is StatusCode.OK:
             self._write(events.Drain(eject, request.on))
         if code in (StatusCode.OK, StatusCode.INVALID):  # the plan may no longer have that chute
-            self._asking.remove(eject)
+            self._asking.discard(eject)
             to, at_s = request.to, now
         elif code is StatusCode.PENDING:
             to, at_s = request.to, now + _PENDING_GAP_S

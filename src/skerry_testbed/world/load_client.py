@@ -215,6 +215,7 @@ class LoadClient:
     def resume(self) -> None:
         """After the last reading, it takes tasks again, and polls for their outcomes."""
         self._last_readings, self._config = None, replace(self._config, polls=True)
+        self.drains.resume(self._read_all_s)
         if self._attendant:
             self._attendant.start(self._read_all_s)
 
