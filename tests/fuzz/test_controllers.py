@@ -28,7 +28,7 @@ class Site(Failpoints):
     def sensors(self, node):
         return Sensors(self._load_sensors, gate=node == Kind.INDUCT, tracks=node == Kind.INDUCT)
 
-    def driver(self, station, hardware):
+    def driver(self, station, hardware, context):
         return self.controller.connect(hardware) if station == Kind.INDUCT else hardware
 
     def touch(self, node, port):

@@ -63,10 +63,10 @@ class Controller:
         self._presented.clear()
         self._opened.clear()
 
-    def connect(self, hardware: EmulatedConveyor) -> ThreadedHardware:
-        """For a new incarnation of its station."""
+    def connect(self, hardware: EmulatedConveyor, *more: str) -> ThreadedHardware:
+        """For a new incarnation of its station. `more` names further methods that its driver has."""
         self._hardware, sensors = hardware, self._simulation.fleet.hardware.world.sensors[self._station]
-        names = ["is_clear", "open", *["has_passed"] * sensors.gate]
+        names = ["is_clear", "open", *["has_passed"] * sensors.gate, *more]
         if self._is_belt:
             names += ["admit", "close", "divert", *["is_waiting"] * sensors.tracks]
             names += ["scan", "scan_head"] * sensors.scanner

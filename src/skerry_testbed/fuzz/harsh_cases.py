@@ -19,6 +19,7 @@ from 700,000,000   stations are evacuated (see `evacuation_operator`), and every
 from 800,000,000   controllers, orderly restarts and single cut links (see `upkeep_cases`)
 from 900,000,000   slow robots and distant chutes (see `distant_cases`)
 from 1,000,000,000 stands that a person tends (see `stand_cases`)
+from 1,100,000,000 chutes that only count, and drops that break (see `counting_chutes`)
 """
 
 import dataclasses
@@ -29,6 +30,7 @@ from msgspec.structs import replace
 
 from skerry_testbed.fuzz.belt_cases import BELT_SEEDS, for_the_belts
 from skerry_testbed.fuzz.chute_cases import CHUTE_SEEDS, draw_chute_case
+from skerry_testbed.fuzz.counting_chutes import COUNTING_SEEDS, draw_counting_case
 from skerry_testbed.fuzz.distant_cases import DISTANT_SEEDS, draw_distant_case
 from skerry_testbed.fuzz.evacuation_operator import EVACUATION_SEEDS, draw_evacuation_case
 from skerry_testbed.fuzz.lif_cases import LIF_SEEDS, on_a_lif_layout
@@ -79,6 +81,8 @@ def draw_any_case(seed: int) -> Case:
         return _pruning(case, rng) if rng.random() < 0.2 else case
     if seed in STAND_SEEDS:
         return draw_stand_case(seed)
+    if seed in COUNTING_SEEDS:
+        return draw_counting_case(seed)
     if seed in DISTANT_SEEDS:
         return draw_distant_case(seed)
     case = draw_case(seed)

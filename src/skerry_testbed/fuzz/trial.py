@@ -19,6 +19,7 @@ from skerry_testbed.fuzz.answer_witness import AnswerWitness
 from skerry_testbed.fuzz.backup_operator import BackupOperator, restores_backups, with_time_to_rebuild
 from skerry_testbed.fuzz.barcode_reuse import BarcodeReuse
 from skerry_testbed.fuzz.belt_cases import BELT_SEEDS, BeltNemesis
+from skerry_testbed.fuzz.counting_chutes import COUNTING_SEEDS, BrokenDropNemesis
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.distant_cases import DISTANT_SEEDS, ArrivalNemesis
 from skerry_testbed.fuzz.drain_operator import DrainOperator
@@ -48,6 +49,7 @@ _NEMESES: dict[range, type[Nemesis]] = {
     BELT_SEEDS: BeltNemesis,
     UPKEEP_SEEDS: UpkeepNemesis,
     DISTANT_SEEDS: ArrivalNemesis,
+    COUNTING_SEEDS: BrokenDropNemesis,
 }
 
 _LINGER_S = 5

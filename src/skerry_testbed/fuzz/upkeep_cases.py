@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from skerry.eject import EjectNode
 from skerry.model.node_names import Kind, NodeId, kind_of, prefix_of
+from skerry.model.ports import NodeContext
 from skerry.transfer.hardware import Conveyor
 from skerry_testbed.fuzz.belt_cases import BeltNemesis, for_the_belts
 from skerry_testbed.fuzz.controllers import Controller
@@ -71,7 +72,7 @@ class UpkeepNemesis(BeltNemesis):
         sensors = Sensors(*(self._rng.random() < 0.5 for _ in Sensors._fields))
         return sensors._replace(tracks=sensors.tracks and kind_of(node) is Kind.INDUCT)
 
-    def driver(self, station: NodeId, hardware: EmulatedConveyor) -> Conveyor:
+    def driver(self, station: NodeId, hardware: EmulatedConveyor, context: NodeContext) -> Conveyor:
         return self._controllers[station].connect(hardware)
 
     def defer_stop(self, node: NodeId, for_s: float) -> bool:

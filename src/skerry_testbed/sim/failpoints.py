@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from typing import Literal
 
 from skerry.model.node_names import NodeId
-from skerry.model.ports import Label
+from skerry.model.ports import Label, NodeContext
 from skerry.model.tasks import TaskResponse
 from skerry.transfer.hardware import Conveyor
 from skerry_testbed.world.client_requests import Request
@@ -90,7 +90,7 @@ class Failpoints:
         """Asked once for each node."""
         return Sensors()
 
-    def driver(self, station: NodeId, hardware: EmulatedConveyor) -> Conveyor:
+    def driver(self, station: NodeId, hardware: EmulatedConveyor, context: NodeContext) -> Conveyor:
         """Through what a new incarnation reaches its belt or its chute."""
         return hardware
 

@@ -116,12 +116,13 @@ class SimFleet:
             SimLink(me, "wire", self._failpoints, self._network.wire),
         )
         hardware, site = self.hardware, assembly.signed.site
+        driver = partial(self._failpoints.driver, me, context=assembly.context)
         if kind_of(me) is Kind.EJECT:
-            return assembly.eject(dock, wire, self._failpoints.driver(me, hardware.chute(me)))
+            return assembly.eject(dock, wire, driver(hardware.chute(me)))
         if kind_of(me) is Kind.INDUCT:
             file = LabelledDisk(hardware.files[me], site, me, "belt")
             syncs = SimSyncs(me, self._network.hosts[me], self._timeline, self._failpoints)
-            conveyor = BareStand() if is_mirror(me) else self._failpoints.driver(me, hardware.conveyor(me))
+            conveyor = BareStand() if is_mirror(me) else driver(hardware.conveyor(me))
             syncs.station, _ = assembly.induct(self._radio(me), dock, wire, conveyor, file, syncs.offload)
             return syncs.station
         chassis, file = hardware.chassis(me), LabelledDisk(hardware.files[me], site, me, "deck")
