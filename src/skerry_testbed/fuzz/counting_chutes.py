@@ -20,7 +20,6 @@ from skerry_testbed.fuzz.controllers import Controller
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.random_scenario import Case, draw_case
 from skerry_testbed.fuzz.transfer_nemesis import TransferNemesis
-from skerry_testbed.history import events
 from skerry_testbed.sim import ConfigOverrides, Simulation
 from skerry_testbed.sim.failpoints import Port
 from skerry_testbed.world.emulated_hardware import EmulatedConveyor
@@ -82,8 +81,6 @@ class BrokenDropNemesis(TransferNemesis):
         self._chutes = {
             one: CountingController(simulation, one, 0, 0) for one in simulation.fleet_setup.ejects
         }
-        for eject in self._chutes:
-            simulation.writer.write(events.Note(eject, "counting_chute", {}))
 
     def sensors(self, node: NodeId) -> Sensors:
         return Sensors(load=False, label=False) if kind_of(node) is Kind.ROBOT else Sensors()
