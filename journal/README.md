@@ -77,6 +77,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [185](185-news-of-full-chutes.md) News of full chutes: pushed to stations, and not sent to robots.
 - [192](192-first-in-first-out-belts.md) First-in, first-out belts, and a belt that remembers its diversions.
 - [2140](2140-a-blind-stand-stops.md) A stand that can't identify its parcels stops until a person names its head.
+- [2160](2160-stand-ins-and-real-hardware.md) Stations learn that their site is real, and then refuse stand-ins.
 - [193](193-requirements-at-the-dock.md) Requirements at the dock.
 - [194](194-sort-plans-and-the-chutes-button.md) Sort plans, and a chute's button.
 - [215](215-choosing-a-chute.md) Choosing a chute.
