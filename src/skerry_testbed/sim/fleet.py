@@ -23,6 +23,7 @@ from skerry_testbed.sim.network import Network
 from skerry_testbed.sim.node_process import Host, Steps
 from skerry_testbed.sim.ports import SimLink, SimRadio, SimRecorder
 from skerry_testbed.sim.timeline import Timeline
+from skerry_testbed.world.emulated_hardware import declare_hardware
 from skerry_testbed.world.load_client import LoadClientConfig
 from skerry_testbed.world.physical_events import FaultChange
 from skerry_testbed.world.physics import Physics
@@ -109,18 +110,20 @@ class SimFleet:
         plan_file, recorder = self.deployment.plan_file(me), self._recorders[me]
         computer = self.site.computer(me, plan_file, self.disks[me], rng, self._wall(me), recorder)
         assembly = Assembly(me, replace(computer, defer_stop=partial(self._failpoints.defer_stop, me)))
+        declare_hardware(assembly.context, self._fleet_setup.scenario)
         dock, wire = self.deployment.connect(
             assembly,
             SimLink(me, "dock", self._failpoints, self._network.dock),
             SimLink(me, "wire", self._failpoints, self._network.wire),
         )
         hardware, site = self.hardware, assembly.signed.site
+        driver = partial(self._failpoints.driver, me, context=assembly.context)
         if kind_of(me) is Kind.EJECT:
-            return assembly.eject(dock, wire, self._failpoints.driver(me, hardware.chute(me)))
+            return assembly.eject(dock, wire, driver(hardware.chute(me)))
         if kind_of(me) is Kind.INDUCT:
             file = LabelledDisk(hardware.files[me], site, me, "belt")
             syncs = SimSyncs(me, self._network.hosts[me], self._timeline, self._failpoints)
-            conveyor = BareStand() if is_mirror(me) else self._failpoints.driver(me, hardware.conveyor(me))
+            conveyor = BareStand() if is_mirror(me) else driver(hardware.conveyor(me))
             syncs.station, _ = assembly.induct(self._radio(me), dock, wire, conveyor, file, syncs.offload)
             return syncs.station
         chassis, file = hardware.chassis(me), LabelledDisk(hardware.files[me], site, me, "deck")
