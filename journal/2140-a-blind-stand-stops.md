@@ -15,6 +15,7 @@ At a first-in, first-out stand with no sensor or scanner, only the order shows w
 | What names a stop? | The last serial that it covers. | With a count of stops, "empty" could cover a parcel that was put on and cancelled after the person had looked. |
 | Does `skerry stand` look the stop up? | No: `--stop` is required. | The number has to be from before the person looked. |
 | When is a failed pick given up? | As soon as its vehicle says so. | The first version waited for `give_up_s`, so the stand stood for 270 s before anybody was called. |
+| Is a stand with only a sensor blind? | Yes. | The first version exempted every belt with a sensor. But a sensor takes no cancelled parcel off, so the next pick got it. |
 | Does a late delivery end a stop? | No. | Somebody may already be moving parcels. |
 
 The bit that held the marks keeps its value, as `Evidence.MISTAKEN`. So a task that 0.4.0 has marked still never reads `delivered`, and no migration step is needed. Nothing passes it on to later tasks any more.

@@ -5,11 +5,14 @@ from math import inf
 import pytest
 
 from skerry.model.equipment import Equipment
+from skerry.model.task_id import barcode_of
 from skerry.model.tasks import NO_STAMP, StatusCode
+from skerry.runtime.drivers.bare_stand import BareStand
 from tests.induct.fake_site import EJECT, FIRST, OTHER_EJECT, on_time
 from tests.induct.fakes import HOME
 from tests.induct.stand_attendant import stop_of
 from tests.runtime.transfer_site import Site
+from tests.transfer import tracking_site
 
 
 class StandSite(Site):
@@ -239,3 +242,33 @@ def test_a_pick_that_no_sensor_has_shown_holds_the_next_until_its_task_has_ended
     site.start(0)
     assert site.follow(*"ab", for_s=90) == ["unconfirmed", "waiting"]
     assert (site.line, stop_of(site).after) == (["b"], ("a",))
+
+
+class CountingSite(StandSite):
+    """Only its chutes have a sensor."""
+
+    def stand(self, station):
+        gate = BareStand()
+        if station not in self.inducts:
+            gate.has_passed = lambda task: str(self.places[barcode_of(task)]).startswith("eject")
+        return gate
+
+
+def test_a_delivery_shows_such_a_pick_and_the_stand_goes_on_with_nobody(monkeypatch):
+    site = CountingSite(monkeypatch, "abc", sensor=False, settings={})
+    site.start(0)
+    assert (site.follow(*"abc"), stop_of(site)) == (["delivered"] * 3, None)
+
+
+@pytest.mark.parametrize("diverts", [False, True])
+def test_a_sensor_spares_the_stop_only_if_the_belt_diverts_too(monkeypatch, diverts):
+    monkeypatch.setattr(tracking_site, "ORDERS", ("is_clear", "open", "close", *["divert"] * diverts))
+    site = tracking_site.TrackingSite(
+        monkeypatch, load_sensor=True, equipment=Equipment(belt="fifo"), late=[0, 1]
+    )
+    for parcel in "ab":
+        site.submit(parcel)
+    assert site.ask(HOME, "cancel", "a").code is StatusCode.OK
+    site.start(0)
+    site.run(60)
+    assert (site.read("b"), bool(stop_of(site))) == (("delivered", False) if diverts else ("waiting", True))

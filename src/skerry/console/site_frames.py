@@ -146,7 +146,7 @@ def _times(entry: TaskEntry) -> tuple[float, float, float]:
 def _state_of(station: Station) -> StationState:
     phase = station.phase.replace("_", " ")
     if station.stand_stop:
-        return StationState("needs a person", "bad", station.detail, station.stand_stop)
+        return StationState("stopped", "bad", station.detail, station.stand_stop)
     if station.phase == "retired" or station.drained:
         return StationState(phase if station.phase == "retired" else "drained", "off", station.detail)
     if not station.ready:

@@ -304,7 +304,7 @@ class InterlockedBelt:
         )
 
     def goes_by_order(self) -> bool:
-        is_blind = self._context.equipment.is_fifo and not self.has_a_sensor()
+        is_blind = self._context.equipment.is_fifo and not (self.has_a_sensor() and self._monitor.diverts())
         return is_blind and self._conveyor.scan_head() is None
 
     def _take_up(self, task: str) -> None:

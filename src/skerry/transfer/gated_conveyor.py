@@ -84,6 +84,9 @@ class GatedConveyor(Monitor):
     def takes_back(self) -> bool:
         return self._monitor.takes_back()
 
+    def diverts(self) -> bool:
+        return self._monitor.diverts()
+
     def withdraws(self) -> bool:
         return self._monitor.withdraws()
 

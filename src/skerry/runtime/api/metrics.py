@@ -52,8 +52,9 @@ class Metrics:
         self._registry = registry = CollectorRegistry()
         ProcessCollector(registry=registry)
         self._task_counts = counts = CollectorRegistry()  # left out while the station doesn't know them
+        of_the_ledger = "tasks_", "stand_"
         self._gauges = {
-            key: Gauge(f"skerry_{key}", text, registry=counts if key.startswith("tasks_") else registry)
+            key: Gauge(f"skerry_{key}", text, registry=counts if key.startswith(of_the_ledger) else registry)
             for key, text in _GAUGES.items()
         }
         self._waiting = Gauge("skerry_tasks_waiting", "Parcels on the belt.", registry=counts)

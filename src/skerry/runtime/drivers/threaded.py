@@ -222,6 +222,9 @@ class ThreadedHardware(Monitor):
     def takes_back(self) -> bool:
         return hasattr(self._driver, "close") or hasattr(self._driver, "divert")
 
+    def diverts(self) -> bool:
+        return hasattr(self._driver, "divert")
+
     def backlog(self) -> int:
         return self._diversions
 
