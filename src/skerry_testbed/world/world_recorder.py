@@ -18,6 +18,7 @@ from skerry.model.ports import LEASE_S, Docking
 from skerry_testbed.history import Writer, events
 from skerry_testbed.world import physical_events as facts
 from skerry_testbed.world.fleet_setup import FleetSetup
+from skerry_testbed.world.hardware import Hardware, Sensors
 from skerry_testbed.world.physical_events import Fact, FaultChange
 from skerry_testbed.world.physics import Physics
 from skerry_testbed.world.radio_links import Mesh
@@ -34,6 +35,8 @@ class FactRecorder:
         match fact:
             case facts.Admitted(label=label):
                 self._write(events.Admit(label.task, label.induct, label.eject))
+            case facts.Diverted(label=label, knocked_off=True):
+                self._write(events.KnockedOff(label.task, label.induct))
             case facts.Diverted(label=label):
                 self._write(events.Divert(label.task, label.induct))
             case facts.GateOpened() if fact.at < Kind.EJECT and not fact.token:
@@ -128,6 +131,21 @@ class WorldRecorder(FactRecorder):
             lanes = lanes_of(floor, layout.lanes)
             self._write(events.Layout(bays, layout.parking, as_text(floor, layout), lanes))
 
+    def hardware(self, hardware: Hardware) -> None:
+        """Where it differs from the usual, which has every sensor, and belts that can't withdraw."""
+        for node, sensors in hardware.sensors.items():
+            if sensors != Sensors():
+                has = [name for name, has_it in sensors._asdict().items() if has_it]
+                self._write(events.Note(node, "sensors", {"has": has}))
+        for induct in self._fleet_setup.inducts:
+            sensors = hardware.sensors[induct]
+            if sensors.tracks and self._fleet_setup.equipment.berths == 1:
+                self._write(events.Note(induct, "withdrawing_belt", {}))
+            elif not sensors.see_a_parcel_wait:
+                self._write(events.Note(induct, "blind_belt", {}))
+        for induct in hardware.stands:
+            self._write(events.Note(induct, "stand", {}))
+
     def groups(self, mesh: Mesh, t: float = math.nan) -> None:
         """Records them if they have changed."""
         groups = mesh.groups()
@@ -143,8 +161,8 @@ class WorldRecorder(FactRecorder):
         self.holds(physics, now)
 
     def holds(self, physics: Physics, now: float) -> None:
-        """They go with the positions, and once more when the run ends."""
-        if block := physics.take_holds(now):
+        """The holds and the poses go with the positions, and once more when the run ends."""
+        for block in physics.take_blocks(now):
             self._write(block)
 
     def batteries(self, physics: Physics, now: float) -> None:
@@ -163,7 +181,11 @@ def _portable(scenario: dict[str, Any]) -> dict[str, Any]:
     """A history depends neither on the folder in which the scenario lay, nor on the keys that it has no use
     for: those of solid robots, and those that name a fault's victims."""
     scenario["floor"]["map"] = scenario["floor"]["map"].rpartition("/")[2]
-    for table, key in [(scenario, "traffic"), *product(scenario["fault"], ("nodes", "area"))]:
+    for table, key in [
+        (scenario, "traffic"),
+        (scenario, "scanner"),
+        *product(scenario["fault"], ("nodes", "area")),
+    ]:
         if not table[key]:
             del table[key]
     return scenario
