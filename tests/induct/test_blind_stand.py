@@ -21,7 +21,7 @@ class StandSite(Site):
     def __init__(self, monkeypatch, parcels="", **more):
         self.line = []
         more.setdefault("equipment", Equipment(belt="fifo"))
-        super().__init__(monkeypatch, late=[0], robots=1, **more)
+        super().__init__(monkeypatch, late=[0, 1], **more)
         self.put_on(parcels)
 
     def moment(self, station, name, robot, running):
@@ -231,8 +231,10 @@ def test_a_word_at_the_last_moment_gives_them_their_whole_wait_again(monkeypatch
     site = StandSite(monkeypatch, "ab", no_robot_s=40.0, standstill_max_s=20.0)
     site.cancel("a")
     site.run(55)
+    site.ask(HOME, "drain_chute", EJECT, True)
     site.take_off_and_say("a")
-    site.run(30)
+    site.run(8)
+    site.ask(HOME, "drain_chute", EJECT, False)
     site.start(0)
     assert site.follow("b") == ["delivered"]
 
@@ -240,6 +242,7 @@ def test_a_word_at_the_last_moment_gives_them_their_whole_wait_again(monkeypatch
 def test_a_pick_that_no_sensor_has_shown_holds_the_next_until_its_task_has_ended(monkeypatch):
     site = StandSite(monkeypatch, "ab", sensor=False, settings={})
     site.start(0)
+    site.start(1)
     assert site.follow(*"ab", for_s=90) == ["unconfirmed", "waiting"]
     assert (site.line, stop_of(site).after) == (["b"], ("a",))
 
@@ -260,6 +263,19 @@ def test_a_delivery_shows_such_a_pick_and_the_stand_goes_on_with_nobody(monkeypa
     assert (site.follow(*"abc"), stop_of(site)) == (["delivered"] * 3, None)
 
 
+def test_a_cancel_behind_such_a_pick_is_not_pruned_before_it_has_stopped_the_stand(monkeypatch):
+    site = CountingSite(monkeypatch, "abc", sensor=False, settings={}, retention_s=1.0, give_up_s=100.0)
+    site.cancel("b")
+    site.start(0)
+    site.run(60, lambda: site.places["a"] == 0)
+    site.run(2)
+    site.pause(0)
+    site.run(40)
+    site.resume(0)
+    site.run(60)
+    assert (site.places["a"], site.line, bool(stop_of(site))) == ("eject-0", list("bc"), True)
+
+
 @pytest.mark.parametrize("diverts", [False, True])
 def test_a_sensor_spares_the_stop_only_if_the_belt_diverts_too(monkeypatch, diverts):
     monkeypatch.setattr(tracking_site, "ORDERS", ("is_clear", "open", "close", *["divert"] * diverts))
@@ -272,3 +288,11 @@ def test_a_sensor_spares_the_stop_only_if_the_belt_diverts_too(monkeypatch, dive
     site.start(0)
     site.run(60)
     assert (site.read("b"), bool(stop_of(site))) == (("delivered", False) if diverts else ("waiting", True))
+
+
+def test_a_pick_that_is_cut_short_is_not_repeated_though_no_driver_reports_a_failure(monkeypatch):
+    site = StandSite(monkeypatch, "ab")
+    site.once(HOME, "Begun", lambda site: site.kill(site.robot, for_s=2))
+    site.start(0)
+    assert site.follow(*"ab", for_s=20) == ["unconfirmed", "waiting"]
+    assert (site.line, stop_of(site).after) == (list("ab"), ("a",))
