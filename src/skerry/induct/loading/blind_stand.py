@@ -1,4 +1,4 @@
-"""A *blind stand* is a first-in, first-out belt with no scanner at its head, which lacks a sensor or a diverter.
+"""A *blind stand* is a first-in, first-out belt that has no head scanner, and lacks a sensor or a diverter.
 
 Only the order of its parcels shows which one a pick gets. So the next pick waits until the last parcel is
 proven to have left. The stand's *line* is its tasks that have no such proof, by serial. The first decides:
