@@ -102,6 +102,10 @@ class Monitor:
         """Whether a pick that is made after `close` or `divert` may find no parcel."""
         return False
 
+    def diverts(self) -> bool:
+        """Whether `divert` really takes a parcel off."""
+        return True
+
     def withdraws(self) -> bool:
         """Whether it can tell that a parcel waits, and can keep it from every vehicle."""
         return False
