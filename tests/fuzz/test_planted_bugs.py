@@ -95,13 +95,14 @@ def answering_from_an_old_disk(patch):
 def a_silent_drop_on_a_full_queue(patch):
     submit = RequestHandler.submit
 
-    def mute(self, task_request, now, reply, stamp):
+    def mute(self, task_request, now, reply, stamp, **more):
         submit(
             self,
             task_request,
             now,
             lambda answer: None if answer.code is StatusCode.FULL else reply(answer),
             stamp,
+            **more,
         )
 
     patch.setattr(RequestHandler, "submit", mute)
