@@ -111,6 +111,9 @@ def test_a_vehicle_whose_robot_stops_drives_out_its_base_and_no_further(kind):
     simulation.inject(FaultSpec(kind=kind, for_s=15), [0])
     simulation.run_until(simulation.timeline.now + 14)
     assert dist((vehicle().x, vehicle().y), (end.x_m, end.y_m)) <= 0.02
+    assert vehicle().has_somewhere_to_go()
+    simulation.run_until(simulation.timeline.now + 1.05)
+    assert vehicle().orders_under_way or not vehicle().has_somewhere_to_go()
     simulation.run_until(120)
     assert simulation.writer.history().of(events.Drop)
 

@@ -8,6 +8,9 @@ released. The vehicle drives the whole base whatever becomes of its robot, and s
     another, and it has no points      cancels: it brakes to a stop on its way, and forgets the rest
     another, and it has points         cancels likewise, and then drives these, if it stands on the first
 
+The first point of a new order only says where it begins. An order that had to wait for a cancel can be
+extended only once the vehicle has reported it.
+
 Positions are in metres, as in `floors/waypoints.py`, and angles run anticlockwise from the x axis.
 """
 

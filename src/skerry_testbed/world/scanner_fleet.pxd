@@ -1,19 +1,11 @@
 cimport cython
 
-from skerry_testbed.world.pose_writer cimport PoseWriter
-from skerry_testbed.world.scanner_vehicle cimport Build, Edge, ScannerVehicle
+from skerry_testbed.world.fleet_member cimport Member
+from skerry_testbed.world.scanner_vehicle cimport Build
 from skerry_testbed.world.squares cimport Square, Squares
 
 cdef long long _NONE
 cdef double _ROUNDING
-
-cdef class Member(ScannerVehicle):
-    cdef public PoseWriter writer
-    cdef public long long cell, goal, orders_under_way, last_order_tick
-    cdef public list also_held
-    cdef public bint awake
-    cdef public object waiting
-    cdef public Square watched
 
 cdef class ScannerFleet:
     cdef public object log, poses, middles
@@ -38,10 +30,6 @@ cdef class ScannerFleet:
     @cython.locals(x=double, y=double, heading=double, passed=cython.longlong, driving=bint, gain=double)
     cdef _move(self, Member vehicle, long long tick)
     cdef _rest(self, Member vehicle, double now)
-    @cython.locals(cell=cython.longlong, onward=cython.longlong, edge=Edge)
-    cdef _follow_its_cell(self, Member vehicle, double now)
-    @cython.locals(x=double, y=double)
-    cdef double _off_m2(self, Member vehicle, long long cell)
     cdef _wake(self, Member vehicle)
     @cython.locals(watchers=list, watcher=Square, vehicle=Member)
     cdef _wake_watchers(self, Square square)

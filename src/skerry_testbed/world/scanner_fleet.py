@@ -5,7 +5,6 @@ its next order, and one that a body holds up sleeps until that body moves. With 
 ticks. Every call first runs the ticks that have ended, so it makes no difference how often anyone looks.
 
 Nothing here keeps bodies apart, or notices that they touch. The checker finds that in the `poses`.
-For promise 7, the `log` has each vehicle hold the cell that it is nearest to.
 """
 
 from collections.abc import Sequence
@@ -18,46 +17,18 @@ from numpy.typing import NDArray
 
 from skerry.floors.floor import Cell, Floor
 from skerry.model.node_names import NodeId, name_of
-from skerry.model.orders import NO_ORDER, ON_A_POINT_M, Order, Point
+from skerry.model.orders import NO_ORDER, Order
 from skerry.model.scanner import Scanner
 from skerry_testbed.history.hold_rows import Change, HoldLog
 from skerry_testbed.history.pose_rows import OFF_THE_FLOOR, PoseLog
 from skerry_testbed.world.cell_middles import CellMiddles
+from skerry_testbed.world.fleet_member import Member
 from skerry_testbed.world.pose_writer import PoseWriter
-from skerry_testbed.world.scanner_vehicle import Build, ScannerVehicle
+from skerry_testbed.world.scanner_vehicle import Build
 from skerry_testbed.world.squares import Square, Squares
 
 _NONE = -1
 _ROUNDING = 1e-6  # of a tick
-_HOLD, _FREE = int(Change.HOLD), int(Change.FREE)
-
-
-class Member(ScannerVehicle):
-    """A vehicle, and what the fleet keeps about it."""
-
-    def __init__(self, robot: NodeId, top: float, build: Build, rng: Random, poses: PoseLog) -> None:
-        super().__init__(robot, top, build, rng)
-        self.writer = PoseWriter(self, poses)
-        self.cell: Cell = _NONE
-        self.also_held: list[Cell] = []
-        """The cells that it bars as it stands between them with its robot down."""
-        self.goal: Cell = _NONE
-        """The end of its way, until it stands there."""
-        self.awake = False
-        self.orders_under_way = self.last_order_tick = 0
-        self.waiting: Order | None = None
-        """An order that it will take once it has cancelled the last."""
-        self.watched: Square | None = None
-
-    def is_busy(self) -> bool:
-        return bool(self.base or self.orders_under_way or self.cancelling)
-
-    def has_somewhere_to_go(self) -> bool:
-        return self.goal != _NONE or self.is_busy()
-
-    def last_cell(self) -> Cell:
-        """Where its base ends."""
-        return self.base[-1].to.cell if self.base else self.cell
 
 
 class ScannerFleet:
@@ -90,7 +61,10 @@ class ScannerFleet:
         self._orders_given = 0
         self._obstacles: dict[Cell, Square] = {}
         self._to_block: list[Cell] = []
-        self.vehicles = [Member(robot, top, build, rng, self.poses) for robot, top in enumerate(speeds_m_s)]
+        self.vehicles = [
+            Member(robot, top, build, rng, self.middles, self.log, self.poses)
+            for robot, top in enumerate(speeds_m_s)
+        ]
         for robot, cell in enumerate(cells):
             self.put_back(robot, cell, 0.0)
 
@@ -140,7 +114,8 @@ class ScannerFleet:
         """The vehicle brakes to a stop, and forgets its orders."""
         vehicle = self.vehicle(robot, now)
         self._orders = sorted(order for order in self._orders if order[2] != robot)
-        vehicle.orders_under_way, vehicle.waiting, vehicle.cancelling = 0, Order(NO_ORDER), True
+        vehicle.orders_under_way = 0
+        vehicle.cancel_for(Order(NO_ORDER))
         self._wake(vehicle)
 
     def tow(self, robot: NodeId, now: float) -> None:
@@ -150,7 +125,7 @@ class ScannerFleet:
         vehicle.halt()
         self._end_the_cancel(vehicle, now)
         vehicle.tripped = False
-        self._free_its_cells(vehicle, now)
+        vehicle.free_its_cells(now)
         self.log.add(now, Change.TOW, robot, vehicle.cell)
         self._take_away(vehicle, vehicle.writer, now)
         self._place_obstacles(now)
@@ -159,10 +134,9 @@ class ScannerFleet:
         now, vehicle, middle = self.advance(now), self.vehicles[robot], self.middles.point(cell)
         vehicle.place(middle.x_m, middle.y_m, cell)
         vehicle.face(self.middles.heading(cell))
-        vehicle.cell, vehicle.level = cell, self.middles.level(cell)
+        vehicle.hold(cell, now)
         self._squares.put(vehicle)
         vehicle.writer.stands(now)
-        self.log.add(now, _HOLD, robot, cell)
 
     def block(self, cells: Sequence[Cell], now: float) -> None:
         """From now on, just these cells have a body that is no robot, each as soon as it is free."""
@@ -182,8 +156,7 @@ class ScannerFleet:
             reach_m = self._scanner.body_m + self._scanner.side_m
             for cell in self._floor.ground.neighbours(vehicle.cell):
                 if self.middles.distance_m(cell, vehicle.x, vehicle.y) < reach_m:
-                    vehicle.also_held.append(cell)
-                    self.log.add(now, _HOLD, robot, cell)
+                    vehicle.hold_too(cell, now)
 
     # Questions.
 
@@ -203,7 +176,7 @@ class ScannerFleet:
         vehicle = self.vehicle(robot, now)
         if vehicle.speed or vehicle.level == OFF_THE_FLOOR:
             return None
-        return vehicle.cell if self._off_m2(vehicle, vehicle.cell) <= ON_A_POINT_M**2 else None
+        return vehicle.cell if vehicle.is_on(self.middles.point(vehicle.cell)) else None
 
     def is_free(self, cell: Cell, now: float) -> bool:
         """Whether a body can be put there: none is in the way, and all that come can stop for it."""
@@ -226,7 +199,11 @@ class ScannerFleet:
         tick, start = self._tick, self._tick * self._tick_s
         while self._orders and self._orders[0][0] <= tick:
             _, _, robot, order = heappop(self._orders)
-            self._take(self.vehicles[robot], order, start)
+            vehicle = self.vehicles[robot]
+            vehicle.orders_under_way -= 1
+            vehicle.take(order, start)
+            self.changed.add(robot)
+            self._wake(vehicle)
         awake, self._awake = self._awake, []
         for vehicle in awake:
             violated, tripped = vehicle.violated, vehicle.tripped
@@ -252,18 +229,13 @@ class ScannerFleet:
             self._place_obstacles(self._tick * self._tick_s)
 
     def _move(self, vehicle: Member, tick: int) -> None:
-        x, y, heading, passed, driving = (
-            vehicle.x,
-            vehicle.y,
-            vehicle.heading,
-            vehicle.passed,
-            vehicle.driving,
-        )
+        x, y, heading = vehicle.x, vehicle.y, vehicle.heading
+        passed, driving = vehicle.passed, vehicle.driving
         gain = vehicle.move(tick)
         if vehicle.passed != passed or vehicle.driving != driving:
             self.changed.add(vehicle.number)
         if vehicle.x != x or vehicle.y != y or vehicle.heading != heading or vehicle.passed != passed:
-            self._follow_its_cell(vehicle, (tick + 1) * self._tick_s)
+            vehicle.follow_its_cell((tick + 1) * self._tick_s)
             self._squares.put(vehicle)
             vehicle.writer.moved(tick * self._tick_s, self._tick_s, x, y, heading, gain)
             if vehicle.watchers:
@@ -274,31 +246,7 @@ class ScannerFleet:
         if vehicle.cancelling:
             self._end_the_cancel(vehicle, now)
         elif not vehicle.base and vehicle.goal == vehicle.passed_cell:
-            self._head_for(vehicle, _NONE, now)
-
-    def _follow_its_cell(self, vehicle: Member, now: float) -> None:
-        cell = vehicle.passed_cell
-        if vehicle.base:
-            edge = vehicle.base[0]
-            if edge.length and edge.to.cell != cell:
-                onward = edge.to.cell
-                if vehicle.cell == onward or self._off_m2(vehicle, onward) <= self._off_m2(vehicle, cell):
-                    cell = onward
-        if cell != vehicle.cell or vehicle.also_held:
-            self._free_its_cells(vehicle, now)
-            vehicle.cell, vehicle.level = cell, self.middles.level(cell)
-            self.log.add(now, _HOLD, vehicle.number, cell)
-
-    def _off_m2(self, vehicle: Member, cell: Cell) -> float:
-        """The square of the distance to the cell's middle."""
-        middle = self.middles.point(cell)
-        x, y = middle.x_m - vehicle.believed_x, middle.y_m - vehicle.believed_y
-        return x * x + y * y
-
-    def _free_its_cells(self, vehicle: Member, now: float) -> None:
-        for cell in (vehicle.cell, *vehicle.also_held):
-            self.log.add(now, _FREE, vehicle.number, cell)
-        vehicle.also_held = []
+            vehicle.head_for(None, now)
 
     def _wake(self, vehicle: Member) -> None:
         if not vehicle.awake:
@@ -326,52 +274,12 @@ class ScannerFleet:
                 raise ValueError(f"{name_of(robot)} was sent to {point}, which is not on the way")
             before = cell
 
-    def _take(self, vehicle: Member, order: Order, now: float) -> None:
-        vehicle.orders_under_way -= 1
-        self.changed.add(vehicle.number)
-        self._wake(vehicle)
-        if vehicle.cancelling or (order.id != vehicle.order and vehicle.base):
-            vehicle.waiting, vehicle.cancelling = order, True
-            return
-        points = order.points
-        if order.id != vehicle.order:
-            if points and (order.first or not self._is_on(vehicle, points[0])):
-                vehicle.refused = order.id
-                return
-            vehicle.order, vehicle.passed, vehicle.released = order.id, 0, 0
-        known = vehicle.released + 1 - order.first
-        if known < len(points) and not (known > 0 and self._ends_on(vehicle, points[known - 1])):
-            vehicle.refused = order.id
-            return
-        for point in points[max(known, 0) :]:
-            vehicle.extend(point)
-        goal = vehicle.last_cell() if order.goal is None else order.goal
-        self._head_for(vehicle, goal if vehicle.base or goal != vehicle.cell else _NONE, now)
-
     def _end_the_cancel(self, vehicle: Member, now: float) -> None:
         """An order that has waited for this has to be sent again, as a driver would, and so is late again."""
-        order, vehicle.waiting = vehicle.waiting, None
-        assert order is not None
-        vehicle.forget_base()
-        vehicle.passed_cell = vehicle.cell
+        order = vehicle.end_the_cancel(now)
         self.changed.add(vehicle.number)
-        if not order.points:
-            vehicle.order, vehicle.passed, vehicle.released = order.id, 0, 0
-            self._head_for(vehicle, _NONE if order.goal in (None, vehicle.cell) else order.goal, now)
-        elif not vehicle.orders_under_way:
+        if order and not vehicle.orders_under_way:
             self.release(vehicle.number, order, now)
-
-    def _is_on(self, vehicle: Member, point: Point) -> bool:
-        return abs(complex(point.x_m - vehicle.believed_x, point.y_m - vehicle.believed_y)) <= ON_A_POINT_M
-
-    def _ends_on(self, vehicle: Member, point: Point) -> bool:
-        return vehicle.base[-1].to == point if vehicle.base else self._is_on(vehicle, point)
-
-    def _head_for(self, vehicle: Member, goal: Cell, now: float) -> None:
-        if goal != vehicle.goal:
-            vehicle.goal = goal
-            change, cell = (Change.UNBOUND, vehicle.cell) if goal == _NONE else (Change.BOUND, goal)
-            self.log.add(now, change, vehicle.number, cell)
 
     # Bodies that come and go.
 
@@ -387,9 +295,8 @@ class ScannerFleet:
     def _place_obstacles(self, now: float) -> None:
         for cell in self._to_block.copy():
             earlier = self._obstacles.get(cell)
-            square = self._square_on(
-                cell, earlier.number if earlier else len(self.vehicles) + len(self._obstacles)
-            )
+            number = earlier.number if earlier else len(self.vehicles) + len(self._obstacles)
+            square = self._square_on(cell, number)
             if self._has_room(square):
                 self._to_block.remove(cell)
                 self._obstacles[cell] = square

@@ -88,6 +88,11 @@ class ScannerPhysics(BayPhysics):
         if not self._can_drive(robot):
             self.fleet.note_what_it_bars(robot, now)
 
+    def _come_up(self, robot: NodeId, now: float) -> None:
+        """The robot may have forgotten the goal that its last order named."""
+        self.fleet.vehicle(robot, now).head_for(None, self.fleet.advance(now))
+        super()._come_up(robot, now)
+
     def _stop(self, robot: NodeId, now: float) -> None:
         if robot in self.flat:
             self.fleet.cancel(robot, now)
