@@ -101,6 +101,10 @@ class Monitor:
         """Whether a pick that is made after `close` or `divert` may find no parcel."""
         return False
 
+    def diverts(self) -> bool:
+        """Whether `divert` really takes a parcel off."""
+        return True
+
     def withdraws(self) -> bool:
         """Whether it can tell that a parcel waits, and can keep it from every vehicle."""
         return False
@@ -173,6 +177,7 @@ class Pose(Struct, frozen=True):
     to_go_s: float | None = None  # likewise
     stop_cell: Cell | None = None  # of a solid vehicle, as in `VehicleState`
     sight: tuple[Cell, ...] = ()  # likewise
+    is_at_a_door: bool = False  # as in `VehicleState`
     may_hide_a_load: bool = False  # its sensor has been slow, or has never shown one
     is_unheard: bool = False  # the vehicle is switched off, or its link is down
     failed_drop: str = ""  # the id of one that it has given up, and would begin anew if that were its aim
