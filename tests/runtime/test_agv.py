@@ -104,6 +104,12 @@ def test_a_failed_pick_and_a_cancelled_drop_move_no_parcel_until_they_have_been_
         with site.editing("robot-0") as robot:
             robot["vehicle"]["load_type"] = "EPAL"
         site.start("robot-0")
+        # A belt with no driver is a blind stand, so a person has to ask for the pick again.
+        stopped = eventually(lambda: site.insist("GET", "/v1/station").json()["stand_stop"])
+        assert site.await_state("P", "undeliverable")["reason"] == "unconfirmed" and not deeds(site, "picked")
+        assert site.submit("P", "eject-0", attempt=2).status_code == 201
+        word = {"stop": stopped["stop"], "head": "P"}
+        assert site.insist_stamped("POST", "/v1/station/head", json=word).status_code == 200
         eventually(lambda: '"id":"drop-' in site.log("agv"))
         site.kill("robot-0")  # its last will cancels the drop, unless that is over
         time.sleep(3)
