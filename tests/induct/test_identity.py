@@ -52,7 +52,9 @@ def test_a_barcode_that_comes_again_after_pruning_has_its_own_pickup_and_outcome
     assert site.ask(HOME, "read", HOME, "tote").code is StatusCode.GONE
     if attempt == 1:
         overwrite_tombstones(site, monkeypatch)
-    assert site.submit("tote", attempt=attempt) is StatusCode.SAVED
+    position = site.nodes[HOME].requests.position
+    again = site.ask(HOME, "submit", TaskRequest("tote", EJECT, attempt=attempt), position=position)
+    assert again.code is StatusCode.SAVED
     site.run(5)
     assert (len(site.handovers), site.outcome("tote")) == (2, "picked_up")
     site.run(15)

@@ -158,3 +158,5 @@ class Health(Struct, frozen=True, kw_only=True):
     retired: tuple[NodeId, ...]  # the induct stations that it knows to be
     written_off: tuple[NodeId, ...]  # some of those
     needs_zones: tuple[str, ...] = ()  # other zones whose loss would now stop its belt
+    gets_undated: bool = False  # it has had a submission with no date in the last day
+    forgetting: float = 0.0  # how much is gone of the time until its ledger forgets tasks, from 0 to 1

@@ -53,7 +53,8 @@ class Conveyor(Gate, Protocol):
         """Lets a parcel on, or gives one that is there this label."""
 
     def scan(self) -> Sequence[Label] | None:
-        """The parcels that its scanner sees. It may miss one."""
+        """The parcels that its scanner sees. It may miss one. A parcel that has not been admitted may be
+        shown as `Label(barcode, NOBODY, NOBODY)`."""
 
     def scan_head(self) -> Sequence[Label] | None:
         """Only asked of a first-in, first-out belt: the parcel that stands at its head, if one does, or
@@ -100,6 +101,10 @@ class Monitor:
     def takes_back(self) -> bool:
         """Whether a pick that is made after `close` or `divert` may find no parcel."""
         return False
+
+    def diverts(self) -> bool:
+        """Whether `divert` really takes a parcel off."""
+        return True
 
     def withdraws(self) -> bool:
         """Whether it can tell that a parcel waits, and can keep it from every vehicle."""

@@ -33,7 +33,8 @@ FaultKind = Literal[
 ]
 Target = Literal["robot", "induct", "eject"]
 When = Literal["any", "claiming", "carrying", "docked", "busiest"]
-DiskFate = Literal["kept", "old", "empty"]
+DiskFate = Literal["kept", "old", "snapshot", "empty"]
+GONE_BACK: tuple[DiskFate, ...] = ("old", "snapshot")  # an induct station notices only the first
 
 OLD_DISK_S = 60.0
 """An old disk is as it was this long before the crash."""
@@ -318,8 +319,6 @@ def _contradictions(scenario: Scenario) -> Iterator[tuple[str, str]]:
     if scenario.battery and scenario.battery.start[0] > scenario.battery.start[1]:
         yield "battery.start", "[least, most]"
     if stand := scenario.stand:
-        if scenario.stations.belt != "fifo":
-            yield "stations.belt", '"fifo" with [stand], which gives up only its head'
         if stand.tend_s[0] > stand.tend_s[1]:
             yield "stand.tend_s", "[soonest, latest]"
         if stand.fail_share + stand.miss_share + stand.knock_share > 1:

@@ -29,6 +29,7 @@ from skerry.induct.outcomes.overdue import OverdueTracker
 from skerry.induct.pending_requests import PendingRequests
 from skerry.induct.saving.intake import Intake
 from skerry.induct.saving.refusals import Refusals
+from skerry.ledger.forgotten_tasks import gets_undated
 from skerry.ledger.generation_proposer import marked_damaged
 from skerry.ledger.mirrored_outcomes import MirroredOutcomes
 from skerry.ledger.replica import Replica
@@ -135,6 +136,10 @@ class HeldLedger:
     @property
     def blocked(self) -> int:
         return self._handover.blocked if self._handover else 0
+
+    @property
+    def gets_undated(self) -> bool:
+        return gets_undated(self.ledger, self._context.wall())
 
     @property
     def refusals(self) -> Refusals | None:

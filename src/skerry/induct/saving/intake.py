@@ -119,6 +119,11 @@ class Intake:
         elif answer.status and answer.status.task_request.attempt != task_request.attempt:
             self._recorder.count("submit_overtaken")
 
+    def sees_without_a_task(self, barcode: str) -> bool:
+        """The belt's scanner shows such a parcel, so a task for it would carry nothing twice."""
+        rows = self._ledger.rows
+        return any(barcode_of(seen) == barcode and seen not in rows for seen in self._handover.unlisted())
+
     def is_in_doubt(self, task: str) -> bool:
         """Its loading has been ordered. It can't be changed now, but may come back onto the belt."""
         return task in self._handover.doubts

@@ -95,6 +95,16 @@ async def name_head(backend: GivenBackend, seen: SeenHead, stamp: Stamp = BARE) 
     return _done(await backend.runner.ask(request), "that stop is over")
 
 
+@router.post("/station/moved", responses=documented(409, 412, 428))
+async def dismiss_restore(backend: GivenBackend, stamp: Stamp = BARE) -> Done:
+    """The disks that this station takes for backups were only moved, after their stations had stopped.
+
+    409: something else shows that tasks may be missing.
+    """
+    answer = await backend.runner.ask(partial(backend.station.requests.dismiss_restore, stamp=stamp))
+    return _done(answer, f"{name_of(backend.context.me)} trusts its disks")
+
+
 @router.post("/station/confirm-plan", responses=documented(409))
 async def confirm_plan(backend: GivenBackend, version: int) -> Done:
     """This version of the plan is the newest, so serve on it without waiting for witnesses.
