@@ -288,8 +288,9 @@ class WaitsAtDoors(Agv):
         if self.opening and now >= self.opening[1]:
             self.mark(self.opening[0], "FINISHED")
             self.opening, self.driving = None, False
-            self.say()
-        super().tick(now)
+            self.say()  # it sets off a moment later
+        else:
+            super().tick(now)
 
     def drive(self, gap_s, tolerance_m=0.0):
         self.driving = False
