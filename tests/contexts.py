@@ -13,7 +13,7 @@ class FixedPlan:
     binding = b""
     version = hosts_since = inducts_regrouped = inducts_began_small = 0
     earlier_eject_counts = ()
-    zones = MappingProxyType({})
+    zones = eject_places = MappingProxyType({})
     has_had_zones = hears_rival = False
     due_at = idle_until = inf
 

@@ -12,7 +12,7 @@ from skerry.induct.roles.quorum_read import GAP
 from skerry.model.requests import Query
 from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, OTHER_EJECT
-from tests.known_issues import expect, known_issue
+from tests.known_issues import expect
 from tests.ledger.test_changed_sites import cut
 from tests.ledger.test_old_volume_goes_on import FAR, LEFT, fork, save, three_written_off
 from tests.ledger.write_offs import ROBOT, WriteOff, in_a_word
@@ -30,7 +30,6 @@ def test_a_repeat_is_not_saved_again_with_the_written_off(new_disk, hears_keeper
         assert site.ask(at, "read", LEFT, "p", may_write=may_write).code is not StatusCode.NOT_FOUND
 
 
-@known_issue(1125, "nobody in reach knows of the write-off")
 def test_nor_on_a_disk_from_before_the_write_off():
     story = WriteOff(owner_is_far=False)
     site = story.site

@@ -6,16 +6,21 @@ that was committed before, so a state that lacks a checkpoint has lost something
 A replica that hears of such a checkpoint later proposes a generation for that purpose. One that others
 have let in does not become the sequencer until it has judged its own keepers' word.
 
-    replicas    keepers              a commit waits
-    1 or 2      every eject station  for half of the keepers
-    3 or more   three of them        for none: they are told once a second
+    replicas    keepers                        a commit waits
+    1 or 2      every eject station            for half of the keepers
+    3 or more   three of them (`keepers.py`)   for none: they are told once a second
 
-A start waits for most of the keepers. Neither waits for those that are silent, since a task must get its
-outcome though every chute is dead, except that a site of one or two stations never starts without them. One
-stolen key must not stop a site, so a ledger of three or more takes two keepers' word, if it has two.
+A replica's start waits for most of the keepers. Neither waits for those that are silent, since a task must
+get its outcome though every chute is dead, except that a site of one or two stations never starts without
+them. One stolen key must not stop a site, so a ledger of three or more takes two keepers' word if it has two.
+
+The owner needs more than that, since the mirrors that let it in may have been written off, and its disk may
+be too old to know. It takes office only once the three keepers that its header names have *vouched* for the
+ledger: half of them know of nothing that it lacks, and most have stored its last write-off. So any later
+start hears from a keeper that knows of that write-off. Only an operator's word replaces a silent keeper's.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from math import inf
 
@@ -23,14 +28,14 @@ from msgspec.structs import replace
 
 from skerry.ledger.commits import Commits
 from skerry.ledger.environment import ReplicaEnvironment
+from skerry.ledger.keepers import Group, named_groups, next_names, planned_keepers
 from skerry.ledger.quorum import LOST_DISKS_BORNE
 from skerry.ledger.state_transfer import Snapshot
 from skerry.ledger.storage import LedgerStorage
-from skerry.model.ledger_rows import EPOCH_SHIFT, LedgerHeader, Row
-from skerry.model.node_names import NodeId, number_of
-from skerry.net.wire.replication import Checkpoint, KeepCheckpoint, KeptCheckpoint
+from skerry.model.ledger_rows import EPOCH_SHIFT, KeeperNames, LedgerHeader, Row
+from skerry.model.node_names import NodeId, is_mirror, name_of
+from skerry.net.wire.replication import NO_BALLOT, Checkpoint, KeepCheckpoint, KeptCheckpoint
 
-_KEEPERS = 3
 _TELL_EVERY_S = 1.0
 _ASK_THE_SILENT_S = 1.0
 _EPOCH_MAX = 1 << 20  # no ledger starts so often, and a forged epoch must not use up its numbers
@@ -78,69 +83,146 @@ class Checkpoints:
         self._owner = owner
         self._storage = storage
         self._keepers: dict[NodeId, _Keeper] = {}
-        self._unjudged: list[Checkpoint] = []
+        self._recorded: tuple[list[Group], int] = [], 0
+        self._unjudged: dict[NodeId, Checkpoint] = {}
         self._latest: Checkpoint | None = None
         self._count = self._turn = 0
+        self._must_be_vouched = env.me == owner and not is_mirror(owner)  # a mirror has no tasks of its own
+        self._vouched_volume: int | None = None
+        self._is_confirmed = False  # by an operator, during the wait for the keepers that is now under way
+        self.on_plan()
+
+    def on_plan(self) -> None:
+        self._planned, self._is_confirmed = planned_keepers(self._env.context, self._owner), False
         self.choose_keepers()
 
     def choose_keepers(self) -> None:
-        """Call it when the plan or the generation has changed."""
-        env, generation = self._env, self._storage.metadata.generation
+        """Call it when the generation has changed. Beside those that the header names, it deals with those
+        that the plan wants, which may know more than an old header."""
+        env, generation, header = self._env, self._storage.metadata.generation, self._storage.header
         replicas = generation.replicas if generation else env.planned_replicas(self._owner)
         self._is_small = len(replicas) <= LOST_DISKS_BORNE
-        ejects = sorted(env.context.floor.eject_ids)
-        if len(ejects) > _KEEPERS and not self._is_small:  # the ledgers on one station share most of theirs
-            ejects = [ejects[(number_of(self._owner) + turn) % len(ejects)] for turn in range(_KEEPERS)]
-        self._keepers = {eject: self._keepers.get(eject) or _Keeper() for eject in ejects}
+        self._names, named = header.keepers, named_groups(env.context, self._owner, header, self._planned)
+        volume = self._storage.metadata.installed.volume
+        if self._must_be_vouched and (named, volume) != self._recorded:
+            self._recorded, names = (named, volume), [list(map(name_of, group)) for group in named]
+            env.context.recorder.event("keepers", groups=names, volume=volume)
+        self._named, ejects = named, env.context.floor.eject_ids
+        groups = [ejects] if self._is_small else [*named, self._planned]
+        self._groups = [left for group in groups if (left := tuple(one for one in group if one in ejects))]
+        everyone = sorted({eject for group in self._groups for eject in group})
+        self._keepers = {eject: self._keepers.get(eject) or _Keeper() for eject in everyone}
+
+    def on_header(self) -> None:
+        if self._storage.header.keepers is not self._names:
+            self.choose_keepers()
 
     @property
     def keepers(self) -> list[NodeId]:
-        return list(self._keepers)
+        """Those that the header names. A write-off has reached at least one of them."""
+        return sorted({eject for group in self._named for eject in group})
 
-    # At a start.
+    def names_to_write(self, committed: LedgerHeader) -> KeeperNames | None:
+        """For the sequencer: the next step towards the planned keepers, once most have the checkpoint."""
+        names = self._storage.header.keepers
+        if not self._is_vouched:
+            return None
+        if not names.current:
+            return KeeperNames(1, self._named[0])
+        if names != committed.keepers or (following := next_names(names, self._planned)) == names:
+            return None
+        return following if names.previous or _most(self._planned, self._is_up_to_date) else None
+
+    def _is_up_to_date(self, eject: NodeId) -> bool:
+        """It has stored the volume, and the latest checkpoint or else the last that it was sent."""
+        keeper = self._keepers[eject]
+        is_behind = self._latest is not None and self._latest.follows(keeper.kept)
+        has_stored = not is_behind or (keeper.sent is not None and keeper.owes_since == inf)
+        return keeper.has_answered and has_stored and self._knows_the_volume(eject)
+
+    # At a start, and after a write-off.
 
     @property
     def awaited(self) -> list[NodeId]:
         """The keepers without whose answers no generation may be formed from disks alone."""
-        unheard = [eject for eject, keeper in self._keepers.items() if not keeper.has_answered]
-        if 2 * len(unheard) < len(self._keepers) or self._env.plan_witnesses.confirmed_by_operator:
+        if self._env.plan_witnesses.confirmed_by_operator:
             return []
+        short = [group for group in self._groups if not _most(group, self._has_answered)]
+        unheard = sorted({eject for group in short for eject in group if not self._has_answered(eject)})
         if self._is_small and self._env.plan_witnesses.are_needed():
             return unheard
         return [eject for eject in unheard if not self._is_silent(self._keepers[eject])]
 
     def evidence(self) -> "Evidence":
-        return Evidence(tuple(self._unjudged), 1 if self._is_small else min(2, len(self._keepers)))
+        needed = 1 if self._is_small else min(2, len(self._planned), *map(len, self._named))
+        return Evidence(tuple(self._unjudged.values()), needed)
 
     def suggest_a_loss(self) -> bool:
         """For a replica that works in a generation. It may only be behind, so this proves nothing."""
         if not self._unjudged:
             return False
         storage, installed = self._storage, self._storage.metadata.installed
-        others = (one for one in self._unjudged if one.ballot != installed)
-        self._unjudged = missing_from(others, storage.header, storage.rows, installed.volume)
+        self._unjudged = {
+            eject: one
+            for eject, one in self._unjudged.items()
+            if one.ballot != installed and missing_from([one], storage.header, storage.rows, installed.volume)
+        }
         return len(self._unjudged) >= self.evidence().needed
 
     @property
     def yet_to_vouch(self) -> list[NodeId]:
-        """The keepers for which an owner on a new disk waits, before it takes office or answers.
-
-        Its old disk may have known that the mirrors which have let it in are written off.
-        """
-        if not self._storage.metadata.is_unvouched:
+        """The keepers for which the owner waits, before it takes office or answers."""
+        if self._is_vouched:
             return []
-        return [eject for eject, keeper in self._keepers.items() if not keeper.has_answered] or self.keepers
+        short = [group for group in self._named if not self._has_vouched(group)]
+        lacking = {
+            eject
+            for group in short
+            for eject in group
+            if not (self._knows_no_better(eject) and self._knows_the_volume(eject))
+        }
+        return sorted(lacking) or self.keepers
+
+    def confirm(self) -> None:
+        """An operator's word stands in for the keepers in this wait, and in no later one."""
+        self._is_confirmed = True
+
+    def on_install(self, volume: int) -> None:
+        """Call it before the storage installs a generation. A new volume begins a new wait."""
+        installed = self._storage.metadata.installed
+        self._is_confirmed &= installed == NO_BALLOT or installed.volume == volume
 
     def count_vouchers(self) -> None:
-        """Half of the keepers have to know of nothing that the replica lacks.
+        """For a replica that works in a generation."""
+        if not self._is_vouched and not self.suggest_a_loss() and all(map(self._has_vouched, self._named)):
+            self._vouched_volume = self._storage.metadata.installed.volume
 
-        An operator stands in only for the silent, since the plan may have been confirmed long before.
-        """
-        if self._storage.metadata.is_unvouched and not self.suggest_a_loss():
-            is_confirmed, keepers = self._env.plan_witnesses.confirmed_by_operator, self._keepers.values()
-            settled = sum(one.has_answered or (is_confirmed and self._is_silent(one)) for one in keepers)
-            if 2 * (settled - len(self._unjudged)) >= len(keepers):
-                self._storage.note_vouched()
+    @property
+    def _is_vouched(self) -> bool:
+        return not self._must_be_vouched or self._vouched_volume == self._storage.metadata.installed.volume
+
+    def _has_vouched(self, group: Group) -> bool:
+        is_stored = self._is_confirmed or _most(group, self._knows_the_volume)
+        return is_stored and 2 * sum(map(self._knows_no_better, group)) >= len(group)
+
+    def _knows_no_better(self, eject: NodeId) -> bool:
+        """An operator stands in only for a keeper that is silent, or that the plan has removed."""
+        if self._has_answered(eject):
+            return eject not in self._unjudged
+        return self._is_confirmed and (eject not in self._keepers or self._is_silent(self._keepers[eject]))
+
+    def _knows_the_volume(self, eject: NodeId) -> bool:
+        """By its last answer, which may be from before this replica's start."""
+        metadata = self._storage.metadata
+        if not metadata.installed.volume:
+            return True
+        if not self._has_answered(eject):
+            return eject in metadata.seal_keepers
+        kept = self._keepers[eject].kept
+        return kept is not None and kept.ballot.volume >= metadata.installed.volume
+
+    def _has_answered(self, eject: NodeId) -> bool:
+        return eject in self._keepers and self._keepers[eject].has_answered
 
     # At a commit.
 
@@ -148,23 +230,8 @@ class Checkpoints:
         """A generation is established. The last commit before it may have reached no keeper."""
         if row := max(initial.rows.values(), key=_number, default=None):
             self._offer(row, _number(row) >> EPOCH_SHIFT, _number(row), 0, initial.header.drain_version)
-        elif initial.header.sealed:
+        elif self._storage.metadata.installed.volume:
             self._offer(None, 0, 0, 0, 0)
-
-    @property
-    def unaware_of_seal(self) -> list[NodeId]:
-        """The keepers, if none has stored the new volume. They would then let the written-off say 404."""
-        volume = self._storage.metadata.installed.volume
-        if not (volume and self._storage.header.sealed) or self._env.plan_witnesses.confirmed_by_operator:
-            return []
-        return [] if any(map(self._knows_the_volume, self._keepers)) else self.keepers
-
-    def _knows_the_volume(self, eject: NodeId) -> bool:
-        """By its last answer, which may be from before this replica's start."""
-        keeper, metadata = self._keepers[eject], self._storage.metadata
-        if not keeper.has_answered:
-            return eject in metadata.seal_keepers
-        return keeper.kept is not None and keeper.kept.ballot.volume >= metadata.installed.volume
 
     def add(self, row: Row | None, commits: Commits) -> Checkpoint:
         """A quorum holds this row, or else the header. Only their clocks order two replicas' commits."""
@@ -182,6 +249,8 @@ class Checkpoints:
 
     def _offer(self, row: Row | None, epoch: int, number: int, count: int, drain_version: int) -> Checkpoint:
         ballot, unsalted = self._storage.metadata.installed, row and replace(row, salt=b"")
+        if ballot.volume:  # the written-off must not take it for part of a loss that they have accepted
+            epoch = max(epoch, self._storage.header.volume_epoch + 1)
         checkpoint = Checkpoint(epoch, number, ballot, count, unsalted, drain_version, self._next_turn())
         if checkpoint.follows(self._latest):
             self._latest = checkpoint
@@ -210,14 +279,15 @@ class Checkpoints:
             return
         if (kept := answer.checkpoint) and max(kept.epoch, kept.turn) <= _EPOCH_MAX:
             if not keeper.has_answered:
-                self._unjudged.append(kept)
+                self._unjudged[eject] = kept
             if kept.follows(keeper.kept):
                 keeper.kept = kept
         keeper.has_answered, keeper.incarnation = True, incarnation
         if not (keeper.sent and keeper.sent.follows(kept)):
             keeper.owes_since = inf
-        if self._storage.header.sealed:
-            self._storage.note_seal_keepers(frozenset(filter(self._knows_the_volume, self._keepers)))
+        if self._must_be_vouched and self._storage.metadata.installed.volume:
+            known = filter(self._knows_the_volume, (*self.keepers, *self._planned))
+            self._storage.note_seal_keepers(frozenset(known))
 
     def step(self, now: float) -> float:
         wake = inf
@@ -255,6 +325,10 @@ class Evidence:
         """The last epoch of the history that this state has lost, or 0."""
         missing = missing_from(self.checkpoints, header, rows, volume)
         return max((one.epoch for one in missing), default=0) if len(missing) >= self.needed else 0
+
+
+def _most(group: Group, holds: Callable[[NodeId], bool]) -> bool:
+    return 2 * sum(map(holds, group)) > len(group)
 
 
 def _number(row: Row) -> int:

@@ -226,6 +226,7 @@ class LocalReplicas:
     def confirm_plan(self) -> None:
         """An operator's word that this plan is the newest, in place of the eject stations'."""
         self._env.plan_witnesses.confirmed_by_operator = True
+        self.own.on_plan_confirmed()
         self._consider_founding()
 
     def answer_probe(self, sender: NodeId, message: object) -> bool:

@@ -188,6 +188,11 @@ class SitePlan(Struct, frozen=True, kw_only=True, dict=True):
         """Each induct station's and mirror's. Either all have one, or none."""
         return {node: member.zone for node, member in self.existing(Kind.INDUCT).items() if member.zone}
 
+    def eject_places(self) -> dict[NodeId, tuple[str, str]]:
+        """Each eject station's zone and host."""
+        ejects = self.existing(Kind.EJECT).items()
+        return {node: (member.zone, member.wire.partition(":")[0]) for node, member in ejects}
+
     @cached_property
     def mirrors_ever_named(self) -> tuple[NodeId, ...]:
         return tuple(filter(is_mirror, self.nodes))

@@ -45,7 +45,7 @@ class Recovery:
     def complaints(self) -> Iterator[tuple[str, str]]:
         """Runs the simulation on, and gives a clause and a story for each failure."""
         simulation, client = self._simulation, self._simulation.client
-        client.resume()
+        client.resume(simulation.timeline.now)
         for fault in list(simulation.physics.active_faults.in_force(*get_args(FaultKind))):
             if fault.endless and not self._gone.issuperset(fault.nodes):
                 simulation.end(fault)

@@ -49,6 +49,10 @@ class Rerouter:
                 simulation.timeline.after(delay_ms, partial(self._change, arrival, None))
         simulation.timeline.after(_LOOK_MS, self._look)
 
+    def stop(self) -> None:
+        """It changes no more routes, and so fills no more chutes."""
+        self._until_s = -1.0
+
     def _look(self) -> None:
         simulation, rng = self._simulation, self._rng
         physics, now, fleet_setup = simulation.physics, simulation.timeline.now, simulation.fleet_setup

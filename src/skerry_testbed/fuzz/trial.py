@@ -132,8 +132,9 @@ def run_trial(
     elif strategy is not CENTRAL:
         kind = BackupOperator if restoring else CommandOperator if uses_commands(case) else SiteOperator
         site_operator = kind(simulation, case, bound)
+    rerouter = None
     if case.sorts:
-        Rerouter(simulation, case, nemesis, may_split=not site_operator)
+        rerouter = Rerouter(simulation, case, nemesis, may_split=not site_operator)
         nemesis.belt_delay_ms = case.scenario.rng("belts").choice((0, 300, 3000))
 
     confirmer = PlanConfirmer(
@@ -202,6 +203,8 @@ def run_trial(
     overran = open_at_s >= usual_end_s
     if settled and not failures:
         nemesis.loses_parcels = False
+        if rerouter:
+            rerouter.stop()
         if site_operator:
             site_operator.reopen_the_last_chute()
         try:

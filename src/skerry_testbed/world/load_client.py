@@ -45,6 +45,7 @@ from skerry_testbed.world.physics import Physics
 ANSWER_S = 3.0
 REPEAT_FOR_S = 30.0
 _REPEAT_GAP_S = 0.25
+_OPERATORS_VERBS = ("drain", "retire")
 _STALE_TRIES = 8  # in a row, after which a 412 counts as a 503
 _GOLDEN_RATIO = (5**0.5 - 1) / 2  # its multiples spread any number of stations evenly over a period
 _LAST_READINGS_S = 1000  # a second, so that the end of a big run is no flood
@@ -99,6 +100,7 @@ class LoadClient:
         self._last_readings: int | None = None  # how many are still out
         self._serials = itertools.count()
         self._agenda: list[tuple[float, int, Request]] = []
+        self._put_off: list[Request] = []  # an operator's requests that the last reading has interrupted
         self.drains = ChuteDrains(sorted(mirrors), self._plan, self._write)
         for arrival in load.arrivals:
             self._plan(arrival.at_s, Request("submit", arrival.induct, arrival.induct, arrival))
@@ -198,12 +200,19 @@ class LoadClient:
         task = self._tasks[arrival.task]
         return task.told[:2] if task.finished_s < math.inf else ("", None)
 
-    def resume(self) -> None:
-        """After the last reading, it takes tasks again, and polls for their outcomes."""
+    def resume(self, now: float) -> None:
+        """After the last reading, it takes tasks again, and polls for their outcomes. The operator goes on
+        with the drains and retirements that it had begun."""
         self._last_readings, self._config = None, replace(self._config, polls=True)
+        begun = {node for node, _ in self._retiring}
+        put_off, self._put_off = self._put_off, []
+        for request in put_off:
+            if request.verb == "drain" or request.induct in begun:
+                self._plan(now, request)
 
     def read_all(self, now: float) -> None:
         """Drops whatever else it meant to do, and starts the last reading."""
+        self._put_off += (request for *_, request in sorted(self._agenda) if request.verb in _OPERATORS_VERBS)
         self._agenda.clear()
         saved = filter(self.saved, self._arrivals)
         arrivals = [arrival for arrival in saved if self._retained(self._tasks[arrival.task], now)]
@@ -370,6 +379,8 @@ class LoadClient:
     def _plan(self, at_s: float, request: Request) -> None:
         if at_s < math.inf and (request.last or self._last_readings is None):
             heapq.heappush(self._agenda, (at_s, next(self._serials), request))
+        elif at_s < math.inf and request.verb in _OPERATORS_VERBS:
+            self._put_off.append(request)
 
 
 def outcome_in(answer: TaskResponse | None) -> TaskStatus | None:

@@ -19,7 +19,6 @@ from skerry.model.write_behind import BELT_FILE_FAILING, DISK_FAILING
 RETIRED = "this station has been retired; its mirrors answer for its tasks"
 
 _MUST_GROW = "no task is saved until the ledger has moved to the stations that the plan gives it"
-_OR_CONFIRM = "If they can't be started, see 'Confirm a plan' in the runbook"
 _LOOKING = "looking for this station's ledger: waiting for"
 
 
@@ -71,8 +70,6 @@ class Readiness:
             return GAP
         if self.drained:
             return DRAINED
-        if ejects := ledger.keepers_unaware_of_seal:
-            return f"catching up: waiting for one of {in_words(ejects)} to store the write-off. {_OR_CONFIRM}"
         if ledger.task_count >= self._config.rows_max:
             return "the ledger is at its bound"
         if ledger.disk_failing or not ledger.in_touch:
@@ -111,14 +108,14 @@ class Readiness:
             return f"catching up: waiting for {silent or 'the other replicas'}"
         if held is self._own and self._fence.up:
             return "woken from a pause: waiting for the mirrors"
+        if ledger.in_touch and (ejects := ledger.keepers_yet_to_vouch):
+            return _awaits_checkpoint(ejects)
         if held is self._own and ledger.has_copy_to_take and ledger.in_touch:
             return "catching up: taking back what this station saved before the write-off"
         if held is self._own and ledger.must_grow and ledger.in_touch:
             return _why_it_has_not_grown(ledger)
         if held is self._own and ledger.in_touch and not self._ledgers.has_caught_up():
             return "catching up: waiting for the mirrors to pass on the drains and retirements"
-        if ledger.in_touch and (ejects := ledger.keepers_yet_to_vouch):
-            return _awaits_checkpoint(ejects)
         whom = f": waiting for {silent}" if silent else ""
         return f"too few replicas of the ledger have answered in time{whom}"
 
@@ -201,7 +198,10 @@ class Readiness:
 
 
 def _awaits_checkpoint(ejects: list[NodeId]) -> str:
-    return f"catching up: waiting for the ledger's checkpoint from {in_words(ejects)}. {_OR_CONFIRM}"
+    return (
+        f"catching up: waiting for the ledger's checkpoint from its keepers, {in_words(ejects)}. "
+        "Start them, or mend their wire or disks. If you can't, see 'Confirm a plan' in the runbook"
+    )
 
 
 def _lacks_tasks(ledger: Replica) -> bool:

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Iterator
 from functools import cached_property
+from typing import NamedTuple
 
 from skerry.floors.floor import Floor
 from skerry.model.errors import BadInput
@@ -21,6 +22,12 @@ from skerry_testbed.history.events import End, Freeze, Groups, Note, Retire, Set
 
 _ROUNDING_S = 1e-7
 _FIRST_LOOK_S = 2.0
+
+
+class NamedKeepers(NamedTuple):
+    since: float
+    groups: list[tuple[NodeId, ...]]  # two while the keepers are being replaced
+    volume: int
 
 
 class Evidence:
@@ -137,9 +144,14 @@ class Evidence:
         return held
 
     @cached_property
-    def empty_backups(self) -> set[tuple[NodeId, float]]:
-        """Which stations crashed when, and got an old disk from before their first write."""
-        return {(note.node, note.t) for note in self.history.of(Note) if note.what == "backup_is_empty"}
+    def keepers(self) -> dict[NodeId, list[NamedKeepers]]:
+        """For each induct station, what it has said of its own ledger's keepers."""
+        named: dict[NodeId, list[NamedKeepers]] = {}
+        for note in self.history.of(Note):
+            if note.what == "keepers":
+                groups = [tuple(map(id_of, group)) for group in note.fields["groups"]]
+                named.setdefault(note.node, []).append(NamedKeepers(note.t, groups, note.fields["volume"]))
+        return named
 
     @cached_property
     def plan_confirmations(self) -> dict[NodeId, list[float]]:

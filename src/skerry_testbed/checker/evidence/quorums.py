@@ -17,7 +17,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import cache, cached_property, partial
 from itertools import pairwise
 
-from skerry.model.node_names import NodeId, is_mirror, name_of, number_of
+from skerry.model.node_names import NodeId, is_mirror, name_of
 from skerry_testbed.checker.evidence.chances import (
     CATCH_UP_S,
     HOSTS_KEPT_APART,
@@ -25,6 +25,7 @@ from skerry_testbed.checker.evidence.chances import (
     when,
 )
 from skerry_testbed.checker.evidence.indexed_history import Evidence
+from skerry_testbed.checker.evidence.keeper_waits import KeeperWaits
 from skerry_testbed.checker.evidence.plan_witnesses import PlanWaits
 from skerry_testbed.checker.intervals import Span, common, gaps, union
 from skerry_testbed.history import events
@@ -37,7 +38,6 @@ _RETIRING_S = 5.0  # from an operator's request until the replicas know of it
 _OLD_DISK_S = 60.0  # no fault puts a disk further back
 _LOSSES_THAT_MAY_STOP_IT = 3
 _ENOUGH_REPLICAS = 5
-_KEEPERS = 3
 
 # By the number of replicas. These are written down a second time on purpose: the checker trusts no node.
 TO_COMMIT = {1: 1, 2: 2, 3: 3, 4: 3, 5: 4, 6: 4}
@@ -47,6 +47,7 @@ DISKS_BORNE = {1: 0, 2: 1, 3: 2, 4: 2, 5: 2, 6: 2}
 
 class Quorums:
     def __init__(self, evidence: Evidence, induct: NodeId) -> None:
+        self._evidence = evidence
         self._outages = evidence.outages
         self._parcels = evidence.parcels.values()
         self._own = induct
@@ -68,8 +69,7 @@ class Quorums:
             self._generations = list(self._grown(self._generations))
         self._granted_s = {event.node: event.t for event in reversed(evidence.history.of(events.Retired))}
         self._signed_plans, self._ejects = evidence.plans, evidence.floor.eject_ids if evidence.floor else ()
-        self._ejects_in_plan, self._confirmations = evidence.ejects_in_plan, evidence.plan_confirmations
-        self._ejects_named, self._empty_backups = evidence.ejects_named, evidence.empty_backups
+        self._ejects_in_plan, self._ejects_named = evidence.ejects_in_plan, evidence.ejects_named
         self._mirrors_of = evidence.planned_mirrors
         self._zones = {} if evidence.replanned else evidence.first_zones
         self._misplaced = cache(self._find_misplaced)
@@ -86,7 +86,8 @@ class Quorums:
         own = self._own
         drains = [outage.span for outage in self._outages.of(own) if outage.kind == "drain"]
         unable = [*self._out(own, own), *self._unable_to_commit(own), *self._unable_to_grow()]
-        waits = [*self._plan_waits.for_witnesses(own), *self._unvouched()]
+        waits = self._plan_waits.for_witnesses(own)
+        waits += KeeperWaits(self._evidence, own, self._catching_up(own)).spans()
         return union([*unable, *drains, *self._damaged(), *waits])
 
     def unable_to_clear(self, eject: NodeId) -> list[Span]:
@@ -150,37 +151,6 @@ class Quorums:
         changes += self._granted_s.values()
         stuck = when(is_stuck, {node: self._outages.away(node, [own]) for node in nodes}, changes)
         return [(start, end + CATCH_UP_S) for start, end in stuck]
-
-    def _unvouched(self) -> list[Span]:
-        """From the owner's start on an empty disk until half of its keepers have first been in reach, or an
-        operator has confirmed its plan. A ledger that had not been founded has no such wait.
-
-        Until then its mirrors look like ones that it has written off (`test_histories_that_look_alike.py`).
-        """
-        own, plans = self._own, self._ejects_in_plan.get(self._own, [])
-
-        def too_few(t: float, away: set[NodeId]) -> bool:
-            keepers = sorted(next((plan for since, plan in reversed(plans) if since <= t), self._ejects))
-            if len(keepers) > _KEEPERS and len(self._groups_at(t)[0]) > 2:
-                keepers = [keepers[(number_of(own) + turn) % len(keepers)] for turn in range(_KEEPERS)]
-            return 2 * len(away.intersection(keepers)) > len(keepers)
-
-        absences = {eject: self._outages.away(eject, [own]) for eject in self._ejects}
-        hindered = when(too_few, absences, [t for t, _ in (*plans, *self._generations)])
-        founded_s = min((t for t, _ in self._moves_of.get(own, ())), default=math.inf)
-        crashes = [outage for outage in self._outages.of(own) if outage.kind == "crash"]
-        # A confirmation has to last until the ledger is back, and a restart or a new plan ends it.
-        lapses = [*(crash.start for crash in crashes), *(t for t, _ in plans)]
-        confirmed = [(t, first_chance(self._out(own, own), t)) for t in self._confirmations.get(own, [])]
-        confirmed = [(t, end) for t, end in confirmed if not any(t < lapse < end for lapse in lapses)]
-
-        def end_of_wait(start: float) -> float:
-            vouched_s = first_chance([*hindered, *self._outages.away(own)], start)
-            return min([vouched_s, *(end for t, end in confirmed if t >= start)])
-
-        emptied = (one for one in crashes if one.disk == "empty" or (own, one.start) in self._empty_backups)
-        starts = (crash.end for crash in emptied if founded_s <= crash.start)
-        return [(start, end_of_wait(start)) for start in starts]
 
     def _out(self, replica: NodeId, viewer: NodeId) -> list[Span]:
         retired = self._retired_s.get(replica, math.inf) - _RETIRING_S, math.inf
