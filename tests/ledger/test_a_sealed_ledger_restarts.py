@@ -1,9 +1,9 @@
-"""A ledger whose keepers have stored its write-off needs them no more for that."""
+"""A ledger whose keepers have stored its write-off needs no more of them at a restart than any other."""
 
 import pytest
 
 from skerry.model.tasks import StatusCode
-from tests.induct.fake_site import HOME, FakeSite
+from tests.induct.fake_site import EJECT, HOME, FakeSite
 from tests.ledger.write_offs import WriteOff
 
 
@@ -16,8 +16,9 @@ def sealed() -> FakeSite:
 
 
 def restart(site: FakeSite, *, keepers_run: bool) -> None:
-    for eject in () if keepers_run else site.floor.eject_ids:
-        site.crash(eject)
+    """One of its two keepers runs in either case, which is enough for a start but not for a write-off."""
+    if not keepers_run:
+        site.crash(EJECT)
     site.restart(HOME)
     site.run(10)
 
@@ -37,4 +38,4 @@ def test_but_not_if_they_have_since_said_that_they_have_lost_it():
     site.run(30)
     restart(site, keepers_run=False)
     assert site.submit("q") is StatusCode.UNAVAILABLE
-    assert "to store the write-off" in site.get(HOME, "health").detail
+    assert "its keepers, eject-0, eject-1" in site.get(HOME, "health").detail

@@ -1,6 +1,7 @@
 """The eject stations keep each ledger's last commit, so a ledger that has gone back on every disk says so."""
 
 import pytest
+from msgspec.structs import replace
 
 from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite
@@ -82,18 +83,28 @@ def test_a_loss_is_told_once_and_the_next_is_told_too(stations):
         site.run(600)
 
 
-def test_a_large_site_starts_without_its_keepers_and_says_lost_when_they_come():
+def test_a_large_site_waits_for_its_keepers_and_says_lost_when_two_have_come():
     site = saved_since_the_backup(FakeSite(6, robots=0))
     site.run(2)
     site.cut = {EJECT, OTHER_EJECT}
     restore(site)
-    assert phase(site) == "serving"
+    assert phase(site) == "catching_up"
     site.cut = {EJECT}
     site.run(5)
-    assert phase(site) == "serving", "one eject station's word has stopped it"
+    assert phase(site) == "catching_up", "one eject station's word has proved a loss, or none"
     site.cut = set()
     site.run(5)
     assert phase(site) == "lost"
+
+
+@pytest.mark.parametrize("chutes", ["SS", "SSS"])
+def test_one_keeper_that_lies_does_not_stop_a_large_site(chutes):
+    site = saved_since_the_backup(FakeSite(6, robots=0, chutes=chutes))
+    site.run(2)
+    kept, key = site.nodes[EJECT]._checkpoints._kept, f"chute/checkpoint/{HOME}"
+    kept[key] = replace(kept[key], drain_version=kept[key].drain_version + 2)
+    restore(site, "kept")
+    assert phase(site) == "serving"
 
 
 def test_restored_mirrors_do_not_undo_an_outcome_while_the_intact_owner_is_off():

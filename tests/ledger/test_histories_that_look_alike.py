@@ -48,7 +48,7 @@ def test_a_forgotten_task_s_repeat_looks_like_a_new_task(monkeypatch):
 
 
 @pytest.mark.parametrize("disk", ["old", "empty"])
-def test_a_forgotten_write_off_looks_like_a_dead_station_and_a_dead_chute(disk):
+def test_a_write_off_that_a_keeper_has_missed_looks_like_a_dead_station_and_a_dead_chute(disk):
     def history(*, writes_off: bool) -> list[object]:
         story = WriteOff(owner_is_far=False)
         site, near, far = story.site, [*story.near, OTHER_EJECT], [*story.far, EJECT]
@@ -56,6 +56,8 @@ def test_a_forgotten_write_off_looks_like_a_dead_station_and_a_dead_chute(disk):
         site.parted = {frozenset((one, other)) for one in near for other in far}
         if writes_off:
             story.write_off()
+            assert site.ask(HOME, "submit", P, stamp=stamp(site)).code is StatusCode.UNAVAILABLE
+            site.confirm_plan(HOME)  # in place of the keeper behind the cut, and so at the operator's risk
             end(site, "p")
         for node in near:
             site.crash(node, disk if node == HOME and (writes_off or disk == "empty") else "kept")

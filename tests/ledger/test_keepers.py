@@ -1,4 +1,4 @@
-"""An owner waits for the keepers that its ledger names, which are spread over the site and can be replaced."""
+"""An owner waits for the keepers that its ledger names. They are spread out, and can be replaced."""
 
 from dataclasses import replace
 
@@ -135,7 +135,6 @@ def test_keepers_that_the_written_off_never_had_do_not_vouch_for_them(closed):
     story.write_off()
     if closed == "after":
         replan(site, story.near, closed=ejects(*FIRST))
-    story.accept_loss()
     assert serves(site, "p")
     join_the_written_off(story, hears=ejects(*SECOND))
     assert not serves(site, "p")

@@ -185,6 +185,7 @@ def test_no_task_is_lost_though_a_ledger_has_used_up_whole_ranges_of_ballots(ran
     for _ in range(3):
         site.restart(LEFT)
         site.run(5)
+    site.confirm_plan(LEFT)  # the last confirmation ended with its start
     save(site, LEFT, "far")
     for station in NEAR:
         site.restart(station)

@@ -53,6 +53,7 @@ def test_a_delivery_that_the_written_off_bring_back_corrects_a_task_that_has_bee
     site.run(60)
     assert story.ask(story.far[0], "read", "p") == "delivered"
     story.write_off()
+    story.confirm_plan()
     story.accept_loss()
     site.run(120)
     assert site.ask(HOME, "read", HOME, "p").gone and story.read("p") == "unconfirmed"
@@ -104,6 +105,7 @@ def test_so_does_a_delivery_that_the_written_off_have_pruned() -> None:
     site.parted |= {frozenset((EJECT, station)) for station in story.near}
     site.start(ROBOT)
     story.write_off()
+    story.confirm_plan()
     story.accept_loss()
     site.run(150)
     assert site.ask(HOME, "read", HOME, "p").gone and story.read("p") == "unconfirmed"

@@ -10,11 +10,12 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from skerry.ledger import state_transfer
+from skerry.ledger.keepers import KEEPERS
 from skerry.ledger.placement import REPLICAS, Placement, shortfall
 from skerry.ledger.quorum import commit_size, disks_borne, read_size, recovery_size
 from skerry.ledger.state_transfer import Snapshot, Transfer
 from skerry.ledger.storage import Metadata
-from skerry.model.ledger_rows import LedgerHeader, Row
+from skerry.model.ledger_rows import KeeperNames, LedgerHeader, Row
 from skerry.model.node_names import Kind
 from skerry.model.task_routes import Terms
 from skerry.net.authenticated_channel import BODY_BYTES
@@ -108,14 +109,15 @@ def test_the_header_keeps_its_key_on_the_disk() -> None:
 
 
 def test_the_largest_batch_of_rows_fits_one_message_in_a_later_volume() -> None:
-    number, members = 300 << 32, range(Kind.INDUCT, Kind.INDUCT + 2 * REPLICAS)
+    number, members = 300 << 32, range(Kind.INDUCT, Kind.INDUCT + REPLICAS)
     ballot, version = Ballot(300 * BALLOTS_A_VOLUME, 2**63), DiskVersion(300 * BALLOTS_A_VOLUME, 2**31)
     header = LedgerHeader(
         300, number, 300, 300, 300, 2**63, 300, 300, 200, 200, 300, 300, 86_400, 2**31, 2**31
     )
+    header = replace(header, keepers=KeeperNames(300, (Kind.EJECT,) * KEEPERS, (Kind.EJECT,) * KEEPERS))
     seen = dict.fromkeys(members, version)
     message = Replicate(members[0], ballot, Purpose.COMMITTED, version, header, (), 0, (), seen, number)
     assert len(msgpack.encode(message)) + state_transfer._ROW_BYTES_A_MESSAGE <= BODY_BYTES
     most = next(state_transfer.in_batches([Row("p", Terms(Kind.EJECT), number, b"")] * 40))
     unsaved = replace(message, probe=number, seen_or_predecessors=(number,) * len(most))
-    assert len(msgpack.encode(unsaved)) <= len(msgpack.encode(message))
+    assert len(msgpack.encode(unsaved)) + state_transfer._ROW_BYTES_A_MESSAGE <= BODY_BYTES

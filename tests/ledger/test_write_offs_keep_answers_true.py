@@ -9,6 +9,7 @@ from itertools import product
 import pytest
 
 from skerry.induct.roles.quorum_read import GAP
+from skerry.model.node_names import name_of
 from skerry.model.requests import Query
 from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, HOME, OTHER_EJECT
@@ -63,6 +64,9 @@ def test_a_new_disk_takes_new_tasks_once_half_of_its_keepers_vouch_for_its_mirro
     site.cut.add(EJECT)
     site.restart(HOME)
     site.run(5)
+    assert site.submit("r") is StatusCode.UNAVAILABLE
+    site.cut.remove(OTHER_EJECT)
+    site.run(2)
     assert site.submit("r") is StatusCode.SAVED
 
 
@@ -159,12 +163,12 @@ def test_the_written_off_do_not_deny_a_task_that_was_saved_without_them(healed, 
     for eject in story.site.floor.eject_ids if keepers_miss_it else ():
         story.site.hardware[eject].failing = "unwritten"
     story.write_off()
-    story.accept_loss()
-    if keepers_miss_it:
+    for eject in story.site.floor.eject_ids if keepers_miss_it else ():
         assert story.site.submit("p") is StatusCode.UNAVAILABLE
-        assert "eject-0" in story.site.get(HOME, "health").detail
-        story.site.hardware[EJECT].failing = ""
+        assert name_of(eject) in story.site.get(HOME, "health").detail
+        story.site.hardware[eject].failing = ""
         story.site.run(2)
+    story.accept_loss()
     assert story.save("p") == "waiting"
     if healed:
         story.heal()

@@ -58,8 +58,10 @@ def cancelled_with_the_written_off(far: list[int]) -> FakeSite:
     site.run(10)
     site.parted.clear()
     cut(site, [*far, LEFT])
+    site.parted |= {frozenset((LEFT, eject)) for eject in site.floor.eject_ids}
     site.restart(LEFT, "empty")
     restart_in_turn(site, [LEFT])
+    site.confirm_plan(LEFT)  # in place of its keepers, which know of the write-off
     assert site.ask(LEFT, "submit", TaskRequest("p", EJECT)).code is StatusCode.SAVED
     assert site.ask(LEFT, "cancel", "p").code is StatusCode.OK
     site.run(2)

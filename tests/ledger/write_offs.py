@@ -84,6 +84,11 @@ class WriteOff:
             assert retire(self.site, station, self.near[0], accept_loss=True).code is StatusCode.OK
         self.site.run(10)
 
+    def confirm_plan(self) -> None:
+        """In place of a keeper that is behind the cut, and so can't store the write-off."""
+        for station in self.near:
+            self.site.confirm_plan(station)
+
     def new_disk_joins_the_written_off(self, station: int) -> None:
         """It knows of no write-off, and an operator confirms the plan in place of its keepers."""
         self.site.crash(station, "empty")
