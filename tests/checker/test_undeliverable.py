@@ -280,6 +280,10 @@ class TestCarrierLost:
         assert carried(FOUR_STATIONS, given_up("carrier_lost"), *in_turn) == HASTY
 
 
+KEPT_ELSEWHERE = Note(INDUCT, "keepers", {"groups": [["eject-9"]], "volume": 0}, t=0)
+"""The station's keeper is never away, so that only its other waits for eject stations are judged."""
+
+
 class TestCannotSave:
     def test_not_for_a_stranger_or_one_mirror(self) -> None:
         assert refused(*paused(STRANGER, 50, 900)) == NEEDLESS
@@ -314,13 +318,13 @@ class TestCannotSave:
         assert not dies_after(7, "aabb", *crashed(EJECT, 50, 66))
         assert dies_after(9, "aabb", *crashed(EJECT, 50, 66)) == dies_after(4, "aabb") == NEEDLESS
         assert dies_after(9, "aabb", *away, confirmed) == NEEDLESS
-        assert dies_after(4, "aabc", *away) == NEEDLESS
+        assert dies_after(4, "aabc", *away, KEPT_ELSEWHERE) == NEEDLESS
 
     def test_a_station_that_restarts_waits_for_the_witnesses_of_its_plan_and_no_longer(self) -> None:
         def restarts(*more: Event) -> Broken:
             hosts = {name_of(INDUCT + number): host for number, host in enumerate("abcde")}
             plan = Note(INDUCT, "plan_signed", {"hosts": hosts}, t=0)
-            return refused(plan, *crashed(INDUCT, 60, 61), *more)
+            return refused(plan, KEPT_ELSEWHERE, *crashed(INDUCT, 60, 61), *more)
 
         stranger, eject = crashed(STRANGER, 50, 900), crashed(EJECT, 50, 900)
         assert not restarts(*stranger, *eject)
@@ -329,7 +333,7 @@ class TestCannotSave:
         assert restarts(*stranger, *eject, Note(INDUCT, "plan_confirmed", {}, t=66)) == NEEDLESS
         assert restarts(*stranger, *eject, Note(INDUCT, "plan_confirmed", {}, t=40)) != NEEDLESS
 
-    def test_a_new_disk_waits_for_its_keepers_or_an_operator_and_no_longer(self) -> None:
+    def test_a_start_waits_for_its_keepers_or_an_operator_and_no_longer(self) -> None:
         def replaced(*more: Event, disk: str = "empty", founded_s: float = 1) -> Broken:
             groups = [[name_of(node) for node in (INDUCT, *MIRRORS)]]
             founding = Note(INDUCT, "replicas", {"induct": name_of(INDUCT), "groups": groups}, t=founded_s)
@@ -339,10 +343,10 @@ class TestCannotSave:
             return Note(INDUCT, "plan_confirmed", {"version": 1}, t=t)
 
         away = crashed(EJECT, 50, 900)
-        assert not replaced(*away)
-        assert replaced() == replaced(*away, disk="kept") == NEEDLESS
+        assert not replaced(*away) and not replaced(*away, disk="kept")
+        assert replaced() == replaced(disk="kept") == NEEDLESS
         assert replaced(*crashed(EJECT, 50, 70)) == replaced(*crashed(EJECT, 70, 900)) == NEEDLESS
-        assert replaced(*away, founded_s=62) == NEEDLESS
+        assert not replaced(*away, founded_s=62) and replaced(founded_s=62) == NEEDLESS
         assert replaced(*away, confirmed(70)) == NEEDLESS
         assert not replaced(*away, confirmed(40))
         assert not replaced(*away, confirmed(70), *paused(MIRRORS[0], 50, 80), *crashed(INDUCT, 75, 76))
@@ -357,7 +361,7 @@ class TestCannotSave:
 
         assert not replaced(3, range(2)) and not replaced(7, range(2))
         assert replaced(2, range(1)) == replaced(3, range(1)) == replaced(7, range(3, 7)) == NEEDLESS
-        assert replaced(3, range(2), "old") == NEEDLESS
+        assert not replaced(3, range(2), "old") and replaced(3, range(1), "old") == NEEDLESS
 
     def test_on_two_hosts_an_emptied_eject_station_counts_once_a_serving_station_could_hear_it(self) -> None:
         def emptied(at: float, restarted: tuple[NodeId, ...], *more: Event, hosts: str = "aabb") -> Broken:
@@ -404,7 +408,7 @@ class TestCannotSave:
             plan = Note(INDUCT, "plan_signed", {"hosts": named}, t=0)
             write_off = Retire(MIRRORS[1], accept_loss=True, t=70), Retired(MIRRORS[1], t=71)
             down = *crashed(INDUCT, t - 1, t), *crashed(MIRRORS[1], 50, 900), *crashed(EJECT, 68, 900)
-            return refused(plan, *write_off, *down, setup=FOUR_STATIONS)
+            return refused(plan, KEPT_ELSEWHERE, *write_off, *down, setup=FOUR_STATIONS)
 
         assert not restarted_at(60)
         assert restarted_at(40) == restarted_at(60, "abcd") == NEEDLESS
@@ -461,10 +465,10 @@ class TestCannotSave:
         one, both = crashed(EJECT, 0, 900), (*crashed(EJECT, 0, 900), *crashed(EJECT + 1, 0, 900))
         assert not on("aabb", *both)
         assert not on("aabb", *one, Note(INDUCT, "plan_held", {"ejects": ["eject-0", "eject-1"]}, t=0))
-        assert on("aabb", *one) == on("aabc", *both) == NEEDLESS
+        assert on("aabb", *one) == on("aabc", *both, KEPT_ELSEWHERE) == NEEDLESS
         assert on("aabb", *one, *crashed(EJECT + 1, 50, 900)) == NEEDLESS
         in_turn = *one, *crashed(EJECT + 1, 0, 60), *crashed(EJECT + 2, 50, 900)
-        assert on("aabb", *in_turn) == NEEDLESS
+        assert on("aabb", *in_turn, KEPT_ELSEWHERE) == NEEDLESS
 
     def test_a_ledger_is_lost_only_with_its_own_stations_disk_and_a_mirrors(self) -> None:
         def losing(*nodes: NodeId) -> Broken:

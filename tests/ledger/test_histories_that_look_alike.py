@@ -1,4 +1,4 @@
-"""Why no refusal mends what is left of bugs 1123, 1125 and 1127.
+"""Why no refusal mends what is left of bugs 1123 and 1127, or a confirmation in a keeper's place.
 
 Each story has two histories. A station's answer is wrong in one, and is what a sound site has to give in the
 other. From its start on, the station gets the same input in both: its disk, and every datagram and its time.

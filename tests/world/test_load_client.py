@@ -168,3 +168,19 @@ def test_only_a_station_that_never_returns_is_retired_after_five_minutes(saved):
     retires = [(at_s, to) for at_s, verb, to in saved.asked if verb == "retire"]
     assert retires == [(320, saved.mirrors[0]), (321, saved.mirrors[1])]
     assert [event.node for event in saved.told(events.Retire)] == [saved.home]
+
+
+@pytest.mark.parametrize("is_under_way", [False, True])
+def test_a_retirement_that_the_last_reading_has_interrupted_is_asked_for_again(saved, is_under_way):
+    """Bug 2010."""
+    client = saved.client
+    client.retire(saved.home, 11)
+    (request,) = (request for request in client.due(11) if request.verb == "retire")
+    if not is_under_way:
+        client.on_answer(request, None, 11)
+    client.read_all(11.5)
+    if is_under_way:
+        client.on_answer(request, None, 11.6)
+    assert "retire" not in [request.verb for request in client.due(20)]
+    client.resume(20)
+    assert [request.verb for request in client.due(20)] == ["retire"]

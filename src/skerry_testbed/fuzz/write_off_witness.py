@@ -4,8 +4,9 @@ An `AnswerWitness` expects every answer to follow all earlier ones, which two si
 task may read `unconfirmed` on one side while the other knows better. But it has at most one other outcome,
 which the world bears out, and at most one pickup, and nobody denies it once it has been shown.
 
-One bug is excused (1125 in docs/known-issues.md). A station that joins the written-off with another disk has
-forgotten its tasks, so it may deny one, or save a repeat again.
+A station that joins the written-off with another disk has forgotten its tasks, and only its keepers can tell
+it so. It may deny a task, or save a repeat again, only if an operator has confirmed its plan in their place,
+or an eject station has lost its disk since the cut (docs/known-issues.md, "What no node can know").
 """
 
 from collections import Counter, defaultdict
@@ -59,6 +60,7 @@ class WriteOffWitness:
         self._rng = simulation.fleet_setup.scenario.rng("witness")
         self._tasks: dict[TaskId, _Task] = {}
         self.complaints: list[tuple[str, str]] = []
+        self._deserters_denials: list[tuple[str, str]] = []
         self._parted_until_s = operator.heals_at_s  # or until a station that was out of reach came back
         self._cursors = dict.fromkeys(simulation.fleet_setup.inducts, 0)
         simulation.timeline.after(_ASK_EVERY_MS, self._question)
@@ -85,9 +87,13 @@ class WriteOffWitness:
         """The load uses each barcode once, so that is what the history calls its task."""
         pickups = Counter(event.task for event in history.of(events.Handover))
         delivered = {event.task for event in history.of(events.Drop) if event.at is not None}
-        found = list(self.complaints)
+        is_unwarned = self._keepers_could_not_tell(history)
+        found = [*self.complaints, *(() if is_unwarned else self._deserters_denials)]
         for name, task in self._tasks.items():
-            faults = [*self._contradictions(name, task, pickups[name.barcode], name.barcode in delivered)]
+            may_be_two = is_unwarned and name.induct == self._operator.deserter and task.is_newer
+            faults = [
+                *self._contradictions(task, pickups[name.barcode], name.barcode in delivered, may_be_two)
+            ]
             if not has_pruned:
                 faults += self._losses(task)
             last = sorted({f"{answer.code:d} {answer.detail}" for answer in task.last_read})
@@ -95,6 +101,15 @@ class WriteOffWitness:
                 (clause, f"{name.name}: {clause}: {dict(task.words)}, at last {last}") for clause in faults
             ]
         return found
+
+    def _keepers_could_not_tell(self, history: History) -> bool:
+        since_s, deserter = self._operator.cut_at_s, self._operator.deserter
+        notes = (note for note in history.of(events.Note) if note.node == deserter and note.t >= since_s)
+        losses = (down for down in history.of(events.Down) if down.disk != "kept" and down.t >= since_s)
+        ejects = self._simulation.fleet_setup.ejects
+        return any(note.what == "plan_confirmed" for note in notes) or any(
+            one.node in ejects for one in losses
+        )
 
     def _submit(self, number: int) -> None:
         """Tasks of its own, most of which it cancels, keep both sides deciding until the cut has healed."""
@@ -184,17 +199,20 @@ class WriteOffWitness:
         elif answer.code in (StatusCode.NOT_FOUND, StatusCode.FULL):
             task.was_refused |= answer.code is StatusCode.FULL
             was_shown = task.shown_at_s is not None and task.shown_at_s < sent_s
-            if was_shown and not self._cannot_know(name, sent_s):
+            if was_shown:
                 story = f"{name.name}: {name_of(by)} said {answer.code:d} at {now:.1f} s: {dict(task.words)}"
-                self.complaints.append(("denied once shown", story))
+                denials = self._deserters_denials if self._cannot_know(name, sent_s) else self.complaints
+                denials.append(("denied once shown", story))
 
     def _cannot_know(self, name: TaskId, sent_s: float) -> bool:
         is_parted = sent_s < self._parted_until_s + _SETTLES_S
         return is_parted and name.induct == self._operator.deserter and self._tasks[name].is_newer
 
-    def _contradictions(self, name: TaskId, task: _Task, pickups: int, is_delivered: bool) -> Iterator[str]:
+    def _contradictions(
+        self, task: _Task, pickups: int, is_delivered: bool, may_be_two: bool
+    ) -> Iterator[str]:
         uids = task.words.keys() - {""}
-        if name.induct == self._operator.deserter and task.is_newer:  # it may have two tasks by that name
+        if may_be_two:  # tasks by that name
             if any(len(task.words[uid].keys() - _OPEN_WORDS) > 1 for uid in uids):
                 yield "two outcomes"
             return

@@ -144,6 +144,11 @@ class Evidence:
         return held
 
     @cached_property
+    def empty_backups(self) -> set[tuple[NodeId, float]]:
+        """Which stations crashed when, and got an old disk from before their first write."""
+        return {(note.node, note.t) for note in self.history.of(Note) if note.what == "backup_is_empty"}
+
+    @cached_property
     def keepers(self) -> dict[NodeId, list[NamedKeepers]]:
         """For each induct station, what it has said of its own ledger's keepers."""
         named: dict[NodeId, list[NamedKeepers]] = {}

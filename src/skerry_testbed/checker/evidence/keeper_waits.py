@@ -19,18 +19,29 @@ _KEEPERS = 3
 
 
 class KeeperWaits:
-    """`catching_up` says when the station had yet to get its ledger back, each time with its chance to."""
+    """`for_plan` says when the station waited for eject stations to bear out its plan, and `catching_up` when
+    it had yet to get its ledger back, each time with its chance to."""
 
-    def __init__(self, evidence: Evidence, own: NodeId, catching_up: list[Span]) -> None:
+    def __init__(
+        self, evidence: Evidence, own: NodeId, for_plan: list[Span], catching_up: list[Span]
+    ) -> None:
         self._own = own
         self._outages = outages = evidence.outages
         self._crashes = [outage for outage in outages.of(own) if outage.kind == "crash"]
-        self._unable = [*outages.away(own), *((a, b - CATCH_UP_S) for a, b in catching_up)]
+        self._cannot_ask = [*outages.away(own), *for_plan]
+        self._has_no_ledger = [*self._cannot_ask, *((a, b - CATCH_UP_S) for a, b in catching_up)]
+        founded_s = min((t for t, _ in evidence.replicas.get(own, ())), default=math.inf)
+        not_empty = (one for one in self._crashes if (own, one.start) not in evidence.empty_backups)
+        self._starts_with_a_ledger = {
+            crash.end for crash in not_empty if crash.disk != "empty" and founded_s <= crash.start
+        }
         self._plans = evidence.ejects_in_plan.get(own, [])
         self._confirmations = evidence.plan_confirmations.get(own, [])
         write_offs = (event.t for event in evidence.history.of(events.Retire) if event.accept_loss)
         self._written_off_s = min(write_offs, default=math.inf)
-        ejects = sorted(evidence.floor.eject_ids if evidence.floor else ())
+        ejects = sorted(
+            self._plans[0][1] if self._plans else evidence.floor.eject_ids if evidence.floor else ()
+        )
         in_turn = {ejects[(number_of(own) + turn) % len(ejects)] for turn in range(_KEEPERS) if ejects}
         said = (one for one in evidence.keepers.get(own, []) if max(map(len, one.groups)) <= _KEEPERS)
         self._named = [NamedKeepers(-math.inf, [tuple(in_turn)], 0), *said]  # the first is that of 0.4.0
@@ -63,28 +74,31 @@ class KeeperWaits:
     def _heard_s(self, start: float, *, most: bool) -> float:
         """When half of each group, or most of it, had had a chance to answer, one after the other."""
         later = [named for named in self._named if named.since > start]
-        since, named = start, self._at(start)
+        since, named, back_s = start, self._at(start), first_chance(self._has_no_ledger, start)
         while True:
             heard_s = max(self._group_heard_s(group, since, most=most) for group in named.groups)
-            if not later or heard_s <= later[0].since:
+            if not later or max(heard_s, back_s) <= later[0].since:
                 return heard_s
             named = later.pop(0)
             since = named.since
 
     def _group_heard_s(self, group: tuple[NodeId, ...], start: float, *, most: bool) -> float:
+        """A station asks its keepers as soon as it knows that its ledger exists."""
+        unable = self._cannot_ask if start in self._starts_with_a_ledger else self._has_no_ledger
+
         def heard_s(eject: NodeId) -> float:
             removed = [(t, math.inf) for t, ejects in self._plans if eject not in ejects and t >= start]
             held = next((ejects for t, ejects in reversed(self._plans) if t <= start), [eject])
             if eject not in held:
                 return math.inf
-            return first_chance([*self._outages.away(eject, [self._own]), *self._unable, *removed], start)
+            return first_chance([*self._outages.away(eject, [self._own]), *unable, *removed], start)
 
         needed = len(group) // 2 + 1 if most else (len(group) + 1) // 2
         return sorted(map(heard_s, group))[needed - 1] if group else start
 
     def _confirmed_s(self, start: float) -> float:
         """A confirmation has to last until the ledger is back, and a new plan ends it."""
-        given = ((t, first_chance(self._unable, t)) for t in self._confirmations if t >= start)
+        given = ((t, first_chance(self._has_no_ledger, t)) for t in self._confirmations if t >= start)
         lasting = (end for t, end in given if not any(t < since < end for since, _ in self._plans))
         return min(lasting, default=math.inf)
 

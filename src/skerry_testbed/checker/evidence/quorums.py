@@ -87,7 +87,9 @@ class Quorums:
         drains = [outage.span for outage in self._outages.of(own) if outage.kind == "drain"]
         unable = [*self._out(own, own), *self._unable_to_commit(own), *self._unable_to_grow()]
         waits = self._plan_waits.for_witnesses(own)
-        waits += KeeperWaits(self._evidence, own, self._catching_up(own)).spans()
+        waits += KeeperWaits(
+            self._evidence, own, self._plan_waits.for_ejects(own), self._catching_up(own)
+        ).spans()
         return union([*unable, *drains, *self._damaged(), *waits])
 
     def unable_to_clear(self, eject: NodeId) -> list[Span]:
