@@ -67,6 +67,7 @@ def test_it_does_so_at_an_induct_station_if_all_the_neighbours_are_unplugged_too
     redirect(site, NEAR + 11)
     if restarts:
         site.restart(HOME)
+        site.confirm_plan(HOME)  # two of its keepers are unplugged
     assert goes_down(site, 600) == NEAR + 11
 
 
@@ -79,6 +80,8 @@ def test_a_redirect_reaches_a_carrier_whose_only_chute_has_been_removed(dead):
     site.floor = Floor(floor.free, floor.inducts, floor.ejects, floor.cell_m, removed=[FAR])
     for node in list(site.nodes):
         site.restart(node)
+    if dead:  # only one of its keepers is left
+        site.confirm_plan(HOME)
     assert goes_down(site, 60) == MIDDLE
 
 

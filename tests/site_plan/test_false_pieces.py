@@ -10,6 +10,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from skerry.model.errors import BadInput
+from skerry.model.formats import FORMAT
 from skerry.model.node_names import NOBODY, Kind
 from skerry.model.ports import WIRE_MTU, Datagram
 from skerry.site_plan import LabelledDisk, PlanAcceptor, seal, transfer
@@ -138,7 +139,7 @@ def test_an_unsealed_plan_is_read_but_not_passed_on_and_its_sealed_successor_is(
     downloads.resume(old.digest)
     assert downloads.add(Piece(old.digest, 0, 1, old.data)) is None
     resigned = SignedPlan.sign(successor(draft_of(old.plan), [old.plan]), KEY)
-    assert describe(old.plan, resigned.plan) == ["sign the plan in format 4"]
+    assert describe(old.plan, resigned.plan) == [f"sign the plan in format {FORMAT}"]
     robot, station = nodes(("robot-0", old), ("eject-0", resigned))
     robot.say(station, "hello")
     assert robot.plan == resigned

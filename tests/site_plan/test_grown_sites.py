@@ -8,6 +8,7 @@ from skerry.model.ports import DISK_NEW
 from skerry.model.requests import Protection
 from skerry.model.tasks import StatusCode, TaskRequest
 from skerry_testbed.world.scenario import FaultSpec
+from tests.ledger.no_keepers import wait_for_no_keepers
 from tests.site_plan.test_on_virtual_time import EJECT, HOME, OTHER_EJECT, Site
 
 ADDED = [HOME + 1, HOME + 2]
@@ -95,7 +96,8 @@ def test_one_eject_station_of_two_that_has_the_old_plan_too_is_no_proof():
     assert site.read("P").status.state == "cancelled"
 
 
-def test_eject_stations_beyond_the_32nd_are_asked_and_count():
+def test_eject_stations_beyond_the_32nd_are_asked_and_count(monkeypatch):
+    wait_for_no_keepers(monkeypatch)
     site = GrowingSite(67)
     site.stop(*site.ejects[:33])
     site.replace_with_a_spare(HOME)
@@ -282,6 +284,7 @@ def grown_while_its_first_eject_station_is_off():
     assert site.ask(lambda station, now, reply: station.requests.cancel("BEFORE", now, reply)).status
     site.stop(EJECT, for_s=40)
     site.grow(unknown_to=[EJECT])
+    assert site.confirm_plan(site.plans[-1].version) is StatusCode.OK  # in place of its only keeper
     return site
 
 

@@ -45,7 +45,15 @@ class HeldSite(Site):
         self.stop(EJECT, for_s=eject_off_s)
         self.apply()
         self.machines[EJECT].plan_file = self.plans[0]
-        self.run(15)
+        self.run(10)
+        self.confirm_plan()
+        self.run(5)
+
+    def confirm_plan(self):
+        """A growth restarts the first stations, and their only keeper is off."""
+        version = self.plans[-1].version
+        for node in self.first:
+            self.simulation.hosts[node].call(lambda one, now: one.requests.confirm_plan(version, now, bool))
 
     def restore(self, plan):
         self.stop(*self.first, for_s=1)
@@ -122,6 +130,9 @@ def test_once_its_ledger_has_moved_a_restored_station_loses_no_task_and_no_outco
 )
 def test_until_then_a_lone_one_that_is_restored_to_before_the_growth_says_it_has_lost_tasks(backup, state):
     site = restored_after_two_cancels(1, backup, has_moved=False)
+    assert (site.health().phase, site.state("ENDED")) == ("lost", StatusCode.UNAVAILABLE)
+    site.confirm_plan()
+    site.run(3)
     assert (site.health().phase, site.state("ENDED")) == ("lost", state)
 
 
@@ -309,5 +320,6 @@ def test_a_site_whose_growth_is_undone_saves_tasks_though_the_eject_station_is_s
     for node in site.added:
         assert site.retire(node, accept_loss=True)
     site.run(15)
+    site.confirm_plan()
     site.request("accept_loss")
     assert site.submit("P", EJECT + 1) is StatusCode.SAVED

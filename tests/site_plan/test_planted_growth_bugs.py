@@ -7,7 +7,7 @@ from skerry.ledger import environment, generation_proposer
 from skerry.ledger.checkpoints import Checkpoints
 from skerry.ledger.witnesses import PlanWitnesses
 from skerry.site_plan import labelled_disk
-from tests.ledger.no_keepers import keep_no_checkpoints
+from tests.ledger.no_keepers import keep_no_checkpoints, wait_for_no_keepers
 from tests.site_plan import test_grown_sites as stories
 
 
@@ -20,6 +20,7 @@ def the_wait_to_recover_times_out(patch):
 
     patch.setattr(PlanWitnesses, "awaited_to_start", for_five_seconds)
     patch.setattr(Checkpoints, "awaited", ())
+    wait_for_no_keepers(patch)
 
 
 def the_wait_for_eject_stations_times_out(patch):
@@ -59,7 +60,7 @@ def test_asking_the_same_32_every_time(monkeypatch):
     monkeypatch.setattr(PlanWitnesses, "ask", in_order)
     monkeypatch.setattr("skerry.induct.membership.plan_confirmation._PINGS_AT_ONCE", 0)  # it asks them too
     with pytest.raises(AssertionError, match="it asked too few"):
-        stories.test_eject_stations_beyond_the_32nd_are_asked_and_count()
+        stories.test_eject_stations_beyond_the_32nd_are_asked_and_count(monkeypatch)
 
 
 def test_moving_before_the_eject_stations_know(monkeypatch):
