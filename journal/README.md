@@ -223,3 +223,4 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [261](261-an-emulator-that-falls-behind.md) Why season.toml broke promises 3 and 4.
 - [262](262-six-halls-on-one-machine.md) Six halls on one machine.
 - [325](325-breaking-drivers-and-sensors.md) Trying to break drivers, sensors and evacuation.
+- [2101](2101-a-ledger-names-its-keepers.md) A ledger names its keepers, and its owner always waits for them.

@@ -1,6 +1,6 @@
 # 1125. Stations go on behind the cut after a write-off
 
-It is fixed, except where no node in reach knows better. That is [open](../../docs/known-issues.md).
+It was fixed in two steps. The sections up to "What was left" tell of the first, and the last section of the second.
 
 ## How it showed
 A reviewer of the known limits named two cases. An owner on a new disk goes on with the written-off, and saves a repeat again. And the written-off say 404 of a task that was saved without them.
@@ -33,7 +33,7 @@ At first a mirror never said 404 without the owner. One dead station then turned
 The wait of a new disk was once undone, since the checker called its 503s needless (seeds 100868073 and 30434013). A sound site looks the same to that station, so it can't save safely, and the wait is back.
 The checker allows it from a start on an empty disk until half of the keepers have first been in reach. It still fails the first seed ([1781](1781-the-checker-misses-an-empty-backup.md)).
 
-## What is left
+## What was left
 These two histories give the owner the same disk and the same datagrams (`test_a_forgotten_write_off_looks_like_a_dead_station_and_a_dead_chute` in `tests/ledger/test_histories_that_look_alike.py`).
 
 1. A cut parts the owner, one mirror and one keeper from the rest. The other four mirrors are written off, and a task is saved. That mirror and that keeper die, and the owner starts among the rest, on an old or empty disk.
@@ -48,3 +48,10 @@ The fuzzer still excuses a station that joins the written-off.
 ## A sample of seeds that the fix shifted
 With the wait of a new disk, seed 100000002 has another history from 16.5 s on, and no longer ends a loading in doubt. It was the only one in the sample of `tests/fuzz/test_slow_transfers.py` that did, so that test failed, though every trial passed.
 The sample keeps all its seeds and assertions, and has four more: two that end a loading in doubt and two that end an unloading. Of the 220 seeds from 100000041 on, none failed, 21 reach the first path and 2 the second.
+
+## The second fix: every start waits
+The two histories above can't be told apart, so the station now waits in both. At every start, half of its keepers must know of nothing that it lacks, and a write-off counts once most of them have stored it, whether the ledger is sealed or continued.
+An operator's confirmation ends only the wait that is under way, and no longer one that a later write-off begins. [Entry 2101](../2101-a-ledger-names-its-keepers.md) has the design and its cost.
+
+The tests are `test_nor_on_a_disk_from_before_the_write_off` and `tests/ledger/test_keepers.py`. The checker excuses the wait until each of enough keepers has had 3 s to answer (`checker/evidence/keeper_waits.py`).
+The fuzzer excuses a station that joins the written-off only if an operator has confirmed its plan, or an eject station has lost its disk.
