@@ -46,6 +46,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 
 **The stations**
 - [10](10-ledger.md) A ledger with no leader and no log.
+- [2101](2101-a-ledger-names-its-keepers.md) A ledger names its keepers, and its owner always waits for them.
 - [11](11-outcomes.md) Outcomes that stay true when the eject station forgets.
 - [12](12-dock-and-wire.md) Fresh messages without clocks, and a dock that doesn't idle.
 - [13](13-exploration.md) Exploring the protocol exhaustively, twice.
@@ -223,4 +224,3 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [261](261-an-emulator-that-falls-behind.md) Why season.toml broke promises 3 and 4.
 - [262](262-six-halls-on-one-machine.md) Six halls on one machine.
 - [325](325-breaking-drivers-and-sensors.md) Trying to break drivers, sensors and evacuation.
-- [2101](2101-a-ledger-names-its-keepers.md) A ledger names its keepers, and its owner always waits for them.
