@@ -77,6 +77,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [184](184-one-chute-holds-permits.md) Changing chutes and late redirects: one chute holds permits at a time.
 - [185](185-news-of-full-chutes.md) News of full chutes: pushed to stations, and not sent to robots.
 - [192](192-first-in-first-out-belts.md) First-in, first-out belts, and a belt that remembers its diversions.
+- [2140](2140-a-blind-stand-stops.md) A stand that can't identify its parcels stops until a person names its head.
 - [193](193-requirements-at-the-dock.md) Requirements at the dock.
 - [194](194-sort-plans-and-the-chutes-button.md) Sort plans, and a chute's button.
 - [215](215-choosing-a-chute.md) Choosing a chute.
@@ -169,6 +170,9 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [1944](1944-the-failed-seeds-of-the-last-campaigns.md) The failed seeds of the last campaigns, each with its bug.
 
 **Seeing a site**
+- [340](340-the-archive.md) An archive that is only a client.
+- [416](416-breaking-the-archive.md) Breaking the archive.
+- [417](417-a-trace-in-under-a-second.md) A trace in under a second.
 - [80](80-robot-status.md) Telling dead robots from quiet ones, in a few bytes a second.
 - [81](81-the-console.md) A console that is only a client, and one page for sites and runs.
 - [82](82-one-stream.md) One stream of outcomes from many ledgers, and metrics with no centre.

@@ -10,7 +10,7 @@ from skerry.ledger.keepers import planned_keepers
 from skerry.model.node_names import number_of
 from skerry.model.tasks import StatusCode
 from tests.induct.fake_site import EJECT, HOME, FakeSite
-from tests.ledger.test_changed_sites import cut
+from tests.ledger.test_changed_sites import cut, retire
 from tests.ledger.write_offs import WriteOff
 
 NINE = "S" * 9
@@ -159,8 +159,10 @@ def test_a_write_off_of_a_ledger_with_no_tasks_reaches_its_keepers():
     site = story.site
     site.back_up()
     story.cut()
-    story.write_off()
-    site.cut = set(site.floor.eject_ids)
+    for station in story.far:
+        assert retire(site, station, accept_loss=True).code is StatusCode.OK
+    site.run(10, until=lambda: site.nodes[HOME]._own.ledger.installed.volume and site.nodes[HOME]._own.intake)
+    site.cut = set(site.floor.eject_ids)  # before they are told of any commit in the new volume
     assert serves(site, "p")
     join_the_written_off(story, hears=set(site.floor.eject_ids))
     assert not serves(site, "p")

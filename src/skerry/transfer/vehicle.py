@@ -73,7 +73,7 @@ class ChassisVehicle:
             unused_holds,
             lambda: chassis.speed_m_s,
             bench=bench,
-            is_trusted=bench or trust_lifts,
+            is_trusted=bench or trust_lifts or context.hardware.is_stand_in,
         )
         self._inherits_lift = self._file.deck.lift is not None
         self._first_heard_at, self._stepped_at = inf, -inf
@@ -95,6 +95,8 @@ class ChassisVehicle:
         """What keeps the vehicle from working, for the robot's reports."""
         if fault := self._fault_finder and self._fault_finder.fault():
             return fault
+        if self.end.is_refused:
+            return VehicleFault.STAND_IN
         if self.end.jammed:
             return VehicleFault.LIFT_GIVEN_UP
         return VehicleFault.DECK_FILE if self._file.is_failing else None
@@ -183,10 +185,12 @@ class ChassisVehicle:
             self._file.note(deck)
 
     def _watch_the_pick(self, pose: Pose) -> None:
-        """If one that has failed has knocked its parcel off the stand, its repeat gets the next."""
+        """A failed pick may have knocked its parcel off a blind stand, so a repeat could get the next."""
         deck = self._file.deck
         if deck.lift and deck.goes_by_order and pose.fumbled_lift == deck.lift.id:
-            self._file.note(deck.with_doubt(deck.lift.task, Evidence.MISTAKABLE))
+            remedy = "look for the parcel on and beside the stand, which now stops"
+            self._context.recorder.event("pick_failed", task=deck.lift.task, remedy=remedy)
+            self._salvage(pose, knows_every_lift=True)
 
     def _head_for(self, goal: Cell | None) -> None:
         self._goal, self.end.has_goal, self._reported = goal, goal is not None, ()

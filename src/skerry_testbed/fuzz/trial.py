@@ -205,6 +205,7 @@ def run_trial(
         nemesis.loses_parcels = False
         if rerouter:
             rerouter.stop()
+        simulation.physics.picks.mishap = lambda: None
         if site_operator:
             site_operator.reopen_the_last_chute()
         try:
@@ -275,6 +276,10 @@ def _seen_from_outside(history: History) -> Iterator[str]:
                 yield f"refused: {event.status}"
             case events.Flat():
                 yield "world: flat battery"
+            case events.Mispick():
+                yield "stand: a pick got nothing"
+            case events.HeadNamed():
+                yield "stand: a person named its head"
             case events.Redirected():
                 yield f"redirect: {event.status}"
             case events.Drop(at=None):
