@@ -32,7 +32,7 @@ A new site needs half of each ledger's keepers before its first task. A write-of
 
 ## What failed, and wrong guesses
 - The first plan was to hold back only new tasks after a write-off. But a continued ledger also loads and cancels its old tasks, and a restored owner could contradict that. So the owner takes no office at all until the write-off is stored.
-- The checkpoint that told the keepers of the write-off of a ledger with no tasks had epoch 0, and every ledger takes that for a loss which it has admitted. So those keepers vouched for the written-off. Three stories had relied on that to get a station behind the cut. A checkpoint of a later volume now has at least that volume's first epoch.
+- The checkpoint that told the keepers of the write-off of a ledger with no rows had epoch 0, and every ledger takes that for a loss which it has admitted. So those keepers vouched for the written-off. Three stories had relied on that to get a station behind the cut. A checkpoint of a later volume now has at least that volume's first epoch.
 - The largest message had no byte to spare for the names. While a ledger moves, its announcements now pass on the disk versions of the new replicas only, which saves up to 108 bytes.
 
 ## What is left

@@ -154,18 +154,18 @@ def test_replaced_keepers_still_tell_of_a_write_off():
     assert not serves(site, "p") and site.get(HOME, "health").phase == "lost"
 
 
-def test_a_write_off_of_a_ledger_with_no_tasks_reaches_its_keepers():
-    story = WriteOff(owner_is_far=False)
-    site = story.site
-    site.back_up()
-    story.cut()
-    for station in story.far:
+def test_keepers_tell_of_the_write_off_of_a_ledger_that_had_no_rows():
+    site = FakeSite(6, robots=0)
+    far = site.inducts[2:]
+    cut(site, far)
+    for station in far:
         assert retire(site, station, accept_loss=True).code is StatusCode.OK
-    site.run(10, until=lambda: site.nodes[HOME]._own.ledger.installed.volume and site.nodes[HOME]._own.intake)
-    site.cut = set(site.floor.eject_ids)  # before they are told of any commit in the new volume
-    assert serves(site, "p")
-    join_the_written_off(story, hears=set(site.floor.eject_ids))
-    assert not serves(site, "p")
+    site.run(10)
+    site.parted.clear()
+    cut(site, [*far, HOME])
+    site.restart(HOME, "empty")
+    site.run(10)
+    assert not serves(site) and site.get(HOME, "health").phase == "lost"
 
 
 @pytest.mark.parametrize(("stations", "far"), [(6, 4), (5, 2), (2, 1)], ids=["sealed", "continued", "of two"])
