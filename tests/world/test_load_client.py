@@ -5,6 +5,7 @@ from itertools import pairwise
 import pytest
 
 from skerry.ledger.placement import planned_mirrors
+from skerry.model.node_names import Kind
 from skerry.model.tasks import State, StatusCode, TaskRequest, TaskResponse, TaskStatus
 from skerry_testbed.history import MemoryWriter, events
 from skerry_testbed.world.load import Load
@@ -184,3 +185,13 @@ def test_a_retirement_that_the_last_reading_has_interrupted_is_asked_for_again(s
     assert "retire" not in [request.verb for request in client.due(20)]
     client.resume(20)
     assert [request.verb for request in client.due(20)] == ["retire"]
+
+
+def test_a_drain_that_was_pending_at_the_last_reading_is_asked_for_again_once_the_client_resumes():
+    run, eject = Run(), int(Kind.EJECT)
+    run.client.apply(FaultChange(1.0, 0, "drain", (eject,)))
+    run.until(5, lambda request: TaskResponse(StatusCode.PENDING))
+    run.client.read_all(5.0)
+    run.client.resume(5.0)
+    run.until(6, lambda request: TaskResponse(StatusCode.OK))
+    assert not run.client.drains.pending

@@ -46,7 +46,6 @@ from skerry_testbed.world.physics import Physics
 ANSWER_S = 3.0
 REPEAT_FOR_S = 30.0
 _REPEAT_GAP_S = 0.25
-_OPERATORS_VERBS = ("drain", "retire")
 _STALE_TRIES = 8  # in a row, after which a 412 counts as a 503
 _GOLDEN_RATIO = (5**0.5 - 1) / 2  # its multiples spread any number of stations evenly over a period
 _LAST_READINGS_S = 1000  # a second, so that the end of a big run is no flood
@@ -103,7 +102,7 @@ class LoadClient:
         self._read_all_s = 0.0  # when the last reading began
         self._serials = itertools.count()
         self._agenda: list[tuple[float, int, Request]] = []
-        self._put_off: list[Request] = []  # an operator's requests that the last reading has interrupted
+        self._put_off: list[Request] = []  # requests to retire that the last reading has interrupted
         self.drains = ChuteDrains(sorted(mirrors), self._plan, self._write)
         self._attendant: Attendant | None = None
         for arrival in load.arrivals:
@@ -221,14 +220,15 @@ class LoadClient:
         begun = {node for node, _ in self._retiring}
         put_off, self._put_off = self._put_off, []
         for request in put_off:
-            if request.verb == "drain" or request.induct in begun:
+            if request.induct in begun:
                 self._plan(now, request)
+        self.drains.resume(self._read_all_s)
         if self._attendant:
             self._attendant.start(self._read_all_s)
 
     def read_all(self, now: float) -> None:
         """Drops whatever else it meant to do, and starts the last reading."""
-        self._put_off += (request for *_, request in sorted(self._agenda) if request.verb in _OPERATORS_VERBS)
+        self._put_off += (request for *_, request in sorted(self._agenda) if request.verb == "retire")
         self._agenda.clear()
         self._read_all_s = now
         saved = filter(self.saved, self._arrivals)
@@ -399,7 +399,7 @@ class LoadClient:
     def _plan(self, at_s: float, request: Request) -> None:
         if at_s < math.inf and (request.last or self._last_readings is None):
             heapq.heappush(self._agenda, (at_s, next(self._serials), request))
-        elif at_s < math.inf and request.verb in _OPERATORS_VERBS:
+        elif at_s < math.inf and request.verb == "retire":
             self._put_off.append(request)
 
 

@@ -7,6 +7,7 @@ from skerry.induct.roles.ledger_roles import HeldLedger, Primary, TakingOver
 from skerry.induct.roles.pause_fence import PauseFence
 from skerry.induct.roles.quorum_read import GAP
 from skerry.induct.service.service_registry import ServiceRegistry
+from skerry.ledger.forgotten_tasks import share_until_forgetting
 from skerry.ledger.local_replicas import LocalReplicas
 from skerry.ledger.replica import Replica
 from skerry.ledger.zones import zones_that_stop
@@ -19,6 +20,11 @@ from skerry.model.write_behind import BELT_FILE_FAILING, DISK_FAILING
 RETIRED = "this station has been retired; its mirrors answer for its tasks"
 
 _MUST_GROW = "no task is saved until the ledger has moved to the stations that the plan gives it"
+_MAY_HAVE_MOVED = (
+    "too many disks of the ledger are copies, so tasks may be missing. If they are backups, run "
+    "`skerry accept-loss {0}`. If the stations were stopped and their files only moved, run "
+    "`skerry moved {0}`"
+)
 _LOOKING = "looking for this station's ledger: waiting for"
 
 
@@ -67,7 +73,7 @@ class Readiness:
         """Why a station that is serving can't save a new task, if it can't."""
         ledger = self._own.ledger
         if _lacks_tasks(ledger):
-            return GAP
+            return _MAY_HAVE_MOVED.format(name_of(self._me)) if ledger.header.may_have_been_moved else GAP
         if self.drained:
             return DRAINED
         if ledger.task_count >= self._config.rows_max:
@@ -164,6 +170,8 @@ class Readiness:
             retired=tuple(sorted(self._registry.retired)),
             written_off=tuple(sorted(self._registry.written_off)),
             needs_zones=self._needed_zones(ledger),
+            gets_undated=own.gets_undated,
+            forgetting=share_until_forgetting(ledger),
         )
 
     def _needed_zones(self, ledger: Replica) -> tuple[str, ...]:

@@ -38,6 +38,8 @@ _GAUGES = {
     "mirrors": "Stations that should hold a copy of this ledger.",
     "mirrors_in_step": "Stations that do.",
     "zones_needed": "Other zones whose loss would now stop this belt.",
+    "gets_undated": "1 if the station has had a submission with no date in the last day.",
+    "forgetting_ratio": "How much is gone of the time until the station refuses submissions with no date.",
 }
 
 
@@ -52,8 +54,9 @@ class Metrics:
         self._registry = registry = CollectorRegistry()
         ProcessCollector(registry=registry)
         self._task_counts = counts = CollectorRegistry()  # left out while the station doesn't know them
+        of_the_ledger = "tasks_", "stand_"
         self._gauges = {
-            key: Gauge(f"skerry_{key}", text, registry=counts if key.startswith("tasks_") else registry)
+            key: Gauge(f"skerry_{key}", text, registry=counts if key.startswith(of_the_ledger) else registry)
             for key, text in _GAUGES.items()
         }
         self._waiting = Gauge("skerry_tasks_waiting", "Parcels on the belt.", registry=counts)
@@ -117,6 +120,8 @@ class Metrics:
             "mirrors": len(health.mirrors),
             "mirrors_in_step": health.mirrors_in_step,
             "zones_needed": len(health.needs_zones),
+            "gets_undated": health.gets_undated,
+            "forgetting_ratio": health.forgetting,
         }
         for name, reading in readings.items():
             self._gauges[name].set(reading)

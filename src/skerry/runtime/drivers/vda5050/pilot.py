@@ -55,7 +55,7 @@ class Pilot:
         self._writer = writer = Writer(config, Ids(filter(None, lifts)), publish)
         self._chart = Chart(floor, config, writer.ids, memory)
         self._polling = Polling(writer)
-        self._lifts = Lifts(memory, deck, self._polling, has_sensor=self._has_sensor)
+        self._lifts = Lifts(memory, deck, self._polling, self._chart, has_sensor=self._has_sensor)
         self._charging = Charging(writer, config.empty_percent)
         self._supervisor = Supervisor(self._chart, writer, self._lifts, self._polling, self._charging)
         self._headway = Headway()
@@ -135,7 +135,7 @@ class Pilot:
         if state and not self._lifts.latest:
             self._recall(state, now)
         cell = self._locate(state) if state and self._lifts.latest else None
-        self._headway.watch(self._chart.floor, aim, cell, state, self._supervisor.attempts_at(aim), now)
+        self._headway.watch(self._chart.floor, aim, cell, state, self._supervisor, now)
         if state and cell is not None:
             pose, finding = self._steer(aim, route, cell, state, now)
         else:
@@ -235,7 +235,7 @@ class Pilot:
             aim.cell if isinstance(aim, Lift) else self._lifted_at if cell == self._lifted_at else None
         )
         # A robot that chooses the route has to go on steering while another vehicle is in the way.
-        halted = not state.takes_orders or (state.safety_state.field_violation and not route)
+        halted = not state.takes_orders or (self._headway.is_blocked and not route)
         self._lifts.note_place(aim, cell, state)
         verdict = self._lifts.verdict(aim, state, now)
         if finding := self._what_stops_all_work(verdict):
@@ -254,7 +254,8 @@ class Pilot:
             pose = replace(pose, done=done, charge=self._charging.charge, docking=self._charging.docking)
             pose = replace(self._with_its_load(pose, aim, state, now), presumed_empty=presumed_empty)
             followed = self._supervisor.order if route[1:] else None
-            pose = replace(pose, sight=self._headway.sight(followed, state, self._polling.heard_at))
+            sight = self._headway.sight(followed, state, self._polling.heard_at)
+            pose = replace(pose, sight=sight, is_at_a_door=self._supervisor.is_at_a_door(state))
         else:
             self._supervisor.steer(self._cell, (), cell, state, now)
         return pose, diagnosis.of_its_mode(state) or self._what_holds_it_up(state, now)
@@ -316,6 +317,8 @@ class Pilot:
             return Finding(fault, f"it takes no order, and {shortfalls or diagnosis.errors_of(state)}")
         if self._headway.is_stalled:
             return Finding(VehicleFault.NO_HEADWAY, "it has long got no nearer to its goal")
+        if self._headway.is_blocked:
+            return Finding(VehicleFault.BLOCKED, "something is in its protective field")
         if self._charging.docking is Docking.WAITING_FOR_CHARGER:
             return Finding(VehicleFault.NOT_CHARGING, diagnosis.errors_of(state))
         return None
