@@ -29,6 +29,7 @@ This is the time from a station's start until it is ready, on virtual time, with
 
 The keepers are asked while the ledger recovers, so a sound site pays nothing. If each chute is down by itself with a chance of 1%, one start in 3,400 has to wait.
 A new site needs half of each ledger's keepers before its first task. A write-off needs most of them, which is both on a site with two chutes. An owner whose ledger is continued now begins as after a restart.
+A waiting owner ends no task either. The fuzzer's operator confirms the plan after 80 s, but a scenario's operator does not. So a scenario that kills most keepers for good, and then restarts their station or writes off its mirrors, leaves tasks open.
 
 ## What failed, and wrong guesses
 - The first plan was to hold back only new tasks after a write-off. But a continued ledger also loads and cancels its old tasks, and a restored owner could contradict that. So the owner takes no office at all until the write-off is stored.

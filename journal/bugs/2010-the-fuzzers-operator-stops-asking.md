@@ -8,7 +8,7 @@ The check was wrong. On a site of two, induct-0 is paused for good. The operator
 The check of recovery left induct-0 paused, since its retirement had been asked for, and nobody asked again. A ledger of two rightly saves nothing while one station is neither back nor written off.
 
 ## Fix
-The load client puts off the operator's drains and retirements during the last reading, and goes on with them when the check of recovery begins. The check's limits are unchanged. This is also the first half of [bug 1849](1849-the-check-of-recovery-fails-sound-sites.md).
+The load client puts off the operator's requests to retire during the last reading, and goes on with them when the check of recovery begins. The check's limits are unchanged. Drains were dropped in the same way, which was the first half of [bug 1849](1849-the-check-of-recovery-fails-sound-sites.md).
 
 ## Test
 `test_a_retirement_that_the_last_reading_has_interrupted_is_asked_for_again` in `tests/world/test_load_client.py`, and the seed in `tests/fuzz/test_open_seeds.py`. At 0.4.0 the seed fails, and passes with this change alone.

@@ -21,9 +21,18 @@ from tests.known_issues import expect
 from tests.world.floors import fleet_setup_of
 
 
-def run(rows, toml, robots):
+def confirm_in_the_keepers_place(simulation):
+    def confirm(station, now):
+        if "from its keepers" in station.requests.health(now).detail:
+            station.requests.confirm_plan(simulation.fleet.site.plan.version, now, bool)
+
+    for induct in filter(simulation.physics.active_faults.running, simulation.fleet_setup.inducts):
+        simulation.hosts[induct].call(confirm)
+
+
+def run(rows, toml, robots, operator=None):
     simulation = Simulation(fleet_setup_of(rows, toml, robots), STRATEGY, MemoryWriter, HASTY)
-    simulation.run()
+    simulation.run(**({"each_second": lambda _: operator(simulation)} if operator else {}))
     history = simulation.writer.history()
     assert not judge(history).violations
     return history
@@ -36,7 +45,7 @@ def test_the_last_station_left_gives_up_on_a_dead_eject_for_the_ledger_it_inheri
     burst = [{at_s = 1, tasks = 6}]
     fault = [{at_s = 2, target = "eject"}, {at_s = 3, target = "induct"}]
     """
-    history = run(["E.E..S"], toml, [(0, 0)])
+    history = run(["E.E..S"], toml, [(0, 0)], confirm_in_the_keepers_place)
     assert history.counters["ledger_inherited"] == 1
     assert len({submit.induct for submit in history.of(events.Submit)}) == 2
 

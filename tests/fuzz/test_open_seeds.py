@@ -14,7 +14,7 @@ from tests.known_issues import expect, known_issue
 @pytest.mark.parametrize(
     ("seed", "clause"),
     [
-        pytest.param(413008, "needless 503", marks=known_issue(1843, "a move waits for an offer to lapse")),
+        (413008, "needless 503"),
         (800411037, "hasty"),
         (800414021, "fetchable"),
         pytest.param(800411017, "unconfirmed", marks=known_issue(1846, "a parcel that never came")),
@@ -25,10 +25,14 @@ from tests.known_issues import expect, known_issue
         (560412059, "not delivered"),
         (30385059, "never saves"),
         pytest.param(100412155, "needless 503", marks=known_issue(1780, "a new site of four says lost")),
-        pytest.param(560419019, "needless wait", marks=known_issue(1941, "a late recovery vouches for none")),
+        pytest.param(
+            560419019,
+            "needless wait",
+            marks=known_issue(1941, "a late recovery vouches for none", shows_in="this seed at 0.4.0"),
+        ),
         pytest.param(500520019, "unconfirmed", marks=known_issue(1961, "a carrier is turned away")),
         pytest.param(800520213, "unconfirmed", marks=known_issue(1962, "a pick that restarts cut into")),
-        pytest.param(600520137, "needless 503", marks=known_issue(1963, "a small site after a write-off")),
+        pytest.param(600520137, "needless 503", marks=known_issue(1780, "a new site of three says lost")),
         pytest.param(500510085, "hasty", marks=known_issue(1942, "a carrier waits behind a split")),
     ],
 )
