@@ -80,7 +80,7 @@ def draw_any_case(seed: int) -> Case:
         case = _cross_examined(draw_evacuation_case(seed), rng)
         return _pruning(case, rng) if rng.random() < 0.2 else case
     if seed in STAND_SEEDS:
-        return draw_stand_case(seed)
+        return _for_the_stands(draw_stand_case(seed), rng)
     if seed in COUNTING_SEEDS:
         return draw_counting_case(seed)
     if seed in DISTANT_SEEDS:
@@ -117,6 +117,13 @@ def _for_the_chutes(case: Case, rng: Random) -> Case:
     for share, vary in ((0.15, _pruning), (0.1, with_solid_robots)):
         case = vary(case, rng) if rng.random() < share else case
     return case
+
+
+def _for_the_stands(case: Case, rng: Random) -> Case:
+    if rng.random() < 0.7:
+        return case
+    case = dataclasses.replace(_cross_examined(case, rng), slow_transfers=case.slow_transfers)
+    return _pruning(case, rng) if rng.random() < 0.6 else case
 
 
 def _for_the_stations(case: Case, rng: Random) -> Case:

@@ -35,6 +35,7 @@ from skerry_testbed.fuzz.recovery import Recovery
 from skerry_testbed.fuzz.rerouter import Rerouter
 from skerry_testbed.fuzz.site_operator import SiteOperator, changes_the_site
 from skerry_testbed.fuzz.solid_cases import REPLANNED_SOLID_SEEDS
+from skerry_testbed.fuzz.stand_cases import StandNemesis
 from skerry_testbed.fuzz.stream_witness import StreamWitness
 from skerry_testbed.fuzz.task_operator import TaskOperator
 from skerry_testbed.fuzz.transfer_nemesis import TransferNemesis
@@ -106,7 +107,8 @@ def run_trial(
     site_changes &= not case.scenario.traffic
     if restoring := site_changes and restores_backups(case):
         case = with_time_to_rebuild(case)
-    usual_nemesis = TransferNemesis if case.slow_transfers else Nemesis
+    of_transfers = StandNemesis if case.scenario.stand else TransferNemesis
+    usual_nemesis = of_transfers if case.slow_transfers else Nemesis
     kind_of_nemesis = next((kind for seeds, kind in _NEMESES.items() if seed in seeds), usual_nemesis)
     nemesis = kind_of_nemesis(case.scenario.rng("gremlins"))
     writer = partial(FileWriter, out, "sim") if out else MemoryWriter
