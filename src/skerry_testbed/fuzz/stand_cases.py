@@ -42,6 +42,7 @@ def draw_stand_case(seed: int) -> Case:
         load_sensor_share=load_sensor_share,
         reader_share=rng.choice((0, 0, 0.5, 1)),
         chute_sensors=load_sensor_share < 1 or rng.random() < 0.5,
+        barrier_share=Random(f"barriers/{seed}").choice((0, 0, 0, 0.5, 1)),
     )
     scenario = replace(
         case.scenario,

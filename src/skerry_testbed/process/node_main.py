@@ -33,6 +33,7 @@ from skerry_testbed.process.fork_server import Spawn
 from skerry_testbed.process.memory_sampler import learn_classes, sample_memory_regularly
 from skerry_testbed.process.old_or_empty_disk import RollbackDisk
 from skerry_testbed.world.emulated_hardware import EmulatedChute, EmulatedConveyor, declare_hardware
+from skerry_testbed.world.hardware import sensors_with_stands
 from skerry_testbed.world.route_orders import chassis_of
 
 _UPTIME_S = 1000.0
@@ -111,7 +112,8 @@ class _Incarnation:
         wire = UnpluggableWire(self._wire, plugged)
         file = self._transfer_file("belt")
         self._await_start()
-        conveyor = EmulatedConveyor(world.ask, senses=not run_context.fleet_setup.scenario.stand)
+        stand = sensors_with_stands(run_context.fleet_setup).get(node)
+        conveyor = EmulatedConveyor(world.ask, senses=not stand or stand.gate, diverts=not stand)
         induct.run(server, radio=radio, conveyor=conveyor, belt_file=file, dock=dock, wire=wire)
 
     def as_eject(self) -> NoReturn:

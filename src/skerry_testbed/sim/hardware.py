@@ -67,6 +67,7 @@ class SimHardware:
             partial(self._ask, induct, "belt", cable),
             tracks=self.world.sensors[induct].tracks,
             senses=self.world.sensors[induct].gate,
+            diverts=induct not in self.world.stands,
         )
 
     def chute(self, eject: NodeId) -> EmulatedChute:

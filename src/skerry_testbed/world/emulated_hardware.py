@@ -83,11 +83,17 @@ class EmulatedConveyor(Monitor):
     """An induct station's conveyor."""
 
     def __init__(
-        self, ask: Callable[[StationCall], Answer], *, tracks: bool = False, senses: bool = True
+        self,
+        ask: Callable[[StationCall], Answer],
+        *,
+        tracks: bool = False,
+        senses: bool = True,
+        diverts: bool = True,
     ) -> None:
         self._ask = ask
         self._tracks = tracks
         self._senses = senses
+        self._diverts = diverts
 
     def is_clear(self) -> bool:
         return bool(self._ask(hardware.IsClear()).yes)
@@ -106,6 +112,9 @@ class EmulatedConveyor(Monitor):
 
     def takes_back(self) -> bool:
         return self._tracks
+
+    def diverts(self) -> bool:
+        return self._diverts
 
     def withdraws(self) -> bool:
         return self._tracks

@@ -36,8 +36,7 @@ class Sensors(NamedTuple):
         return self.tracks or (self.scanner and self.gate)
 
     @property
-    def are_a_stands(self) -> bool:
-        """If its parcels leave in order."""
+    def see_no_parcel(self) -> bool:
         return not (self.scanner or self.gate or self.tracks)
 
 
@@ -45,7 +44,8 @@ def sensors_with_stands(fleet_setup: FleetSetup) -> dict[NodeId, Sensors]:
     """What the scenario's table `[stand]` gives each node. Empty if it has none."""
     if not (spec := fleet_setup.scenario.stand):
         return {}
-    sensors = dict.fromkeys(fleet_setup.inducts, Sensors(scanner=False, gate=False))
+    draw = fleet_setup.scenario.rng("stands' sensors").random
+    sensors = {one: Sensors(scanner=False, gate=draw() < spec.barrier_share) for one in fleet_setup.inducts}
     sensors |= dict.fromkeys(fleet_setup.ejects, Sensors(gate=spec.chute_sensors))
     rng = fleet_setup.scenario.rng("vehicles' sensors")
     for robot in fleet_setup.robots:
@@ -120,8 +120,8 @@ class Hardware:
         """`drawn` has a fuzzer's choice of sensors, which counts unless the scenario has stands."""
         setup = physics.fleet_setup
         self.sensors = defaultdict(Sensors, sensors_with_stands(setup) or drawn or {})
-        in_order = setup.inducts if setup.equipment.is_fifo or setup.scenario.stand else ()
-        self.stands = [induct for induct in in_order if self.sensors[induct].are_a_stands]
+        blind = (one for one in setup.inducts if setup.equipment.is_fifo and self.sensors[one].see_no_parcel)
+        self.stands = list(setup.inducts if setup.scenario.stand else blind)
         self._physics = physics
         physics.picks.stands, physics.picks.mishap = self.stands, mishaps_of(setup.scenario)
         physics.picks.withdraws = lambda induct: self.sensors[induct].tracks

@@ -1,6 +1,6 @@
 """Which parcel a pick finds at an induct station. A vehicle lifts what is there, whatever its order names.
 
-A *stand* is a first-in, first-out shelf with no controller, scanner or sensor. Its station can move nothing
+A *stand* is a first-in, first-out shelf with no controller and no scanner. Its station can move nothing
 on it, so every pick gets its head, and only a person takes a parcel off.
 
 A belt with a controller presents a parcel to each robot for which its station has opened the gate. On a

@@ -106,6 +106,7 @@ class StandSpec(_Table, frozen=True):
     load_sensor_share: Share = 1.0
     reader_share: Share = 0.0
     chute_sensors: bool = True
+    barrier_share: Share = 0.0
 
 
 class ChutesSpec(_Table, frozen=True):
