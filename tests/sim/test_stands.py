@@ -5,6 +5,8 @@ from skerry.induct.stand_in_guard import StandInGuard
 from skerry_testbed.checker import judge
 from skerry_testbed.history import MemoryWriter, events
 from skerry_testbed.sim import Simulation
+from skerry_testbed.sim.failpoints import Failpoints, PowerCut
+from skerry_testbed.world.scenario import FaultSpec
 from tests.world.floors import fleet_setup_of
 
 ROWS = ["E....S", ".....S"]
@@ -18,8 +20,9 @@ tend_s = [60, 60]
 """
 
 
-def run(keys="", cancelled=None):
-    simulation = Simulation(fleet_setup_of(ROWS, FOUR_PARCELS + keys), STRATEGY, MemoryWriter)
+def run(keys="", cancelled=None, failpoints=None):
+    setup = fleet_setup_of(ROWS, FOUR_PARCELS + keys)
+    simulation = Simulation(setup, STRATEGY, MemoryWriter, failpoints=failpoints)
     if cancelled is not None:
         arrival = simulation.load.arrivals[cancelled]
         simulation.timeline.after(5500, lambda: simulation.client.cancel(arrival, 5.5))
@@ -55,3 +58,22 @@ def test_the_checker_sees_a_station_that_takes_its_stand_for_a_belt_that_present
     """Bug 2001."""
     monkeypatch.setattr(StandInGuard, "learn", lambda self: None)
     assert {"mistaken", "untrue"} <= {violation.clause for violation in judge(run(cancelled=1)).violations}
+
+
+class CrashAtTheFirstOrder(Failpoints):
+    has_crashed = False
+
+    def touch(self, node, port):
+        if port == "Go" and not self.has_crashed:
+            self.has_crashed = True
+            raise PowerCut(FaultSpec(kind="crash", for_s=0.5))
+
+
+def test_a_failed_pick_at_a_default_belt_is_not_repeated_if_its_station_restarted_before_the_order():
+    """Bug 2201."""
+    history = run("knock_share = 1", failpoints=CrashAtTheFirstOrder())
+    assert history.of(events.Down)
+    tried, knocked_off = (
+        [one.task for one in history.of(kind)] for kind in (events.Mispick, events.KnockedOff)
+    )
+    assert tried == knocked_off and len(tried) == 4

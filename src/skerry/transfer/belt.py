@@ -459,6 +459,9 @@ class InterlockedBelt:
 
     def result(self, task: str) -> Transfer:
         order = self._end.orders.get(task)
+        # A station may learn that its belt is a blind stand only after it has taken this loading up.
+        if order and not order.go.goes_by_order and self.goes_by_order():
+            order.go = replace(order.go, goes_by_order=True, may_withdraw=True)
         if (result := self._end.result(task)) is Transfer.MOVED:
             if not (order and Evidence.SEEN in order.evidence):
                 self._note_blameless(set())
