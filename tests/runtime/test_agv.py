@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.drivers.hall import install_plugins
 from tests.runtime.bench import MAP, bench, eventually, own_address
 
 pytestmark = pytest.mark.full
@@ -89,8 +90,13 @@ def test_a_parcel_is_carried_by_a_third_partys_agv(tmp_path, version, upset):
         assert "validationError" not in site.log("agv")
 
 
-def test_a_failed_pick_and_a_cancelled_drop_move_no_parcel_until_they_have_been_done_again(tmp_path):
+def test_a_failed_pick_and_a_cancelled_drop_move_no_parcel_until_they_have_been_done_again(
+    tmp_path, monkeypatch
+):
+    install_plugins(tmp_path, monkeypatch)
     with bench(tmp_path, inducts=1, ejects=2) as site:
+        with site.editing("induct-0") as induct:
+            induct["belt"] = {"kind": "presenting"}  # at a stand with no driver, no pick is repeated
         start_agv(site, "2.1.0")
         with site.editing("robot-0") as robot:
             robot["vehicle"]["load_type"] = "one that this vehicle can't lift"
