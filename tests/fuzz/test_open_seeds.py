@@ -25,7 +25,7 @@ from tests.known_issues import expect, known_issue
         (560412059, "not delivered"),
         (30385059, "never saves"),
         pytest.param(100412155, "needless 503", marks=known_issue(1780, "a new site of four says lost")),
-        pytest.param(560419019, "needless wait", marks=known_issue(1941, "a late recovery vouches for none")),
+        (560419019, "needless wait"),
         pytest.param(500520019, "unconfirmed", marks=known_issue(1961, "a carrier is turned away")),
         pytest.param(800520213, "unconfirmed", marks=known_issue(1962, "a pick that restarts cut into")),
         pytest.param(600520137, "needless 503", marks=known_issue(1780, "a new site of three says lost")),
