@@ -26,7 +26,8 @@ _DRAIN_FACTOR = 3  # each parcel may have to wait for the person, and for the de
 
 def with_stands(seeds: Sequence[int], plain: Sequence[int]) -> list[int]:
     """These seeds, and one of this kind for every fourth plain one."""
-    return [*seeds, *(STAND_SEEDS[seed] for seed in plain if seed % 4 == 0 and 0 <= seed < len(STAND_SEEDS))]
+    chosen = (seed for seed in plain if seed % 4 == 3 and 0 <= seed < len(STAND_SEEDS))
+    return [*seeds, *(STAND_SEEDS[seed - 3] for seed in chosen)]
 
 
 def draw_stand_case(seed: int) -> Case:
