@@ -218,6 +218,10 @@ class FloorPlan(_Record):
     )
     mirrors: Annotated[list[str], _doc("The stations that have no belt.")] = field(default_factory=list)
     zones: Annotated[dict[str, str], _doc("By induct station and mirror.")] = field(default_factory=dict)
+    labels: Annotated[dict[str, str], _doc("The hub's own, by node's name.")] = field(default_factory=dict)
+    former_labels: Annotated[dict[str, str], _doc("Names, by labels that their nodes have given up.")] = (
+        field(default_factory=dict)
+    )
     cells: Annotated[
         list[Place],
         _doc("Only a LIF layout has these. Its `rows` and `layout` are one row, with a letter each."),

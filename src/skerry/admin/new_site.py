@@ -123,7 +123,13 @@ def write_site(
 
 
 def add_node(
-    folder: SiteFolder, kind: str, at: At | None, host: str | None, zone: str | None = None, driver: str = ""
+    folder: SiteFolder,
+    kind: str,
+    at: At | None,
+    host: str | None,
+    zone: str | None = None,
+    driver: str = "",
+    label: str | None = None,
 ) -> Path:
     """Gives a new node the next name, and writes its own file. Nothing runs it until the plan is applied.
 
@@ -148,7 +154,11 @@ def add_node(
     host = host or next((address[0] for address in addresses), "127.0.0.1")
     ports = itertools.count(1 + max((address[1] for address in addresses), default=7401))
     zone = _default_zone(site, kind, host) if zone is None else check_zone(zone)
-    _append_nodes(folder, {node: _node_table(node, at, Location(host, zone), ports)})
+    table = _node_table(node, at, Location(host, zone), ports)
+    if label is not None:
+        folder.check_label_is_free(label, name_of(node))
+        table["label"] = label
+    _append_nodes(folder, {node: table})
     if isinstance(at, tuple) and kind in LETTERS:
         draw_on_map(site.floor.map, *at, LETTERS[kind])
     return folder.write_node_file(node, signed.site, host, at, driver)

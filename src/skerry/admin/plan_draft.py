@@ -13,6 +13,7 @@ from skerry.floors.floor import Floor
 from skerry.model.api_tokens import ApiToken
 from skerry.model.capabilities import check_capability
 from skerry.model.errors import BadInput
+from skerry.model.node_labels import check_label
 from skerry.model.node_names import NodeId, id_of, prefix_of
 from skerry.runtime.config_files import NodeTable, Positive, SiteFile, address_of, blaming, convert, read_file
 from skerry.site_plan import Draft, Member, MemberStatus, Settings
@@ -66,7 +67,7 @@ def _public_key(name: str, table: NodeTable) -> bytes:
 
 def _member(kind: str, table: NodeTable, floor: Floor) -> Member:
     needed = (*LINKS[kind], *(("at",) if kind in LETTERS else ()))
-    for key in (key for key in NodeTable.__struct_fields__ if key != "public_key"):
+    for key in (key for key in NodeTable.__struct_fields__ if key not in ("public_key", "label")):
         given = getattr(table, key) is not None
         if key in needed and not given:
             raise BadInput(f"missing required field `{key}`")
@@ -88,7 +89,9 @@ def _member(kind: str, table: NodeTable, floor: Floor) -> Member:
     member = Member(
         cell=cell, status=status, zone=zone, **{link: getattr(table, link) for link in LINKS[kind]}
     )
-    member = replace(member, heading_deg=table.heading_deg)
+    member = replace(
+        member, heading_deg=table.heading_deg, label=check_label(table.label) if table.label else ""
+    )
     return replace(member, capabilities=tuple(sorted(map(check_capability, set(table.capabilities or ())))))
 
 

@@ -75,6 +75,12 @@ def set_zone(folder: SiteFolder, zone: str, stations: Iterable[str]) -> None:
             _table(folder, site, name)["zone"] = zone
 
 
+def set_label(folder: SiteFolder, name: str, label: str) -> None:
+    folder.check_label_is_free(label, name)
+    with editing(folder) as site:
+        _table(folder, site, name)["label"] = label
+
+
 def set_aisle_closed(folder: SiteFolder, aisle: Aisle | str, closed: bool) -> None:
     """On a LIF layout, the aisle is the id of a node or an edge."""
     read = read_file(folder.draft_file, SiteFile)
@@ -181,6 +187,8 @@ def write_draft(folder: SiteFolder, signed: SignedPlan) -> list[Path]:
             keys["closed"] = True
         if member.heading_deg is not None:
             keys["heading_deg"] = member.heading_deg
+        if member.label:
+            keys["label"] = member.label
         if member.zone:
             keys["zone"] = member.zone
         if member.capabilities:

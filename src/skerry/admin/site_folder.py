@@ -8,7 +8,7 @@ NAME.key                one node's own secret, which only its machine needs
 api.token               the operator's token for the HTTP API; no node needs it
 new-tokens.json         the API tokens that the last growth has made (`token_renewal.py`), for the clients
 growth.done             the plan's version at the last growth that was seen to be done (`growth.py`)
-endpoints.json          where clients find the induct stations and the mirrors
+endpoints.json          where clients find the induct stations and the mirrors, and the nodes' labels
 """
 
 import json
@@ -29,8 +29,9 @@ from skerry.admin.uniqueness import check_nothing_is_shared
 from skerry.floors.ground import At
 from skerry.model.api_tokens import token_hash
 from skerry.model.errors import BadInput, as_bad_input
+from skerry.model.node_labels import NO_LABELS, NodeLabels, check_label, could_be_label
 from skerry.model.node_names import Kind, NodeId, name_of, prefix_of
-from skerry.runtime.config_files import blaming, read_keys, read_plan
+from skerry.runtime.config_files import SiteFile, blaming, read_file, read_keys, read_plan
 from skerry.runtime.drivers.declared import PORTS
 from skerry.site_plan import Draft, SignedPlan, SitePlan, successor
 from skerry.site_plan.link_keys import KEY_BYTES, public_key_of, with_radio_key
@@ -59,6 +60,21 @@ class SiteFolder:
 
     def plan(self) -> SignedPlan:
         return read_plan(self.plan_file)
+
+    def name_of(self, text: str) -> str:
+        """The name of the node with this name or label, which may be one that is not yet applied."""
+        labels = self.plan().plan.labels if could_be_label(text) else NO_LABELS
+        if could_be_label(text) and self.draft_file.exists():
+            text = self._draft_labels().name(text)
+        return name_of(labels.node(text))
+
+    def check_label_is_free(self, label: str, name: str) -> None:
+        if (other := self._draft_labels().name(check_label(label))) not in (label, name):
+            raise BadInput(f"{other} has the label {label}: give it another first")
+
+    def _draft_labels(self) -> NodeLabels:
+        tables = read_file(self.draft_file, SiteFile).nodes
+        return NodeLabels({name: str(table["label"]) for name, table in tables.items() if "label" in table})
 
     def next_plan(self, earlier: Sequence[SignedPlan]) -> SitePlan:
         """What `site.toml` and the map ask for, as the successor of these plans."""
@@ -169,6 +185,8 @@ class SiteFolder:
         for node, own in signed.plan.existing(Kind.INDUCT).items():
             url = f"{schemes.get(name_of(node), default)}://{own.http}"
             endpoints.setdefault(f"{prefix_of(node)}s", {})[name_of(node)] = url
+        labels = {"labels": signed.plan.labels.current, "former_labels": signed.plan.labels.former}
+        endpoints = {key: value for key, value in (endpoints | labels).items() if value or key not in labels}
         return json.dumps(endpoints, indent=2).encode()
 
     def has_key_in_use(self, node: NodeId, plan: SitePlan) -> bool:

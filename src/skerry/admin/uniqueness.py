@@ -1,4 +1,4 @@
-"""What no two parts of a site may share: an address, a cell, a key or a token.
+"""What no two parts of a site may share: an address, a cell, a label, a key or a token.
 
 `SiteFolder.sign` keeps this rule for every command. Others check it earlier, to say where the mistake is.
 """
@@ -12,6 +12,7 @@ def check_nothing_is_shared(draft: Draft) -> None:
     owners: dict[tuple[str, object], str] = {("cell", cell): "a charger" for cell in draft.layout.chargers}
     for node, member in draft.nodes.items():
         claims = [("UDP address", member.dock), ("UDP address", member.wire), ("TCP address", member.http)]
+        claims.append(("label", member.label.lower()))
         for claim in (*claims, ("cell", member.cell), ("public_key", member.public_key)):
             if claim in owners:
                 what = f"the {claim[0]} {claim[1]}" if claim in claims else f"the same {claim[0]}"

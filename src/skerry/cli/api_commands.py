@@ -27,6 +27,7 @@ from skerry.client.sort_plan import route_fields
 from skerry.client.transport import task_path
 from skerry.model.csv_file import names_in
 from skerry.model.errors import BadInput
+from skerry.model.node_labels import NO_LABELS, NodeLabels
 from skerry.model.node_names import name_of
 from skerry.model.task_id import NEWEST, parse_task
 
@@ -70,20 +71,20 @@ def exit_status(reply: Reply) -> int:
     return 3 if reply.unknown else 2 if reply.status in _BAD_INPUT else 1
 
 
-def _print(reply: Reply, as_json: bool) -> int:
+def _print(reply: Reply, as_json: bool, labels: NodeLabels = NO_LABELS) -> int:
     if as_json:
         click.echo(json.dumps(reply.body))
     elif reply.ok:
-        click.echo(_in_words(reply.body))
+        click.echo(_in_words(reply.body, labels))
     else:
-        click.echo(f"skerry: {reply.status or 'unknown'}: {reply.body['detail']}", err=True)
+        click.echo(f"skerry: {reply.status or 'unknown'}: {labels.in_text(reply.body['detail'])}", err=True)
     return exit_status(reply)
 
 
 def _client_command(command: Callable[..., Reply]) -> click.Command:
     @functools.wraps(command)
     def print_reply(client: Client, as_json: bool, **arguments: object) -> int:
-        return _print(command(client, **arguments), as_json)
+        return _print(command(client, **arguments), as_json, client.labels)
 
     return site_command(print_reply)
 
@@ -106,7 +107,7 @@ def _route_options(command: Callable[..., Reply]) -> Callable[..., Reply]:
         **arguments: object,
     ) -> Reply:
         required = names_in(*requires) if requires else None
-        plan = None if sort_plan is None else SortPlan(sort_plan)
+        plan = None if sort_plan is None else SortPlan(sort_plan, client.labels)
         route = functools.partial(route_fields, names_in(*eject), overflow, destination, required, plan)
         route()
         return command(client, route=route, **arguments)
@@ -114,14 +115,14 @@ def _route_options(command: Callable[..., Reply]) -> Callable[..., Reply]:
     return with_route
 
 
-def _in_words(body: Any) -> str:
+def _in_words(body: Any, labels: NodeLabels) -> str:
     if "stations" in body:
-        return hub_in_words(body)
+        return labels.in_text(hub_in_words(body))
     if "in_doubt" in body:
-        return evacuation_in_words(body)
+        return evacuation_in_words(body, labels)
     if "state" not in body:
-        return str(body["detail"])
-    return tasks_in_words(body)
+        return labels.in_text(str(body["detail"]))
+    return tasks_in_words(body, labels)
 
 
 def _change(
@@ -187,7 +188,7 @@ def status(client: Client, task: str | None, induct: str | None, attempt: int) -
     """Show every task with a barcode, or with none, the stations, the fleet and what is wrong."""
     if task is not None:
         return show(find_tasks(client, task, induct, attempt))
-    return read_hub(client, induct)
+    return read_hub(client, induct and client.labels.name(induct))
 
 
 @_client_command
@@ -218,7 +219,7 @@ def redirect(
 @click.argument("csv")
 def sort_plan(client: Client, csv: str) -> Reply:
     """Check that the site can serve every destination of a sort plan."""
-    plan = SortPlan(csv)
+    plan = SortPlan(csv, client.labels)
     if faults := list(plan.faults_on(client.floor())):
         more = [f"and {len(faults) - _FAULTS_LISTED:,} more"] * (len(faults) > _FAULTS_LISTED)
         return Reply.problem(422, "\n  ".join([f"{csv}:", *faults[:_FAULTS_LISTED], *more]))
@@ -280,7 +281,7 @@ def moved(client: Client, station: str) -> Reply:
 
 
 def _tell(client: Client, station: str, word: str) -> Reply:
-    client.transport.require_station(station)
+    client.transport.require_station(station := client.labels.name(station))
     return client.transport.insist_at_any([station], "POST", f"/v1/station/{word}")
 
 

@@ -21,6 +21,7 @@ from skerry.client.threads import side_by_side
 from skerry.client.transport import task_path
 from skerry.model.csv_file import WrittenCell, letters_of, names_in, reading_csv
 from skerry.model.errors import BadInput
+from skerry.model.node_labels import NodeLabels
 from skerry.model.rfc_3339 import checked_time
 from skerry.model.task_id import NEWEST, is_barcode
 
@@ -63,25 +64,28 @@ def batch(
     attempt and eject. Give every submission a scanned_at, which a station that has forgotten old tasks
     requires.
     """
-    plan = None if sort_plan is None else SortPlan(sort_plan)
+    plan = None if sort_plan is None else SortPlan(sort_plan, client.labels)
     lines = _read_lines(client, csv, action, induct, plan)
     if action == "submit":
         replies = client.batches.send(action, [Submission(**line, sort_plan=plan).write() for line in lines])
     else:
         replies = _change(client, action, lines, plan)
-    answers = [_answer(line, reply, as_json) for line, reply in zip(lines, replies, strict=True)]
+    answers = [
+        _answer(line, reply, as_json, client.labels) for line, reply in zip(lines, replies, strict=True)
+    ]
     click.echo("".join(f"{answer}\n" for answer in answers), nl=False)
     return max(map(exit_status, replies), default=0)
 
 
-def _answer(line: _Line, reply: Reply, as_json: bool) -> str:
+def _answer(line: _Line, reply: Reply, as_json: bool, labels: NodeLabels) -> str:
     if as_json:
         return json.dumps(
             {"id": line["barcode"], "induct": line["induct"], "status": reply.status, **reply.body}
         )
     if reply.ok:
-        return tasks_in_words(reply.body)
-    return f"{line['barcode']} ({line['induct']}): {reply.status or 'unknown'}: {reply.detail}"
+        return tasks_in_words(reply.body, labels)
+    induct, detail = labels.label(line["induct"]), labels.in_text(reply.detail)
+    return f"{line['barcode']} ({induct}): {reply.status or 'unknown'}: {detail}"
 
 
 def _change(client: Client, action: Action, lines: Sequence[_Line], plan: SortPlan | None) -> list[Reply]:
@@ -136,6 +140,7 @@ def _read_lines(
             }
             if "barcode" not in line or not line.setdefault("induct", induct):
                 raise BadInput("expected a barcode, and its station in a column 'induct' or in --induct")
+            line["induct"] = client.labels.name(line["induct"])
             require(line["induct"])
             line |= _barcodes_in(table.as_written(columns.index("barcode")), action)
             if action != "cancel":

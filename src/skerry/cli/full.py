@@ -4,6 +4,7 @@ from pathlib import Path
 
 import click
 
+from skerry.admin.site_folder import SiteFolder
 from skerry.model.errors import BadInput, as_bad_input
 from skerry.model.node_names import Kind, id_of, kind_of
 from skerry.runtime.config_files import EjectFile, read_file
@@ -23,6 +24,7 @@ from skerry.runtime.drivers.chute_button import ChuteWithButton
 )
 def full(eject: str, undo: bool, site: Path) -> None:
     """Report a chute as full. Run it on its eject station's machine."""
+    eject = SiteFolder(site).name_of(eject)
     if kind_of(id_of(eject)) is not Kind.EJECT:
         raise BadInput(f"{eject}: expected an eject station")
     node = read_file((site.parent if site.is_file() else site) / f"{eject}.toml", EjectFile)

@@ -11,6 +11,7 @@ from skerry.admin.uniqueness import check_nothing_is_shared
 from skerry.cli.plan_change import SiteChange, change_options, site_option, yes_option
 from skerry.model.api_tokens import Role
 from skerry.model.errors import BadInput
+from skerry.model.node_labels import could_be_label
 from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
 from skerry.site_plan import Draft, SitePlan, successor
 from skerry.site_plan.succession import with_new_radio_key
@@ -27,10 +28,12 @@ def keys() -> None:
 @yes_option
 def revoke(change: SiteChange, robots: tuple[str, ...], yes: bool) -> None:
     """Shut robots out for good, at once, and change the radio's key. Other edits of site.toml are left."""
-    for name in robots:
-        if kind_of(id_of(name)) is not Kind.ROBOT:
+    # This has no undo, so a label means what the stations say, even if the folder is an old copy.
+    nodes = [change.running.plan.labels.node(one) if could_be_label(one) else id_of(one) for one in robots]
+    for name, node in zip(robots, nodes, strict=True):
+        if kind_of(node) is not Kind.ROBOT:
             raise BadInput(f"{name}: expected a robot. Remove a station with `skerry plan apply`")
-    _change_radio_key(change, list(map(id_of, robots)), None if yes else "This can't be undone. Revoke?")
+    _change_radio_key(change, nodes, None if yes else "This can't be undone. Revoke?")
 
 
 @keys.command()
@@ -52,7 +55,7 @@ def rotate(change: SiteChange, now: bool) -> None:
 @click.option("--without-old-key", is_flag=True, help="The key in use is lost, or stays on its machine.")
 def new(node: str, folder: SiteFolder, without_old_key: bool) -> None:
     """Make a new key for one node, and write its public half into site.toml."""
-    change = SiteChange(folder)
+    change, node = SiteChange(folder), folder.name_of(node)
     give_new_key(folder, node, change.running.plan, without_old_key=without_old_key)
     may_lack_key_in_use = without_old_key or change.may_be_behind
     file = f"{folder.path / node}.key"

@@ -37,7 +37,7 @@ def outcomes(client: Client, as_json: bool, follow: bool, after: str | None, cur
         bookmark.store(after := bookmark.read())  # so that nothing is printed if it can't be written
     for task, cursor in client.outcomes(after or "", follow, bookmark.store if bookmark else None):
         fields = to_builtins(task)
-        line = json.dumps({**fields, "cursor": cursor}) if as_json else tasks_in_words(fields)
+        line = json.dumps({**fields, "cursor": cursor}) if as_json else tasks_in_words(fields, client.labels)
         with _stops_put_off():
             click.echo(line)
             if bookmark:

@@ -16,6 +16,7 @@ from skerry.admin.site_edits import (
     set_aisle_closed,
     set_capability,
     set_chute_closed,
+    set_label,
     set_zone,
     with_real_hardware,
     write_draft,
@@ -89,7 +90,7 @@ def status(folder: SiteFolder) -> None:
                 state += f", ready for protocol level {stamp.highest_level}"
         if stamp and node not in rollout.stamps:  # the words may be a stranger's
             state = f"no authentic answer; unproven: {state[:80]!a}"
-        click.echo(f"{name_of(node)}: {state}")
+        click.echo(f"{local.plan.labels.both(name_of(node))}: {state}")
     sys.exit(0 if rollout.stamps else REFUSED)
 
 
@@ -101,6 +102,7 @@ def status(folder: SiteFolder) -> None:
 @click.option("--node", metavar="ID", help="On a LIF layout, its node or station in place of --at.")
 @click.option("--host", help="Its address. Default: that of the first node in site.toml.")
 @click.option("--zone", help="A station's. Default: that of another on its host.")
+@click.option("--label", help="The hub's own word for it.")
 @site_option
 def add(
     kind: str,
@@ -108,11 +110,12 @@ def add(
     node: str | None,
     host: str | None,
     zone: str | None,
+    label: str | None,
     folder: SiteFolder,
 ) -> None:
     """Write a new node into site.toml and the map, under the next free name, and write its own file."""
     driver = driver_for_new(folder, kind)
-    path = add_node(folder, kind, at or node, host, zone, driver)
+    path = add_node(folder, kind, at or node, host, zone, driver, label)
     click.echo(f"Added {path.stem}. Next: `skerry plan apply`, and then `skerry {kind} {path}`")
     if driver:
         click.echo(f"The site is real, so first fill in the [{PORTS[kind]}] of that file, for {driver}.")
@@ -125,7 +128,7 @@ def add(
 @site_option
 def remove(node: str, folder: SiteFolder) -> None:
     """Take a node out of site.toml and the map. Once that is applied, its name is never used again."""
-    remove_node(folder, node)
+    remove_node(folder, folder.name_of(node))
     click.echo(f"Removed {node}. Next: `skerry plan apply`")
 
 
@@ -156,7 +159,7 @@ def reopen(eject: str | None, aisle: Aisle | None, track: str | None, folder: Si
 @site_option
 def capability(name: str, robots: tuple[str, ...], undo: bool, folder: SiteFolder) -> None:
     """Give robots a capability, such as oversize, in site.toml."""
-    set_capability(folder, name, robots, not undo)
+    set_capability(folder, name, list(map(folder.name_of, robots)), not undo)
     done = f"Took {name} from" if undo else f"Gave {name} to"
     click.echo(f"{done} {', '.join(robots)}. Next: `skerry plan apply`")
 
@@ -167,8 +170,18 @@ def capability(name: str, robots: tuple[str, ...], undo: bool, folder: SiteFolde
 @site_option
 def zone(name: str, stations: tuple[str, ...], folder: SiteFolder) -> None:
     """Put stations that may fail together, as on one power feed, into one zone in site.toml."""
-    set_zone(folder, name, stations)
+    set_zone(folder, name, list(map(folder.name_of, stations)))
     click.echo(f"Put {', '.join(stations)} in zone {name}. Next, once all have a zone: `skerry plan apply`")
+
+
+@plan.command()
+@click.argument("node")
+@click.argument("text", metavar="LABEL")
+@site_option
+def label(node: str, text: str, folder: SiteFolder) -> None:
+    """Give a node the hub's own label in site.toml. Any label that it had goes on working."""
+    set_label(folder, name := folder.name_of(node), text)
+    click.echo(f"Labelled {name} {text}. Next: `skerry plan apply`")
 
 
 def _set_closed(
@@ -176,7 +189,7 @@ def _set_closed(
 ) -> None:
     ways: list[Aisle | str] = [way for way in (aisle, track) if way]
     if eject and not ways:
-        set_chute_closed(folder, eject, closed)
+        set_chute_closed(folder, folder.name_of(eject), closed)
     elif len(ways) == 1 and not eject:
         set_aisle_closed(folder, ways[0], closed)
     else:

@@ -44,6 +44,7 @@ from skerry.admin.wire_client import over_the_wire
 from skerry.ledger.witnesses import ejects_by_plan
 from skerry.model.api_tokens import token_hash
 from skerry.model.errors import BadInput
+from skerry.model.node_labels import could_be_label
 from skerry.model.node_names import Kind, NodeId, id_of, name_of
 from skerry.runtime.config_files import blaming
 from skerry.site_plan import Draft, SignedPlan, SitePlan, describe
@@ -99,7 +100,7 @@ def change_options(command: Callable[..., None]) -> Callable[..., None]:
     @click.option("--accept", multiple=True, metavar="RISK", help="Accept one risk, as a refusal named it.")
     @wraps(command)
     def run(folder: SiteFolder, ca: Path | None, patience: float, accept: Sequence[str], **rest: Any) -> None:
-        change = SiteChange(folder, ca, patience, accept)
+        change = SiteChange(folder, ca, patience, [_by_name(risk, folder) for risk in accept])
         try:
             command(change, **rest)
         except BadInput as error:
@@ -108,6 +109,14 @@ def change_options(command: Callable[..., None]) -> Callable[..., None]:
             _fail(UNFINISHED, f"{error}. The change may yet take effect: mend that, and repeat the command")
 
     return run
+
+
+def _by_name(risk: str, folder: SiteFolder) -> str:
+    """A risk about a node may be given with its label."""
+    kind, _, node = risk.partition(":")
+    if kind == "relabel" or not could_be_label(node):
+        return risk
+    return f"{kind}:{folder.plan().plan.labels.name(node)}"
 
 
 @dataclass
@@ -142,7 +151,8 @@ class SiteChange:
         """Prints the changes, and ends the command if any objection to them stands."""
         running, found = self.running, self._review(draft)
         if found.proposed:
-            click.echo("\n  ".join([f"Version {found.proposed.version} would:", *found.changes]))
+            changes = map(running.plan.labels.in_text, found.changes)
+            click.echo("\n  ".join([f"Version {found.proposed.version} would:", *changes]))
             if found.proposed.grown_at == found.proposed.version and OLD_TOKENS not in self.accepted:
                 click.echo(_WHY_NEW_TOKENS)
             if found.proposed.hosts_since == found.proposed.version:

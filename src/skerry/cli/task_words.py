@@ -2,10 +2,23 @@
 
 from typing import Any
 
+from skerry.model.node_labels import NO_LABELS, NodeLabels
 from skerry.model.tasks import OUTCOMES, WRITTEN_OFF, State
 
+_NAMING = ("induct", "eject", "ejects", "overflow", "robot", "unanswered", "away")
 
-def tasks_in_words(body: Any) -> str:
+
+def _labelled(value: Any, labels: NodeLabels, field: str = "") -> Any:
+    """With labels in place of names. It goes by the field, since a barcode may look like a name."""
+    if isinstance(value, dict):
+        return {key: _labelled(inner, labels, key) for key, inner in value.items()}
+    if isinstance(value, list | tuple):
+        return [_labelled(inner, labels, field) for inner in value]
+    return labels.label(value) if value and field in _NAMING else value
+
+
+def tasks_in_words(body: Any, labels: NodeLabels = NO_LABELS) -> str:
+    body = _labelled(body, labels)
     lines = [_task_in_words(task) for task in (body, *body.get("others", ()))]
     lines += all_gone_in_words(body.get("gone", ()))
     lines += [f"{name}: no answer, so it may have one too" for name in body.get("unanswered", ())]
@@ -14,7 +27,8 @@ def tasks_in_words(body: Any) -> str:
     return "\n".join(lines)
 
 
-def evacuation_in_words(body: Any) -> str:
+def evacuation_in_words(body: Any, labels: NodeLabels = NO_LABELS) -> str:
+    body = _labelled(body, labels)
     carried = [task for task in body["in_doubt"] if task["state"] == State.PICKED_UP]
     loading = [task for task in body["in_doubt"] if task["state"] != State.PICKED_UP]
     groups = {

@@ -5,6 +5,7 @@ or `Unknown`.
 """
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from datetime import datetime
 from http import HTTPStatus
 from pathlib import Path
@@ -20,7 +21,8 @@ from skerry.client.sort_plan import Names, SortPlan, route_fields
 from skerry.client.status_poller import HubStatus, StatusPoller
 from skerry.client.transport import Transport, task_path
 from skerry.model.errors import BadInput
-from skerry.model.node_names import Kind, id_of, is_mirror, kind_of
+from skerry.model.node_labels import NodeLabels, could_be_label
+from skerry.model.node_names import Kind, id_of, is_mirror, kind_of, name_of
 from skerry.model.task_id import NEWEST
 
 _PAGE = 500
@@ -67,6 +69,19 @@ class Client:
     def inducts(self) -> list[str]:
         return self.transport.inducts
 
+    @property
+    def labels(self) -> NodeLabels:
+        """The nodes' labels, as endpoints.json has them. Every call takes one in place of a name."""
+        return self.transport.labels
+
+    def name_of(self, node: str) -> str:
+        """The name of the node with this name or label. The stations are asked about one that is unknown."""
+        if could_be_label(self.labels.name(node)):
+            with suppress(Refused, Unknown):
+                floor = self.floor()
+                self.transport.labels = NodeLabels(floor.labels, floor.former_labels)
+        return name_of(self.labels.node(node))
+
     def reload(self) -> None:
         """Takes up stations and a token that a new plan has written to the file. A bad file is ignored."""
         self.transport.reload()
@@ -112,7 +127,8 @@ class Client:
         self, barcode: str, induct: str, attempt: int = NEWEST, among: Among = None, uid: str = ""
     ) -> Task:
         """One task as it is now. While its station is down, a replica answers."""
-        return self.transport.read_ledger(induct, task_path(barcode, attempt, uid=uid), among).as_type(Task)
+        path = task_path(barcode, attempt, uid=uid)
+        return self.transport.read_ledger(self.labels.name(induct), path, among).as_type(Task)
 
     def find(
         self, barcode: str, inducts: Sequence[str] | None = None, among: Among = None, attempt: int = NEWEST
@@ -122,6 +138,7 @@ class Client:
         With `attempt`, only at stations that have that one, and none that came after it. A station that is
         away, and has saved no such task so far, counts as unanswered only if none is found elsewhere.
         """
+        inducts = inducts and list(map(self.labels.name, inducts))
         return search(self.transport, task_path(barcode, attempt), inducts, among)
 
     def tasks(self, induct: str, among: Among = None, **filters: str | bool) -> Iterator[Task]:
@@ -129,6 +146,7 @@ class Client:
 
         Filters are `state`, `open`, `eject`, `ejects`, `destination`, `requires`, `robot` and `overdue`.
         """
+        induct = self.labels.name(induct)
         after: str | None = ""
         while after is not None:
             query = urlencode({**filters, "limit": _PAGE, "after": after})
@@ -170,7 +188,7 @@ class Client:
 
     def ask_to_drain(self, node: str, on: bool) -> Reply:
         """As `drain`, but it returns the stations' reply."""
-        if is_mirror(id_of(node)):
+        if is_mirror(id_of(node := self.name_of(node))):
             raise BadInput(f"{node} has no belt to drain")
         stations = [node] if kind_of(id_of(node)) is Kind.INDUCT else self.transport.stations
         path = f"/v1/nodes/{node}/drain"
@@ -195,7 +213,7 @@ class Client:
 
     def ask_to_name_head(self, induct: str, stop: int, barcode: str | None) -> Reply:
         """As `name_head`, but it returns the station's reply."""
-        self.transport.require_station(induct)
+        self.transport.require_station(induct := self.labels.name(induct))
         seen = {"stop": stop, "head": barcode}
         return self.transport.insist_at_any([induct], "POST", "/v1/station/head", seen)
 
@@ -206,7 +224,7 @@ class Client:
 
     def ask_to_evacuate(self, induct: str) -> Reply:
         """As `evacuate`, but it returns the stations' reply."""
-        self.transport.require_station(induct)
+        self.transport.require_station(induct := self.labels.name(induct))
         if self.transport.candidates(induct) == [induct]:
             raise BadInput(f"{induct}: only a station that has mirrors can be evacuated")
         return self.transport.evacuate(induct)
@@ -221,6 +239,7 @@ class Client:
 
     def ask_to_retire(self, induct: str, *, accept_loss: bool = False, preview: bool = False) -> Reply:
         """As `retire`, but it returns the stations' reply. A `preview` only says what would be sealed."""
+        induct = self.labels.name(induct)
         others = [name for name in self.transport.stations if name != induct]
         if kind_of(id_of(induct)) is not Kind.INDUCT or not others:
             raise BadInput(f"{induct}: expected an induct station of a site that has another")
@@ -263,6 +282,7 @@ class Client:
         The task is read first even if its attempt is given, since only that tells a task that never was from
         one that an earlier try has changed and the station has since forgotten.
         """
+        induct = self.labels.name(induct)
         call = (barcode, induct, action, repr(body))
         task = self._task_meant(call, barcode, induct, attempt)
         meant = attempt or task.attempt

@@ -91,6 +91,7 @@ class Batches:
         self._tried: set[str] = set()  # the fields of changes that may have taken effect
 
     def send(self, action: Action, writes: Sequence[Write]) -> list[Reply]:
+        writes = [Write(self._transport.labels.name(induct), fields) for induct, fields in writes]
         by_station: dict[str, list[Mapping[str, object]]] = {}
         for induct, fields in writes:
             (self._transport.require_station if action == "submit" else self._transport.require_ledger)(

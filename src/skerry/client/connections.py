@@ -24,6 +24,7 @@ from skerry.client.replies import (
 )
 from skerry.client.threads import side_by_side
 from skerry.model.errors import BadInput, as_bad_input
+from skerry.model.node_labels import NodeLabels
 from skerry.model.tasks import (
     KEEP_ALIVE_HEADER,
     NO_STAMP,
@@ -49,6 +50,8 @@ class Endpoints(msgspec.Struct, frozen=True):
     inducts: dict[str, str]
     token: str
     mirrors: dict[str, str] = {}
+    labels: dict[str, str] = {}
+    former_labels: dict[str, str] = {}
 
 
 class Sent(NamedTuple):
@@ -64,6 +67,7 @@ class Connections:
         self._path = Path(site) / "endpoints.json" if Path(site).is_dir() else Path(site)
         self._given_token = None if token is None else _checked_token(token, "token")
         self._endpoints = self._read_endpoints()
+        self.labels = NodeLabels(self._endpoints.labels, self._endpoints.former_labels)
         # It keeps those of removed stations, which a call may have listed.
         self._addresses = self._endpoints.inducts | self._endpoints.mirrors
         with as_bad_input(f"{ca_file}: can't read the certificate", OSError):
@@ -95,7 +99,7 @@ class Connections:
         with suppress(BadInput):
             endpoints = self._read_endpoints()
             self._addresses = self._addresses | endpoints.inducts | endpoints.mirrors
-            self._endpoints = endpoints
+            self._endpoints, self.labels = endpoints, NodeLabels(endpoints.labels, endpoints.former_labels)
 
     def _send(
         self,
@@ -190,7 +194,7 @@ class Connections:
             raise self._no_such_station(induct)
 
     def _no_such_station(self, induct: str) -> BadInput:
-        return BadInput(f"{induct}: {self._path} has no such induct station")
+        return BadInput(f"{self.labels.both(induct)}: {self._path} has no such induct station")
 
     def _route(self, induct: str, path: str) -> tuple[httpx.Client, str]:
         if (address := self._addresses.get(induct)) is None:

@@ -16,6 +16,7 @@ from skerry.api_schema import FloorPlan
 from skerry.model.capabilities import check_capability
 from skerry.model.csv_file import letters_of, names_in, reading_csv
 from skerry.model.errors import BadInput
+from skerry.model.node_labels import NO_LABELS, NodeLabels
 from skerry.model.tasks import DESTINATION_BYTES, EJECTS_MAX, REQUIRES_MAX
 
 _MOST_MB = 5
@@ -45,15 +46,18 @@ class Destination(NamedTuple):
 
 
 class SortPlan(Mapping[str, Destination]):
-    """The destinations of a file, by their names in any case. A bad file raises `BadInput` with its line."""
+    """The destinations of a file, by their names in any case. A bad file raises `BadInput` with its line.
 
-    def __init__(self, path: Path | str) -> None:
-        self.path = Path(path)
+    With a client's `labels`, the file may call chutes by those.
+    """
+
+    def __init__(self, path: Path | str, labels: NodeLabels = NO_LABELS) -> None:
+        self.path, self._labels = Path(path), labels
         self._destinations: dict[str, Destination] = {}
         with reading_csv(self.path, _MOST_MB) as table:
             columns = _columns(header := next(table.rows, []))
             for cells in table.rows:
-                _check_ignored(header, columns, cells)
+                _check_ignored(header, columns, cells, labels)
                 self._add(_row(columns, cells))
         if not self._destinations:
             raise BadInput(f"{path}: has no destinations: expected at least one line below the header")
@@ -84,13 +88,16 @@ class SortPlan(Mapping[str, Destination]):
             if requires and not any(kind.issuperset(requires) for kind in kinds):
                 yield f"{name}: no robot has {' and '.join(requires)}"
 
+    def _chutes(self, cell: str) -> tuple[str, ...]:
+        return tuple(map(self._labels.name, names_in(cell)))
+
     def _add(self, row: Mapping[str, str]) -> None:
         """A destination may have several lines, such as one for each chute."""
-        name, ejects, requires = row["destination"], names_in(row["eject"]), names_in(row["requires"])
+        name, ejects, requires = row["destination"], self._chutes(row["eject"]), names_in(row["requires"])
         if not (name and name.isprintable() and len(name.encode()) <= DESTINATION_BYTES):
             raise BadInput(f"destination: {name[:80]!r}: expected text of 1 to {DESTINATION_BYTES} bytes")
         known = self.get(name) or Destination(name)
-        overflows = names_in(known.overflow or "", row["overflow"])
+        overflows = names_in(known.overflow or "", *self._chutes(row["overflow"]))
         _check_ejects("eject", ejects or ("",))
         _check_ejects("overflow", overflows)
         for capability in requires:
@@ -167,11 +174,15 @@ def _columns(header: Sequence[str]) -> list[str]:
     return columns
 
 
-def _check_ignored(header: Sequence[str], columns: Sequence[str], cells: Sequence[str]) -> None:
+def _check_ignored(
+    header: Sequence[str], columns: Sequence[str], cells: Sequence[str], labels: NodeLabels
+) -> None:
     """No chute is left out in silence. A spreadsheet pads its header with empty cells, if further chutes were
     typed beside the first."""
     for heading, column, cell in zip(header, columns, cells, strict=False):
-        if column or not _EJECT.match(cell.lower()) or letters_of(heading).startswith(_REMARKS):
+        if column or letters_of(heading).startswith(_REMARKS):
+            continue
+        if not any(_EJECT.match(labels.name(first)) for first in names_in(cell)[:1]):
             continue
         if not heading:
             raise BadInput(f"{cell[:80]!r} is in a column with no heading: expected one such as 'Chute 2'")
@@ -195,4 +206,7 @@ def _row(columns: Sequence[str], cells: Sequence[str]) -> dict[str, str]:
 def _check_ejects(column: str, names: Sequence[str]) -> None:
     for name in names:
         if not _EJECT.fullmatch(name):
-            raise BadInput(f"{column}: {name[:80]!r}: expected an eject station's name, such as eject-13")
+            raise BadInput(
+                f"{column}: {name[:80]!r}: expected an eject station's name, such as eject-13, or its label "
+                "in endpoints.json. A program gives those as `SortPlan(path, client.labels)`"
+            )

@@ -135,7 +135,7 @@ class Transport(Connections):
 
     def submit(self, induct: str, barcode: str, attempt: int, fields: Mapping[str, object]) -> Reply:
         """Repeats it while its outcome is unknown."""
-        self.require_station(induct)
+        self.require_station(induct := self.labels.name(induct))
         subject, body = _subject(task_path(barcode)), {"id": barcode, "attempt": attempt, **fields}
 
         def send() -> Reply:

@@ -36,6 +36,7 @@ class FloorView(Struct, frozen=True, kw_only=True):
     chargers: list[Cell]
     mirrors: list[str] = []  # they are not on the floor
     zones: dict[str, str] = {}  # by induct station and mirror
+    labels: dict[str, str] = {}  # the hub's own, by node
     solid: bool = False  # no two robots are ever on one cell
     berths: list[Cell] = []  # those of solid robots, as are
     lines: list[Cell] = []  # the cells on which they wait for a berth

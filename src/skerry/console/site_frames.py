@@ -12,6 +12,7 @@ from skerry.console.page_model import LISTED, UNKNOWN, Alert, ChuteView, FloorVi
 from skerry.console.task_poller import TaskEntry
 from skerry.console.trends import Trends, trends
 from skerry.floors.floor import Cell
+from skerry.model.node_labels import NodeLabels
 from skerry.model.tasks import State
 from skerry.model.telemetry import Activity
 
@@ -47,6 +48,7 @@ def layout_of(name: str, floor: FloorPlan) -> FloorView:
         chargers=[cell_of(place) for place in floor.chargers],
         mirrors=floor.mirrors,
         zones=floor.zones,
+        labels=floor.labels,
         solid=bool(floor.layout),
         berths=[cell for cell, letter in letters if letter in "BE"],
         lines=[cell for cell, letter in letters if letter == "="],
@@ -72,7 +74,7 @@ def frame_of(
     queues = {**Counter(entry.task.induct for entry in on_belts), **dict.fromkeys(unread, UNKNOWN)}
     saved, picked_up, delivered = np.array([_times(entry) for entry in entries]).reshape(-1, 3).T
     figures = Trends(None, [], []) if unread else trends(saved, picked_up, delivered, t, WINDOW_S, TREND_S)
-    robots, ejects = status.robots, status.ejects
+    robots, ejects, labelled = status.robots, status.ejects, NodeLabels(floor.labels).in_text
     cell_of = _cell_finder(floor)
     return Frame(
         t=t,
@@ -91,7 +93,9 @@ def frame_of(
         out_of_service=_out_of_service(stations, status),
         chutes={eject.name: _view_of(eject) for eject in ejects if eject.condition or eject.closed},
         eject_ages_s=[_whole(eject.age_s) for eject in ejects],
-        alerts=[Alert(one.node, one.text, one.kind not in _MILD) for one in status.problems[:LISTED]],
+        alerts=[
+            Alert(one.node, labelled(one.text), one.kind not in _MILD) for one in status.problems[:LISTED]
+        ],
         news_age_s=age_s,
         unread=unread,
         longest_wait_s=max([0.0, *(t - entry.saved for entry in on_belts)]),
@@ -102,15 +106,15 @@ def frame_of(
     )
 
 
-def steps_of(entry: TaskEntry) -> Iterator[Step]:
+def steps_of(entry: TaskEntry, labels: NodeLabels) -> Iterator[Step]:
     task, saved, picked_up, ended, _ = entry
     if saved < inf:
-        yield Step(saved, f"saved at {task.induct}")
+        yield Step(saved, f"saved at {labels.label(task.induct)}")
     if picked_up < inf:
         waited = f" after {picked_up - saved:.1f} s" if saved < inf else ""
-        yield Step(picked_up, f"picked up by {task.robot}{waited}")
+        yield Step(picked_up, f"picked up by {labels.label(str(task.robot))}{waited}")
     if task.state is State.DELIVERED:
-        yield Step(ended, f"delivered at {task.eject}")
+        yield Step(ended, f"delivered at {labels.label(task.eject)}")
     elif task.ended:
         yield Step(ended, f"{task.state}: {task.reason.replace('_', ' ')}" if task.reason else task.state)
 

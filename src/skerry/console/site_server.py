@@ -127,10 +127,10 @@ class _Visitors:
             fresh = {STAMP_HEADER: hub.transport.last_stamp(station)}
             return problem(int(StatusCode.STALE if stamp else StatusCode.NEEDS_STAMP), detail, fresh)
         if isinstance(command, _Drain | _NameHead):
-            return as_json({"detail": f"{reply.as_type(Done).detail}."})
+            return as_json({"detail": f"{self._view.labels.in_text(reply.as_type(Done).detail)}."})
         task = reply.as_type(Task)
         self._view.tasks.add([task], task.induct)
-        fate = f"is {task.state}" if task.ended else f"now goes to {task.eject}"
+        fate = f"is {task.state}" if task.ended else f"now goes to {self._view.labels.both(task.eject)}"
         return as_json({"detail": f"{task.id} {fate}."})
 
     def _request_for(self, command: _Command) -> tuple[str, str, str, dict[str, object] | None]:
@@ -143,7 +143,7 @@ class _Visitors:
         path = partial(task_path, command.barcode, command.attempt, uid=command.uid)
         station, owner = self._view.leader_of(command.induct), f"&{urlencode({'induct': command.induct})}"
         if isinstance(command, _Redirect):
-            chutes = names_in(command.eject)
+            chutes = list(map(self._view.labels.name, names_in(command.eject)))
             if unknown := [name for name in chutes if not looks_like_a_name(name)]:
                 raise Refused(422, f"The site has no chute named {unknown[0][:80]!r}.")
             return station, "POST", path("/redirect") + owner, {"eject": chutes}

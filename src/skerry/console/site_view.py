@@ -34,6 +34,7 @@ from skerry.console.page_model import LISTED, FloorView, Frame, NotYet, PageStat
 from skerry.console.site_frames import TREND_S, WINDOW_S, frame_of, layout_of, steps_of
 from skerry.console.task_poller import TaskEntry, TaskPoller
 from skerry.console.trends import NEAR_CUTOFF_S
+from skerry.model.node_labels import NodeLabels
 from skerry.model.node_names import id_of, is_mirror
 from skerry.model.task_id import is_barcode
 from skerry.model.tasks import State
@@ -66,6 +67,12 @@ class SiteView:
     @property
     def answering(self) -> list[str]:
         return [station.name for station in self._status.stations if station.answers]
+
+    @property
+    def labels(self) -> NodeLabels:
+        """The stations' own, since the console's endpoints.json may be old."""
+        floor = self.poller.floor
+        return NodeLabels(floor.labels, floor.former_labels) if floor else self._client.labels
 
     @property
     def fittest(self) -> str:
@@ -174,11 +181,11 @@ class SiteView:
         """
         self._look_up(text)
         archived = await asyncio.to_thread(self._archive.find, text)
-        wanted = text.lower()
+        wanted, node = text.lower(), self.labels.name(text)
 
         def is_named(task: Task) -> bool:
             is_its_destination = task.destination is not None and task.destination.lower() == wanted
-            return text in (task.robot, task.induct, task.eject, *task.ejects) or is_its_destination
+            return node in (task.robot, task.induct, task.eject, *task.ejects) or is_its_destination
 
         def rank(entry: TaskEntry) -> tuple[bool, bool, float]:
             """Of a node's parcels, those that are still on a belt come first."""
@@ -193,7 +200,9 @@ class SiteView:
 
     async def trace(self, task: str, t: float) -> ParcelTrace | None:
         entry = self.tasks.table.get(task) or await asyncio.to_thread(self._archive.get, task)
-        return None if entry is None else ParcelTrace(self._state_of(entry), list(steps_of(entry)))
+        return (
+            None if entry is None else ParcelTrace(self._state_of(entry), list(steps_of(entry, self.labels)))
+        )
 
     def _look_up(self, barcode: str) -> None:
         """Asks the replicas of unread ledgers. No search waits for that, since the page searches again."""

@@ -56,6 +56,7 @@ class NodeTable(Table, frozen=True, kw_only=True):
     closed: bool | None = None  # eject stations
     capabilities: tuple[str, ...] | None = None  # robots
     public_key: str | None = None
+    label: str | None = None  # the hub's own word for the node
 
 
 class SiteFile(Table, frozen=True, kw_only=True):

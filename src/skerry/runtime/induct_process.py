@@ -41,7 +41,9 @@ class InductProcess:
         context.recorder = metrics = Metrics(context, config)
         self._assembly = assembly
         self._metrics = metrics
-        self._backend = Backend(AsyncStation(clock), context, assembly.strategy, config)
+        self._backend = Backend(
+            AsyncStation(clock), context, assembly.strategy, config, lambda: assembly.signed.plan.labels
+        )
         self.app = build_app(self._backend, metrics, tokens)
         self._tokens, self._tokens_before = tokens, set(tokens.values())
         assembly.on_plan.append(self.on_plan)

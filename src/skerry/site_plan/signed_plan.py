@@ -28,7 +28,8 @@ from skerry.model.capabilities import Capabilities
 from skerry.model.equipment import Equipment
 from skerry.model.errors import BadInput
 from skerry.model.formats import FORMAT, PROTOCOL_LEVEL
-from skerry.model.node_names import FIRST_MIRROR, Kind, NodeId, has_radio, is_mirror, kind_of
+from skerry.model.node_labels import NodeLabels
+from skerry.model.node_names import FIRST_MIRROR, Kind, NodeId, has_radio, is_mirror, kind_of, name_of
 from skerry.site_plan import seal
 from skerry.site_plan.seal import site_of
 
@@ -56,6 +57,8 @@ class Member(Struct, frozen=True, kw_only=True, omit_defaults=True):
     capabilities: tuple[str, ...] = ()  # a robot's, sorted
     heading_deg: float | None = None  # a station's: anticlockwise from the map's x axis
     zone: str = ""  # a station's (see `ledger/zones.py`)
+    label: str = ""  # see `model/node_labels.py`
+    former_labels: tuple[str, ...] = ()  # a draft has none: `successor` carries them on
 
     @property
     def removed(self) -> bool:
@@ -191,6 +194,13 @@ class SitePlan(Struct, frozen=True, kw_only=True, dict=True):
     @cached_property
     def mirrors_ever_named(self) -> tuple[NodeId, ...]:
         return tuple(filter(is_mirror, self.nodes))
+
+    @cached_property
+    def labels(self) -> NodeLabels:
+        return NodeLabels(
+            {name_of(node): member.label for node, member in self.nodes.items() if member.label},
+            {label: name_of(node) for node, member in self.nodes.items() for label in member.former_labels},
+        )
 
     def hosts(self) -> dict[NodeId, str]:
         """Each induct station's and mirror's, as written, since nodes may resolve a name differently."""

@@ -239,7 +239,7 @@ export class Floor {
       pen.fillStyle = pen.strokeStyle;
       pen.textAlign = !upright ? "center" : outwards < 0 ? "right" : "left";
       const [dx, dy] = upright ? [outwards * (half + 3), 0] : [0, outwards * (half + fontPx / 2 + 2)];
-      if (this.scale > 2) pen.fillText(this.scale < NAMES_FROM_PX || upright ? name.split("-")[1] : name, x + dx, y + dy + 1);
+      if (this.scale > 2) pen.fillText(this.scale < NAMES_FROM_PX || upright ? name.split("-")[1] : (this.plan.labels[name] ?? name), x + dx, y + dy + 1);
       if (queue <= 0) return;
       const length = half * (1 + (7 * queue) / this.plan.queue);
       pen.fillStyle = queue >= this.plan.queue ? BAD : QUEUE;
@@ -303,11 +303,11 @@ export class Floor {
       pen.fillText(text, x, y);
     };
     pen.fillStyle = "#f2f6fc"; // a chute's number may lie on its green cell
-    for (const name of Object.keys(this.plan.ejects)) label(name, name.split("-")[1], 1);
+    for (const name of Object.keys(this.plan.ejects)) label(name, this.plan.labels[name] ?? name.split("-")[1], 1);
     pen.fillStyle = "#8a97ab";
     this.plan.robots.forEach((name, robot) => {
       const charge = this.frame.charges[robot];
-      label(name, name.split("-")[1] + (charge < 0 ? "" : ` · ${charge}%`), -1);
+      label(name, (this.plan.labels[name] ?? name.split("-")[1]) + (charge < 0 ? "" : ` · ${charge}%`), -1);
     });
   }
 

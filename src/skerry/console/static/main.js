@@ -40,7 +40,7 @@ let marks = [];
 const floor = new Floor($("floor"), plan, {
   onPoint(node, x, y) {
     $("tip").hidden = !node;
-    if (node) $("tip").textContent = `${node}: ${nodes.facts(node).slice(0, 3).join("; ")}`;
+    if (node) $("tip").textContent = `${nodes.both(node)}: ${nodes.facts(node).slice(0, 3).join("; ")}`;
     const left = Math.max(0, Math.min(x + 12, $("stage").clientWidth - $("tip").offsetWidth));
     $("tip").style.translate = `${left}px ${Math.max(0, y - 26)}px`;
   },

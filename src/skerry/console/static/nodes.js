@@ -16,12 +16,14 @@ export class Nodes {
     this.inducts = numbered(Object.keys(plan.inducts));
     this.ejects = numbered(Object.keys(plan.ejects));
     this.mirrors = numbered(plan.mirrors);
+    const names = [...plan.robots, ...this.inducts.keys(), ...this.ejects.keys(), ...plan.mirrors];
+    this.names = new Map(names.flatMap((name) => [[name, name], [this.label(name).toLowerCase(), name]]));
     this.stand = new StandForm();
     // These buttons are made once and then changed, since one that is replaced under the pointer loses clicks.
-    const many = this.inducts.size > NAMED_IN_FULL;
+    const many = this.inducts.size > NAMED_IN_FULL && ![...this.inducts.keys()].some((name) => name in plan.labels);
     this.chips = [...this.inducts.keys(), ...plan.mirrors].map((name) => {
-      const spans = [element("span", {}, many && this.inducts.has(name) ? name.split("-")[1] : name), element("span", {})];
-      return element("button", { onclick: () => this.choose(name), ariaLabel: name }, ...spans);
+      const spans = [element("span", {}, many && this.inducts.has(name) ? name.split("-")[1] : this.label(name)), element("span", {})];
+      return element("button", { onclick: () => this.choose(name), ariaLabel: this.both(name) }, ...spans);
     });
     $("stations").classList.toggle("many", many);
     $("stations").replaceChildren(...this.chips.map((chip) => element("li", {}, chip)));
@@ -29,14 +31,24 @@ export class Nodes {
     $("by-charge").addEventListener("change", () => (floor.colourByCharge = $("by-charge").checked));
     $("drain").addEventListener("click", () => {
       const [node, on] = [floor.chosen, !this.#isDrained(floor.chosen)];
-      if (on && this.inducts.has(node) && !confirm(`Drain ${node}? It will take no new task.`)) return;
-      if (on && this.ejects.has(node) && !confirm(`Drain ${node}? Parcels with no other chute wait, and are given up in the end.`)) return;
+      if (on && this.inducts.has(node) && !confirm(`Drain ${this.both(node)}? It will take no new task.`)) return;
+      if (on && this.ejects.has(node) && !confirm(`Drain ${this.both(node)}? Parcels with no other chute wait, and are given up in the end.`)) return;
       operate({ command: "drain", node, on });
     });
   }
 
-  has(name) {
-    return this.robots.has(name) || this.inducts.has(name) || this.ejects.has(name) || this.mirrors.has(name);
+  /** The name of the node with this name or label, in any case. */
+  named(text) {
+    return this.names.get(text.toLowerCase());
+  }
+
+  label(name) {
+    return this.plan.labels[name] ?? name;
+  }
+
+  /** Logs, files and services go by the name. */
+  both(name) {
+    return name in this.plan.labels ? `${this.label(name)} (${name})` : name;
   }
 
   choose(name) {
@@ -58,14 +70,14 @@ export class Nodes {
     // Only the nodes decide when the list is made anew. Their texts hold ages, and change all the time.
     list($("alerts"), present.alerts.map(({ node, severe }) => [node, severe]), ([node, severe]) => {
       const properties = { className: severe ? "severe" : "mild", onclick: () => this.choose(node) };
-      const spans = [element("span", {}, node), " ", element("span", { className: "faint" })];
+      const spans = [element("span", {}, this.both(node)), " ", element("span", { className: "faint" })];
       return element("li", {}, element("button", properties, ...spans));
     });
     $("alerts").querySelectorAll(".faint").forEach((span, number) => (span.textContent = present.alerts[number].text));
     const chutes = Object.entries(present.chutes);
     $("chutes-section").hidden = !chutes.length;
     list($("chutes"), chutes, ([name, { state }]) => {
-      const spans = [element("span", {}, name), " ", element("span", { className: "faint" }, state)];
+      const spans = [element("span", {}, this.label(name)), " ", element("span", { className: "faint" }, state)];
       return element("li", {}, element("button", { onclick: () => this.choose(name) }, ...spans));
     });
     this.#showCard();
@@ -108,7 +120,7 @@ export class Nodes {
     const search = (text) => Object.assign($("search"), { value: text }).dispatchEvent(new Event("input"));
     for (const [id, counts] of [["by-chute", byChute.slice(0, CHUTES_LISTED)], ["by-destination", byDestination]]) {
       list($(id), counts.map(([name]) => name), (name) => {
-        const spans = [element("span", { title: name }, name), element("span", { className: "faint" })];
+        const spans = [element("span", { title: name }, id === "by-chute" ? this.label(name) : name), element("span", { className: "faint" })];
         return element("li", {}, element("button", { onclick: () => search(name) }, ...spans));
       });
       $(id).querySelectorAll(".faint").forEach((span, number) => (span.textContent = this.atLeast + count(counts[number][1])));
@@ -124,7 +136,7 @@ export class Nodes {
     const name = this.floor.chosen;
     $("node").hidden = !name;
     if (!name || !this.frame) return;
-    $("node-name").textContent = name;
+    $("node-name").textContent = this.both(name);
     $("drain").hidden = this.plan.mode !== "site" || this.mirrors.has(name);
     $("drain").textContent = this.#isDrained(name) ? "Put back in service" : "Drain";
     this.stand.show(name, this.present.stations[this.inducts.get(name)]?.stand_stop);

@@ -18,9 +18,10 @@ export class Parcels {
 
   /** `time()` gives the time on show, or null for now. */
   constructor(plan, floor, nodes, time) {
-    Object.assign(this, { plan, floor, time });
+    Object.assign(this, { plan, floor, nodes, time });
     $("search").addEventListener("input", () => {
-      if (nodes.has($("search").value.trim())) nodes.choose($("search").value.trim());
+      const node = nodes.named($("search").value.trim());
+      if (node) nodes.choose(node);
       this.follow(null).catch(console.warn);
     });
     $("search").addEventListener("keydown", async ({ key }) => {
@@ -31,11 +32,11 @@ export class Parcels {
       if (text === $("search").value && this.#followed == null) this.follow(meant?.id ?? null);
     });
     $("close").addEventListener("click", () => this.follow(null));
-    $("eject-names").replaceChildren(...Object.keys(plan.ejects).map((value) => element("option", { value })));
+    $("eject-names").replaceChildren(...Object.keys(plan.ejects).map((name) => element("option", { value: nodes.label(name) })));
     const which = () => (({ id, barcode, induct, attempt }) => ({ uid: id, barcode, induct, attempt }))(this.#standing);
     $("cancel").addEventListener("click", () => {
       const task = which();
-      if (confirm(`Cancel ${title(this.#standing)} at ${task.induct}? There is no undo.`)) operate({ command: "cancel", ...task });
+      if (confirm(`Cancel ${title(this.#standing)} at ${nodes.label(task.induct)}? There is no undo.`)) operate({ command: "cancel", ...task });
     });
     $("parcel-commands").addEventListener("submit", (event) => {
       event.preventDefault();
@@ -71,15 +72,16 @@ export class Parcels {
     $("found").classList.toggle("partial", !found || !this.#knowsAll);
     const isCounted = found?.length > 1 && $("search").value.trim();
     $("found-count").textContent = isCounted ? `${lengthOf(found, this.plan.listed)} parcels` : "";
-    if (!story) return this.#list($("found"), found ?? [], (parcel) => `${parcel.induct}, ${words(parcel.state)}`);
+    if (!story) return this.#list($("found"), found ?? [], (parcel) => `${this.nodes.label(parcel.induct)}, ${words(parcel.state)}`);
 
     const { state, overdue, reason, induct, eject, robot, cutoff_in_s: cutoffIn, note } = story.standing;
     $("story-id").textContent = title(story.standing);
     $("state").textContent = overdue ? "overdue" : words(state) + (reason ? `: ${words(reason)}` : "");
     $("state").className = overdue ? "overdue" : state;
     const { ejects, overflow, destination, requires } = story.standing;
-    const terms = [destination, ejects.length > 1 && `any of ${ejects.join(", ")}`, overflow && `overflow ${overflow}`, ...requires];
-    const route = [eject && `${induct} to ${eject}`, ...terms, robot, cutoffIn != null && cutoff(cutoffIn)];
+    const label = (name) => this.nodes.label(name);
+    const terms = [destination, ejects.length > 1 && `any of ${ejects.map(label).join(", ")}`, overflow && `overflow ${label(overflow)}`, ...requires];
+    const route = [eject && `${label(induct)} to ${label(eject)}`, ...terms, label(robot), cutoffIn != null && cutoff(cutoffIn)];
     $("route").textContent = route.filter(Boolean).join(" · ");
     $("note").textContent = note;
     $("parcel-commands").hidden = this.plan.mode !== "site" || !["waiting", "claimed", "picked_up"].includes(state);
@@ -101,7 +103,7 @@ export class Parcels {
       $(kind).classList.toggle("partial", !this.#knowsAll);
       this.#list($(kind), parcels, ({ state, robot, induct, last_seen: place, reason, cutoff_in_s: cutoffIn }) => {
         if (kind === "urgent") return `${words(state)}; ${cutoff(cutoffIn)}`;
-        const where = `${robot ?? induct}${place ? ` at ${place.x}, ${place.y}` : ""}`;
+        const where = `${this.nodes.label(robot ?? induct)}${place ? ` at ${place.x}, ${place.y}` : ""}`;
         return reason ? `${words(reason)}; ${where}` : where;
       });
     }

@@ -57,6 +57,7 @@ def build_app(backend: Backend, metrics: Metrics, tokens: Mapping[str, ApiToken]
         on_stamp=lambda stamp: backend.station.requests.witness.hear(stamp),
         position=lambda: backend.station.requests.position,
         retention_s=lambda: backend.config.retention_s,
+        labels=backend.labels,
         unconfirmed=partial(_unconfirmed, backend),
     )
 

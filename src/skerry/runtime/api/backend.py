@@ -1,5 +1,6 @@
 """What the routes are given: the running station, and how to put its records into the API's terms."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from typing import Annotated
@@ -11,6 +12,7 @@ from skerry.api_schema import GoneTask, Place, Task
 from skerry.floors.floor import Cell
 from skerry.induct import InductConfig, InductNode
 from skerry.model import tasks
+from skerry.model.node_labels import NodeLabels
 from skerry.model.node_names import name_of
 from skerry.model.ports import NodeContext
 from skerry.model.requests import Health
@@ -28,6 +30,7 @@ class Backend:
     context: NodeContext
     strategy: Strategy
     config: InductConfig
+    labels: Callable[[], NodeLabels]  # those of the plan in force
 
     @property
     def station(self) -> InductNode:

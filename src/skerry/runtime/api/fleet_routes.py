@@ -52,6 +52,8 @@ def _floor_under(backend: Backend, plan_digest: bytes) -> FloorPlan:
         steps=lanes_of(floor, layout.lanes if layout else floor.ground.open),
         mirrors=list(map(name_of, backend.context.mirrors)),
         zones={name_of(node): zone for node, zone in backend.context.plan_port.zones.items()},
+        labels=backend.labels().current,
+        former_labels=backend.labels().former,
     )
     return replace(plan, version=sha256(msgspec.json.encode(plan)).hexdigest()[:16])
 

@@ -11,6 +11,7 @@ from pydantic import AfterValidator, AwareDatetime, BaseModel, BeforeValidator, 
 
 from skerry.model.capabilities import CAPABILITY_PATTERN
 from skerry.model.errors import BadInput
+from skerry.model.node_labels import LABEL_PATTERN, could_be_label, looks_like_a_name
 from skerry.model.node_names import NodeId, id_of
 from skerry.model.rfc_3339 import checked_time
 from skerry.model.task_id import ATTEMPT_MAX, ID_CHARS, NEWEST
@@ -23,30 +24,42 @@ from skerry.model.tasks import (
     Redirect,
     TaskRequest,
 )
+from skerry.runtime.api.middleware import LABELS
 
-_NUMBER = "-(0|[1-9][0-9]{0,4})$"
+_NUMBER = "-(0|[1-9][0-9]{0,4})"
 
 
-def _named(name: str) -> str:
-    try:
-        id_of(name)
-    except BadInput as error:
-        raise ValueError(str(error)) from None
-    return name
+def _named(*prefixes: str) -> AfterValidator:
+    """A route is given the name, also if the request has a label."""
+
+    def name_meant(text: str) -> str:
+        name = LABELS.get().name(text)
+        if name.partition("-")[0] not in prefixes or not looks_like_a_name(name):
+            found = "no node has that label" if could_be_label(name) else f"that is {name}"
+            names = " or ".join(f"{prefix}-N" for prefix in prefixes)
+            raise ValueError(f"{text!r}: expected {names}, or such a node's label, but {found}")
+        try:
+            id_of(name)
+        except BadInput as error:
+            raise ValueError(str(error)) from None
+        return name
+
+    return AfterValidator(name_meant)
+
+
+def _name_field(*prefixes: str) -> object:
+    pattern = f"^(({'|'.join(prefixes)}){_NUMBER}|{LABEL_PATTERN})$"
+    return Field(pattern=pattern, examples=[f"{prefixes[0]}-0"])
 
 
 TaskId = Annotated[str, Field(min_length=1, max_length=64, pattern="^[ -~]+$", examples=["PARCEL-0001"])]
 Time = Annotated[AwareDatetime, BeforeValidator(checked_time)]
 Priority = Annotated[int, Field(ge=0, le=9, strict=True, description="Higher goes first.")]
-EjectName = Annotated[str, Field(pattern="^eject" + _NUMBER, examples=["eject-0"]), AfterValidator(_named)]
-InductName = Annotated[str, Field(pattern="^induct" + _NUMBER, examples=["induct-0"]), AfterValidator(_named)]
-HolderName = Annotated[
-    str, Field(pattern="^(induct|mirror)" + _NUMBER, examples=["induct-0"]), AfterValidator(_named)
-]
-RobotName = Annotated[str, Field(pattern="^robot" + _NUMBER, examples=["robot-0"]), AfterValidator(_named)]
-NodeName = Annotated[
-    str, Field(pattern="^(robot|induct|eject)" + _NUMBER, examples=["robot-0"]), AfterValidator(_named)
-]
+EjectName = Annotated[str, _name_field("eject"), _named("eject")]
+InductName = Annotated[str, _name_field("induct"), _named("induct")]
+HolderName = Annotated[str, _name_field("induct", "mirror"), _named("induct", "mirror")]
+RobotName = Annotated[str, _name_field("robot"), _named("robot")]
+NodeName = Annotated[str, _name_field("robot", "induct", "eject"), _named("robot", "induct", "eject")]
 Capability = Annotated[str, Field(pattern=f"^{CAPABILITY_PATTERN}$")]
 Destination = Annotated[str, Field(max_length=DESTINATION_BYTES, examples=["LEEDS"])]
 _SeveralEjects = Annotated[
