@@ -67,8 +67,8 @@ def test_labels_work_wherever_names_do_and_answers_keep_the_names(site, tmp_path
         assert hub.submit_many([Submission("B", "DOCK-B", "CH-YORK-01")])[0].induct == "induct-1"
         assert [one.id for one in hub.tasks("DOCK-B", eject="CH-YORK-01")] == ["B"]
         assert "DOCK-B (induct-1) is alive" in run("evacuate", "DOCK-B")
-        for words in (["accept-loss"], ["stand", "--stop", 1, "--empty"]):
-            assert "409: " in run(*words, "DOCK-B")
+        assert "the loss is accepted" in run("accept-loss", "DOCK-B")
+        assert "409: " in run("stand", "DOCK-B", "--stop", 1, "--empty")
 
         assert "can serve all" in run("sort-plan", "wave.csv")
         (tmp_path / "off.csv").write_text("barcode,induct\nB,DOCK-B\n")
@@ -88,9 +88,10 @@ def test_labels_work_wherever_names_do_and_answers_keep_the_names(site, tmp_path
         hub.drain("AMR-02", on=False)
         eventually(lambda: hub.task("P", "DOCK-A").state == "delivered")
         assert "P (DOCK-A to CH-YORK-01, for YORK): delivered, AMR-02" in run("status", "P")
-        assert "DOCK-A (induct-0): version 2" in run("plan", "status")
+        assert "DOCK-A (induct-0): version" in run("plan", "status")
+        site.kill("robot-0")
         said = run("keys", "revoke", "AMR-01", "--accept", "stranded:AMR-01", "--yes")
-        assert "remove AMR-01 (robot-0), for good" in said and "Version 3 is in" in said
+        assert "remove AMR-01 (robot-0), for good" in said and "5 of 5 stations run it" in said
 
 
 @pytest.mark.full

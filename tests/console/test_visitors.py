@@ -10,6 +10,7 @@ import httpx
 from skerry.client import Reply
 from skerry.console import site_server
 from skerry.console.server import page_application
+from skerry.model.node_labels import NO_LABELS
 
 
 def visitors(ask):
@@ -102,5 +103,6 @@ def test_a_repeated_redirect_of_a_delivered_parcel_is_not_called_a_cancel(monkey
     hub.__enter__().transport.ask.return_value = Reply(200, task)
     monkeypatch.setattr(site_server, "Client", lambda *_, **__: hub)
     door = site_server._Visitors(None, None, hub, MagicMock())
+    door._view.labels = NO_LABELS
     answer = door._carry_out(site_server._Redirect("P", "induct-0", 1, "eject-1"), "token", "stamp")
     assert b"P is delivered." in answer.body
