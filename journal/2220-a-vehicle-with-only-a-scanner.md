@@ -35,10 +35,13 @@ The checker halves spans of time until it has proved a pair apart, or found it w
 
 | vehicles, all driving | the world | the checker | the history |
 | --- | --- | --- | --- |
-| 1,100 | 32 µs | 10 µs | 66 bytes |
-| 3,300 | 50 µs | 12 µs | 62 bytes |
+| 1,100 | 21 to 29 µs | 8 µs | 38 bytes |
+| 3,300 | 35 to 57 µs | 8 to 10 µs | 36 bytes |
 
-These are for a vehicle and second, compiled, on a busy machine. The world's figure has orders, ticks and records, but not the reports to the robots.
+These are for a vehicle and second, compiled, in two runs on a busy machine. The world's figure has orders, ticks and records, but not the reports to the robots, which cost more.
+With them, in the first 25 s of solid-overload, the world took 256 µs for a vehicle and second, against 221 µs with holds. It made 2.6 reports against 1.4.
+
+Random sites showed a flaw in the record. Rounding could leave a speed of 1e-17 m/s, so that no row was written as the vehicle stopped, and the record rolled it back by 4 mm. So low a speed is now zero.
 
 ## The creep
 

@@ -8,3 +8,14 @@
 A real vehicle sees only a strip ahead. Two that come to a crossing at full speed see each other too late. Others stop between cells, each in the other's field, where neither can turn and no rule makes one back up.
 
 **Test.** `test_a_dozen_vehicles_with_scanners_share_a_room` in `tests/sim/test_scanners.py`, on [the test world's vehicle with a scanner](../2220-a-vehicle-with-only-a-scanner.md).
+
+**Figures.** These are from `skerry sim --drain 0` with an empty `[scanner]` table added, on seed 1. The two large runs were cut to half their length.
+
+| scenario | robots | run | contacts | protective stops | long stands | deliveries an hour | the same with holds |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| solid-overload | 600 | 330 s | 125 | 1,209 | 499 | 2,720 | 12,690 |
+| sorter | 500 | 300 s | 105 | 1,158 | 488 | 780 | 18,540 |
+| narrows | 150 | 900 s | 39 | 474 | 190 | 275 | 3,695 |
+
+The last column is from docs/traffic.md in version 0.4.0, for full runs on other seeds, and for the sorter under `central`. Only promises 7 and 9 broke.
+The routes reached the vehicles through `world/route_orders.py`, which releases them as the VDA 5050 driver does but is not that driver. It lacks that driver's ways of setting off from between two cells.

@@ -3,7 +3,7 @@
 A *row* says how one body moves from its time on, until that body's next row: with a constant acceleration,
 and a constant rate of turn. The world writes one whenever the last would be off by more than `ACCURACY_M`.
 A history keeps rows in blocks of a second, as `Poses` events. Their numbers are rounded to binary fractions,
-and stored with all first bytes together, then all second bytes, so that a row compresses to about 20 bytes.
+and stored with all first bytes together, then all second bytes, so that they compress well.
 
 Positions are in metres, with y running up the page of a grid. Bodies are numbered like the robots, and those
 that are no robots come after them.
