@@ -13,7 +13,6 @@ from skerry.auction.gossip.broadcast import Gossip
 from skerry.induct.loading.handover import HandoverControl
 from skerry.induct.requests.request_handler import RequestHandler
 from skerry.induct.requests.request_stamps import Stamps
-from skerry.induct.requests.stamp_witness import StampWitness
 from skerry.induct.saving.intake import Intake
 from skerry.ledger.generation_proposer import Proposer
 from skerry.ledger.replica import Replica
@@ -90,7 +89,6 @@ def answering_from_an_old_disk(patch):
     """Whoever proposes a view takes its own disk for the initial state."""
     patch.setattr(Proposer, "_judged", lambda self, state: Snapshot(state.header, self._own_rows().rows))
     keep_no_checkpoints(patch)
-    patch.setattr(StampWitness, "hear", lambda self, stamp: None)
     patch.setattr(Replica, "_is_contradicted", lambda self, *_: False)
 
 

@@ -3,10 +3,11 @@
 import pytest
 
 from skerry.model.tasks import StatusCode, TaskRequest
-from tests.induct.fake_site import EJECT, HOME, FakeSite
+from tests.induct.fake_site import EJECT, HOME, OTHER_EJECT, FakeSite
 from tests.induct.test_late_copies import stamp
 from tests.induct.test_tombstones import await_pruning, end
 from tests.ledger.test_checkpoints import phase, saved_since_the_backup
+from tests.ledger.test_slow_replica import SlowDiskSite
 from tests.ledger.write_offs import read
 
 SIZES = [1, 2, 3, 4, 5, 6]
@@ -150,6 +151,19 @@ def test_no_stamp_of_a_whole_ledger_proves_a_loss(stations):
     for given in stamps:
         show(site, given)
         assert read(site, HOME, "q") == "NOT_FOUND"
+
+
+def test_no_stamp_bears_witness_to_a_row_that_a_crash_can_take_back():
+    site = SlowDiskSite([HOME], inducts=1)
+    site.sync_s, site.cut = 3.0, {EJECT, OTHER_EJECT}
+    site.send(HOME, "submit", TaskRequest("p", EJECT))
+    site.run(2)  # its keepers count as silent, and its sync goes on
+    last = stamp(site)
+    site.sync_s, site.cut = 0.0, set()
+    site.hardware[HOME].parcels.clear()
+    power_cut(site, "kept")
+    show(site, last)
+    assert read(site, HOME, "p") == "NOT_FOUND"
 
 
 def test_a_forged_or_garbled_stamp_proves_nothing():
