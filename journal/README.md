@@ -46,6 +46,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 
 **The stations**
 - [10](10-ledger.md) A ledger with no leader and no log.
+- [2101](2101-a-ledger-names-its-keepers.md) A ledger names its keepers, and its owner always waits for them.
 - [11](11-outcomes.md) Outcomes that stay true when the eject station forgets.
 - [12](12-dock-and-wire.md) Fresh messages without clocks, and a dock that doesn't idle.
 - [13](13-exploration.md) Exploring the protocol exhaustively, twice.
@@ -92,6 +93,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [127](127-guidance.md) Guidance, which no local rule could replace.
 - [130](130-holds.md) A world with solid robots: holds, sight and towing.
 - [2220](2220-a-vehicle-with-only-a-scanner.md) A vehicle that has only a scanner, and finding its contacts.
+- [2200](2200-an-honest-world.md) An honest world: a pick gets the parcel that is there, and a person tends the stands.
 - [131](131-judging-gridlock.md) Judging gridlock from the history.
 - [140](140-each-robot-routes-itself.md) Each robot routes itself.
 - [141](141-blocks-by-sight.md) Doors and dead ends, with a sight of one cell.
