@@ -90,13 +90,14 @@ def test_a_parcel_is_carried_by_a_third_partys_agv(tmp_path, version, upset):
         assert "validationError" not in site.log("agv")
 
 
+@pytest.mark.parametrize("is_blind", [False, True])
 def test_a_failed_pick_and_a_cancelled_drop_move_no_parcel_until_they_have_been_done_again(
-    tmp_path, monkeypatch
+    tmp_path, monkeypatch, is_blind
 ):
     install_plugins(tmp_path, monkeypatch)
     with bench(tmp_path, inducts=1, ejects=2) as site:
         with site.editing("induct-0") as induct:
-            induct["belt"] = {"kind": "presenting"}  # at a stand with no driver, no pick is repeated
+            induct |= {} if is_blind else {"belt": {"kind": "presenting"}}
         start_agv(site, "2.1.0")
         with site.editing("robot-0") as robot:
             robot["vehicle"]["load_type"] = "one that this vehicle can't lift"
@@ -110,12 +111,14 @@ def test_a_failed_pick_and_a_cancelled_drop_move_no_parcel_until_they_have_been_
         with site.editing("robot-0") as robot:
             robot["vehicle"]["load_type"] = "EPAL"
         site.start("robot-0")
-        # A belt with no driver is a blind stand, so a person has to ask for the pick again.
-        stopped = eventually(lambda: site.insist("GET", "/v1/station").json()["stand_stop"])
-        assert site.await_state("P", "undeliverable")["reason"] == "unconfirmed" and not deeds(site, "picked")
-        assert site.submit("P", "eject-0", attempt=2).status_code == 201
-        word = {"stop": stopped["stop"], "head": "P"}
-        assert site.insist_stamped("POST", "/v1/station/head", json=word).status_code == 200
+        if is_blind:
+            # A belt with no driver is a blind stand, so a person has to ask for the pick again.
+            stopped = eventually(lambda: site.insist("GET", "/v1/station").json()["stand_stop"])
+            assert site.await_state("P", "undeliverable")["reason"] == "unconfirmed"
+            assert not deeds(site, "picked")
+            assert site.submit("P", "eject-0", attempt=2).status_code == 201
+            word = {"stop": stopped["stop"], "head": "P"}
+            assert site.insist_stamped("POST", "/v1/station/head", json=word).status_code == 200
         eventually(lambda: '"id":"drop-' in site.log("agv"))
         site.kill("robot-0")  # its last will cancels the drop, unless that is over
         time.sleep(3)
