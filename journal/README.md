@@ -46,6 +46,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 
 **The stations**
 - [10](10-ledger.md) A ledger with no leader and no log.
+- [2101](2101-a-ledger-names-its-keepers.md) A ledger names its keepers, and its owner always waits for them.
 - [11](11-outcomes.md) Outcomes that stay true when the eject station forgets.
 - [12](12-dock-and-wire.md) Fresh messages without clocks, and a dock that doesn't idle.
 - [13](13-exploration.md) Exploring the protocol exhaustively, twice.
@@ -92,6 +93,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [127](127-guidance.md) Guidance, which no local rule could replace.
 - [130](130-holds.md) A world with solid robots: holds, sight and towing.
 - [2220](2220-a-vehicle-with-only-a-scanner.md) A vehicle that has only a scanner, and finding its contacts.
+- [2200](2200-an-honest-world.md) An honest world: a pick gets the parcel that is there, and a person tends the stands.
 - [131](131-judging-gridlock.md) Judging gridlock from the history.
 - [140](140-each-robot-routes-itself.md) Each robot routes itself.
 - [141](141-blocks-by-sight.md) Doors and dead ends, with a sight of one cell.
@@ -226,6 +228,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [291](291-vehicles-that-forget.md) Lifts of vehicles that forget their orders.
 - [310](310-drivers-by-name.md) Drivers by name, and Modbus.
 - [311](311-costs-that-grew-with-rows.md) Costs that grew with a ledger's rows, and the wear of a disk.
+- [2120](2120-a-disk-notices-its-restore.md) A disk notices its restore, and a client's stamp bears witness.
 - [312](312-real-power-losses.md) What real power losses did to a site under load.
 - [260](260-waits-follow-the-round-trip.md) The ledger's waits follow the round trip.
 - [261](261-an-emulator-that-falls-behind.md) Why season.toml broke promises 3 and 4.

@@ -103,7 +103,9 @@ class TestABarcodeComesAgain:
         assert site.submit("p", OTHER_EJECT) is StatusCode.GONE
         site.wall_error_s = WEEKS_S
         overwrite_tombstones(site, self.monkeypatch)
-        assert site.submit("p", OTHER_EJECT) is StatusCode.SAVED
+        position = site.nodes[HOME].requests.position
+        again = site.ask(HOME, "submit", TaskRequest("p", OTHER_EJECT), position=position)
+        assert again.code is StatusCode.SAVED
 
     def fill(self, site: FakeSite) -> None:
         """The station then prunes before the retention has passed."""

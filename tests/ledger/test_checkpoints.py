@@ -1,10 +1,10 @@
 """The eject stations keep each ledger's last commit, so a ledger that has gone back on every disk says so."""
 
 import pytest
+from msgspec.structs import replace
 
 from skerry.model.tasks import StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite
-from tests.known_issues import expect, known_issue
 from tests.ledger.test_changed_sites import retire
 from tests.ledger.write_offs import read
 
@@ -82,18 +82,28 @@ def test_a_loss_is_told_once_and_the_next_is_told_too(stations):
         site.run(600)
 
 
-def test_a_large_site_starts_without_its_keepers_and_says_lost_when_they_come():
+def test_a_large_site_waits_for_its_keepers_and_says_lost_when_two_have_come():
     site = saved_since_the_backup(FakeSite(6, robots=0))
     site.run(2)
     site.cut = {EJECT, OTHER_EJECT}
     restore(site)
-    assert phase(site) == "serving"
+    assert phase(site) == "catching_up"
     site.cut = {EJECT}
     site.run(5)
-    assert phase(site) == "serving", "one eject station's word has stopped it"
+    assert phase(site) == "catching_up", "one eject station's word has proved a loss, or none"
     site.cut = set()
     site.run(5)
     assert phase(site) == "lost"
+
+
+@pytest.mark.parametrize("chutes", ["SS", "SSS"])
+def test_one_keeper_that_lies_does_not_stop_a_large_site(chutes):
+    site = saved_since_the_backup(FakeSite(6, robots=0, chutes=chutes))
+    site.run(2)
+    kept, key = site.nodes[EJECT]._checkpoints._kept, f"chute/checkpoint/{HOME}"
+    kept[key] = replace(kept[key], drain_version=kept[key].drain_version + 2)
+    restore(site, "kept")
+    assert phase(site) == "serving"
 
 
 def test_restored_mirrors_do_not_undo_an_outcome_while_the_intact_owner_is_off():
@@ -241,11 +251,14 @@ def test_a_slow_keeper_spends_little_of_its_time_on_checkpoints(stations):
     assert len(syncs) <= 4 and len(syncs[-1]) == stations
 
 
-@known_issue(1127, "a site that goes back on every disk looks as after a power cut")
-def test_a_lone_station_that_is_restored_with_its_eject_stations_does_not_deny_a_saved_task():
+@pytest.mark.parametrize("witness", ["its disk", "a stamp"])
+def test_a_lone_station_that_is_restored_with_its_eject_stations_does_not_deny_a_saved_task(witness):
+    """Bug 1127. With neither witness, see `test_histories_that_look_alike.py`."""
     site = saved_since_the_backup(FakeSite(1, robots=0))
+    stamp = site.nodes[HOME].requests.stamps.latest
     for eject in (EJECT, OTHER_EJECT):
         site.crash(eject, "old", for_s=1)
-    restore(site)
-    told = read(site, HOME, "p")
-    expect(told in ("cancelled", "UNAVAILABLE"), told)
+    restore(site, "copy" if witness == "its disk" else "old")
+    if witness == "a stamp":
+        site.nodes[HOME].requests.witness.hear(stamp)
+    assert read(site, HOME, "p") in ("cancelled", "UNAVAILABLE")

@@ -33,7 +33,8 @@ FaultKind = Literal[
 ]
 Target = Literal["robot", "induct", "eject"]
 When = Literal["any", "claiming", "carrying", "docked", "busiest"]
-DiskFate = Literal["kept", "old", "empty"]
+DiskFate = Literal["kept", "old", "snapshot", "empty"]
+GONE_BACK: tuple[DiskFate, ...] = ("old", "snapshot")  # an induct station notices only the first
 
 OLD_DISK_S = 60.0
 """An old disk is as it was this long before the crash."""
@@ -106,6 +107,7 @@ class StandSpec(_Table, frozen=True):
     load_sensor_share: Share = 1.0
     reader_share: Share = 0.0
     chute_sensors: bool = True
+    barrier_share: Share = 0.0
 
 
 class ChutesSpec(_Table, frozen=True):

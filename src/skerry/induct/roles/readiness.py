@@ -7,6 +7,7 @@ from skerry.induct.roles.ledger_roles import HeldLedger, Primary, TakingOver
 from skerry.induct.roles.pause_fence import PauseFence
 from skerry.induct.roles.quorum_read import GAP
 from skerry.induct.service.service_registry import ServiceRegistry
+from skerry.ledger.forgotten_tasks import share_until_forgetting
 from skerry.ledger.local_replicas import LocalReplicas
 from skerry.ledger.replica import Replica
 from skerry.ledger.zones import zones_that_stop
@@ -19,7 +20,11 @@ from skerry.model.write_behind import BELT_FILE_FAILING, DISK_FAILING
 RETIRED = "this station has been retired; its mirrors answer for its tasks"
 
 _MUST_GROW = "no task is saved until the ledger has moved to the stations that the plan gives it"
-_OR_CONFIRM = "If they can't be started, see 'Confirm a plan' in the runbook"
+_MAY_HAVE_MOVED = (
+    "too many disks of the ledger are copies, so tasks may be missing. If they are backups, run "
+    "`skerry accept-loss {0}`. If the stations were stopped and their files only moved, run "
+    "`skerry moved {0}`"
+)
 _LOOKING = "looking for this station's ledger: waiting for"
 
 
@@ -68,11 +73,9 @@ class Readiness:
         """Why a station that is serving can't save a new task, if it can't."""
         ledger = self._own.ledger
         if _lacks_tasks(ledger):
-            return GAP
+            return _MAY_HAVE_MOVED.format(name_of(self._me)) if ledger.header.may_have_been_moved else GAP
         if self.drained:
             return DRAINED
-        if ejects := ledger.keepers_unaware_of_seal:
-            return f"catching up: waiting for one of {in_words(ejects)} to store the write-off. {_OR_CONFIRM}"
         if ledger.task_count >= self._config.rows_max:
             return "the ledger is at its bound"
         if ledger.disk_failing or not ledger.in_touch:
@@ -111,14 +114,14 @@ class Readiness:
             return f"catching up: waiting for {silent or 'the other replicas'}"
         if held is self._own and self._fence.up:
             return "woken from a pause: waiting for the mirrors"
+        if ledger.in_touch and (ejects := ledger.keepers_yet_to_vouch):
+            return _awaits_checkpoint(ejects)
         if held is self._own and ledger.has_copy_to_take and ledger.in_touch:
             return "catching up: taking back what this station saved before the write-off"
         if held is self._own and ledger.must_grow and ledger.in_touch:
             return _why_it_has_not_grown(ledger)
         if held is self._own and ledger.in_touch and not self._ledgers.has_caught_up():
             return "catching up: waiting for the mirrors to pass on the drains and retirements"
-        if ledger.in_touch and (ejects := ledger.keepers_yet_to_vouch):
-            return _awaits_checkpoint(ejects)
         whom = f": waiting for {silent}" if silent else ""
         return f"too few replicas of the ledger have answered in time{whom}"
 
@@ -167,6 +170,8 @@ class Readiness:
             retired=tuple(sorted(self._registry.retired)),
             written_off=tuple(sorted(self._registry.written_off)),
             needs_zones=self._needed_zones(ledger),
+            gets_undated=own.gets_undated,
+            forgetting=share_until_forgetting(ledger),
         )
 
     def _needed_zones(self, ledger: Replica) -> tuple[str, ...]:
@@ -202,7 +207,10 @@ class Readiness:
 
 
 def _awaits_checkpoint(ejects: list[NodeId]) -> str:
-    return f"catching up: waiting for the ledger's checkpoint from {in_words(ejects)}. {_OR_CONFIRM}"
+    return (
+        f"catching up: waiting for the ledger's checkpoint from its keepers, {in_words(ejects)}. "
+        "Start them, or mend their wire or disks. If you can't, see 'Confirm a plan' in the runbook"
+    )
 
 
 def _lacks_tasks(ledger: Replica) -> bool:
