@@ -46,6 +46,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 
 **The stations**
 - [10](10-ledger.md) A ledger with no leader and no log.
+- [2101](2101-a-ledger-names-its-keepers.md) A ledger names its keepers, and its owner always waits for them.
 - [11](11-outcomes.md) Outcomes that stay true when the eject station forgets.
 - [12](12-dock-and-wire.md) Fresh messages without clocks, and a dock that doesn't idle.
 - [13](13-exploration.md) Exploring the protocol exhaustively, twice.

@@ -171,11 +171,27 @@ def test_only_a_station_that_never_returns_is_retired_after_five_minutes(saved):
     assert [event.node for event in saved.told(events.Retire)] == [saved.home]
 
 
+@pytest.mark.parametrize("is_under_way", [False, True])
+def test_a_retirement_that_the_last_reading_has_interrupted_is_asked_for_again(saved, is_under_way):
+    """Bug 2010."""
+    client = saved.client
+    client.retire(saved.home, 11)
+    (request,) = (request for request in client.due(11) if request.verb == "retire")
+    if not is_under_way:
+        client.on_answer(request, None, 11)
+    client.read_all(11.5)
+    if is_under_way:
+        client.on_answer(request, None, 11.6)
+    assert "retire" not in [request.verb for request in client.due(20)]
+    client.resume(20)
+    assert [request.verb for request in client.due(20)] == ["retire"]
+
+
 def test_a_drain_that_was_pending_at_the_last_reading_is_asked_for_again_once_the_client_resumes():
     run, eject = Run(), int(Kind.EJECT)
     run.client.apply(FaultChange(1.0, 0, "drain", (eject,)))
     run.until(5, lambda request: TaskResponse(StatusCode.PENDING))
     run.client.read_all(5.0)
-    run.client.resume()
+    run.client.resume(5.0)
     run.until(6, lambda request: TaskResponse(StatusCode.OK))
     assert not run.client.drains.pending
