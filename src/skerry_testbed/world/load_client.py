@@ -102,6 +102,7 @@ class LoadClient:
         self._read_all_s = 0.0  # when the last reading began
         self._serials = itertools.count()
         self._agenda: list[tuple[float, int, Request]] = []
+        self._put_off: list[Request] = []  # requests to retire that the last reading has interrupted
         self.drains = ChuteDrains(sorted(mirrors), self._plan, self._write)
         self._attendant: Attendant | None = None
         for arrival in load.arrivals:
@@ -212,15 +213,22 @@ class LoadClient:
         task = self._tasks[arrival.task]
         return task.told[:2] if task.finished_s < math.inf else ("", None)
 
-    def resume(self) -> None:
-        """After the last reading, it takes tasks again, and polls for their outcomes."""
+    def resume(self, now: float) -> None:
+        """After the last reading, it takes tasks again, and polls for their outcomes. The operator goes on
+        with the drains and retirements that it had begun."""
         self._last_readings, self._config = None, replace(self._config, polls=True)
+        begun = {node for node, _ in self._retiring}
+        put_off, self._put_off = self._put_off, []
+        for request in put_off:
+            if request.induct in begun:
+                self._plan(now, request)
         self.drains.resume(self._read_all_s)
         if self._attendant:
             self._attendant.start(self._read_all_s)
 
     def read_all(self, now: float) -> None:
         """Drops whatever else it meant to do, and starts the last reading."""
+        self._put_off += (request for *_, request in sorted(self._agenda) if request.verb == "retire")
         self._agenda.clear()
         self._read_all_s = now
         saved = filter(self.saved, self._arrivals)
@@ -391,6 +399,8 @@ class LoadClient:
     def _plan(self, at_s: float, request: Request) -> None:
         if at_s < math.inf and (request.last or self._last_readings is None):
             heapq.heappush(self._agenda, (at_s, next(self._serials), request))
+        elif at_s < math.inf and request.verb == "retire":
+            self._put_off.append(request)
 
 
 def outcome_in(answer: TaskResponse | None) -> TaskStatus | None:
