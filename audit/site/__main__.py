@@ -28,6 +28,9 @@ from audit.site.record import Record
 from audit.site.stories import STORIES, Stage
 
 SLOW_FIRST = (
+    "blind-stands-under-faults",
+    "misplaced-parcels-under-faults",
+    "archives-under-faults",
     "evacuations",
     "evacuations-under-faults",
     "mirrors-under-faults",
@@ -123,7 +126,7 @@ def play(name: str, options: argparse.Namespace) -> NoReturn:
 
 
 def play_all(names: list[str], options: argparse.Namespace) -> list[Path]:
-    for tool in ("unshare", "nsenter", "ip", "nft", "strace"):
+    for tool in ("unshare", "nsenter", "ip", "nft", "strace", "mosquitto"):
         if not shutil.which(tool):
             print(f"needs `{tool}`")
             sys.exit(2)

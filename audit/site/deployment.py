@@ -103,13 +103,16 @@ class Site:
         capabilities: dict[str, range] | None = None,
         mirrors: int = 0,
         zones: Sequence[list[str]] = (),
+        vehicles: dict[str, str] | None = None,
         **rules: Any,
     ) -> None:
         """`hosts` gives the machine of each induct station. Any other node has a machine to itself.
 
         `release` is a folder with another Skerry than the installed one. `capabilities` has robots' numbers.
+        `vehicles` has the `[vehicle]` tables of robots that carry real parcels, whose logs then count for nothing.
         """
-        self.release = release
+        self.release, self.has_parcels = release, bool(vehicles)
+        self.restores_are_copies = False  # or else they are snapshots, which no station can notice
         self.record, self.now, self.work = record, record.now, Path(work)
         self.folder = self.work / "operator"
         self.rules = {"queue": 16, "retention_s": 3600, **rules}
@@ -154,6 +157,9 @@ class Site:
         subprocess.run(init, check=True, capture_output=True, env=self._env())
         for node in self.nodes():
             self.give_address(node)
+        for robot, table in (vehicles or {}).items():
+            path = self.folder / f"{robot}.toml"
+            path.write_text(path.read_text().partition("[vehicle]")[0] + table)
         for number, zone in enumerate(zones):
             self.command("plan", "zone", f"zone-{number}", *zone, quiet=True)
         self.edit(
@@ -172,7 +178,8 @@ class Site:
             "site",
             nodes=self.nodes(),
             rules=self.rules,
-            belt=belt,
+            belt="fifo" if vehicles else belt,
+            has_parcels=self.has_parcels,
             capabilities={name: [f"robot-{n}" for n in numbers] for name, numbers in capabilities.items()},
             hosts=len({self.machine(node) for node in self.nodes(REPLICAS)}),
         )
@@ -373,7 +380,8 @@ class Site:
             self.log_lines[node, self._life(node), line["level"], int(t // 60)] += 1
         if ev in ("pick", "drop"):
             self.carrying[node] = line["task"] if ev == "pick" else None
-            self.record.add("lift", t=t, robot=node, action=ev, uid=line["task"], at=line["at"])
+            kind = "lift_logged" if self.has_parcels else "lift"
+            self.record.add(kind, t=t, robot=node, action=ev, uid=line["task"], at=line["at"])
             if self.on_lift:
                 self.on_lift(node, ev, line["task"])
         elif ev == "view":
@@ -404,7 +412,7 @@ class Site:
                 process.wait()
             self.record.add("kill", t=began, node=node, signal=int(how), dead_by=self.now())
         for node in gone:
-            if node.startswith("robot"):
+            if node.startswith("robot") and not self.has_parcels:
                 self._look_at_deck(node, began)
 
     def _deck(self, robot: str) -> Any:
@@ -488,7 +496,7 @@ class Site:
         return list(self.home(node).glob(f"state/{node}.db{MARK}*"))
 
     def _snapshot(self, files: Iterable[Path]) -> Backup:
-        """It keeps a link to the file by which a station notices a copy, so no restore here is noticed."""
+        """It keeps a link to the file by which a station notices a copy, so that a restore can go unnoticed."""
         backup = {path: path.read_bytes() for path in files}
         for mark in (path for path in backup if MARK in path.name):
             with suppress(FileExistsError):
@@ -499,7 +507,8 @@ class Site:
         for mark in self._marks(node):
             mark.unlink()
         for path, contents in backup.items():
-            path.hardlink_to(self.work / path.name) if MARK in path.name else path.write_bytes(contents)
+            is_kept = MARK in path.name and not self.restores_are_copies
+            path.hardlink_to(self.work / path.name) if is_kept else path.write_bytes(contents)
 
     def replace_disk(
         self, node: str, kind: str, backup: Backup | None = None, newest_plan: bool = False

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from audit.site.checks import (
     answers,
+    archives,
     auction,
     belts,
     chutes,
@@ -13,6 +14,7 @@ from audit.site.checks import (
     evacuations,
     operations,
     routes,
+    stands,
     stations,
     syncs,
     tasks,
@@ -83,6 +85,11 @@ def judged_record(events: list[Event]) -> Judge:
         stations.check_outcomes_go_on,
         stations.check_others_go_on,
         stations.check_relays,
+        stands.check_stops,
+        archives.check_archives,
+        archives.check_traces,
+        archives.check_reports,
+        archives.check_nobody_waits,
         auction.check_views,
         auction.check_standstills,
         answers.check_episodes,

@@ -339,7 +339,7 @@ def _was_passed(judge: Judge, task: Task, t: float) -> bool:
 
 
 def check_ends(judge: Judge) -> None:
-    if not judge.complete or judge.story["name"] == "lost-disks":
+    if not judge.complete or judge.loses_tasks:
         return
     for gap in judge.of["gap"]:
         is_true = any(_skips(judge, gap, task) for task in judge.tasks.values())

@@ -55,7 +55,7 @@ def check_derived(judge: Judge) -> None:
         if one.get("change") not in (None, "setup", "retire") and made_its_plan(one)
     ]
     for task in judge.tasks.values():
-        if not task.requests or judge.story["name"] == "lost-disks":
+        if not task.requests or judge.loses_tasks:
             continue
         follow("B10", task.name, ABOUT_ANSWERS)
         if any(one.get("in_batch") for one in task.requests):
@@ -97,7 +97,7 @@ def check_derived(judge: Judge) -> None:
         if (
             event["op"] == "read"
             and event["at"] != judge.tasks[event["task"]].induct
-            and judge.story["name"] != "lost-disks"
+            and not judge.loses_tasks
         ):
             judge.case(
                 "C16", is_right, event["t"], f"a mirror contradicts an earlier answer: {text}", subject

@@ -15,11 +15,12 @@ from audit.site.record import Event
 
 IDS = [
     f"{letter}{n}"
-    for letter, count in zip("BCOSRPDT", (15, 34, 28, 6, 4, 16, 5, 12), strict=True)
+    for letter, count in zip("BCOSRPDTAG", (15, 34, 28, 6, 4, 16, 5, 12, 5, 14), strict=True)
     for n in range(1, count + 1)
 ]
 # A starved machine can break these.
 TIMED = {"B5", "B6", "B7", "B9", "B13", "B15", "C25", "O9", "O11", "P6", "D3", "D4", "T4", "T9", "T10", "T12"}
+TIMED |= {"A5"}
 ENDED = ("delivered", "undeliverable", "cancelled")
 UNCONFIRMED = ("undeliverable", "unconfirmed")
 ON_BELT = ("waiting", "claimed")
@@ -171,17 +172,22 @@ class Judge:
         for event in events:
             self.of[event["ev"]].append(event)
         self.story = self.of["story"][0]
+        self.loses_tasks = "O6" in self.story["about"]  # it destroys more disks than Skerry has to bear
         self.complete = bool(self.of["last_look"] and self.of["end"]) and not self.of["audit_failed"]
         if not self.of["site"]:
             return
         self.rules, self.http = self.of["site"][0]["rules"], self.of["http"]
         self.is_fifo = self.of["site"][0].get("belt") == "fifo"
+        self.has_parcels = self.of["site"][0].get("has_parcels")
+        self.misplaced = {name for one in self.of["misplaced"] for name in one["tasks"]}
         self.end = self.of["last_look"][0]["t"] if self.of["last_look"] else events[-1]["t"]
         self.retired = {
             one["node"]: one
             for one in self.of["command"]
             if one.get("change") == "retire" and one["exit"] == 0
         }
+        acceptances = [one for one in self.http if one["op"] == "accept_loss"] + self.of["word_given"]
+        self.accepted_at = min((one["t0"] for one in acceptances), default=inf)
         self.evacuations = [one for one in self.http if one["op"] == "evacuate"]
         self._gather_tasks()
         self._gather_outages()

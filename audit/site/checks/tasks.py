@@ -22,6 +22,7 @@ from audit.site.checks.evidence import (
     standing,
     summary,
 )
+from audit.site.checks.stands import check_doubt
 from audit.site.checks.write_offs import was_sealed
 from audit.site.record import Event
 
@@ -43,9 +44,8 @@ def check_saved(judge: Judge, task: Task) -> None:
     missing = [
         one for one in task.requests if denies(one) and task.saved_by < one["t0"] and judge.holds(one, task)
     ] + [one for one in task.tombstones if one["t"] < kept_until]
-    if judge.story["name"] == "lost-disks":
-        accepted = min((one["t0"] for one in judge.http if one["op"] == "accept_loss"), default=inf)
-        judge.none_of("O6", task, [one for one in missing if one["t"] < accepted], "saved, but")
+    if judge.loses_tasks:
+        judge.none_of("O6", task, [one for one in missing if one["t"] < judge.accepted_at], "saved, but")
         return
     uids = {one.task["uid"] for one in task.sightings}
     other = [one for one in task.sightings if one.task["uid"] != task.sightings[0].task["uid"]]
@@ -144,6 +144,8 @@ def check_outcome(judge: Judge, task: Task) -> None:
             or (one.task["reason"] == "unconfirmed" and one.event["t0"] > delivered_by)
         )
     ]
+    if judge.loses_tasks:  # accepting the loss ends each task that waits on the restored disks
+        outcomes = [one for one in outcomes if one.outcome != UNCONFIRMED or one.event["t"] < judge.accepted_at]
     judge.none_of("C8", task, outcomes, f"{first}, and then")
     lifts = [(lift["action"], lift["at"], round(lift["t"], 2)) for lift in task.lifts]
     if task.state == "delivered":
@@ -295,7 +297,9 @@ def check_reasons(judge: Judge, task: Task) -> None:
     since = min(task.picked_at, task.saved_by)
     away_s = judge.out(task.eject, max(t - give_up_s - 40, judge.of["settled"][0]["t"]), t)
     gone = away_s >= give_up_s or judge.was_removed(task.eject)
-    if reason == "unconfirmed":
+    if reason == "unconfirmed" and judge.has_parcels:
+        check_doubt(judge, task)
+    elif reason == "unconfirmed":
         lost = any(one["node"] == task.eject and since < one["t"] < t for one in judge.lost_disks())
         rejected = any(lift["at"] == "reject" and lift["t"] < t for lift in task.lifts)  # by its word alone
         both = (rejected and judge.out(task.eject, task.picked_at, t, ["dead"])) or (
@@ -304,7 +308,7 @@ def check_reasons(judge: Judge, task: Task) -> None:
         )
         out_s = judge.out(task.eject, since, t)
         text = f"unconfirmed, though {task.eject} kept its disk and was out for {out_s:.0f} s"
-        beyond = judge.story["name"] == "lost-disks" or any(
+        beyond = judge.loses_tasks or any(
             one.get("beyond_bound") for one in judge.of["episode"]
         )
         if not beyond:
@@ -349,7 +353,8 @@ def check_reasons(judge: Judge, task: Task) -> None:
                 judge.out(node, since, t, ["dead", "paused"]) for node in (task.picks[0]["robot"], task.eject)
             )
             or gone
-            or judge.was_removed(task.picks[0]["robot"]),
+            or judge.was_removed(task.picks[0]["robot"])
+            or any(one.get("fell") and one["task"] == task.name for one in judge.of["mishap"]),
             t,
             "carrier_lost, though its carrier and its eject station ran throughout",
             task.name,
@@ -379,6 +384,8 @@ def check_decks(judge: Judge) -> None:
     for event in judge.events:
         if loses_deck(event):
             aboard.pop(event["node"], None)  # the deck's file stands for the parcel
+        elif event.get("fell"):
+            aboard = {robot: one for robot, one in aboard.items() if name_of(one["uid"]) != event["task"]}
         elif event["ev"] == "lift":
             last = aboard.pop(event["robot"], None)
             if event["action"] == "pick":

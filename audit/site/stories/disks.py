@@ -79,7 +79,7 @@ def bad_disks(stage: Stage) -> None:
     stage.settle()
 
 
-@story()
+@story("O6")
 def lost_disks(stage: Stage) -> None:
     """Four of six disks are lost at once, which is beyond the bound."""
     site, warehouse, writer = stage.open(6, robots=1, without=["robot"])

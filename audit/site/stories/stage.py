@@ -64,7 +64,10 @@ class Stage:
         self.warehouse = Warehouse(site, self.seed)
         if settings.get("belt") == "fifo":
             self.warehouse.spawn(attend, self.warehouse)
-        need(self.settle(judged=False), "the new site did not become ready")
+        if "eject" in without:  # the stations come up, but wait for their keepers
+            self.ready(site.in_service(), 10)
+        else:
+            need(self.settle(judged=False), "the new site did not become ready")
         return site, self.warehouse, Writer(self.warehouse)
 
     def ready(self, stations: list[str], seconds: float, whole: bool = False) -> bool:

@@ -1,0 +1,56 @@
+"""Where each parcel physically is: on a stand, on a deck, down a chute, in a reject lane or on the floor.
+
+A pick gets whatever is first on the stand at which the vehicle is, and a drop lets go of whatever is aboard.
+The hall knows nothing of what a robot meant to lift. On its sites, it alone writes the record's lifts.
+"""
+
+import threading
+import tomllib
+
+from audit.site.clients import Parcel
+from audit.site.deployment import Site
+
+_REACH_M = 0.4  # of a vehicle's lift
+
+
+class Hall:
+    def __init__(self, site: Site) -> None:
+        self.record, self.lock = site.record, threading.RLock()
+        nodes = tomllib.loads((site.folder / "site.toml").read_text())["nodes"]
+        self._places = {name: complex(*one["at"]).conjugate() for name, one in nodes.items() if "at" in one}
+        self.stands: dict[str, list[Parcel]] = {name: [] for name in site.nodes("induct")}
+        self.decks: dict[str, list[Parcel]] = {name: [] for name in site.nodes("robot")}
+
+    def station_at(self, at: complex) -> str:
+        return next((name for name, place in self._places.items() if abs(place - at) < _REACH_M), "floor")
+
+    def stand_at(self, at: complex) -> list[Parcel]:
+        return self.stands.get(self.station_at(at), [])
+
+    def pick(self, robot: str, at: complex) -> None:
+        with self.lock:
+            if stand := self.stand_at(at):
+                self.decks[robot].append(stand.pop(0))
+                self._note_lift(robot, "pick", self.decks[robot][-1], self.station_at(at))
+            else:
+                self.record.add("mishap", kind="nothing to pick", task=None, at=self.station_at(at))
+
+    def drop(self, robot: str, at: complex, is_reject: bool) -> None:
+        if (station := self.station_at(at)) == "floor":
+            self.spill(self.decks[robot], "dropped beside the chute")
+        with self.lock:
+            while self.decks[robot]:
+                self._note_lift(robot, "drop", self.decks[robot].pop(), "reject" if is_reject else station)
+
+    def spill(self, parcels: list[Parcel], kind: str) -> None:
+        """The first parcel of that stand or deck falls to the floor."""
+        with self.lock:
+            self.note_mishap(parcels, kind, fell=True)
+            del parcels[:1]
+
+    def note_mishap(self, parcels: list[Parcel], kind: str, fell: bool = False) -> None:
+        for parcel in parcels[:1]:
+            self.record.add("mishap", kind=kind, task=parcel.name, fell=fell)
+
+    def _note_lift(self, robot: str, action: str, parcel: Parcel, at: str) -> None:
+        self.record.add("lift", robot=robot, action=action, uid=f"{parcel.name}/", at=at)

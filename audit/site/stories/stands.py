@@ -1,0 +1,109 @@
+"""A site as `skerry init` writes it, with VDA 5050 vehicles, stands with no controller, and real parcels."""
+
+import random
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+
+from audit.site.deployment import CLIENTS
+from audit.site.hall import Hall
+from audit.site.stand_worker import StandWorker
+from audit.site.stories.random_faults import Nemesis
+from audit.site.stories.stage import Stage, inducts, story
+from audit.site.vehicle import Vehicle, vehicle_table
+
+_ROBOTS = [f"robot-{number}" for number in range(4)]
+_STAND_IN = "robot-4"  # its installer has forgotten to give it a vehicle
+_CHUTE_FULL_S = 15
+
+
+class _HallNemesis(Nemesis):
+    def __init__(self, stage: Stage, broker: subprocess.Popen[bytes], vehicles: list[Vehicle]) -> None:
+        super().__init__(stage)
+        self._broker, self._vehicles = broker, vehicles
+
+    def faults(self) -> list[Callable[[], None]]:
+        often = [self.crash, self.crash_others, self.pause, self.kill_in_a_lift]
+        hardware = [self.stall_broker, self.restart_vehicles, self.fill_chute]
+        return [*often, *often, *hardware, self.power_cut, self.split, self.one_way, self.full_disk]
+
+    def stall_broker(self) -> None:
+        """Orders and states arrive late, and all at once."""
+        began = self.site.now()
+        self._broker.send_signal(signal.SIGSTOP)
+        time.sleep(self.dice.choice([2, 6, 15]))
+        self._broker.send_signal(signal.SIGCONT)
+        self.site.record.add("broker_stalled", t0=began)
+
+    def restart_vehicles(self) -> None:
+        for vehicle in self.dice.sample(self._vehicles, 3):
+            vehicle.restart()
+            time.sleep(self.dice.uniform(0, 2))
+
+    def fill_chute(self) -> None:
+        """It stays full for long enough that heads are diverted."""
+        self.site.fill_chute(eject := self.dice.choice(self.site.nodes("eject")), True)
+        time.sleep(_CHUTE_FULL_S + 5)
+        self.site.fill_chute(eject, False)
+
+    def changes(self) -> list[Callable[[random.Random], None] | None]:
+        return [self.setting, self.drain_robot, *[None] * 4]
+
+    def kill_in_a_lift(self) -> None:
+        lifts: list[list[str]] = []
+        self.site.on_lift = lambda robot, _, uid: lifts.append([robot, f"induct-{uid.split('@')[1][0]}"])
+        end = self.site.now() + 10
+        while not lifts and self.site.now() < end:
+            time.sleep(0.05)
+        time.sleep(self.dice.uniform(0, 1.2))
+        for nodes in lifts[:1]:
+            self._bounce(self.dice.sample(nodes, self.dice.randint(1, 2)))
+
+
+def _run(stage: Stage, has_faults: bool, mishaps: float = 0.0, slips: float = 0.0) -> None:
+    """If staff slip up, the vehicles report barcodes, since nothing else could notice that."""
+    tables = {robot: vehicle_table(robot) for robot in _ROBOTS}
+    site, warehouse, _ = stage.open(
+        max(stage.size, 3), robots=len(_ROBOTS) + 1, vehicles=tables, chute_full_s=_CHUTE_FULL_S
+    )
+    site.restores_are_copies = True
+    (settings := site.work / "broker.conf").write_text(
+        f"user root\nlistener 1883 {CLIENTS}\nallow_anonymous true\n"
+    )
+    broker = subprocess.Popen(["mosquitto", "-c", settings], stderr=subprocess.DEVNULL)
+    hall = Hall(site)
+    vehicles = [Vehicle(hall, robot, warehouse.fork(), mishaps, bool(slips)) for robot in _ROBOTS]
+    for vehicle in vehicles:
+        warehouse.spawn(vehicle.run)
+    for station in inducts(0, 1, 2):
+        warehouse.spawn(StandWorker(warehouse, hall, station, slips).work)
+    warehouse.start_load(writers=0, readers=1, extras=False)
+    time.sleep(20)
+    site.command("status", promise="G4", expect=[1], undone=f"{_STAND_IN} is a stand-in")
+    _HallNemesis(stage, broker, vehicles).run() if has_faults else time.sleep(stage.seconds)
+
+
+@story("G1")
+def blind_stands(stage: Stage) -> None:
+    _run(stage, has_faults=False)
+
+
+@story("G1", "G6")
+def blind_stands_with_mishaps(stage: Stage) -> None:
+    _run(stage, has_faults=False, mishaps=0.25)
+
+
+@story("G1", "G6")
+def blind_stands_under_faults(stage: Stage) -> None:
+    _run(stage, has_faults=True, mishaps=0.1)
+
+
+@story("G5")
+def misplaced_parcels(stage: Stage) -> None:
+    _run(stage, has_faults=False, slips=0.15)
+
+
+@story("G5")
+def misplaced_parcels_under_faults(stage: Stage) -> None:
+    _run(stage, has_faults=True, slips=0.15)

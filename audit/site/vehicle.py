@@ -1,0 +1,171 @@
+"""A VDA 5050 vehicle with a load sensor, which moves the hall's parcels and has mishaps.
+
+It steers round other vehicles at no cost, so it shows nothing about traffic.
+"""
+
+import json
+import random
+import time
+from datetime import UTC, datetime
+from typing import Any
+
+from paho.mqtt.client import Client, MQTTMessage
+from paho.mqtt.enums import CallbackAPIVersion
+
+from audit.site.checks.evidence import LIFT_S
+from audit.site.deployment import CLIENTS
+from audit.site.hall import Hall
+
+Message = dict[str, Any]
+
+_SPEED_M_S, _STEP_S = 3.0, 0.1
+_NO_ORDER: Message = {"orderId": "", "orderUpdateId": 0, "lastNodeId": "", "lastNodeSequenceId": 0}
+_ENDED = ("FINISHED", "FAILED")
+
+
+def vehicle_table(robot: str) -> str:
+    """What docs/vehicles.md has the installer put into that robot's file."""
+    return (
+        f'[vehicle]\nkind = "vda5050"\nbroker = "{CLIENTS}:1883"\nversion = "2.1.0"\nmanufacturer = "acme"\n'
+        f'serial_number = "{robot}"\nmap_id = "hall"\nspeed_m_s = {_SPEED_M_S}\nload_sensor = true\n'
+    )
+
+
+class Vehicle:
+    def __init__(self, hall: Hall, robot: str, dice: random.Random, mishaps: float, reads_barcodes: bool) -> None:
+        """`mishaps` is the share of its lifts that go wrong. Fewer parcels fall off on their way."""
+        self._hall, self._robot, self._dice, self._mishaps = hall, robot, dice, mishaps
+        self._at = complex(dice.randrange(10), -2)
+        self._deck, self._reads_barcodes = hall.decks[robot], reads_barcodes
+        self._order: Message = dict(_NO_ORDER)
+        self._nodes: list[Message] = []
+        self._actions: list[Message] = []
+        self._lift: Message | None = None
+        self._lift_ends = self._gap_ends = self._reported_at = 0.0
+        self._header_id = 0
+        self._client = Client(CallbackAPIVersion.VERSION2)
+        self._client.on_connect = self._greet
+        self._client.on_message = self._hear
+
+    def run(self) -> None:
+        self._client.connect_async(CLIENTS)
+        self._client.loop_start()
+        while True:
+            time.sleep(_STEP_S)
+            with self._hall.lock:
+                is_busy = self._lift or self._nodes
+                if self._lift and time.time() > self._lift_ends:
+                    self._end_lift(self._lift)
+                elif self._nodes and not self._lift:
+                    self._drive()
+                if is_busy or time.time() > self._reported_at + 1:
+                    self._report()
+
+    def restart(self) -> None:
+        """It forgets its order, and keeps its load."""
+        with self._hall.lock:
+            self._cancel()
+            self._hall.note_mishap(self._deck, "restart")
+            self._publish("connection", {"connectionState": "CONNECTIONBROKEN"}, retain=True)
+            self._order, self._actions, self._header_id = dict(_NO_ORDER), [], 0
+            self._greet()
+
+    def _publish(self, topic: str, body: Message, retain: bool = False) -> None:
+        now = datetime.now(UTC).isoformat(timespec="milliseconds").replace("+00:00", "Z")
+        header = {"headerId": self._header_id, "timestamp": now, "version": "2.1.0"}
+        header |= {"manufacturer": "acme", "serialNumber": self._robot}
+        self._client.publish(f"uagv/v2/acme/{self._robot}/{topic}", json.dumps(header | body), retain=retain)
+
+    def _greet(self, *_: object) -> None:
+        for topic in ("order", "instantActions"):
+            self._client.subscribe(f"uagv/v2/acme/{self._robot}/{topic}")
+        self._publish("connection", {"connectionState": "ONLINE"}, retain=True)
+
+    def _report(self) -> None:
+        self._header_id, self._reported_at = self._header_id + 1, time.time()
+        if time.time() < self._gap_ends:
+            return
+        position = {"x": self._at.real, "y": self._at.imag, "theta": 0.0, "mapId": "hall"}
+        state = {
+            "nodeStates": [
+                {key: node[key] for key in ("nodeId", "sequenceId", "released")} for node in self._nodes
+            ],
+            "edgeStates": [],
+            "actionStates": [
+                {key: one[key] for key in ("actionId", "actionType", "actionStatus")} for one in self._actions
+            ],
+            "driving": bool(self._nodes and not self._lift),
+            "operatingMode": "AUTOMATIC",
+            "errors": [],
+            "loads": [{"loadId": one.barcode} if self._reads_barcodes else {} for one in self._deck],
+            "agvPosition": position | {"positionInitialized": True},
+            "batteryState": {"batteryCharge": 90.0, "charging": False},
+            "safetyState": {"eStop": "NONE", "fieldViolation": False},
+        }
+        self._publish("state", self._order | state)
+
+    def _hear(self, _client: Client, _data: object, message: MQTTMessage) -> None:
+        body = json.loads(message.payload)
+        with self._hall.lock:
+            if "nodes" in body:
+                self._take(body)
+            for action in body.get("actions", ()):
+                if action["actionType"] == "cancelOrder":
+                    self._cancel()
+                self._actions.append(action | {"actionStatus": "FINISHED"})
+            self._report()
+
+    def _take(self, order: Message) -> None:
+        is_update = order["orderId"] == self._order["orderId"]
+        if order["orderUpdateId"] <= self._order["orderUpdateId"] if is_update else self._nodes or self._lift:
+            return
+        nodes = order["nodes"][is_update:]
+        for action in (actions := [action for node in nodes for action in node["actions"]]):
+            action["actionStatus"] = "WAITING"
+        self._nodes, self._actions = self._nodes + nodes, self._actions * is_update + actions
+        self._order |= {key: order[key] for key in ("orderId", "orderUpdateId")}
+
+    def _cancel(self) -> None:
+        """A lift that is cut short may have moved its parcel already."""
+        if self._lift:
+            is_pick = self._lift["actionType"] == "pick"
+            self._hall.note_mishap(self._hall.stand_at(self._at) if is_pick else self._deck, "cut short")
+            if self._dice.random() < 0.5:
+                self._move_parcel(self._lift)
+        self._nodes, self._lift = [], None
+        for action in self._actions:
+            if action["actionStatus"] not in _ENDED:
+                action["actionStatus"] = "FAILED"
+
+    def _drive(self) -> None:
+        node = self._nodes[0]
+        way = complex(node["nodePosition"]["x"], node["nodePosition"]["y"]) - self._at
+        self._at += way * min(1, _SPEED_M_S * _STEP_S / abs(way)) if way else 0
+        if abs(way) > _SPEED_M_S * _STEP_S:
+            if self._dice.random() < self._mishaps / 60:
+                self._hall.spill(self._deck, "fell off on its way")
+            return
+        self._nodes.pop(0)
+        self._order |= {"lastNodeId": node["nodeId"], "lastNodeSequenceId": node["sequenceId"]}
+        for action in node["actions"]:
+            action["actionStatus"] = "RUNNING"
+            self._lift, self._lift_ends = action, time.time() + LIFT_S
+
+    def _end_lift(self, lift: Message) -> None:
+        self._lift, lift["actionStatus"] = None, "FINISHED"
+        goes_wrong, is_bad = self._dice.random() < self._mishaps, self._dice.random() < 0.5
+        if goes_wrong and lift["actionType"] == "pick":
+            lift["actionStatus"] = "FAILED"
+            (self._hall.spill if is_bad else self._hall.note_mishap)(self._hall.stand_at(self._at), "fumbled")
+            return
+        if goes_wrong:  # the next states are lost, and meanwhile somebody may push it off the chute
+            self._hall.note_mishap(self._deck, "gap")
+            self._gap_ends, self._at = time.time() + 2, self._at + 1j * is_bad
+        self._move_parcel(lift)
+
+    def _move_parcel(self, lift: Message) -> None:
+        if lift["actionType"] == "pick":
+            self._hall.pick(self._robot, self._at)
+        else:
+            is_reject = {"key": "stationName", "value": "reject"} in lift["actionParameters"]
+            self._hall.drop(self._robot, self._at, is_reject)
