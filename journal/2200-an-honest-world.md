@@ -27,6 +27,8 @@ These are the stand seeds of a campaign of the default size, on the stations of 
 
 Bug 2008 failed 9 of 9 seeds with counting chutes before its fix. Those showed that the counter is blind from a minute after a broken drop, long before its token is void.
 The tests in `tests/fuzz/test_stand_cases.py` and `test_counting_chutes.py` take each fix out again.
+With the fixes in, about 700 stand seeds found one more bug, [2201](bugs/2201-a-restart-hides-that-the-belt-is-a-stand.md).
+Seed 1,000,001,156 leaves a task open, with or without its stands: the site grows while its only eject station is dead for good, and the fuzzer's operator never does what the status asks.
 
 A stand seed costs about 6 s of processor time, and one with counting chutes about 7 s. So they add about 6 minutes of processor time to a default campaign.
 
@@ -43,5 +45,6 @@ A stand seed costs about 6 s of processor time, and one with counting chutes abo
 
 ## Where the world is still kind
 - A parcel is on its stand from the instant at which its task is saved, and in that order. The person never misreads a barcode or misplaces a parcel.
+- A stand's light barrier does not see a parcel that is knocked off.
 - A belt with a controller that can't withdraw parcels gives a late pick its own parcel, even one that has left. It does not model which berth a parcel is in.
 - On several machines a first-in, first-out belt gives the parcel that it was opened for, since one machine may not yet know of another's pick.
