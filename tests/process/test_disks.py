@@ -38,8 +38,8 @@ def test_going_back_passes_through_an_earlier_loss(tmp_path: Path) -> None:
     assert incarnation(tmp_path, 110, "old", {}) == {"a": b"1"}
 
 
-def test_an_induct_station_notices_an_old_disk_but_no_snapshot(tmp_path: Path) -> None:
-    for fate, more in (("old", {DISK_RESTORED: b""}), ("snapshot", {})):
+def test_an_induct_station_notices_a_backup_but_no_snapshot(tmp_path: Path) -> None:
+    for fate, more in (("backup", {DISK_RESTORED: b""}), ("old", {})):
         for at, value in ((10, b"1"), (100, b"2")):
             with closing(RollbackDisk(tmp_path / fate, lambda at=at: at, "kept", at, True)) as disk:
                 disk.commit({"a": value})

@@ -26,7 +26,7 @@ at_s = 2
 kind = "crash"
 target = "induct"
 for_s = 1
-disk = "snapshot"
+disk = "old"
 
 [[fault]]
 at_s = 2

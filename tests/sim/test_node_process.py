@@ -140,8 +140,8 @@ def test_an_old_disk_is_as_it_was_60_s_before_the_crash(fate, left):
     assert disk.load() == left
 
 
-@pytest.mark.parametrize(("fate", "more"), [("old", {DISK_RESTORED: b""}), ("snapshot", {})])
-def test_an_induct_station_notices_an_old_disk_but_no_snapshot(fate, more):
+@pytest.mark.parametrize(("fate", "more"), [("backup", {DISK_RESTORED: b""}), ("old", {})])
+def test_an_induct_station_notices_a_backup_but_no_snapshot(fate, more):
     timeline = Timeline()
     disk = MemoryDisk(Kind.INDUCT, timeline, Failpoints())
     disk.commit({"a": b"1"})

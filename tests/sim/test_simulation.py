@@ -22,7 +22,7 @@ load = [{per_hour = 2000}]
 fault = [
     {at_s = 3, kind = "split", count = 2, for_s = 6},
     {at_s = 8, kind = "crash", when = "carrying", for_s = 4, disk = "empty"},
-    {at_s = 10, kind = "crash", target = "induct", when = "busiest", for_s = 2, disk = "snapshot"},
+    {at_s = 10, kind = "crash", target = "induct", when = "busiest", for_s = 2, disk = "old"},
     {at_s = 12, kind = "pause", target = "eject", for_s = 2},
     {at_s = 17, kind = "wire_cut", for_s = 2},
 ]
@@ -90,7 +90,7 @@ def test_every_frame_is_charged_its_overhead(scenario):
 
 @pytest.mark.parametrize(
     ("at_s", "disk", "notes"),
-    [(59, "old", 1), (59, "snapshot", 1), (61, "old", 0), (59, "kept", 0), (59, "empty", 0)],
+    [(59, "old", 1), (59, "backup", 1), (61, "old", 0), (59, "kept", 0), (59, "empty", 0)],
 )
 def test_only_a_backup_from_before_the_first_write_is_noted_as_empty(scenario, at_s, disk, notes):
     """Bug 1781. The note excuses a wait. An old disk goes back by 60 s."""

@@ -180,8 +180,8 @@ class Nemesis(Failpoints):
 
     def disk_after(self, node: NodeId, crash: FaultChange) -> DiskFate:
         """Most disks that go back do so unnoticed, which is the harder case."""
-        is_unnoticed = crash.disk == "old" and self._restores_rng.random() >= SHARE_NOTICED
-        return self._bound.allow(node, "snapshot" if is_unnoticed else crash.disk)
+        is_noticed = crash.disk == "old" and self._restores_rng.random() < SHARE_NOTICED
+        return self._bound.allow(node, "backup" if is_noticed else crash.disk)
 
     def _link_faults(self) -> _LinkFaults:
         choice = self._rng.choice

@@ -24,7 +24,7 @@ from skerry_testbed.world.scenario import DiskFate, FaultKind, FaultSpec, Scenar
 SHORT_RETENTION_S = 30.0
 SMALL_FLOOR = (6, 32), (3, 12)  # its widths and heights
 DISK_FATES: tuple[DiskFate, ...] = ("kept", "old", "empty")
-SHARE_NOTICED = 1 / 3  # of the disks that are drawn as old; the others come back as snapshots
+SHARE_NOTICED = 1 / 3  # of the disks that are drawn as old, which come back as a "backup"
 ABSENCES: tuple[FaultKind, ...] = ("crash", "pause", "wire_cut")
 
 _FAULTS: tuple[tuple[FaultKind, Target], ...] = (

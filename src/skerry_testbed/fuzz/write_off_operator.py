@@ -31,7 +31,7 @@ FIRST_WRITE_OFF_SEED = 400_000_000
 
 _ASK_AGAIN_MS = 500
 _LONG_RETENTION_S = 3600.0
-_OTHER_DISKS: tuple[DiskFate, ...] = ("empty", "snapshot")
+_OTHER_DISKS: tuple[DiskFate, ...] = ("empty", "old")
 
 
 def is_write_off(seed: int) -> bool:

@@ -22,7 +22,7 @@ _Undo = tuple[float, dict[str, bytes | None]]
 
 
 class RollbackDisk:
-    """A `SqliteDisk` that starts as the fault says: kept, old, a snapshot or empty."""
+    """A `SqliteDisk` that starts as the fault says: kept, old, a backup or empty."""
 
     def __init__(
         self,
@@ -43,7 +43,7 @@ class RollbackDisk:
             # Newest first, so that for each key the oldest value in the last minute is the one left.
             undos = [changes for t, changes in self._undos() if t > crashed_at - OLD_DISK_S]
             self.commit({key: value for changes in reversed(undos) for key, value in changes.items()})
-        if fate == "old":
+        if fate == "backup":
             self._disk.close()
             for file in list(self.home.iterdir()):  # as a restore makes the files anew
                 Path(shutil.copy(file, folder / "restoring")).replace(file)

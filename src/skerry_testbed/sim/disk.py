@@ -75,7 +75,7 @@ class MemoryDisk:
         elif fate in GONE_BACK:
             since_s = self._timeline.now - self._failpoints.old_disk_s()
             self._write({key: value for at_s, key, value in reversed(self._undo) if at_s >= since_s})
-            if fate == "old":
+            if fate == "backup":
                 self.notice_restore()
 
     def notice_restore(self) -> None:

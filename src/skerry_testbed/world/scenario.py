@@ -33,8 +33,8 @@ FaultKind = Literal[
 ]
 Target = Literal["robot", "induct", "eject"]
 When = Literal["any", "claiming", "carrying", "docked", "busiest"]
-DiskFate = Literal["kept", "old", "snapshot", "empty"]
-GONE_BACK: tuple[DiskFate, ...] = ("old", "snapshot")  # an induct station notices only the first
+DiskFate = Literal["kept", "old", "backup", "empty"]
+GONE_BACK: tuple[DiskFate, ...] = ("old", "backup")  # an induct station notices only a backup
 
 OLD_DISK_S = 60.0
 """An old disk is as it was this long before the crash."""

@@ -181,7 +181,7 @@ class PlanWaits:
         for t in self._starts_on_new_disks.get(eject, []):
             crashes = [outage for outage in outages if outage.kind == "crash" and outage.start <= t]
             down_since = max((start for start, _ in union(crash.span for crash in crashes)), default=t)
-            gone_back = (crash.start for crash in crashes if crash.disk in ("old", "snapshot"))
+            gone_back = (crash.start for crash in crashes if crash.disk in ("old", "backup"))
             yield from (start for start in gone_back if start >= down_since)
 
     def _granted(self, t: float) -> set[NodeId]:
