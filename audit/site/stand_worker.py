@@ -65,7 +65,9 @@ class StandWorker:
     def _slip_up(self, stop: int) -> None:
         """Names a barcode that has no task, or the right parcel for another stop."""
         head = next((one.barcode for one in self._stand), None)
-        word = self._dice.choice([{"stop": stop, "head": "no such parcel"}, {"stop": stop + 99, "head": head}])
+        word = self._dice.choice(
+            [{"stop": stop, "head": "no such parcel"}, {"stop": stop + 99, "head": head}]
+        )
         request = {"station": self._station, "method": "POST", "path": "/v1/station/head", "body": word}
         self._writer.insist(request | {"op": "probe", "promise": "G3", "expect": [409, 412, 503]}, 1)
 

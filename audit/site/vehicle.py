@@ -32,7 +32,9 @@ def vehicle_table(robot: str) -> str:
 
 
 class Vehicle:
-    def __init__(self, hall: Hall, robot: str, dice: random.Random, mishaps: float, reads_barcodes: bool) -> None:
+    def __init__(
+        self, hall: Hall, robot: str, dice: random.Random, mishaps: float, reads_barcodes: bool
+    ) -> None:
         """`mishaps` is the share of its lifts that go wrong. Fewer parcels fall off on their way."""
         self._hall, self._robot, self._dice, self._mishaps = hall, robot, dice, mishaps
         self._at = complex(dice.randrange(10), -2)

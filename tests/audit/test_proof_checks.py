@@ -9,6 +9,7 @@ DROP = lift(9, "drop", "eject-0")
 FALL = line(5, "mishap", kind="fell off on its way", task=TASK, fell=True)
 MISPLACED = line(2.5, "misplaced", tasks=[TASK])
 MISSING = line(20, "missing", task=TASK, text="")
+CANCEL = request(21, "cancel", 200, shown("cancelled"))
 DELIVERED, UNCONFIRMED = ("delivered",), ("undeliverable", "unconfirmed")
 
 
@@ -22,7 +23,7 @@ def stopped(began, word_at):
         ([PICK, DROP], DELIVERED, set()),
         ([PICK, lift(9, "drop", "eject-1")], DELIVERED, {"C6", "P1", "G1", "G5", "G6"}),
         ([PICK, FALL], DELIVERED, {"C6", "G1", "G5", "G6"}),
-        ([PICK, DROP], ("cancelled",), {"C9", "G1", "G5", "G6"}),
+        ([PICK, lift(9, "drop", "reject"), CANCEL], ("cancelled",), {"C9", "G1", "G5", "G6"}),
         ([PICK, DROP, stopped(4, 20)], DELIVERED, set()),
         ([PICK, DROP, stopped(1, 20)], DELIVERED, {"G2"}),
         ([PICK, DROP, MISSING], DELIVERED, {"G3"}),
@@ -33,6 +34,8 @@ def stopped(began, word_at):
         ([PICK, stop(4, "robot-1"), go_on(6, "robot-1")], UNCONFIRMED, {"G7"}),
         ([PICK, FALL | {"task": "Q#1@0"}], UNCONFIRMED, {"G7"}),
         ([MISPLACED, PICK, lift(9, "drop", "reject"), MISSING], UNCONFIRMED, set()),
+        ([MISPLACED, PICK, lift(9, "drop", "reject"), CANCEL], ("cancelled",), set()),
+        ([MISPLACED, PICK, DROP, CANCEL], ("cancelled",), {"C9", "G1", "G5", "G6"}),
         ([MISPLACED, PICK, lift(9, "drop", "reject")], DELIVERED, {"C6", "G1", "G5", "G6"}),
     ],
 )
@@ -52,7 +55,9 @@ def test_an_answer_is_held_against_what_the_manual_says(promise, status, is_true
 @pytest.mark.parametrize("promise", ["G4", "G8", "G10", "G11", "G13", "G14"])
 @pytest.mark.parametrize(("exit", "text", "is_true"), [(1, "it", True), (0, "it", False), (1, "", False)])
 def test_a_command_has_to_end_and_speak_as_the_manual_says(promise, exit, text, is_true):
-    command = line(20, "command", arguments=[], exit=exit, text=text, promise=promise, expect=[1], undone="it")
+    command = line(
+        20, "command", arguments=[], exit=exit, text=text, promise=promise, expect=[1], undone="it"
+    )
     assert broken(record([PICK, DROP, command], "delivered")) == (set() if is_true else {promise})
 
 

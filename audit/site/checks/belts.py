@@ -30,6 +30,7 @@ def check_requirements(judge: Judge, task: Task) -> None:
 def check_order(judge: Judge) -> None:
     """No parcel is lifted while one that was saved before it was first submitted is still on its belt."""
     tasks = [task for task in judge.tasks.values() if task.made("submit") and judge.is_fifo]
+    tasks = [task for task in tasks if task.name not in judge.misplaced]
     for task in tasks:
         came = min(map(sent, task.made("submit")))
         if task.picks and (

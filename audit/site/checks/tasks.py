@@ -145,7 +145,9 @@ def check_outcome(judge: Judge, task: Task) -> None:
         )
     ]
     if judge.loses_tasks:  # accepting the loss ends each task that waits on the restored disks
-        outcomes = [one for one in outcomes if one.outcome != UNCONFIRMED or one.event["t"] < judge.accepted_at]
+        outcomes = [
+            one for one in outcomes if one.outcome != UNCONFIRMED or one.event["t"] < judge.accepted_at
+        ]
     judge.none_of("C8", task, outcomes, f"{first}, and then")
     lifts = [(lift["action"], lift["at"], round(lift["t"], 2)) for lift in task.lifts]
     if task.state == "delivered":
@@ -193,7 +195,9 @@ def check_changes(judge: Judge, task: Task) -> None:
     if cancels or task.state == "cancelled":
         too_late = any(one["status"] == 409 and "given_up" not in one for one in cancels)
         if task.state == "cancelled" or done:
-            true = cancels and not task.picks and not too_late and task.state == "cancelled"
+            # A misplaced parcel is lifted in place of another. Its person cancels it once they miss it.
+            was_taken = task.chutes if task.name in judge.misplaced else task.picks
+            true = cancels and not was_taken and not too_late and task.state == "cancelled"
         else:
             true = not too_late or task.picks or task.state != "delivered"
         got = [one["status"] for one in cancels]
@@ -308,9 +312,7 @@ def check_reasons(judge: Judge, task: Task) -> None:
         )
         out_s = judge.out(task.eject, since, t)
         text = f"unconfirmed, though {task.eject} kept its disk and was out for {out_s:.0f} s"
-        beyond = judge.loses_tasks or any(
-            one.get("beyond_bound") for one in judge.of["episode"]
-        )
+        beyond = judge.loses_tasks or any(one.get("beyond_bound") for one in judge.of["episode"])
         if not beyond:
             had_permit = any(one["task"] == task.name for one in judge.of["crashed_with_a_permit"])  # see C34
             is_excused = (

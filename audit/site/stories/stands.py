@@ -51,8 +51,14 @@ class _HallNemesis(Nemesis):
         return [self.setting, self.drain_robot, *[None] * 4]
 
     def kill_in_a_lift(self) -> None:
+        """Kills a robot that has begun a pick or a drop, or the parcel's induct station, or both."""
         lifts: list[list[str]] = []
-        self.site.on_lift = lambda robot, _, uid: lifts.append([robot, f"induct-{uid.split('@')[1][0]}"])
+
+        def note(robot: str, _action: str, uid: str) -> None:
+            if uid:  # or else it empties its deck into a reject lane
+                lifts.append([robot, f"induct-{uid.partition('@')[2][0]}"])
+
+        self.site.on_lift = note
         end = self.site.now() + 10
         while not lifts and self.site.now() < end:
             time.sleep(0.05)

@@ -3,7 +3,7 @@
 import time
 
 from audit.site.clients import Parcel, Writer, accept_loss_at, send
-from audit.site.stories.stage import Stage, inducts, need, story
+from audit.site.stories.stage import Stage, carried, inducts, need, story
 
 FAR, NEAR, LEFT = inducts(0, 1, 2), inducts(3, 4), "induct-5"
 
@@ -16,7 +16,10 @@ def _cancelled(stage: Stage, writer: Writer, station: str) -> Parcel:
 
 
 def _fork(stage: Stage, new_plan: bool) -> tuple[Writer, Parcel]:
-    """Three of six are written off behind a cut. Another gets a new disk there, and works on with them."""
+    """Three of six are written off behind a cut. Another gets a new disk there, and works on with them.
+
+    That takes an operator who, against the runbook, stands in for keepers while the written-off still run.
+    """
     site, _, writer = stage.open(6, robots=2, without=["robot"])
     site.record.add("unsettled")
     for station in (NEAR[1], FAR[0]):
@@ -27,7 +30,12 @@ def _fork(stage: Stage, new_plan: bool) -> tuple[Writer, Parcel]:
     time.sleep(4)
     for station in FAR:
         need(site.retire(station, "--accept-loss") == 0, f"{station} could not be written off")
-    need(stage.ready(site.in_service(), 40), "the others did not go on")
+    for _ in range(4):  # a word ends only the wait that is under way
+        if not stage.ready(site.in_service(), 10):
+            for station in site.in_service():
+                path = "/v1/station/confirm-plan?version=2"
+                writer.insist({"station": station, "method": "POST", "path": path}, 2)
+    need(stage.ready(site.in_service(), 0), "the others did not go on")
     if new_plan:
         site.command("plan", "close", "--aisle", 3, 1, 3, 1, quiet=True)
         site.apply(*(f"--accept=off:{station}" for station in FAR), change="setting")
@@ -38,7 +46,7 @@ def _fork(stage: Stage, new_plan: bool) -> tuple[Writer, Parcel]:
     site.replace_disk(LEFT, "empty", newest_plan=True)
     site.pause(*NEAR)  # or news of the write-offs would cross as the cut is moved
     site.heal()
-    site.cut([*FAR, LEFT], NEAR)
+    site.cut([*FAR, LEFT, "eject-1", "eject-2"], NEAR)
     site.resume(*NEAR)
     site.start(LEFT)
     need(stage.ready([LEFT], 40), "the new disk did not work with the written-off")
@@ -120,6 +128,32 @@ def fork_with_a_parcel_on_its_way(stage: Stage) -> None:
     site.heal()
     site.start(LEFT)
     site.resume("robot-0")
+    _heal(stage, writer, parcel)
+
+
+@story("O5", "G8")
+def restored_among_the_written_off(stage: Stage) -> None:
+    """A station forgets a write-off, and reaches only the written-off. Later it reaches its keepers too."""
+    site, warehouse, writer = stage.open(6, robots=2)
+    with stage.episode("backup"):
+        site.kill(LEFT)
+        backup = site.backup(LEFT)
+    stage.settle()
+    with stage.episode("split"):
+        site.cut(FAR, [*NEAR, LEFT])
+        site.cut_operator(FAR)
+        _write_off(stage, writer, FAR, seals=inducts(*range(6)))
+        parcel = carried(stage, writer, LEFT)
+        site.kill(LEFT)
+        site.replace_disk(LEFT, "old", backup)
+        for silent in (site.nodes("eject"), []):
+            site.pause(*NEAR)  # or news of the write-offs would cross as the cut is moved
+            site.heal()
+            site.cut([*FAR, LEFT], [*NEAR, *silent])
+            site.resume(*NEAR)
+            site.start(LEFT)
+            writer.submit(parcel, 20)
+            warehouse.read(parcel)
     _heal(stage, writer, parcel)
 
 
