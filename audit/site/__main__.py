@@ -30,6 +30,7 @@ from audit.site.stories import STORIES, Stage
 SLOW_FIRST = (
     "blind-stands-under-faults",
     "misplaced-parcels-under-faults",
+    "trusted-lifts-under-faults",
     "archives-under-faults",
     "evacuations",
     "evacuations-under-faults",

@@ -109,7 +109,7 @@ class Site:
         """`hosts` gives the machine of each induct station. Any other node has a machine to itself.
 
         `release` is a folder with another Skerry than the installed one. `capabilities` has robots' numbers.
-        `vehicles` has the `[vehicle]` tables of robots that carry real parcels, whose logs then count for nothing.
+        `vehicles` has the `[vehicle]` tables of robots that carry real parcels. The hall notes their lifts.
         """
         self.release, self.has_parcels = release, bool(vehicles)
         self.restores_are_copies = False  # or else they are snapshots, which no station can notice
@@ -496,7 +496,7 @@ class Site:
         return list(self.home(node).glob(f"state/{node}.db{MARK}*"))
 
     def _snapshot(self, files: Iterable[Path]) -> Backup:
-        """It keeps a link to the file by which a station notices a copy, so that a restore can go unnoticed."""
+        """It keeps a link to the file by which a station notices a copy, so a restore can go unnoticed."""
         backup = {path: path.read_bytes() for path in files}
         for mark in (path for path in backup if MARK in path.name):
             with suppress(FileExistsError):

@@ -1,4 +1,4 @@
-"""A VDA 5050 vehicle with a load sensor, which moves the hall's parcels and has mishaps.
+"""A VDA 5050 vehicle, which moves the hall's parcels and has mishaps.
 
 It steers round other vehicles at no cost, so it shows nothing about traffic.
 """
@@ -7,7 +7,7 @@ import json
 import random
 import time
 from datetime import UTC, datetime
-from typing import Any
+from typing import Any, Literal
 
 from paho.mqtt.client import Client, MQTTMessage
 from paho.mqtt.enums import CallbackAPIVersion
@@ -17,28 +17,30 @@ from audit.site.deployment import CLIENTS
 from audit.site.hall import Hall
 
 Message = dict[str, Any]
+Sensor = Literal["none", "load", "barcode"]  # what it can say of its deck
 
 _SPEED_M_S, _STEP_S = 3.0, 0.1
 _NO_ORDER: Message = {"orderId": "", "orderUpdateId": 0, "lastNodeId": "", "lastNodeSequenceId": 0}
 _ENDED = ("FINISHED", "FAILED")
 
 
-def vehicle_table(robot: str) -> str:
+def vehicle_table(robot: str, sensor: Sensor) -> str:
     """What docs/vehicles.md has the installer put into that robot's file."""
+    has_sensor = sensor != "none"
     return (
+        f"trust_lifts = {json.dumps(not has_sensor)}\n"
         f'[vehicle]\nkind = "vda5050"\nbroker = "{CLIENTS}:1883"\nversion = "2.1.0"\nmanufacturer = "acme"\n'
-        f'serial_number = "{robot}"\nmap_id = "hall"\nspeed_m_s = {_SPEED_M_S}\nload_sensor = true\n'
+        f'serial_number = "{robot}"\nmap_id = "hall"\nspeed_m_s = {_SPEED_M_S}\n'
+        f"load_sensor = {json.dumps(has_sensor)}\n"
     )
 
 
 class Vehicle:
-    def __init__(
-        self, hall: Hall, robot: str, dice: random.Random, mishaps: float, reads_barcodes: bool
-    ) -> None:
+    def __init__(self, hall: Hall, robot: str, dice: random.Random, mishaps: float, sensor: Sensor) -> None:
         """`mishaps` is the share of its lifts that go wrong. Fewer parcels fall off on their way."""
         self._hall, self._robot, self._dice, self._mishaps = hall, robot, dice, mishaps
         self._at = complex(dice.randrange(10), -2)
-        self._deck, self._reads_barcodes = hall.decks[robot], reads_barcodes
+        self._deck, self._sensor = hall.decks[robot], sensor
         self._order: Message = dict(_NO_ORDER)
         self._nodes: list[Message] = []
         self._actions: list[Message] = []
@@ -99,12 +101,12 @@ class Vehicle:
             "driving": bool(self._nodes and not self._lift),
             "operatingMode": "AUTOMATIC",
             "errors": [],
-            "loads": [{"loadId": one.barcode} if self._reads_barcodes else {} for one in self._deck],
             "agvPosition": position | {"positionInitialized": True},
             "batteryState": {"batteryCharge": 90.0, "charging": False},
             "safetyState": {"eStop": "NONE", "fieldViolation": False},
         }
-        self._publish("state", self._order | state)
+        loads = [{"loadId": one.barcode} if self._sensor == "barcode" else {} for one in self._deck]
+        self._publish("state", self._order | state | ({} if self._sensor == "none" else {"loads": loads}))
 
     def _hear(self, _client: Client, _data: object, message: MQTTMessage) -> None:
         body = json.loads(message.payload)

@@ -4,7 +4,7 @@ from datetime import UTC, datetime
 
 import pytest
 
-from tests.audit.test_site_checks import PICK, UID, broken, delivery, line, record, request, shown
+from tests.audit.test_site_checks import UID, broken, delivery, line, request, shown
 from tests.audit.test_station_checks import PROBLEM
 
 

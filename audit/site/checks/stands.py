@@ -1,4 +1,4 @@
-"""Checks of sites with real parcels. The other checks judge their outcomes, by the lifts that the hall saw."""
+"""Checks of sites with real parcels. The other checks judge their outcomes, by the hall's lifts."""
 
 from audit.site.checks.evidence import LIFT_S, SLACK_S, Judge, Task
 
@@ -18,7 +18,7 @@ def check_stops(judge: Judge) -> None:
 
 
 def check_doubt(judge: Judge, task: Task) -> None:
-    """A task ends `unconfirmed` only after a mishap with its parcel, or a fault of a node that may have had it."""
+    """A task ends `unconfirmed` only after a mishap with its parcel, or a fault of a node that it needed."""
     began, ended = task.saved_by, task.ended_by
     carriers = [pick["robot"] for pick in task.picks] or [one for one in judge.outages if "robot" in one]
     has_cause = (

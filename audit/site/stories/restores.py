@@ -5,7 +5,7 @@ import shutil
 import subprocess
 import time
 
-from audit.site.clients import Parcel, Writer, send
+from audit.site.clients import Parcel, Request, Writer, send
 from audit.site.deployment import Site
 from audit.site.stories.stage import Stage, carried, need, read_everywhere, story
 
@@ -45,7 +45,7 @@ def keepers_away(stage: Stage) -> None:
         site.kill("induct-0", *site.nodes("eject"))
         _restart(site, ["induct-0"])
         late = stage.warehouse.parcel("induct-0")
-        request = {"op": "probe", "promise": "G8", "expect": [503]}
+        request: Request = {"op": "probe", "promise": "G8", "expect": [503]}
         detail = send(site, "induct-0", "POST", "/v1/tasks", late.terms, **request)[1].get("detail", "")
         need(len(keepers := re.findall(r"eject-\d", detail)) == 3, f"no keepers are named: {detail}")
         site.command("status", promise="G8", expect=[1], undone=", ".join(keepers))

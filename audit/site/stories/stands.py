@@ -11,7 +11,7 @@ from audit.site.hall import Hall
 from audit.site.stand_worker import StandWorker
 from audit.site.stories.random_faults import Nemesis
 from audit.site.stories.stage import Stage, inducts, story
-from audit.site.vehicle import Vehicle, vehicle_table
+from audit.site.vehicle import Sensor, Vehicle, vehicle_table
 
 _ROBOTS = [f"robot-{number}" for number in range(4)]
 _STAND_IN = "robot-4"  # its installer has forgotten to give it a vehicle
@@ -67,9 +67,10 @@ class _HallNemesis(Nemesis):
             self._bounce(self.dice.sample(nodes, self.dice.randint(1, 2)))
 
 
-def _run(stage: Stage, has_faults: bool, mishaps: float = 0.0, slips: float = 0.0) -> None:
-    """If staff slip up, the vehicles report barcodes, since nothing else could notice that."""
-    tables = {robot: vehicle_table(robot) for robot in _ROBOTS}
+def _run(stage: Stage, has_faults: bool, sensor: Sensor = "load", mishaps: float = 0.0) -> None:
+    """Staff misplace parcels only if the vehicles report barcodes, since nothing else could notice that."""
+    slips = 0.15 if sensor == "barcode" else 0.0
+    tables = {robot: vehicle_table(robot, sensor) for robot in _ROBOTS}
     site, warehouse, _ = stage.open(
         max(stage.size, 3), robots=len(_ROBOTS) + 1, vehicles=tables, chute_full_s=_CHUTE_FULL_S
     )
@@ -79,7 +80,7 @@ def _run(stage: Stage, has_faults: bool, mishaps: float = 0.0, slips: float = 0.
     )
     broker = subprocess.Popen(["mosquitto", "-c", settings], stderr=subprocess.DEVNULL)
     hall = Hall(site)
-    vehicles = [Vehicle(hall, robot, warehouse.fork(), mishaps, bool(slips)) for robot in _ROBOTS]
+    vehicles = [Vehicle(hall, robot, warehouse.fork(), mishaps, sensor) for robot in _ROBOTS]
     for vehicle in vehicles:
         warehouse.spawn(vehicle.run)
     for station in inducts(0, 1, 2):
@@ -105,11 +106,17 @@ def blind_stands_under_faults(stage: Stage) -> None:
     _run(stage, has_faults=True, mishaps=0.1)
 
 
+@story("G1")
+def trusted_lifts_under_faults(stage: Stage) -> None:
+    """No parcel falls off, since the manual says that such a site would call it delivered."""
+    _run(stage, has_faults=True, sensor="none")
+
+
 @story("G5")
 def misplaced_parcels(stage: Stage) -> None:
-    _run(stage, has_faults=False, slips=0.15)
+    _run(stage, has_faults=False, sensor="barcode")
 
 
 @story("G5")
 def misplaced_parcels_under_faults(stage: Stage) -> None:
-    _run(stage, has_faults=True, slips=0.15)
+    _run(stage, has_faults=True, sensor="barcode")
