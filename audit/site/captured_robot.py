@@ -30,7 +30,7 @@ READY, WELCOME, LEAVING, ASK_TOKEN, GRANT, ARRIVED, HOLD = 1, 2, 3, 4, 5, 6, 7
 DROPPED, RECEIPT_COMMITTED, REJECTED, ASK_OUTCOME, OUTCOME = 9, 10, 13, 14, 15
 
 _HEADER = struct.Struct("<HHBBQQQ")  # sender, addressee, format, kind, incarnation, ticket, counter
-_FORMAT = 4
+_FORMAT = 5
 _MESSAGE, _CHALLENGE = 0, 1
 _TAG_BYTES = 16
 _INTERLOCK = b"interlock"

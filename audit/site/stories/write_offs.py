@@ -46,8 +46,9 @@ def _fork(stage: Stage, new_plan: bool) -> tuple[Writer, Parcel]:
     site.replace_disk(LEFT, "empty", newest_plan=True)
     site.pause(*NEAR)  # or news of the write-offs would cross as the cut is moved
     site.heal()
-    site.cut([*FAR, LEFT, "eject-1", "eject-2"], NEAR)
+    site.cut([*FAR, LEFT], NEAR)
     site.resume(*NEAR)
+    writer.stamps.clear()  # or its stamp would expose the new disk
     site.start(LEFT)
     need(stage.ready([LEFT], 40), "the new disk did not work with the written-off")
     return writer, _cancelled(stage, writer, LEFT)
