@@ -116,6 +116,36 @@ def test_a_barcode_that_has_come_again_has_the_place_of_its_new_attempt(stopped)
     assert stopped.follow(*"bca") == ["delivered"] * 3
 
 
+def test_nobody_is_told_to_take_off_a_parcel_that_has_been_submitted_again(monkeypatch):
+    """Bug 2300."""
+    site = StandSite(monkeypatch, "abc")
+    site.cancel("b")
+    site.line.remove("b")
+    site.put_on("b", attempt=2)
+    site.put_on("d")
+    site.start(0)
+    assert site.follow("a") == ["delivered"]
+    site.take_off_and_say(stop_of(site).after)
+    assert site.follow(*"cbd") == ["delivered"] * 3
+
+
+def test_a_parcel_that_is_first_too_early_is_told_its_place(stopped):
+    """Bug 2300. If b were only put in front of it, the pick for c would get it."""
+    assert stopped.submit("a", attempt=2) is StatusCode.SAVED
+    stopped.put_on("d")
+    assert stopped.say("a").detail.endswith("a belongs right behind c")
+
+
+def test_a_parcel_that_still_waits_gets_no_second_task(monkeypatch):
+    """Bug 2301. The pick for that task would get the next parcel."""
+    site = StandSite(monkeypatch, "a")
+    assert site.submit("a", attempt=2) is StatusCode.CONFLICT
+    site.put_on("b")
+    site.start(0)
+    assert site.follow(*"ab") == ["delivered"] * 2
+    assert site.submit("a", attempt=2) is StatusCode.SAVED
+
+
 def test_a_word_does_not_cover_a_task_that_has_ended_since_the_person_looked(monkeypatch):
     site = StandSite(monkeypatch, "a")
     site.cancel("a")
@@ -133,8 +163,9 @@ def test_a_repeated_word_ends_no_later_stop(monkeypatch):
     site.take_off_and_say("a")
     site.put_on("b")
     site.cancel("b")
-    assert site.say(None, first).code is StatusCode.OK
-    assert stop_of(site).after == ("b",)
+    answer = site.say(None, first)
+    assert (answer.code, stop_of(site).after) == (StatusCode.OK, ("b",))
+    assert "has stopped anew" in answer.detail, "bug 2302"
 
 
 def test_a_late_copy_of_a_word_that_was_refused_changes_nothing(monkeypatch):

@@ -42,11 +42,19 @@ class BlindStand:
 
     @property
     def stop(self) -> StandStop | None:
+        """It names no barcode that has been submitted again, since that parcel has to stay on the stand."""
         if not self._is_stopped:
             return None
-        stopped_at = self._ledger.header.stand_stopped_at
-        ended = (row for row in self._rows(self._line or []) if row.serial <= stopped_at)
-        return StandStop(stopped_at, tuple(barcode_of(row.task) for row in ended)[:_NAMED_MAX])
+        stopped_at, waiting = self._ledger.header.stand_stopped_at, set(self.waiting)
+        ended = (barcode_of(row.task) for row in self._rows(self._line or []) if row.serial <= stopped_at)
+        to_take_off = dict.fromkeys(barcode for barcode in ended if barcode not in waiting)
+        return StandStop(stopped_at, tuple(to_take_off)[:_NAMED_MAX])
+
+    @property
+    def waiting(self) -> list[str]:
+        """The barcodes that should be on the stand, from the head. It is empty for any other belt."""
+        rows = [] if self._line is None else self._rows(list({*self._line, *self._changed}))
+        return [barcode_of(row.task) for row in rows if row.open and not row.picked]
 
     @property
     def head(self) -> str | None:

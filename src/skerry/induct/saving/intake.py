@@ -28,6 +28,10 @@ _UNTOLD_S = 35.0  # a client that hasn't come back for its answer by now isn't g
 _RETURN_S = 5.0  # one that is still asking is back by now, so its task can count towards a full belt
 
 _MAY_BE_LATE = "this may be a late copy: repeat it with the stamp of this answer"
+_STILL_WAITS = (
+    "this id still waits on a stand that can't tell parcels apart: cancel that task, or let it leave"
+)
+_STOPPED_ANEW = "its stand has stopped anew: look at it again"
 _MAY_HAVE_LEFT = TaskResponse(
     StatusCode.UNAVAILABLE,
     detail="this parcel may have left in a part of the ledger that is lost: an operator has to accept that",
@@ -88,6 +92,9 @@ class Intake:
         newest = ledger.index.find(task_request.barcode)
         if newest and task_request.attempt < max(ledger.index.attempts(task_request.barcode)):
             return self._too_late(newest)
+        if newest and task_request.barcode in self._handover.stand.waiting:
+            is_saved = newest in ledger.committed
+            return TaskResponse(StatusCode.CONFLICT, self._status(newest), _STILL_WAITS) if is_saved else None
         if ledger.header.has_gap:  # it may be a repeat of a task that has been forgotten
             return TaskResponse(StatusCode.UNAVAILABLE, detail=obstacle or "")
         if fault := fault_by_plan(task_request.route, self._context):
@@ -150,11 +157,12 @@ class Intake:
         stand, checked_at = self._handover.stand, self._ledger.header.stand_checked_at
         if stop == checked_at > 0:
             is_saved = self._ledger.committed_header.stand_checked_at == stop
-            return TaskResponse(StatusCode.OK) if is_saved else None
+            detail = f"that stop is over, but {_STOPPED_ANEW}" if stand.stop else ""
+            return TaskResponse(StatusCode.OK, detail=detail) if is_saved else None
         if (present := stand.stop) is None:
             return TaskResponse(StatusCode.CONFLICT, detail="its stand is not stopped")
         if present.stop != stop:
-            return TaskResponse(StatusCode.CONFLICT, detail="its stand has stopped anew: look at it again")
+            return TaskResponse(StatusCode.CONFLICT, detail=_STOPPED_ANEW)
         head = stand.head
         if barcode != (head and barcode_of(head)):
             status = self._status(head) if head and head in self._ledger.committed else None
@@ -165,9 +173,14 @@ class Intake:
         return None
 
     def _how_to_order(self, head: str | None, seen: str | None) -> str:
-        if seen is not None and seen not in map(barcode_of, self._handover.parcels):
+        waiting = self._handover.stand.waiting
+        if seen is not None and seen not in waiting:
             return f"{seen} has no task that waits here: take it off the stand, and look again"
-        return f"{barcode_of(head or '')} should be the head: put it there, or cancel its task if it is gone"
+        advice = (
+            f"{barcode_of(head or '')} should be the head: put it there, or cancel its task if it is gone"
+        )
+        place = waiting.index(seen) if seen else 0
+        return f"{advice}. {seen} belongs right behind {waiting[place - 1]}" if place else advice
 
     def cancel(self, task: str, admit: Admit) -> TaskResponse | None:
         """The parcel is off offer as soon as the row is written, so no docked robot can slip in between."""
