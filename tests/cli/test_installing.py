@@ -8,9 +8,11 @@ import sys
 import tomllib
 from pathlib import Path
 
+import httpx
 import pytest
 
-from tests.runtime.bench import SKERRY, bench
+from tests.cli.site_up import own_inventory, running
+from tests.runtime.bench import SKERRY, bench, eventually
 
 ROOT = Path(__file__).parents[2]
 EXAMPLE = ROOT / "examples" / "shuttle"
@@ -76,11 +78,8 @@ def test_the_guide_s_csv_is_replayed_and_a_bad_one_leaves_the_last_run_alone(tmp
         assert files() == before
 
 
-@pytest.mark.full
-@pytest.mark.parametrize(("compiler", "build"), [("cc", "compiled"), ("no-such-cc", "plain Python")])
-def test_a_wheel_has_the_scenarios_and_runs_the_demo(tmp_path: Path, compiler: str, build: str) -> None:
-    source, installed, away = tmp_path / "source", tmp_path / "installed", tmp_path / "away"
-    for folder in ("src", "scenarios"):
+def copy_source(source: Path) -> None:
+    for folder in ("src", "scenarios", "deploy"):
         shutil.copytree(
             ROOT / folder,
             source / folder,
@@ -89,6 +88,43 @@ def test_a_wheel_has_the_scenarios_and_runs_the_demo(tmp_path: Path, compiler: s
         )
     for name in ("pyproject.toml", "setup.py", "LICENSE"):
         shutil.copy(ROOT / name, source)
+
+
+@pytest.mark.full
+def test_from_a_wheel_without_the_test_bed_three_commands_deliver_a_parcel(tmp_path: Path) -> None:
+    copy_source(source := tmp_path / "source")
+    env = {key: value for key, value in os.environ.items() if key != "PYTHONPATH"} | {"CC": "no-such-cc"}
+    program = tmp_path / "venv" / "bin" / "skerry"
+
+    def output(*command: object) -> str:
+        return subprocess.check_output(list(map(str, command)), cwd=tmp_path, env=env, text=True)
+
+    output(sys.executable, "-m", "pip", "wheel", "--no-deps", source)
+    shutil.rmtree(source)
+    output(sys.executable, "-m", "venv", "venv")
+    output(program.with_name("pip"), "install", "--no-compile", *tmp_path.glob("skerry-*.whl"))
+    assert "Not available: it needs the test bed" in output(program, "sim", "--help")
+    output(program, "examples", "mine")
+    shipped = {path.name: path.read_bytes() for path in (tmp_path / "mine").iterdir()}
+    assert shipped == {path.name: path.read_bytes() for path in (ROOT / "src/skerry/examples").iterdir()}
+    assert {"hallbrook.map", "skerry@.service", "alerts.yml"} <= shipped.keys()
+
+    port = own_inventory(tmp_path / "mine" / "bench.csv", tmp_path / "nodes.csv")
+    output(program, "init", "bench.map", "--inventory", "nodes.csv", "--port", port)
+    with running(
+        [program, "up", "site", "--port", "0"], log := tmp_path / "up.log", "Ready.", cwd=tmp_path, env=env
+    ):
+        output("sh", "-c", f"{program.parent}/" + re.search("Try: `(.*)`", log.read_text())[1])
+        eventually(lambda: "delivered" in output(program, "status", "PARCEL-1", "--site", "site"))
+        assert httpx.get(re.search(r"Console: (\S+)", log.read_text())[1], trust_env=False).is_success
+    assert "Wrote" in output(program, "bundle", "AMR-01", "--site", "site")
+
+
+@pytest.mark.full
+@pytest.mark.parametrize(("compiler", "build"), [("cc", "compiled"), ("no-such-cc", "plain Python")])
+def test_a_wheel_has_the_scenarios_and_runs_the_demo(tmp_path: Path, compiler: str, build: str) -> None:
+    source, installed, away = tmp_path / "source", tmp_path / "installed", tmp_path / "away"
+    copy_source(source)
     pip = [sys.executable, "-m", "pip", "install", "--quiet", "--no-deps", "--target"]
     subprocess.run([*pip, installed, source], check=True, env=os.environ | {"CC": compiler})
     shutil.rmtree(source)

@@ -1,15 +1,16 @@
 """Writes a new site's folder from a map, and adds nodes to an existing one's `site.toml`.
 
-As written, a site has bench vehicles, and runs on the computers that were named (`locations.py`). A real site
-then edits the addresses in `site.toml` and each robot's `[vehicle]`, runs `skerry plan apply`, and gives each
-machine only the files that its node's own file names.
+A new site's nodes come from an inventory (`inventory.py`), or are dealt to some computers (`locations.py`).
 """
 
 import itertools
 import json
 import secrets
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 from pathlib import Path
+from types import MappingProxyType
+from typing import Any, NamedTuple
 
 import numpy as np
 import tomlkit
@@ -18,7 +19,7 @@ from msgspec import to_builtins
 from skerry.admin.locations import Location, check_zone, dealt, mirrors_for
 from skerry.admin.plan_draft import LETTERS, LINKS
 from skerry.admin.plan_review import ONLY_ONE_COPY, SINGLE_COPY
-from skerry.admin.site_floor import new_floor_file, site_floor
+from skerry.admin.site_floor import FloorFile, new_floor_file, site_floor, with_only_stations
 from skerry.admin.site_folder import SiteFolder, write_toml
 from skerry.floors.floor import map_text, parse_floor
 from skerry.floors.ground import At
@@ -27,24 +28,27 @@ from skerry.floors.map_file import PLAIN, map_rows, read_map
 from skerry.model.api_tokens import ApiToken, Role
 from skerry.model.capabilities import check_capability, with_bits
 from skerry.model.errors import BadInput, as_bad_input
-from skerry.model.node_names import CAPACITY, IDS, Kind, NodeId, id_of, name_of, prefix_of
+from skerry.model.node_names import CAPACITY, IDS, Kind, NodeId, id_of, kind_of, name_of, prefix_of
 from skerry.runtime.addresses import resolve
 from skerry.runtime.config_files import (
-    EjectFile,
-    InductFile,
-    MirrorFile,
-    NodeFile,
+    NODE_FILES,
     SiteFile,
     address_of,
     blaming,
     read_file,
 )
-from skerry.runtime.drivers.declared import PORTS, real_kinds
+from skerry.runtime.drivers.declared import PORTS, real_among, real_by, real_kinds
 from skerry.runtime.drivers.udp_link import bind_udp
 from skerry.whole_file import write_file
 
 _GROUP = "239.255.83.75"  # administratively scoped (RFC 2365)
-_FILES: dict[str, type[NodeFile]] = {"induct": InductFile, "mirror": MirrorFile, "eject": EjectFile}
+
+
+class NewNode(NamedTuple):
+    location: Location
+    at: At | None = None  # robots without one are spread over the floor
+    listing: Mapping[str, object] = MappingProxyType({})  # further keys of its table in `site.toml`
+    own: Mapping[str, Any] = MappingProxyType({})  # and of its own file
 
 
 def write_site(
@@ -64,62 +68,114 @@ def write_site(
     warn: Callable[[str], None] = print,
 ) -> list[str]:
     """Returns the nodes' names. Each node's file is `NAME.toml`. A capability comes with its robots."""
-    floor, floor_data, floor_table, notes = new_floor_file(
-        map_path, lif or LifOptions(), cell_m, inducts, ejects
-    )
-    for note in notes:
+    file = new_floor_file(map_path, lif or LifOptions(), cell_m, inducts, ejects)
+    for note in file.notes:
         warn(note)
     if not 0 < robots <= CAPACITY[Kind.ROBOT]:
         raise BadInput(f"--robots {robots}: expected 1 to {CAPACITY[Kind.ROBOT]}")
-    stations = *floor.induct_ids, *floor.eject_ids
-    located = dealt((*stations, *range(robots)), computers)
-    mirrors = mirrors_for(located, computers)
-    if len(floor.induct_ids) + len(mirrors) == 1 and SINGLE_COPY not in accepted:
-        remedy = f"give it another, or more of --host for mirrors, or say `--accept {SINGLE_COPY}`"
-        raise BadInput(f"{ONLY_ONE_COPY}: {remedy}")
-    located = {**located, **mirrors}
-    if out.exists() and (not out.is_dir() or any(out.iterdir())):
-        raise BadInput(f"{out}: expected a new or empty folder, so that no site's keys are overwritten")
-    channel = f"{_GROUP}:{next(ports)}"
-    next(ports)  # the radio uses two
-    positions = {node: floor.ground.at(floor.cell_of(node)) for node in stations}
-    free = np.flatnonzero(floor.reachable)
-    positions |= {
-        n: floor.ground.at(int(free[(2 * n + 1) * free.size // (2 * robots)])) for n in range(robots)
+    located = dealt((*file.floor.induct_ids, *file.floor.eject_ids, *range(robots)), computers)
+    nodes = {
+        node: NewNode(location) for node, location in {**located, **mirrors_for(located, computers)}.items()
     }
-    tables = {node: _node_table(node, positions.get(node), located[node], ports) for node in located}
+    for station in (*file.floor.induct_ids, *file.floor.eject_ids):
+        nodes[station] = nodes[station]._replace(at=file.floor.ground.at(file.floor.cell_of(station)))
     with_bits((), {check_capability(name) for name, _ in capabilities})
     for name, able in capabilities:
         if not able or able.stop > robots:
             raise BadInput(f"--capability {name}: expected robots from 0 to {robots - 1}, the lower first")
         for robot in able:
-            tables[robot]["capabilities"] = sorted({one for one, its in capabilities if robot in its})
+            listing = {"capabilities": sorted({one for one, its in capabilities if robot in its})}
+            nodes[robot] = nodes[robot]._replace(listing=listing)
+    return write_nodes(file, out, nodes, ports, accepted, belt)
+
+
+def write_nodes(
+    file: FloorFile,
+    out: Path,
+    nodes: Mapping[NodeId, NewNode],
+    ports: Iterator[int],
+    accepted: Collection[str],
+    belt: str,
+) -> list[str]:
+    """Writes a site of these nodes, or nothing at all. Returns their names."""
+    if sum(kind_of(node) is Kind.INDUCT for node in nodes) == 1 and SINGLE_COPY not in accepted:
+        remedy = f"give it another, or more hosts for mirrors, or say `--accept {SINGLE_COPY}`"
+        raise BadInput(f"{ONLY_ONE_COPY}: {remedy}")
+    if out.exists() and (not out.is_dir() or any(out.iterdir())):
+        raise BadInput(f"{out}: expected a new or empty folder, so that no site's keys are overwritten")
+    channel = f"{_GROUP}:{next(ports)}"
+    next(ports)  # the radio uses two
+    file = with_only_stations(file, {new.at for node, new in nodes.items() if prefix_of(node) in LETTERS})
+    robots = [node for node in nodes if kind_of(node) is Kind.ROBOT]
+    free = np.flatnonzero(file.floor.reachable)
+    nodes = dict(nodes)
+    for n, robot in enumerate(robots):
+        spread = file.floor.ground.at(int(free[(2 * n + 1) * free.size // (2 * len(robots))]))
+        nodes[robot] = nodes[robot]._replace(at=nodes[robot].at or spread)
+    tables = {
+        node: {**_node_table(node, new.at, new.location, ports), **new.listing} for node, new in nodes.items()
+    }
+    schemes = {name_of(node): "https" if "tls" in new.own else "http" for node, new in nodes.items()}
+    with _whole_or_absent(out):
+        folder = _write_head(out, file, channel, _equipment(nodes, belt), schemes)
+        _append_nodes(folder, tables)
+        signed = folder.sign(folder.next_plan([]), None)
+        for node, new in nodes.items():
+            folder.write_node_file(node, signed.site, new.location.host, new.at, new.own)
+        folder.save(signed)  # last, so that nobody starts half a site after a power cut
+    return list(map(name_of, nodes))
+
+
+def _equipment(nodes: Mapping[NodeId, NewNode], belt: str) -> dict[str, str]:
+    """The first plan declares real hardware, so that no station ever takes the site for a trial."""
+    named = (
+        (port, new.own[port]["kind"]) for new in nodes.values() for port in PORTS.values() if port in new.own
+    )
+    equipment = {"real": real.name.lower()} if (real := real_by(real_among(named))) else {}
+    return equipment if belt == "any" else equipment | {"belt": belt}
+
+
+@contextmanager
+def _whole_or_absent(out: Path) -> Iterator[None]:
+    """For a folder that is new or empty. Only one command can make its `plan.key`, so that one which fails
+    takes away no files of another."""
+    made = [path for path in (out, *out.parents) if not path.exists()]
     with as_bad_input(f"{out}: can't write the site", OSError):
         out.mkdir(parents=True, exist_ok=True)
+        SiteFolder(out).key_file.touch(0o600, exist_ok=False)
+    try:
+        yield
+    except BaseException:
+        with suppress(OSError):
+            for path in out.iterdir():
+                path.unlink()
+            for path in made:
+                path.rmdir()
+        raise
 
+
+def _write_head(
+    out: Path, file: FloorFile, channel: str, equipment: Mapping[str, str], schemes: Mapping[str, str]
+) -> SiteFolder:
+    """The secrets, the floor, and a `site.toml` that has no nodes yet. `save` makes URLs of the `schemes`."""
     folder, token = SiteFolder(out), secrets.token_urlsafe(32)
     for path, secret in (
         (folder.key_file, secrets.token_hex(32)),
         (folder.token_file, token),
-        (folder.endpoints_file, json.dumps({"inducts": {}, "token": token})),
+        (folder.endpoints_file, json.dumps({"inducts": schemes, "token": token})),
     ):
         write_file(path, f"{secret}\n".encode(), secret=True)
-    write_file(out / str(floor_table["map"]), floor_data)
+    write_file(out / str(file.table["map"]), file.data)
     head = {
         "handling_s": 3.0,
-        "floor": floor_table,
+        "floor": file.table,
         "radio": {"channel": channel, "mtu": 1200, "kbit_s": 6000},
         "induct": {"queue": 16},
-        **({} if belt == "any" else {"equipment": {"belt": belt}}),
+        **({"equipment": equipment} if equipment else {}),
         "tokens": {"operator": to_builtins(ApiToken.of(token, Role.OPERATE))},
     }
     write_toml(folder.draft_file, head)
-    _append_nodes(folder, tables)
-    signed = folder.sign(folder.next_plan([]), None)
-    folder.save(signed)
-    for node, location in located.items():
-        folder.write_node_file(node, signed.site, location.host, positions.get(node))
-    return list(map(name_of, located))
+    return folder
 
 
 def add_node(
@@ -152,6 +208,7 @@ def add_node(
     if at:
         at = _checked_place(folder, site, kind, at)
     host = host or next((address[0] for address in addresses), "127.0.0.1")
+    host = next((known for known, _ in addresses if known.lower() == host.lower()), host)
     ports = itertools.count(1 + max((address[1] for address in addresses), default=7401))
     zone = _default_zone(site, kind, host) if zone is None else check_zone(zone)
     table = _node_table(node, at, Location(host, zone), ports)
@@ -161,7 +218,8 @@ def add_node(
     _append_nodes(folder, {node: table})
     if isinstance(at, tuple) and kind in LETTERS:
         draw_on_map(site.floor.map, *at, LETTERS[kind])
-    return folder.write_node_file(node, signed.site, host, at, driver)
+    own = {PORTS[kind].value: {"kind": driver}} if driver else {}  # the other settings of two machines differ
+    return folder.write_node_file(node, signed.site, host, at, own)
 
 
 def driver_for_new(folder: SiteFolder, kind: str) -> str:
@@ -213,7 +271,7 @@ def looks_new(folder: SiteFolder) -> bool:
     on another machine, silence says nothing. One that runs from a copy of the folder can't be seen."""
     try:
         for node, member in folder.plan().plan.existing(Kind.INDUCT, Kind.EJECT).items():
-            if read_file(folder.path / f"{name_of(node)}.toml", _FILES[prefix_of(node)]).disk.exists():
+            if read_file(folder.path / f"{name_of(node)}.toml", NODE_FILES[prefix_of(node)]).disk.exists():
                 return False
             bind_udp(resolve(member.wire)).close()
     except BadInput:

@@ -4,6 +4,7 @@ A map has a letter for each station, which the commands keep in step with `site.
 vehicle maker's file, so no command edits it: the tables in `site.toml` alone say where the stations are.
 """
 
+from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -11,6 +12,7 @@ from typing import NamedTuple
 from msgspec import to_builtins
 
 from skerry.floors.floor import Cell, Floor, map_text, read_floor
+from skerry.floors.ground import At
 from skerry.floors.lif import LifFile, LifOptions, Role, is_lif, lif_text
 from skerry.model.errors import BadInput
 from skerry.runtime.config_files import SiteFile, read_plan
@@ -37,6 +39,17 @@ def new_floor_file(
         raise BadInput(f"{path}: --vehicle-type, --load-set and --role are only for a LIF layout")
     floor = read_floor(path, cell_m, inducts=inducts, ejects=ejects)
     return FloorFile(floor, map_text(floor.rows()).encode(), table)
+
+
+def with_only_stations(file: FloorFile, places: Collection[At | None]) -> FloorFile:
+    """A map loses the letters of all other stations."""
+    if (floor := file.floor).tracks:
+        return file
+    rows = [list(row) for row in floor.rows()]
+    for x, y in map(floor.xy, (*floor.inducts, *floor.ejects)):
+        if (x, y) not in places:
+            rows[int(y)][int(x)] = "."
+    return file._replace(data=map_text(list(map("".join, rows))).encode())
 
 
 def site_floor(path: Path, site: SiteFile) -> Floor:

@@ -18,9 +18,11 @@ import secrets
 from codecs import BOM_UTF8
 from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
+from typing import Any
 
 import tomlkit
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
 
 from skerry.admin import token_renewal
 from skerry.admin.plan_draft import read_draft
@@ -29,11 +31,11 @@ from skerry.admin.uniqueness import check_nothing_is_shared
 from skerry.floors.ground import At
 from skerry.model.api_tokens import token_hash
 from skerry.model.errors import BadInput, as_bad_input
+from skerry.model.formats import FORMAT
 from skerry.model.node_labels import NO_LABELS, NodeLabels, check_label, could_be_label
 from skerry.model.node_names import Kind, NodeId, name_of, prefix_of
 from skerry.runtime.config_files import SiteFile, blaming, read_file, read_keys, read_plan
-from skerry.runtime.drivers.declared import PORTS
-from skerry.site_plan import Draft, SignedPlan, SitePlan, successor
+from skerry.site_plan import Draft, SignedPlan, SitePlan, describe, successor
 from skerry.site_plan.link_keys import KEY_BYTES, public_key_of, with_radio_key
 from skerry.site_plan.seal import site_of
 from skerry.site_plan.succession import draft_of
@@ -81,6 +83,16 @@ class SiteFolder:
         draft = read_draft(self.draft_file)
         with blaming(self.draft_file):
             return successor(draft, [signed.plan for signed in earlier])
+
+    def unapplied_edit(self, signed: SignedPlan) -> str:
+        """One way in which `site.toml` or its map differs from this plan, or nothing."""
+        try:
+            as_if_signed_now = replace(signed.plan, format=FORMAT)
+            changes = describe(as_if_signed_now, self.next_plan([signed])) if self.draft_file.exists() else []
+        except BadInput as error:
+            changes = [str(error)]
+        differs = f"{self.draft_file} or its map differs from plan version {signed.version}"
+        return f"{differs}: {changes[0]}" if changes else ""
 
     def edited_from(self) -> str:
         """The `draft_id` of the plan that `site.toml` last agreed with."""
@@ -202,20 +214,20 @@ class SiteFolder:
         write_file(path, "".join(f"{key.hex()}\n" for key in keys).encode(), secret=True)
         return public_key_of(secret).hex()
 
-    def write_node_file(self, node: NodeId, site: str, host: str, start: At | None, driver: str = "") -> Path:
-        """`start` is where a robot's bench vehicle first stands. With a `driver`, the node's hardware gets
-        only that `kind`, since the other settings of two machines differ."""
-        name = name_of(node)
+    def write_node_file(
+        self, node: NodeId, site: str, host: str, start: At | None, own: Mapping[str, Any] | None = None
+    ) -> Path:
+        """`start` is where a robot's bench vehicle first stands. `own` has keys that replace the defaults."""
+        name, own = name_of(node), dict(own or {})
         keys: dict[str, object] = {"name": name, "site_id": site, "plan": self.plan_file.name}
         keys |= {"key_file": f"{name}.key", "disk": f"state/{name}.db"}
         if prefix_of(node) == "induct":
             keys |= {"belt_memory": f"state/{name}.belt", "radio_interface": host}
         elif prefix_of(node) == "robot":
             keys |= {"deck_memory": f"state/{name}.deck", "radio_interface": host}
-            keys |= {"vehicle": {"kind": "bench", "start": start, "speed_m_s": 1.5}}
-        if driver:
-            keys[PORTS[prefix_of(node)].value] = {"kind": driver}
-        write_toml(path := self.path / f"{name}.toml", keys)
+            if (vehicle := own.get("vehicle", {})).get("kind", "bench") == "bench":
+                own["vehicle"] = {"kind": "bench", "start": start, "speed_m_s": 1.5} | vehicle
+        write_toml(path := self.path / f"{name}.toml", keys | own)
         return path
 
 

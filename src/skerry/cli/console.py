@@ -10,11 +10,13 @@ from skerry.console.server import run
 from skerry.console.site_server import site_application
 from skerry.model.errors import as_bad_input
 
+CONSOLE_PORT = 7380
+
 
 @click.command(context_settings={"show_default": True})
 @click.argument("site", type=click.Path(path_type=Path), default=".", envvar="SKERRY_SITE")
 @click.option("--listen", metavar="ADDRESS", default="127.0.0.1", help="Other machines need a token to look.")
-@click.option("--port", type=click.IntRange(0, 65535), default=7380, help="0: any that is free.")
+@click.option("--port", type=click.IntRange(0, 65535), default=CONSOLE_PORT, help="0: any that is free.")
 @click.option("--ca", type=click.Path(path_type=Path), help="Trust this certificate, for the stations' TLS.")
 @click.option(
     "--archive", type=click.Path(path_type=Path), help="The file to search. Default: as `skerry trace`."

@@ -1,11 +1,9 @@
-"""`skerry robot`, `induct`, `eject` and `mirror`: one node of a site. `skerry init` writes their files."""
+"""`skerry robot`, `induct`, `eject` and `mirror`: one node of a site."""
 
 import errno
 import fcntl
-import itertools
 import logging
 import os
-import re
 import signal
 import socket
 import sqlite3
@@ -14,15 +12,8 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import click
-from msgspec.structs import replace
 
-from skerry.admin.locations import Location, check_zone
-from skerry.admin.new_site import write_site
-from skerry.admin.plan_review import SINGLE_COPY
-from skerry.admin.protection import protection_in_words
 from skerry.admin.site_folder import SiteFolder
-from skerry.cli.lif_options import lif_options
-from skerry.floors.lif import LifOptions
 from skerry.model.errors import BadInput, MustStop, RunFailed
 from skerry.model.formats import FORMAT
 from skerry.runtime.config_files import kind_in_file
@@ -30,7 +21,7 @@ from skerry.runtime.drivers import deferred_sigterm
 from skerry.runtime.drivers.sqlite_disk import DiskLocked
 from skerry.runtime.launch import OnPlanFile, launch_eject, launch_induct, launch_mirror, launch_robot
 from skerry.runtime.logs import end_log
-from skerry.site_plan import SignedPlan, describe
+from skerry.site_plan import SignedPlan
 
 log = logging.getLogger("skerry.node")
 
@@ -46,13 +37,7 @@ def _warn_of_unapplied_edits(plan_file: Path, given: SignedPlan) -> None:
     folder = SiteFolder(plan_file)
     if given.plan.format < FORMAT:
         log.warning("plan_of_earlier_release", extra={"remedy": "run `skerry plan apply` once"})
-    try:
-        as_if_signed_now = replace(given.plan, format=FORMAT)
-        changes = describe(as_if_signed_now, folder.next_plan([given])) if folder.draft_file.exists() else []
-    except BadInput as error:
-        changes = [str(error)]
-    if changes:
-        difference = f"{folder.draft_file} or its map differs from plan version {given.version}: {changes[0]}"
+    if difference := folder.unapplied_edit(given):
         remedy = "run `skerry plan apply`"
         log.warning("edits_not_applied", extra={"difference": difference, "remedy": remedy})
 
@@ -92,13 +77,17 @@ def _is_running_already(config: Path) -> bool:
 
 
 @_restartable()
-def _run(launch: Callable[[Path, OnPlanFile], None], config: Path) -> None:
+def _run(
+    launch: Callable[[Path, OnPlanFile | None], None],
+    config: Path,
+    on_plan_file: OnPlanFile | None = _warn_of_unapplied_edits,
+) -> None:
     # Whatever a node has promised is on its disk already, so being killed is the one way to stop.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     deferred_sigterm.install()
     is_second_copy = _is_running_already(config)
     try:
-        launch(config, _warn_of_unapplied_edits)
+        launch(config, on_plan_file)
     except DiskLocked:
         if is_second_copy:
             raise MustStop(f"{config}: this node is running already. Leave this second copy off") from None
@@ -142,97 +131,17 @@ def mirror(config: Path) -> None:
 
 @click.command()
 @_config
-@_restartable()
 def node(config: Path) -> None:
     """Run whichever node a config file names. One service unit can so run any of them."""
+    run_node(config, _warn_of_unapplied_edits)
+
+
+@_restartable()
+def run_node(config: Path, on_plan_file: OnPlanFile | None) -> None:
     launches = {
         "robot": launch_robot,
         "induct": launch_induct,
         "eject": launch_eject,
         "mirror": launch_mirror,
     }
-    _run(launches[kind_in_file(config)], config)
-
-
-def _capability(option: str) -> tuple[str, range]:
-    if not (given := re.fullmatch("(.*)=([0-9]{1,5})(?:-([0-9]{1,5}))?", option)):
-        raise BadInput(f"--capability {option}: expected a name and robots' numbers, such as oversize=0-4")
-    return given[1], range(int(given[2]), int(given[3] or given[2]) + 1)
-
-
-def _location(option: str) -> Location:
-    host, has_zone, zone = option.partition("=")
-    return Location(host, check_zone(zone) if has_zone else "")
-
-
-@click.command(context_settings={"show_default": True})
-@click.argument("map_path", metavar="MAP", type=click.Path(path_type=Path))
-@click.option("--out", required=True, type=click.Path(path_type=Path), help="A new or empty folder.")
-@click.option("--robots", default=3, help="How many robots the site has.")
-@click.option("--inducts", default=0, type=click.IntRange(0), help="Keep this many of the map's; 0: all.")
-@click.option("--ejects", default=0, type=click.IntRange(0), help="Keep this many of the map's; 0: all.")
-@click.option(
-    "--host",
-    multiple=True,
-    default=["127.0.0.1"],
-    metavar="ADDRESS[=ZONE]",
-    help="A computer of the site. If it is repeated, the stations take them in turn, and those with no "
-    "induct station get the mirrors that the site needs.",
-)
-@click.option("--port", default=7400, type=click.IntRange(1, 65535), help="The first of the ports to use.")
-@click.option(
-    "--accept", multiple=True, type=click.Choice([SINGLE_COPY]), help="Make a site of one induct station."
-)
-@click.option(
-    "--belt",
-    default="any",
-    type=click.Choice(["any", "fifo"]),
-    help="fifo: only a belt's head can be loaded.",
-)
-@click.option(
-    "--capability",
-    multiple=True,
-    metavar="NAME=FIRST-LAST",
-    help="Give it to these robots, as in oversize=0-4. It may be repeated.",
-)
-@click.option("--cell-m", default=1.0, type=click.FloatRange(0.1, 100), help="The room that a vehicle needs.")
-@lif_options
-def init(
-    map_path: Path,
-    out: Path,
-    robots: int,
-    inducts: int,
-    ejects: int,
-    host: tuple[str, ...],
-    port: int,
-    accept: tuple[str, ...],
-    belt: str,
-    capability: tuple[str, ...],
-    cell_m: float,
-    lif: LifOptions,
-) -> None:
-    """Write a site's config files and keys from a map, or from a LIF layout (.lif or .json)."""
-    ports, capabilities = itertools.count(port), list(map(_capability, capability))
-    computers = list(map(_location, host))
-    names = write_site(
-        map_path,
-        out,
-        robots,
-        inducts,
-        ejects,
-        computers,
-        ports,
-        accept,
-        belt,
-        capabilities,
-        cell_m=cell_m,
-        lif=lif,
-    )
-    click.echo(f"Wrote {len(names)} nodes to {out}. Start each with its own command:")
-    for kind, same in itertools.groupby(names, lambda name: name.partition("-")[0]):
-        first, *others = same
-        click.echo(f"  skerry {kind} {out / first}.toml" + (f"    # up to {others[-1]}" if others else ""))
-    for line in protection_in_words(SiteFolder(out).plan().plan):
-        click.echo(line)
-    task = 'PARCEL-1 --induct induct-0 --eject eject-0 --scanned-at "$(date -u +%FT%TZ)"'
-    click.echo(f"Then: skerry submit {task} --site {out}")
+    _run(launches[kind_in_file(config)], config, on_plan_file)

@@ -25,6 +25,7 @@ class Table(NamedTuple):
     rows: Iterator[list[str]]  # those that are not blank, the header first, with their cells stripped
     delimiter: str
     as_written: Callable[[int], WrittenCell]  # the latest row's cell in this column
+    line: Callable[[], int]  # on which the latest row begins
 
 
 @contextmanager
@@ -60,7 +61,7 @@ def reading_csv(path: Path, most_mb: int, errors: Literal["strict", "replace"] =
         return _as_shown(cell)
 
     try:
-        yield Table(filter(any, stripped()), delimiter, as_written)
+        yield Table(filter(any, stripped()), delimiter, as_written, lambda: lines_before + 1)
     except (csv.Error, BadInput) as error:
         raise BadInput(f"{path}:{max(reader.line_num, 1)}: {error}") from None
 

@@ -171,6 +171,15 @@ class RobotFile(NodeFile, frozen=True, kw_only=True):
     radio: DriverTable | None = None
 
 
+NODE_FILES: dict[str, type[NodeFile]] = {
+    "robot": RobotFile,
+    "induct": InductFile,
+    "eject": EjectFile,
+    "mirror": MirrorFile,
+}
+"""By the prefix of a node's name."""
+
+
 @contextmanager
 def blaming(path: Path, key: str = "") -> Iterator[None]:
     """Names the file and the key in an error that doesn't know them."""

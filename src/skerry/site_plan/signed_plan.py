@@ -310,8 +310,12 @@ def read_body(body: bytes) -> SitePlan:
         raise BadInput(f"is signed, but this Skerry can't read it ({error}): upgrade Skerry") from None
 
 
-def _too_new(what: str, found: int, known: int) -> BadInput:
-    return BadInput(f"has {what} {found}, and Skerry {__version__} reads up to {known}: upgrade Skerry")
+class PlanTooNew(BadInput):
+    """A later release has written the plan, which may well be sound."""
+
+
+def _too_new(what: str, found: int, known: int) -> PlanTooNew:
+    return PlanTooNew(f"has {what} {found}, and Skerry {__version__} reads up to {known}: upgrade Skerry")
 
 
 def digest_of(data: bytes) -> bytes:

@@ -1,12 +1,9 @@
-"""Forking, such that nothing outlives the command, and the streams between its own processes.
+"""A run's child processes, none of which outlives the command, and the streams between them.
 
-Every child asks the kernel for SIGKILL when its parent dies. That needs no help from the parent, goes down
-the whole tree, and reaches a process that is stopped. A child that raises leaves its traceback in a file.
+A child that raises leaves its traceback in a file.
 """
 
-import ctypes
 import gc
-import os
 import select
 import signal
 import socket
@@ -20,13 +17,11 @@ from typing import Any, Generic, TypeVar
 import msgspec
 
 from skerry.model.errors import BadInput, RunFailed
+from skerry.runtime.forking import detach, fork_tied
 
 T = TypeVar("T")
 
-_PR_SET_PDEATHSIG = 1
-_PR_SET_NAME = 15
 _LENGTH = struct.Struct("<I")
-_HIGHEST_FD = 1 << 20
 
 
 class Orphaned(SystemExit):
@@ -35,24 +30,19 @@ class Orphaned(SystemExit):
 
 def fork(name: str, logs: Path, body: Callable[[], object], keep: Iterable[int] = ()) -> int:
     """Runs `body` in a child that has, of its parent's open files, only `keep`."""
-    prctl, parent = _libc.prctl, os.getpid()
-    if pid := os.fork():
-        return pid
-    status = 1
-    try:
-        prctl(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
-        if os.getppid() == parent:
-            prctl(_PR_SET_NAME, name.encode())
-            _leave_parent(keep)
+
+    def run() -> int:
+        try:
             body()
-            status = 0
-    except Orphaned:
-        pass
-    except BaseException as error:
-        is_expected = isinstance(error, BadInput | RunFailed)
-        (logs / f"{name}.traceback").write_text(str(error) if is_expected else traceback.format_exc())
-    finally:
-        os._exit(status)
+        except Orphaned:
+            return 1
+        except BaseException as error:
+            is_expected = isinstance(error, BadInput | RunFailed)
+            (logs / f"{name}.traceback").write_text(str(error) if is_expected else traceback.format_exc())
+            return 1
+        return 0
+
+    return fork_tied(name, run, keep)
 
 
 def fork_helper(name: str, logs: Path, body: Callable[[], object], keep: Iterable[int] = ()) -> int:
@@ -60,11 +50,7 @@ def fork_helper(name: str, logs: Path, body: Callable[[], object], keep: Iterabl
     processor out by session doesn't let hundreds of nodes crowd out the emulator."""
 
     def in_own_session() -> None:
-        os.setsid()
-        log = os.open(logs / f"{name}.log", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
-        os.dup2(log, 1)
-        os.dup2(log, 2)
-        os.close(log)
+        detach(logs / f"{name}.log")
         body()
 
     sys.stdout.flush()
@@ -78,16 +64,6 @@ def exit_reason(name: str, logs: Path, exit_code: int) -> str:
         return f"{name} was ended by {signal.Signals(-exit_code).name}"
     path = logs / f"{name}.traceback"
     return f"{name} failed: {path.read_text().strip() if path.exists() else f'exit status {exit_code}'}"
-
-
-def _leave_parent(keep: Iterable[int]) -> None:
-    signal.set_wakeup_fd(-1)
-    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGCHLD):
-        signal.signal(number, signal.SIG_DFL)
-    first = 3
-    for fd in (*sorted(keep), _HIGHEST_FD):
-        os.closerange(first, fd)
-        first = fd + 1
 
 
 def await_data(fd: int, at_most_s: float) -> bool:
@@ -153,6 +129,3 @@ class IpcStream(Generic[T]):
             at = end
         del unread[:at]
         return messages
-
-
-_libc = ctypes.CDLL(None)

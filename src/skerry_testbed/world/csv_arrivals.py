@@ -76,7 +76,7 @@ def _read_rows(spec: ReplaySpec, floor: Floor) -> list[tuple[_Time, NodeId, Node
     inducts, ejects = ({name_of(node): node for node in ids} for ids in (floor.induct_ids, floor.eject_ids))
     rows: list[tuple[_Time, NodeId, NodeId, float, Sorting]] = []
     # Only columns that are ignored can hold more than ASCII.
-    with reading_csv(Path(spec.csv), _MOST_MB, errors="replace") as (lines, delimiter, _):
+    with reading_csv(Path(spec.csv), _MOST_MB, errors="replace") as (lines, delimiter, _, _):
         width = len(header := _header(next(lines, [])))
         while not header[-1]:  # a delimiter may end some lines and not others
             header.pop()

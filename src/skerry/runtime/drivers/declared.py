@@ -1,6 +1,6 @@
 """Which real hardware the node files in a folder declare."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -26,16 +26,22 @@ class _NodeFile(Struct):
     chute: _Table | None = None
 
 
-def real_kinds(folder: Path, site_id: str) -> dict[Port, str]:
+def real_kinds(folder: Path, site_id: str, pattern: str = "*.toml") -> dict[Port, str]:
     """One real driver's name for each port that has any. A file that can't be read is left out."""
-    named: dict[tuple[Port, str], None] = {}
-    for prefix, port in PORTS.items():
-        for path in sorted(folder.glob(f"{prefix}-*.toml")):
+    named = []
+    for path in sorted(folder.glob(pattern)):
+        if port := PORTS.get(path.name.partition("-")[0]):
             with suppress(BadInput):
                 node = read_file(path, _NodeFile)
                 if node.site_id == site_id and (table := getattr(node, port)):
-                    named[port, table.kind] = None
-    return {port: kind for port, kind in named if not (port is Port.VEHICLE and _is_stand_in(kind))}
+                    named.append((port, table.kind))
+    return real_among(named)
+
+
+def real_among(named: Iterable[tuple[Port, str]]) -> dict[Port, str]:
+    return {
+        port: kind for port, kind in dict.fromkeys(named) if not (port is Port.VEHICLE and _is_stand_in(kind))
+    }
 
 
 def real_by(kinds: Mapping[Port, str]) -> Real:
