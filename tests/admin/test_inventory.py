@@ -133,6 +133,14 @@ def test_an_inventory_as_people_save_it_gives_hosts_zones_capabilities_and_label
             PLC.replace(":502,2", ":502").replace("127.0.0.99", "plc.invalid"),
             ":3: column 4 (belt.controller): this machine is on line 2 too",
         ),
+        (
+            SHORT.format("heading").replace(".1\n", ".1,NaN\n") + "robot,localhost",
+            ":2: column 3 (heading): 'NaN'",
+        ),
+        (
+            SHORT.format("vehicle.speed_m_s") + 'robot,localhost,"1,500"',
+            ":7: column 3 (vehicle.speed_m_s): '1,500'",
+        ),
         (SHORT.format("trust_lifts") + "robot,localhost,perhaps", ":7: column 3 (trust_lifts): 'perhaps'"),
         (SHORT.format("Vehicle kind"), ":1: column 3 (Vehicle kind): expected 'vehicle.kind'"),
         (CLEAN.replace("127.0.0.2", "192.0.2.2"), ":3: column 3 (host): 192.0.2.2 and line 2's 127.0.0.1"),
@@ -243,6 +251,13 @@ def test_a_driver_s_settings_get_their_types_and_its_files_go_into_the_bundle(in
     (folder.path / "mqtt" / "pw").write_text("secret")
     assert "robot-0 needs site/../ca" in run("bundle", "robot-0")
     assert unpacked("skerry-127.0.0.9.tar.gz")["site/mqtt/pw"] == b"secret"
+
+
+def test_settings_may_be_headed_and_spelled_as_a_spreadsheet_does(init, folder):
+    text = PLC.replace("belt.unit", "Belt.First Register").replace(":502,2", ":502,200.0")
+    init(text.replace("vehicle.kind", "vehicle.kind,vehicle.speed_m_s").replace("bench", 'bench,"1,25"'))
+    assert own_file(folder, "induct-1")["belt"]["first_register"] == 200
+    assert own_file(folder, "robot-0")["vehicle"]["speed_m_s"] == 1.25
 
 
 def test_a_bundle_has_its_own_nodes_and_no_other_secret(init, folder, tmp_path):

@@ -22,6 +22,7 @@ from skerry.model.csv_file import names_in
 from skerry.model.errors import BadInput
 from skerry.model.node_labels import check_label
 from skerry.model.node_names import IDS, Kind, NodeId, id_of, is_mirror, kind_of, name_of, prefix_of
+from skerry.runtime.config_files import Heading
 
 _ON_THE_FLOOR = ("robot", *LETTERS)
 _ONLY_FOR = {
@@ -207,9 +208,5 @@ def _listing(row: Row, taken: _Taken, capabilities: set[str]) -> dict[str, objec
             capabilities.update(able)
             with_bits((), capabilities)
     with row.cell("heading_deg") as text:
-        if text:
-            is_number = re.fullmatch("-?[0-9]+([.,][0-9]+)?", text)
-            if not is_number or abs(degrees := float(text.replace(",", "."))) > 360:
-                raise BadInput(f"{text[:80]!r}: expected degrees from -360 to 360")
-            keys["heading_deg"] = degrees
+        keys |= {"heading_deg": value_of(text, Heading)} if text else {}
     return keys

@@ -1,5 +1,6 @@
 """An inventory's columns such as `vehicle.broker`, which become tables of a node's own file."""
 
+import re
 import tomllib
 from collections.abc import Hashable, Iterator, Mapping
 from contextlib import suppress
@@ -18,6 +19,7 @@ from skerry.runtime.config_files import NODE_FILES, Bench, Table, Tls, Vda5050, 
 from skerry.runtime.drivers.declared import PORTS, real_among
 from skerry.runtime.drivers.plugins import Port, load_driver
 
+_SPREADSHEET_NUMBER = re.compile("(-?[0-9]+)[.,]([0-9]{1,2})")  # 1,5 or 1.0; 1,500 would be ambiguous
 _NO_DRIVER = "none"
 _ADDRESSES = ("broker", "controller")
 # By driver, the settings that tell one machine from another. Its address comes first.
@@ -107,9 +109,12 @@ def check_nothing_stands_in_silently(rows: Mapping[NodeId, Row]) -> None:
 
 def value_of(text: str, shape: Any) -> object:
     """The text itself if that fits, so that a serial number keeps its zeros. Otherwise it is read as TOML."""
-    readings: list[object] = [text]
+    written = text
+    readings: list[object] = [written]
+    if number := _SPREADSHEET_NUMBER.fullmatch(text):
+        text = number[1] + (f".{number[2]}" if int(number[2]) else "")
     with suppress(ValueError, RecursionError):  # a spreadsheet writes TRUE
-        readings += tomllib.loads(f"value = {text.lower() if text.isalpha() else text}").values()
+        readings.append(tomllib.loads(f"value = {text.lower() if text.isalpha() else text}")["value"])
     for reading in readings:
         try:
             convert(reading, shape, Path())
@@ -117,4 +122,4 @@ def value_of(text: str, shape: Any) -> object:
             why = str(error).partition(": ")[2]
         else:
             return reading
-    raise BadInput(f"{text[:80]!r}: {why}")
+    raise BadInput(f"{written[:80]!r}: {why}")

@@ -87,7 +87,9 @@ def _columns(header: Sequence[str]) -> list[str]:
         raise BadInput(f"has {len(header)} columns: expected at most {_MOST_COLUMNS}")
     dotted = tuple(f"{table}." for table in TABLES)
     columns = [
-        cell.lower() if cell.lower().startswith(dotted) else _COLUMNS.get(letters_of(cell), "")
+        re.sub("[ -]", "_", cell.lower())
+        if cell.lower().startswith(dotted)
+        else _COLUMNS.get(letters_of(cell), "")
         for cell in header
     ]
     absent = [heading for heading, column in _COLUMNS.items() if column not in columns and len(heading) > 2]
@@ -104,5 +106,7 @@ def _columns(header: Sequence[str]) -> list[str]:
         if like := like or get_close_matches(table, TABLES if dot else (), 1, cutoff=0.75):
             raise BadInput(f"{_heading(place, header)}: expected {like[0]!r}, or a heading that is unlike it")
     if "host" not in columns or not {"name", "kind"} & set(columns):
-        raise BadInput("expected a header with a column 'host', and a column 'name' or 'kind'")
+        raise BadInput(
+            "expected a header as the first row, with a column 'host', and a column 'name' or 'kind'"
+        )
     return columns

@@ -25,6 +25,7 @@ from skerry.site_plan import RadioSettings, SignedPlan
 _T = TypeVar("_T")
 
 Positive = Annotated[float, Meta(gt=0, le=1e9)]
+Heading = Annotated[float, Meta(ge=-360, le=360)]
 HostPort = str  # checked by `address_of`
 
 _HOST_PORT = re.compile(r"([A-Za-z0-9._-]+):([0-9]{1,5})")
@@ -52,7 +53,7 @@ class NodeTable(Table, frozen=True, kw_only=True):
     http: HostPort | None = None  # induct stations and mirrors
     zone: str | None = None  # stations and mirrors
     at: At | None = None  # stations: x and y of its letter on the map, or its node of a LIF layout
-    heading_deg: Annotated[float, Meta(ge=-360, le=360)] | None = None  # stations: of a vehicle in a berth
+    heading_deg: Heading | None = None  # stations: of a vehicle in a berth
     closed: bool | None = None  # eject stations
     capabilities: tuple[str, ...] | None = None  # robots
     public_key: str | None = None
