@@ -1,5 +1,6 @@
 """The rows of an inventory, as text. Each knows where its cells are, so that a refusal can say."""
 
+import re
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from difflib import get_close_matches
