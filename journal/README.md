@@ -227,6 +227,8 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [290](290-one-supervisor.md) One supervisor for VDA 5050 vehicles, and routes that are released bit by bit.
 - [291](291-vehicles-that-forget.md) Lifts of vehicles that forget their orders.
 - [310](310-drivers-by-name.md) Drivers by name, and Modbus.
+- [2280](2280-node-labels.md) The hub's own labels for nodes.
+- [2281](2281-commissioning.md) Inventories, bundles and `skerry up SITE`.
 - [311](311-costs-that-grew-with-rows.md) Costs that grew with a ledger's rows, and the wear of a disk.
 - [2120](2120-a-disk-notices-its-restore.md) A disk notices its restore, and a client's stamp bears witness.
 - [312](312-real-power-losses.md) What real power losses did to a site under load.

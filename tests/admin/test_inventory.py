@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import stat
 import subprocess
@@ -18,6 +19,7 @@ from skerry.model.real_hardware import Real
 from skerry.runtime.config_files import NODE_FILES, read_file
 from skerry.runtime.drivers.plugins import drivers_of
 from tests.admin.test_mirrors_and_zones import run, sign
+from tests.runtime.bench import ROOT
 
 CLEAN = (EXAMPLES / "bench.csv").read_text()
 SHORT = (
@@ -197,6 +199,11 @@ def test_the_first_plan_declares_the_hardware_that_is_real(init, folder, text, r
     plan = folder.plan().plan
     assert (plan.version, plan.settings.equipment.declared) == (1, real)
     assert "belt" not in own_file(folder, "induct-2")
+
+
+def test_the_manual_s_inventory_makes_a_site(init):
+    (text,) = re.findall("```csv\n(.*?)```", (ROOT / "docs" / "install.md").read_text(), re.DOTALL)
+    assert "The vehicles are real" in init(text)
 
 
 def test_no_bundle_is_made_while_the_plan_takes_a_real_site_for_a_trial(init, folder, tmp_path):

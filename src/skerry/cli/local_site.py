@@ -124,7 +124,8 @@ class LocalSite:
                     self._explain_at = inf
                     self._say(f"{name} is not ready yet: {reply.detail}")
                 return False
-        self._say(f"Ready. Try: `{_first_submission(self._signed.plan, self._folder.path, inducts[0])}`")
+        trial = f" Try: `{_first_submission(self._signed.plan, self._folder.path, inducts[0])}`"
+        self._say("Ready." if self._signed.plan.settings.equipment.declared else f"Ready.{trial}")
         return True
 
     def _say(self, text: str) -> None:

@@ -33,7 +33,7 @@ _Call = tuple[str | int, ...]  # a change's arguments, but for its attempt
 Body = Mapping[str, object] | None
 
 Among = Sequence[str] | None
-"""The only stations that are to be asked, for a caller who knows which are down."""
+"""The names of the only stations that are to be asked, for a caller who knows which are down."""
 
 
 Result = Task | Refused | Unknown
