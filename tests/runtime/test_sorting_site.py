@@ -145,7 +145,7 @@ def test_a_fifo_belt_keeps_its_order_and_diverts_a_head_that_has_nowhere_to_go(s
 def test_bad_routes_are_refused_and_a_new_plan_makes_a_requirement_good(site):
     hub = Hub(site)
     for fields, said in [
-        ({"eject": "robot-1"}, "body.eject: String should match"),
+        ({"eject": "robot-1"}, "body.eject: Value error, 'robot-1': expected eject-N"),
         ({"eject": 3}, "body.eject: Input should be a valid string"),
         ({"eject": []}, "at least 1 item"),
         ({"eject": [f"eject-{number}" for number in range(9)]}, "at most 8 items"),

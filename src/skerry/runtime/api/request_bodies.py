@@ -35,9 +35,9 @@ def _named(*prefixes: str) -> AfterValidator:
     def name_meant(text: str) -> str:
         name = LABELS.get().name(text)
         if name.partition("-")[0] not in prefixes or not looks_like_a_name(name):
-            found = "no node has that label" if could_be_label(name) else f"that is {name}"
+            found = " is no node's label" if could_be_label(name) else f" is {name}" * (name != text)
             names = " or ".join(f"{prefix}-N" for prefix in prefixes)
-            raise ValueError(f"{text!r}: expected {names}, or such a node's label, but {found}")
+            raise ValueError(f"{text!r}{found}: expected {names}, or such a node's label")
         try:
             id_of(name)
         except BadInput as error:
