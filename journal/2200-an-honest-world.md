@@ -28,7 +28,7 @@ These are the stand seeds of a campaign of the default size, on the stations of 
 Bug 2008 failed 9 of 9 seeds with counting chutes before its fix. Those showed that the counter is blind from a minute after a broken drop, long before its token is void.
 The tests in `tests/fuzz/test_stand_cases.py` and `test_counting_chutes.py` take each fix out again.
 With the fixes in, about 700 stand seeds found one more bug, [2201](bugs/2201-a-restart-hides-that-the-belt-is-a-stand.md).
-Seed 1,000,001,156 leaves a task open, with or without its stands: the site grows while its only eject station is dead for good, and the fuzzer's operator never does what the status asks.
+Seed 1,000,001,156 at first left a task open, with or without its stands: the site grew while its only eject station was dead, and the fuzzer's operator never did what the status asked. The operator now confirms the plan there, and the seed passes.
 
 A stand seed costs about 6 s of processor time, and one with counting chutes about 7 s. So they add about 6 minutes of processor time to a default campaign.
 

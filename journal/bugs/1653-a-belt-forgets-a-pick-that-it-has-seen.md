@@ -1,10 +1,12 @@
 # 1653. A belt forgets a pick that it has seen (open)
 
 ## How it showed
-The fuzzer found it, in seed 800734023. A robot with no load sensor crashed as its pick ended, its station 6 s later, and then the belt's controller. The parcel reached its chute, and ended `unconfirmed`. Seed 800418133 shows the same.
+The fuzzer found it, in seed 800734023. A robot with no load sensor crashed as its pick ended, its station 6 s later, and then the belt's controller. The parcel reached its chute, and ended `unconfirmed`. Seeds 800418133 and 800000129 show the same.
+In seed 860770145 the robot runs on. The station crashes in the pick, and is back 4 s later, but its ledger can't commit for 36 s more. By then the controller has fallen silent, and it stays so for longer than the 10 s for which a reading is awaited once the carrier is at its chute.
 
 ## Cause
 A belt waits 13 s for a silent vehicle before it ends a loading. Until then, what its sensor has seen is only in memory.
+A restarted station reads the sensor at once, but follows the loading only once it is in office, and that reading has lapsed by then.
 
 ## Fix
 None yet. The second design below has not been tried again since [1820](1820-an-unfinished-pick-counts-as-made.md) was fixed.

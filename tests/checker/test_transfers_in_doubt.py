@@ -14,10 +14,12 @@ from skerry_testbed.history.events import (
     Flat,
     Handover,
     Note,
+    Positions,
     Refuse,
     Reopened,
     Retire,
     Settled,
+    Setup,
     Submit,
 )
 from tests.checker.story import EJECT, INDUCT, RADIOS, Story
@@ -78,6 +80,19 @@ def test_a_vehicle_that_cannot_tell_excuses_it(events: tuple[Event, ...]) -> Non
 def test_nothing_else_does(events: tuple[Event, ...]) -> None:
     assert loading(*events) == UNCONFIRMED | FETCHABLE
     assert unloading(*events) == UNCONFIRMED
+
+
+def test_a_vehicle_cannot_drop_until_a_stopped_robot_is_pushed_out_of_the_berth() -> None:
+    def beside_a_robot_on(cell: int, *events: Event) -> Broken:
+        setup = Setup("s", 1, "a", "sim", 3, ["E........S"], t=0)
+        seen = Positions.of([0, 1], [9, cell], [True, False])
+        seen.t = AGREED_S + 1
+        return unloading(setup, seen, *paused(1, AGREED_S + 0.5, 100), *events)
+
+    assert beside_a_robot_on(9, *paused(0, 35, 100)) == set()
+    assert beside_a_robot_on(8, *paused(0, 35, 100)) == UNCONFIRMED
+    assert beside_a_robot_on(9, *paused(0, 39, 100)) == beside_a_robot_on(9) == UNCONFIRMED
+    assert beside_a_robot_on(9, *paused(0, 35, 100), Drop("a", 0, EJECT, t=AGREED_S + 3)) == UNCONFIRMED
 
 
 @pytest.mark.parametrize("kind", ["deck_file_lost", "no_sensor"])

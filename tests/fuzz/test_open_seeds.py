@@ -30,6 +30,9 @@ from tests.known_issues import expect, known_issue
         pytest.param(800520213, "unconfirmed", marks=known_issue(1962, "a pick that restarts cut into")),
         pytest.param(600520137, "needless 503", marks=known_issue(1780, "a new site of three says lost")),
         pytest.param(500510085, "hasty", marks=known_issue(1942, "a carrier waits behind a split")),
+        (260000105, "unconfirmed"),
+        pytest.param(800000129, "unconfirmed", marks=known_issue(1653, "its robot stops in the pick")),
+        pytest.param(860770145, "unconfirmed", marks=known_issue(1653, "its station crashes in the pick")),
     ],
 )
 def test_the_seed_passes(seed, clause):

@@ -28,7 +28,7 @@ from functools import partial
 
 from skerry.floors.floor import Floor
 from skerry.floors.travel_times import TravelTimes
-from skerry.model.equipment import Equipment
+from skerry.model.equipment import PUSH_CLEAR_S, Equipment
 from skerry.model.node_names import Kind, NodeId
 from skerry_testbed.checker.evidence.indexed_history import Evidence
 from skerry_testbed.checker.evidence.outages import STOPS, Outage
@@ -376,7 +376,21 @@ class UndeliverableCauses:
     def _told_by(self, agreed: Agreed, start: float) -> float:
         """The end of the first stretch in which no fault kept a transfer from being finished and told."""
         loading = agreed.at == self._submit.induct  # a stand orders none until its carrier is committed
-        return self._quiet_by(agreed, start, self._quorums.unable_to_save() if loading else ())
+        hindrances = self._quorums.unable_to_save() if loading else list(self._stopped_in_the_berth(agreed))
+        return self._quiet_by(agreed, start, hindrances)
+
+    def _stopped_in_the_berth(self, agreed: Agreed) -> Iterator[Span]:
+        """A robot that stops at a chute keeps any drop from beginning there until it is pushed clear."""
+        evidence, floor = self._evidence, self._evidence.floor
+        began = min((drop.t for drop in self._parcel.drops), default=math.inf) - evidence.start.handling_s
+        for stop in self._outages:
+            if floor and stop.node < Kind.INDUCT and stop.kind in (*STOPS, "flat") and stop.start < began:
+                until = min(stop.end, stop.start + PUSH_CLEAR_S)
+                later = (one for one in evidence.history.of(Positions) if stop.start <= one.t <= until)
+                if seen := next(later, None):
+                    robots, cells, _ = seen.arrays()
+                    if agreed.at in map(floor.station_at, cells[robots == stop.node].tolist()):
+                        yield stop.start, until
 
     def _quiet_by(self, agreed: Agreed, start: float, hindrances: Sequence[Span]) -> float:
         needs_s = self._transfer_s
