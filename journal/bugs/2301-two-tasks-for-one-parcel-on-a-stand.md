@@ -7,13 +7,13 @@ On real processes, A was submitted, and then again with a higher attempt while i
 Each task was taken to have a parcel of its own.
 
 ## Fix
-A blind stand answers 409 to a new attempt while an earlier one still waits there, or is being loaded.
+The stand stops before a task that was saved while an earlier attempt of its barcode was still there. If the person then finds no such parcel, they cancel the task. The earlier row is not pruned until then.
 
 ## Test
-`test_a_parcel_that_still_waits_gets_no_second_task` in `tests/induct/test_blind_stand.py`.
+`test_the_second_task_of_a_parcel_that_was_scanned_twice_stops_the_stand` in `tests/induct/test_blind_stand.py`.
 
 ## Cost
-Two parcels with one barcode can't stand on a blind stand together. The second is submitted once the first has left.
+If two parcels with one barcode do stand there together, the second needs a person's word.
 
 ## What was tried and failed
-Nothing else was tried. A station that has not yet learned that its site is real does not know that its stand is blind, and still takes the second task.
+The first fix refused the second task with 409. That broke promise 6 in 9 of 24 stand seeds, whose clients do send two parcels with one barcode.

@@ -136,14 +136,20 @@ def test_a_parcel_that_is_first_too_early_is_told_its_place(stopped):
     assert stopped.say("a").detail.endswith("a belongs right behind c")
 
 
-def test_a_parcel_that_still_waits_gets_no_second_task(monkeypatch):
-    """Bug 2301. The pick for that task would get the next parcel."""
-    site = StandSite(monkeypatch, "a")
-    assert site.submit("a", attempt=2) is StatusCode.CONFLICT
-    site.put_on("b")
-    site.start(0)
-    assert site.follow(*"ab") == ["delivered"] * 2
+@pytest.mark.parametrize("retention_s", [3600.0, 1.0])
+def test_the_second_task_of_a_parcel_that_was_scanned_twice_stops_the_stand(monkeypatch, retention_s):
+    """Bug 2301. The pick for that task would get c."""
+    site = StandSite(monkeypatch, "ab", retention_s=retention_s)
     assert site.submit("a", attempt=2) is StatusCode.SAVED
+    site.put_on("c")
+    site.start(0)
+    site.run(60, lambda: site.places["a"] == "eject-0")
+    site.crash(0, for_s=40)
+    site.run(100)
+    assert site.say("c").detail.startswith("a should be the head")
+    site.cancel("a")
+    site.take_off_and_say("")
+    assert site.follow("c") == ["delivered"]
 
 
 def test_a_word_does_not_cover_a_task_that_has_ended_since_the_person_looked(monkeypatch):

@@ -7,6 +7,7 @@ proven to have left. The stand's *line* is its tasks that have no such proof, by
     waits, or is being loaded             goes on
     has a pick that no sensor has shown   waits for its delivery
     has ended, as by a cancel             *stops*, since its parcel may or may not still be there
+    was saved while its barcode waited    stops, since one parcel may have been scanned twice
 
 A stop lasts until a person has taken such parcels off, and has named the parcel at the head. That says
 nothing about the parcels behind the head, so a task that has ended among those stops the stand in its turn.
@@ -53,8 +54,7 @@ class BlindStand:
     @property
     def waiting(self) -> list[str]:
         """The barcodes that should be on the stand, from the head. It is empty for any other belt."""
-        rows = [] if self._line is None else self._rows(list({*self._line, *self._changed}))
-        return [barcode_of(row.task) for row in rows if row.open and not row.picked]
+        return [barcode_of(row.task) for row in self._waiting_rows()]
 
     @property
     def head(self) -> str | None:
@@ -66,7 +66,7 @@ class BlindStand:
         """If so, the task's row must not be pruned."""
         row = self._ledger.rows[task]
         is_ahead = self._line is not None and row.serial > self._ledger.header.stand_stopped_at
-        return is_ahead and not _has_left(row)
+        return (is_ahead and not _has_left(row)) or any(_may_repeat(one, row) for one in self._waiting_rows())
 
     def open(self) -> None:
         """At the start of an epoch, any row may have changed."""
@@ -89,6 +89,8 @@ class BlindStand:
         doubted = [row.serial for row in line if row.serial < (first.serial if first else inf)]
         if header.has_gap or header.is_undone:  # a lost history may have had a stop, or other parcels
             doubted.append(min(header.epoch << EPOCH_SHIFT, first.serial - 1 if first else 2**63))
+        if first and self._may_be_a_second_scan(first):
+            doubted.append(first.serial - 1)
         self._stop_at(max(doubted, default=0))
         is_unsettled = first is not None and (first.picked or self._belt.has_diverted(first.task))
         self.is_held = self._is_stopped or is_unsettled
@@ -117,6 +119,14 @@ class BlindStand:
             remedy = "take off the parcels whose tasks have ended, and name the head with `skerry stand`"
             self._recorder.event("stand_stopped", stop=serial, remedy=remedy)
 
+    def _waiting_rows(self) -> list[Row]:
+        rows = [] if self._line is None else self._rows(list({*self._line, *self._changed}))
+        return [row for row in rows if row.open and not row.picked]
+
+    def _may_be_a_second_scan(self, row: Row) -> bool:
+        attempts = self._ledger.index.attempts(barcode_of(row.task)).values()
+        return any(_may_repeat(row, self._ledger.rows[task]) for task in attempts)
+
     def _is_open(self, row: Row) -> bool:
         """A crash may undo an outcome that is not committed, so nobody is asked to take that parcel off."""
         committed = self._ledger.committed.get(row.task)
@@ -136,3 +146,9 @@ def _has_left(row: Row) -> bool:
         return True
     is_shown = Evidence.SEEN in row.evidence or row.picked_up_at > 0
     return row.picked and is_shown and not row.needs_a_sensor
+
+
+def _may_repeat(row: Row, earlier: Row) -> bool:
+    """Whether `earlier` has the same barcode, and was still on the stand when `row` was saved."""
+    was_there = earlier.serial < row.serial and (earlier.picked_up_at or earlier.end.at) > row.saved_at
+    return was_there and barcode_of(earlier.task) == barcode_of(row.task)

@@ -28,9 +28,6 @@ _UNTOLD_S = 35.0  # a client that hasn't come back for its answer by now isn't g
 _RETURN_S = 5.0  # one that is still asking is back by now, so its task can count towards a full belt
 
 _MAY_BE_LATE = "this may be a late copy: repeat it with the stamp of this answer"
-_STILL_WAITS = (
-    "this id still waits on a stand that can't tell parcels apart: cancel that task, or let it leave"
-)
 _STOPPED_ANEW = "its stand has stopped anew: look at it again"
 _MAY_HAVE_LEFT = TaskResponse(
     StatusCode.UNAVAILABLE,
@@ -92,9 +89,6 @@ class Intake:
         newest = ledger.index.find(task_request.barcode)
         if newest and task_request.attempt < max(ledger.index.attempts(task_request.barcode)):
             return self._too_late(newest)
-        if newest and task_request.barcode in self._handover.stand.waiting:
-            is_saved = newest in ledger.committed
-            return TaskResponse(StatusCode.CONFLICT, self._status(newest), _STILL_WAITS) if is_saved else None
         if ledger.header.has_gap:  # it may be a repeat of a task that has been forgotten
             return TaskResponse(StatusCode.UNAVAILABLE, detail=obstacle or "")
         if fault := fault_by_plan(task_request.route, self._context):
