@@ -28,6 +28,7 @@ NO_RESTORES = {
     "a restart": "true",
     "the folder is renamed": "mv state x && mv x state",
     "a backup is taken": "tar cf again.tar state && cp -a state again && cp -al state linked",
+    "dated copies beside the files": "for file in state/*; do cp -a $file $file-20300128; done",
     "chmod": "chmod -R go-rwx state",
     "chown": "chown -R $(id -u):$(id -g) state",
     "the files' times are in the future": "touch -d 2090-01-01 state/*",

@@ -13,8 +13,8 @@ A snapshot of a whole file system brings every identity back, and goes unnoticed
 """
 
 import ctypes
-import glob
 import os
+import re
 import secrets
 from contextlib import suppress
 from pathlib import Path
@@ -29,7 +29,8 @@ class RestoreMark:
     def __init__(self, path: Path, identity: bytes | None, commits: int) -> None:
         self._stem = f"{path}-mark-{secrets.token_hex(4)}"
         self._file: Path | None = None
-        self._earlier = list(path.parent.glob(f"{glob.escape(path.name)}-mark-{'?' * 8}-*[0-9]"))
+        name = re.compile(f"{re.escape(path.name)}-mark-[0-9a-f]{{8}}-[0-9]+")
+        self._earlier = [file for file in path.parent.iterdir() if name.fullmatch(file.name)]
         self._stored = [mark for mark in self._earlier if _identity_of(mark) == identity]
         is_ahead = any(_number_of(mark) > commits for mark in self._earlier)
         self.shows_a_copy = is_ahead or (identity is not None and not self._stored)
@@ -61,8 +62,7 @@ def _remove(marks: list[Path]) -> None:
 
 
 def _number_of(mark: Path) -> int:
-    number = mark.name.rpartition("-")[2]
-    return int(number) if number.isdecimal() else 0
+    return int(mark.name.rpartition("-")[2])
 
 
 def _identity_of(file: Path) -> bytes:
