@@ -139,6 +139,7 @@ class Ledger(_Record):
     replicas: Annotated[tuple[str, ...], _doc("Its own station comes first, until that is retired.")]
     protection: Protection = Protection.NONE
     has_gap: Annotated[bool, _doc("Tasks may be missing, and an operator has yet to accept that.")] = False
+    loss_accepted_at: Annotated[_Time, _doc("When one last did. Earlier outcomes may be missing.")] = None
 
 
 class StandStop(_Record):

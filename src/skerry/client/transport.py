@@ -21,7 +21,7 @@ from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import quote
 
-from skerry.api_schema import Station
+from skerry.api_schema import Ledger, Station
 from skerry.client.connections import ATTEMPT_S, Connections, Sent
 from skerry.client.replies import (
     NO_ANSWER,
@@ -54,6 +54,7 @@ class HeldLedgers(NamedTuple):
     are_all: bool  # too few are silent, or catching up, to hold another among themselves
     never_started: Sequence[str] = ()  # retired stations that are known to have no ledger, and so no task
     all_answer: bool = False
+    replicas: Sequence[Ledger] = ()  # as each station that answers has them
 
 
 class Transport(Connections):
@@ -375,6 +376,7 @@ class Transport(Connections):
             are_all=bool(witnesses) and len(silent) < min(max(size, 1), _SURE_HOLDERS),
             never_started=sorted(retired - inducts) if size > 1 and is_whole else (),
             all_answer=not silent,
+            replicas=[ledger for station in stations for ledger in station.ledgers],
         )
 
     def token_is_accepted(self) -> bool:

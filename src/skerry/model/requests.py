@@ -128,6 +128,7 @@ class LedgerHealth(Struct, frozen=True):
     replicas: tuple[NodeId, ...]
     protection: Protection
     has_gap: bool  # tasks may be missing, and an operator has yet to accept that
+    loss_accepted_at: float | None  # the Unix time at which one last did
 
 
 class StandStop(Struct, frozen=True):

@@ -86,14 +86,15 @@ class OperatorRequests(Answering):
         if not self.stamps.admit(self._context.me, stamp):
             reply(stale(stamp))
             return
-        ledgers = self._ledgers_with_gaps()
+        ledgers, wall_ms = self._ledgers_with_gaps(), int(1000 * self._context.wall())
 
         def poll(now: float) -> TaskResponse | None:
             for ledger in ledgers:
                 if ledger.recovered and ledger.header.has_gap and self._has_ended_unaccounted_for(ledger):
                     header = ledger.header
                     epoch = max(header.gap_epoch, header.restored_epoch if header.is_restored else 0)
-                    ledger.write_header(LedgerHeader(gap_epoch=epoch, accepted_epoch=epoch))
+                    marks = LedgerHeader(gap_epoch=epoch, accepted_epoch=epoch, accepted_at_ms=wall_ms)
+                    ledger.write_header(marks)
             waiting = any(one.header.has_gap or one.committed_header != one.header for one in ledgers)
             return None if waiting else TaskResponse(StatusCode.OK)
 

@@ -163,7 +163,13 @@ class Readiness:
             mirrors=tuple(ledger.peers),
             mirrors_in_step=len(self._in_step(ledger)),
             ledgers=tuple(
-                LedgerHealth(owner, held.generation.replicas, self._protection(held)[0], _lacks_tasks(held))
+                LedgerHealth(
+                    owner,
+                    held.generation.replicas,
+                    self._protection(held)[0],
+                    _lacks_tasks(held),
+                    held.header.accepted_at_ms / 1000 or None,
+                )
                 for owner, held in sorted(self._ledgers.replicas.items())
                 if held.generation and held.is_member
             ),

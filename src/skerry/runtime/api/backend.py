@@ -65,16 +65,16 @@ class Backend:
             uid=status.task,
             induct=name_of(status.induct),
             eject=name_of(request.eject),
-            cutoff=_time(request.cutoff),
+            cutoff=time_of(request.cutoff),
             priority=request.priority,
             state=status.state,
             robot=None if status.robot is None else name_of(status.robot),
             overdue=status.overdue,
             last_seen=self._known_place(status.last_seen),
             reason=status.reason,
-            saved_at=_time(status.saved_at),
-            picked_up_at=_time(status.picked_up_at),
-            ended_at=_time(status.ended_at),
+            saved_at=time_of(status.saved_at),
+            picked_up_at=time_of(status.picked_up_at),
+            ended_at=time_of(status.ended_at),
             ejects=tuple(map(name_of, request.ejects)),
             overflow=None if request.overflow is None else name_of(request.overflow),
             destination=request.destination or None,
@@ -94,7 +94,7 @@ class Backend:
         )
 
 
-def _time(unix_s: float | None) -> datetime | None:
+def time_of(unix_s: float | None) -> datetime | None:
     return None if unix_s is None else datetime.fromtimestamp(unix_s, UTC)
 
 

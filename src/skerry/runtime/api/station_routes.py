@@ -12,7 +12,7 @@ from skerry.api_schema import Done, Drain, Evacuation, Ledger, StandStop, Statio
 from skerry.model.node_names import Kind, id_of, is_mirror, kind_of, name_of
 from skerry.model.requests import EvacuationReport
 from skerry.model.tasks import BARE, StatusCode, TaskResponse
-from skerry.runtime.api.backend import Backend, GivenBackend
+from skerry.runtime.api.backend import Backend, GivenBackend, time_of
 from skerry.runtime.api.errors import documented, require
 from skerry.runtime.api.metrics import MEDIA_TYPE, Metrics
 from skerry.runtime.api.middleware import HAS_TOKEN
@@ -65,6 +65,7 @@ async def read_station(backend: GivenBackend) -> Station:
             replicas=tuple(map(name_of, ledger.replicas)),
             protection=ledger.protection,
             has_gap=ledger.has_gap,
+            loss_accepted_at=time_of(ledger.loss_accepted_at),
         )
         for ledger in health.ledgers
     ]
