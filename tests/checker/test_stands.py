@@ -2,9 +2,11 @@
 
 import math
 
+from msgspec.structs import replace
+
 from skerry_testbed.checker import Evidence
 from skerry_testbed.history.events import Agreed, Down, HeadNamed, Mispick, Note, OutcomeRead, StandSeen, Up
-from tests.checker.story import INDUCT, Story
+from tests.checker.story import FOUR_STATIONS, INDUCT, Story
 
 STAND = Note(INDUCT, "stand", {}, t=0)
 A_STOP = StandSeen(INDUCT, False, t=20), StandSeen(INDUCT, True, t=40), HeadNamed(INDUCT, t=45)
@@ -27,3 +29,13 @@ def test_a_stop_counts_from_the_last_look_before_it_until_the_persons_word():
 
 def test_a_stop_excuses_nothing_if_every_parcel_was_delivered():
     assert not Evidence(Story().delivered().add(STAND, *A_STOP).history()).stands.held(INDUCT)
+
+
+def test_a_carrier_with_no_sensor_may_be_given_up_only_if_a_fault_has_held_it_up():
+    def broken(*events):
+        setup, bare = replace(FOUR_STATIONS, scenario={"stand": {}}), Note(0, "sensors", {"has": []}, t=0)
+        read = OutcomeRead("a", "undeliverable", "unconfirmed", t=100)
+        return Story().picked_up().add(setup, STAND, bare, read, *events).broken()
+
+    assert broken() == {(1, "unconfirmed")}
+    assert not broken(Down(0, "pause", t=10), Up(0, t=150))

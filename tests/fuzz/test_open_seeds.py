@@ -26,6 +26,7 @@ from tests.known_issues import expect, known_issue
         (30385059, "never saves"),
         pytest.param(100412155, "needless 503", marks=known_issue(1780, "a new site of four says lost")),
         (560419019, "needless wait"),
+        (60000068, "steady"),
         pytest.param(500520019, "unconfirmed", marks=known_issue(1961, "a carrier is turned away")),
         pytest.param(800520213, "unconfirmed", marks=known_issue(1962, "a pick that restarts cut into")),
         pytest.param(600520137, "needless 503", marks=known_issue(1780, "a new site of three says lost")),

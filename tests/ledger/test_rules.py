@@ -18,10 +18,12 @@ from skerry.ledger.storage import Metadata
 from skerry.model.ledger_rows import KeeperNames, LedgerHeader, Row
 from skerry.model.node_names import Kind
 from skerry.model.task_routes import Terms
+from skerry.net import authenticated_channel
 from skerry.net.authenticated_channel import BODY_BYTES
 from skerry.net.round_trips import RoundTrips
 from skerry.net.wire.replication import BALLOTS_A_VOLUME, Ballot, DiskVersion, Purpose, Replicate
 from skerry_testbed.checker.evidence.quorums import DISKS_BORNE, TO_COMMIT, TO_RECOVER
+from tests.induct.fake_site import HOME, FakeSite
 
 
 def hosts_of(letters: str) -> dict[int, str]:
@@ -122,3 +124,14 @@ def test_the_largest_batch_of_rows_fits_one_message_in_a_later_volume() -> None:
     most = next(state_transfer.in_batches([Row("p", Terms(Kind.EJECT), number, b"")] * 40))
     unsaved = replace(message, probe=number, seen_or_predecessors=(number,) * len(most))
     assert len(msgpack.encode(unsaved)) + state_transfer._ROW_BYTES_A_MESSAGE <= BODY_BYTES
+
+
+def test_an_announcement_names_only_one_group_of_disks_while_a_ledger_moves(monkeypatch) -> None:
+    site, encode, sent = FakeSite(REPLICAS, robots=0), authenticated_channel._encode, []
+    site.run(3)
+    for former in range(HOME + REPLICAS, HOME + 2 * REPLICAS):
+        site.nodes[HOME]._ledgers.own._storage.saw(former, DiskVersion(1, 1))
+    monkeypatch.setattr(authenticated_channel, "_encode", lambda one: sent.append(one) or encode(one))
+    site.submit("p")
+    site.run(2)
+    assert 0 < max(len(one.seen) for one in sent if isinstance(one, Replicate)) <= REPLICAS

@@ -231,6 +231,14 @@ def test_a_robot_in_an_aisle_that_is_closed_keeps_its_old_plan_until_it_is_out()
         assert robot.plan.version == version
 
 
+def test_a_robot_that_does_not_know_where_it_is_adopts_a_plan_that_closes_no_cell():
+    """Bug 2350."""
+    fleet = _, robot = nodes(("induct-0", SECOND), ("robot-0", FIRST))
+    robot.cell = None
+    on_the_air(fleet, lambda place: [1 - place], 10)
+    assert robot.plan == SECOND
+
+
 @pytest.mark.parametrize(
     ("name", "names", "plan"),
     [

@@ -61,9 +61,11 @@ def test_a_failed_pick_stops_a_bare_stand_until_a_person_has_named_its_head(monk
     """Bugs 1802, 1920 and 1927."""
     site = after_a_fumble(monkeypatch, "PQ", falls=falls, has_sensor=has_sensor)
     assert site.follow("P", "Q", for_s=60) == ["unconfirmed", "waiting"]
+    site.run(330)  # no timeout may end the stop
+    assert site.read("Q") == "waiting"
     assert [site.places[one] for one in "PQR"] == ["floor" if falls else "stand", "stand", "stand"]
     put_the_stand_in_order(site)
-    assert site.follow("Q") == ["delivered"]
+    assert (site.follow("Q"), site.places["Q"]) == (["delivered"], "eject-0")
 
 
 @pytest.mark.parametrize(
@@ -76,7 +78,7 @@ def test_no_restart_lets_the_pick_be_repeated(monkeypatch, fault, after_s):
     fault(site)
     assert (site.follow("P", "Q", for_s=80), site.places["Q"]) == (["unconfirmed", "waiting"], "stand")
     put_the_stand_in_order(site)
-    assert site.follow("Q") == ["delivered"]
+    assert (site.follow("Q"), site.places["Q"]) == (["delivered"], "eject-0")
 
 
 @pytest.mark.parametrize("vehicle_too", [False, True])

@@ -15,7 +15,7 @@ from skerry_testbed.checker.evidence.outages import STOPS
 from skerry_testbed.checker.evidence.parcels import Parcel
 from skerry_testbed.checker.findings import Finding
 from skerry_testbed.checker.promises.undeliverable import UndeliverableCauses
-from skerry_testbed.checker.promises.unseen import was_unseen
+from skerry_testbed.checker.promises.unseen import pick_may_have_missed, was_unseen
 from skerry_testbed.history.events import OutcomeRead, Submit
 
 RETAINED_S = 1800.0
@@ -114,12 +114,14 @@ def unjustified(
     if read.reason != UNCONFIRMED and parcel.delivery:
         yield "untrue", _whereabouts(parcel)
     causes = UndeliverableCauses(evidence, parcel, submit, read)
+    unshown = causes.handover if not parcel.delivery else None
     if read.reason == UNCONFIRMED and (
         causes.was_sealed()
         or causes.pick_went_wrong()
         or causes.left_in_doubt()
         or causes.may_have_come_and_gone()
         or was_unseen(evidence, parcel, submit.induct)
+        or (unshown and pick_may_have_missed(evidence, unshown) and causes.held_up(unshown))
     ):
         return
     if read.reason == UNCONFIRMED and not causes.evidence_lost():

@@ -20,7 +20,7 @@ _READ_S = 2.0  # by then a station has read its sensor, and stored what that sho
 
 def was_unseen(evidence: Evidence, parcel: Parcel, induct: NodeId) -> bool:
     handover, delivery = parcel.handover, parcel.delivery
-    trusts_nobody = evidence.setup is not None and "stand" in evidence.setup.scenario
+    trusts_nobody = _trusts_nobody(evidence)
     if (
         not handover
         or senses(evidence, handover.robot, "load")
@@ -37,7 +37,7 @@ def was_unseen(evidence: Evidence, parcel: Parcel, induct: NodeId) -> bool:
     chute = delivery.at if delivery else None
     if delivery and chute and senses(evidence, chute, "gate") and not was_blinded(chute, delivery.t):
         return False
-    if trusts_nobody or (delivery and _every_station_senses(evidence)):
+    if delivery and (trusts_nobody or _every_station_senses(evidence)):
         return True
     retire, read_at = evidence.retired.get(induct), parcel.outcomes[0].t
     has_forgotten = (retire and retire.t <= read_at) or any(
@@ -46,6 +46,15 @@ def was_unseen(evidence: Evidence, parcel: Parcel, induct: NodeId) -> bool:
     if has_forgotten and was_blinded(induct, handover.t):
         return True
     return was_blinded(induct, handover.t, (_RESTART,)) or _had_a_rival(evidence, induct, handover)
+
+
+def pick_may_have_missed(evidence: Evidence, handover: Handover) -> bool:
+    """If such a carrier is given up, its task ends `unconfirmed` in place of `carrier_lost`."""
+    return _trusts_nobody(evidence) and not senses(evidence, handover.robot, "load")
+
+
+def _trusts_nobody(evidence: Evidence) -> bool:
+    return evidence.setup is not None and "stand" in evidence.setup.scenario
 
 
 def senses(evidence: Evidence, node: NodeId, *any_of: str) -> bool:
