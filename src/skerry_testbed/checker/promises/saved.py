@@ -114,15 +114,17 @@ def unjustified(
     if read.reason != UNCONFIRMED and parcel.delivery:
         yield "untrue", _whereabouts(parcel)
     causes = UndeliverableCauses(evidence, parcel, submit, read)
-    unshown = causes.handover if not parcel.delivery else None
     if read.reason == UNCONFIRMED and (
         causes.was_sealed()
         or causes.pick_went_wrong()
         or causes.left_in_doubt()
         or causes.may_have_come_and_gone()
         or was_unseen(evidence, parcel, submit.induct)
-        or (unshown and pick_may_have_missed(evidence, unshown) and causes.held_up(unshown))
     ):
+        return
+    lost = causes.handover if read.reason == UNCONFIRMED and not parcel.delivery else None
+    is_unshown = lost and pick_may_have_missed(evidence, lost)
+    if lost and is_unshown and (causes.held_up(lost) or causes.chutes_stayed_closed()):
         return
     if read.reason == UNCONFIRMED and not causes.evidence_lost():
         yield UNCONFIRMED, f"{eject} was neither gone nor had lost its disk"

@@ -49,7 +49,7 @@ def was_unseen(evidence: Evidence, parcel: Parcel, induct: NodeId) -> bool:
 
 
 def pick_may_have_missed(evidence: Evidence, handover: Handover) -> bool:
-    """If such a carrier is given up, its task ends `unconfirmed` in place of `carrier_lost`."""
+    """A task that is given up after this pick ends `unconfirmed`, whatever the cause."""
     return _trusts_nobody(evidence) and not senses(evidence, handover.robot, "load")
 
 
