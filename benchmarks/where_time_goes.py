@@ -13,7 +13,6 @@ import re
 import subprocess
 import sys
 import time
-import tomllib
 from collections import defaultdict
 from contextlib import suppress
 from math import inf, nan
@@ -25,11 +24,15 @@ import numpy as np
 import psutil
 
 from skerry_testbed.checker import Evidence
+from skerry_testbed.checker.evidence.blockades import immobile
 from skerry_testbed.checker.evidence.outages import STOPS
+from skerry_testbed.checker.evidence.traffic import traffic_of
+from skerry_testbed.checker.intervals import covered_s
 from skerry_testbed.checker.metrics.allocation import ParcelMetrics, parcel_metrics
 from skerry_testbed.history import events
 from skerry_testbed.history.hold_rows import Change, rows_of
 from skerry_testbed.history.reader import read_history
+from skerry_testbed.world.scenario import read_scenario
 
 SETTLE_S = 300
 SAMPLE_S = 10
@@ -116,8 +119,29 @@ def robots(evidence: Evidence, report: dict) -> str:
     ]
     loaded = sum(max(0, min(to, end) - max(since, start)) for since, to in spans)
     loaded /= (end - start) * evidence.setup.robots
-    charging = report["share_on_chargers"] or 0
+    charging = report.get("share_on_chargers", 0)  # a fleet without batteries has none
     return f"robots: {loaded:.0%} loaded, {charging:.0%} charging, {1 - loaded - charging:.0%} empty"
+
+
+def motion(evidence: Evidence, report: dict) -> list[str]:
+    """What solid robots did. Driving includes turning, and a robot with no route is parked or charges."""
+    if (traffic := traffic_of(evidence)) is None:
+        return []
+    span, errands = (evidence.start.warmup_s, evidence.start.duration_s), traffic.errands
+    spent_s = defaultdict(float, report["lost_in_traffic"])
+    for robot in traffic.floor_use.trails:
+        so_far = []  # each moment counts under the first name that covers it
+        for name, spans in (
+            ("lifting", errands.handling[robot]),
+            ("stopped by a fault", [*immobile(evidence, robot), *evidence.freezes]),
+            ("with no route", errands.at_ease(robot)),
+        ):
+            spent_s[name] += covered_s([*so_far, *spans], *span) - covered_s(so_far, *span)
+            so_far += spans
+    all_s = (span[1] - span[0]) * evidence.setup.robots
+    spent_s["driving"] = all_s - sum(spent_s.values())
+    names = {"at_inducts_s": "standing at belts", "at_ejects_s": "at chutes", "elsewhere_s": "elsewhere"}
+    return [", ".join(f"{s / all_s:.1%} {names.get(name, name)}" for name, s in spent_s.items())]
 
 
 def stops_in_bays(evidence: Evidence) -> list[tuple[int, float, float]]:
@@ -157,7 +181,7 @@ def slowest_waits(evidence: Evidence, cohort: list[ParcelMetrics]) -> str:
 
 
 def main(scenario: str, seed: str, drain_s: str = str(SETTLE_S)) -> int:
-    settings = tomllib.loads(Path(scenario).read_text())
+    settings = read_scenario(Path(scenario))
     with TemporaryDirectory() as folder:
         out = Path(folder, "run")
         options = ["--seed", seed, "--drain", drain_s, "--out", str(out)]
@@ -166,8 +190,8 @@ def main(scenario: str, seed: str, drain_s: str = str(SETTLE_S)) -> int:
             if run.poll() is not None:
                 return run.returncode
             time.sleep(0.1)
-        time.sleep(settings["warmup_s"])
-        processes = watch(run.pid, settings["duration_s"] - settings["warmup_s"])
+        time.sleep(settings.warmup_s)
+        processes = watch(run.pid, settings.duration_s - settings.warmup_s)
         run.wait()
         evidence = Evidence(read_history(out), len(os.sched_getaffinity(0)))
         report = json.loads((out / "report.json").read_text())
@@ -178,6 +202,7 @@ def main(scenario: str, seed: str, drain_s: str = str(SETTLE_S)) -> int:
         *phases(evidence, cohort),
         slowest_waits(evidence, cohort),
         robots(evidence, report),
+        *motion(evidence, report),
         *processes,
         sep="\n",
     )
