@@ -162,17 +162,16 @@ def stops_in_bays(evidence: Evidence) -> list[tuple[int, float, float]]:
 
 
 def slowest_waits(evidence: Evidence, cohort: list[ParcelMetrics]) -> str:
-    slowest, stops = (
-        sorted(cohort, key=lambda one: -one.belt_wait_s)[: len(cohort) // 100 + 1],
-        stops_in_bays(evidence),
-    )
-    ahead, behind_a_fault = [], 0
+    lifted = [one for one in cohort if one.belt_wait_s < inf]
+    slowest = sorted(lifted, key=lambda one: -one.belt_wait_s)[: len(lifted) // 100 + 1]
+    stops, ahead, behind_a_fault = stops_in_bays(evidence), [], 0
     for one in slowest:
         until = one.t + one.belt_wait_s
         lifts = (other.handover for other in evidence.parcels.values() if other.induct == one.induct)
         ahead.append(sum(bool(lift and one.t < lift.began < until - 1e-3) for lift in lifts))
         behind_a_fault += any(at == one.induct and since < until and one.t < to for at, since, to in stops)
     return (
+        f"{len(cohort) - len(lifted)} refused or never lifted; "
         f"slowest {len(slowest)} waits: at {len({one.induct for one in slowest})} belts, "
         f"{behind_a_fault} behind a stopped robot, {fmean(ahead):.1f} lifts ahead, a lift every "
         f"{sum(one.belt_wait_s for one in slowest) / max(sum(ahead), 1):.1f} s, "
