@@ -17,6 +17,7 @@ class StandWorker:
         self._dice: random.Random = warehouse.fork()
         self._slips = slips
         self._placed: list[Parcel] = []
+        self._perhaps_ended: set[int] = set()  # stops whose true word got no answer, and may yet act
 
     def work(self) -> None:
         while not self._warehouse.over.wait(self._dice.uniform(0.5, 2)):
@@ -54,13 +55,16 @@ class StandWorker:
         site, began = self._site, self._site.now()
         self._warehouse.over.wait(self._dice.uniform(0, 5))  # the walk to the stand
         self._take_off(*stop["after"])
-        self._slip_up(stop["stop"])
+        if stop["stop"] not in self._perhaps_ended:
+            self._slip_up(stop["stop"])
+            site.record.add("stand_stopped", t0=began, station=self._station, **stop)
         head = self._stand[:1]
-        site.record.add("stand_stopped", t0=began, station=self._station, **stop)
         word = ["--head", head[0].barcode] if head else ["--empty"]
         status, text = site.command("stand", self._station, "--stop", stop["stop"], *word, "--patience", 2)
         if status == 1:
             self._do_as_told(head, text)
+        elif status != 0:
+            self._perhaps_ended.add(stop["stop"])
 
     def _slip_up(self, stop: int) -> None:
         """Names a barcode that has no task, or the right parcel for another stop."""
