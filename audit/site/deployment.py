@@ -118,6 +118,7 @@ class Site:
         self.rules = {"queue": 16, "retention_s": 3600, **rules}
         self.processes: dict[str, subprocess.Popen[str]] = {}
         self.retired: set[str] = set()
+        self.starting: set[str] = set()  # they have yet to log that they have started
         self.carrying: dict[str, str | None] = {}
         self.on_lift: Callable[[str, str, str], None] | None = None
         self.log_lines: Counter[tuple[str, int, str, int]] = Counter()
@@ -331,6 +332,7 @@ class Site:
                     self.install(node)
                 command = [*self._namespace(node), *SKERRY, "node", str(self.home(node) / f"{node}.toml")]
                 self.record.add("start", node=node)
+                self.starting.add(node)
                 process = subprocess.Popen(
                     command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True, env=self._env(node)
                 )
@@ -387,6 +389,7 @@ class Site:
         elif ev == "view":
             self.record.add("view", t=t, node=node, key=line["task_key"], claimant=line["claimant"])
         elif ev == "started":
+            self.starting.discard(node)
             self.record.add("started", t=t, node=node, plan=line["plan_version"])
         elif ev == "plan_changed":
             self.record.add("adopted", t=t, node=node, plan=line["plan_version"])

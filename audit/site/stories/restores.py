@@ -12,11 +12,17 @@ from audit.site.stories.stage import Stage, carried, need, read_everywhere, stor
 
 def _expect(site: Site, parcel: Parcel, promise: str, *statuses: int) -> None:
     """Its own station must answer a read with one of those."""
-    send(site, parcel.induct, "GET", parcel.path, op="probe", promise=promise, expect=statuses)
+    status = send(site, parcel.induct, "GET", parcel.path, op="probe", promise=promise, expect=statuses)[0]
+    need(status, f"{parcel.induct} did not answer")
 
 
 def _restart(site: Site, nodes: list[str]) -> None:
+    """Starts the nodes, and gives them 10 s to meet once they all run."""
     site.start(*nodes)
+    end = site.now() + 90
+    while site.starting.intersection(nodes):
+        need(site.now() < end, "some nodes did not start")
+        time.sleep(0.2)
     time.sleep(10)
 
 
