@@ -3,6 +3,7 @@
 from math import inf
 from types import MappingProxyType
 
+from skerry.model.formats import PROTOCOL_LEVEL
 from skerry.model.node_names import Kind
 from skerry.model.ports import NodeContext
 
@@ -12,6 +13,7 @@ class FixedPlan:
 
     binding = b""
     version = hosts_since = inducts_regrouped = inducts_began_small = 0
+    protocol_level = PROTOCOL_LEVEL
     earlier_eject_counts = ()
     zones = eject_places = MappingProxyType({})
     has_had_zones = hears_rival = False

@@ -139,6 +139,8 @@ class Ledger(_Record):
     replicas: Annotated[tuple[str, ...], _doc("Its own station comes first, until that is retired.")]
     protection: Protection = Protection.NONE
     has_gap: Annotated[bool, _doc("Tasks may be missing, and an operator has yet to accept that.")] = False
+    in_step: Annotated[tuple[str, ...], _doc("Only the first replica says, and not while it moves.")] = ()
+    keepers: Annotated[tuple[str, ...], _doc("At its start, its station waits for half of these.")] = ()
 
 
 class StandStop(_Record):
@@ -243,6 +245,7 @@ class RobotSighting(_Record):
     incarnation: Annotated[int, _doc("Two stamps can be compared only if this is the same.")]
     held_up: Annotated[bool, _doc("Another robot has just stood in its way for seconds.")] = False
     fault: Annotated[VehicleFault | None, _doc("What keeps its vehicle from working.")] = None
+    highest_level: Annotated[int, _doc("The protocol level up to which its release reads.")] = 1
 
 
 class RobotList(_Record):

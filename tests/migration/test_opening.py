@@ -79,7 +79,7 @@ def test_a_new_disk_needs_no_step():
     assert LabelledDisk(table, FIRST.site, ME).load().items() >= MIGRATED.items()
 
 
-@pytest.mark.parametrize("later", [(FORMAT + 1, 0), (FORMAT, 3), (FORMAT, 2)])
+@pytest.mark.parametrize("later", [(FORMAT + 1, 0), (FORMAT, 3)])
 def test_a_disk_of_a_later_release_is_refused_untouched_and_that_release_is_named(later):
     table = old_table() | {"site/label": label(release="0.10.0", format=later[0], steps=later[1])}
     with pytest.raises(MustStop, match=r"opened by Skerry 0\.10\.0.*install that release, or a later one"):
@@ -87,16 +87,29 @@ def test_a_disk_of_a_later_release_is_refused_untouched_and_that_release_is_name
     assert disk == table
 
 
-def test_a_later_release_marks_the_disk_though_it_has_no_step_but_a_patch_does_not(monkeypatch):
-    LabelledDisk(table := old_table(), FIRST.site, ME)
-
-    def open_with(release):
-        monkeypatch.setattr("skerry.site_plan.labelled_disk.__version__", release)
-        return LabelledDisk(table, FIRST.site, ME).load()
-
-    assert open_with("9.1.1") == open_with("9.1.2") == open_with("9.1.0") == MIGRATED
-    with pytest.raises(MustStop, match=r"opened by Skerry 9\.1\.1"):
-        open_with("9.0.5")
+@pytest.mark.parametrize("is_raised", [False, True])
+def test_an_earlier_release_opens_a_later_ones_disks_until_they_are_written_at_a_higher_level(is_raised):
+    state, belt = old_table(), Table()
+    with pytest.MonkeyPatch.context() as later:
+        later.setattr("skerry.site_plan.labelled_disk.__version__", "9.1.0")
+        later.setattr("skerry.model.formats.PROTOCOL_LEVEL", PROTOCOL_LEVEL + 1)
+        disk = LabelledDisk(state, FIRST.site, ME)
+        file = LabelledDisk(belt, FIRST.site, ME, "belt", state=disk)
+        state.failing = True
+        disk.keep(SignedPlan.sign(replace(FIRST.plan, protocol_level=PROTOCOL_LEVEL + is_raised), KEY))
+        state.failing = False
+        for one in (disk, file):
+            one.commit(MIGRATED)
+        later.setattr("skerry.site_plan.labelled_disk.__version__", "9.1.1")
+        LabelledDisk(belt, FIRST.site, ME, "belt")  # with no plan beside it, as after the loss of a disk
+    for table, holds in ((state, "state"), (belt, "belt")):
+        if is_raised:
+            words = rf"opened by Skerry 9\.1.*disk has protocol level {PROTOCOL_LEVEL + 1}.*upgrade Skerry"
+            with pytest.raises(MustStop, match=words):
+                LabelledDisk(copy := Table(table), FIRST.site, ME, holds)
+            assert copy == table
+        else:
+            assert LabelledDisk(table, FIRST.site, ME, holds).load() == MIGRATED
 
 
 def test_the_records_that_are_to_grow_are_read_with_a_later_releases_fields_at_their_end():

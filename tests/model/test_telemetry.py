@@ -29,7 +29,13 @@ def test_a_vehicles_fault_takes_one_byte_more() -> None:
         assert fault.in_words
 
 
-@given(st.binary(max_size=12))
+def test_a_later_releases_level_takes_the_twelfth_byte() -> None:
+    for fault in (None, VehicleFault.BLOCKED):
+        report = RobotReport(7, 1, 2, None, 3, False, Activity.IDLE, fault=fault, highest_level=2)
+        assert (len(report.pack()), unpack_report(report.pack())) == (12, report)
+
+
+@given(st.binary(max_size=13))
 def test_any_bytes_are_a_robot_s_report_or_none(packed: bytes) -> None:
     report = unpack_report(packed)
     assert report is None or (report.robot < 0x8000 and 0 <= (report.charge or 0) <= 1)

@@ -9,6 +9,7 @@ from pathlib import Path
 from skerry.admin.locations import is_this_computer, nodes_by_host, why_unreachable
 from skerry.admin.site_folder import SiteFolder
 from skerry.model.errors import BadInput
+from skerry.model.formats import ReleaseTooOld
 from skerry.model.node_names import NodeId, name_of
 from skerry.runtime.config_files import read_keys
 from skerry.runtime.drivers.declared import real_kinds
@@ -58,7 +59,7 @@ def _unless_damaged() -> Iterator[None]:
     """A file that is absent, or that an interrupted copy has cut short, may be replaced by any."""
     try:
         yield
-    except PlanTooNew:
+    except (PlanTooNew, ReleaseTooOld):
         raise
     except BadInput:
         pass

@@ -51,6 +51,7 @@ from skerry.site_plan import Draft, SignedPlan, SitePlan, describe
 from skerry.site_plan.plan_vote import majority
 from skerry.site_plan.rollout import Electorate, Rollout
 from skerry.site_plan.succession import are_rivals, descends_from
+from skerry.site_plan.transfer import PlanStamp
 
 if TYPE_CHECKING:  # most changes need no HTTP, whose libraries are slow to import
     from skerry.api_schema import Station
@@ -147,6 +148,15 @@ class SiteChange:
         """No station answered the survey, so they may have a newer plan than `running`."""
         return not self._rollout.answering() and not looks_new(self.folder)
 
+    @property
+    def stamps(self) -> dict[NodeId, PlanStamp]:
+        """What each station that answered the survey said of itself."""
+        return {node: self._rollout.stamps[node] for node in self._rollout.answering()}
+
+    def survey_again(self) -> None:
+        for cached in ("_rollout", "running"):
+            vars(self).pop(cached, None)
+
     def check(self, draft: Draft) -> Review:
         """Prints the changes, and ends the command if any objection to them stands."""
         running, found = self.running, self._review(draft)
@@ -162,7 +172,7 @@ class SiteChange:
             click.echo(f"No change: {self.folder.draft_file} and its map are plan version {running.version}.")
         if self._rollout.aside.keys() - {*self._rollout.plans, self._rollout.local.digest}:
             click.echo(_RIVAL_STAYS)
-        _refuse_if_any(found.objections)
+        refuse_if_any(found.objections)
         return found
 
     def decide(self, draft: Draft, question: str | None) -> SignedPlan:
@@ -171,12 +181,12 @@ class SiteChange:
         if found.proposed is None:
             return self.running
         own = self.folder.sign(found.proposed, self.running.site)
-        _refuse_if_any(objections_to_size(own, self.accepted))
+        refuse_if_any(objections_to_size(own, self.accepted))
         if question:
             click.confirm(question, abort=True)
             del self._rollout  # the operator may have taken minutes, so the stations are surveyed again
             confirmed, found = found, self._review(draft)
-            _refuse_if_any(found.objections)
+            refuse_if_any(found.objections)
             if found.proposed != confirmed.proposed:
                 _fail(REFUSED, _CAME_SECOND)
         self.folder.check_can_save(own)
@@ -345,7 +355,7 @@ class SiteChange:
             click.echo(
                 "\n  ".join(["Another command's unfinished plan must come first. It would:", *changes])
             )
-            _refuse_if_any(objections, UNFINISHED if own_was_proposed else REFUSED)
+            refuse_if_any(objections, UNFINISHED if own_was_proposed else REFUSED)
 
     def _find_task(
         self,
@@ -410,7 +420,7 @@ def _could_allow_what_was_revoked(plan: SitePlan, lacking: Sequence[str]) -> lis
     return [name for name in lacking if name in inducts or ejects_count]
 
 
-def _refuse_if_any(objections: Sequence[Objection], status: int = REFUSED) -> None:
+def refuse_if_any(objections: Sequence[Objection], status: int = REFUSED) -> None:
     for why, risk in objections:
         click.echo(f"Unsafe: {why}" + (f" (or `--accept {risk}`)" if risk else ""))
     if objections:

@@ -33,6 +33,7 @@ class Robot(Struct, frozen=True, kw_only=True):
     charge: float | None = None  # from 0 to 1; None without a battery
     held_up: bool = False  # another robot had just stood in its way for seconds
     fault: VehicleFault | None = None  # what keeps its vehicle from working
+    highest_level: int | None = None  # the protocol level up to which its release reads
 
     @property
     def low(self) -> bool:

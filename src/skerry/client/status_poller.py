@@ -213,6 +213,7 @@ class StatusPoller:
             cell = self._number_of(seen.place) if seen.place else 0
             state = seen.charge, cell, seen.loaded, seen.activity, seen.held_up, seen.fault, bool(seen.place)
             report = RobotReport(id_of(seen.name), seen.stamp, seen.incarnation, *state)
+            report = report._replace(highest_level=seen.highest_level)
             sighting, known = Sighting(report, answer.robots_at - seen.age_s), self._sightings.get(seen.name)
             self._sightings[seen.name] = sighting if known is None else latest(known, sighting)
 
@@ -268,6 +269,7 @@ class StatusPoller:
             charge=report.charge,
             held_up=report.held_up,
             fault=report.fault,
+            highest_level=report.highest_level,
         )
 
     def _eject(self, name: str, now: float, closed: bool) -> Eject:

@@ -5,7 +5,9 @@ label counts the steps that it has had (`site_plan/labelled_disk.py`), and the n
 with all that the steps changed. So after a crash a disk is either untouched or wholly migrated, and no step
 runs twice. Code outside this package sees only today's entries.
 
-A step is needed only where a new field's default would be wrong for old data. It keeps three rules:
+A step is needed only where a new field's default would be wrong for old data. An earlier release refuses a
+disk that has had one, so a step comes only with a new format, never with a protocol level. It keeps
+three rules:
 
 - It goes at the end of `STEPS`, and is never moved or deleted, since disks remember only the count.
 - It reads entries as plain MessagePack, or through types of its own. Today's types will change, and it can't.

@@ -128,6 +128,8 @@ class LedgerHealth(Struct, frozen=True):
     replicas: tuple[NodeId, ...]
     protection: Protection
     has_gap: bool  # tasks may be missing, and an operator has yet to accept that
+    in_step: tuple[NodeId, ...]  # empty unless this station is its first replica, and it is not moving
+    keepers: tuple[NodeId, ...]
 
 
 class StandStop(Struct, frozen=True):

@@ -40,8 +40,9 @@ TICKS = 1 << 16
 
 _LAYOUT = struct.Struct(">HHBBI")  # robot, stamp, incarnation, charge; held up, cell, loaded and activity
 _CELL_BITS = 27
-# One more byte follows if the vehicle has a fault, or the site is real.
-_UNPLACED, _REAL, _NO_FAULT = 0x80, 0x40, 0x3F
+_UNPLACED, _REAL, _NO_FAULT = 0x80, 0x40, 0x3F  # in the fault's byte
+_USUAL_TAIL = bytes([_NO_FAULT, 1])
+"""The fault's byte and the highest level follow. A report that would end in these values leaves them out."""
 _FULL_CHARGE = 200
 _NO_BATTERY = 255
 _LONGEST_DELAY_S = 600.0
@@ -77,6 +78,7 @@ class RobotReport(NamedTuple):
     fault: VehicleFault | None = None
     placed: bool = True  # False if that fault has kept it from ever knowing its cell
     site_is_real: bool = False  # its vehicle is real, or it knows of another that is
+    highest_level: int = 1  # the protocol level up to which its release reads
 
     @property
     def shown_activity(self) -> Activity:
@@ -89,14 +91,18 @@ class RobotReport(NamedTuple):
         place = self.held_up << _CELL_BITS | self.cell
         state = place << 4 | self.loaded << 3 | _ACTIVITIES.index(self.activity)
         fault = _FAULTS.index(self.fault) | _UNPLACED * (not self.placed) if self.fault else _NO_FAULT
-        more = [fault | _REAL * self.site_is_real] if self.fault or self.site_is_real else []
-        return _LAYOUT.pack(self.robot, self.stamp, self.incarnation, charge, state) + bytes(more)
+        tail = bytes([fault | _REAL * self.site_is_real, self.highest_level])
+        while tail and tail[-1] == _USUAL_TAIL[len(tail) - 1]:
+            tail = tail[:-1]
+        return _LAYOUT.pack(self.robot, self.stamp, self.incarnation, charge, state) + tail
 
 
 def unpack_report(packed: bytes) -> RobotReport | None:
     """None if these bytes are no robot's report."""
-    more = packed[-1] if len(packed) > _LAYOUT.size else _NO_FAULT
-    if len(packed) - _LAYOUT.size not in (0, 1) or len(_FAULTS) <= more & _NO_FAULT < _NO_FAULT:
+    if not 0 <= len(packed) - _LAYOUT.size <= len(_USUAL_TAIL):
+        return None
+    more, highest_level = packed[_LAYOUT.size :] + _USUAL_TAIL[len(packed) - _LAYOUT.size :]
+    if len(_FAULTS) <= more & _NO_FAULT < _NO_FAULT:
         return None
     robot, stamp, incarnation, level, state = _LAYOUT.unpack_from(packed)
     if robot >= Kind.INDUCT:
@@ -105,7 +111,7 @@ def unpack_report(packed: bytes) -> RobotReport | None:
     held_up, cell = divmod(state >> 4, 1 << _CELL_BITS)
     loaded, activity = bool(state & 8), _ACTIVITIES[state & 7]
     fault = None if more & _NO_FAULT == _NO_FAULT else _FAULTS[more & _NO_FAULT]
-    rest = bool(held_up), fault, not (fault and more & _UNPLACED), bool(more & _REAL)
+    rest = bool(held_up), fault, not (fault and more & _UNPLACED), bool(more & _REAL), highest_level
     return RobotReport(robot, stamp, incarnation, charge, cell, loaded, activity, *rest)
 
 

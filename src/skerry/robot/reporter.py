@@ -1,5 +1,6 @@
 """What a robot reports of itself, for people to look at (`model.telemetry`)."""
 
+from skerry.model import formats
 from skerry.model.ports import Docking, NodeContext, VehicleState
 from skerry.model.real_hardware import Real
 from skerry.model.telemetry import TICK_S, TICKS, Activity, RobotReport
@@ -18,7 +19,7 @@ class Reporter:
         """For a vehicle that has yet to give its first state."""
         head = self._context.me, self._stamp(now), self._incarnation
         report = RobotReport(*head, None, 0, False, Activity.IDLE, fault=fault, placed=False)
-        return report._replace(site_is_real=self._site_is_real).pack()
+        return report._replace(site_is_real=self._site_is_real, highest_level=formats.PROTOCOL_LEVEL).pack()
 
     def packed(
         self, state: VehicleState, drained: bool, now: float, held_up: bool, fault: VehicleFault | None
@@ -37,6 +38,7 @@ class Reporter:
             held_up=held_up,
             fault=fault,
             site_is_real=self._site_is_real,
+            highest_level=formats.PROTOCOL_LEVEL,
         ).pack()
 
     @property

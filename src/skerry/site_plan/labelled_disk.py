@@ -3,17 +3,20 @@
 The label is committed no later than the first entry, and a plan no later than the first entry that is written
 under it. So whatever a node finds on its disk, even on an old one, names only stations that its plan knows.
 A disk of an earlier release is migrated as it opens, in the same commit as its new label (`migration/`).
+
+The label also has the highest protocol level under which the disk was written. An earlier release may open
+the disk as long as it knows that level, whichever release has had it meanwhile (`model/formats.py`).
 """
 
-import re
 from collections.abc import Mapping
 from contextlib import AbstractContextManager, nullcontext, suppress
 
 from msgspec import DecodeError, Struct, msgpack
+from msgspec.structs import replace
 
 from skerry import __version__, migration
 from skerry.model.errors import BadInput, MustStop
-from skerry.model.formats import FORMAT
+from skerry.model.formats import FORMAT, check_level
 from skerry.model.node_names import Kind, NodeId, kind_of, name_of
 from skerry.model.ports import DISK_LOST, DISK_NEW, Disk, DiskError
 from skerry.site_plan.rivals import RIVAL_REMEDY
@@ -38,12 +41,12 @@ class _Label(Struct, frozen=True):
     node: NodeId
     holds: str  # "state", or which piece of hardware it stands in for
     steps: int = 0  # of the migration, that its entries have had
-    release: str = ""  # the latest that has opened it
+    release: str = ""  # the last that has opened it
+    protocol_level: int = 1
 
     @property
-    def newness(self) -> tuple[int, ...]:
-        """An earlier release would drop a later one's fields as it rewrote an entry. A patch adds none."""
-        return self.format, self.steps, *map(int, re.findall(r"\d+", self.release)[:2])
+    def newness(self) -> tuple[int, int]:
+        return self.format, self.steps
 
 
 class LabelledDisk:
@@ -56,19 +59,20 @@ class LabelledDisk:
         node: NodeId,
         holds: str = "state",
         lost: bool = False,
-        state: Disk | None = None,
+        state: "LabelledDisk | None" = None,
         known: SignedPlan | None = None,
     ) -> None:
         """`lost` says that a disk which is still empty takes the place of a corrupt one. `state` is the
         node's state disk, from which the migration of its belt or deck may read. `known` is a plan of
         this site that has been read already, which saves a second copy if the disk has the same."""
         self.site = site
-        self._disk = disk
+        self._disk, self._state = disk, state
         self.lock: AbstractContextManager[object] = nullcontext()
         """A driver that commits from a second thread puts a re-entrant lock here."""
         self._unwritten: dict[str, bytes | None] = {}
         label, stored = _Label(FORMAT, site, node, holds, len(migration.STEPS), __version__), disk.load()
         found = _checked_label(stored.get(_LABEL_KEY, b""), label) if stored else None
+        self._label = label = replace(label, protocol_level=found.protocol_level) if found else label
         self.plan: SignedPlan | None = None
         if (data := stored.get(_PLAN_KEY)) is not None:
             self.plan = known if known and known.data == data else SignedPlan.read(data, site)
@@ -77,7 +81,7 @@ class LabelledDisk:
             if kind_of(node) is Kind.EJECT and holds == "state":
                 self._unwritten[DISK_NEW] = b""
             self._write(_LABEL_KEY, msgpack.encode(label))
-        elif found.newness < label.newness:
+        elif found != label:
             self._unwritten = migration.migrate(
                 stored, node, holds, found.steps, state.load() if state else None
             )
@@ -102,6 +106,10 @@ class LabelledDisk:
 
     def commit(self, changes: Mapping[str, bytes | None]) -> None:
         with self.lock:
+            signed = (self._state or self).plan  # a belt or a deck goes by its node's
+            if signed and signed.plan.protocol_level > self._label.protocol_level:
+                self._label = replace(self._label, protocol_level=signed.plan.protocol_level)
+                self._unwritten[_LABEL_KEY] = msgpack.encode(self._label)
             self._disk.commit({**self._unwritten, **changes} if self._unwritten else changes)
             self._unwritten = {}
 
@@ -181,4 +189,5 @@ def _checked_label(stored: bytes, wanted: _Label) -> _Label:
             f"the disk holds the {found.holds} of {name_of(found.node)}, "
             f"not the {wanted.holds} of {name_of(wanted.node)}. {remedy}"
         )
+    check_level(f"since it was opened by Skerry {found.release}, the disk", found.protocol_level)
     return found

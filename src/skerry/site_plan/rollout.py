@@ -15,7 +15,6 @@ voters get a ballot from other voters, and eject stations get a plan from the in
 
 from collections import Counter
 from collections.abc import Callable, Collection, Generator, Iterator, Mapping, Sequence
-from contextlib import suppress
 from functools import partial
 from itertools import cycle
 from math import ceil, isqrt
@@ -26,6 +25,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from skerry.model.errors import BadInput
+from skerry.model.formats import ReleaseTooOld
 from skerry.model.node_names import NOBODY, Kind, NodeId
 from skerry.site_plan import transfer
 from skerry.site_plan.plan_vote import PlanBallot, SignedBallot, majority
@@ -359,9 +359,16 @@ class Rollout:
                 if ballot := SignedBallot.read(outcome, self._site):
                     self._ballots[ballot.digest] = ballot
                 else:
-                    with suppress(BadInput):
-                        self._keep(SignedPlan.read(outcome, self._site))
+                    self._keep_if_sound(outcome)
         return None
+
+    def _keep_if_sound(self, data: bytes) -> None:
+        try:
+            self._keep(SignedPlan.read(data, self._site))
+        except ReleaseTooOld:  # or the stations would pass for silent, and the site for stopped
+            raise
+        except BadInput:
+            pass
 
     def _note(self, vote: Vote) -> None:
         votes = self._votes.setdefault(vote.promised, {})

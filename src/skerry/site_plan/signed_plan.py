@@ -27,7 +27,7 @@ from skerry.model.api_tokens import ApiToken
 from skerry.model.capabilities import Capabilities
 from skerry.model.equipment import Equipment
 from skerry.model.errors import BadInput
-from skerry.model.formats import FORMAT, PROTOCOL_LEVEL
+from skerry.model.formats import FORMAT, check_level
 from skerry.model.node_labels import NodeLabels
 from skerry.model.node_names import FIRST_MIRROR, Kind, NodeId, has_radio, is_mirror, kind_of, name_of
 from skerry.site_plan import seal
@@ -289,8 +289,10 @@ class SignedPlan:
         key_at = len(seal.PLAN_MARK) + 1
         if not data.startswith(seal.PLAN_MARK) or len(data) < key_at + _KEY_BYTES + _SIGNATURE_BYTES:
             raise BadInput("not a site plan: expected the site.plan that `skerry init` wrote")
-        if not 1 <= data[key_at - 1] <= FORMAT:
-            raise _too_new("format", data[key_at - 1], FORMAT)
+        if not 1 <= (found := data[key_at - 1]) <= FORMAT:
+            raise PlanTooNew(
+                f"has format {found}, and Skerry {__version__} reads up to {FORMAT}: upgrade Skerry"
+            )
         signer = data[key_at:][:_KEY_BYTES]
         if site not in (None, site_of(signer)):
             raise BadInput(f"is a plan of site {site_of(signer)}, not of {site}: use that site's site.plan")
@@ -303,8 +305,7 @@ def read_body(body: bytes) -> SitePlan:
     """Only for bytes whose signature has been checked."""
     try:
         packed = zlib.decompress(body)
-        if (level := msgpack.decode(packed, type=_Level).protocol_level) > PROTOCOL_LEVEL:
-            raise _too_new("protocol level", level, PROTOCOL_LEVEL)
+        check_level("the site's plan", msgpack.decode(packed, type=_Level).protocol_level)
         return msgpack.decode(packed, type=SitePlan)
     except (DecodeError, zlib.error) as error:
         raise BadInput(f"is signed, but this Skerry can't read it ({error}): upgrade Skerry") from None
@@ -312,10 +313,6 @@ def read_body(body: bytes) -> SitePlan:
 
 class PlanTooNew(BadInput):
     """A later release has written the plan, which may well be sound."""
-
-
-def _too_new(what: str, found: int, known: int) -> PlanTooNew:
-    return PlanTooNew(f"has {what} {found}, and Skerry {__version__} reads up to {known}: upgrade Skerry")
 
 
 def digest_of(data: bytes) -> bytes:

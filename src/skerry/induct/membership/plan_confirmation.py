@@ -24,6 +24,12 @@ _FEW_LACKING = 4  # while more would be, even with the eject stations, those are
 _ASK_EVERY_S = 0.1
 
 
+def inducts_needed(others: int, *, ejects_agree: bool) -> int:
+    """How many of the other induct stations in service must be heard."""
+    needed = max(needed_to_catch_up(others + 1), 2 if others else 1)
+    return min(needed - 1, majority(others)) if ejects_agree else needed
+
+
 class PlanConfirmation:
     """Once confirmed, a plan stays so while it is this station's: a command that can't replace it says so."""
 
@@ -53,10 +59,9 @@ class PlanConfirmation:
 
     def _inducts_lacking(self, *, ejects_agree: bool) -> int:
         inducts = self._other_inducts()
-        needed = max(needed_to_catch_up(len(inducts) + 1), 2 if inducts else 1)
-        if ejects_agree:
-            needed = min(needed - 1, majority(len(inducts)))
-        return needed - len(self._heard.intersection(inducts))
+        return inducts_needed(len(inducts), ejects_agree=ejects_agree) - len(
+            self._heard.intersection(inducts)
+        )
 
     def confirm(self) -> None:
         """On an operator's word, in place of the witnesses'."""

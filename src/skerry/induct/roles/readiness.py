@@ -16,6 +16,7 @@ from skerry.model.node_names import NodeId, in_words, is_mirror, name_of
 from skerry.model.ports import Disk
 from skerry.model.requests import DRAINED, Health, LedgerHealth, Protection
 from skerry.model.write_behind import BELT_FILE_FAILING, DISK_FAILING
+from skerry.net.wire.replication import Generation
 
 RETIRED = "this station has been retired; its mirrors answer for its tasks"
 
@@ -163,8 +164,8 @@ class Readiness:
             mirrors=tuple(ledger.peers),
             mirrors_in_step=len(self._in_step(ledger)),
             ledgers=tuple(
-                LedgerHealth(owner, held.generation.replicas, self._protection(held)[0], _lacks_tasks(held))
-                for owner, held in sorted(self._ledgers.replicas.items())
+                self._ledger_health(held, held.generation)
+                for _, held in sorted(self._ledgers.replicas.items())
                 if held.generation and held.is_member
             ),
             retired=tuple(sorted(self._registry.retired)),
@@ -172,6 +173,17 @@ class Readiness:
             needs_zones=self._needed_zones(ledger),
             gets_undated=own.gets_undated,
             forgetting=share_until_forgetting(ledger),
+        )
+
+    def _ledger_health(self, ledger: Replica, generation: Generation) -> LedgerHealth:
+        knows = ledger.recovered and generation.replicas[0] == self._me and not generation.previous
+        return LedgerHealth(
+            induct=ledger.owner,
+            replicas=generation.replicas,
+            protection=self._protection(ledger)[0],
+            has_gap=_lacks_tasks(ledger),
+            in_step=(self._me, *self._in_step(ledger)) if knows else (),
+            keepers=tuple(ledger.keepers),
         )
 
     def _needed_zones(self, ledger: Replica) -> tuple[str, ...]:

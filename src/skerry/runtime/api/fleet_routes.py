@@ -84,6 +84,7 @@ async def list_robots(
             incarnation=report.incarnation,
             held_up=report.held_up,
             fault=report.fault,
+            highest_level=report.highest_level,
         )
         for _, (report, made_by) in sorted(backend.station.telemetry.robots.items())
         if made_by >= since

@@ -65,6 +65,8 @@ async def read_station(backend: GivenBackend) -> Station:
             replicas=tuple(map(name_of, ledger.replicas)),
             protection=ledger.protection,
             has_gap=ledger.has_gap,
+            in_step=tuple(map(name_of, ledger.in_step)),
+            keepers=tuple(map(name_of, ledger.keepers)),
         )
         for ledger in health.ledgers
     ]
