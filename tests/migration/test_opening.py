@@ -9,7 +9,7 @@ from skerry import migration
 from skerry.cli import skerry
 from skerry.model.errors import BadInput, MustStop
 from skerry.model.formats import FORMAT, PROTOCOL_LEVEL
-from skerry.model.ledger_rows import Row
+from skerry.model.ledger_rows import Row, ServiceMode, ServiceState
 from skerry.model.task_routes import Route, Terms
 from skerry.site_plan import LabelledDisk, SignedPlan
 from tests.site_plan.sites import KEY
@@ -118,6 +118,12 @@ def test_the_records_that_are_to_grow_are_read_with_a_later_releases_fields_at_t
     for part in (later[1], later[Row.__struct_fields__.index("route")], later):
         part += [[], 0]
     assert msgpack.decode(msgpack.encode(later), type=Row) == row
+
+
+def test_a_service_state_is_stored_as_before_and_may_grow():
+    state = ServiceState(ME, 7, ServiceMode.DRAINED)
+    assert msgpack.encode(state) == msgpack.encode([ME, 7, 1])
+    assert msgpack.decode(msgpack.encode([ME, 7, 1, "a later field"]), type=ServiceState) == state
 
 
 def test_a_plan_above_this_releases_protocol_level_is_refused():

@@ -56,4 +56,4 @@ def test_the_fleet_is_not_left_behind_because_the_operator_reaches_no_api(tmp_pa
         closed = {"inducts": {"induct-0": f"http://{site.host}:9"}, "token": site.token}
         (site.folder / "endpoints.json").write_text(json.dumps(closed))
         done = skerry("upgrade", "--site", site.folder, "--yes", "--accept", "left-behind:robots")
-        assert done.returncode == 1 and "nothing listens at its address" in done.stderr
+        assert done.returncode == 1 and "no station's API answers" in done.stderr

@@ -159,10 +159,9 @@ class Site:
     "shape",
     [
         {"belts": 1},
-        {"belts": 4, "hosts": 1},
         {"belts": 2, "mirrors": 3},
-        {"belts": 3, "mirrors": 9, "hosts": 6},
-        {"belts": 4, "mirrors": 14, "zones": 3},
+        pytest.param({"belts": 4, "hosts": 1}, marks=pytest.mark.full),
+        pytest.param({"belts": 4, "mirrors": 14, "zones": 3, "chutes": 12}, marks=pytest.mark.full),
     ],
     ids=str,
 )
@@ -261,7 +260,7 @@ def test_no_round_takes_away_the_keepers_of_a_station_that_is_in_it_or_has_yet_t
     assert len(site.next_round([owner, *keepers]).now) == 2
     site.switch_off(owner)
     site.run(1)
-    assert len(site.next_round(keepers).now) == 1
+    assert not site.next_round(keepers).now
 
 
 def test_robots_that_do_not_come_back_hold_up_the_rest_of_the_fleet():

@@ -4,8 +4,8 @@ The nodes of a *round* are chosen so that the site goes on even if none of them 
 
 1. A ledger has at most one replica in the round, and only while its others are in step and enough to commit.
    That goes by where the ledgers are now. The operator may leave a silent node behind, which is not awaited.
-2. A station that restarts, or has yet to come back, finds half of its keepers. Enough witnesses are left for
-   it to confirm its plan.
+2. A station that restarts finds half of its keepers, and enough witnesses to confirm its plan. Both may be
+   eject stations, so none of those goes while a station of an earlier round has yet to come back.
 3. At most a quarter of the eject stations, and of the robots, are silent or in the round. No robot in it has
    a parcel.
 
@@ -23,7 +23,7 @@ from skerry.induct.membership.plan_confirmation import inducts_needed
 from skerry.ledger.keepers import KEEPERS
 from skerry.ledger.placement import Placement
 from skerry.ledger.quorum import LOST_DISKS_BORNE, commit_size
-from skerry.model.node_names import Kind, NodeId, id_of, in_words, kind_of, name_of
+from skerry.model.node_names import Kind, NodeId, id_of, in_words, is_mirror, kind_of, name_of
 from skerry.model.telemetry import Activity
 from skerry.site_plan import SitePlan
 from skerry.site_plan.plan_vote import majority
@@ -77,7 +77,7 @@ class Restarts:
         self._keepers = {
             id_of(ledger.induct): set(map(id_of, ledger.keepers))
             for _, ledger in self._told_ledgers()
-            if ledger.keepers
+            if not is_mirror(id_of(ledger.induct))  # a mirror has no tasks of its own, and waits for no keeper
         }
         self._room = {kind: self._room_among(plan.existing(kind).keys() - self._left_behind) for kind in Kind}
 
@@ -110,7 +110,7 @@ class Restarts:
         return max(len(nodes) // _ROUNDS, 1) - len(nodes - self.running)
 
     def _told_ledgers(self) -> list[tuple[bool, Ledger]]:
-        """What the stations say of ledgers, and whether the speaker is the first replica, which comes last."""
+        """What the stations say of ledgers, and whether the first replica says it. Its word comes last."""
         told = (
             (ledger.replicas[0] == station.name, ledger)
             for node, station in self._stations.items()
@@ -140,10 +140,13 @@ class Restarts:
         for kind, words in ((Kind.ROBOT, "robots"), (Kind.EJECT, "eject stations")):
             if more[kind] and len(more[kind]) + len(taken.get(kind, ())) > self._room[kind]:
                 return f"enough {words} are in this round, or are not heard"
+        if more[Kind.EJECT] and self._starting:
+            return f"{in_words(self._starting)} may need it to start, and must be back first"
         inducts, ejects = (more[kind].union(taken.get(kind, ())) for kind in (Kind.INDUCT, Kind.EJECT))
         harm = next(self._harm_to_ledgers(inducts), "") if more[Kind.INDUCT] else ""
-        harm = harm or self._lack_of_keepers(inducts, ejects, set(nodes))
-        return harm or (self._lack_of_witnesses(inducts, ejects) if inducts else "")
+        if harm or not inducts:
+            return harm
+        return self._lack_of_keepers(inducts, ejects) or self._lack_of_witnesses(inducts, ejects)
 
     def _harm_to_ledgers(self, off: Set[NodeId]) -> Iterator[str]:
         for owner, (replicas, in_step) in self._ledgers.items():
@@ -163,12 +166,12 @@ class Restarts:
             elif its != {owner} and not self._may_pause:
                 yield f"the site has no replica to spare: add mirrors, or `--accept {PAUSE}` of the others"
 
-    def _lack_of_keepers(self, inducts: Set[NodeId], ejects: Set[NodeId], more: Set[NodeId]) -> str:
-        """`more` are the nodes that would join the round. While keepers are replaced, two groups are listed."""
-        for owner in sorted(inducts | self._starting):
+    def _lack_of_keepers(self, inducts: Set[NodeId], ejects: Set[NodeId]) -> str:
+        """While keepers are replaced, two groups are listed as one."""
+        for owner in sorted(inducts):
             keepers = self._keepers.get(owner, set())
             off = (keepers - self._ejects) | (keepers & ejects)
-            if (owner in more or keepers & more) and len(off) > min(len(keepers), KEEPERS) // 2:
+            if len(off) > min(len(keepers), KEEPERS) // 2:
                 return f"{name_of(owner)} could not start without its keepers, {in_words(off)}"
         return ""
 

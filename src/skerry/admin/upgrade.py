@@ -33,9 +33,9 @@ def check_format(plan: SitePlan) -> None:
     """A site's plan gets this format only after the whole site has been upgraded to it."""
     if plan.format < formats.FORMAT:
         raise BadInput(
-            "the site's plan is from a release before 0.5.0, whose nodes can't talk to this one's, so the site "
-            "can't be upgraded node by node. Stop every node, install this release everywhere, and start them. "
-            "If that is done already, run `skerry plan apply`"
+            "the site's plan has an earlier format, whose nodes can't talk to this release's, so the site "
+            "can't be upgraded node by node. Stop every node, install this release everywhere, and start "
+            "them. If that is done already, run `skerry plan apply`"
         )
 
 
