@@ -214,6 +214,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [135](135-one-migration.md) One migration, and the end of the first release's protocols.
 - [136](136-small-sites-are-safe-by-default.md) Small sites are safe by default.
 - [137](137-the-room-in-format-3.md) The room in format 3, and how a field is added.
+- [2390](2390-upgrades-without-a-stop.md) Upgrades without a stop, and with a way back.
 - [470](470-taking-over-refused-work.md) Taking over the work that CI refused.
 
 **The code**
