@@ -65,7 +65,7 @@ class Restarts:
         self._plan, self._may_pause = plan, PAUSE in accepted
         self._stations = {id_of(one.name): one for one in status.stations}
         self._robots = {id_of(one.name): one for one in status.robots if one.activity and not one.silent}
-        self.retired = {node for node, one in self._stations.items() if one.phase == "retired"}
+        self.retired = {id_of(name) for one in status.stations for name in one.retired}
         self.running = set(filter(plan.has, {*on_the_wire, *self._robots}))
         self._inducts = (self.running & plan.existing(Kind.INDUCT).keys()) - self.retired
         self._ejects = self.running & plan.existing(Kind.EJECT).keys()
