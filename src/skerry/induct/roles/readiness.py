@@ -182,6 +182,7 @@ class Readiness:
             replicas=generation.replicas,
             protection=self._protection(ledger)[0],
             has_gap=_lacks_tasks(ledger),
+            loss_accepted_at=ledger.header.accepted_at_ms / 1000 or None,
             in_step=(self._me, *self._in_step(ledger)) if knows else (),
             keepers=tuple(ledger.keepers),
         )
