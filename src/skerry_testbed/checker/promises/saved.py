@@ -15,7 +15,7 @@ from skerry_testbed.checker.evidence.outages import STOPS
 from skerry_testbed.checker.evidence.parcels import Parcel
 from skerry_testbed.checker.findings import Finding
 from skerry_testbed.checker.promises.undeliverable import UndeliverableCauses
-from skerry_testbed.checker.promises.unseen import was_unseen
+from skerry_testbed.checker.promises.unseen import pick_may_have_missed, was_unseen
 from skerry_testbed.history.events import OutcomeRead, Submit
 
 RETAINED_S = 1800.0
@@ -121,6 +121,10 @@ def unjustified(
         or causes.may_have_come_and_gone()
         or was_unseen(evidence, parcel, submit.induct)
     ):
+        return
+    lost = causes.handover if read.reason == UNCONFIRMED and not parcel.delivery else None
+    is_unshown = lost and pick_may_have_missed(evidence, lost)
+    if lost and is_unshown and (causes.held_up(lost) or causes.chutes_stayed_closed()):
         return
     if read.reason == UNCONFIRMED and not causes.evidence_lost():
         yield UNCONFIRMED, f"{eject} was neither gone nor had lost its disk"
