@@ -77,7 +77,9 @@ class Restarts:
         self._keepers = {
             id_of(ledger.induct): set(map(id_of, ledger.keepers))
             for _, ledger in self._told_ledgers()
-            if not is_mirror(id_of(ledger.induct))  # a mirror has no tasks of its own, and waits for no keeper
+            if not is_mirror(
+                id_of(ledger.induct)
+            )  # a mirror has no tasks of its own, and waits for no keeper
         }
         self._room = {kind: self._room_among(plan.existing(kind).keys() - self._left_behind) for kind in Kind}
 
