@@ -44,6 +44,3 @@ The first port only kept half of a station's keepers out of its round. On virtua
 | two belts and three mirrors | 3.0 s | The second of its two keepers went off just as it started. |
 
 Now no eject station is named while an induct station is silent or catching up. That is simpler than tracking whose keeper each is, and it covers the witnesses too.
-
-## Results
-RESULTS
