@@ -5,6 +5,7 @@ import pytest
 from skerry.api_schema import Station
 from skerry.cli.site_status import _lines
 from skerry.client import HubStatus
+from skerry.client.causes import alarms_of
 from skerry.client.site_problems import problems_of
 from skerry.ledger.tombstones import PER_PAGE, Tombstone
 from skerry.model.ledger_rows import OutcomeKind
@@ -83,7 +84,10 @@ def test_the_status_has_a_note_and_from_half_of_the_time_a_problem(gets_undated,
     station = Station(
         name="induct-0", phase="serving", ready=True, gets_undated=gets_undated, forgetting=forgetting
     )
-    lines = list(_lines(HubStatus([station], [], [], problems_of([station], [], []))))
+    problems = problems_of([station], [], [])
+    lines = list(
+        _lines(HubStatus([station], [], [], problems, alarms=alarms_of(problems, [station], [], [], {})))
+    )
     about_dates = [line for line in lines if "scanned_at" in line]
     assert [line.startswith(begins) for line in about_dates] == [True] * gets_undated
     assert ("\nNothing is wrong." in lines) == (not gets_undated or forgetting < 0.5)

@@ -2,18 +2,17 @@
 
 from collections import Counter
 from collections.abc import Iterator
-from itertools import groupby
 from typing import Any
 
 import msgspec
 
-from skerry.client import Client, HubStatus, Reply, Station
+from skerry.client import Alarm, Client, HubStatus, Reply, Station
 from skerry.client.site_problems import Trouble, duration_in_words, undated_in_words
 from skerry.ledger.zones import zone_losses_in_words
 from skerry.model.errors import BadInput
 from skerry.model.node_names import id_of, is_mirror
 
-_LISTED = 10  # problems of one kind, and chutes or destinations
+_LISTED = 10  # alarms of one kind, and chutes or destinations
 
 
 def read_hub(client: Client, induct: str | None) -> Reply:
@@ -22,7 +21,9 @@ def read_hub(client: Client, induct: str | None) -> Reply:
     status = client.status(wait=induct is None)
     if induct is not None:
         stations = [station for station in status.stations if station.name == induct]
-        status = HubStatus(stations, [], [], [one for one in status.problems if one.node == induct])
+        problems = [one for one in status.problems if one.node == induct]
+        alarms = [alarm for alarm in status.alarms if any(one.node == induct for one in alarm.problems)]
+        status = HubStatus(stations, [], [], problems, alarms=alarms)
     if all(station.down for station in status.stations):
         return Reply.problem(0, status.stations[0].detail)
     return Reply(200, msgspec.to_builtins(status))
@@ -62,11 +63,22 @@ def _lines(status: HubStatus) -> Iterator[str]:
         if station.gets_undated and station.name not in listed:
             yield f"note: {station.name} {undated_in_words(station)}"
     yield "\nWhat is wrong:" if status.problems else "\nNothing is wrong."
-    for kind, group in groupby(status.problems, lambda problem: problem.kind):
-        problems = list(group)
-        yield from (f"  {problem.node} {problem.text}" for problem in problems[:_LISTED])
-        if len(problems) > _LISTED:
-            yield f"  and {len(problems) - _LISTED} more of this kind ({kind}); --json lists them all"
+    yield from _alarms_in_words(status.alarms)
+
+
+def _alarms_in_words(alarms: list[Alarm]) -> Iterator[str]:
+    """An alarm with problems beneath it is always listed, since those may be of any kind."""
+    counts: Counter[Trouble] = Counter()
+    for alarm in alarms:
+        kind, details = alarm.causes[0].kind, list(alarm.details())
+        counts[kind] += not details
+        if details or counts[kind] <= _LISTED:
+            yield f"  {alarm.node} {alarm.text}" if alarm.node else f"  {alarm.text}"
+            yield f"    To do: {alarm.remedy}"
+            yield from (f"    - {line}" for line in details)
+    for kind, count in counts.items():
+        if count > _LISTED:
+            yield f"  and {count - _LISTED} more of the kind {kind}; --json lists them all"
 
 
 def _chutes_in_words(status: HubStatus) -> Iterator[str]:

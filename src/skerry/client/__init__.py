@@ -4,10 +4,12 @@
 typed calls, which return the records of `skerry.api_schema`. `outcome_stream` joins the stations' streams of
 outcomes into one. `search` finds a barcode, `batches` sends many writes at once, and `sort_plan` reads which
 chutes serve each destination. `status_poller` joins what the stations have heard of robots and eject
-stations, and `site_problems` says what is wrong in that picture.
+stations, and `site_problems` says what is wrong in that picture. `causes` and `shared_faults` group those
+problems into `alarms`.
 """
 
 from skerry.api_schema import Evacuation, FloorPlan, GoneTask, Place, StandStop, Station, Task
+from skerry.client.alarms import Alarm
 from skerry.client.api import Client
 from skerry.client.batches import Redirection, Submission
 from skerry.client.cursor_file import CursorFile
@@ -19,6 +21,7 @@ from skerry.client.sort_plan import Destination, SortPlan
 from skerry.client.status_poller import HubStatus
 
 __all__ = [
+    "Alarm",
     "Client",
     "CursorFile",
     "Destination",

@@ -15,6 +15,8 @@ from typing import NamedTuple
 from msgspec import Struct
 
 from skerry.api_schema import Chute, EjectList, FloorPlan, Place, RobotList, Station
+from skerry.client.alarms import Alarm
+from skerry.client.causes import alarms_of
 from skerry.client.replies import Refused, Unknown
 from skerry.client.site_problems import Eject, Problem, Robot, Trouble, problems_of
 from skerry.client.transport import Transport
@@ -46,6 +48,7 @@ class HubStatus(Struct, frozen=True):
     )
     counted_s: dict[str, float] = {}
     """The counts of deliveries cover only these stations, and each for the seconds since it started."""
+    alarms: list[Alarm] = []  # the same problems, grouped by fault
 
 
 class _Answers(NamedTuple):
@@ -159,7 +162,8 @@ class StatusPoller:
         problems = problems_of(stations, robots, ejects, unasked)
         by_destination = dict(sorted(self._by_destination.items()))
         stopped = self._stopped_by_zone()
-        return HubStatus(stations, robots, ejects, problems, by_destination, stopped, self._counted_s)
+        alarms = alarms_of(problems, stations, robots, ejects, self.floor.zones if self.floor else {})
+        return HubStatus(stations, robots, ejects, problems, by_destination, stopped, self._counted_s, alarms)
 
     def _stopped_by_zone(self) -> dict[str, list[str]] | None:
         """None for a site without zones."""

@@ -50,9 +50,11 @@ class FloorView(Struct, frozen=True, kw_only=True):
 
 
 class Alert(Struct, frozen=True):
-    node: str
+    node: str  # empty if several nodes share the fault
     text: str  # goes on from the node's name
     severe: bool
+    remedy: str = ""
+    details: list[str] = []  # the problems that belong to the same fault
 
 
 class StationState(Struct, frozen=True):

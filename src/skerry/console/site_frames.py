@@ -6,8 +6,7 @@ from math import inf
 
 import numpy as np
 
-from skerry.client import Eject, FloorPlan, HubStatus, Place, Station
-from skerry.client.site_problems import Trouble
+from skerry.client import Alarm, Eject, FloorPlan, HubStatus, Place, Station
 from skerry.console.page_model import LISTED, UNKNOWN, Alert, ChuteView, FloorView, Frame, StationState, Step
 from skerry.console.task_poller import TaskEntry
 from skerry.console.trends import Trends, trends
@@ -18,18 +17,6 @@ from skerry.model.telemetry import Activity
 
 WINDOW_S = 300.0
 TREND_S = 3600.0
-
-_MILD = (
-    Trouble.CHUTE_FULL,
-    Trouble.DRAIN_PENDING,
-    Trouble.PARCELS_BLOCKED,
-    Trouble.PARCELS_OVERDUE,
-    Trouble.PARCELS_HELD_UP,
-    Trouble.ROBOT_ESTOPPED,
-    Trouble.ROBOT_LOW,
-    Trouble.REPLICA_BEHIND,
-    Trouble.NOT_HEARD_YET,
-)
 
 
 def layout_of(name: str, floor: FloorPlan) -> FloorView:
@@ -93,9 +80,7 @@ def frame_of(
         out_of_service=_out_of_service(stations, status),
         chutes={eject.name: _view_of(eject) for eject in ejects if eject.condition or eject.closed},
         eject_ages_s=[_whole(eject.age_s) for eject in ejects],
-        alerts=[
-            Alert(one.node, labelled(one.text), one.kind not in _MILD) for one in status.problems[:LISTED]
-        ],
+        alerts=[_alert_of(alarm, labelled) for alarm in status.alarms[:LISTED]],
         news_age_s=age_s,
         unread=unread,
         longest_wait_s=max([0.0, *(t - entry.saved for entry in on_belts)]),
@@ -117,6 +102,11 @@ def steps_of(entry: TaskEntry, labels: NodeLabels) -> Iterator[Step]:
         yield Step(ended, f"delivered at {labels.label(task.eject)}")
     elif task.ended:
         yield Step(ended, f"{task.state}: {task.reason.replace('_', ' ')}" if task.reason else task.state)
+
+
+def _alert_of(alarm: Alarm, labelled: Callable[[str], str]) -> Alert:
+    details = list(map(labelled, alarm.details()))
+    return Alert(alarm.node, labelled(alarm.text), alarm.is_severe, alarm.remedy, details)
 
 
 def _stations_of(names: Iterable[str], status: HubStatus) -> list[Station]:

@@ -66,14 +66,7 @@ export class Nodes {
       chip.style.setProperty("--full", `${(100 * queue) / this.plan.queue}%`);
       chip.lastChild.textContent = mood === "good" || mood === "warn" ? queue || "" : state;
     });
-    $("alerts-count").textContent = lengthOf(present.alerts, this.plan.listed);
-    // Only the nodes decide when the list is made anew. Their texts hold ages, and change all the time.
-    list($("alerts"), present.alerts.map(({ node, severe }) => [node, severe]), ([node, severe]) => {
-      const properties = { className: severe ? "severe" : "mild", onclick: () => this.choose(node) };
-      const spans = [element("span", {}, this.both(node)), " ", element("span", { className: "faint" })];
-      return element("li", {}, element("button", properties, ...spans));
-    });
-    $("alerts").querySelectorAll(".faint").forEach((span, number) => (span.textContent = present.alerts[number].text));
+    this.#showAlerts(present.alerts);
     const chutes = Object.entries(present.chutes);
     $("chutes-section").hidden = !chutes.length;
     list($("chutes"), chutes, ([name, { state }]) => {
@@ -126,6 +119,23 @@ export class Nodes {
       $(id).querySelectorAll(".faint").forEach((span, number) => (span.textContent = this.atLeast + count(counts[number][1])));
       $(id).classList.toggle("partial", !isWhole);
     }
+  }
+
+  /** Only the nodes decide when the list is made anew. The texts hold ages, and change all the time. */
+  #showAlerts(alerts) {
+    $("alerts-count").textContent = lengthOf(alerts, this.plan.listed);
+    list($("alerts"), alerts.map(({ node, severe }) => [node, severe]), ([node, severe]) => {
+      const properties = { className: severe ? "severe" : "mild", onclick: () => this.choose(node) };
+      const subject = node ? [element("span", {}, this.both(node)), " "] : [];
+      const button = element("button", properties, ...subject, element("span", { className: node ? "text faint" : "text" }));
+      return element("li", {}, button, element("p", { className: "remedy" }), element("div", { className: "details faint" }));
+    });
+    alerts.forEach(({ text, remedy, details }, number) => {
+      const row = $("alerts").children[number];
+      row.querySelector(".text").textContent = text;
+      row.querySelector(".remedy").textContent = remedy;
+      list(row.querySelector(".details"), details, (line) => element("p", {}, line));
+    });
   }
 
   #isDrained(name, frame = this.present) {
