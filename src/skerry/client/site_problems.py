@@ -5,6 +5,7 @@ A `Robot` or an `Eject` is put together from what all the induct stations have h
 
 from collections.abc import Container, Iterator, Sequence
 from enum import StrEnum
+from itertools import product
 from math import hypot
 
 from msgspec import Struct
@@ -63,7 +64,7 @@ class Eject(Struct, frozen=True, kw_only=True):
 
 
 class Trouble(StrEnum):
-    """The kinds of problem, the worst first. docs/console.md says what to do about each."""
+    """The kinds of problem, the worst first. Each has a remedy in `alarms.py`, and a row in docs/console.md."""
 
     STATION_DOWN = "station_down"
     STATION_NOT_READY = "station_not_ready"
@@ -259,12 +260,19 @@ def _of_blockers(robots: Sequence[Robot]) -> Iterator[Problem]:
         if robot.place
         and (robot.silent or robot.activity in (Activity.FLAT, Activity.ESTOPPED, Activity.BLOCKED))
     }
+    candidates = list(stopped)
+    squares: dict[tuple[float, float], list[tuple[int, Place]]] = {}  # so that only those nearby are measured
+    for number, place in enumerate(stopped.values()):
+        x, y = place.x // _BLOCKING_CELLS, place.y // _BLOCKING_CELLS
+        for square in product((x - 1, x, x + 1), (y - 1, y, y + 1)):
+            squares.setdefault(square, []).append((number, place))
     held_up: dict[Robot, list[str]] = {}
     for robot in robots:
-        if stopped and robot.held_up and (at := robot.place) and robot not in stopped:
-            apart = {other: hypot(place.x - at.x, place.y - at.y) for other, place in stopped.items()}
-            if apart[nearest := min(apart, key=apart.__getitem__)] <= _BLOCKING_CELLS:
-                held_up.setdefault(nearest, []).append(robot.name)
+        if robot.held_up and (at := robot.place) and robot not in stopped:
+            nearby = squares.get((at.x // _BLOCKING_CELLS, at.y // _BLOCKING_CELLS), [])
+            apart = [(hypot(place.x - at.x, place.y - at.y), number) for number, place in nearby]
+            if apart and (nearest := min(apart))[0] <= _BLOCKING_CELLS:
+                held_up.setdefault(candidates[nearest[1]], []).append(robot.name)
     for robot, names in held_up.items():
         whom = ", ".join(names[:_NAMED]) + f" and {len(names) - _NAMED} more" * (len(names) > _NAMED)
         where = f"{'near' if robot.silent else 'at'} x={stopped[robot].x}, y={stopped[robot].y}"
