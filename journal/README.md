@@ -228,6 +228,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [291](291-vehicles-that-forget.md) Lifts of vehicles that forget their orders.
 - [310](310-drivers-by-name.md) Drivers by name, and Modbus.
 - [2280](2280-node-labels.md) The hub's own labels for nodes.
+- [2430](2430-one-alarm-for-one-fault.md) One alarm for one fault.
 - [2281](2281-commissioning.md) Inventories, bundles and `skerry up SITE`.
 - [311](311-costs-that-grew-with-rows.md) Costs that grew with a ledger's rows, and the wear of a disk.
 - [2120](2120-a-disk-notices-its-restore.md) A disk notices its restore, and a client's stamp bears witness.
