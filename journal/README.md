@@ -214,6 +214,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [135](135-one-migration.md) One migration, and the end of the first release's protocols.
 - [136](136-small-sites-are-safe-by-default.md) Small sites are safe by default.
 - [137](137-the-room-in-format-3.md) The room in format 3, and how a field is added.
+- [2390](2390-upgrades-without-a-stop.md) Upgrades without a stop, and with a way back.
 - [470](470-taking-over-refused-work.md) Taking over the work that CI refused.
 
 **The code**
@@ -228,6 +229,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [291](291-vehicles-that-forget.md) Lifts of vehicles that forget their orders.
 - [310](310-drivers-by-name.md) Drivers by name, and Modbus.
 - [2280](2280-node-labels.md) The hub's own labels for nodes.
+- [2430](2430-one-alarm-for-one-fault.md) One alarm for one fault.
 - [2281](2281-commissioning.md) Inventories, bundles and `skerry up SITE`.
 - [311](311-costs-that-grew-with-rows.md) Costs that grew with a ledger's rows, and the wear of a disk.
 - [2120](2120-a-disk-notices-its-restore.md) A disk notices its restore, and a client's stamp bears witness.

@@ -66,6 +66,8 @@ async def read_station(backend: GivenBackend) -> Station:
             protection=ledger.protection,
             has_gap=ledger.has_gap,
             loss_accepted_at=time_of(ledger.loss_accepted_at),
+            in_step=tuple(map(name_of, ledger.in_step)),
+            keepers=tuple(map(name_of, ledger.keepers)),
         )
         for ledger in health.ledgers
     ]
