@@ -60,7 +60,7 @@ def test_it_waits_for_the_keepers_that_it_names_if_they_are_three():
 
     assert not broken([(0, 3, 6)], 3, 6) and not broken([(1, 4, 7), (0, 3, 6)], 3, 6)
     assert broken([(0, 3, 6)], 0, 1) == broken([(1, 4, 7), (0, 3, 6)], 3, 4) == NEEDLESS
-    assert broken([(3, 4, 5, 6, 7)], 3, 4, 5) == NEEDLESS
+    assert broken([(3, 4, 5, 6, 7)], 3, 4, 5) == broken([(3,), (4,), (5,)], 3) == NEEDLESS
 
 
 def test_a_new_volume_waits_for_most_of_its_keepers_if_an_operator_has_written_a_station_off():

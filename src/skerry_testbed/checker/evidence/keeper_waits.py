@@ -18,6 +18,11 @@ from skerry_testbed.history import events
 _KEEPERS = 3
 
 
+def _is_allowed(groups: list[tuple[NodeId, ...]]) -> bool:
+    """A station names two groups while it replaces its keepers, and never more."""
+    return len(groups) <= 2 and max(map(len, groups)) <= _KEEPERS
+
+
 class KeeperWaits:
     """`for_plan` says when the station waited for eject stations to bear out its plan, and `catching_up` when
     it had yet to get its ledger back, each time with its chance to."""
@@ -43,7 +48,7 @@ class KeeperWaits:
             self._plans[0][1] if self._plans else evidence.floor.eject_ids if evidence.floor else ()
         )
         in_turn = {ejects[(number_of(own) + turn) % len(ejects)] for turn in range(_KEEPERS) if ejects}
-        said = (one for one in evidence.keepers.get(own, []) if max(map(len, one.groups)) <= _KEEPERS)
+        said = (one for one in evidence.keepers.get(own, []) if _is_allowed(one.groups))
         self._named = [NamedKeepers(-math.inf, [tuple(in_turn)], 0), *said]  # the first is that of 0.4.0
 
     def spans(self) -> list[Span]:
