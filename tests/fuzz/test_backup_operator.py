@@ -61,8 +61,6 @@ def trusting_a_generation_that_the_site_has_outgrown(patch):
     ],
 )
 def test_a_planted_bug_is_caught(plant, monkeypatch):
-    """Every restore is a snapshot here, since a disk that notices its restore can hide these bugs."""
-    monkeypatch.setattr("skerry_testbed.fuzz.backup_operator.SHARE_NOTICED", 0)
     for seed in restoring_seeds(60):
         with monkeypatch.context() as patch:
             plant(patch)

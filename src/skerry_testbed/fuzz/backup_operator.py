@@ -21,6 +21,7 @@ from skerry.site_plan import Member, SignedPlan
 from skerry_testbed.fuzz.disk_loss_limit import DiskLossLimit
 from skerry_testbed.fuzz.random_scenario import SHARE_NOTICED, Case
 from skerry_testbed.fuzz.site_operator import SiteOperator, changes_the_site
+from skerry_testbed.fuzz.transfer_nemesis import FIRST_SEED
 from skerry_testbed.sim import Simulation
 from skerry_testbed.sim.disk import MemoryDisk
 from skerry_testbed.world.scenario import FaultSpec
@@ -58,6 +59,8 @@ class BackupOperator(SiteOperator):
     def __init__(self, simulation: Simulation, case: Case, bound: DiskLossLimit) -> None:
         self._backups: list[Backup] = []
         self._restores_rng = case.scenario.rng("restored backups")
+        # A disk that notices its restore hides bugs of the other guards, so no plain seed has one.
+        self._share_noticed = SHARE_NOTICED if case.scenario.seed >= FIRST_SEED else 0
         super().__init__(simulation, case, bound)
         bound.reserve_all()
 
@@ -134,7 +137,7 @@ class BackupOperator(SiteOperator):
                 simulation.inject(FaultSpec(kind="crash", for_s=for_s), [node])
         for node in old:
             simulation.fleet.disks[node] = backup.disks[node].copy(node)
-            if self._restores_rng.random() < SHARE_NOTICED:
+            if self._restores_rng.random() < self._share_noticed:
                 simulation.fleet.disks[node].notice_restore()
             self._deployment.machines[node].plan_file = backup.plan_file if old_plan else self.plans[-1]
         changes = (
