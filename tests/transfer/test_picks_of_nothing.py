@@ -6,6 +6,7 @@ import pytest
 
 from tests.induct.fakes import HOME
 from tests.known_issues import expect, known_issue
+from tests.runtime.test_transfers_with_two_faults import revoke
 from tests.transfer.tracking_site import EVERY_SENSOR, TrackingBelt, TrackingSite
 
 
@@ -109,3 +110,15 @@ def test_a_parcel_whose_robot_never_comes_back_for_it_goes_to_another(monkeypatc
     outcomes = site.follow("P", for_s=90)
     assert (outcomes, site.places["P"]) in ((["delivered"], "eject-0"), (["no_robot"], "diverted"))
     expect(outcomes == ["delivered"], outcomes)
+
+
+@pytest.mark.parametrize("moment", ["before Go", "Begun"])
+def test_a_parcel_whose_robot_is_removed_from_the_plan_goes_to_another(monkeypatch, moment):
+    """Bug 2410."""
+    site = TrackingSite(monkeypatch, robots=2, late=[1], give_up_s=270.0)
+    site.once(HOME, moment, lambda site: site.kill(0, for_s=inf))
+    site.submit("P")
+    site.run(5)
+    revoke(site, 0)
+    site.start(1)
+    assert (site.follow("P", for_s=120), site.places["P"]) == (["delivered"], "eject-0")

@@ -388,12 +388,16 @@ class InterlockedBelt:
         self._end.forget(task)
         self._write({task: msgpack.encode(self._on_the_belt(label))})
 
-    def withdraw(self, task: str) -> bool:
+    def can_withdraw(self, task: str) -> bool:
         order = self._end.orders.get(task)
-        if not (order and order.may_withdraw):
-            return False
         is_safe = self._context.equipment.berths == 1 and not self.had_forgotten(task)
-        if is_safe and not order.is_withdrawn and self._end.is_abandoned(task):
+        return order is not None and order.may_withdraw and (is_safe or order.is_withdrawn)
+
+    def withdraw(self, task: str) -> bool:
+        if not self.can_withdraw(task):
+            return False
+        order = self._end.orders[task]
+        if not order.is_withdrawn and self._end.is_abandoned(task):
             order.is_withdrawn = True
             self._monitor.withdraw(task)
         if not order.is_withdrawn or self.sight(task) is Sight.UNREAD:

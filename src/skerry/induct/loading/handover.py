@@ -83,7 +83,7 @@ class HandoverControl:
         self.stand, self.stop_stand = self._queue.stand, self._queue.stand.stop_now
         self.doubts = loadings.in_doubt
         self.robots = berths.robots
-        self.still_has = belt.still_has
+        self.still_has, self.can_withdraw = belt.still_has, belt.can_withdraw
         self.may_be_picked_in_vain = belt.may_be_picked_in_vain
         self.undecided = False  # a berth is free, with robots and parcels, but the auctioneer named no pair
         self.hears_of_a_stop = False  # from a robot that need not be at any dock

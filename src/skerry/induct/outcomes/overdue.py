@@ -313,8 +313,12 @@ class OverdueTracker:
         return is_for_silence and self.eject_monitor.proven_s(eject) < self._config.withhold_s
 
     def _end_lasting_doubts(self) -> None:
-        for task, doubt in self._handover.doubts.items() if self._handover else ():
-            patience_s = self._config.give_up_s if doubt.robot in self._context.robots else _REVOKED_S
+        """A revoked robot can't tell what it did, so its loading ends early unless it can be withdrawn."""
+        if not (handover := self._handover):
+            return
+        for task, doubt in handover.doubts.items():
+            has_hope = doubt.robot in self._context.robots or handover.can_withdraw(task)
+            patience_s = self._config.give_up_s if has_hope else _REVOKED_S
             if doubt.waited_s >= patience_s and task in self._open:
                 self._end_doubt(self._ledger.rows[task], doubt.robot)
 
