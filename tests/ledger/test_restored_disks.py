@@ -56,6 +56,19 @@ def test_copies_raise_no_alarm_while_enough_disks_are_intact(stations, copies):
     assert phase(site) == "serving", "a disk that has caught up is no copy any more"
 
 
+@pytest.mark.parametrize(
+    ("stations", "copies", "expected"),
+    [(2, 1, "serving"), (3, 2, "serving"), (6, 3, "serving"), (1, 1, "lost"), (2, 2, "lost"), (6, 4, "lost")],
+)
+def test_a_ledger_that_has_yet_to_be_founded_bears_as_many_copies_as_any(stations, copies, expected):
+    """Bug 2411."""
+    inducts = [HOME + number for number in range(stations)]
+    site = FakeSite(stations, robots=0, late=inducts)
+    site.back_up()
+    power_cut(site, "copy", inducts[:copies])
+    assert phase(site) == expected
+
+
 def test_a_restored_ledger_loads_nothing():
     site = FakeSite(1, late=[0])
     site.run(5)
