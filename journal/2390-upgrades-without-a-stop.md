@@ -44,3 +44,18 @@ The first port only kept half of a station's keepers out of its round. On virtua
 | two belts and three mirrors | 3.0 s | The second of its two keepers went off just as it started. |
 
 Now no eject station is named while an induct station is silent or catching up. That is simpler than tracking whose keeper each is, and it covers the witnesses too.
+
+## Results
+`python -m benchmarks.upgrade` takes ten real processes on six hosts to the next release and raises the level. One station goes back on the way. Each of two belts gets a task every 0.1 s.
+The next release is a patched copy that writes every stored value, and every message on the wire and at the docks, backwards at level 2. These runs had four cores of a busy machine, and lost no task.
+
+| run | longest time between two saved tasks at a belt, s | across the station's own restarts, s |
+| --- | --- | --- |
+| 1 | 0.45 | 2.0 to 2.4 |
+| 2 | 0.49 | 1.7 to 2.6 |
+| 3 | 0.26 | 1.6 to 1.9 |
+
+No test may depend on the machine's speed, so `tests/upgrade/test_two_releases.py` asserts the cause of those figures. It keeps each round's nodes off until every other belt has saved more tasks.
+It then starts the round's induct stations alone, and they must serve before the rest come back. `tests/upgrade/test_rounds.py` holds the limit of 2 s itself, on virtual time and with one build, for up to 18 stations with ledgers.
+
+Not tried: a site of full size, real vehicles, and a next release that changes the radio's frames.
