@@ -129,6 +129,8 @@ class LedgerHealth(Struct, frozen=True):
     protection: Protection
     has_gap: bool  # tasks may be missing, and an operator has yet to accept that
     loss_accepted_at: float | None  # the Unix time at which one last did
+    in_step: tuple[NodeId, ...]  # empty unless this station is its first replica, and it is not moving
+    keepers: tuple[NodeId, ...]
 
 
 class StandStop(Struct, frozen=True):
