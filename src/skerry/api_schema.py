@@ -140,6 +140,8 @@ class Ledger(_Record):
     protection: Protection = Protection.NONE
     has_gap: Annotated[bool, _doc("Tasks may be missing, and an operator has yet to accept that.")] = False
     loss_accepted_at: Annotated[_Time, _doc("When one last did. Earlier outcomes may be missing.")] = None
+    in_step: Annotated[tuple[str, ...], _doc("Only the first replica says, and not while it moves.")] = ()
+    keepers: Annotated[tuple[str, ...], _doc("At its start, its station waits for half of these.")] = ()
 
 
 class StandStop(_Record):
@@ -244,6 +246,7 @@ class RobotSighting(_Record):
     incarnation: Annotated[int, _doc("Two stamps can be compared only if this is the same.")]
     held_up: Annotated[bool, _doc("Another robot has just stood in its way for seconds.")] = False
     fault: Annotated[VehicleFault | None, _doc("What keeps its vehicle from working.")] = None
+    highest_level: Annotated[int, _doc("The protocol level up to which its release reads.")] = 1
 
 
 class RobotList(_Record):
