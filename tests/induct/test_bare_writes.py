@@ -5,6 +5,7 @@ import math
 import pytest
 
 from skerry.induct.saving import refusals
+from skerry.ledger.skipped_numbers import SKIPPED_NUMBERS
 from skerry.model.requests import Query
 from skerry.model.tasks import BARE, NO_STAMP, NOT_SAVED_SO_FAR, StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, FIRST, HOME, OTHER_EJECT, FakeSite, on_time
@@ -191,7 +192,8 @@ def test_thousands_of_404s_stop_no_other_submission_even_after_a_restart() -> No
     assert bare(site, "submit", TaskRequest("q", EJECT)) is StatusCode.SAVED
     site.run(refusals.LATE_S + 10)
     ledger = site.nodes[HOME]._own.ledger
-    assert sum(len(ledger.committed[page].salt) for page in ledger.index.pages) == 4096 * 8
+    pages = ledger.index.pages - {SKIPPED_NUMBERS}
+    assert sum(len(ledger.committed[page].salt) for page in pages) == 4096 * 8
 
 
 @pytest.mark.parametrize("asked", [HOME, FIRST])

@@ -131,6 +131,28 @@ def test_a_stamp_from_beyond_the_ledger_proves_a_loss_once(stations, restarts):
     assert (site.submit("q"), phase(site)) == (StatusCode.SAVED, "serving")
 
 
+@pytest.mark.parametrize("stations", [1, 3])
+@pytest.mark.parametrize("is_first_task", [False, True])
+def test_a_stamp_proves_a_loss_after_the_old_disks_have_saved_tasks_and_restarted(stations, is_first_task):
+    site = FakeSite(stations, robots=0)
+    if not is_first_task:
+        end(site, "earlier")
+    site.run(5)
+    site.back_up()
+    end(site, "p")
+    last = stamp(site)
+    power_cut(site, "old")
+    for barcode in ("new", "newer"):
+        end(site, barcode)
+        power_cut(site, "kept")
+    assert read(site, HOME, "p") == "NOT_FOUND", "no disk shows the loss"
+    show(site, last)
+    assert (read(site, HOME, "p"), phase(site)) == ("UNAVAILABLE", "lost")
+    accept(site)
+    show(site, last)
+    assert (site.submit("q"), phase(site)) == (StatusCode.SAVED, "serving")
+
+
 def test_the_stamp_of_a_201_bears_witness_after_every_disk_is_lost():
     site = FakeSite(3, robots=0)
     assert site.submit("p") is StatusCode.SAVED
