@@ -233,6 +233,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [2281](2281-commissioning.md) Inventories, bundles and `skerry up SITE`.
 - [311](311-costs-that-grew-with-rows.md) Costs that grew with a ledger's rows, and the wear of a disk.
 - [2120](2120-a-disk-notices-its-restore.md) A disk notices its restore, and a client's stamp bears witness.
+- [2370](2370-breaking-the-records.md) Trying to break restores, keepers and the archive.
 - [312](312-real-power-losses.md) What real power losses did to a site under load.
 - [260](260-waits-follow-the-round-trip.md) The ledger's waits follow the round trip.
 - [261](261-an-emulator-that-falls-behind.md) Why season.toml broke promises 3 and 4.
