@@ -18,7 +18,7 @@ The checker excuses only a station with no mirror that has restarted since the s
 None. In the last two rows the station seems to give the only safe answer, and it is the checker that lacks the rule.
 
 ## Test
-`test_a_parcel_that_never_comes_to_a_station_with_no_mirror_ends_no_robot` is expected to fail, and so are two seeds in `tests/fuzz/test_open_seeds.py`.
+`test_a_parcel_that_never_comes_to_a_station_with_no_mirror_ends_no_robot` is expected to fail. It shows the first row, and the other two rows have no test. Later changes gave 800411017 and 800417149 other histories, in which they pass.
 
 ## Cost
 None, as nothing has changed.

@@ -12,7 +12,7 @@ At 44 s robot-1 picks there. With a rival, the belt's sensor does not show which
 None. The station seems to give the only safe answer, and it is the checker that lacks the rule.
 
 ## Test
-`tests/fuzz/test_open_seeds.py` is expected to fail.
+`test_a_parcel_that_is_picked_beside_a_robot_that_died_in_a_pick_is_delivered` is expected to fail. Its control, in which that robot is back after a second, passes. Later changes gave the seed another history, in which it passes.
 
 ## Cost
 None, as nothing has changed.

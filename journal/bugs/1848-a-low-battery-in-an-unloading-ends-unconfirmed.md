@@ -12,7 +12,7 @@ A robot's word alone never makes a parcel `carrier_lost`, so the unloading stays
 None. The station seems to keep its promise, and it is the checker that lacks the rule.
 
 ## Test
-`tests/fuzz/test_open_seeds.py` is expected to fail.
+`test_a_carrier_that_misses_the_order_to_drop_leaves_no_doubt_once_it_is_heard_again` is expected to fail. Its control, with a battery that outlasts the lost signals, passes. Later changes gave the seed another history, in which it passes.
 
 ## Cost
 None, as nothing has changed.

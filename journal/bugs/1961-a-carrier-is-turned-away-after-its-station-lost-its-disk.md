@@ -1,16 +1,18 @@
-# 1961. A carrier is turned away after its station has lost its disk (open)
+# 1961. A carrier is turned away after a redirect has crossed its permit (open)
 
 ## How it showed
 The last campaign of the fuzzer found it, in seed 500520019. A station loses its disk in a pick, as the task's chute crashes. Twelve seconds later the token is void, the carrier is turned away at another chute, and the task ends `unconfirmed`. The seed fails alike at 163ac5b5.
 
 ## Cause
-It was not traced, so the checker may be the one that is wrong.
+The lost disk plays no part. At 80.208 s two mirrors write a permit for eject-0. At 80.237 s the owner, which has not heard of it and so sees no holder, proposes a client's redirect to eject-0 alone. At 80.247 s eject-0 crashes.
+
+Its next incarnation can't release the permit, so the proposed route can never open, and a proposal stops all permits. `Director.chute_for` then finds no chute, and the token is voided. Yet the only holder is on both the old route and the new one.
 
 ## Fix
-None has been tried, for lack of time.
+None has been tried. A proposed route might be opened if it has every holder.
 
 ## Test
-`tests/fuzz/test_open_seeds.py` is expected to fail.
+`test_a_parcel_is_delivered_if_a_redirect_crosses_the_permit_of_a_chute_that_restarts` is expected to fail. Its controls, with only the redirect or only the crash, pass. Later changes gave the seed another history, in which it passes.
 
 ## Cost
 None, as nothing has changed.

@@ -4,13 +4,15 @@
 The last campaign of the fuzzer found it, in seed 800520213. A belt's controller goes down in a pick, and a robot with no load sensor then crashes. It later drops nothing at the chute, and the task ends `unconfirmed` with its parcel on the belt. That resembles [1494](../../docs/known-issues.md#sound-parcels-that-are-given-up). The seed fails alike at 163ac5b5.
 
 ## Cause
-It was not traced, so the checker may be the one that is wrong.
+The controller restarts in the pick, so the vehicle gets no parcel. With no load sensor the vehicle takes its pick for made, and drops nothing at the chute. That is 1494, and it ends alike if the robot does not crash. A scanner along the belt does not help such a vehicle.
+
+The story showed a second way, which needs the crash. With a load sensor and a scanner, the belt withdraws the parcel and offers it again. Another robot then delivers it. If the robot that crashed gets it, the loading is ordered, but no parcel comes aboard. That way was not traced further.
 
 ## Fix
 None has been tried, for lack of time.
 
 ## Test
-`tests/fuzz/test_open_seeds.py` is expected to fail.
+`test_a_parcel_is_fetched_again_after_its_controller_and_its_robot_restart_in_the_pick` is expected to fail. Its control, with a scanner, load sensors and a second robot, passes. Later changes gave the seed another history, in which it passes.
 
 ## Cost
 None, as nothing has changed.
