@@ -187,3 +187,33 @@ tests:
           - exp_labels: {instance: a, severity: ticket}
             exp_annotations:
               summary: "a gets submissions without scanned_at, and refuses those once it forgets tasks."
+  - name: a robot's state is that of its newest report
+    interval: 1m
+    input_series:
+      - {series: 'skerry_robot_report_age_seconds{instance="a",robot="robot-0",activity="idle",fault="broker"}', values: 40x5}
+      - {series: 'skerry_robot_report_age_seconds{instance="b",robot="robot-0",activity="driving",loaded="1"}', values: 3x5}
+      - {series: 'skerry_robot_report_age_seconds{instance="a",robot="robot-1",activity="blocked",fault="blocked"}', values: 2x5}
+      - {series: 'skerry_robot_report_age_seconds{instance="b",robot="robot-1",activity="blocked",fault="blocked"}', values: 2x5}
+      - {series: 'skerry_robot_report_age_seconds{instance="a",robot="robot-2",activity="estopped"}', values: 1x5}
+      - {series: 'skerry_robot_report_age_seconds{instance="a",robot="robot-3",activity="handling"}', values: 1x5}
+    promql_expr_test:
+      - {expr: 'fleet:use_ratio', eval_time: 3m, exp_samples: [{labels: 'fleet:use_ratio', value: 0.5}]}
+      - {expr: 'fleet:held_up_ratio', eval_time: 3m, exp_samples: [{labels: 'fleet:held_up_ratio', value: 0.25}]}
+    alert_rule_test:
+      - {alertname: FleetStopped, eval_time: 3m, exp_alerts: []}
+      - alertname: VehicleFault
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {robot: robot-1, fault: blocked, severity: ticket}
+            exp_annotations: {summary: "robot-1 has the fault blocked. `skerry status` says what to do."}
+  - name: a stopped fleet pages once
+    interval: 1m
+    input_series:
+      - {series: 'skerry_robot_report_age_seconds{instance="a",robot="robot-0",activity="estopped"}', values: 1x5}
+      - {series: 'skerry_robot_report_age_seconds{instance="a",robot="robot-1",activity="estopped"}', values: 1x5}
+    alert_rule_test:
+      - alertname: FleetStopped
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Most robots are under an emergency stop."}

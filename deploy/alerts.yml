@@ -1,4 +1,4 @@
-# Example Prometheus alerts. Scrape /metrics of every induct station under the job name "skerry".
+# Example Prometheus alerts. prometheus.yml scrapes each station under the job name "skerry", with its name as `instance`.
 # docs/runbook.md says what to do about each.
 groups:
   - name: skerry
@@ -86,6 +86,25 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Some robot has not been heard since the stations started. `skerry status` names it."
+      # Each robot that is not silent has one series of 1, with the labels of its newest report.
+      - record: robot:state
+        expr: group without (instance, job) (bottomk by (robot) (1, skerry_robot_report_age_seconds))
+      - record: fleet:use_ratio
+        expr: (count(robot:state{loaded="1"} or robot:state{activity="handling"}) or vector(0)) / count(robot:state)
+      - record: fleet:held_up_ratio
+        expr: (count(robot:state{held_up="1"} or robot:state{activity="blocked"}) or vector(0)) / count(robot:state)
+      - alert: VehicleFault
+        expr: group by (robot, fault) (robot:state{fault!=""})
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.robot }} has the fault {{ $labels.fault }}. `skerry status` says what to do."
+      - alert: FleetStopped
+        expr: count(robot:state{activity="estopped"}) > count(robot:state) / 2
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Most robots are under an emergency stop."
       # A station that is cut from the wire goes on telling what it last knew of a chute.
       - record: eject:drained
         expr: >

@@ -1,4 +1,4 @@
-"""The example maps and inventory, the systemd units and the alert rules that are installed with Skerry."""
+"""The example maps and inventory, the systemd units and the monitoring files that come with Skerry."""
 
 from pathlib import Path
 

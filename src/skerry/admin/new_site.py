@@ -16,6 +16,7 @@ import numpy as np
 import tomlkit
 from msgspec import to_builtins
 
+from skerry.admin.examples import EXAMPLES
 from skerry.admin.locations import Location, check_zone, dealt, mirrors_for
 from skerry.admin.plan_draft import LETTERS, LINKS
 from skerry.admin.plan_review import ONLY_ONE_COPY, SINGLE_COPY
@@ -166,6 +167,8 @@ def _write_head(
     ):
         write_file(path, f"{secret}\n".encode(), secret=True)
     write_file(out / str(file.table["map"]), file.data)
+    for name in ("prometheus.yml", "alerts.yml"):
+        write_file(out / name, (EXAMPLES / name).read_bytes())
     head = {
         "handling_s": 3.0,
         "floor": file.table,

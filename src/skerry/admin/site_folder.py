@@ -9,6 +9,7 @@ api.token               the operator's token for the HTTP API; no node needs it
 new-tokens.json         the API tokens that the last growth has made (`token_renewal.py`), for the clients
 growth.done             the plan's version at the last growth that was seen to be done (`growth.py`)
 endpoints.json          where clients find the induct stations and the mirrors, and the nodes' labels
+prometheus-targets.json the same stations for Prometheus, whose settings are prometheus.yml and alerts.yml
 """
 
 import json
@@ -139,6 +140,7 @@ class SiteFolder:
         if self.draft_file.exists():
             write_file(self.draft_file, text if found else f"{line}\n".encode() + text)
         write_file(self.endpoints_file, endpoints, secret=True)
+        write_file(self.path / "prometheus-targets.json", _scrape_targets(endpoints, signed.plan.labels))
 
     def has_seen_growth_done(self, plan: SitePlan) -> bool:
         return self._growth_file.is_file() and self._growth_file.read_bytes().strip() == b"%d" % plan.grown_at
@@ -229,6 +231,16 @@ class SiteFolder:
                 own["vehicle"] = {"kind": "bench", "start": start, "speed_m_s": 1.5} | vehicle
         write_toml(path := self.path / f"{name}.toml", keys | own)
         return path
+
+
+def _scrape_targets(endpoints: bytes, labels: NodeLabels) -> bytes:
+    """Prometheus calls a target its `instance`, so each alert names the station and not its address."""
+    found = json.loads(endpoints)
+    groups = []
+    for name, url in (found["inducts"] | found.get("mirrors", {})).items():
+        scheme, _, address = url.partition("://")
+        groups.append({"targets": [address], "labels": {"instance": labels.both(name), "__scheme__": scheme}})
+    return json.dumps(groups, indent=2).encode()
 
 
 def write_toml(path: Path, document: Mapping[str, object]) -> None:

@@ -117,20 +117,28 @@ class OperationsMetrics:
         charge = GaugeMetricFamily(
             "skerry_robot_charge", "From 0 to 1, of a robot heard lately and not charging.", labels=["robot"]
         )
-        drained = set(station.drained_robots())
+        states = GaugeMetricFamily(
+            "skerry_robot_report_age_seconds",
+            "Of this station's last report of a robot that is not silent. The labels are what it said.",
+            labels=["robot", "activity", "loaded", "held_up", "fault"],
+        )
+        drained, limit_s = set(station.drained_robots()), self._backend.robots_silent_after_s
         for robot, (report, made_by) in sorted(station.telemetry.robots.items()):
             if robot not in drained:
                 silence.add_metric([name_of(robot)], round(now - made_by, 1))
+                if now - made_by <= limit_s:
+                    flags = (str(int(flag)) for flag in (report.loaded, report.held_up))
+                    said = [name_of(robot), report.shown_activity, *flags, report.fault or ""]
+                    states.add_metric(said, round(now - made_by, 1))
                 is_fresh = now - made_by <= SILENT_AFTER_S
                 if report.charge is not None and is_fresh and report.activity is not Activity.CHARGING:
                     charge.add_metric([name_of(robot)], report.charge)
         in_service = len(self._context.robots) - len(drained)
         yield GaugeMetricFamily("skerry_robots", "Robots of the site that are not drained.", in_service)
-        limit_s = self._backend.robots_silent_after_s
         yield GaugeMetricFamily(
             "skerry_robot_silence_limit_seconds", "A robot is silent after this.", limit_s
         )
-        yield from (silence, charge)
+        yield from (silence, charge, states)
 
     def _ejects(self) -> Iterator[GaugeMetricFamily]:
         telemetry, now = self._backend.station.telemetry, self._backend.now()
