@@ -79,6 +79,7 @@ def test_it_explains_neither_another_lagging_mirror_nor_a_failing_disk():
 
 def test_a_station_that_waits_only_for_the_dead_goes_beneath_them():
     assert alarms([dead(0), station(1, awaits=[0])]) == [("induct-0", 1)]
+    assert printed([dead(0), station(1, awaits=[0], lagging=[0])])[-1].endswith("waiting for induct-0")
     assert len(alarms([dead(0), station(1, awaits=[0, 2]), station(2)])) == 2
     assert alarms(
         [station(0, awaits=[], ready=False, detail="waiting for eject-0")], [], [chute(0, **SILENT)]

@@ -73,7 +73,7 @@ class Alarm(Struct, frozen=True):
         for problem in self.effects if self.node else self.problems:
             by_kind.setdefault(problem.kind, []).append(problem)
         for problems in by_kind.values():
-            yield from (f"{one.node} {_plainly(one)}" for one in problems[:_IN_FULL])
+            yield from (f"{one.node} {_briefly(one)}" for one in problems[:_IN_FULL])
             if rest := [one.node for one in problems[_IN_FULL:]]:
                 yield f"and so on for {some_of(rest)}"
 
@@ -96,6 +96,11 @@ def remedy_for(problem: Problem) -> str:
 
 def some_of(names: Sequence[str]) -> str:
     return ", ".join(names[:_NAMED]) + f" and {len(names) - _NAMED:,} more" * (len(names) > _NAMED)
+
+
+def _briefly(problem: Problem) -> str:
+    """Leaves out what protection a station lacks, which follows its reason for taking no task."""
+    return problem.text.split("; ")[0] if problem.kind is Trouble.STATION_NOT_READY else _plainly(problem)
 
 
 def _plainly(problem: Problem) -> str:
