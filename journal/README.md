@@ -122,6 +122,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 **The checker**
 - [30](30-history.md) Recording a run.
 - [31](31-checker.md) Checking agreement exactly, and fast.
+- [2350](2350-checking-the-changed-tests.md) Checking the tests that 0.5.0 changed.
 - [32](32-live-floor.md) A live floor that only reads the history.
 - [33](33-excuses.md) An excuse has to hold when the decision was made.
 - [34](34-best-claim.md) Does the best claim win a merge? Not always, until a robot said its bid again.
