@@ -33,8 +33,8 @@ def never_taking_up_a_forgotten_loading(patch):
 
 
 FIRST_TRIED = {
-    lifting_a_parcel_that_has_not_come: 10,
-    forgetting_a_diversion_with_the_belts_file: 99,
+    lifting_a_parcel_that_has_not_come: 14,
+    forgetting_a_diversion_with_the_belts_file: 110,
     never_taking_up_a_forgotten_loading: 15,
 }
 

@@ -64,8 +64,8 @@ def allowing_no_trip_to_the_next_chute(patch):
 
 TRIED = {
     taking_a_silent_controller_for_an_empty_belt: (UPKEEP_SEEDS[21::4], "fetchable"),
-    adding_up_the_gaps_at_a_belts_head: (UPKEEP_SEEDS[93::4], "fetchable"),
-    allowing_no_trip_to_the_next_chute: (DISTANT_SEEDS[68::8], "hasty"),
+    adding_up_the_gaps_at_a_belts_head: (UPKEEP_SEEDS[401::4], "fetchable"),
+    allowing_no_trip_to_the_next_chute: (DISTANT_SEEDS[92::8], "hasty"),
 }
 
 
