@@ -6,7 +6,7 @@ The last campaign of the fuzzer found it, in seed 800520213. A belt's controller
 ## Cause
 The controller restarts in the pick, so the vehicle gets no parcel. With no load sensor the vehicle takes its pick for made, and drops nothing at the chute. That is 1494, and it ends alike if the robot does not crash. A scanner along the belt does not help such a vehicle.
 
-The story showed a second way, which needs the crash. With a load sensor and a scanner, the belt withdraws the parcel and offers it again. Another robot then delivers it. If the robot that crashed gets it, the loading is ordered, but no parcel comes aboard. That way was not traced further.
+The story showed a second way, which needs the crash. With a load sensor and a scanner, the belt withdraws the parcel and offers it again. Another robot then delivers it. If the robot that crashed gets it, the second pick is ordered under the name of the first. Its vehicle has finished a lift of that name, so it makes none, and the loading stays in doubt. The belt has drawn a new name, but the vehicle answers with the old one, probably because `VehicleEnd._on_ask` prefers a hold that it still has.
 
 ## Fix
 None has been tried, for lack of time.
