@@ -94,6 +94,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [130](130-holds.md) A world with solid robots: holds, sight and towing.
 - [2220](2220-a-vehicle-with-only-a-scanner.md) A vehicle that has only a scanner, and finding its contacts.
 - [2200](2200-an-honest-world.md) An honest world: a pick gets the parcel that is there, and a person tends the stands.
+- [2410](2410-a-campaign-after-the-fixes.md) A campaign after the fixes of wrong answers, and the two bugs that it found.
 - [131](131-judging-gridlock.md) Judging gridlock from the history.
 - [140](140-each-robot-routes-itself.md) Each robot routes itself.
 - [141](141-blocks-by-sight.md) Doors and dead ends, with a sight of one cell.
