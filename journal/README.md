@@ -94,6 +94,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [130](130-holds.md) A world with solid robots: holds, sight and towing.
 - [2220](2220-a-vehicle-with-only-a-scanner.md) A vehicle that has only a scanner, and finding its contacts.
 - [2200](2200-an-honest-world.md) An honest world: a pick gets the parcel that is there, and a person tends the stands.
+- [2410](2410-a-campaign-after-the-fixes.md) A campaign after the fixes of wrong answers, and the two bugs that it found.
 - [131](131-judging-gridlock.md) Judging gridlock from the history.
 - [140](140-each-robot-routes-itself.md) Each robot routes itself.
 - [141](141-blocks-by-sight.md) Doors and dead ends, with a sight of one cell.
@@ -122,6 +123,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 **The checker**
 - [30](30-history.md) Recording a run.
 - [31](31-checker.md) Checking agreement exactly, and fast.
+- [2350](2350-checking-the-changed-tests.md) Checking the tests that 0.5.0 changed.
 - [32](32-live-floor.md) A live floor that only reads the history.
 - [33](33-excuses.md) An excuse has to hold when the decision was made.
 - [34](34-best-claim.md) Does the best claim win a merge? Not always, until a robot said its bid again.
@@ -233,6 +235,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [2281](2281-commissioning.md) Inventories, bundles and `skerry up SITE`.
 - [311](311-costs-that-grew-with-rows.md) Costs that grew with a ledger's rows, and the wear of a disk.
 - [2120](2120-a-disk-notices-its-restore.md) A disk notices its restore, and a client's stamp bears witness.
+- [2370](2370-breaking-the-records.md) Trying to break restores, keepers and the archive.
 - [312](312-real-power-losses.md) What real power losses did to a site under load.
 - [260](260-waits-follow-the-round-trip.md) The ledger's waits follow the round trip.
 - [261](261-an-emulator-that-falls-behind.md) Why season.toml broke promises 3 and 4.
