@@ -14,6 +14,7 @@ from skerry_testbed.checker.evidence.chances import (
     HOSTS_KEPT_APART,
     first_chance,
     first_gap,
+    first_gaps,
     when,
 )
 from skerry_testbed.checker.evidence.indexed_history import Evidence
@@ -104,7 +105,7 @@ class PlanWaits:
         no_quorum = self._without_quorum(
             lambda node: [*outages.away(node, [station]), *(waits if node == waiter else ())]
         )
-        return [(start, first_gap([*outages.away(station), *no_quorum], start)) for start in restarts]
+        return list(zip(restarts, first_gaps([*outages.away(station), *no_quorum], restarts), strict=True))
 
     def _restarts(self, station: NodeId) -> list[float]:
         """A new plan counts as one, if it comes before the station has recovered."""
