@@ -100,7 +100,8 @@ class PlanWaits:
         """From each restart until it could have its ledger back, if it did not wait for any eject station.
         The `waiter` is no use to it as a replica during its `waits`."""
         outages = self._outages
-        if not (restarts := [outage.end for outage in outages.of(station) if outage.kind == "crash"]):
+        crashes = union(outage.span for outage in outages.of(station) if outage.kind == "crash")
+        if not (restarts := [end for _, end in crashes]):  # a start that fails at once is none
             return []
         no_quorum = self._without_quorum(
             lambda node: [*outages.away(node, [station]), *(waits if node == waiter else ())]
