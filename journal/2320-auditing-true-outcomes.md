@@ -39,6 +39,8 @@ The 16 also had 46 lifts that were cut short, 44 failed picks, 39 gaps in a drop
 
 B10 and B11 failed only where one of those did. `retire` was not set up: the parcel for which it waits 40 s was passed by others that came within a second, as the manual allows.
 
+A last batch of 21 sites, with 936 tasks and 63 kills, is not counted above. It had `retire` again, which was then set up. Its only failure was one of C18 after an evacuation, in `lone-station-with-mirrors`.
+
 ## Stories that had to change
 
 - **The six `fork-*` stories** could no longer be set up. The survivors wait for their keepers, and then the client's own stamp exposed the new disk. Both are intended. The operator now stands in for the keepers, and the client forgets its stamps, so the same fork meets the same checks.
@@ -47,5 +49,5 @@ B10 and B11 failed only where one of those did. `retire` was not set up: the par
 
 ## What was not judged
 
-51 of the 168 stories were not played to their end, so nothing judged B14, B15, D2 to D5, T11 or T12. Every story about restored disks, transfers, small sites, chutes and write-offs was.
+31 of the 168 stories were not played, and nothing judged B14 or B15. Every story about restored disks, transfers, small sites, chutes and write-offs was.
 The vehicles never block each other, so promises 7 and 9 are not judged. [PROMISES.md](../audit/PROMISES.md#going-on-only-on-proof) lists the rest, such as the refusal of undated submissions, and the console.
