@@ -94,6 +94,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [130](130-holds.md) A world with solid robots: holds, sight and towing.
 - [2220](2220-a-vehicle-with-only-a-scanner.md) A vehicle that has only a scanner, and finding its contacts.
 - [2200](2200-an-honest-world.md) An honest world: a pick gets the parcel that is there, and a person tends the stands.
+- [2410](2410-a-campaign-after-the-fixes.md) A campaign after the fixes of wrong answers, and the two bugs that it found.
 - [131](131-judging-gridlock.md) Judging gridlock from the history.
 - [140](140-each-robot-routes-itself.md) Each robot routes itself.
 - [141](141-blocks-by-sight.md) Doors and dead ends, with a sight of one cell.
@@ -122,6 +123,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 **The checker**
 - [30](30-history.md) Recording a run.
 - [31](31-checker.md) Checking agreement exactly, and fast.
+- [2350](2350-checking-the-changed-tests.md) Checking the tests that 0.5.0 changed.
 - [32](32-live-floor.md) A live floor that only reads the history.
 - [33](33-excuses.md) An excuse has to hold when the decision was made.
 - [34](34-best-claim.md) Does the best claim win a merge? Not always, until a robot said its bid again.
@@ -206,6 +208,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [146](146-auditing-the-answers.md) Auditing what is new in 0.3.0.
 - [220](220-auditing-the-chutes.md) Auditing chutes, belts and write-behind disks.
 - [320](320-auditing-the-stations.md) Auditing evacuations, followers, batches and zones.
+- [2320](2320-auditing-true-outcomes.md) Auditing true outcomes, with parcels that have places.
 - [147](147-breaking-the-stations.md) Trying to break tombstones, write-offs, growth and upgrades.
 - [148](148-breaking-the-docks-and-the-floor.md) Trying to break the docks and the floor.
 - [149](149-fuzzing-the-new-answers.md) 4,150 fresh fuzz seeds against write-offs, pruning and transfers.
@@ -214,6 +217,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [135](135-one-migration.md) One migration, and the end of the first release's protocols.
 - [136](136-small-sites-are-safe-by-default.md) Small sites are safe by default.
 - [137](137-the-room-in-format-3.md) The room in format 3, and how a field is added.
+- [2390](2390-upgrades-without-a-stop.md) Upgrades without a stop, and with a way back.
 - [470](470-taking-over-refused-work.md) Taking over the work that CI refused.
 
 **The code**
@@ -228,9 +232,11 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [291](291-vehicles-that-forget.md) Lifts of vehicles that forget their orders.
 - [310](310-drivers-by-name.md) Drivers by name, and Modbus.
 - [2280](2280-node-labels.md) The hub's own labels for nodes.
+- [2430](2430-one-alarm-for-one-fault.md) One alarm for one fault.
 - [2281](2281-commissioning.md) Inventories, bundles and `skerry up SITE`.
 - [311](311-costs-that-grew-with-rows.md) Costs that grew with a ledger's rows, and the wear of a disk.
 - [2120](2120-a-disk-notices-its-restore.md) A disk notices its restore, and a client's stamp bears witness.
+- [2370](2370-breaking-the-records.md) Trying to break restores, keepers and the archive.
 - [312](312-real-power-losses.md) What real power losses did to a site under load.
 - [260](260-waits-follow-the-round-trip.md) The ledger's waits follow the round trip.
 - [261](261-an-emulator-that-falls-behind.md) Why season.toml broke promises 3 and 4.

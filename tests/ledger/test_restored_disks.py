@@ -56,6 +56,19 @@ def test_copies_raise_no_alarm_while_enough_disks_are_intact(stations, copies):
     assert phase(site) == "serving", "a disk that has caught up is no copy any more"
 
 
+@pytest.mark.parametrize(
+    ("stations", "copies", "expected"),
+    [(2, 1, "serving"), (3, 2, "serving"), (6, 3, "serving"), (1, 1, "lost"), (2, 2, "lost"), (6, 4, "lost")],
+)
+def test_a_ledger_that_has_yet_to_be_founded_bears_as_many_copies_as_any(stations, copies, expected):
+    """Bug 2411."""
+    inducts = [HOME + number for number in range(stations)]
+    site = FakeSite(stations, robots=0, late=inducts)
+    site.back_up()
+    power_cut(site, "copy", inducts[:copies])
+    assert phase(site) == expected
+
+
 def test_a_restored_ledger_loads_nothing():
     site = FakeSite(1, late=[0])
     site.run(5)
@@ -111,6 +124,28 @@ def test_a_stamp_from_beyond_the_ledger_proves_a_loss_once(stations, restarts):
     last = stamp(site)
     power_cut(site, "old")
     assert site.submit("new") is StatusCode.SAVED, "no disk shows the loss, and the numbers go on"
+    show(site, last)
+    assert (read(site, HOME, "p"), phase(site)) == ("UNAVAILABLE", "lost")
+    accept(site)
+    show(site, last)
+    assert (site.submit("q"), phase(site)) == (StatusCode.SAVED, "serving")
+
+
+@pytest.mark.parametrize("stations", [1, 3])
+@pytest.mark.parametrize("is_first_task", [False, True])
+def test_a_stamp_proves_a_loss_after_the_old_disks_have_saved_tasks_and_restarted(stations, is_first_task):
+    site = FakeSite(stations, robots=0)
+    if not is_first_task:
+        end(site, "earlier")
+    site.run(5)
+    site.back_up()
+    end(site, "p")
+    last = stamp(site)
+    power_cut(site, "old")
+    for barcode in ("new", "newer"):
+        end(site, barcode)
+        power_cut(site, "kept")
+    assert read(site, HOME, "p") == "NOT_FOUND", "no disk shows the loss"
     show(site, last)
     assert (read(site, HOME, "p"), phase(site)) == ("UNAVAILABLE", "lost")
     accept(site)

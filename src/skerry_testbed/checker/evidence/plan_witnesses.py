@@ -14,6 +14,7 @@ from skerry_testbed.checker.evidence.chances import (
     HOSTS_KEPT_APART,
     first_chance,
     first_gap,
+    first_gaps,
     when,
 )
 from skerry_testbed.checker.evidence.indexed_history import Evidence
@@ -99,12 +100,13 @@ class PlanWaits:
         """From each restart until it could have its ledger back, if it did not wait for any eject station.
         The `waiter` is no use to it as a replica during its `waits`."""
         outages = self._outages
-        if not (restarts := [outage.end for outage in outages.of(station) if outage.kind == "crash"]):
+        crashes = union(outage.span for outage in outages.of(station) if outage.kind == "crash")
+        if not (restarts := [end for _, end in crashes]):  # a start that fails at once is none
             return []
         no_quorum = self._without_quorum(
             lambda node: [*outages.away(node, [station]), *(waits if node == waiter else ())]
         )
-        return [(start, first_gap([*outages.away(station), *no_quorum], start)) for start in restarts]
+        return list(zip(restarts, first_gaps([*outages.away(station), *no_quorum], restarts), strict=True))
 
     def _restarts(self, station: NodeId) -> list[float]:
         """A new plan counts as one, if it comes before the station has recovered."""
