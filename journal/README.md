@@ -161,6 +161,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [228](228-figures-with-chutes.md) Figures with chutes and bids ahead.
 - [331](331-season-and-stations-in-real-time.md) Peak season and the stations in real time.
 - [229](229-why-stations-stop-saving.md) Why stations stop saving when processors are short.
+- [2340](2340-where-the-time-goes.md) Where the time goes in peak season, with each phase beside its limit.
 
 **The yardsticks**
 - [60](60-fair-baseline.md) What the textbook algorithm needed to be a fair baseline.
