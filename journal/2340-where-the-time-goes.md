@@ -77,8 +77,8 @@ As in the real runs, 53% of them were loaded. That copy of the scenario had `dur
 ## What to speed up first
 
 1. **The loaded trip.** It is 23 to 25 s over its limit for the typical parcel, out of about 30 s in all, and it is most of the tail. Part of that is turning and braking, which no route avoids. Robots stand little, so look first at why some drive so far, and then at the 40% of their time that they spend empty.
-2. **The belts' bays,** since belt wait is the figure that matters most, and it is ten to twenty times its limit at the p99. A stopped robot should not hold up a belt, and a bay with a backlog should lift more often than every 5 to 6 s.
-3. **The air's model and the world server,** since they keep three halls from being measured at all. After them come the robots' steps, which take 60% of the cores.
+2. **The belts' bays,** since belt wait is the figure that matters most, and it is 11 to 24 times its limit at the p99. A stopped robot should not hold up a belt, and a bay with a backlog should lift more often than every 5 to 6 s.
+3. **The air's model and the world server,** since they keep three halls from being measured at all. After them come the robots' steps, which take 60 to 66% of the cores.
 
 Allocation is several times its limit, but saving and allocation together take about 0.2 s of a parcel's 85 s. Faster code would let a larger site run, and would not deliver a parcel sooner here.
 
