@@ -69,10 +69,15 @@ def test_a_lost_task_reads_404_only_after_an_operator_s_word(word_at, is_true):
     assert broken(events) == (set() if is_true else {"O6"})
 
 
-@pytest.mark.parametrize(("word_at", "is_true"), [(15, True), (25, False)])
-def test_a_lost_delivery_reads_unconfirmed_only_after_an_operator_s_word(word_at, is_true):
+@pytest.mark.parametrize(
+    ("word_at", "disk", "is_true"),
+    [(15, "old", True), (25, "old", False), (0.5, "old", False), (15, "empty", False)],
+)
+def test_a_lost_delivery_reads_unconfirmed_only_after_an_operator_s_word(word_at, disk, is_true):
+    """The word excuses only a task that was on a restored disk."""
+    loss = line(0.2, "disk", node="induct-1", kind=disk, plan_file="newest")
     word = line(word_at + 1, "word_given", t0=word_at, word="accept-loss", node="induct-0")
     reads = request(10, "read", 200, shown("delivered")), request(20, "read", 200, shown(*UNCONFIRMED))
-    events = record([PICK, DROP, word, *reads], *UNCONFIRMED)
+    events = record([PICK, DROP, loss, word, *reads], *UNCONFIRMED)
     events[0]["about"] = ["O6"]
     assert broken(events) == (set() if is_true else {"C8"})

@@ -144,7 +144,8 @@ def check_outcome(judge: Judge, task: Task) -> None:
             or (one.task["reason"] == "unconfirmed" and one.event["t0"] > delivered_by)
         )
     ]
-    if judge.loses_tasks:  # accepting the loss ends each task that waits on the restored disks
+    was_restored = judge.loses_tasks and not judge.lost_disks(["empty"]) and task.saved_by < judge.accepted_at
+    if was_restored:  # accepting the loss ends each task that waits on the restored disks
         outcomes = [
             one for one in outcomes if one.outcome != UNCONFIRMED or one.event["t"] < judge.accepted_at
         ]
