@@ -1,7 +1,11 @@
 """One client's refusals cost the others nothing."""
 
+import pytest
+
+from skerry.model.task_id import NEWEST
 from skerry.model.tasks import BARE, StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, FIRST, HOME, FakeSite
+from tests.known_issues import expect, known_issue
 
 
 def test_one_token_s_404s_stop_nobody_s_bare_submissions(monkeypatch):
@@ -18,3 +22,19 @@ def test_one_token_s_404s_stop_nobody_s_bare_submissions(monkeypatch):
     assert site.ask(HOME, "read", HOME, "unknown").code is StatusCode.NOT_FOUND
     assert site.ask(HOME, "submit", TaskRequest("new", EJECT), stamp=BARE).code is StatusCode.SAVED
     assert last.code is StatusCode.UNAVAILABLE and "too many refusals" in last.detail
+
+
+@pytest.mark.parametrize(
+    "attempt", [1, pytest.param(NEWEST, marks=known_issue(2044, "each such cancel is recorded as a refusal"))]
+)
+def test_a_token_that_is_never_refused_may_go_on_cancelling(monkeypatch, attempt):
+    monkeypatch.setattr("skerry.induct.saving.refusals.REFUSALS_MAX", 64)
+    site = FakeSite(robots=0)
+    site.run(2)
+    requests = site.nodes[HOME].requests
+    requests.denials.client_name = lambda: "wms"
+    for number in range(70):
+        assert site.submit(f"p{number}") is StatusCode.SAVED
+        answer = site.ask(HOME, "cancel", f"p{number}", attempt=attempt, stamp=requests.stamps.latest)
+        expect("too many refusals" not in answer.detail, f"cancel {number} got {answer}")
+        assert answer.code is StatusCode.OK
