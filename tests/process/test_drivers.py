@@ -5,7 +5,6 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from skerry.model.ports import Route
 from skerry.transfer.hardware import Pose
 from skerry_testbed.machine.child_process import Orphaned
 from skerry_testbed.process.emulated_drivers import WorldClient
@@ -36,7 +35,7 @@ def test_a_world_server_that_leaves_with_a_call_unread_only_orphans_the_node(tmp
 )
 def test_a_report_of_a_long_route_on_a_large_floor_arrives_whole(tmp_path: Path, cells: int) -> None:
     run_context = run_context_in(tmp_path)
-    report = Report(1, Route(tuple(range(70_000, 70_000 + cells))), Pose(70_000, done=False))
+    report = Report(1, tuple(range(70_000, 70_000 + cells)), Pose(70_000, done=False))
     with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as world_server:
         world_server.bind(run_context.world_server_address)
         world_server.listen()

@@ -22,7 +22,8 @@ def delivered(site, prefix):
 
 
 @pytest.mark.parametrize(
-    "priority", [1, pytest.param(0, marks=known_issue(2051, "a cutoff counts as a minute of waiting at most"))]
+    "priority",
+    [1, pytest.param(0, marks=known_issue(2051, "a cutoff counts as a minute of waiting at most"))],
 )
 def test_a_parcel_that_is_due_soon_passes_those_that_have_hours(priority):
     site = SimSite(fleet_setup_of(open_rows(12, 3), robots=[(3, 1)]))
@@ -30,7 +31,9 @@ def test_a_parcel_that_is_due_soon_passes_those_that_have_hours(priority):
 
     def save(barcode, due_in_s, priority=0):
         cutoff = START_UNIX_S + site.now + due_in_s
-        assert site.ask(HOME, "submit", TaskRequest(barcode, EJECT, cutoff, priority)).code is StatusCode.SAVED
+        assert (
+            site.ask(HOME, "submit", TaskRequest(barcode, EJECT, cutoff, priority)).code is StatusCode.SAVED
+        )
 
     for number in range(12):
         save(f"idle-{number}", 6 * 3600)
@@ -50,7 +53,7 @@ def test_chutes_that_are_off_the_wire_do_not_stop_another(is_cut):
     site.run(5)
     if is_cut:
         site.simulation.inject(FaultSpec(kind="wire_cut"), [EJECT, EJECT + 1])
-    site.run(60)
+    site.run(30)
     for number in range(4):
         site.save(f"first-{number}", EJECT)
         site.save(f"second-{number}", EJECT + 1)
