@@ -8,6 +8,7 @@ from unittest.mock import Mock, patch
 import pytest
 from msgspec import msgpack
 
+from skerry.ledger.skipped_numbers import SKIPPED_NUMBERS
 from skerry.model.ports import Label
 from skerry.model.tasks import StatusCode
 from skerry.robot import RobotNode
@@ -100,7 +101,7 @@ def test_its_word_reaches_the_ledger_even_if_it_is_given_at_a_retired_station() 
     site.run(4)
     site.start(EJECT)
     site.run(300)
-    [row] = site.nodes[HOME]._own.ledger.committed.values()
+    [row] = (row for row in site.nodes[HOME]._own.ledger.committed.values() if row.task != SKIPPED_NUMBERS)
     assert (site.get(FIRST, "health").phase, row.rejected) == ("retired", True)
 
 
