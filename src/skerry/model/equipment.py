@@ -9,6 +9,7 @@ from typing import Annotated, Literal
 from msgspec import UNSET, Meta, Struct, UnsetType
 
 from skerry.model.real_hardware import Real
+from skerry.model.scanner import ScannerSettings
 
 PUSH_CLEAR_S = 10.0
 """A vehicle that has broken down in a berth is pushed clear after this long."""
@@ -69,6 +70,10 @@ class Equipment(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     belt: Literal["any", "fifo"] | UnsetType = UNSET
     # Which hardware is real. `skerry plan apply` fills this in from the nodes' own files.
     real: Literal["stations", "vehicles"] | UnsetType = UNSET
+    # With this and `traffic`, vehicles that have only a scanner share a floor without contact
+    # (journal/2500-the-pilot.md). It is off because it needs their data sheet, and a driver that takes
+    # orders. Turn it on for those.
+    scanner: ScannerSettings | UnsetType = UNSET
 
     @property
     def declared(self) -> Real:

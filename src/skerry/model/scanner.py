@@ -18,3 +18,9 @@ class Scanner(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     warning_field: bool = True  # it brakes in time for what it sees, and so avoids most protective stops
     order_s: tuple[_Seconds, _Seconds] = (0.1, 0.3)  # from an order until the vehicle acts on it
     position_error_m: Annotated[float, Meta(ge=0, le=1)] = 0.02  # from where it believes that it is
+
+
+class ScannerSettings(Scanner, frozen=True, kw_only=True):
+    """What a site's plan says of all its vehicles."""
+
+    top_m_s: Annotated[float, Meta(ge=0.01, le=100)] = 1.5  # no order lets a vehicle drive faster

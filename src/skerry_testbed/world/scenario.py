@@ -10,14 +10,14 @@ from typing import Annotated, Literal, get_args
 
 import msgspec
 from msgspec import UNSET, Meta, Struct, UnsetType
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from skerry.floors.floor import Floor, read_floor
 from skerry.floors.lif import LifFile, LifOptions, is_lif
 from skerry.model.equipment import BatteryModel, Equipment, TrafficSettings
 from skerry.model.errors import BadInput
 from skerry.model.node_names import CAPACITY, Kind
-from skerry.model.scanner import Scanner
+from skerry.model.scanner import Scanner, ScannerSettings
 from skerry.model.text_file import read_toml
 
 # Upper limits also keep out TOML's `inf` and `nan`.
@@ -241,6 +241,7 @@ class Scenario(_Table, frozen=True):
         """What the nodes are told. The range of the first charges is no part of a data sheet."""
         fleet, stations, spec = self.fleet, self.stations, self.battery
         battery = spec and BatteryModel(**{key: getattr(spec, key) for key in BatteryModel.__struct_fields__})
+        scanner = self.scanner and ScannerSettings(**asdict(self.scanner), top_m_s=max(fleet.speed_m_s))
         return Equipment(
             accel_m_s2=fleet.accel_m_s2,
             turn_s=fleet.turn_s,
@@ -249,6 +250,7 @@ class Scenario(_Table, frozen=True):
             battery=battery,
             traffic=TrafficSettings(line=self.traffic.line) if self.traffic else UNSET,
             belt="fifo" if stations.belt == "fifo" else UNSET,
+            scanner=scanner or UNSET,
         )
 
     def rng(self, purpose: str) -> Random:
