@@ -1,5 +1,4 @@
 import socket
-from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -8,8 +7,9 @@ import pytest
 from skerry.transfer.hardware import Pose
 from skerry_testbed.machine.child_process import Orphaned
 from skerry_testbed.process.emulated_drivers import WorldClient
-from skerry_testbed.world.hardware import Report, Scan
-from tests.known_issues import expect, known_issue
+from skerry_testbed.process.world_rpc import DockSend
+from skerry_testbed.process.world_rpc_server import RpcServer
+from skerry_testbed.world.hardware import Pursue, Report, Scan
 from tests.process.tiny_floor import run_context_in
 
 
@@ -30,9 +30,7 @@ def test_a_world_server_that_leaves_with_a_call_unread_only_orphans_the_node(tmp
             use()
 
 
-@pytest.mark.parametrize(
-    "cells", [300, pytest.param(500, marks=known_issue(2041, "a message is cut off after 2,048 bytes"))]
-)
+@pytest.mark.parametrize("cells", [300, 500, 30_000])
 def test_a_report_of_a_long_route_on_a_large_floor_arrives_whole(tmp_path: Path, cells: int) -> None:
     run_context = run_context_in(tmp_path)
     report = Report(1, tuple(range(70_000, 70_000 + cells)), Pose(70_000, done=False))
@@ -40,7 +38,45 @@ def test_a_report_of_a_long_route_on_a_large_floor_arrives_whole(tmp_path: Path,
         world_server.bind(run_context.world_server_address)
         world_server.listen()
         world_client = WorldClient(run_context, 0, listens=True)
-        with world_server.accept()[0] as connection, suppress(msgspec.DecodeError):
+        with world_server.accept()[0] as connection:
             connection.send(msgspec.msgpack.encode(report))
             world_client.listen()
-    expect(world_client.reports == [report], "the report can't be decoded")
+    assert world_client.reports == [report]
+
+
+def test_a_call_with_a_long_route_arrives_whole(tmp_path: Path) -> None:
+    run_context, served = run_context_in(tmp_path), []
+    server = RpcServer(run_context.world_server_address, lambda _, call: served.append(call), print)
+    call = Pursue(tuple(range(70_000, 100_000)))
+    world_client = WorldClient(run_context, 0, listens=False)
+    world_client.tell(call)
+    for _ in range(3):
+        server.serve_ready()
+    assert served == [call]
+
+
+def test_a_node_that_reads_late_gets_all_its_messages_in_order(tmp_path: Path) -> None:
+    run_context = run_context_in(tmp_path)
+    server = RpcServer(run_context.world_server_address, print, print)
+    world_client, sent = WorldClient(run_context, 0, listens=True), [b"%1000d" % n for n in range(1000)]
+    while not server.release(0):
+        server.serve_ready()
+    world_client.wait()
+    for message in sent:
+        server.tell(0, message)
+    for _ in sent:
+        world_client.listen()
+        server.serve_ready()
+    assert world_client.messages == sent
+
+
+def test_a_message_that_can_never_be_sent_is_an_error(tmp_path: Path) -> None:
+    run_context = run_context_in(tmp_path)
+    server = RpcServer(run_context.world_server_address, print, print)
+    world_client = WorldClient(run_context, 0, listens=True)
+    while not server.release(0):
+        server.serve_ready()
+    with pytest.raises(OSError, match="too long"):
+        server.tell(0, bytes(64 << 20))
+    with pytest.raises(OSError, match="too long"):
+        world_client.tell(DockSend(1, bytes(64 << 20)))

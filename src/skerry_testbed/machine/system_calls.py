@@ -1,5 +1,7 @@
 """The calls to the system that every step of an emulated node or of the link emulator makes."""
 
+import errno
+import mmap
 import os
 import socket
 import struct
@@ -7,6 +9,7 @@ import time
 from contextlib import suppress
 
 _LONGEST_DATAGRAM_BYTES = 1 << 16
+_message = mmap.mmap(-1, 1 << 20, mmap.MAP_PRIVATE)  # only what is written is ever backed
 
 
 def monotonic() -> float:
@@ -19,6 +22,23 @@ def receive_datagram(fd: int) -> bytes:
         return os.read(fd, _LONGEST_DATAGRAM_BYTES)
     except OSError:
         return b""
+
+
+def receive_message(fd: int, waits: bool) -> bytes | None:
+    """The next message of a `SOCK_SEQPACKET` socket, which is never cut: one of over 1 MB is an error.
+
+    It is empty if the other end has gone, and None if nothing has come.
+    """
+    sock = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET, 0, fd)
+    try:
+        size = sock.recv_into(_message, 0, socket.MSG_TRUNC | (0 if waits else socket.MSG_DONTWAIT))
+    except BlockingIOError:
+        return None
+    finally:
+        sock.detach()
+    if size > len(_message):
+        raise OSError(errno.EMSGSIZE, f"a message of {size} bytes is too long")
+    return _message[:size]
 
 
 def send_datagram(fd: int, head: bytes, rest: bytes) -> None:

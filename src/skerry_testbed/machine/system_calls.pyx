@@ -1,10 +1,13 @@
 """What `system_calls.py` does. Python's own calls cost more than the kernel's work, when caches are cold."""
 
+from cpython.exc cimport PyErr_CheckSignals, PyErr_SetFromErrno
+from libc.errno cimport EAGAIN, EINTR, EMSGSIZE, errno
 from libc.string cimport memcpy, memset
 from posix.time cimport CLOCK_MONOTONIC, clock_gettime, timespec
 from posix.uio cimport iovec, writev
 
-cdef extern from "<sys/socket.h>":
+cdef extern from "<sys/socket.h>" nogil:
+    enum: MSG_DONTWAIT, MSG_TRUNC
     ssize_t recv(int fd, void *into, size_t most_bytes, int flags)
     struct sockaddr
     ssize_t sendto(int fd, const void *data, size_t size, int flags, const sockaddr *to, unsigned to_bytes)
@@ -20,6 +23,7 @@ cdef extern from "<netinet/in.h>":
     unsigned short htons(unsigned short)
 
 cdef char[1 << 16] datagram
+cdef char[1 << 20] message
 
 
 cpdef double monotonic() noexcept:
@@ -31,6 +35,25 @@ cpdef double monotonic() noexcept:
 cpdef bytes receive_datagram(int fd):
     cdef ssize_t size = recv(fd, datagram, sizeof(datagram), 0)
     return datagram[:size] if size > 0 else b""
+
+
+cpdef bytes receive_message(int fd, bint waits):
+    cdef ssize_t size
+    while True:
+        if waits:
+            with nogil:
+                size = recv(fd, message, sizeof(message), MSG_TRUNC)
+        else:
+            size = recv(fd, message, sizeof(message), MSG_TRUNC | MSG_DONTWAIT)
+        if size > <ssize_t>sizeof(message):
+            raise OSError(EMSGSIZE, f"a message of {size} bytes is too long")
+        if size >= 0:
+            return message[:size]
+        if errno == EAGAIN:
+            return None
+        if errno != EINTR:
+            PyErr_SetFromErrno(OSError)
+        PyErr_CheckSignals()
 
 
 cpdef send_datagram(int fd, bytes head, bytes rest):

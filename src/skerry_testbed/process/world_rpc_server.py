@@ -4,16 +4,16 @@ import os
 import select
 import socket
 import struct
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable
 from contextlib import suppress
 
 import msgspec
 
 from skerry.model.node_names import NodeId
+from skerry_testbed.machine.system_calls import receive_message
 from skerry_testbed.process.world_rpc import Call, Connect
 
-_CALL_BYTES = 4096
 _CALLS_A_TURN = 16  # when a whole fleet asks for routes at once, the links must still be posted on time
 _CREDENTIALS = struct.Struct("iII")
 
@@ -39,6 +39,7 @@ class RpcServer:
         self._fds: defaultdict[NodeId, set[int]] = defaultdict(set)
         self._waiting: dict[NodeId, socket.socket] = {}
         self._listening: dict[NodeId, socket.socket] = {}
+        self._unsent: dict[socket.socket, deque[bytes]] = {}
 
     def fileno(self) -> int:
         return self._epoll.fileno()
@@ -48,10 +49,12 @@ class RpcServer:
         return len(self._waiting)
 
     def serve_ready(self) -> None:
-        for fd, _ in self._epoll.poll(0, _CALLS_A_TURN):
+        for fd, ready in self._epoll.poll(0, _CALLS_A_TURN):
             if fd == self._listener.fileno():
                 self._accept()
             elif fd in self._socks:
+                if ready & select.EPOLLOUT and self._socks[fd] in self._unsent:
+                    self._send_the_rest(self._socks[fd])
                 self._read(fd)
 
     def serve_remaining(self, node: NodeId) -> None:
@@ -70,8 +73,23 @@ class RpcServer:
 
     def tell(self, node: NodeId, message: object) -> None:
         if sock := self._listening.get(node):
-            with suppress(OSError):
-                sock.send(_encode(message))
+            self._send(sock, _encode(message))
+
+    def _send(self, sock: socket.socket, message: bytes) -> None:
+        """What a slow node has no room for is kept until it has. A message that can never fit is an error."""
+        if self._unsent and sock in self._unsent:
+            self._unsent[sock].append(message)
+        elif not _takes(sock, message):
+            self._unsent[sock] = deque([message])
+            self._epoll.modify(sock, select.EPOLLIN | select.EPOLLOUT)
+
+    def _send_the_rest(self, sock: socket.socket) -> None:
+        unsent = self._unsent[sock]
+        while unsent and _takes(sock, unsent[0]):
+            unsent.popleft()
+        if not unsent:
+            del self._unsent[sock]
+            self._epoll.modify(sock, select.EPOLLIN)
 
     def _accept(self) -> None:
         with suppress(BlockingIOError):
@@ -89,11 +107,11 @@ class RpcServer:
         """One call. False if there was none."""
         sock = self._socks[fd]
         try:
-            data = sock.recv(_CALL_BYTES)
-        except BlockingIOError:
-            return False
+            data = receive_message(fd, False)
         except ConnectionResetError:
             return True  # it died with messages unread; what it said before that is still there
+        if data is None:
+            return False
         if not data:
             self._hang_up(fd)
             return False
@@ -105,8 +123,7 @@ class RpcServer:
                 self._waiting[call.node] = sock
                 self._on_hello(call.node)
         elif (answer := self._serve(self._callers[fd], call)) is not None:
-            with suppress(ConnectionError):
-                sock.send(_encode(answer))
+            self._send(sock, _encode(answer))
         return True
 
     def _hang_up(self, fd: int) -> None:
@@ -116,4 +133,16 @@ class RpcServer:
             for table in (self._waiting, self._listening):
                 if table.get(node) is sock:
                     del table[node]
+        self._unsent.pop(sock, None)
         sock.close()
+
+
+def _takes(sock: socket.socket, message: bytes) -> bool:
+    """False if the socket has no room just now."""
+    try:
+        sock.send(message)
+    except BlockingIOError:
+        return False
+    except ConnectionError:
+        pass  # the node has ended, which the next read shows
+    return True
