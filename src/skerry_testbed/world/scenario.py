@@ -241,7 +241,7 @@ class Scenario(_Table, frozen=True):
         """What the nodes are told. The range of the first charges is no part of a data sheet."""
         fleet, stations, spec = self.fleet, self.stations, self.battery
         battery = spec and BatteryModel(**{key: getattr(spec, key) for key in BatteryModel.__struct_fields__})
-        scanner = self.scanner and ScannerSettings(**asdict(self.scanner), top_m_s=max(fleet.speed_m_s))
+        sheet, top_m_s = self.scanner, max(fleet.speed_m_s)
         return Equipment(
             accel_m_s2=fleet.accel_m_s2,
             turn_s=fleet.turn_s,
@@ -250,7 +250,7 @@ class Scenario(_Table, frozen=True):
             battery=battery,
             traffic=TrafficSettings(line=self.traffic.line) if self.traffic else UNSET,
             belt="fifo" if stations.belt == "fifo" else UNSET,
-            scanner=scanner or UNSET,
+            scanner=ScannerSettings(**asdict(sheet), top_m_s=top_m_s) if sheet else UNSET,
         )
 
     def rng(self, purpose: str) -> Random:
