@@ -3,15 +3,16 @@
 import pytest
 from msgspec.structs import replace
 
+from tests.induct.fakes import HOME
 from tests.transfer.tracking_site import TrackingSite
 
 
 class MixedUpSite(TrackingSite):
     """Its belt has no sensor, and presents the parcel that `swaps` names for the one that it is asked for."""
 
-    def __init__(self, monkeypatch, name=lambda site, pose: pose.load_id, **swaps):
+    def __init__(self, monkeypatch, name=lambda site, pose: pose.load_id, inducts=3, **swaps):
         self.swaps = swaps
-        super().__init__(monkeypatch, (), load_sensor=True, robots=1, settings={})
+        super().__init__(monkeypatch, (), load_sensor=True, robots=1, inducts=inducts, settings={})
         vehicle = self.vehicles[0]
 
         def pursue(aim, now):
@@ -71,3 +72,24 @@ def test_a_vehicles_own_name_for_its_load_costs_no_parcel(monkeypatch, name):
     for parcel in parcels:
         site.submit(parcel)
     assert site.follow(*parcels) == ["delivered"] * len(parcels)
+
+
+@pytest.mark.parametrize("outage_s", [0, 60])
+def test_so_does_a_parcel_that_was_saved_after_the_pick_had_been_ordered(monkeypatch, outage_s):
+    """Bug 2470. In an outage of the belt's station, a mirror is asked for the permit."""
+
+    def swap(site):
+        site.swaps["P"] = "Q"
+        site.at(site.now, lambda: site.submit("Q"))
+
+    site = MixedUpSite(monkeypatch, inducts=6)
+    site.once(HOME, "Begun", swap)
+    site.submit("P")
+    site.run(10, until=lambda: site.places.get("Q") == 0)
+    if outage_s:
+        site.run(0.5)
+        site.crash(HOME, for_s=outage_s)
+    site.run(30)
+    assert site.places["Q"] == "reject"
+    site.run(outage_s)
+    assert site.follow("P", for_s=30) == ["unconfirmed"]

@@ -105,9 +105,11 @@ class Unloading:
         if visit := self._arrived(robot, arrived.label, arrived.token, unproven_in, now):
             visit.echoed |= arrived.visit == visit.number
             visit.battery_low, visit.avoid = arrived.battery_low, arrived.avoid
-            if Evidence.MISTAKEN in arrived.evidence & ~visit.evidence and visit.backoff.tries:
+            has_a_new_name = arrived.other_name not in ("", visit.other_name)
+            has_a_new_doubt = has_a_new_name or Evidence.MISTAKEN in arrived.evidence & ~visit.evidence
+            if has_a_new_doubt and visit.backoff.tries:
                 self._ask_anew(visit, now)  # the ledger has to hear of that
-            visit.evidence = arrived.evidence & Evidence.OF_A_VEHICLE
+            visit.evidence, visit.other_name = arrived.evidence & Evidence.OF_A_VEHICLE, arrived.other_name
             visit.may_charge, visit.bound_for = arrived.may_charge, arrived.bound_for
             visit.away_s = min(max(0.0, arrived.away_s), _AWAY_MAX_S)
         elif not arrived.battery_low:
@@ -263,6 +265,7 @@ class Unloading:
             self._receipts[visit.label].unused,
             visit.evidence,
             self._receipts[visit.label].is_denied,
+            visit.other_name,
         )
         self._tell_replicas(visit.label, request, visit.backoff.tries)
         visit.ask_at = now + visit.backoff.count_try()

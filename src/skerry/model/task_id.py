@@ -20,9 +20,10 @@ NEWEST = 0
 
 ATTEMPT_MAX = 999_999
 NONCE_BYTES = 6
-ID_CHARS = 64 + len(f"#{ATTEMPT_MAX}@9999/") + 2 * NONCE_BYTES
+BARCODE_CHARS = 64
+ID_CHARS = BARCODE_CHARS + len(f"#{ATTEMPT_MAX}@9999/") + 2 * NONCE_BYTES
 
-_BARCODE = re.compile(r"[ -~]{1,64}")
+_BARCODE = re.compile(rf"[ -~]{{1,{BARCODE_CHARS}}}")
 _TASK = re.compile(r"(.+)#([0-9]{1,6})@([0-9]{1,4})(?:/([0-9a-f]+))?")
 
 

@@ -24,6 +24,7 @@ from msgspec.msgpack import Decoder
 from skerry.model.evidence import Evidence
 from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Label, Link, NodeContext
+from skerry.model.task_id import BARCODE_CHARS
 from skerry.net.authenticated_channel import Channel
 
 REPEAT_S = 1.0
@@ -87,6 +88,7 @@ class Arrived(_Message, frozen=True, tag=6):
     may_charge: bool = False  # if it is sent on or told to wait, it may have to go to a charger first
     bound_for: NodeId = NOBODY  # its own chute, if it has come only to ask the way
     evidence: Evidence = Evidence.NONE  # as in its `VehicleState`
+    other_name: Annotated[str, Meta(max_length=BARCODE_CHARS)] = ""  # as in its `VehicleState`
 
 
 class Hold(_Message, frozen=True, tag=7):

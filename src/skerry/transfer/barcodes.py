@@ -2,13 +2,15 @@
 
 That name may be the parcel's barcode, or only the vehicle's own number. It counts as a barcode if it is that
 of another parcel which is on the belt or has lately left it, or if the vehicle has been reporting barcodes.
+The vehicle knows only of parcels that were saved before its pick was ordered. So it also passes the name on
+to the ledger, which looks for it among the later ones before it permits the drop.
 """
 
 from collections.abc import Iterable
 from itertools import islice
 from zlib import crc32
 
-from skerry.model.task_id import barcode_of
+from skerry.model.task_id import barcode_of, is_barcode
 from skerry.transfer.deck import Deck
 from skerry.transfer.hardware import Pose
 
@@ -21,14 +23,19 @@ def digests_of(tasks: Iterable[str]) -> bytes:
     return b"".join(_digest(barcode_of(task)) for task in islice(tasks, _DIGESTS_MAX))
 
 
+def other_name(deck: Deck, pose: Pose) -> str:
+    """The name of the load, if that could be a barcode and is not the one on its label."""
+    name = _name(pose)
+    return name if deck.label and is_barcode(name) and name != barcode_of(deck.label.task) else ""
+
+
 class BarcodeCheck:
     def __init__(self) -> None:
         self._reads_barcodes = False
 
     def shows_another(self, deck: Deck, pose: Pose) -> bool:
         """A name that the belt doesn't know is judged only at the chute, since the barcode may come late."""
-        name = pose.load_id
-        if not (deck.label and pose.loaded and name) or (name.isdecimal() and len(name) <= _COUNTER_DIGITS):
+        if not (deck.label and (name := _name(pose))):
             return False
         if name == barcode_of(deck.label.task):
             self._reads_barcodes = True
@@ -40,6 +47,11 @@ class BarcodeCheck:
             return False
         self._reads_barcodes = False  # it may have gone over to numbers, which must not cost every parcel
         return True
+
+
+def _name(pose: Pose) -> str:
+    name = pose.load_id
+    return name if pose.loaded and not (name.isdecimal() and len(name) <= _COUNTER_DIGITS) else ""
 
 
 def _digest(barcode: str) -> bytes:

@@ -29,7 +29,7 @@ from skerry.model.ports import (
 )
 from skerry.model.vehicle_faults import VehicleFault
 from skerry.transfer import deck_checks
-from skerry.transfer.barcodes import BarcodeCheck
+from skerry.transfer.barcodes import BarcodeCheck, other_name
 from skerry.transfer.deck import DeckFile
 from skerry.transfer.hardware import SENSOR_LAG_S, Chassis, FaultFinder, Lift, Pose, RouteFollower
 from skerry.transfer.interlock import MARK, DeferStop, never_defer
@@ -221,7 +221,7 @@ class ChassisVehicle:
         is_routed = goal is not None and not (held or deck.lift) and pose.to_go_m is not None
         halt = pose.halted, pose.stalled, pose.is_at_a_door
         route = goal, is_routed, pose.stop_cell, pose.sight
-        load = deck.label, deck.lift, deck.doubt, bool(pose.loaded and not deck.lift)
+        load = deck.label, deck.lift, deck.doubt, bool(pose.loaded and not deck.lift), pose.load_id
         report = (route, load, halt, pose.docking, can_lift, held, pose.charge > 0)
         if report == self._reported:
             if pose.cell == deck.cell and pose.charge == self._reported_charge:
@@ -257,6 +257,7 @@ class ChassisVehicle:
             recalled_to=self._recalled_to(pose),
             evidence=end.evidence(deck.label.task if deck.label else "", pose.loaded),
             dropped=deck.dropped,
+            other_name=other_name(deck, pose),
         )
         if is_first and dropped:  # the robot may be the only witness, so it is shown the drop's end again
             return replace(state, deck=dropped, handling=True, dropped=None), state
