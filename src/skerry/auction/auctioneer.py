@@ -228,7 +228,7 @@ class DefaultAuctioneer:
 
     def dock_sync(self, now: float) -> bytes:
         records = self._table.heartbeats.blocks_of(JUMPED)
-        records += [held for record in self._slots.records if (held := self._table.store.held(record.key))]
+        records += [held for record in self._slots.records if (held := self._table.store.shown_for(record.key))]
         records = [record for record in records if record not in self._table.unproven]
         return write_dock_sync(self._me, records, self._adverts.own(self._me), self._gossip.clock.at(now))
 
@@ -388,7 +388,7 @@ class DefaultAuctioneer:
     def _name_winner(self, listed: Claim, robot: NodeId, logical_now_s: float) -> None:
         """Enters the bid that a robot makes by standing at the dock, in a round that none can follow."""
         claim = listed.claimed(robot, UNBEATABLE, interval_at(logical_now_s) + 2)._replace(round=LAST_COUNT)
-        self._gossip.merge([claim.pack()], logical_now_s, relay=False)
+        self._gossip.keep_untold(claim, logical_now_s)
 
     def _keep_awards(self) -> None:
         """The slots are gone, and an earlier incarnation's record of a parcel may just have come or gone."""

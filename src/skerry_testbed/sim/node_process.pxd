@@ -1,13 +1,13 @@
 cimport cython
 
 from skerry_testbed.sim.timeline cimport Agenda, Timeline, ms_of
-from skerry_testbed.world.frame_digest cimport digest_in
+from skerry_testbed.world.frame_digest cimport callee_in, digest_in
 
 cdef class Host:
     cdef public object name, node, on_exit
     cdef public bint paused, waking
     cdef public list inbox
-    cdef public long long rest_ms, timer_ms
+    cdef public long long rest_ms, timer_ms, answers_to
     cdef public Host twin
     cdef long long _digest
     cdef public double _origin_s

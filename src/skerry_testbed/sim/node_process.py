@@ -15,7 +15,7 @@ from skerry.model.errors import RunFailed
 from skerry.model.ports import RADIO_GAP_S
 from skerry_testbed.sim.failpoints import PowerCut
 from skerry_testbed.sim.timeline import NEVER_MS, Agenda, Timeline, ms_of
-from skerry_testbed.world.frame_digest import digest_in
+from skerry_testbed.world.frame_digest import callee_in, digest_in
 
 _GAP_MS = round(RADIO_GAP_S * 1000)
 _BUFFER_MESSAGES = 2000
@@ -48,6 +48,7 @@ class Host:
         self.inbox: list[bytes] = []
         self.waking = False  # the inbox has a frame that wakes it
         self._digest = 0  # frames with this don't wake it; as from `digest_in`
+        self.answers_to = -2  # the callee of the frames that wake it all the same
         self.rest_ms = 0  # frames don't wake it before this
         self.timer_ms = NEVER_MS
         self.twin: Host | None = None  # a second copy of the node, which hears the same frames
@@ -122,10 +123,11 @@ class Host:
     def hear(self, frame: bytes) -> bool:
         """True if this is the first frame in its inbox that wakes the node."""
         self.inbox.append(frame)
-        if self.waking or digest_in(frame, 0, len(frame)) == self._digest:
+        if self.waking:
             return False
-        self.waking = True
-        return True
+        size = len(frame)
+        self.waking = digest_in(frame, 0, size) != self._digest or callee_in(frame, 0, size) == self.answers_to
+        return self.waking
 
     def step(self) -> None:
         node = self.node

@@ -27,6 +27,8 @@ class RadioNetwork:
         self._phase = fleet_setup.scenario.rng("phases").random
         self._sending_at_us = [-1] * len(radios)
         self._radios = [hosts[node] for node in radios]
+        for node in radios:
+            hosts[node].answers_to = node
         self._robots = len(fleet_setup.robots)
         self._place = fleet_setup.place
         self._timeline = timeline

@@ -4,6 +4,9 @@ The *digest* is the XOR of all records' hashes, and every frame carries it. Equa
 To find out where two stores differ, keys are dealt into buckets, so that four neighbouring slots of a
 belt share one. A *summary* has one byte of hash for each bucket, with the buckets folded together until
 there are about as many as are in use. A salt picks which byte is used, so that no collision lasts.
+
+A record that a node has written may be *hidden* until a wave brings it to the neighbours too. The node acts on
+it at once, but gossip is still *shown* the one before it, so the node's digest stays equal to theirs.
 """
 
 from array import array
@@ -30,6 +33,8 @@ class RecordStore:
 
     def __init__(self) -> None:
         self.digest = 0
+        self.shown: dict[int, bytes] = {}
+        """What is shown in the place of each hidden record, by its key as a number."""
         self._by_owner: list[list[bytes] | None] = []
         """By `_place_of`. Each list goes by slot, and has empty bytes where there is no record."""
         self._hashes = array("I", bytes(_BUCKETS * SALTS))
@@ -53,20 +58,26 @@ class RecordStore:
 
     def held(self, key: bytes) -> bytes:
         """Empty if there is none."""
-        return self.held_under((key[0] << 8 | key[1]) << 8 | key[2])
+        return self._held_under(_number_of(key))
 
-    def held_under(self, key: int) -> bytes:
+    def shown_for(self, key: bytes) -> bytes:
+        return self.shown_under(_number_of(key))
+
+    def shown_under(self, key: int) -> bytes:
         """The same, for a key that is given as a number."""
+        return self.shown[key] if self.shown and key in self.shown else self._held_under(key)
+
+    def _held_under(self, key: int) -> bytes:
         place, slot = _place_of(key >> 8), key & 0xFF
         slots = self._by_owner[place] if place < len(self._by_owner) else None
         return slots[slot] if slots is not None and slot < len(slots) else b""
 
-    def holds(self, record: Sequence[int]) -> bool:
+    def shows(self, record: Sequence[int]) -> bool:
         """Nearly every record that is heard is a copy, and its hash tells that with one cache miss."""
         owner = record[0] << 8 | record[1]
         if self._record_hashes[_place_in_buckets(owner, record[2])] == _hash(record):
             return True
-        held, column = self.held_under(owner << 8 | record[2]), 0
+        held, column = self.shown_under(owner << 8 | record[2]), 0
         while column < len(held) and held[column] == record[column]:
             column += 1
         return column == _RECORD_BYTES
@@ -80,10 +91,22 @@ class RecordStore:
         if not slots[slot]:
             self._used_buckets.add(bucket)
         assert len(record) in (0, _RECORD_BYTES)
-        held, change = slots[slot], _hash(record) if record else 0
-        self._record_hashes[_place_in_buckets(owner, slot)] = change
-        change ^= _hash(held) if held else 0
+        former = self.shown.pop(_number_of(key), slots[slot]) if self.shown else slots[slot]
         slots[slot] = record
+        self._rehash(owner, slot, former, record, logical_now_s)
+
+    def show(self, key: bytes, record: bytes, logical_now_s: float) -> None:
+        """Unless this is the record that is held, it hides that."""
+        self._rehash(key[0] << 8 | key[1], key[2], self.shown_for(key), record, logical_now_s)
+        if record == self.held(key):
+            self.shown.pop(_number_of(key), None)
+        else:
+            self.shown[_number_of(key)] = record
+
+    def _rehash(self, owner: int, slot: int, former: bytes, record: bytes, logical_now_s: float) -> None:
+        bucket, change = _bucket_of(owner, slot), _hash(record) if record else 0
+        self._record_hashes[_place_in_buckets(owner, slot)] = change
+        change ^= _hash(former) if former else 0
         self.digest ^= change
         self._hashes[bucket] ^= change
         self._changed_s[bucket] = logical_now_s
@@ -134,6 +157,10 @@ def asking_for(records: list[bytes], summary: bytes) -> bytes:
         at = 1 + _bucket_of(record[0] << 8 | record[1], record[2]) % (len(summary) - 1)
         spoilt[at] = summary[at] ^ 0xFF
     return bytes(spoilt)
+
+
+def _number_of(key: bytes) -> int:
+    return (key[0] << 8 | key[1]) << 8 | key[2]
 
 
 def _bucket_of(owner: int, slot: int) -> int:

@@ -24,6 +24,7 @@ cdef class AntiEntropy:
     cdef double[128] _held_until_s
 
     cpdef on_change(self, long long former_digest, double logical_now_s)
+    cdef Py_ssize_t changes_since(self, long long digest, double sent_s)
     cpdef compare(self, long long sender, long long digest, long long flags, double sent_s, bint to_me)
     cpdef tuple question(self, Py_ssize_t room_bytes, double logical_now_s)
     cpdef bytes summary(self, Py_ssize_t room_bytes)

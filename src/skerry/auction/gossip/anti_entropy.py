@@ -69,6 +69,15 @@ class AntiEntropy:
         self._latest = (self._latest + 1) % _DIGESTS_REMEMBERED
         self._digests[self._latest], self._held_until_s[self._latest] = former_digest, logical_now_s
 
+    def changes_since(self, digest: int, sent_s: float) -> int:
+        """How many changes ago this node had that digest; 0 unless lately, or if they were on their way."""
+        if self._was_held(digest, sent_s + 0.03):
+            return 0
+        for age in range(4):
+            if self._digests[(self._latest - age) & (_DIGESTS_REMEMBERED - 1)] == digest:
+                return age + 1
+        return 0
+
     def compare(self, sender: NodeId, digest: int, flags: int, sent_s: float, *, to_me: bool) -> None:
         self._note_sender(sender, sent_s)
         differences = self.differences

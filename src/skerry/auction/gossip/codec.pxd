@@ -3,7 +3,7 @@ cimport cython
 from skerry.auction.consensus.records cimport RecordStore
 from skerry.model.flat cimport FlatTable, bits_in, number_at
 
-cdef int RECORD_BYTES, NOBODY, _DIGEST_BYTES, _MASK_BYTES, _SLOT_COLUMN, _ROBOT_COLUMN
+cdef int RECORD_BYTES, NOBODY, _CALLEE_AT, _WAVE_AT, _DEPTH_AT, _FLAGS_AT, _MASK_BYTES, _SLOT_COLUMN, _ROBOT_COLUMN
 cdef int QUESTION, HELLO, RECORDS, REPORTS, ADVERTS, ITEM_FRAMING_BYTES, LEAST_ITEM_BYTES, MOST_RECORD_BYTES
 cdef bytes _NO_RECORD
 cdef bytearray _BLANK
@@ -11,7 +11,7 @@ cdef bytearray _BLANK
 @cython.final
 cdef class Message:
     cdef readonly bytes frame
-    cdef readonly long long digest, flags, peer
+    cdef readonly long long digest, flags, peer, callee, wave, depth
     cdef readonly Py_ssize_t summary_at, summary_end, hello_at, hello_end, records_at, records_end
     cdef readonly Py_ssize_t reports_at, reports_end, adverts_at, adverts_end
     cdef Py_ssize_t _at, _end
@@ -32,7 +32,7 @@ cdef class Draft:
     cdef Py_ssize_t _parts, _part_at
     cdef bytearray _data
 
-    cpdef begin(self)
+    cpdef begin(self, long long callee, long long wave, long long depth)
     cpdef ask(self, long long peer, bytes summary)
     cpdef add(self, int part, bytes contents)
     cpdef add_item(self, int part, bytes item)

@@ -13,6 +13,7 @@ from skerry.auction.gossip.message_format import (
     ITEM_FRAMING_BYTES,
     LEAST_ITEM_BYTES,
     MOST_RECORD_BYTES,
+    NO_DEPTH,
     QUESTION,
     RECORDS,
     REPORTS,
@@ -20,7 +21,7 @@ from skerry.auction.gossip.message_format import (
 from skerry.model.flat import FlatTable, bits_in, filled, number_at
 from skerry.model.node_names import NOBODY, NodeId
 
-_DIGEST_BYTES = 4
+_CALLEE_AT, _WAVE_AT, _DEPTH_AT, _FLAGS_AT = 4, 6, 9, 10
 _MASK_BYTES = 3
 _SLOT_COLUMN, _ROBOT_COLUMN = 2, 14
 """These two bytes of a record are always sent, so that the others need only 24 bits of mask."""
@@ -34,11 +35,13 @@ class Message:
         self._record = filled(RECORD_BYTES, 0)
 
     def read_head(self, frame: bytes, at: int, end: int) -> bool:
-        """Reads only the digest, the flags and the question, and says whether they are well formed."""
-        if end - at <= _DIGEST_BYTES:
+        """Reads only the head and the question, and says whether they are well formed."""
+        if end - at <= _FLAGS_AT:
             return False
-        self.frame, self._at, self._end = frame, at + _DIGEST_BYTES + 1, end
-        self.digest, self.flags = number_at(frame, at, _DIGEST_BYTES), frame[at + _DIGEST_BYTES]
+        self.frame, self._at, self._end = frame, at + _FLAGS_AT + 1, end
+        self.digest, self.flags = number_at(frame, at, _CALLEE_AT), frame[at + _FLAGS_AT]
+        self.callee, self.depth = number_at(frame, at + _CALLEE_AT, 2), frame[at + _DEPTH_AT]
+        self.wave = number_at(frame, at + _WAVE_AT, _DEPTH_AT - _WAVE_AT)
         self.summary_at = self._pass(QUESTION)
         self.summary_end, self.peer = self._at, NOBODY
         if self.flags & QUESTION:
@@ -85,7 +88,7 @@ class Message:
                     at += 1
                 if is_masked:
                     mask >>= 1
-            if but_those_in is None or not but_those_in.holds(self._record):
+            if but_those_in is None or not but_those_in.shows(self._record):
                 records.append(bytes(self._record[:RECORD_BYTES]))
         return records
 
@@ -109,14 +112,17 @@ class Draft:
 
     def __init__(self, most_bytes: int) -> None:
         self._allocate(most_bytes)
-        self.begin()
+        self.begin(NOBODY, 0, NO_DEPTH)
 
     def _allocate(self, most_bytes: int) -> None:
         """The memory sampler takes what `__init__` sets for a table, and this buffer never grows."""
         self._data = bytearray(most_bytes)
 
-    def begin(self) -> None:
-        self.size, self._parts, self._part_at = _DIGEST_BYTES + 1, 0, 0
+    def begin(self, callee: NodeId, wave: int, depth: int) -> None:
+        self.size, self._parts, self._part_at = _FLAGS_AT + 1, 0, 0
+        self._put_number(_CALLEE_AT, 2, callee)
+        self._put_number(_WAVE_AT, _DEPTH_AT - _WAVE_AT, wave)
+        self._data[_DEPTH_AT] = depth
 
     def ask(self, peer: NodeId, summary: bytes) -> None:
         self._put_number(self._extend(QUESTION, 2), 2, peer)
@@ -138,8 +144,8 @@ class Draft:
         table.copy_string(cell, self._data, at + ITEM_FRAMING_BYTES)
 
     def finish(self, digest: int, flags: int) -> bytes:
-        self._put_number(0, _DIGEST_BYTES, digest)
-        self._data[_DIGEST_BYTES] = flags | self._parts
+        self._put_number(0, _CALLEE_AT, digest)
+        self._data[_FLAGS_AT] = flags | self._parts
         data = self._data  # compiled, this is a pointer, which is cheap to slice
         return bytes(data[: self.size])
 

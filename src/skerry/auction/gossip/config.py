@@ -6,6 +6,18 @@ from dataclasses import dataclass
 @dataclass(frozen=True, slots=True)
 class GossipConfig:
     beacon_s: float = 0.25
+    wave_s: float = 0.2
+    """The time between two waves."""
+    busy_share: float = 0.7
+    x1: float = 0.0
+    x2: float = 0.0
+    x3: float = 0.0
+    x4: float = 0.0
+    x5: float = 0.0
+    x6: float = 0.0
+    x7: float = 0.0
+    x8: float = 0.0
+    """News travels in waves once this share of such periods has had some, over the last few seconds."""
     shared_relays: int = 2
     """A link is weak unless its ends have this many relays in common."""
     spare_relays: int = 3

@@ -1,4 +1,9 @@
-"""What one frame says: the sender's digest, a byte of flags, and the *parts* that the flags name.
+"""What one frame says: a head, and the *parts* that its flags name.
+
+    digest     four bytes, see `records`
+    callee     two bytes: NOBODY, unless the frame is a call (see `inward`)
+    wave       three bytes of its number, and one for the sender's depth (see `waves`)
+    flags      one byte
 
     question   the one neighbour that is asked or answered, in two bytes, and then any summary
     hello      see `neighbours`
@@ -6,7 +11,7 @@
     reports    *items*, each after a byte that gives its length
     adverts    items likewise
 
-They come in that order, each after two bytes that give its length.
+The parts come in that order, each after two bytes that give its length.
 """
 
 from skerry.auction.consensus.records import RECORD_BYTES
@@ -19,7 +24,10 @@ REPLY = 4
 """A flag: this frame answers `peer`'s summary."""
 QUESTION, HELLO, RECORDS, REPORTS, ADVERTS = 8, 16, 32, 64, 128
 
-FRAMING_BYTES = 17
+NO_DEPTH = 255
+"""The sender knows of no recent wave."""
+
+FRAMING_BYTES = 23
 """The most that a message takes beyond its summary, hello, records and items."""
 ITEM_FRAMING_BYTES = 1
 LEAST_ITEM_BYTES = 4

@@ -91,7 +91,7 @@ class SendQueue:
         self._shown.clear()
 
     def _look_up(self, key: int, records: list[bytes]) -> None:
-        if record := self._store.held_under(key):
+        if record := self._store.shown_under(key):
             records.append(record)
         else:  # removed by a new epoch or a new heartbeat interval
             self.unsent.discard(key)
