@@ -159,7 +159,7 @@ def test_in_a_rush_nobody_asks_a_quiet_neighbour_that_has_relays_of_its_own(rush
     assert anti_entropy.question(100, 100.099)[0] == (NOBODY if rush else 8)
 
 
-def test_naps_are_shorter_in_a_wave() -> None:
+def test_naps_are_shorter_in_a_surge() -> None:
     naps = Naps(CONFIG, Random(1))
     naps.on_news(100, 98.997, 99)
     assert naps.take(99, quiet=False, weak=False) == pytest.approx(nap_s(0.003) / 2)

@@ -7,7 +7,8 @@ from skerry.model.flat cimport Dice, FlatTable
 
 cdef double inf, _UNHEARD_S, _LATELY_S, _JAMMED_AFTER_S, _AT_ONCE_S, _AGAIN_S, _HASTY_SHARE, _FORGOTTEN_AFTER_S
 cdef long long BUSY, QUIET, REPLY, FEW, NOBODY, _DIGESTS_REMEMBERED, _FEW_SENDERS, _QUESTION_OVERHEAD_BYTES
-cdef Py_ssize_t _TRIES_IN_A_ROW, _DIGEST, _SENT_S, _ASK_S, _TRIES
+cdef double _PUSH_AFTER_S
+cdef Py_ssize_t _CHANGES_KEPT, _PUSHERS, _TRIES_IN_A_ROW, _DIGEST, _SENT_S, _ASK_S, _TRIES
 
 @cython.final
 cdef class AntiEntropy:
@@ -18,13 +19,16 @@ cdef class AntiEntropy:
     cdef Neighbours _neighbours
     cdef Naps _naps
     cdef Py_ssize_t _latest
+    cdef list _changed_keys
+    cdef double _pushed_s
     cdef long long[4] _senders
     cdef double[4] _heard_s
     cdef long long[128] _digests
     cdef double[128] _held_until_s
 
-    cpdef on_change(self, long long former_digest, double logical_now_s)
-    cdef Py_ssize_t changes_since(self, long long digest, double sent_s)
+    cpdef on_change(self, long long former_digest, list keys, double logical_now_s)
+    @cython.locals(is_needed=bint)
+    cpdef list missed_by(self, long long sender, long long digest, double sent_s)
     cpdef compare(self, long long sender, long long digest, long long flags, double sent_s, bint to_me)
     cpdef tuple question(self, Py_ssize_t room_bytes, double logical_now_s)
     cpdef bytes summary(self, Py_ssize_t room_bytes)

@@ -15,6 +15,9 @@ A node that hears few senders has no other way to get what it lacks, and on shar
 it asks at once, and again without waiting for a whole round trip. But if many neighbours differ and then none
 is heard at all, the air is jammed, and questions would keep it so. The node then waits until it hears of a
 difference again.
+
+Between two waves a group's records don't change. A neighbour that has missed a wave therefore shows a digest
+that this node has lately had, and needs no summary. The node *pushes* what has changed since.
 """
 
 from math import inf
@@ -42,6 +45,11 @@ _TRIES_IN_A_ROW = 12
 _UNHEARD_S = 0.05
 """A neighbour's silence for this long counts like a question to it that got no answer."""
 _FORGOTTEN_AFTER_S = 1.0
+_CHANGES_KEPT = 4
+_PUSH_AFTER_S = 0.01
+"""A change that is younger than this may still be on its way."""
+_PUSHERS = 6
+"""About so many nodes of a crowd push the same records."""
 
 # A difference's row. The neighbour had that digest at `_SENT_S`.
 _DIGEST, _SENT_S, _ASK_S, _TRIES = range(1, 5)
@@ -63,20 +71,28 @@ class AntiEntropy:
         self._digests, self._held_until_s = filled(_DIGESTS_REMEMBERED, 0), filled(_DIGESTS_REMEMBERED, 0.0)
         """A ring of this node's recent digests, and when each was superseded."""
         self._latest = 0
+        self._changed_keys: list[list[bytes]] = [[]] * _CHANGES_KEPT
+        self._pushed_s = 0.0
         self._rested_s = 0.0
 
-    def on_change(self, former_digest: int, logical_now_s: float) -> None:
+    def on_change(self, former_digest: int, keys: list[bytes], logical_now_s: float) -> None:
         self._latest = (self._latest + 1) % _DIGESTS_REMEMBERED
         self._digests[self._latest], self._held_until_s[self._latest] = former_digest, logical_now_s
+        self._changed_keys[self._latest % _CHANGES_KEPT] = keys
 
-    def changes_since(self, digest: int, sent_s: float) -> int:
-        """How many changes ago this node had that digest; 0 unless lately, or if they were on their way."""
-        if self._was_held(digest, sent_s + 0.03):
-            return 0
-        for age in range(4):
-            if self._digests[(self._latest - age) & (_DIGESTS_REMEMBERED - 1)] == digest:
-                return age + 1
-        return 0
+    def missed_by(self, sender: NodeId, digest: int, sent_s: float) -> list[bytes]:
+        """The keys to push to a neighbour, if its digest shows that it has missed only the last changes."""
+        keys: list[bytes] = []
+        if sent_s < self._pushed_s + _PUSH_AFTER_S or digest == self._store.digest:
+            return keys
+        for age in range(_CHANGES_KEPT):
+            place = (self._latest - age) & (_DIGESTS_REMEMBERED - 1)
+            keys += self._changed_keys[place % _CHANGES_KEPT]
+            if self._digests[place] == digest and self._held_until_s[place] < sent_s - _PUSH_AFTER_S:
+                self._pushed_s, neighbours = sent_s, self._neighbours
+                is_needed = neighbours.weak.find(sender) or self._dice.roll() * neighbours.count < _PUSHERS
+                return keys if is_needed else []
+        return []
 
     def compare(self, sender: NodeId, digest: int, flags: int, sent_s: float, *, to_me: bool) -> None:
         self._note_sender(sender, sent_s)

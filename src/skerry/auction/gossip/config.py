@@ -9,15 +9,11 @@ class GossipConfig:
     wave_s: float = 0.2
     """The time between two waves."""
     busy_share: float = 0.7
-    x1: float = 0.0
-    x2: float = 0.0
-    x3: float = 0.0
-    x4: float = 0.0
-    x5: float = 0.0
-    x6: float = 0.0
-    x7: float = 0.0
-    x8: float = 0.0
     """News travels in waves once this share of such periods has had some, over the last few seconds."""
+    wave_beacon_s: float = 0.33
+    """The time between a node's beacons while there are waves."""
+    wave_copies: int = 2
+    """A node beside a weak link sends a wave's frame this many times at once, in the place of repeats."""
     shared_relays: int = 2
     """A link is weak unless its ends have this many relays in common."""
     spare_relays: int = 3

@@ -27,6 +27,9 @@ QUESTION, HELLO, RECORDS, REPORTS, ADVERTS = 8, 16, 32, 64, 128
 NO_DEPTH = 255
 """The sender knows of no recent wave."""
 
+MOST_IN_A_CALL = 12
+"""Records."""
+
 FRAMING_BYTES = 23
 """The most that a message takes beyond its summary, hello, records and items."""
 ITEM_FRAMING_BYTES = 1

@@ -3,7 +3,7 @@ cimport cython
 from skerry.model.flat cimport Dice
 
 cdef double RADIO_GAP_S, _NEWS_HALF_LIFE_S, _DELAY_GAIN, _CALM_DELAY_GAIN, _LONGEST_NAP_S
-cdef double _NAP_RECORDS, _WAVE_RECORDS, _FAST_RADIO_S, _SLOW_RADIO_S, _TOLERANCE_S
+cdef double _NAP_RECORDS, _SURGE_RECORDS, _FAST_RADIO_S, _SLOW_RADIO_S, _TOLERANCE_S
 cdef double _LEAST_ROUND_TRIP_S, _MOST_ROUND_TRIP_S
 
 @cython.final

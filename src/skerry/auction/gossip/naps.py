@@ -7,7 +7,7 @@ are short, and more steps would only slow the flood down. A node beside a weak l
 because a whole part of the fleet may be waiting for it. A station's naps never grow: its frames are late
 while it saves tasks, which no nap would help.
 
-A burst or a merge comes as a *wave* of hundreds of records a second. It is soon over, and each step is then
+A burst or a merge comes as a *surge* of hundreds of records a second. It is soon over, and each step is then
 worth its cost, so naps are half as long.
 """
 
@@ -19,7 +19,7 @@ from skerry.model.ports import RADIO_GAP_S
 
 _NEWS_HALF_LIFE_S = 0.1
 _NAP_RECORDS = 1.5
-_WAVE_RECORDS = 40.0
+_SURGE_RECORDS = 40.0
 _DELAY_GAIN = 0.1
 _CALM_DELAY_GAIN = 0.02
 _FAST_RADIO_S = 0.004
@@ -69,7 +69,7 @@ class Naps:
             return 0.0
         nap_s = max(RADIO_GAP_S if weak else self._nap_s, self._late_naps * self._lateness_s)
         nap_s = min(self._longest_s, nap_s * self._quiet_naps if quiet else nap_s)
-        nap_s *= (0.5 + self._dice.roll()) * (0.5 if self._recent_news >= _WAVE_RECORDS else 1.0)
+        nap_s *= (0.5 + self._dice.roll()) * (0.5 if self._recent_news >= _SURGE_RECORDS else 1.0)
         self.until_s = logical_now_s + nap_s + 0.001  # a driver may round a nap up to a whole millisecond
         return nap_s
 

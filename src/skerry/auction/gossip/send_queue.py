@@ -67,9 +67,11 @@ class SendQueue:
         return records
 
     def on_sent(self, records: list[bytes], weak: FlatTable, repeat_s: float, rides: int) -> None:
-        """The records only ride, unless a neighbour at the end of a weak link may have missed them."""
+        """The records only ride, unless a neighbour at the end of a weak link may have missed them, and
+        `repeat_s` is finite."""
         unsent, repeating = self.unsent, self.repeating
-        times = self._repeats if self._repeats and self._next_doubtful(weak, 0) else rides
+        repeats = self._repeats if repeat_s < inf else 0
+        times = repeats if repeats and self._next_doubtful(weak, 0) else rides
         is_any_repeated = False
         for record in records:
             key = number_at(record, 0, KEY_BYTES)
@@ -83,7 +85,7 @@ class SendQueue:
                 if not repeating.ints[row + _TIMES]:
                     repeating.remove(row)
         row = 0
-        while is_any_repeated and self._repeats and (row := self._next_doubtful(weak, row)):
+        while is_any_repeated and repeats and (row := self._next_doubtful(weak, row)):
             self._unconfirmed.add(weak.ints[row])
         if not repeating.count:
             self._unconfirmed.clear()

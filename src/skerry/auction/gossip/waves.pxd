@@ -13,6 +13,7 @@ cdef class Waves:
     cdef long long[4] _parents, _depths
 
     cpdef long long depth(self, double logical_now_s)
+    cpdef bint are_on(self, double logical_now_s)
     cpdef long long parent(self, long long turn)
     @cython.locals(latest=cython.longlong, number=cython.longlong)
     cpdef on_frame(self, long long sender, long long sent_number, long long depth, double sent_s)

@@ -54,7 +54,10 @@ class Waves:
 
     def depth(self, logical_now_s: float) -> int:
         """NO_DEPTH unless the node knows of a recent wave."""
-        return self._depth if logical_now_s < self._recent_until_s else NO_DEPTH
+        return self._depth if self.are_on(logical_now_s) else NO_DEPTH
+
+    def are_on(self, logical_now_s: float) -> bool:
+        return logical_now_s < self._recent_until_s
 
     def parent(self, turn: int) -> NodeId:
         """They take turns, the best first. In later turns, neighbours at the node's own depth count too."""

@@ -1,0 +1,12 @@
+cimport cython
+
+from skerry.auction.consensus.claim_table cimport ClaimTable
+from skerry.auction.gossip.inward cimport Inward
+
+@cython.final
+cdef class OwnRecords:
+    cdef readonly double due_s
+    cdef readonly dict _awaited, _to_tell
+    cdef long long _me
+    cdef ClaimTable _table
+    cdef Inward _inward

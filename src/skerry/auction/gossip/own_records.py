@@ -1,0 +1,74 @@
+"""Decides how the records that a node writes are to travel, while there are `waves`.
+
+Most go `inward` to the root, and come back in a wave. Until then they are hidden (see `records`). Two kinds
+are flooded at once, since robots take turns to bid by backing off for only milliseconds: a record that leaves
+a parcel open to bids, and a robot's new bid. A record that no wave has brought in time is flooded too.
+"""
+
+from math import inf
+
+from skerry.auction.consensus.claim import epoch_of, induct_of, robot_of
+from skerry.auction.consensus.claim_table import ClaimTable
+from skerry.auction.consensus.listing import has_parcel
+from skerry.auction.consensus.records import KEY_BYTES
+from skerry.auction.gossip.inward import Inward
+from skerry.model.node_names import NOBODY, NodeId
+
+_WAVE_DUE_S = 0.7
+
+
+class OwnRecords:
+    def __init__(self, me: NodeId, table: ClaimTable, inward: Inward) -> None:
+        self.due_s = inf
+        """When `take_floods` next has something to do."""
+        self._me = me
+        self._table = table
+        self._inward = inward
+        self._awaited: dict[bytes, tuple[bytes, float]] = {}
+        """By key, the latest record and when a wave should have brought it. The earliest is first."""
+        self._to_tell: dict[bytes, None] = {}
+
+    def hide(self, record: bytes, logical_now_s: float) -> bool:
+        """Enters a claim's record, unless it is a new bid, or begins an epoch and so changes a whole belt."""
+        table, store = self._table, self._table.store
+        if epoch_of(record) != table.epochs.get(induct_of(record)):
+            return False
+        held, shown = store.held(record), store.shown_for(record)
+        if robot_of(record) == self._me and not (held and robot_of(held) == self._me):
+            return False
+        if table.merge([record], logical_now_s):
+            store.show(record, shown, logical_now_s)
+            self._await(record, logical_now_s)
+        return True
+
+    def tell(self, key: bytes) -> None:
+        """The record leaves at the end of the step. A station may list a parcel and tie it before then."""
+        self._to_tell[key], self.due_s = None, -inf
+
+    def send_heartbeat(self, record: bytes, logical_now_s: float) -> None:
+        """A heartbeat has seconds to spare, so even its own robot learns of it from the wave."""
+        self._await(record, logical_now_s)
+        self._inward.carry(record, logical_now_s)
+
+    def take_floods(self, logical_now_s: float) -> list[bytes]:
+        """Sends the other records inward. Those that a wave has brought meanwhile will merge as no news."""
+        store, floods = self._table.store, []
+        for key in self._to_tell:
+            record = store.held(key)
+            if has_parcel(record) and robot_of(record) == NOBODY:
+                floods.append(record)
+            elif record != store.shown_for(key):
+                self._inward.carry(record, logical_now_s)
+        self._to_tell, self.due_s = {}, inf
+        for key, (record, due_s) in list(self._awaited.items()):
+            if due_s > logical_now_s:
+                self.due_s = due_s
+                break
+            floods.append(record)
+            del self._awaited[key]
+        return floods
+
+    def _await(self, record: bytes, logical_now_s: float) -> None:
+        self._awaited.pop(record[:KEY_BYTES], None)
+        self._awaited[record[:KEY_BYTES]] = record, logical_now_s + _WAVE_DUE_S
+        self.due_s = min(self.due_s, logical_now_s + _WAVE_DUE_S)
