@@ -15,12 +15,18 @@ class Ask(Struct, frozen=True, array_like=True):
     way: Move  # the vehicle's heading as it enters the cell
 
 
-class Grant(Struct, frozen=True, array_like=True):
+class Grant(Struct, frozen=True, array_like=True, tag=1):
     """It also asks the robot to say `Done`, if this request is over."""
 
     robot: NodeId
     number: int
     cell: Cell
+
+
+class Wait(Struct, frozen=True, array_like=True, tag=2):
+    """The request is in line, while a vehicle that comes by another way passes."""
+
+    number: int
 
 
 class Done(Struct, frozen=True, array_like=True):
@@ -30,7 +36,7 @@ class Done(Struct, frozen=True, array_like=True):
     cell: Cell
 
 
-class Call(Struct, frozen=True, array_like=True):
+class Call(Struct, frozen=True, array_like=True, tag=3):
     """A roll call."""
 
     plan: bytes
@@ -44,14 +50,18 @@ class Present(Struct, frozen=True, array_like=True):
     nonce: int
 
 
-class ThisPlan(Struct, frozen=True, array_like=True):
+class ThisPlan(Struct, frozen=True, array_like=True, tag=4):
     """An induct station's answer to `which_plan`. It gives none until its own plan is confirmed."""
 
     nonce: int
     plan: bytes
 
 
-class Report(Struct, frozen=True, array_like=True):
+Answer = Grant | Wait | Call | ThisPlan
+"""What a station says to one robot."""
+
+
+class Report(Struct, frozen=True, array_like=True, omit_defaults=True):
     """A robot's part of its beacon."""
 
     robot: NodeId

@@ -13,6 +13,7 @@ from math import inf
 from msgspec.structs import replace
 
 from skerry.floors.floor import Cell
+from skerry.grants import frames as traffic
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Disk
 from skerry.model.strategy import Availability, Bidder, ChuteNews
@@ -20,21 +21,22 @@ from skerry.runtime.drivers.interfaces import Clock, RadioInbox
 from skerry.site_plan.seal import PIECES_MAX
 from skerry.site_plan.transfer import MARK
 
+_NOT_THE_BIDDERS = MARK, traffic.MARK
 _STEP_EVERY_S = 0.05
 _REPRICE_EVERY_S = 1.0
 
 
 class SharedRadio:
-    """The inbox of the robot's loop. Frames about plans that arrive during a sync wait here for it."""
+    """The inbox of the robot's loop. Frames about plans or traffic that arrive during a sync wait here."""
 
     def __init__(self, radio: RadioInbox) -> None:
         self._radio = radio
         self._kept: deque[bytes] = deque(maxlen=PIECES_MAX)
 
     def drain_for_bidder(self) -> list[bytes]:
-        frames = self._radio.drain()
-        self._kept.extend(frame for frame in frames if frame.startswith(MARK))
-        return [frame for frame in frames if not frame.startswith(MARK)]
+        frames = [part for frame in self._radio.drain() for part in traffic.parts_of(frame)]
+        self._kept.extend(frame for frame in frames if frame.startswith(_NOT_THE_BIDDERS))
+        return [frame for frame in frames if not frame.startswith(_NOT_THE_BIDDERS)]
 
     def drain(self) -> Sequence[bytes]:
         frames = [*self._kept, *self._radio.drain()]

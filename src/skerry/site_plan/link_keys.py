@@ -6,6 +6,7 @@ Each node has one secret, an X25519 key, and the plan lists its public half.
   No third node can. Only two stations have a key for the wire, and only a robot and a station for a dock.
 - A radio frame is for all who hear it, so the radio has one key. The plan carries it, wrapped for each robot
   and each induct station (RFC 3394). A node that is no longer in the plan can read the plan, but not the key.
+- The *traffic key* is derived from the radio's. Where vehicles have scanners, eject stations get only that.
 
 The radio's key is derived from the key that signs plans and from the plan's `radio_key_id`. So the operator
 keeps one secret, and the radio's key stays the same from plan to plan until that id changes (`succession`).
@@ -45,7 +46,13 @@ class NodeKeyring:
         self._secret = X25519PrivateKey.from_private_bytes(secret)
 
     def radio_key(self) -> bytes:
-        """Empty for an eject station or a mirror, which have no radio."""
+        """Empty for an eject station or a mirror, which take no part in the strategy."""
+        return b"" if kind_of(self._me) is Kind.EJECT else self._unwrapped()
+
+    def traffic_key(self) -> bytes:
+        return self._unwrapped() if kind_of(self._me) is Kind.EJECT else _traffic_key(self._unwrapped())
+
+    def _unwrapped(self) -> bytes:
         plan = self._plan
         if not (wrapped := plan.nodes[self._me].radio_key):
             return b""
@@ -54,7 +61,7 @@ class NodeKeyring:
     def key_for(self, link: str, peer: NodeId) -> bytes | None:
         if (key := self._keys.get((link, peer))) is None:
             robots = sum(kind_of(node) is Kind.ROBOT for node in (self._me, peer))
-            if robots != (0 if link == "wire" else 1) or peer == self._me or not self._plan.has(peer):
+            if robots != (0 if link.endswith("wire") else 1) or peer == self._me or not self._plan.has(peer):
                 return None
             if robots and is_mirror(max(self._me, peer)):  # it has no dock
                 return None
@@ -80,9 +87,10 @@ def with_radio_key(plan: SitePlan, signing_secret: bytes) -> SitePlan:
     wrapper = X25519PrivateKey.from_private_bytes(_derive(signing_secret, b"wrapper"))
     radio_key = _derive(signing_secret, b"radio " + plan.radio_key_id)[:_RADIO_KEY_BYTES]
     nodes = dict(plan.nodes)
-    for node, member in plan.radios().items():
-        wrapped = aes_key_wrap(_wrapping_key(wrapper, member.public_key, plan), radio_key)
-        nodes[node] = replace(member, radio_key=wrapped)
+    for members, key in (plan.radios(), radio_key), (plan.with_traffic_key_alone(), _traffic_key(radio_key)):
+        for node, member in members.items():
+            wrapped = aes_key_wrap(_wrapping_key(wrapper, member.public_key, plan), key)
+            nodes[node] = replace(member, radio_key=wrapped)
     return replace(plan, nodes=nodes, wrapper_key=wrapper.public_key().public_bytes_raw())
 
 
@@ -95,6 +103,10 @@ def is_public_key(key: bytes) -> bool:
     with suppress(ValueError):
         return bool(_agree(X25519PrivateKey.from_private_bytes(bytes(KEY_BYTES)), key))
     return False
+
+
+def _traffic_key(radio_key: bytes) -> bytes:
+    return _derive(radio_key, b"traffic")[:_RADIO_KEY_BYTES]
 
 
 def _wrapping_key(secret: X25519PrivateKey, public_key: bytes, plan: SitePlan) -> bytes:

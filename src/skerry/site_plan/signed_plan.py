@@ -14,7 +14,7 @@ from typing import Annotated, Any
 
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from msgspec import DecodeError, Meta, Struct, msgpack
+from msgspec import UNSET, DecodeError, Meta, Struct, UnsetType, msgpack
 from numpy.typing import NDArray
 
 from skerry import __version__
@@ -32,6 +32,8 @@ from skerry.model.node_labels import NodeLabels
 from skerry.model.node_names import FIRST_MIRROR, Kind, NodeId, has_radio, is_mirror, kind_of, name_of
 from skerry.site_plan import seal
 from skerry.site_plan.seal import site_of
+
+OWNERS_REACH_M = 14.0
 
 _KEY_BYTES = 32
 _SIGNATURE_BYTES = 64
@@ -69,6 +71,12 @@ class RadioSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     channel: str  # a multicast or broadcast address, as HOST:PORT
     mtu: Annotated[int, Meta(ge=256, le=1472)] = 1200
     kbit_s: Annotated[float, Meta(gt=0, le=1e9)] = 6000.0
+    # With this, eject stations have radios and own crossings, which raised the deliveries of vehicles with
+    # scanners by a tenth (journal/2240-grants-at-crossings.md). It is off because each needs a radio. Turn it
+    # on if they have one. Such a radio serves traffic alone.
+    eject_radios: bool | UnsetType = UNSET
+    # A station owns crossings only within this distance. Unset means `OWNERS_REACH_M`.
+    reach_m: Annotated[float, Meta(gt=0, le=1000)] | UnsetType = UNSET
 
     @property
     def piece_room(self) -> int:
@@ -85,6 +93,12 @@ class Settings(Struct, frozen=True, kw_only=True):
     robot: Mapping[str, Any] = {}
     induct: Mapping[str, Any] = {}
     eject: Mapping[str, Any] = {}
+    # A person's word that these robots are switched off, and that their vehicles can't move (docs/grants.md).
+    switched_off: tuple[NodeId, ...] | UnsetType = UNSET
+
+    @property
+    def has_scanners(self) -> bool:
+        return self.equipment.is_solid and self.equipment.scanner is not UNSET
 
 
 class Layout(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -153,6 +167,7 @@ class SitePlan(Struct, frozen=True, kw_only=True, dict=True):
     mirror_counts: tuple[tuple[int, int], ...] = ()  # how many belts and mirrors, in each version with those
     has_had_zones: bool = False
     first_format: int = 0  # that of the site's first plan; 0 if that was before version 0.4.0
+    crawls: bool = False  # vehicles with scanners have no rights, since those are changing (see `rights.py`)
 
     def identity(self) -> tuple[int, bytes]:
         """Its version, and a hash that tells it from any other plan of that version."""
@@ -186,6 +201,16 @@ class SitePlan(Struct, frozen=True, kw_only=True, dict=True):
 
     def radios(self) -> dict[NodeId, Member]:
         return {node: one for node, one in self.existing(Kind.ROBOT, Kind.INDUCT).items() if has_radio(node)}
+
+    def with_traffic_key_alone(self) -> dict[NodeId, Member]:
+        """They hear beacons, by radio or at their docks, and have no key for the strategy's frames."""
+        return self.existing(Kind.EJECT) if self.settings.has_scanners else {}
+
+    def has_a_radio(self, node: NodeId) -> bool:
+        """An eject station uses its radio only where vehicles have scanners."""
+        settings = self.settings
+        is_for_traffic = kind_of(node) is Kind.EJECT and settings.has_scanners
+        return has_radio(node) or (is_for_traffic and settings.radio.eject_radios is True)
 
     def zones(self) -> dict[NodeId, str]:
         """Each induct station's and mirror's. Either all have one, or none."""

@@ -6,7 +6,8 @@ it is the one along which the floor is most open, so traffic along an aisle goes
 
 A *crossing* is a cell into which lanes come along several axes, on open floor or at a junction of tracks. Its
 *owner* is the nearest station that has a radio and a clear line to it. A crossing with an owner has no use
-for its main axis: everybody creeps there who has no grant.
+for its main axis: everybody creeps there who has no grant. The second nearest such station is the crossing's
+*relay*, which passes on what it hears.
 
 Two robots that disagreed on any of this could touch. So it follows from each cell's surroundings, in
 integers, and not from the guidance, which a change anywhere on the floor can shift.
@@ -20,9 +21,10 @@ from numpy.typing import NDArray
 
 from skerry.floors.floor import Cell, Floor
 from skerry.floors.layout.records import TrafficLayout
-from skerry.model.node_names import NodeId
+from skerry.model.node_names import NOBODY, NodeId
 
 _WIDEST_AISLE = 4  # cells
+_NO_AXIS = 255
 _PARTS = 1000  # of a cell, to which a graph's positions are rounded
 
 
@@ -32,6 +34,11 @@ class Crossings(Struct, frozen=True, eq=False):
     cells: tuple[Cell, ...]
     owners: Mapping[Cell, NodeId]
     """Of the crossings that have one."""
+    relays: Mapping[Cell, NodeId]
+
+    def without_rights(self) -> "Crossings":
+        """With these, everybody creeps into every cell."""
+        return Crossings(np.full_like(self.main_axes, _NO_AXIS), self.cells, {}, {})
 
     def has_right_of_way(self, floor: Floor, origin: Cell, goal: Cell) -> bool:
         """Whether this step needs neither a creep nor a grant."""
@@ -54,28 +61,29 @@ def derive_crossings(
     main_axes = np.where(has_a_lane.any(axis=0), breadths * has_a_lane, breadths).argmax(axis=0)
     is_open = is_joined.sum(axis=0) > 2 if floor.tracks else (breadths > _WIDEST_AISLE).all(axis=0)
     cells = np.flatnonzero(is_open & (has_a_lane.sum(axis=0) > 1))
-    return Crossings(
-        main_axes.astype(np.uint8), tuple(cells.tolist()), _owners(floor, cells, radios, reach_m)
+    owners, relays = (
+        {cell: station for cell, station in zip(cells.tolist(), stations, strict=True) if station != NOBODY}
+        for stations in _two_nearest(floor, cells, radios, reach_m).tolist()
     )
+    return Crossings(main_axes.astype(np.uint8), tuple(cells.tolist()), owners, relays)
 
 
-def _owners(
+def _two_nearest(
     floor: Floor, crossings: NDArray[np.intp], radios: Collection[NodeId], reach_m: float
-) -> dict[Cell, NodeId]:
-    """Of two stations that are equally near, the one with the lower id wins."""
+) -> NDArray[np.int64]:
+    """Two rows of stations, by crossing. Of two that are equally near, the one with the lower id is first."""
     points = np.rint(floor.ground.points * _PARTS).astype(np.int64)
     xs, ys = points[:, crossings]
-    nearest = np.full(len(crossings), round(reach_m / floor.cell_m * _PARTS) ** 2 + 1)
-    owners: dict[Cell, NodeId] = {}
-    for station in sorted(radios):
+    beyond = round(reach_m / floor.cell_m * _PARTS) ** 2 + 1
+    nearest = np.full((2, len(crossings)), beyond << 16 | NOBODY)  # a squared distance, and then a station
+    for station in radios:
         x, y = points[:, floor.cell_of(station)]
         squares = (xs - x) ** 2 + (ys - y) ** 2
-        won = np.flatnonzero(squares < nearest)
+        near = np.flatnonzero(squares < beyond)
         if not floor.tracks:
-            won = won[_has_a_clear_line(floor, floor.cell_of(station), crossings[won])]
-        nearest[won] = squares[won]
-        owners |= dict.fromkeys(crossings[won].tolist(), station)
-    return owners
+            near = near[_has_a_clear_line(floor, floor.cell_of(station), crossings[near])]
+        nearest[:, near] = np.sort([*nearest[:, near], squares[near] << 16 | station], axis=0)[:2]
+    return nearest & NOBODY
 
 
 def _has_a_clear_line(floor: Floor, origin: Cell, cells: NDArray[np.intp]) -> NDArray[np.bool_]:

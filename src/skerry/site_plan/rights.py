@@ -1,0 +1,53 @@
+"""The *rights* that a plan gives to vehicles with scanners: lanes, main axes, and the owners of crossings.
+
+Two vehicles that went by different rights could touch. So a plan that changes any of them *crawls*: it gives
+no rights at all, and every vehicle keeps to a speed that is safe against any other. Only when every robot has
+answered that plan's roll call may a later plan end the crawl (journal/2240-grants-at-crossings.md).
+"""
+
+import numpy as np
+
+from skerry.floors.floor import Floor
+from skerry.floors.layout import layout_of
+from skerry.floors.layout.crossings import Crossings, derive_crossings
+from skerry.model.node_names import Kind, NodeId
+from skerry.site_plan.signed_plan import OWNERS_REACH_M, SitePlan
+
+_KEEPERS = 3
+
+
+def crossings_of(plan: SitePlan, floor: Floor) -> Crossings:
+    """As they are once the plan no longer crawls. `floor` is the plan's."""
+    radios = list(filter(plan.has_a_radio, plan.existing(Kind.INDUCT, Kind.EJECT)))
+    layout = layout_of(floor, plan.settings.equipment)
+    return derive_crossings(floor, layout, radios, plan.settings.radio.reach_m or OWNERS_REACH_M)
+
+
+def keepers_of(plan: SitePlan) -> tuple[NodeId, ...]:
+    """The stations that store the owners' rolls. They are in different zones or on different hosts, if the
+    site has enough of those."""
+    stations = plan.existing(Kind.INDUCT, Kind.EJECT)
+    first_in: dict[str, NodeId] = {}
+    for station, member in stations.items():
+        first_in.setdefault(member.zone or member.wire.partition(":")[0], station)
+    return tuple(dict.fromkeys((*first_in.values(), *stations)))[:_KEEPERS]
+
+
+def changes_rights(old: SitePlan, new: SitePlan) -> bool:
+    """Whether a robot on the new plan could have a right that is a rival of one on the old plan."""
+    if not (old.settings.has_scanners and new.settings.has_scanners):
+        return new.settings.has_scanners
+
+    def sources(plan: SitePlan) -> tuple[object, ...]:
+        equipment = plan.settings.equipment
+        return equipment.scanner, equipment.accel_m_s2, keepers_of(plan)
+
+    if sources(old) != sources(new):
+        return True
+    rights = []
+    for plan in old, new:
+        crossings = crossings_of(plan, floor := plan.floor())
+        rights.append((layout_of(floor, plan.settings.equipment).lanes, crossings))
+    (old_lanes, was), (new_lanes, now) = rights
+    is_same = np.array_equal(old_lanes, new_lanes) and np.array_equal(was.main_axes, now.main_axes)
+    return not is_same or was.owners != now.owners
