@@ -37,7 +37,12 @@ def derived(floor, reach_m=14.0, *, eject_radios=False):
 def check(floor):
     layout, crossings = derived(floor, 5.0, eject_radios=True)
     ground = floor.ground
-    assert crossings.owners.keys() <= set(crossings.cells)
+    assert crossings.relays.keys() <= crossings.owners.keys() <= set(crossings.cells)
+    for cell, relay in crossings.relays.items():
+        to_owner, to_relay = (
+            floor.apart_m(cell, floor.cell_of(one)) for one in (crossings.owners[cell], relay)
+        )
+        assert relay != crossings.owners[cell] and to_owner - 0.01 <= to_relay <= 5.01
     for cell in np.flatnonzero(floor.reachable).tolist():
         origins = [
             one for one in ground.neighbours(cell) if floor.has_cell(one) and floor.may_move(one, cell)

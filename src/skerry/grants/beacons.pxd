@@ -12,7 +12,7 @@ cdef class Beacons:
     cdef public TrafficFrames _frames
     cdef public LogicalClock clock
     cdef public FlatTable _latest
-    cdef public object terms, on_answer, radio, dock, _count, _radio, _dock, _report
+    cdef public object terms, on_answer, radio, _count, _radio, _dock, _report
     cdef public list _answers
     cdef public bytes _waiting, _digest
     cdef public long long _me, _station

@@ -13,7 +13,17 @@ from math import inf
 
 from msgspec import DecodeError, msgpack
 
-from skerry.grants.frames import BODY_AT, BODY_END, FRAME, MARK, NO_DIGEST, OVERHEAD_BYTES, SENDER, SENT_S, TrafficFrames
+from skerry.grants.frames import (
+    BODY_AT,
+    BODY_END,
+    FRAME,
+    MARK,
+    NO_DIGEST,
+    OVERHEAD_BYTES,
+    SENDER,
+    SENT_S,
+    TrafficFrames,
+)
 from skerry.grants.messages import Answer, Done, Report
 from skerry.grants.terms import Terms
 from skerry.model.flat import FlatTable, cells_for, number_at
@@ -39,17 +49,17 @@ _decode_report = msgpack.Decoder(Report).decode
 
 
 class Beacons:
-    def __init__(self, context: NodeContext, terms: Terms, radio: Radio, dock: Link) -> None:
+    def __init__(self, context: NodeContext, terms: Terms, key: bytes, radio: Radio) -> None:
         self.terms = terms
         self.on_answer: Callable[[], object] = bool
         """Is called when a station's answer has come, before the robot's step."""
         self.radio: Radio = _RiddenRadio(self, radio)
-        self.dock: Link = _WatchedDock(self, dock)
-        """The strategy and the robot use these two in place of the real ones."""
-        self._frames = TrafficFrames(context.me, terms.key, context.recorder)
+        """The strategy uses this in place of the real one."""
+        self._frames = TrafficFrames(context.me, key, context.recorder)
         self.clock = self._frames.clock
         self._me, self._count = context.me, context.recorder.count
-        self._radio, self._dock = radio, dock
+        self._radio = radio
+        self._dock: Link | None = None
         self._latest = FlatTable(_VEHICLE + cells_for(MOST_VEHICLE_BYTES))
         """By the neighbour: when it said its vehicle's part, on the traffic clock, and that part."""
         self._answers: list[Answer] = []
@@ -62,9 +72,14 @@ class Beacons:
         self._docked_until = -inf
         radio.sleep_through(NO_DIGEST)
 
-    def on_plan(self, terms: Terms) -> None:
+    def watch(self, dock: Link) -> Link:
+        """Gives the link that the robot is to use in place of this one."""
+        self._dock = dock
+        return _WatchedDock(self, dock)
+
+    def on_plan(self, terms: Terms, key: bytes) -> None:
         self.terms = terms
-        self._frames.use_key(terms.key)
+        self._frames.use_key(key)
 
     def send(self, vehicle: bytes, report: Report, now: float) -> None:
         """It replaces a beacon that has not left yet. Each `Done` is said again in the next beacon."""
@@ -77,7 +92,7 @@ class Beacons:
         if report.asks or dones or report.presents or report.which_plan is not None:
             said = Report(report.robot, report.plan, report.asks, dones, report.presents, report.which_plan)
             self._waiting += _encode(said)
-        if now < self._docked_until:
+        if self._dock and now < self._docked_until:
             self._dock.send(self._station, self._frame(NO_DIGEST, now))
         self._send_at = min(self._send_at, now if has_news else now + RIDE_WITHIN_S)
         if asks_anew:

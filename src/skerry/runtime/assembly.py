@@ -22,6 +22,8 @@ from msgspec import Struct
 
 from skerry.eject import EjectConfig, EjectNode
 from skerry.floors.floor import Floor
+from skerry.grants.beacons import Beacons
+from skerry.grants.terms import Terms
 from skerry.induct import InductConfig, InductNode
 from skerry.model.capabilities import Capabilities
 from skerry.model.node_names import Kind, NodeId, is_mirror, kind_of
@@ -38,6 +40,7 @@ from skerry.robot import RobotConfig, RobotNode
 from skerry.robot.traffic import road_map_of
 from skerry.runtime.config_files import blaming, convert
 from skerry.runtime.no_belt import NoAuction
+from skerry.runtime.traffic_nodes import RobotInTraffic
 from skerry.site_plan import (
     LabelledDisk,
     NodeKeyring,
@@ -71,13 +74,15 @@ class UnpackedPlan:
     configs: Configs
     capabilities: Capabilities
     headings_deg: dict[NodeId, float]
+    terms: Terms | None  # of traffic, if vehicles have scanners
 
     @classmethod
     def of(cls, signed: SignedPlan, floor: Floor, strategy: Strategy, source: Path) -> "UnpackedPlan":
         plan = signed.plan
         configs = config_of(plan.settings, plan.hosts(), source)
         robots = plan.existing(Kind.ROBOT).keys()
-        return cls(signed, floor, robots, strategy, configs, plan.capabilities(), plan.headings_deg())
+        terms = Terms.of(signed, floor) if plan.settings.has_scanners else None
+        return cls(signed, floor, robots, strategy, configs, plan.capabilities(), plan.headings_deg(), terms)
 
 
 def unpack_alone(signed: SignedPlan, earlier: UnpackedPlan | None, source: Path) -> UnpackedPlan:
@@ -141,6 +146,7 @@ class Assembly:
             plan_port=self.exchange,
             keyring=keyring,
         )
+        self._beacons: Beacons | None = None
         self._fill_context(keyring)
 
     @property
@@ -151,6 +157,10 @@ class Assembly:
     @property
     def strategy(self) -> Strategy:
         return self._unpacked.strategy
+
+    def bidder(self, radio: Radio) -> Bidder:
+        beacons = self._beacons_on(radio)
+        return self.strategy.bidder(self.context, beacons.radio if beacons else radio)
 
     def robot(
         self,
@@ -166,6 +176,7 @@ class Assembly:
         """The caller wakes the vehicle when the chassis has news. On a `bench` nothing is really carried."""
         context, computer = self.context, self._computer
         self.exchange.use_radio(radio)
+        beacons = self._beacons_on(radio)
         vehicle = ChassisVehicle(
             context,
             chassis,
@@ -177,8 +188,11 @@ class Assembly:
             unused_holds=computer.unused_holds,
         )
         self.on_plan.append(vehicle.on_plan)
-        bidder = bidder or self.strategy.bidder(context, radio)
-        node = RobotNode(context, bidder, vehicle, dock, computer.disk, self.robot_config, vehicle.fault)
+        bidder, rest = bidder or self.bidder(radio), (computer.disk, self.robot_config, vehicle.fault)
+        if beacons is None:
+            return RobotNode(context, bidder, vehicle, dock, *rest), vehicle
+        node = RobotInTraffic(context, bidder, vehicle, beacons.watch(dock), *rest)
+        node.beacons = beacons
         return node, vehicle
 
     def induct(
@@ -219,6 +233,18 @@ class Assembly:
         chute = InterlockedChute(context, gate, dock, computer.defer_stop)
         return EjectNode(context, chute, dock, wire, computer.disk, self.eject_config)
 
+    def _beacons_on(self, radio: Radio) -> Beacons | None:
+        """The robot's one port for traffic. Only vehicles with scanners need it."""
+        if self._beacons is None and self._unpacked.terms:
+            self._beacons = beacons = Beacons(self.context, *self._traffic(), radio)
+            self.on_plan.insert(0, lambda: beacons.on_plan(*self._traffic()))
+        return self._beacons
+
+    def _traffic(self) -> tuple[Terms, bytes]:
+        """The terms and the key. A node restarts if a plan gives its site scanners, or takes them away."""
+        assert self._unpacked.terms is not None
+        return self._unpacked.terms, self._own_keyring.traffic_key()
+
     def _adopt(self, fetched: SignedPlan) -> NodeKeyring:
         computer, me = self._computer, self.context.me
         with blaming(computer.plan_path):
@@ -247,6 +273,7 @@ class Assembly:
         context.handling_s, context.equipment = settings.handling_s, settings.equipment
         context.hardware.learn(settings.equipment.declared)
         context.keyring, context.site_key = keyring, keyring.radio_key()
+        self._own_keyring = keyring
         context.site_key_revoked_in = self.signed.plan.radio_revoked_in
         context.mirrors = tuple(filter(self.signed.plan.has, self.signed.plan.mirrors_ever_named))
         context.removed_mirrors = frozenset(self.signed.plan.mirrors_ever_named).difference(context.mirrors)

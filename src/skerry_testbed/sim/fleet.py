@@ -6,6 +6,7 @@ from functools import partial
 from random import Random
 from types import SimpleNamespace
 
+from skerry.grants.frames import MARK as TRAFFIC_MARK
 from skerry.model.node_names import Kind, NodeId, is_mirror, kind_of
 from skerry.model.strategy import Strategy
 from skerry.runtime.assembly import Assembly
@@ -142,7 +143,16 @@ class SimFleet:
     def _radio(self, node: NodeId) -> SimRadio:
         network, dispatcher, spec = self._network, self._dispatcher, self._fleet_setup.scenario.radio
         host = network.hosts[node]
-        carry = (lambda _, frame: network.beam(dispatcher, frame)) if dispatcher else network.broadcast
+
+        def beam(sender: NodeId, frame: bytes) -> None:
+            """Traffic's frames go on the air under every strategy."""
+            assert dispatcher is not None
+            if frame.startswith(TRAFFIC_MARK):
+                network.broadcast(sender, frame)
+            else:
+                network.beam(dispatcher, frame)
+
+        carry = beam if dispatcher else network.broadcast
         return SimRadio(node, spec.mtu, spec.kbit_s, self._failpoints, carry, host.nap, host.sleep_through)
 
     def _wall(self, node: NodeId) -> Callable[[], float]:

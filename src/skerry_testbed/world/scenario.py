@@ -139,6 +139,7 @@ class RadioSpec(_Table, frozen=True):
     # is off because it runs in one process, and so not on several machines. Turn it on to judge a protocol on
     # a real radio, as the real-* scenarios do.
     mac: Literal["cap", "csma"] = "cap"
+    eject_radios: bool = False  # as in a site's plan; they serve only vehicles with scanners
 
 
 class ClocksSpec(_Table, frozen=True):

@@ -15,6 +15,7 @@ from typing import Any
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import Struct
+from msgspec.structs import replace
 
 from skerry.eject import EjectConfig
 from skerry.floors.floor import Floor
@@ -27,12 +28,13 @@ from skerry.model.strategy import Strategy
 from skerry.runtime.assembly import Computer, UnpackedPlan, config_of
 from skerry.site_plan import Draft, LabelledDisk, Member, RadioSettings, Settings, SignedPlan, SitePlan
 from skerry.site_plan.link_keys import public_key_of, with_radio_key
-from skerry.site_plan.signed_plan import Layout
+from skerry.site_plan.signed_plan import OWNERS_REACH_M, Layout
 from skerry.site_plan.succession import successor
 from skerry_testbed.history import events
 from skerry_testbed.world.fleet_setup import FleetSetup
 
 _SOURCE = Path("the scenario's plan")
+_REACHED_SHARE = 14 / 15  # of the radio's range, as an installer would set it
 _PLAN_MTUS = 256, 1472  # a scenario's radio may have frames that no UDP radio has
 
 
@@ -151,8 +153,12 @@ def _settings(fleet_setup: FleetSetup, strategy: Strategy, overrides: NodeSettin
     scenario = fleet_setup.scenario
     stations, mtu = scenario.stations, min(max(scenario.radio.mtu, _PLAN_MTUS[0]), _PLAN_MTUS[1])
     receipts_kept_s = min(EjectConfig(hosts={}).retention_s, stations.retention_s * 2 / 3)
+    radio = RadioSettings(channel="air:1", mtu=mtu, kbit_s=scenario.radio.kbit_s)
+    if scenario.scanner:
+        reach_m = min(OWNERS_REACH_M, _REACHED_SHARE * scenario.radio.range_m)
+        radio = replace(radio, eject_radios=scenario.radio.eject_radios, reach_m=reach_m)
     return Settings(
-        radio=RadioSettings(channel="air:1", mtu=mtu, kbit_s=scenario.radio.kbit_s),
+        radio=radio,
         handling_s=scenario.fleet.handling_s,
         strategy=strategy.name,
         equipment=fleet_setup.equipment,

@@ -83,7 +83,7 @@ def _two_nearest(
         if not floor.tracks:
             near = near[_has_a_clear_line(floor, floor.cell_of(station), crossings[near])]
         nearest[:, near] = np.sort([*nearest[:, near], squares[near] << 16 | station], axis=0)[:2]
-    return nearest & NOBODY
+    return np.asarray(nearest & NOBODY)
 
 
 def _has_a_clear_line(floor: Floor, origin: Cell, cells: NDArray[np.intp]) -> NDArray[np.bool_]:
