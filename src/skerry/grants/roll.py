@@ -1,0 +1,166 @@
+"""An owner's *roll*: the robots that may hold its grants. journal/2540-an-owners-roll.md has the reasons.
+
+The owner grants only to a robot whose listing most of the *keepers* have stored. It strikes off a robot that
+holds nothing and has not asked for a while. After a start it reads the roll back, and calls only those
+robots. So a robot that is mute, or was switched off some time ago, keeps no owner from granting.
+
+A keeper's record is *current* if the owner has written it since that keeper started. A read needs so many
+current records that one of them must have had the last write, or else a record from every keeper.
+"""
+
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
+from contextlib import suppress
+from functools import partial
+from math import inf
+
+from msgspec import DecodeError, msgpack
+
+from skerry.grants.wire import ROBOTS_A_MESSAGE, KeepRoll, Message, ReadRoll, RollKept, RollRead
+from skerry.model.node_names import NodeId
+from skerry.model.ports import Disk, DiskError
+
+LISTED_S = 20.0
+"""A robot stays on the roll for so long after its last request."""
+_REPEAT_S = 0.5
+_REFRESH_S = 20.0  # so that a keeper that has restarted soon has a current record
+_SYNC_GAP_S = 0.05  # a keeper stores all that comes within this time at once
+_KEY = "traffic/roll/"
+
+Send = Callable[[NodeId, Message], None]
+
+
+class Roll:
+    """The owner's side. `robot in roll` says whether the robot may be granted."""
+
+    def __init__(self, life: int, keepers: Sequence[NodeId], send: Send) -> None:
+        self.keepers = keepers
+        self.inherited: set[NodeId] | None = None
+        """The robots that may hold a grant of an earlier start. It is None until the roll has been read."""
+        self._life, self._send = life, send
+        self._reads: dict[NodeId, RollRead] = {}
+        self._lives: dict[NodeId, int] = {}
+        self._kept: dict[NodeId, int] = {}  # the highest serial that each keeper has stored
+        self._serial = 1  # it rises with each change
+        self._stored_serial = 0
+        self._listed: dict[NodeId, int] = {}  # each with the serial since which it has been
+        self._asked_at: dict[NodeId, float] = {}
+        self._send_at = self._refresh_at = -inf
+
+    def __contains__(self, robot: object) -> bool:
+        return isinstance(robot, int) and self._listed.get(robot, inf) <= self._stored_serial
+
+    def on_ask(self, robot: NodeId, now: float) -> None:
+        if robot not in self._listed:
+            if self.inherited is None or len(self._listed) >= ROBOTS_A_MESSAGE:
+                return
+            self._serial, self._send_at = self._serial + 1, now
+            self._listed[robot] = self._serial
+        self._asked_at[robot] = now
+
+    def strike_off_all_but(self, needed: Container[NodeId], now: float) -> None:
+        """`needed` has every robot that may hold a grant, of this start or an earlier one."""
+        for robot in list(self._listed):
+            if robot not in needed and now >= self._asked_at.get(robot, -inf) + LISTED_S:
+                self._serial += 1
+                del self._listed[robot]
+                self._asked_at.pop(robot, None)
+
+    def on_read(self, keeper: NodeId, life: int, read: RollRead) -> None:
+        if read.life != self._life or self.inherited is not None:
+            return
+        self._reads[keeper], self._lives[keeper] = read, life
+        reads = [self._reads[keeper] for keeper in self.keepers if keeper in self._reads]
+        if len(current := [read for read in reads if read.is_current]) > len(self.keepers) - self._majority:
+            reads = current
+        elif len(reads) < len(self.keepers):
+            return
+        self.inherited = {robot for read in reads for robot in read.robots}
+        self._listed, self._send_at = dict.fromkeys(sorted(self.inherited), self._serial), -inf
+
+    def on_kept(self, keeper: NodeId, life: int, kept: RollKept) -> None:
+        if kept.life != self._life:
+            return
+        if self._lives.get(keeper) != life:
+            self._lives[keeper], self._kept[keeper], self._send_at = life, 0, -inf
+        self._kept[keeper] = max(self._kept.get(keeper, 0), kept.serial)
+        serials = sorted((self._kept.get(keeper, 0) for keeper in self.keepers), reverse=True)
+        self._stored_serial = max(self._stored_serial, serials[self._majority - 1])
+
+    def step(self, now: float) -> float:
+        """Says when to call it again. A robot that has been struck off can wait for any later call."""
+        if now < self._send_at:
+            return self._send_at if self._lagging() else inf
+        if now >= self._refresh_at:
+            self._refresh_at, self._kept = now + _REFRESH_S, {}
+        if not (lagging := self._lagging()):
+            return inf
+        self._send_at = now + _REPEAT_S
+        for keeper in lagging:
+            if self.inherited is None:
+                self._send(keeper, ReadRoll())
+            elif len(self._listed) <= ROBOTS_A_MESSAGE:  # what was read from several keepers may be longer
+                self._send(keeper, KeepRoll(self._lives.get(keeper, 0), self._serial, tuple(self._listed)))
+        return self._send_at
+
+    def _lagging(self) -> list[NodeId]:
+        return [keeper for keeper in self.keepers if self._kept.get(keeper, 0) < self._serial]
+
+    @property
+    def _majority(self) -> int:
+        return len(self.keepers) // 2 + 1
+
+
+class Keeper:
+    """It stores the rolls of all owners. `when_synced` acts once the disk has all that was committed."""
+
+    def __init__(
+        self, life: int, disk: Disk, when_synced: Callable[[Callable[[], object]], object], send: Send
+    ) -> None:
+        self._life, self._disk, self._when_synced, self._send = life, disk, when_synced, send
+        self._rolls = dict(_rolls_in(disk.load()))
+        self._written: dict[NodeId, tuple[int, int]] = {}  # since this start: the owner's life and the serial
+        self._unsynced: dict[str, bytes | None] = {}
+        self._sync_at = -inf
+        self._owed: set[NodeId] = set()
+
+    def on_read(self, owner: NodeId, life: int) -> None:
+        self._send(owner, RollRead(life, self._rolls.get(owner, ()), owner in self._written))
+
+    def on_keep(self, owner: NodeId, life: int, roll: KeepRoll) -> None:
+        """A roll that was sent before this start may be older than one that the last start had stored."""
+        if roll.life != self._life:
+            self._send(owner, RollKept(life, 0))
+            return
+        known_life, serial = self._written.get(owner, (life, 0))
+        if known_life != life or roll.serial > serial:
+            self._written[owner] = life, roll.serial
+            if roll.robots != self._rolls.get(owner, ()):
+                self._rolls[owner] = roll.robots
+                self._unsynced[f"{_KEY}{owner}"] = msgpack.encode(roll.robots) if roll.robots else None
+        self._owed.add(owner)
+
+    def step(self, now: float) -> float:
+        if not self._owed:
+            return inf
+        if self._unsynced:
+            if now < self._sync_at:
+                return self._sync_at
+            self._sync_at = now + _SYNC_GAP_S
+            try:
+                self._disk.commit(self._unsynced)
+            except DiskError:
+                self._owed.clear()  # the owners ask again
+                return inf
+            self._unsynced = {}
+        owed, self._owed = sorted(self._owed), set()
+        for owner in owed:
+            self._when_synced(partial(self._send, owner, RollKept(*self._written[owner])))
+        return inf
+
+
+def _rolls_in(stored: Mapping[str, bytes]) -> Iterable[tuple[NodeId, tuple[NodeId, ...]]]:
+    """An entry that can't be read counts as one of a lost disk."""
+    for key, value in stored.items():
+        if key.startswith(_KEY):
+            with suppress(DecodeError, ValueError):
+                yield int(key.removeprefix(_KEY)), msgpack.decode(value, type=tuple[NodeId, ...])
