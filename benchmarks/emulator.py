@@ -9,7 +9,6 @@ import argparse
 import math
 import mmap
 import os
-import pickle
 import signal
 import struct
 import tempfile
@@ -17,7 +16,6 @@ import time
 from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import partial
-from itertools import product
 from pathlib import Path
 from random import Random
 from types import SimpleNamespace
@@ -136,21 +134,21 @@ def simulated(fleet_setup: FleetSetup, load: Load) -> str:
     return describe(sums, network.traffic().lost_to_airtime)
 
 
-def start_emulator(run_context: RunContext, shards: int, senders: int) -> list[int]:
-    notice = pickle.dumps(Links(run_context.fleet_setup).at(0.0))
+def start_emulator(run_context: RunContext, shards: int) -> list[int]:
+    notice = Links(run_context.fleet_setup).at(0.0)
 
     def post_links() -> None:
         while True:
             run_context.shared_memory.links.post(notice)
             time.sleep(-time.monotonic() % TICK_S)
 
-    processes = [("links", post_links, ()), *emulator_processes(run_context, shards, senders)]
+    processes = {"links": post_links, **emulator_processes(run_context, shards)}
     return [
-        fork_helper(name, run_context.out, body, [s.fileno() for s in keep]) for name, body, keep in processes
+        fork_helper(name, run_context.out, body, run_context.bell_fds) for name, body in processes.items()
     ]
 
 
-def real(fleet_setup: FleetSetup, load: Load, shards: int, senders: int, folder: Path) -> str:
+def real(fleet_setup: FleetSetup, load: Load, shards: int, folder: Path) -> str:
     run_context = RunContext(fleet_setup, STRATEGIES[DEFAULT], Machines.alone(), folder, endless=False)
     rows, sums = shared_sums(len(fleet_setup.radios))
     run_context.shared_memory.origin[0] = time.monotonic() + 3.0
@@ -167,8 +165,11 @@ def real(fleet_setup: FleetSetup, load: Load, shards: int, senders: int, folder:
         spent_ns = [int(Path(f"/proc/{pid}/schedstat").read_text().split()[0]) for pid in (*emulator, *nodes)]
         return [sum(spent_ns[: len(emulator)]) / 1e9, sum(spent_ns[len(emulator) :]) / 1e9]
 
-    emulator = start_emulator(run_context, shards, senders)
-    nodes = [fork("node", folder, partial(live, place)) for place in range(len(rows))]
+    emulator = start_emulator(run_context, shards)
+    nodes = [
+        fork("node", folder, partial(live, place), run_context.fds_of(node))
+        for place, node in enumerate(fleet_setup.radios)
+    ]
     run_context.shared_memory.serving[0] = True
     before_s = cpu_s_at(START_S)
     emulator_s, nodes_s = np.subtract(cpu_s_at(START_S + SECONDS), before_s)
@@ -191,8 +192,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--loads", nargs="+", default=[load.name for load in LOADS])
     parser.add_argument("--macs", nargs="+", default=["cap", "csma"])
-    parser.add_argument("--shards", nargs="+", type=int, default=[1], help="1 runs inside the ingress")
-    parser.add_argument("--senders", nargs="+", type=int, default=[3], help="for each shard")
+    parser.add_argument("--shards", nargs="+", type=int, default=[1, 2], help="1 runs inside the ingress")
     options, peak = parser.parse_args(), read_scenario(PEAK)
     print(f"{'':23}  heard/s    lost  age ms  hop ms  steps/s emulator  nodes  µs/step  lag p99")
     for mac in options.macs:
@@ -200,13 +200,10 @@ def main() -> None:
         fleet_setup = FleetSetup(scenario, scenario.read_floor())
         for load in (load for load in LOADS if load.name in options.loads):
             print(f"{mac:4} {load.name:9} sim      {simulated(fleet_setup, load)}", flush=True)
-            for shards, senders in product(options.shards if mac == "cap" else [1], options.senders):
+            for shards in options.shards:
                 with tempfile.TemporaryDirectory() as folder:
-                    figures = real(fleet_setup, load, shards, senders, Path(folder))
-                    print(
-                        f"{'':14} {shards} x {senders}    {figures}",
-                        flush=True,
-                    )
+                    figures = real(fleet_setup, load, shards, Path(folder))
+                    print(f"{'':14} {shards} shards {figures}", flush=True)
 
 
 if __name__ == "__main__":

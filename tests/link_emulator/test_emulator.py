@@ -1,9 +1,7 @@
-"""Radios, the ingress and a shard, over real sockets, on a clock that the test turns by hand."""
+"""Radios, the ingress and a shard, over real shared memory, on a clock that the test turns by hand."""
 
 import math
 import os
-import pickle
-import select
 import signal
 import time
 from collections import Counter
@@ -14,17 +12,13 @@ import numpy as np
 import pytest
 
 from skerry.model.ports import DIGEST_AT
-from skerry.runtime.drivers.udp_link import bind_udp
-from skerry_testbed.link_emulator import egress
-from skerry_testbed.link_emulator.downlink import unpack
+from skerry_testbed.link_emulator.air import Air, rings_for
 from skerry_testbed.link_emulator.ingress import RadioIngress
 from skerry_testbed.link_emulator.node_radio import EmulatedRadio
 from skerry_testbed.link_emulator.processes import emulator_processes
 from skerry_testbed.link_emulator.shard import RadioShard
 from skerry_testbed.link_emulator.traffic_stats import LOST_MS, TrafficStats
-from skerry_testbed.machine.child_process import fork
-from skerry_testbed.machine.peer_transport import with_large_buffers
-from skerry_testbed.machine.run_context import LOOPBACK
+from skerry_testbed.machine.child_process import await_data, fork
 from skerry_testbed.machine.shared_memory import SharedMemory
 from skerry_testbed.world.radio_links import Links, Mesh, Unlinked
 from tests.process.tiny_floor import eventually, run_context_in
@@ -42,29 +36,29 @@ class Bench:
     def __init__(
         self, folder: Path, patch: pytest.MonkeyPatch, radio: str = "", loss: float = 0.0, apart: bool = False
     ) -> None:
-        """`apart`: the shard gets its frames over a socket, as if it were a process of its own."""
+        """`apart`: the shard takes its turns by itself, as if it were a process of its own."""
         self.now = 0.0
         patch.setattr(SharedMemory, "true_clock", lambda _: lambda: self.now)
         self.run_context = run_context = run_context_in(folder, f"[radio]\n{radio}")
         run_context.shared_memory.origin[0], run_context.shared_memory.serving[0] = 0.0, True
-        sock = with_large_buffers(bind_udp(LOOPBACK))
-        self.shard = RadioShard(run_context, sock, range(len(run_context.fleet_setup.radios)))
-        self.ingress = RadioIngress(run_context, [sock.getsockname()] if apart else self.shard)
+        batches = rings_for(1)
+        self.air, self.shard = Air(run_context, batches), RadioShard(run_context, batches, 0)
+        self.ingress = RadioIngress(run_context, self.air, None if apart else self.shard)
         self.radios = [EmulatedRadio(run_context, robot) for robot in range(3)]
         everyone = np.ones(len(run_context.fleet_setup.radios), bool)
         nothing = Unlinked(np.zeros(0, int), np.zeros(0, int), np.zeros(0))
         self.mesh = Mesh(
             np.array([0]), np.array([1]), np.array([loss]), everyone, everyone, np.ones(1), nothing
         )
-        self.shard.tune(pickle.dumps(self.mesh))
+        self.air.tune(self.mesh)
 
-    def advance(self, to: float) -> list[bytes]:
+    def advance(self, to: float, reads: bool = True) -> list[bytes]:
+        """Robot 1 takes a step if it `reads`, or if it is woken."""
         self.now = to
         self.ingress.turn()
-        self.shard.receive()
-        self.shard.deliver()
-        self.woken = bool(select.select([self.radios[1]], [], [], 0)[0])
-        return self.radios[1].drain()
+        self.shard.turn()
+        self.woken = await_data(self.radios[1].fileno(), 0)
+        return self.radios[1].drain() if self.woken or reads else []
 
     def delays_ms(self, size: int = 20) -> list[float]:
         """Of frames that are far enough apart to find their receiver awake, at every phase of the wheel."""
@@ -106,15 +100,14 @@ def test_the_airtime_cap_loses_frames_and_counts_them(
     for _ in range(25):
         bench.radios[0].send(bytes(940))
     assert len(bench.advance(0.005)) == 10
-    traffic, _ = bench.shard.stats(1.0)
-    assert (traffic.frames_heard, traffic.lost_to_airtime) == (10, 15)
+    assert (bench.shard.stats(1.0)[0].frames_heard, bench.ingress.stats(1.0)[0].lost_to_airtime) == (10, 15)
 
 
 def test_lag_counts_from_the_senders_stamp(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     bench = Bench(tmp_path, monkeypatch)
-    bench.radios[0].send(b"left waiting in the ingress's socket")
+    bench.radios[0].send(b"left waiting in its outbox")
     bench.now = 0.5
-    bench.shard.tune(pickle.dumps(bench.mesh))
+    bench.air.tune(bench.mesh)
     assert bench.advance(0.5)
     _, lag = bench.shard.stats(1.0)
     assert lag.counts == [1]
@@ -137,11 +130,11 @@ def test_a_frame_above_the_mtu_is_the_senders_error(tmp_path: Path, monkeypatch:
         bench.radios[0].send(bytes(1201))
 
 
-def hear(bench: Bench, sends: dict[int, bytes]) -> list[tuple[int, bool, list[int]]]:
+def hear(bench: Bench, sends: dict[int, bytes], timed_steps=()) -> list[tuple[int, bool, list[int]]]:
     """Sends each digest at its millisecond. Says when frames came, whether they woke, and when they left."""
     heard = []
     for ms in range(800):
-        if frames := bench.advance(ms / 1000):
+        if frames := bench.advance(ms / 1000, reads=ms in timed_steps):
             heard.append((ms, bench.woken, [int(frame[:DIGEST_AT]) for frame in frames]))
         if ms in sends:
             bench.now -= 1e-6
@@ -149,13 +142,13 @@ def hear(bench: Bench, sends: dict[int, bytes]) -> list[tuple[int, bool, list[in
     return heard
 
 
-def test_frames_with_the_hearers_digest_wake_nobody_and_come_within_300_ms_or_with_one_that_does(
+def test_frames_with_the_hearers_digest_wake_nobody_and_come_with_one_that_does(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     bench = Bench(tmp_path, monkeypatch, "jitter_ms = 0")
     bench.radios[1].sleep_through(b"same")
     heard = hear(bench, {0: b"same", 30: b"same", 400: b"same", 410: b"news", 412: b"same", 750: b"sam"})
-    assert heard == [(302, False, [0, 30]), (412, True, [400, 410]), (714, False, [412]), (752, True, [750])]
+    assert heard == [(412, True, [0, 30, 400, 410]), (752, True, [412, 750])]
 
 
 def test_frames_that_wake_nobody_are_there_for_a_timed_step(
@@ -163,8 +156,46 @@ def test_frames_that_wake_nobody_are_there_for_a_timed_step(
 ) -> None:
     bench = Bench(tmp_path, monkeypatch, "jitter_ms = 0")
     bench.radios[1].sleep_through(b"same")
-    bench.radios[1].rest_s(False, 0.0305)
-    assert hear(bench, {0: b"same", 20: b"same"}) == [(28, False, [0, 20])]
+    heard = hear(bench, {0: b"same", 20: b"same", 29: b"same"}, timed_steps=(30, 31))
+    assert heard == [(30, False, [0, 20]), (31, False, [29])]
+
+
+def test_a_frame_that_a_timed_step_has_read_rings_no_bell_but_a_later_one_does(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    bench = Bench(tmp_path, monkeypatch, "jitter_ms = 0")
+    heard = hear(bench, dict.fromkeys((0, 3, 6), b"news"), timed_steps=(6,))
+    assert heard == [(2, True, [0]), (6, False, [3]), (12, True, [6])]
+    bench.radios[1].nap(0.05)
+    bench.radios[1].rest_s(True, 1.0)
+    bench.radios[0].send(b"read during the nap")
+    assert bench.advance(0.81) and not bench.woken
+    assert not bench.advance(0.9) and not bench.woken
+
+
+def test_a_restarted_node_gets_nothing_that_came_for_the_last_incarnation(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    bench = Bench(tmp_path, monkeypatch)
+    bench.radios[0].send(b"old")
+    bench.now = 0.01
+    bench.ingress.turn()
+    bench.radios[1] = EmulatedRadio(bench.run_context, 1)
+    assert not bench.advance(0.02) and not bench.woken
+    bench.radios[0].send(b"new")
+    assert bench.advance(0.03, reads=False) == [b"new"]
+
+
+def test_frames_that_an_outbox_or_a_shard_has_no_room_for_count_as_a_minute_late(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("skerry_testbed.link_emulator.air._BACKLOG_BYTES", 1 << 17)
+    bench = Bench(tmp_path, monkeypatch, "kbit_s = 54000", apart=True)
+    for _ in range(300):
+        bench.radios[0].send(bytes(1200))
+    heard = len(bench.advance(0.01))
+    lag = bench.ingress.stats(1.0)[1]
+    assert 0 < heard < 200 and lag.ms == [LOST_MS] and 300 <= heard + lag.counts[0] <= 303
 
 
 def test_a_digest_is_judged_when_its_frame_arrives(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -188,7 +219,7 @@ def test_a_radio_is_woken_at_once_and_then_no_more_often_than_the_gap(
 ) -> None:
     bench, heard = Bench(tmp_path, monkeypatch, "jitter_ms = 0"), []
     for ms in range(60):
-        if frames := bench.advance(ms / 1000):
+        if frames := bench.advance(ms / 1000, reads=False):
             heard.append((ms, [frame[0] for frame in frames]))
         if ms in (0, 3, 6, 12, 40):
             bench.now -= 1e-6
@@ -224,7 +255,8 @@ def test_on_shared_air_collisions_and_full_queues_are_counted(
         for radio in bench.radios[:2] * 70:
             radio.send(b"x")
         bench.advance(0.05 * (step + 1))
-    traffic, _ = bench.shard.stats(1.0)
+    traffic, _ = bench.ingress.stats(1.0)
+    traffic.frames_heard = bench.shard.stats(1.0)[0].frames_heard
     assert traffic.dropped_unsent == 20 * 2 * 6
     assert traffic.frames_heard + traffic.lost_to_airtime == 20 * 2 * 64
     # Two saturated senders pick the same slot once in 16 rounds, and then both frames are lost.
@@ -238,25 +270,22 @@ def test_on_shared_air_senders_that_one_tick_woke_collide_no_more_than_on_virtua
     bench, heard = Bench(tmp_path, monkeypatch, 'mac = "csma"'), 0
     hidden = replace(bench.mesh, a=np.array([0, 2]), b=np.ones(2, int), loss=np.zeros(2), metres=np.ones(2))
     for step in range(1000):
-        bench.shard.tune(pickle.dumps(hidden))
+        bench.air.tune(hidden)
         for radio in bench.radios[::2]:
             radio.send(bytes(100))
         heard += len(bench.advance(0.02 * (step + 1)))
     assert 1 - heard / 2000 == pytest.approx(0.43, abs=0.08)
 
 
-@pytest.mark.parametrize(("shards", "senders"), [(1, 2), (2, 1)])
-def test_every_frame_gets_through_shards_and_senders_that_are_processes(
-    tmp_path: Path, shards: int, senders: int, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr(egress, "_OWN_DATAGRAMS", 0)
+@pytest.mark.parametrize("shards", [1, 3])
+def test_every_frame_gets_through_shards_that_are_processes(tmp_path: Path, shards: int) -> None:
     run_context = run_context_in(tmp_path, "[radio]\nloss = 0\nedge_loss = 0\nfade_share = 0")
     run_context.shared_memory.origin[0], run_context.shared_memory.serving[0] = time.monotonic(), True
     sender, *hearers = (EmulatedRadio(run_context, node) for node in run_context.fleet_setup.radios)
     hearers[0].sleep_through(bytes([39]) * 4)
-    processes = emulator_processes(run_context, shards, senders)
-    pids = [fork(name, tmp_path, body, [sock.fileno() for sock in keep]) for name, body, keep in processes]
-    run_context.shared_memory.links.post(pickle.dumps(Links(run_context.fleet_setup).at(0.0)))
+    processes = emulator_processes(run_context, shards)
+    pids = [fork(name, tmp_path, body, run_context.bell_fds) for name, body in processes.items()]
+    run_context.shared_memory.links.post(Links(run_context.fleet_setup).at(0.0))
     heard: Counter[bytes] = Counter()
 
     def all_heard() -> bool:
@@ -282,26 +311,22 @@ class Stop(Exception):
 def test_an_emulator_that_stays_behind_loses_frames_and_keeps_the_rest_fresh(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, mac: str
 ) -> None:
-    """Each turn takes 50 ms, in which 288 frames are sent, of which it reads 256."""
+    """A frame takes it an eighth longer than the radios need to send one, so each turn is longer."""
     bench, ages_s, recorded = Bench(tmp_path, monkeypatch, f'mac = "{mac}"'), [], []
     monkeypatch.setattr(TrafficStats, "record", lambda _, *amounts: recorded.extend(amounts))
 
     class SlowIngress(RadioIngress):
         def turn(self) -> int:
+            collected = super().turn()
             ages_s.extend(bench.now - float(frame) for frame in bench.radios[1].drain())
             if bench.now > 6:
                 raise Stop
-            for radio in (bench.radios[0], *[bench.radios[2]] * 287):
-                radio.send(b"%f" % bench.now)
-            bench.now += 0.05
-            return super().turn()
+            for number in range(max(collected * 9 // 8, 160)):
+                bench.radios[2 if number % 80 else 0].send(b"%f" % bench.now)
+                bench.now += 1 / 5760
+            return collected
 
     with pytest.raises(Stop):
-        SlowIngress(bench.run_context, bench.shard).serve()
+        SlowIngress(bench.run_context, bench.air, bench.shard).serve()
     assert len(ages_s) > 100 and max(ages_s) < 0.2
     assert sum(sum(one.counts) for one in recorded if getattr(one, "ms", None) == [LOST_MS]) > 3000
-
-
-def test_a_stray_datagram_on_a_radio_s_port_gives_no_frame() -> None:
-    for stray in (b"", b"short", bytes(8) + b"\x09\x00cut", b"\xff" * 8):
-        assert (unpack(stray, frames := []), frames) == (-1, [])

@@ -6,7 +6,6 @@ record them. A witness does that on a thread of its own, from a copy of the radi
 world server goes on answering its nodes meanwhile. No tick is ever skipped there.
 """
 
-import pickle
 from collections import deque
 from concurrent.futures import Future, ThreadPoolExecutor
 
@@ -69,7 +68,7 @@ class ConnectivityMonitor:
 
     def _post(self, mesh: Mesh) -> None:
         starts, receivers, _ = mesh.by_sender  # cached, and so posted with it: no shard has to sort
-        self._run_context.shared_memory.links.post(pickle.dumps(mesh))
+        self._run_context.shared_memory.links.post(mesh)
         if not self._alone:
             senders = np.repeat(np.arange(self._mine.size), np.diff(starts))
             far = ~self._mine[receivers]

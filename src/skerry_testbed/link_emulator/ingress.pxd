@@ -1,13 +1,13 @@
 cimport cython
 
-cdef int _FRAMES_A_TURN
+from skerry_testbed.link_emulator.air cimport Air
+from skerry_testbed.machine.rings cimport Rings
 
 cdef class RadioIngress:
-    cdef object _run_context, _shared_memory, _sock, _own_shard, _other_shards, _transport, _now, _traffic
-    cdef object _record_bytes
-    cdef long long _robots, _radios
+    cdef object _run_context, _shared_memory, _shard, _transport, _now
+    cdef Rings _outboxes
+    cdef Air _air
+    cdef long long _robots, _robot_frames, _robot_bytes, _station_frames, _station_bytes, _shed, _refused
 
-    @cython.locals(records=list, _=int)
-    cdef list _receive(self)
-    @cython.locals(record=bytes, good=list, size=Py_ssize_t, sender=cython.longlong, head_bytes=Py_ssize_t)
-    cdef list _count_and_forward(self, list records)
+    @cython.locals(outboxes=Rings, sender=cython.longlong, collected=cython.longlong, frame=bytes)
+    cdef Py_ssize_t _collect(self, bint serving) except -1

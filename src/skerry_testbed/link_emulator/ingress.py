@@ -1,124 +1,125 @@
-"""The first half of the link emulator: once a millisecond it collects what the radios have sent.
+# cython: infer_types=True
+"""The first part of the link emulator: once a millisecond it collects what the radios have sent.
 
-It counts the frames, exchanges them with other machines, and hands them to the shards. It decides nothing
-about a frame: loss, delay and airtime are for the receiver's shard, so they work the same from near and from
-far.
-
-A process that wakes a thousand times a second costs about a tenth of a core before it does anything. So where
-one shard is enough, it runs inside this process.
+It counts the frames, exchanges them with other machines, and offers them to the `Air`. Loss, delay and
+airtime are decided on the receiver's machine, so they work the same from near and from far.
 """
 
 import gc
 import math
 import time
-from collections.abc import Sequence
-from contextlib import suppress
 
-from skerry.runtime.drivers.udp_link import Address
 from skerry_testbed.history import events
-from skerry_testbed.link_emulator.downlink import DATAGRAM_BYTES
-from skerry_testbed.link_emulator.node_radio import SENT
+from skerry_testbed.link_emulator.air import SLOT_S, Air
 from skerry_testbed.link_emulator.radio_forwarding import RadioForwarder
-from skerry_testbed.link_emulator.shard import GC_THRESHOLD, TICK_S, RadioShard
-from skerry_testbed.link_emulator.traffic_stats import Overflows, TrafficStats
+from skerry_testbed.link_emulator.shard import GC_THRESHOLD, RadioShard
+from skerry_testbed.link_emulator.traffic_stats import LOST_MS, TrafficStats
 from skerry_testbed.machine.child_process import await_data
 from skerry_testbed.machine.run_context import RunContext
+from skerry_testbed.machine.system_calls import hear_bell
 from skerry_testbed.world.radio_model import OVERHEAD_BYTES
 
-_FRAMES_A_TURN = 256  # then what is due goes out, however much more has come
+_SLOW_TURN_S = 0.05
 
 
 class RadioIngress:
-    def __init__(self, run_context: RunContext, shards: RadioShard | Sequence[Address]) -> None:
+    def __init__(self, run_context: RunContext, air: Air, shard: RadioShard | None = None) -> None:
+        """`shard` is given if it is the only one, and has no process of its own."""
         self._run_context = run_context
         self._shared_memory = run_context.shared_memory
-        self._sock = run_context.emulator_socket
-        self._own_shard = shards if isinstance(shards, RadioShard) else None
-        self._other_shards = () if isinstance(shards, RadioShard) else shards
+        self._outboxes = run_context.shared_memory.outboxes
+        self._air = air
+        self._shard = shard
         self._transport = RadioForwarder(run_context) if run_context.machines.count > 1 else None
         self._now = run_context.shared_memory.true_clock()
-        self._robots, self._radios = len(run_context.fleet_setup.robots), len(run_context.fleet_setup.radios)
-        self._record_bytes = SENT.size + run_context.fleet_setup.scenario.radio.mtu
-        self._traffic = events.Traffic(0.0)
+        self._robots = len(run_context.fleet_setup.robots)
+        self._robot_frames = self._robot_bytes = self._station_frames = self._station_bytes = 0
+        self._shed = self._refused = 0
 
     def serve(self) -> None:
         gc.set_threshold(GC_THRESHOLD)
-        stats, overflows, shard = (
-            TrafficStats(self._run_context, "emulator"),
-            Overflows(self._sock),
-            self._own_shard,
-        )
-        # Shards in other processes wake on the tick, so their batch is sent half a tick before it.
-        phase_s = 0.0 if shard else TICK_S / 2
+        stats, slow_turns = TrafficStats(self._run_context, "emulator"), 0
         while True:
-            collected = self.turn()
+            began_s, collected = self._now(), self.turn()
             now = self._now()
-            overflows.after_reading(now, more=collected == _FRAMES_A_TURN)
+            slow_turns = (
+                slow_turns + 1 if self._shared_memory.serving[0] and now - began_s >= _SLOW_TURN_S else 0
+            )
+            if slow_turns > 1:
+                slow_turns = 0
+                self._shed_backlog()
             if self._shared_memory.serving[0] and (over_s := stats.due_after_s(now)):
-                traffic, self._traffic = self._traffic, events.Traffic(0.0)
-                traffic.over_s = over_s
-                stats.record(traffic, overflows.take(), *(shard.stats(over_s) if shard else ()))
-            if collected == _FRAMES_A_TURN:
-                continue
-            if not (collected or self._transport):
-                await_data(self._sock.fileno(), shard.idle_s(now) if shard else 1.0)
+                stats.record(*self.stats(over_s), *(self._shard.stats(over_s) if self._shard else ()))
+            if collected or self._transport or not self._air.is_idle():
+                self._shared_memory.ingress_sleeps[0] = False
+            elif self._shared_memory.ingress_sleeps[0]:
+                await_data(self._run_context.ingress_bell, self._shard.idle_s(now) if self._shard else 1.0)
+                hear_bell(self._run_context.ingress_bell)
                 now = self._now()
-            time.sleep((phase_s - now) % TICK_S if math.isfinite(now) else TICK_S)
+            else:  # it takes one more turn first, which finds the frames of radios that have not seen this
+                self._shared_memory.ingress_sleeps[0] = True
+            if not math.isfinite(now):
+                time.sleep(SLOT_S)
+            elif not collected or now - began_s < SLOT_S:
+                time.sleep(-now % SLOT_S)
 
     def turn(self) -> int:
-        """Says how many datagrams it took from the radios here."""
-        shard = self._own_shard if self._shared_memory.serving[0] else None
-        if shard:
-            shard.deliver()
-        began_s, records = self._now(), self._receive()
-        batches = self._count_and_forward(records)
+        """Says how many frames it took from the radios here. Until the machine serves, all are lost."""
+        serving = self._shared_memory.serving[0]
+        if serving and self._shard is not None:
+            self._shard.turn()
+        self._air.follow_links()
+        began_s = self._now()
+        collected = self._collect(serving)
         if self._transport:
             self._transport.flush()
-            batches += self._transport.receive()
-        if shard:
-            shard.accept(b"".join(batches), None if len(records) == _FRAMES_A_TURN else began_s)
-            shard.deliver()
-        elif batches:
-            self._pass_on(batches)
-        return len(records)
+            for sender, frame, sent_s in self._transport.receive():
+                if serving:  # a clock on another machine may be ahead
+                    self._air.offer(sender, frame, min(sent_s, self._now()))
+        if serving:
+            self._air.carry(began_s)
+            if self._shard is not None:
+                self._shard.turn()
+        return collected
 
-    def _receive(self) -> list[bytes]:
-        receive, most, records = self._sock.recv, self._record_bytes, []
-        try:
-            for _ in range(_FRAMES_A_TURN):
-                records.append(receive(most))
-        except BlockingIOError:
-            pass
-        return records
+    def _collect(self, serving: bool) -> int:
+        outboxes, audience, collected = self._outboxes, self._shared_memory.audience, 0
+        sender = outboxes.next_unread(0)
+        while sender < outboxes.count:
+            end = outboxes.written[sender]
+            while outboxes.read[sender] < end and (frame := outboxes.take(sender)) is not None:
+                collected += 1
+                if sender < self._robots:
+                    self._robot_frames += 1
+                    self._robot_bytes += len(frame)
+                else:
+                    self._station_frames += 1
+                    self._station_bytes += len(frame)
+                if self._transport is not None and (machines := audience[sender]):
+                    self._transport.forward(sender, frame, outboxes.stamp, machines)
+                if serving:
+                    self._air.offer(sender, frame, outboxes.stamp)
+            sender = outboxes.next_unread(sender + 1)
+        return collected
 
-    def _count_and_forward(self, records: list[bytes]) -> list[bytes]:
-        """Gives those of the records that are well formed."""
-        traffic, transport, audience, good = self._traffic, self._transport, self._shared_memory.audience, []
-        head_bytes = SENT.size
-        for record in records:
-            if (size := len(record) - head_bytes) < 0:
-                continue
-            sender = record[0] + 256 * record[1]
-            if sender >= self._radios or record[2] + 256 * record[3] != size:
-                continue
-            good.append(record)
-            if sender < self._robots:
-                traffic.robot_tx_bytes += size
-                traffic.robot_air_bytes += size + OVERHEAD_BYTES
-            else:
-                traffic.station_tx_bytes += size
-            if transport and (machines := audience[sender]):
-                transport.forward(record, sender, machines)
-        traffic.frames_sent += len(good)
-        return good
+    def _shed_backlog(self) -> None:
+        """An emulator that stays behind has to lose frames. If it kept them all, they would soon come too
+        late to be believed, and the nodes would ask each other again for ever."""
+        for sender in range(self._outboxes.count):
+            self._shed += len(self._outboxes.take_all(sender))
 
-    def _pass_on(self, batches: list[bytes]) -> None:
-        datagrams = [bytearray()]
-        for batch in batches:
-            if len(datagrams[-1]) + len(batch) > DATAGRAM_BYTES:
-                datagrams.append(bytearray())
-            datagrams[-1] += batch
-        for datagram in datagrams:
-            for shard in self._other_shards:
-                with suppress(OSError):
-                    self._sock.sendto(datagram, shard)
+    def stats(self, over_s: float) -> tuple[events.Traffic, events.Lag]:
+        """Since the last call. The lag is that of the frames for which it had no time or no room."""
+        traffic = events.Traffic(
+            over_s,
+            robot_tx_bytes=self._robot_bytes,
+            robot_air_bytes=self._robot_bytes + OVERHEAD_BYTES * self._robot_frames,
+            station_tx_bytes=self._station_bytes,
+            frames_sent=self._robot_frames + self._station_frames,
+        )
+        traffic.lost_to_airtime, traffic.dropped_unsent = self._air.model.take_losses()
+        refused = sum(memoryview(self._outboxes.refused))
+        lost = self._shed + self._air.lost + refused - self._refused
+        self._robot_frames = self._robot_bytes = self._station_frames = self._station_bytes = 0
+        self._shed, self._air.lost, self._refused = 0, 0, refused
+        return traffic, events.Lag([LOST_MS], [lost]) if lost else events.Lag([], [])

@@ -14,7 +14,6 @@ import math
 import struct
 import time
 
-from skerry_testbed.link_emulator.node_radio import SENT
 from skerry_testbed.machine.addresses import Port
 from skerry_testbed.machine.peer_transport import PAYLOAD_BYTES, PeerTransport
 from skerry_testbed.machine.run_context import RunContext
@@ -24,6 +23,7 @@ from skerry_testbed.world.frame_digest import digest_in
 KEEPALIVE_S = 0.02
 
 _HEAD = struct.Struct("<ddQ??")  # sent at; shortest seeming trip to us; run; we serve; we hear you
+_SENT = struct.Struct("<HHd")  # before each frame: its sender's place, its length, and when it was sent
 _RECORDS_BYTES = PAYLOAD_BYTES - _HEAD.size
 _WINDOW_S = 2.0
 
@@ -58,9 +58,9 @@ class RadioForwarder:
         self._transport = PeerTransport(run_context.machines, Port.TRANSPORT, run_context.digest)
         self._last_digests = [0] * len(run_context.fleet_setup.radios)
 
-    def forward(self, record: bytes, sender: int, machines: int) -> None:
+    def forward(self, sender: int, frame: bytes, sent_s: float, machines: int) -> None:
         """`machines` has one bit for each other machine that is to get this frame."""
-        digest = digest_in(record, SENT.size, len(record))
+        record, digest = _SENT.pack(sender, len(frame), sent_s) + frame, digest_in(frame, 0, len(frame))
         changed, self._last_digests[sender] = digest != self._last_digests[sender], digest
         while machines:
             machine = machines.bit_length() - 1
@@ -81,9 +81,9 @@ class RadioForwarder:
             if now >= peer.send_at:
                 self._send(peer)
 
-    def receive(self) -> list[bytes]:
-        """Runs of records from the machines that are in this run with us."""
-        shared_memory, batches = self._shared_memory, []
+    def receive(self) -> list[tuple[int, bytes, float]]:
+        """Frames from the machines that are in this run with us, each between its sender and its time."""
+        shared_memory, frames = self._shared_memory, []
         for machine, payload in self._transport.drain():
             sent_at, their_trip_s, run_id, serves, hears_us = _HEAD.unpack_from(payload)
             peer, now = self._peers[machine], time.monotonic()
@@ -93,10 +93,10 @@ class RadioForwarder:
                 shared_memory.error_s[machine] = abs(round_trip_s) / 2
                 if serves and run_id == shared_memory.run_id[0]:
                     shared_memory.heard_at[machine] = now
-                    if len(payload) > _HEAD.size:
-                        batches.append(batch := payload[_HEAD.size :])
-                        peer.digest = digest_in(batch, SENT.size, SENT.size + SENT.unpack_from(batch)[1])
-        return batches
+                    if heard := _frames_in(payload):
+                        frames += heard
+                        peer.digest = digest_in(heard[0][1], 0, len(heard[0][1]))
+        return frames
 
     def _send(self, peer: _Peer) -> None:
         now, shared_memory = time.monotonic(), self._shared_memory
@@ -110,3 +110,12 @@ class RadioForwarder:
         )
         self._transport.send(peer.machine, head + peer.records)
         peer.records.clear()
+
+
+def _frames_in(payload: bytes) -> list[tuple[int, bytes, float]]:
+    frames, end = [], _HEAD.size
+    while end < len(payload):
+        sender, size, sent_s = _SENT.unpack_from(payload, end)
+        end += _SENT.size + size
+        frames.append((sender, payload[end - size : end], sent_s))
+    return frames

@@ -2,21 +2,17 @@
 
 import bisect
 import math
-import socket
 from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 
 from skerry_testbed.history import FileWriter, events
 from skerry_testbed.machine.run_context import RunContext
-from skerry_testbed.machine.system_calls import receive_datagram
 
 TALLY_S = 5.0
-BACKLOG_S = 0.1
 LOST_MS = 60_000.0
-"""How late a frame counts as being if the emulator had no room for it."""
+"""How late a frame counts as being if the emulator had no room or no time for it."""
 
 _LAG_MS = (*(round(0.1 * 1.1**step, 2) for step in range(130)), LOST_MS)
-_SO_MEMINFO = 55
 
 
 class LagHistogram:
@@ -30,35 +26,6 @@ class LagHistogram:
         filled = [(ms, count) for ms, count in zip(_LAG_MS, self._counts, strict=True) if count]
         self._counts = [0] * len(_LAG_MS)
         return events.Lag([ms for ms, _ in filled], [count for _, count in filled])
-
-
-class Overflows:
-    """Counts the datagrams for which a socket had no room, or its reader no time.
-
-    An emulator that stays behind has to lose frames. If it kept them all, they would soon come too late to be
-    believed, and the nodes would ask each other again for ever.
-    """
-
-    def __init__(self, sock: socket.socket) -> None:
-        self._sock = sock
-        self._counted = self._shed = 0
-        self._behind_since = math.inf
-
-    def after_reading(self, now: float, *, more: bool) -> None:
-        """Empties the socket if there has long been `more` in it after each turn."""
-        self._behind_since = min(self._behind_since, now) if more else math.inf
-        if now >= self._behind_since + BACKLOG_S:
-            self._behind_since = math.inf
-            while receive_datagram(self._sock.fileno()):
-                self._shed += 1
-
-    def take(self) -> events.Lag:
-        try:
-            total = memoryview(self._sock.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, 36)).cast("I")[8]
-        except (OSError, IndexError):
-            total = self._counted
-        new, self._counted, self._shed = total - self._counted + self._shed, total, 0
-        return events.Lag([LOST_MS], [new]) if new else events.Lag([], [])
 
 
 class TrafficStats:

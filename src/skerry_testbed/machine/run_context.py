@@ -7,6 +7,7 @@ import secrets
 import socket
 from contextlib import suppress
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
 
@@ -19,12 +20,9 @@ from skerry.runtime.drivers.udp_link import Address, bind_udp
 from skerry_testbed.history import FileWriter
 from skerry_testbed.machine import run_folder
 from skerry_testbed.machine.addresses import Machines, Port, assign_machines, folder_of
-from skerry_testbed.machine.peer_transport import with_large_buffers
 from skerry_testbed.machine.shared_memory import SharedMemory
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.scenario_site import ScenarioSite
-
-LOOPBACK: Address = ("127.0.0.1", 0)
 
 
 class RunContext:
@@ -40,7 +38,7 @@ class RunContext:
         self.out = out
         self.folder = out if machines.count == 1 else folder_of(out, machines.place)
         self.logs = self.folder / "logs"
-        self.shared_memory = SharedMemory(len(fleet_setup.nodes), machines.count)
+        self.shared_memory = SharedMemory(len(fleet_setup.nodes), len(fleet_setup.radios), machines.count)
 
         self.homes = assign_machines(fleet_setup, machines.count)
         self.home: dict[NodeId, int] = dict(zip(fleet_setup.nodes, self.homes.tolist(), strict=True))
@@ -55,12 +53,15 @@ class RunContext:
 
         _allow_many_files()
         self.world_server_address = f"\0skerry-{secrets.token_hex(8)}"
-        self.emulator_socket = with_large_buffers(bind_udp(LOOPBACK))
-        self.emulator_address: Address = self.emulator_socket.getsockname()
+        self._held: list[socket.socket | BinaryIO] = []
+        self.ingress_bell = self._new_bell()
+        self.bells = {
+            node: self._new_bell() for node in fleet_setup.radios if self.home[node] == machines.place
+        }
+        self.bell_fds = [self.ingress_bell, *self.bells.values()]
         self.wire: dict[NodeId, Address] = {}
         self.http: dict[NodeId, Address] = {}
         self.wire_fds: dict[NodeId, int] = {}
-        self._held: list[socket.socket] = []
         self._give_addresses()
 
     @property
@@ -88,6 +89,15 @@ class RunContext:
     def url(self, induct: NodeId) -> str:
         return "http://{}:{}".format(*self.http[induct])
 
+    def fds_of(self, node: NodeId) -> list[int]:
+        """The open files that a node inherits."""
+        wire = [self.wire_fds[node]] if node in self.wire_fds else []
+        return [*wire, self.bells[node], self.ingress_bell] if node in self.bells else wire
+
+    def _new_bell(self) -> int:
+        self._held.append(os.fdopen(os.eventfd(0, os.EFD_NONBLOCK), "rb", buffering=0))
+        return self._held[-1].fileno()
+
     def _digest(self) -> bytes:
         fleet_setup = self.fleet_setup
         scenario = msgspec.to_builtins(fleet_setup.scenario)
@@ -112,8 +122,8 @@ class RunContext:
                 self.wire_fds[station] = sock.fileno()
                 self._held.append(sock)
                 if station in self.fleet_setup.inducts:
-                    self._held.append(bind_tcp(machines.own(offsets[home])))
-                    http_port = self._held[-1].getsockname()[1]
+                    self._held.append(sock := bind_tcp(machines.own(offsets[home])))
+                    http_port = sock.getsockname()[1]
             self.wire[station] = host, wire_port
             if station in self.fleet_setup.inducts:
                 self.http[station] = host, http_port

@@ -6,12 +6,14 @@ by node index or by machine. A node's drivers read only their own entries, and i
 
 import math
 import mmap
+import pickle
 import struct
 import time
-import zlib
 from collections.abc import Callable
 from typing import Any
 
+from skerry_testbed.machine.rings import Rings
+from skerry_testbed.machine.system_calls import SharedBytes, keep_order
 from skerry_testbed.machine.true_clock import TrueClock
 
 CONTACT_S = 0.25
@@ -20,8 +22,10 @@ CONTACT_S = 0.25
 PAUSE_S = 1.0
 """A machine on which nothing has run for this long was paused."""
 
-_RECORD_BYTES = 64 << 20  # only what is written is ever backed
-_RECORD_HEAD = struct.Struct("<QII")
+_OUTBOX_BYTES, _INBOX_BYTES = 256 << 10, 1 << 20  # about what a site's sockets hold
+_LONGEST_FRAME_BYTES = 65_000
+_RECORD_BYTES = 256 << 20
+_COPIES = 3  # the one that is being read, the latest, and the one that is being written
 
 
 def _array(code: Any, count: int) -> "memoryview[Any]":
@@ -31,7 +35,7 @@ def _array(code: Any, count: int) -> "memoryview[Any]":
 class SharedMemory:
     """The arrays, grouped by the process that writes them."""
 
-    def __init__(self, nodes: int, machines: int) -> None:
+    def __init__(self, nodes: int, radios: int, machines: int) -> None:
         # Written by the world server.
         self.origin = _array("d", 1)  # the monotonic clock at the run's second 0; NaN until that is known
         self.start_unix = _array("d", 1)  # the same on every machine, so that all compute the same cutoffs
@@ -46,13 +50,15 @@ class SharedMemory:
         self.pid = _array("i", nodes)
         self.spent_cpu_s = _array("d", nodes)  # by its earlier incarnations
         # By each node's drivers.
-        self.radio_port = _array("H", 2 * nodes)  # by `socket_number`
-        self.radio_digest = _array("q", nodes)  # of the frames that it sleeps through, as from `digest_in`
-        self.radio_nap_until_s = _array("d", nodes)  # on the run's clock
-        self.radio_next_step_s = _array("d", nodes)  # on the run's clock, if nothing wakes it sooner
+        self.outboxes = Rings(radios, _OUTBOX_BYTES, _LONGEST_FRAME_BYTES)
+        self.radio_digest = _array("q", radios)  # of the frames that it sleeps through, as from `digest_in`
+        self.radio_nap_until_s = _array("d", radios)  # on the run's clock
+        self.bell_heard = _array("q", radios)  # how many of the rings below
         self.claiming = _array("?", nodes)
         # By the link emulator.
-        self.radio_serial = _array("Q", 2 * nodes)  # of the latest datagram to each `radio_port`
+        self.inboxes = Rings(radios, _INBOX_BYTES, _LONGEST_FRAME_BYTES)
+        self.bell_rung = _array("q", radios)  # how often
+        self.ingress_sleeps = _array("B", 1)  # a radio that sends a frame must then ring its bell
         # By the link emulator, if there are other machines.
         self.turned_at = _array("d", 1)  # on the monotonic clock
         self.woke_at = _array("d", 1)  # its first turn after a gap of about `PAUSE_S` or more
@@ -73,24 +79,37 @@ class SharedMemory:
 
 
 class SharedRecord:
-    """A record that one process replaces and others read, with no lock: a torn read fails its checksum."""
+    """An object that one process replaces and one other reads. The reader uses its arrays where they lie."""
 
     def __init__(self) -> None:
-        self._memory = mmap.mmap(-1, _RECORD_BYTES)
-        self._version = 0
+        self._copies = [memoryview(SharedBytes(_RECORD_BYTES).memory) for _ in range(_COPIES)]
+        self._latest = _array("q", 1)  # a serial number times `_COPIES`, plus the copy that holds it
+        self._in_use = _array("q", 1)  # likewise
 
-    def post(self, record: bytes) -> None:
-        self._version += 1
-        self._memory[_RECORD_HEAD.size : _RECORD_HEAD.size + len(record)] = record
-        _RECORD_HEAD.pack_into(self._memory, 0, self._version, len(record), zlib.crc32(record))
+    def post(self, record: object) -> None:
+        arrays: list[pickle.PickleBuffer] = []
+        parts = [memoryview(pickle.dumps(record, 5, buffer_callback=arrays.append))]
+        parts += [array.raw() for array in arrays]
+        keep_order()
+        free = min({*range(_COPIES)} - {self._latest[0] % _COPIES, self._in_use[0] % _COPIES})
+        copy, at = self._copies[free], 8 + 16 * len(parts)
+        numbers = copy.cast("q")
+        numbers[0] = len(parts)
+        for place, part in enumerate(parts):
+            numbers[1 + 2 * place], numbers[2 + 2 * place] = at, at + len(part)
+            copy[at : at + len(part)] = part
+            at += len(part) + -len(part) % 8
+        keep_order()
+        self._latest[0] = (self._latest[0] // _COPIES + 1) * _COPIES + free
 
-    def news(self) -> bytes | None:
-        """The record, if this process has not read it yet."""
-        version, length, checksum = _RECORD_HEAD.unpack_from(self._memory)
-        if version == self._version:
+    def news(self) -> Any:
+        """The record, or None if it has been read. It is valid until a later call gives the next."""
+        if self._latest[0] == self._in_use[0]:
             return None
-        record = self._memory[_RECORD_HEAD.size : _RECORD_HEAD.size + length]
-        if zlib.crc32(record) != checksum:
-            return None
-        self._version = version
-        return record
+        while (latest := self._latest[0]) != self._in_use[0]:  # the writer may have taken that copy meanwhile
+            self._in_use[0] = latest
+            keep_order()
+        copy = self._copies[latest % _COPIES]
+        numbers = copy.cast("q")
+        parts = [copy[numbers[1 + 2 * place] : numbers[2 + 2 * place]] for place in range(numbers[0])]
+        return pickle.loads(parts[0], buffers=parts[1:])

@@ -1,6 +1,15 @@
+cimport cython
+
 cpdef double monotonic() noexcept
-cpdef bytes receive_datagram(int fd)
 cpdef bytes receive_message(int fd, bint waits)
-cpdef send_datagram(int fd, bytes head, bytes rest)
-cpdef copy_bytes(bytearray into, Py_ssize_t at, source, Py_ssize_t size)
-cpdef int send_on_loopback(int fd, batch, Py_ssize_t end) except -1
+cpdef ring_bell(int fd)
+cpdef Py_ssize_t hear_bell(int fd) except -1
+cpdef void keep_order() noexcept
+
+@cython.final
+cdef class SharedBytes:
+    cdef readonly object memory
+    cdef unsigned char[::1] _view
+
+    cpdef write(self, Py_ssize_t at, bytes data)
+    cpdef bytes read(self, Py_ssize_t at, Py_ssize_t size)

@@ -4,24 +4,16 @@ import errno
 import mmap
 import os
 import socket
-import struct
+import threading
 import time
-from contextlib import suppress
 
-_LONGEST_DATAGRAM_BYTES = 1 << 16
+_MAP_NORESERVE = 0x4000
+_LOCK = threading.Lock()
 _message = mmap.mmap(-1, 1 << 20, mmap.MAP_PRIVATE)  # only what is written is ever backed
 
 
 def monotonic() -> float:
     return time.monotonic()
-
-
-def receive_datagram(fd: int) -> bytes:
-    """The next datagram, or nothing."""
-    try:
-        return os.read(fd, _LONGEST_DATAGRAM_BYTES)
-    except OSError:
-        return b""
 
 
 def receive_message(fd: int, waits: bool) -> bytes | None:
@@ -41,26 +33,34 @@ def receive_message(fd: int, waits: bool) -> bytes | None:
     return _message[:size]
 
 
-def send_datagram(fd: int, head: bytes, rest: bytes) -> None:
-    """One datagram. If the kernel refuses it, that is a loss like any other."""
-    with suppress(OSError):
-        os.writev(fd, (head, rest))
+def ring_bell(fd: int) -> None:
+    """A *bell* is an `eventfd` that doesn't block. It is readable from now until `hear_bell`."""
+    os.eventfd_write(fd, 1)
 
 
-def copy_bytes(into: bytearray, at: int, source: bytes | bytearray, size: int) -> None:
-    """The first bytes of `source`. Both must be long enough."""
-    memoryview(into)[at : at + size] = source[:size]
+def hear_bell(fd: int) -> int:
+    """How often it has been rung since the last call."""
+    try:
+        return os.eventfd_read(fd)
+    except BlockingIOError:
+        return 0
 
 
-def send_on_loopback(fd: int, batch: bytes | bytearray, end: int) -> int:
-    """Each datagram in `batch[:end]` follows its port and its length. Says how many the kernel refused."""
-    at = refused = 0
-    with socket.fromfd(fd, socket.AF_INET, socket.SOCK_DGRAM) as sock:
-        while at < end:
-            port, size = struct.unpack_from("<HH", batch, at)
-            at += 4 + size
-            try:
-                sock.sendto(batch[at - size : at], ("127.0.0.1", port))
-            except OSError:
-                refused += 1
-    return refused
+def keep_order() -> None:
+    """Other processes see this one's earlier reads and writes of memory take effect before its later ones."""
+    for _ in range(2):  # to release a lock and then acquire it is a barrier, which Python has no call for
+        with _LOCK:
+            pass
+
+
+class SharedBytes:
+    """Memory that is shared with the processes forked later. Only the pages that are used are ever backed."""
+
+    def __init__(self, size: int) -> None:
+        self.memory = mmap.mmap(-1, size, mmap.MAP_SHARED | _MAP_NORESERVE)
+
+    def write(self, at: int, data: bytes) -> None:
+        self.memory[at : at + len(data)] = data
+
+    def read(self, at: int, size: int) -> bytes:
+        return self.memory[at : at + size]

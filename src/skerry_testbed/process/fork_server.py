@@ -99,9 +99,8 @@ class ForkServer:
         run_context, node = self._run_context, order.node
         node_index = run_context.fleet_setup.place[node]
         if isinstance(order, Spawn):
-            keep = [run_context.wire_fds[node]] if node in run_context.wire_fds else []
             run_context.shared_memory.pid[node_index] = pid = fork(
-                name_of(node), run_context.logs, partial(self._run_node, order), keep
+                name_of(node), run_context.logs, partial(self._run_node, order), run_context.fds_of(node)
             )
             self._children[pid] = node
         elif pid := run_context.shared_memory.pid[node_index]:

@@ -43,8 +43,7 @@ class Supervisor:
         if run_context.central:
             from skerry_testbed.link_emulator.central_link import dispatch
 
-            keep = [run_context.emulator_socket.fileno()]
-            self._start("dispatcher", "dispatcher", partial(dispatch, run_context), keep)
+            self._start("dispatcher", "dispatcher", partial(dispatch, run_context), run_context.bell_fds)
         else:
             self._start_emulator()
         from skerry_testbed.process.world_server import WorldServer
@@ -108,8 +107,10 @@ class Supervisor:
             warm_up(run_context)
             ForkServer(run_context, theirs, partial(run_node, run_context)).serve()
 
-        keep = [theirs.fileno(), *run_context.wire_fds.values()]
-        self._start(name, "harness", serve_forks, keep)
+        keep = {
+            fd for node in run_context.mine if fork_server_of(node) == name for fd in run_context.fds_of(node)
+        }
+        self._start(name, "harness", serve_forks, [theirs.fileno(), *keep])
         theirs.close()
         return ours
 
@@ -132,5 +133,5 @@ class Supervisor:
     def _start_emulator(self) -> None:
         from skerry_testbed.link_emulator.processes import emulator_processes
 
-        for name, body, keep in emulator_processes(self._run_context):
-            self._start(name, "emulator", body, [sock.fileno() for sock in keep])
+        for name, body in emulator_processes(self._run_context).items():
+            self._start(name, "emulator", body, self._run_context.bell_fds)
