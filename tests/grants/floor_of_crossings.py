@@ -9,12 +9,13 @@ from random import Random
 
 from skerry.grants.holder import Holder
 from skerry.grants.messages import Call, Grant, Report, ThisPlan
-from skerry.grants.owner import REPEAT_S, Owner, Terms
+from skerry.grants.owner import Duties, Owner
 from skerry.grants.roll_call import FleetRollCall
 
 ROBOTS, STATIONS, CELLS, WAYS = range(3), (100, 101), (0, 1), (0, 1)
 NEW_ROBOT, OPERATOR = 2, 102
 PLANS = (b"0", b"1", b"2")
+REPEAT_S = 2.0
 ALL_CREEP = None  # a cell's rule is this, its main way, or its owner
 
 
@@ -75,17 +76,20 @@ class FloorOfCrossings:
         self.plan_call = FleetRollCall(OPERATOR, PLANS[1], ROBOTS, random)
         self.robots = [Robot(me, 0, Vehicle(), self) for me in ROBOTS]
         self.owners, self.owners_plans = {}, {}
+        self.rolls = {station: set() for station in STATIONS}  # as the keepers have them
         for station in STATIONS:
             self.start_owner(station, 0)
 
     def terms(self, station, plan):
         cells = frozenset(cell for cell, rule in self.rules[plan].items() if rule == station)
-        robots, askers = (frozenset(ROBOTS if plan >= since else range(NEW_ROBOT)) for since in (1, 2))
-        return Terms(PLANS[plan], cells, robots, askers)
+        return Duties(PLANS[plan], cells)
 
     def start_owner(self, station, plan):
         self.owners_plans[station] = plan
-        self.owners[station] = self.owner_class(station, self.terms(station, plan), self.random)
+        roll = self.rolls[station]
+        self.owners[station] = self.owner_class(
+            station, self.terms(station, plan), set(roll), roll, self.random
+        )
 
     def run(self, steps):
         """Each run draws how likely each kind of step is, since some bugs need long calm and others none."""
@@ -132,10 +136,13 @@ class FloorOfCrossings:
         """New messages are sent, and most of them arrive at once."""
         self.now += self.random.choice((0.01, 0.01, REPEAT_S))
         self.send([robot.holder.take_report(), *self.repeated_by(self.owners[station])])
+        if self.random.random() < 0.3:
+            self.rolls[station] &= self.owners[station].may_hold_a_grant()
 
     def repeated_by(self, owner):
-        calls = owner.roll_call.call, self.plan_call.call if self.oldest == 1 else None
-        return [*owner.repeats(self.now), *filter(None, calls)]
+        owner.review(self.now)
+        calls = [one.call for one in (owner.roll_call, *[self.plan_call] * (self.oldest == 1)) if one.missing]
+        return [*owner.open_grants(), *calls]
 
     def send(self, messages, arrives=0.7):
         self.network += messages
@@ -157,7 +164,9 @@ class FloorOfCrossings:
                 self.plan_call.on_report(message)
                 if message.which_plan is not None:
                     self.send([ThisPlan(message.which_plan, PLANS[self.oldest])], arrives)
-                self.send(self.owners[station].on_report(message, self.now), arrives)
+                if message.asks and self.random.random() < arrives:
+                    self.rolls[station].add(message.robot)
+                self.send([one for _, one in self.owners[station].on_report(message, self.now)], arrives)
             case Grant():
                 robot.holder.on_grant(message)
             case Call():

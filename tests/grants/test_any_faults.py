@@ -70,10 +70,20 @@ class CallsNoRoll(Owner):
 
 
 class LetsGrantsLapse(Owner):
-    def repeats(self, now):
-        for grant in super().repeats(now):
+    def review(self, now):
+        for grant in self.open_grants():
             self.on_report(Report(grant.robot, b"", dones=(Done(grant.number, grant.cell),)), now)
         return []
+
+
+class StrikesOffAHolder(Owner):
+    def may_hold_a_grant(self):
+        return self.roll_call.missing
+
+
+class StrikesOffAnUncalledRobot(Owner):
+    def may_hold_a_grant(self):
+        return {grant.robot for grant in self.open_grants()}
 
 
 class ForgetsWithANewPlan(Owner):

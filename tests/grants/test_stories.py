@@ -5,12 +5,12 @@ from random import Random
 from msgspec.structs import replace
 
 from skerry.grants.holder import MOST_PASSAGES, Holder
-from skerry.grants.messages import Ask, Done, Grant, Report, ThisPlan
-from skerry.grants.owner import KEEPS_ITS_PLACE_S, MOST_AT_A_CROSSING, REPEAT_S, Owner, Terms
+from skerry.grants.messages import Ask, Done, Grant, Report, ThisPlan, Wait
+from skerry.grants.owner import KEEPS_ITS_PLACE_S, MOST_AT_A_CROSSING, PASSES_WITHIN_S, Duties, Owner
 
 PLAN, STATION, CELL, EAST, SOUTH = b"plan", 100, 7, 2, 3
 ROBOTS = frozenset(range(20))
-TERMS = Terms(PLAN, frozenset([CELL]), ROBOTS, ROBOTS)
+TERMS = Duties(PLAN, frozenset([CELL]))
 
 
 def started(robot, seed=0, plan=PLAN):
@@ -21,7 +21,7 @@ def started(robot, seed=0, plan=PLAN):
 
 
 def called(robots=ROBOTS):
-    owner = Owner(STATION, TERMS, Random(0))
+    owner = Owner(STATION, TERMS, ROBOTS, ROBOTS, Random(0))
     for holder in map(started, robots):
         holder.on_call(owner.roll_call.call)
         owner.on_report(holder.take_report(), 0.0)
@@ -29,11 +29,15 @@ def called(robots=ROBOTS):
 
 
 def ask(owner, robot, way, now=0.0, plan=PLAN):
-    return [grant.robot for grant in owner.on_report(Report(robot, plan, (Ask(1, CELL, way),)), now)]
+    return granted(owner.on_report(Report(robot, plan, (Ask(1, CELL, way),)), now))
 
 
 def done(owner, robot, now=0.0):
-    return [grant.robot for grant in owner.on_report(Report(robot, PLAN, dones=(Done(1, CELL),)), now)]
+    return granted(owner.on_report(Report(robot, PLAN, dones=(Done(1, CELL),)), now))
+
+
+def granted(answers):
+    return [robot for robot, answer in answers if isinstance(answer, Grant)]
 
 
 def test_robots_follow_each_other_until_one_waits_to_come_by_another_way():
@@ -54,38 +58,49 @@ def test_a_dead_holder_costs_only_the_other_ways_their_speed_until_it_restarts()
     assert (ask(owner, 2, EAST, later), done(owner, 2, later)) == ([2], [])
     holder = Holder(0, PLAN, Random(1))
     holder.on_progress(started(0).order_id, 0)  # about an order from before the restart
-    holder.on_grant(*owner.repeats(later))
+    holder.on_grant(*owner.open_grants())
     assert holder.take_report().dones == (), "its vehicle may still have the order"
     holder.on_progress(holder.order_id, 0)
-    holder.on_grant(*owner.repeats(later + REPEAT_S))
-    owner.on_report(holder.take_report(), later + REPEAT_S)
-    assert ask(owner, 1, SOUTH, later + REPEAT_S) == [1]
+    holder.on_grant(*owner.open_grants())
+    owner.on_report(holder.take_report(), later)
+    assert ask(owner, 1, SOUTH, later) == [1]
 
 
 def test_a_persons_word_frees_the_crossing_of_a_holder_that_never_returns():
     owner = called()
     ask(owner, 0, EAST)
-    owner.on_plan(replace(TERMS, plan=b"removed", askers=ROBOTS - {0}))
+    owner.on_plan(replace(TERMS, plan=b"removed"))
     assert ask(owner, 1, SOUTH, plan=b"removed") == []
-    owner.on_plan(replace(TERMS, plan=b"off", robots=ROBOTS - {0}, askers=ROBOTS - {0}))
+    owner.on_plan(replace(TERMS, plan=b"off", switched_off={0}))
     assert (ask(owner, 0, EAST, plan=b"off"), ask(owner, 1, SOUTH, plan=b"off")) == ([], [1])
 
 
-def test_an_owner_names_the_robot_that_it_waits_for_and_calls_no_other():
-    owner, other = called(ROBOTS - {5}), started(6)
-    other.on_call(owner.roll_call.call)
-    assert (owner.roll_call.call.missing, other.take_report().presents) == ((5,), ())
-    assert ask(owner, 0, EAST, 3600.0) == []
+def test_an_owner_names_the_robot_that_it_waits_for_and_grants_nothing_meanwhile():
+    owner = called(ROBOTS - {5})
+    assert owner.roll_call.missing == {5} and ask(owner, 0, EAST, 3600.0) == []
+
+
+def test_a_robot_is_told_to_wait_only_for_a_holder_that_may_be_passing():
+    owner, asking = called(), Report(1, PLAN, (Ask(4, CELL, SOUTH),))
+    ask(owner, 0, EAST)
+    assert [owner.on_report(asking, now) for now in (1.0, PASSES_WITHIN_S)] == [[(1, Wait(4))], []]
+
+
+def test_a_robot_is_granted_only_once_it_is_on_the_roll_and_holds_nobody_up_until_then():
+    owner = Owner(STATION, TERMS, (), roll := {1}, Random(0))
+    assert (ask(owner, 0, EAST), ask(owner, 1, SOUTH), done(owner, 1)) == ([], [1], [])
+    roll.add(0)
+    assert owner.review(0.1) == [Grant(0, 1, CELL)]
 
 
 def test_an_owner_ignores_a_request_under_another_plan_and_a_robot_a_call():
-    owner, holder = Owner(STATION, TERMS, Random(0)), started(0, plan=b"other")
+    owner, holder = Owner(STATION, TERMS, ROBOTS, ROBOTS, Random(0)), started(0, plan=b"other")
     holder.on_call(owner.roll_call.call)
     assert (holder.take_report().presents, ask(called(), 0, EAST, plan=b"other")) == ((), [])
 
 
 def test_a_robot_that_never_stops_answers_once_its_older_passages_are_over():
-    holder, owner = started(0), Owner(STATION, TERMS, Random(0))
+    holder, owner = started(0), Owner(STATION, TERMS, ROBOTS, ROBOTS, Random(0))
     assert holder.order(holder.take_main_axis(), 1)
     holder.on_call(owner.roll_call.call)
     assert holder.order(holder.take_main_axis(), 2) and not holder.take_report().presents

@@ -105,8 +105,7 @@ class Holder:
             self._dones.append(done)
 
     def on_call(self, call: Call) -> None:
-        is_called = call.plan == self._plan and (not call.missing or self._me in call.missing)
-        if is_called and self.is_ready and len(self._calls) < _MOST_CALLS:
+        if call.plan == self._plan and self.is_ready and len(self._calls) < _MOST_CALLS:
             self._calls.setdefault(Present(call.station, call.nonce), self._next_number)
 
     def on_this_plan(self, answer: ThisPlan) -> None:

@@ -37,12 +37,11 @@ class Done(Struct, frozen=True, array_like=True):
 
 
 class Call(Struct, frozen=True, array_like=True, tag=3):
-    """A roll call."""
+    """A roll call. It is said to each robot that has yet to answer."""
 
     plan: bytes
     station: NodeId
     nonce: int
-    missing: tuple[NodeId, ...] = ()  # once few have yet to answer; until then it calls everybody
 
 
 class Present(Struct, frozen=True, array_like=True):

@@ -30,8 +30,8 @@ class Duties(Struct, frozen=True):
 
     plan: bytes
     cells: Container[Cell]
-    robots: Set[NodeId]
-    """All whose vehicles may be on the floor. Only a person's word that one is switched off takes it out."""
+    switched_off: Set[NodeId] = frozenset()
+    """By a person's word. A robot that is only removed from the plan may be cut off, and drive on."""
 
 
 @dataclass(slots=True)
@@ -47,7 +47,7 @@ class Owner:
     ) -> None:
         """`inherited` are the robots that may hold a grant of an earlier start. Only a robot that is in
         `roll` is granted, so that the next start will inherit it."""
-        self.roll_call = FleetRollCall(me, duties.plan, filter(duties.robots.__contains__, inherited), random)
+        self.roll_call = FleetRollCall(me, duties.plan, set(inherited) - duties.switched_off, random)
         self._me, self._duties, self._roll, self._random = me, duties, roll, random
         self._crossings: dict[Cell, _Crossing] = {}  # only those with a grant or a request
 
@@ -60,11 +60,11 @@ class Owner:
 
     def on_plan(self, duties: Duties) -> None:
         """The station has adopted a later plan."""
-        self._duties, missing = duties, self.roll_call.missing & duties.robots
-        self.roll_call = FleetRollCall(self._me, duties.plan, missing, self._random)
+        self._duties, off = duties, duties.switched_off
+        self.roll_call = FleetRollCall(self._me, duties.plan, self.roll_call.missing - off, self._random)
         for crossing in self._crossings.values():
             crossing.waiting.clear()
-            crossing.granted = {one: at for one, at in crossing.granted.items() if one.robot in duties.robots}
+            crossing.granted = {one: at for one, at in crossing.granted.items() if one.robot not in off}
 
     def on_report(self, report: Report, now: float) -> list[tuple[NodeId, Grant | Wait]]:
         """Gives the answers to send, to this robot or to those that have waited for it."""
@@ -76,8 +76,8 @@ class Owner:
                 crossing.waiting.pop(ended, None)
                 grants += self._grant_in_turn(crossing, now)
         waits: list[tuple[NodeId, Grant | Wait]] = []
-        may_ask = not self.roll_call.missing and report.plan == duties.plan and robot in duties.robots
-        for ask in report.asks if may_ask else ():
+        may_ask = not self.roll_call.missing and report.plan == duties.plan
+        for ask in report.asks if may_ask and robot not in duties.switched_off else ():
             if ask.cell in duties.cells:
                 crossing = self._crossings.get(ask.cell) or self._crossings.setdefault(ask.cell, _Crossing())
                 if (grant := Grant(robot, ask.number, ask.cell)) in crossing.granted:

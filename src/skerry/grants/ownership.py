@@ -78,4 +78,4 @@ class Ownership:
         self._search.tell(robot, answer)
 
     def _duties_under(self, terms: Terms) -> Duties:
-        return Duties(terms.plan, terms.cells_of.get(self._context.me, ()), terms.robots)
+        return Duties(terms.plan, terms.cells_of.get(self._context.me, ()), terms.switched_off)

@@ -4,7 +4,6 @@ answers to the robots, by radio and at its dock. No safety rests on it.
 
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from itertools import batched
 from math import inf
 
 from skerry.grants.beacons import packed_answer
@@ -12,7 +11,7 @@ from skerry.grants.frames import NO_DIGEST, OVERHEAD_BYTES, TrafficFrames
 from skerry.grants.messages import Answer, Call, Done, Grant, Present, Report
 from skerry.grants.roll import Send
 from skerry.grants.terms import Terms
-from skerry.grants.wire import REPORTS_A_MESSAGE, Heard, Seek
+from skerry.grants.wire import REPORTS_A_MESSAGE, Heard, Seek, batched
 from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.ports import Link, NodeContext, Radio
 
@@ -33,7 +32,13 @@ class _Search:
 
 class Relay:
     def __init__(
-        self, context: NodeContext, terms: Terms, frames: TrafficFrames, radio: Radio | None, dock: Link, send: Send
+        self,
+        context: NodeContext,
+        terms: Terms,
+        frames: TrafficFrames,
+        radio: Radio | None,
+        dock: Link,
+        send: Send,
     ) -> None:
         self.terms = terms
         self.digest = NO_DIGEST

@@ -4,12 +4,11 @@ A robot that is not heard is sought first at the nearest stations, and later at 
 """
 
 from collections.abc import Collection, Mapping
-from itertools import batched
 
 from skerry.grants.messages import Answer, Call, Grant
 from skerry.grants.relay import SOUGHT_S
 from skerry.grants.roll import Send
-from skerry.grants.wire import ANSWERS_A_MESSAGE, ROBOTS_A_MESSAGE, Seek, Tell
+from skerry.grants.wire import ANSWERS_A_MESSAGE, ROBOTS_A_MESSAGE, Seek, Tell, batched
 from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
 
@@ -32,6 +31,9 @@ class Search:
 
     def on_heard(self, robot: NodeId, by: NodeId, now: float) -> None:
         self._heard[robot] = by, now
+
+    def has_lost(self, robot: NodeId) -> bool:
+        return robot not in self._heard
 
     def tell(self, robot: NodeId, answer: Answer) -> None:
         """A robot that has not been heard lately is not told."""

@@ -34,7 +34,7 @@ _SAME_REPORT_S = 0.2  # a report that comes again within this time is the second
 _CLOCK_LAG_S = 0.1  # a robot at the dock that is further behind is told the time
 
 
-@dataclass(frozen=True, slots=True, kw_only=True)
+@dataclass(frozen=True, slots=True)
 class StationPorts:
     radio: Radio | None
     dock: Link
@@ -63,7 +63,6 @@ class TrafficStation:
         self._frames.use_key(key)
         self._wire.on_plan()
         self._search.on_plan()
-        self._inbox.clear()  # nothing that was said under the last plan may count for this one
         self._take_up(terms)
 
     def _take_up(self, terms: Terms) -> None:

@@ -1,8 +1,9 @@
 """What a plan says to a node about traffic, on a site whose vehicles have scanners."""
 
+from collections.abc import Mapping, Set
 from dataclasses import dataclass
 
-from skerry.floors.floor import Floor
+from skerry.floors.floor import Cell, Floor
 from skerry.floors.layout.crossings import Crossings
 from skerry.model.node_names import Kind, NodeId
 from skerry.site_plan import SignedPlan
@@ -18,19 +19,26 @@ class Terms:
     crawls: bool
     """The vehicle must keep to the speed against a lane, everywhere. `crossings` then gives no rights."""
     keepers: tuple[NodeId, ...]  # of the owners' rolls
-    stations: tuple[NodeId, ...]
+    cells_of: Mapping[NodeId, Set[Cell]]  # each owner's crossings
     robots: frozenset[NodeId]
     """All whose vehicles may be on the floor. A removed robot is one, until it is said to be switched off."""
+    switched_off: frozenset[NodeId]
 
     @classmethod
     def of(cls, signed: SignedPlan, floor: Floor) -> "Terms":
         plan, crossings = signed.plan, crossings_of(signed.plan, floor)
+        crossings = crossings.without_rights() if plan.crawls else crossings
+        cells_of: dict[NodeId, set[Cell]] = {}
+        for cell, owner in crossings.owners.items():
+            cells_of.setdefault(owner, set()).add(cell)
         robots = frozenset(node for node in plan.nodes if node < Kind.INDUCT)
+        off = frozenset(plan.settings.switched_off or ())
         return cls(
             signed.digest[:_PLAN_BYTES],
-            crossings.without_rights() if plan.crawls else crossings,
+            crossings,
             plan.crawls,
             keepers_of(plan),
-            tuple(plan.existing(Kind.INDUCT, Kind.EJECT)),
-            robots.difference(plan.settings.switched_off or ()),
+            cells_of,
+            robots - off,
+            off,
         )

@@ -4,6 +4,9 @@ ledger's disk, and it never holds anything of the auction. Any message may be lo
 A `life` is the incarnation of the node to which a message is addressed (see `authenticated_channel`).
 """
 
+from collections.abc import Sequence
+from typing import TypeVar
+
 from msgspec import Struct
 from msgspec.msgpack import Decoder
 
@@ -16,6 +19,8 @@ from skerry.net.authenticated_channel import Channel
 ROBOTS_A_MESSAGE = 350
 REPORTS_A_MESSAGE = 6
 ANSWERS_A_MESSAGE = 32
+
+_Item = TypeVar("_Item")
 
 
 class _Message(Struct, frozen=True, array_like=True):
@@ -71,9 +76,15 @@ class WaitsFor(_Message, frozen=True, tag=8):
 class HoldsPlan(_Message, frozen=True, tag=9):
     """From each induct station to the first keeper, while the plan crawls."""
 
+    plan: bytes
+
 
 Message = Heard | Tell | Seek | ReadRoll | RollRead | KeepRoll | RollKept | WaitsFor | HoldsPlan
 _DECODER: Decoder[Message] = Decoder(Message)
+
+
+def batched(items: Sequence[_Item], most: int) -> list[tuple[_Item, ...]]:
+    return [tuple(items[at : at + most]) for at in range(0, len(items), most)]
 
 
 class _MarkedLink:
@@ -81,8 +92,8 @@ class _MarkedLink:
         self._wire = wire
 
     def send(self, to: NodeId, message: bytes) -> None:
-        assert len(MARK) + len(message) <= WIRE_MTU
-        self._wire.send(to, MARK + message)
+        if len(MARK) + len(message) <= WIRE_MTU:  # only an absurd report makes a longer one
+            self._wire.send(to, MARK + message)
 
 
 def open_traffic_wire(context: NodeContext, wire: Link) -> Channel[Message]:

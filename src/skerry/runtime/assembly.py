@@ -15,6 +15,7 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 from copy import copy
 from dataclasses import dataclass
 from functools import partial
+from operator import call
 from pathlib import Path
 from random import Random
 
@@ -23,6 +24,7 @@ from msgspec import Struct
 from skerry.eject import EjectConfig, EjectNode
 from skerry.floors.floor import Floor
 from skerry.grants.beacons import Beacons
+from skerry.grants.station import StationPorts, TrafficStation
 from skerry.grants.terms import Terms
 from skerry.induct import InductConfig, InductNode
 from skerry.model.capabilities import Capabilities
@@ -40,7 +42,7 @@ from skerry.robot import RobotConfig, RobotNode
 from skerry.robot.traffic import road_map_of
 from skerry.runtime.config_files import blaming, convert
 from skerry.runtime.no_belt import NoAuction
-from skerry.runtime.traffic_nodes import RobotInTraffic
+from skerry.runtime.traffic_nodes import EjectInTraffic, InductInTraffic, RobotInTraffic
 from skerry.site_plan import (
     LabelledDisk,
     NodeKeyring,
@@ -226,12 +228,32 @@ class Assembly:
             self.exchange.use_radio(radio)
             auctioneer = self.strategy.auctioneer(context, radio)
         links = GatedLink(dock, disk), GatedLink(wire, disk)
-        return InductNode(context, auctioneer, belt, *links, disk, self.induct_config), disk
+        if self._unpacked.terms is None:
+            return InductNode(context, auctioneer, belt, *links, disk, self.induct_config), disk
+        node = InductInTraffic(context, auctioneer, belt, *links, disk, self.induct_config)
+        own_radio, plan = None if is_mirror(context.me) else radio, node.plan_confirmation
+        ports = StationPorts(own_radio, dock, wire, disk, disk.then, lambda: plan.confirmed)
+        node.traffic = self._traffic_station(ports)
+        return node, disk
 
-    def eject(self, dock: Link, wire: Link, gate: Gate) -> EjectNode:
+    @property
+    def has_a_radio(self) -> bool:
+        return self.signed.plan.has_a_radio(self.context.me)
+
+    def eject(self, dock: Link, wire: Link, gate: Gate, radio: Radio | None = None) -> EjectNode:
+        """The caller gives a radio if the station `has_a_radio`."""
         context, computer = self.context, self._computer
         chute = InterlockedChute(context, gate, dock, computer.defer_stop)
-        return EjectNode(context, chute, dock, wire, computer.disk, self.eject_config)
+        if self._unpacked.terms is None:
+            return EjectNode(context, chute, dock, wire, computer.disk, self.eject_config)
+        node = EjectInTraffic(context, chute, dock, wire, computer.disk, self.eject_config)
+        node.traffic = self._traffic_station(StationPorts(radio, dock, wire, computer.disk, call))
+        return node
+
+    def _traffic_station(self, ports: StationPorts) -> TrafficStation:
+        station = TrafficStation(self.context, *self._traffic(), ports)
+        self.on_plan.append(lambda: station.on_plan(*self._traffic()))
+        return station
 
     def _beacons_on(self, radio: Radio) -> Beacons | None:
         """The robot's one port for traffic. Only vehicles with scanners need it."""

@@ -139,6 +139,8 @@ class EjectFile(NodeFile, frozen=True, kw_only=True):
     dock: DriverTable | None = None
     chute: DriverTable | None = None
     full_file: Path | None = None  # see `drivers/chute_button.py`
+    radio_interface: str = ""  # these two are used only if the plan has `radio.eject_radios`
+    radio: DriverTable | None = None
 
     @property
     def button(self) -> Path:

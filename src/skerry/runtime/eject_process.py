@@ -4,7 +4,7 @@ from typing import Any, NoReturn
 
 from skerry.eject import EjectNode
 from skerry.runtime.drivers import deferred_sigterm
-from skerry.runtime.drivers.interfaces import Clock, Inbox, LinkDriver, node_clock
+from skerry.runtime.drivers.interfaces import Clock, Inbox, LinkDriver, RadioInbox, node_clock
 from skerry.runtime.event_loop import Feed, run_loop
 from skerry.site_plan import PlanChanged
 
@@ -16,6 +16,7 @@ def run_eject(
     *,
     dock: LinkDriver,
     wire: LinkDriver,
+    radio: RadioInbox | None = None,
     sensor: Inbox[Any] | None = None,
     clock: Clock = node_clock,
 ) -> NoReturn:
@@ -33,7 +34,7 @@ def run_eject(
         feeds.insert(0, Feed(sensor, close_if_stopping))
         deferred_sigterm.tidy_first(_CLOSE_S)
     try:
-        run_loop(eject, None, feeds, clock)
+        run_loop(eject, radio, feeds, clock)
     except PlanChanged:
         eject.close(clock())
         raise

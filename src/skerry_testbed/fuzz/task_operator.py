@@ -28,7 +28,7 @@ class TaskOperator:
                     # Often within milliseconds, to race the saving and a robot that is already at the dock.
                     delay_ms = rng.randint(1, rng.choice((8, 200, 15_000)))
                     after(ms_of(arrival.at_s) + delay_ms, partial(act, arrival))
-        for node in rng.sample(fleet_setup.radios, rng.choice((0, 0, 1, 2))):
+        for node in rng.sample(fleet_setup.grouped, rng.choice((0, 0, 1, 2))):
             if case.cross_examined and node in fleet_setup.robots:
                 continue  # a `DrainOperator` drains those
             from_ms = rng.randrange(ms_of(fleet_setup.scenario.duration_s))

@@ -124,8 +124,10 @@ class _Incarnation:
         )
         dock = EmulatedDock(self._world_client, alone=True)
         assembly = self._assemble(NodeRecorder(self._writer, self._node), SystemRandom())
+        radio = EmulatedRadio(self._run_context, self._node) if assembly.has_a_radio else None
         self._await_start()
-        run_eject(assembly.eject(dock, self._wire, gate), dock=dock, wire=self._wire, clock=self._clock)
+        eject = assembly.eject(dock, self._wire, gate, radio)
+        run_eject(eject, dock=dock, wire=self._wire, radio=radio, clock=self._clock)
 
     def _transfer_file(self, name: str) -> LabelledDisk:
         """It is always kept, whatever a fault does to the node's own disk."""

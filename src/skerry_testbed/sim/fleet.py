@@ -120,7 +120,8 @@ class SimFleet:
         hardware, site = self.hardware, assembly.signed.site
         driver = partial(self._failpoints.driver, me, context=assembly.context)
         if kind_of(me) is Kind.EJECT:
-            return assembly.eject(dock, wire, driver(hardware.chute(me)))
+            radio = self._radio(me) if assembly.has_a_radio else None
+            return assembly.eject(dock, wire, driver(hardware.chute(me)), radio)
         if kind_of(me) is Kind.INDUCT:
             file = LabelledDisk(hardware.files[me], site, me, "belt")
             syncs = SimSyncs(me, self._network.hosts[me], self._timeline, self._failpoints)

@@ -44,7 +44,7 @@ class SimHardware:
         setup, physics.lift_fails = physics.fleet_setup, failpoints.lift_fails
         self.world = Hardware(physics, {node: failpoints.sensors(node) for node in setup.nodes})
         self.files = {
-            node: MemoryDisk(node, timeline, failpoints, "file") for node in (*setup.radios, *setup.mirrors)
+            node: MemoryDisk(node, timeline, failpoints, "file") for node in (*setup.grouped, *setup.mirrors)
         }
         self._coming: dict[str, Label] = {}  # parcels that have been admitted, and are not on their belts yet
         self._cables: dict[NodeId, _Cable] = {}

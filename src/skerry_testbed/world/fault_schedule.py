@@ -117,9 +117,8 @@ class FaultSchedule:
         edge = xs[robots[-1]] if robots else -math.inf
         down = [robot for robot in fleet_setup.robots if robot in active_faults.down and xs[robot] < edge]
         floor = fleet_setup.floor
-        stations = [
-            induct for induct in fleet_setup.inducts if floor.ground.point(floor.cell_of(induct))[0] < edge
-        ]
+        with_radios = fleet_setup.radios[len(fleet_setup.robots) :]
+        stations = [node for node in with_radios if floor.ground.point(floor.cell_of(node))[0] < edge]
         return sorted(robots + down + stations), count - len(robots)
 
 

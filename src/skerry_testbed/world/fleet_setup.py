@@ -52,8 +52,11 @@ class FleetSetup:
             Kind.EJECT: self.ejects,
         }
         self.stations: tuple[NodeId, ...] = (*self.ledger_stations, *self.ejects)
-        self.radios: tuple[NodeId, ...] = (*self.robots, *self.inducts)
-        self.nodes: tuple[NodeId, ...] = (*self.radios, *self.ejects, *self.mirrors)
+        self.grouped: tuple[NodeId, ...] = (*self.robots, *self.inducts)
+        """The radios that form groups. Those of eject stations serve only traffic, and come after these."""
+        has_eject_radios = scenario.radio.eject_radios and scenario.scanner
+        self.radios: tuple[NodeId, ...] = (*self.grouped, *(self.ejects if has_eject_radios else ()))
+        self.nodes: tuple[NodeId, ...] = (*self.grouped, *self.ejects, *self.mirrors)
         self.place = {node: place for place, node in enumerate(self.nodes)}
         """Each node's index in `nodes`, and so in `radios`. Every array of the world is indexed by it."""
 

@@ -63,9 +63,12 @@ class Mesh:
         starts, receivers, pairs = both_ways(a, b, self.hears)
         return starts, receivers, metres[pairs], loss[pairs]
 
-    def groups(self) -> NDArray[np.int32]:
-        """For each radio, the lowest index in its group; -1 if it isn't running."""
-        return groups_of(self.a, self.b, self.hears, self.running)
+    def groups(self, count: int | None = None) -> NDArray[np.int32]:
+        """For each of the first so many radios, the lowest index in its group; -1 if it isn't running. The
+        other radios join no groups."""
+        joins = np.zeros_like(self.hears)
+        joins[:count] = self.hears[:count]
+        return groups_of(self.a, self.b, joins, self.running)[:count]
 
 
 @dataclass(frozen=True)
@@ -96,8 +99,9 @@ class Links:
         shelving = Shelving(fleet_setup.floor, reach_m, self._radio.shelf_cost_m)
         self._pair_finder = PairFinder(shelving, Fades(fleet_setup), range_m, reach_m)
         self._everyone = np.ones(len(fleet_setup.radios), np.bool_)
-        self._induct_cells = np.array(fleet_setup.floor.inducts, np.int32)
-        self._induct_xy = fleet_setup.floor.ground.points[:, self._induct_cells]
+        stations = fleet_setup.radios[len(fleet_setup.robots) :]
+        self._station_cells = np.array([fleet_setup.floor.cell_of(station) for station in stations], np.int32)
+        self._station_xy = fleet_setup.floor.ground.points[:, self._station_cells]
         self._follow_faults()
 
     def apply(self, fact: Fact) -> None:
@@ -112,8 +116,8 @@ class Links:
 
     def layout(self, now: float) -> LinkInputs:
         robot_xy, robot_cells = self._bodies.positions(now)
-        xy_m = np.concatenate((robot_xy, self._induct_xy), axis=1) * self._fleet_setup.floor.cell_m
-        cells = np.concatenate((robot_cells, self._induct_cells))
+        xy_m = np.concatenate((robot_xy, self._station_xy), axis=1) * self._fleet_setup.floor.cell_m
+        cells = np.concatenate((robot_cells, self._station_cells))
         fade_time_s = self.active_faults.fade_time_s(now)
         return LinkInputs(xy_m, cells, self._sides, self._hears, self._running, fade_time_s)
 

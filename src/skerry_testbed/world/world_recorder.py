@@ -79,7 +79,7 @@ class WorldRecorder(FactRecorder):
     def __init__(self, fleet_setup: FleetSetup, writer: Writer) -> None:
         super().__init__(writer)
         self._fleet_setup = fleet_setup
-        self._radios = np.array(fleet_setup.radios)
+        self._radios = np.array(fleet_setup.grouped)
         self._groups = b""
         self.group_count = 0
         """How many groups it last recorded."""
@@ -148,11 +148,11 @@ class WorldRecorder(FactRecorder):
 
     def groups(self, mesh: Mesh, t: float = math.nan) -> None:
         """Records them if they have changed."""
-        groups = mesh.groups()
+        groups = mesh.groups(self._radios.size)
         if groups.tobytes() != self._groups:
             self._groups = groups.tobytes()
             self.group_count = int(np.count_nonzero(groups == np.arange(groups.size)))
-            self._write(events.Groups.labelled(self._radios[mesh.running], groups[mesh.running], t))
+            self._write(events.Groups.labelled(self._radios[groups >= 0], groups[groups >= 0], t))
 
     def positions(self, physics: Physics, now: float) -> None:
         robots = self._fleet_setup.robots
@@ -184,6 +184,7 @@ def _portable(scenario: dict[str, Any]) -> dict[str, Any]:
     for table, key in [
         (scenario, "traffic"),
         (scenario, "scanner"),
+        (scenario["radio"], "eject_radios"),
         *product(scenario["fault"], ("nodes", "area")),
     ]:
         if not table[key]:
