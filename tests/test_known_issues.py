@@ -18,10 +18,11 @@ def test_no_failure_is_expected_in_any_other_way() -> None:
     assert [path.name for path in SOURCES if "xfail" in path.read_text()] == []
 
 
-def test_the_readme_names_each_of_them() -> None:
+def test_the_readme_names_each_kind_of_open_bug_but_for_the_lesser_faults() -> None:
     section = (TESTS.parent / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
-    marked = {number for path in SOURCES for number in re.findall(r"known_issue\(\s*(\d+)", path.read_text())}
-    assert set(re.findall(r"\((\d+)\)", section)) == marked
+    page = (TESTS.parent / "docs" / "known-issues.md").read_text().split("### Lesser faults")[0]
+    kinds = re.findall(r"^### ([^,\n]+).*\n\n\| bug", page, re.MULTILINE)
+    assert re.findall(r"^- \*\*(.+?)\.\*\*", section, re.MULTILINE) == kinds
 
 
 def test_only_marks_of_real_processes_that_lack_processors_are_not_strict() -> None:
