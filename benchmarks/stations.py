@@ -2,6 +2,7 @@
 
     python benchmarks/stations.py slow     # syncs that take 10, 50 and 200 ms; it needs a C compiler
     python benchmarks/stations.py rows     # lists and restarts, with 850 and 17,500 rows in each ledger
+    python benchmarks/stations.py flood    # more and more clients keep sending batches to one station
     python benchmarks/stations.py wear     # bytes written for a delivered parcel; $TMPDIR must be on a disk
 
 Each task is saved and then cancelled, so that no belt fills, but for `wear`. In the end every task that was
@@ -17,6 +18,7 @@ import re
 import subprocess
 import sys
 import tempfile
+from collections import Counter
 from collections.abc import Awaitable
 from pathlib import Path
 from statistics import median
@@ -46,7 +48,7 @@ int fdatasync(int file) { return slowly("fdatasync", file); }
 
 
 class Site:
-    def __init__(self, folder: Path, session: aiohttp.ClientSession) -> None:
+    def __init__(self, folder: Path, session: aiohttp.ClientSession, queue: int) -> None:
         self.folder, self.session, self.env = folder / "site", session, dict(os.environ)
         self.running: dict[str, subprocess.Popen[bytes]] = {}
         self.saved: dict[str, set[str]] = {name: set() for name in INDUCTS}
@@ -56,7 +58,7 @@ class Site:
         self._command("init", folder / "hall.map", "--out", self.folder, "--robots", 8, "--host", f"{net}.99")
         text = (self.folder / "site.toml").read_text()
         text = re.sub(r"induct-(\d)\]\n(.+\n)*", lambda its: its[0].replace(".99:", f".1{its[1]}:"), text)
-        (self.folder / "site.toml").write_text(text)
+        (self.folder / "site.toml").write_text(text.replace("queue = 16", f"queue = {queue}"))
         self._command("plan", "apply", "--yes", "--accept", "site-stopped", "--site", self.folder)
         self._endpoints = json.loads((self.folder / "endpoints.json").read_text())
 
@@ -133,6 +135,35 @@ class Site:
         await asyncio.gather(*map(client, INDUCTS * 8))
         return (sum(map(len, self.saved.values())) - before) / (now() - began_at)
 
+    async def keep_sending_batches(self, clients: int, for_s: float) -> str:
+        """To the first station. Each client cancels what it has got saved, and repeats the undecided."""
+        name, until, answers, times = INDUCTS[0], now() + for_s, Counter[int](), []
+
+        async def decided(verb: str, tasks: list[dict[str, object]]) -> list[str]:
+            accepted = []
+            while tasks:
+                began_at = now()
+                batch = await self.ask(name, f"/v1/batch/{verb}", "POST", {"tasks": tasks})
+                pairs = list(zip(tasks, (one["status"] for one in batch["answers"]), strict=True))
+                if verb == "submit" and now() < until:
+                    answers.update(status for _, status in pairs)
+                    times.append(now() - began_at)
+                accepted += [str(task["id"]) for task, status in pairs if status < 300]
+                tasks = [task for task, status in pairs if status in (412, 428, 503)]
+                assert now() < until + 120, "the station does not recover"
+            return accepted
+
+        async def client() -> None:
+            while now() < until:
+                barcodes = (f"B{next(self._numbers)}" for _ in range(100))
+                saved = await decided("submit", [{"id": one, "eject": "eject-0"} for one in barcodes])
+                self.saved[name].update(saved)
+                await decided("cancel", [{"id": one, "attempt": 1} for one in saved])
+
+        await asyncio.gather(*(client() for _ in range(clients)))
+        rates = ", ".join(f"{count / for_s:.0f} of {status}" for status, count in sorted(answers.items()))
+        return f"{rates} a second; a batch's answer {median(times):.2f} s, at worst {max(times):.2f} s"
+
     async def worst_of_the_others(
         self, per_s: float, during: Awaitable[None], *, cancel: bool = True
     ) -> float:
@@ -192,6 +223,13 @@ async def rows(site: Site) -> None:
     await site.check("cancelled")
 
 
+async def flood(site: Site) -> None:
+    await site.start(*INDUCTS, *(f"eject-{n}" for n in range(3)))
+    for clients in (1, 4, 40, 200):
+        print(f"{clients} clients: {await site.keep_sending_batches(clients, 6)}", flush=True)
+    await site.check("cancelled")
+
+
 async def wear(site: Site) -> None:
     def written() -> int:
         return sum(psutil.Process(site.running[name].pid).io_counters().write_bytes for name in INDUCTS)
@@ -208,10 +246,10 @@ async def wear(site: Site) -> None:
 
 
 async def main() -> None:
-    for story in [{"slow": slow, "rows": rows, "wear": wear}[word] for word in sys.argv[1:]]:
+    for story in [{"slow": slow, "rows": rows, "flood": flood, "wear": wear}[word] for word in sys.argv[1:]]:
         with tempfile.TemporaryDirectory() as folder:
             async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
-                site = Site(Path(folder), session)
+                site = Site(Path(folder), session, 160 if story is flood else 16)
                 try:
                     await story(site)
                 finally:

@@ -1,10 +1,16 @@
-# 2044. Cancels that succeed use up a token's refusals (open)
+# 2044. Cancels that succeeded used up a token's refusals
 
-## How it shows
-A token that saves and cancels tasks in batches for some minutes gets 503 "too many refusals and 404s", though it has been refused nothing.
+## How it showed
+A token that saved and cancelled tasks in batches for some minutes got 503 "too many refusals and 404s", though it had been refused nothing.
 
 ## Cause
-A cancel that names no attempt is about the newest, so its answer says that no higher attempt is saved. `induct/requests/task_writes.py` records that as a refusal, so that no late copy of a submission can contradict it. Each is kept for ten minutes. Once the table holds 57,344, a token that has over 1,024 of them gets 503 in place of more (bug 1167).
+A cancel that names no attempt is about the newest, so its answer says that no higher attempt is saved. That was recorded as a refusal, so that no late copy of a submission could contradict it. Each was kept for ten minutes, and counted against its token (bug 1167).
+
+## Fix
+Such an answer is now a note, on the same pages, of which only the latest 4,096 are kept. `RecentWrites` already covered every answered barcode for half an hour, also after a restart, so the ten minutes had added nothing.
 
 ## Test
-`tests/induct/test_flood_of_refusals.py` shrinks the table to 64, saves and cancels 70 tasks, and is expected to fail. It passes if each cancel names its attempt.
+`tests/induct/test_flood_of_refusals.py` shrinks the table to 64, and saves and cancels 70 tasks.
+
+## Cost
+None.

@@ -2,8 +2,10 @@
 
 import json
 import pickle
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
-from itertools import count
+from itertools import chain, count
 
 import httpx
 import pytest
@@ -288,3 +290,25 @@ def test_a_cell_that_keeps_its_zeros_by_a_formula_is_read_as_it_is_shown(site, h
     assert [hub.task(one, "induct-0").destination for one in ("0034", "0035", "=A1")] == ["01", "02", "=B"]
     assert run_batch(site, tmp_path, "cancel", 'barcode\n="0034"\n')[0] == 0
     assert hub.task("0034", "induct-0").state == "cancelled"
+
+
+def test_a_flood_of_batches_waits_in_line_and_every_task_is_decided(site, hub):
+    """Bug 2043. No task is begun and then given up for want of room."""
+    details = set()
+
+    def client(_):
+        tasks, decided = [{"id": barcode, "eject": "eject-0"} for barcode in new_ids(100)], []
+        stamp = stamp_of(site)
+        while tasks:
+            answer = post(site, "submit", tasks, stamp)
+            stamp = answer.headers.get(STAMP_HEADER, stamp)
+            if answer.status_code != 503:
+                details.update(one.get("detail") or "" for one in answer.json()["answers"])
+                decided += [status for status in statuses(answer) if status not in (412, 503)]
+                tasks = [task for task, one in zip(tasks, statuses(answer), strict=True) if one in (412, 503)]
+        return decided
+
+    with ThreadPoolExecutor(20) as clients:
+        decided = Counter(chain.from_iterable(clients.map(client, range(20))))
+    assert (decided[201] + decided[200], decided[429]) == (QUEUE, 2000 - QUEUE)
+    assert not [detail for detail in details if "overloaded" in detail]

@@ -5,7 +5,6 @@ import pytest
 from skerry.model.task_id import NEWEST
 from skerry.model.tasks import BARE, StatusCode, TaskRequest
 from tests.induct.fake_site import EJECT, FIRST, HOME, FakeSite
-from tests.known_issues import expect, known_issue
 
 
 def test_one_token_s_404s_stop_nobody_s_bare_submissions(monkeypatch):
@@ -24,10 +23,9 @@ def test_one_token_s_404s_stop_nobody_s_bare_submissions(monkeypatch):
     assert last.code is StatusCode.UNAVAILABLE and "too many refusals" in last.detail
 
 
-@pytest.mark.parametrize(
-    "attempt", [1, pytest.param(NEWEST, marks=known_issue(2044, "each such cancel is recorded as a refusal"))]
-)
+@pytest.mark.parametrize("attempt", [1, NEWEST])
 def test_a_token_that_is_never_refused_may_go_on_cancelling(monkeypatch, attempt):
+    """Bug 2044."""
     monkeypatch.setattr("skerry.induct.saving.refusals.REFUSALS_MAX", 64)
     site = FakeSite(robots=0)
     site.run(2)
@@ -36,5 +34,12 @@ def test_a_token_that_is_never_refused_may_go_on_cancelling(monkeypatch, attempt
     for number in range(70):
         assert site.submit(f"p{number}") is StatusCode.SAVED
         answer = site.ask(HOME, "cancel", f"p{number}", attempt=attempt, stamp=requests.stamps.latest)
-        expect("too many refusals" not in answer.detail, f"cancel {number} got {answer}")
-        assert answer.code is StatusCode.OK
+        assert answer.code is StatusCode.OK, f"cancel {number} got {answer}"
+
+
+def test_a_station_with_too_many_waiting_requests_says_so(monkeypatch):
+    monkeypatch.setattr("skerry.induct.pending_requests.PENDING_MAX", 2)
+    site = FakeSite(robots=0)
+    assert site.submit("first") is StatusCode.SAVED
+    *_, answers = [site.send(HOME, "submit", TaskRequest(barcode, EJECT)) for barcode in "PQR"]
+    assert [(one.code, "overloaded" in one.detail) for one in answers] == [(StatusCode.UNAVAILABLE, True)]

@@ -104,14 +104,23 @@ def test_a_retirement_that_was_refused_and_a_loss_that_was_accepted_are_not_done
     assert site.ask(HOME, "accept_loss", stamp=sent_with).code is StatusCode.STALE
 
 
-@pytest.mark.parametrize(("buckets", "codes"), [(request_stamps.BUCKETS, [201] * 5), (1, [201] + [412] * 4)])
-def test_one_stamp_serves_other_barcodes_unless_they_share_a_bucket(
-    monkeypatch: pytest.MonkeyPatch, buckets: int, codes: list[int]
+@pytest.mark.parametrize(("kept", "codes"), [(5, [201] * 5), (1, [201] * 2 + [412] * 3)])
+def test_one_stamp_serves_other_barcodes_until_one_is_forgotten(
+    monkeypatch: pytest.MonkeyPatch, kept: int, codes: list[int]
 ) -> None:
-    monkeypatch.setattr(request_stamps, "BUCKETS", buckets)
+    monkeypatch.setattr(request_stamps, "SUBJECTS_KEPT", kept)
     site = FakeSite(robots=0)
     first = stamp(site)
     assert [site.ask(HOME, "submit", TaskRequest(task, EJECT), stamp=first).code for task in "abcde"] == codes
+
+
+def test_the_writes_of_forty_other_batches_leave_a_stamp_good() -> None:
+    """Bug 2043."""
+    site = FakeSite(robots=0)
+    first = stamp(site)
+    for number in range(4000):
+        site.nodes[HOME].requests.stamps.mark(f"other-{number}")
+    assert site.ask(HOME, "submit", P, stamp=first).code is StatusCode.SAVED
 
 
 def test_a_stamp_that_the_station_never_gave_out_is_stale() -> None:

@@ -30,11 +30,15 @@ class PendingRequests:
     def __len__(self) -> int:
         return len(self._pending)
 
+    @property
+    def is_full(self) -> bool:
+        return len(self._pending) >= PENDING_MAX
+
     def start(self, steps: Steps, until: float, give_up: Callable[[], None] | None = None) -> None:
         """A request with no `give_up` is a node's, which asks again. Those leave half the room to clients."""
         if next(steps, _ENDED):
             return
-        if len(self._pending) < PENDING_MAX and (give_up or self._nodes_requests() < PENDING_MAX // 2):
+        if not self.is_full and (give_up or self._nodes_requests() < PENDING_MAX // 2):
             self._pending.append(_PendingRequest(steps, until, give_up))
         elif give_up:
             give_up()

@@ -32,6 +32,7 @@ from skerry.model.tasks import StatusCode, TaskResponse
 from skerry.net.wire.messages import Wire
 
 _CLIENT_VOUCHES_S = 5.0  # a client can't be pinged, so its request has to count for a while
+_OVERLOADED = "the station is overloaded: too many requests are waiting for their answers"
 NO_SUCH_ID = TaskResponse(StatusCode.NOT_FOUND, detail="no task can have this id")
 
 Answers = Iterator[TaskResponse | None]
@@ -139,6 +140,8 @@ class Answering:
             self._context.recorder.count("request_timed_out")
             held = evidence.held if evidence else self._own
             detail = OUT_OF_DATE if evidence and evidence.is_out_of_date else self._readiness.trouble(held)
+            if self._pending.is_full and self._readiness.serving and not held.ledger.silent_peers:
+                detail = _OVERLOADED
             reply(kind(StatusCode.UNAVAILABLE, detail=detail))
 
         self._wake_up(now)

@@ -47,15 +47,14 @@ class Denials:
         return partial(self.once_committed, client=self.client_name())
 
     def once_committed(
-        self, refusal: TaskResponse, barcode: str | None, subject: str = "", client: str = ""
+        self, refusal: TaskResponse, barcode: str, subject: str = "", client: str = ""
     ) -> TaskResponse | None:
         """Of the station's own ledger. Call it until it gives the answer that may be told.
 
         It stops the stamped copies that are about `barcode`, and the bare ones about `subject`, or else that.
         """
-        if barcode:
-            self._stamps.mark(barcode)
-            subject = subject or barcode
+        self._stamps.mark(barcode)
+        subject = subject or barcode
         if (refusals := self._own.refusals) is None:
             return None
         if not refusals.has_room(subject, client):

@@ -4,8 +4,8 @@ The network can deliver a request minutes after its client gave it up. So every 
 station's incarnation, its time, and how many requests it has dealt with. A client sends the last one with
 each write. The write is *stale* if, since that stamp, the station has acted on or answered another write
 about the same *subject*, which is a barcode or a node, or has said that it has no such task. It is also stale
-if the station can't tell, because the stamp is from another incarnation. Subjects are hashed into a table of
-fixed size, so now and then a write is taken for stale because of another subject.
+if the station can't tell, because the stamp is from another incarnation, or older than all the subjects that
+it still remembers.
 
 An evacuation of the station makes every earlier stamp stale, since staff have then moved the parcels whose
 submissions it had yet to read.
@@ -22,8 +22,8 @@ cancel that can undo no answer (see `refusals`). A stamp of None is for callers 
 """
 
 import re
-from collections.abc import Callable, Iterator, Sequence
-from zlib import crc32
+from collections import OrderedDict
+from collections.abc import Callable
 
 from skerry.induct.saving.intake import STALE
 from skerry.model.node_names import NodeId
@@ -31,7 +31,7 @@ from skerry.model.ports import Recorder
 from skerry.model.requests import Reply
 from skerry.model.tasks import BARE, NO_STAMP, STAMP_HEADER, WRITE_LIFE_S, StatusCode, TaskResponse
 
-BUCKETS = 512
+SUBJECTS_KEPT = 16_384
 ACTS_WITHIN_S = 2.0
 """A write whose stamp expires may take so long once it is admitted."""
 
@@ -73,7 +73,8 @@ class Stamps:
         self._testimony = testimony
         self._recorder = recorder
         self._count = 0
-        self._marked_at = [0] * BUCKETS  # for each bucket, the count when a subject in it was last marked
+        self._marked_at = OrderedDict[Subject, int]()  # the count when each was last marked, the oldest first
+        self._others_at = 0  # no other subject has been marked since this count
 
     @property
     def latest(self) -> str:
@@ -82,7 +83,10 @@ class Stamps:
     def mark(self, subject: Subject) -> None:
         """Makes every stamp so far stale for this subject."""
         self._count += 1
-        self._marked_at[_bucket(subject)] = self._count
+        self._marked_at[subject] = self._count
+        self._marked_at.move_to_end(subject)
+        if len(self._marked_at) > SUBJECTS_KEPT:
+            _, self._others_at = self._marked_at.popitem(last=False)
 
     def admit(self, subject: Subject, stamp: str | None) -> bool:
         """Whether a write may act now. If so, its subject is marked. One with no stamp is taken as new."""
@@ -98,12 +102,6 @@ class Stamps:
         has_expired = given is not None and not -1 < self._clock() - int(given["ms"]) / 1000 < _EXPIRES_S
         return self.admit(subject, NO_STAMP if has_expired else stamp)
 
-    def for_batch(self, subjects: Sequence[Subject], stamp: str) -> Iterator[str]:
-        """A stamp for each write of a batch, to be taken as that write begins. Their subjects all differ, so
-        none is to make another stale by sharing its bucket. Nothing else may come between them."""
-        are_stale = [self._is_stale(subject, stamp) for subject in subjects]
-        return (stamp if is_stale else self.latest for is_stale in are_stale)
-
     def marking(self, subject: Subject, stamp: str | None, reply: Reply) -> Reply:
         """Marks the subject at any final answer, since a late copy could contradict even a 429."""
 
@@ -115,7 +113,7 @@ class Stamps:
         return mark_and_reply
 
     def _is_stale(self, subject: Subject, stamp: str) -> bool:
-        return self._count_in(stamp) < self._marked_at[_bucket(subject)]
+        return self._count_in(stamp) < self._marked_at.get(subject, self._others_at)
 
     def _count_in(self, stamp: str) -> int:
         """-1 for a stamp that this incarnation has not given out since the latest evacuation."""
@@ -130,7 +128,3 @@ class Stamps:
     def _issuer(self) -> str:
         epoch = self._evacuated_epoch()
         return f"{self._incarnation:x}.{epoch}" if epoch else f"{self._incarnation:x}"
-
-
-def _bucket(subject: Subject) -> int:
-    return crc32(repr(subject).encode()) % BUCKETS

@@ -289,9 +289,9 @@ class TaskWrites(InheritedWrites):
                 yield deny(wanted)
             # To answer about the newest attempt is to say that no higher one is saved.
             while wanted.attempt == NEWEST and stamp is not None:
-                if (noted := once_committed(NO_SUCH_ID, None, _NO_NEWER.format(barcode))) is NO_SUCH_ID:
+                if self._own.refusals is not None and self._own.refusals.note(_NO_NEWER.format(barcode)):
                     break
-                yield noted
+                yield None
             answers = act(task)
             while task in ledger.rows:
                 yield next(answers) if task in ledger.committed else None

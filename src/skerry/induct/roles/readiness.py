@@ -13,7 +13,7 @@ from skerry.ledger.replica import Replica
 from skerry.ledger.zones import zones_that_stop
 from skerry.model.ledger_rows import Row, ServiceMode
 from skerry.model.node_names import NodeId, in_words, is_mirror, name_of
-from skerry.model.ports import Disk
+from skerry.model.ports import Belt, Disk
 from skerry.model.requests import DRAINED, Health, LedgerHealth, Protection
 from skerry.model.write_behind import BELT_FILE_FAILING, DISK_FAILING
 from skerry.net.wire.replication import Generation
@@ -40,6 +40,7 @@ class Readiness:
         registry: ServiceRegistry,
         fence: PauseFence,
         disk: Disk,
+        belt: Belt,
         config: InductConfig,
     ) -> None:
         self._me = own.ledger.owner
@@ -49,6 +50,7 @@ class Readiness:
         self._registry = registry
         self._fence = fence
         self._disk = disk
+        self._belt = belt
         self._config = config
 
     @property
@@ -81,7 +83,7 @@ class Readiness:
             return "the ledger is at its bound"
         if ledger.disk_failing or not ledger.in_touch:
             return self.trouble(self._own)
-        return DISK_FAILING if self._own.fault == BELT_FILE_FAILING else None
+        return DISK_FAILING if self._belt.fault() == BELT_FILE_FAILING else None
 
     def trouble(self, held: HeldLedger) -> str:
         """Why a request about this ledger could not be answered."""

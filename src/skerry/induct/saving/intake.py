@@ -9,6 +9,7 @@ A new task also waits while the site has grown and the ledger has not, which is 
 """
 
 from collections.abc import Callable
+from typing import NamedTuple
 
 from skerry.induct.chutes.states import ChuteStates
 from skerry.induct.config import InductConfig
@@ -39,6 +40,12 @@ Admit = Callable[[], bool]
 """Called just before a request changes anything. It returns False for a stale one (`request_stamps`)."""
 
 
+class _Places(NamedTuple):
+    as_of: tuple[float, ...] = ()
+    taken: int = 0  # by tasks that are saved, and whose clients know that or have had time to ask
+    held: int = 0  # also by saves in flight
+
+
 class Intake:
     """Decides each client's write against the ledger and the room on the belt."""
 
@@ -64,6 +71,7 @@ class Intake:
         # Rows that may need a place on the belt; those whose clients haven't been told, with since when.
         self._saving = {task for task, row in ledger.rows.items() if row.open and not row.picked}
         self._untold: dict[str, float] = {}
+        self._counted = _Places()
         self.recent_writes = RecentWrites(now)
 
     @property
@@ -93,13 +101,12 @@ class Intake:
             return TaskResponse(StatusCode.UNAVAILABLE, detail=obstacle or "")
         if fault := fault_by_plan(task_request.route, self._context):
             return TaskResponse(StatusCode.INVALID, detail=fault)
-        rows, belt = ledger.rows, self._handover.parcels
-        self._saving = {t for t in self._saving if t in rows and rows[t].open and not rows[t].picked}
-        if self._places_taken(now) >= self._config.queue:
+        rows, places = ledger.rows, self._places(now)
+        if places.taken >= self._config.queue:
             return TaskResponse(StatusCode.FULL, detail=f"{self._config.queue} tasks are waiting on the belt")
         if obstacle:
             return TaskResponse(StatusCode.UNAVAILABLE, detail=obstacle)
-        if len(self._saving | belt.keys()) < self._config.queue and not ledger.must_grow:
+        if places.held < self._config.queue and not ledger.must_grow:
             if not admit():
                 return STALE
             task = self._sequencer.save(task_request)
@@ -238,13 +245,18 @@ class Intake:
             return TaskResponse(StatusCode.CONFLICT, self._status(task), "the parcel is being loaded")
         return None
 
-    def _places_taken(self, now: float) -> int:
-        """By tasks that are saved, and whose clients know that or have had time to ask."""
-        rows, committed, untold = self._ledger.rows, self._ledger.committed, self._untold
-        told_by = now - _RETURN_S
-        placed = (*self._handover.parcels, *self._handover.doubts)  # one in doubt may come back
-        saved = (task for task in placed if task in committed and rows[task].open)
-        return sum(untold.get(task, told_by) <= told_by for task in saved)
+    def _places(self, now: float) -> _Places:
+        """Hundreds of waiting requests may ask in one turn, so they are counted only after a change."""
+        belt, doubts, untold = self._handover.parcels, self._handover.doubts, self._untold
+        as_of = now, self._ledger.revision, len(belt), len(doubts), len(untold)
+        if as_of != self._counted.as_of:
+            rows, committed, told_by = self._ledger.rows, self._ledger.committed, now - _RETURN_S
+            self._saving = {t for t in self._saving if t in rows and rows[t].open and not rows[t].picked}
+            placed = (*belt, *doubts)  # one in doubt may come back
+            saved = (task for task in placed if task in committed and rows[task].open)
+            taken = sum(untold.get(task, told_by) <= told_by for task in saved)
+            self._counted = _Places(as_of, taken, len(self._saving | belt.keys()))
+        return self._counted
 
     def _repeat(self, task: str, task_request: TaskRequest) -> TaskResponse | None:
         if (row := self._ledger.committed.get(task)) is None:

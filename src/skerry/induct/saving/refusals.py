@@ -7,6 +7,9 @@ station's ledger before it is told. The digests are on *pages*, which are rows t
 If the table overflows, every bare write needs a stamp. So its last eighth is for clients that have few
 refusals in it, and one that floods it gets 503 in place of more.
 
+An answer about a barcode's newest attempt refuses nothing, but it too says that no higher one is saved. Only
+the latest of those are *noted* here, since `recent_writes` covers the others for longer than a copy can take.
+
 An evacuation refuses every submission that the silent station had yet to read. Nobody knows their barcodes,
 so for a while any barcode may be one of them.
 """
@@ -45,6 +48,7 @@ class Refusals:
         self._page_of = {digest: page for page, digests in self._pages.items() for digest in digests}
         # The oldest first, each with when it may be forgotten.
         self._kept_until = OrderedDict((one, now + LATE_S) for one in self._page_of if one != _ANY)
+        self._noted = OrderedDict[bytes, None]()  # the oldest first
         self._any_until = now + LATE_S
         self._client_of: dict[bytes, str] = {}  # who first had each refusal, if that is known
         self._held_by = Counter[str]()
@@ -84,6 +88,21 @@ class Refusals:
         self._write()
         return self._is_committed(digest)
 
+    def note(self, subject: str) -> bool:
+        """Call it until it says that the note is committed. It takes no room from refusals."""
+        digest, noted = _digest(subject), self._noted
+        if digest not in self._page_of:
+            if not self._ledger.can_write:
+                return False
+            self._add(digest)
+        self._kept_until.pop(digest, None)  # it may be from an earlier epoch
+        noted[digest] = None
+        noted.move_to_end(digest)
+        if len(noted) > REFUSALS_KEPT:
+            self._forget(next(iter(noted)))
+        self._write()
+        return self._is_committed(digest)
+
     def include_any(self, now: float) -> None:
         """Refusals have been lost, so for a while any barcode may have had one."""
         self._any_until = now + LATE_S
@@ -107,6 +126,7 @@ class Refusals:
 
     def _forget(self, digest: bytes) -> None:
         self._kept_until.pop(digest, None)
+        self._noted.pop(digest, None)
         if client := self._client_of.pop(digest, ""):
             self._held_by -= Counter([client])
         self._pages[page := self._page_of.pop(digest)].remove(digest)

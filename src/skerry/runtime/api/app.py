@@ -1,5 +1,6 @@
 """Puts the routes together behind the middleware, and completes the generated OpenAPI document."""
 
+import asyncio
 from collections.abc import Mapping
 from functools import partial
 
@@ -44,6 +45,7 @@ def build_app(backend: Backend, metrics: Metrics, tokens: Mapping[str, ApiToken]
         openapi_url=None,  # the framework's own route would ignore a query
     )
     app.state.backend, app.state.metrics = backend, metrics
+    app.state.batch_turns = asyncio.Semaphore(batch_routes.AT_ONCE)
     app.state.operations_metrics = OperationsMetrics(backend)
     for routes in (task_routes, batch_routes, outcome_stream, station_routes, fleet_routes):
         app.include_router(routes.router, prefix="/v1", responses=documented(401, 403, 413, 421, 422, 503))

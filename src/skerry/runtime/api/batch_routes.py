@@ -2,16 +2,19 @@
 
 A batch is no transaction. Each task is a request of its own to the station's logic, and gets its own answer.
 But all begin before the station's next step, so their rows share a write to the disk and a commit.
+
+A station works on only a few batches at once, so that it finishes those that it has begun. The others wait
+in a line, and one whose turn does not come soon is refused before its tasks have been looked at.
 """
 
 import asyncio
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import Annotated, TypeVar
 
-from fastapi import APIRouter, Request
+from fastapi import APIRouter, Depends, Request
 from pydantic import (
     BaseModel,
     ConfigDict,
@@ -27,15 +30,36 @@ from skerry.induct.requests.saving_order import SavingOrder
 from skerry.model.requests import Reply
 from skerry.model.tasks import BARE, BATCH_TASKS, StatusCode, TaskResponse
 from skerry.runtime.api.backend import Backend, GivenBackend
-from skerry.runtime.api.errors import explained
+from skerry.runtime.api.errors import explained, require
 from skerry.runtime.api.request_bodies import NamedTask, NewTask, Position, RedirectedTask, Stamp
 from skerry.runtime.api.task_routes import OWN_TASKS_ONLY, RetiredOwner
+from skerry.runtime.server_thread import GRACE_S
 
 Item = TypeVar("Item", bound=NewTask | NamedTask)
 
 _TWICE = "id: the batch has it more than once, so none of those was acted on"
 
-router = APIRouter(prefix="/batch")
+AT_ONCE = 3
+"""Their tasks leave room in the station's table of waiting requests for single ones, and for other nodes'."""
+
+_WAIT_S = GRACE_S / 2
+_OVERLOADED = "the station is overloaded with batches, so it did nothing about this one: repeat it"
+
+
+async def _in_its_turn(request: Request) -> AsyncIterator[None]:
+    turns: asyncio.Semaphore = request.app.state.batch_turns
+    try:
+        async with asyncio.timeout(_WAIT_S):
+            await turns.acquire()
+    except TimeoutError:
+        require(StatusCode.UNAVAILABLE, _OVERLOADED)
+    try:
+        yield
+    finally:
+        turns.release()
+
+
+router = APIRouter(prefix="/batch", dependencies=[Depends(_in_its_turn)])
 
 
 @dataclass(frozen=True)
@@ -87,12 +111,12 @@ async def submit_tasks(
     """
     order = SavingOrder(_acting(batch.tasks))
 
-    def submit(task: NewTask, stamp: str, now: float, reply: Reply) -> None:
+    def submit(task: NewTask, now: float, reply: Reply) -> None:
         backend.station.requests.submit(
             task.task_request(), now, reply, stamp, position, task.scanned_unix_s, order
         )
 
-    return await _answer_each(backend, request, batch.tasks, stamp, submit)
+    return await _answer_each(backend, request, batch.tasks, submit)
 
 
 @router.post("/cancel")
@@ -101,10 +125,10 @@ async def cancel_tasks(
 ) -> BatchAnswers:
     """As `POST /v1/tasks/{id}/cancel` for each."""
 
-    def cancel(task: NamedTask, stamp: str, now: float, reply: Reply) -> None:
+    def cancel(task: NamedTask, now: float, reply: Reply) -> None:
         backend.station.requests.cancel(task.id, now, reply, task.attempt, stamp, task.uid, owner)
 
-    return await _answer_each(backend, request, batch.tasks, stamp, cancel)
+    return await _answer_each(backend, request, batch.tasks, cancel)
 
 
 @router.post("/redirect")
@@ -113,12 +137,12 @@ async def redirect_tasks(
 ) -> BatchAnswers:
     """As `POST /v1/tasks/{id}/redirect` for each."""
 
-    def redirect(task: RedirectedTask, stamp: str, now: float, reply: Reply) -> None:
+    def redirect(task: RedirectedTask, now: float, reply: Reply) -> None:
         backend.station.requests.redirect(
             task.id, task.redirect(), now, reply, task.attempt, stamp, task.uid, owner
         )
 
-    return await _answer_each(backend, request, batch.tasks, stamp, redirect)
+    return await _answer_each(backend, request, batch.tasks, redirect)
 
 
 def _acting(tasks: Sequence[Item | _Faulty]) -> dict[str, Item]:
@@ -131,12 +155,10 @@ async def _answer_each(
     backend: Backend,
     request: Request,
     tasks: Sequence[Item | _Faulty],
-    stamp: str,
-    write: Callable[[Item, str, float, Reply], None],
+    write: Callable[[Item, float, Reply], None],
 ) -> BatchAnswers:
     acting = _acting(tasks)
-    stamps = backend.station.requests.stamps.for_batch(list(acting), stamp)
-    asked = [backend.runner.ask(partial(write, task, next(stamps))) for task in acting.values()]
+    asked = [backend.runner.ask(partial(write, task)) for task in acting.values()]
     answers = dict(zip(acting, await asyncio.gather(*asked), strict=True))
 
     def answer_to(task: Item | _Faulty) -> TaskResponse:
