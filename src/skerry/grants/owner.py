@@ -2,7 +2,7 @@
 
 A grant never lapses. It ends by its robot's `Done`, or by a person's word that the robot is switched off.
 No grant is stored, since a station can't tell an old disk from its latest. After a start it grants nothing
-until a roll call shows that every grant of its earlier starts is over. Its roll says whom to call (`roll.py`).
+until a roll call shows that every grant of its earlier starts is over. `roll.py` says whom to call.
 
 Requests are granted in the order of their arrival. The clock decides only when a request that is no longer
 repeated loses its place, and whether a robot is told to wait.
@@ -91,7 +91,7 @@ class Owner:
         return [*((grant.robot, grant) for grant in grants), *waits]
 
     def review(self, now: float) -> list[Grant]:
-        """Call it now and then, and when the roll has grown. It gives the grants that have become possible."""
+        """Call it now and then, and when the roll has grown. It gives the grants that are now possible."""
         grants = []
         for cell, crossing in list(self._crossings.items()):
             grants += self._grant_in_turn(crossing, now)

@@ -1,4 +1,4 @@
-"""An owner at work: it ties the `Owner` to its roll, and to the search for the robots that it has to reach."""
+"""An owner at work: it ties the `Owner` to its roll, and to the search for robots."""
 
 from math import inf
 
@@ -54,7 +54,7 @@ class Ownership:
         return self._roll.step(now)
 
     def tidy(self, now: float) -> dict[Grant | Call, set[NodeId]]:
-        """Call it every few seconds. It gives the questions that are open, with the robots that owe a reply."""
+        """Call it every few seconds. It gives the open questions, with the robots that owe a reply."""
         if (owner := self.owner) is None:
             return {}
         self._review(owner, now)

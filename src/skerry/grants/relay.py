@@ -61,9 +61,10 @@ class Relay:
         if report is not None:
             crossings, me = self.terms.crossings, self._me
             # A robot that is heard only at docks would keep its grant until the next dock.
-            for request in report.dones if at_dock else (*report.asks, *report.dones):
-                owner = crossings.owners.get(request.cell)
-                if owner is not None and (at_dock or me in (owner, crossings.relays.get(request.cell))):
+            asked = [] if at_dock else [ask.cell for ask in report.asks]
+            for cell in asked + [done.cell for done in report.dones]:
+                owner = crossings.owners.get(cell)
+                if owner is not None and (at_dock or me in (owner, crossings.relays.get(cell))):
                     stations.add(owner)
                     self._pass_on_at, asks_here = now, not at_dock
             if report.which_plan is not None:

@@ -79,7 +79,7 @@ class TrafficStation:
             self._keeper = Keeper(life, ports.disk, ports.when_synced, self._send)
 
     def plan_waits_for(self) -> set[NodeId] | None:
-        """The stations or robots that have yet to answer the plan's roll call. None if this one calls none."""
+        """The stations or robots that have yet to answer the plan's roll call. None at other stations."""
         if not self._terms.crawls or self._me != self._terms.keepers[0]:
             return None
         return self._plan_call.missing if self._plan_call else self._plan_lackers
