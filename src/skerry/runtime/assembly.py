@@ -15,6 +15,7 @@ from collections.abc import Callable, Collection, Mapping, Sequence
 from copy import copy
 from dataclasses import dataclass
 from functools import partial
+from operator import call
 from pathlib import Path
 from random import Random
 
@@ -22,6 +23,9 @@ from msgspec import Struct
 
 from skerry.eject import EjectConfig, EjectNode
 from skerry.floors.floor import Floor
+from skerry.grants.beacons import Beacons
+from skerry.grants.station import StationPorts, TrafficStation
+from skerry.grants.terms import Terms
 from skerry.induct import InductConfig, InductNode
 from skerry.model.capabilities import Capabilities
 from skerry.model.node_names import Kind, NodeId, is_mirror, kind_of
@@ -38,6 +42,7 @@ from skerry.robot import RobotConfig, RobotNode
 from skerry.robot.traffic import road_map_of
 from skerry.runtime.config_files import blaming, convert
 from skerry.runtime.no_belt import NoAuction
+from skerry.runtime.traffic_nodes import EjectInTraffic, InductInTraffic, RobotInTraffic
 from skerry.site_plan import (
     LabelledDisk,
     NodeKeyring,
@@ -71,13 +76,15 @@ class UnpackedPlan:
     configs: Configs
     capabilities: Capabilities
     headings_deg: dict[NodeId, float]
+    terms: Terms | None  # of traffic, if vehicles have scanners
 
     @classmethod
     def of(cls, signed: SignedPlan, floor: Floor, strategy: Strategy, source: Path) -> "UnpackedPlan":
         plan = signed.plan
         configs = config_of(plan.settings, plan.hosts(), source)
         robots = plan.existing(Kind.ROBOT).keys()
-        return cls(signed, floor, robots, strategy, configs, plan.capabilities(), plan.headings_deg())
+        terms = Terms.of(signed, floor) if plan.settings.has_scanners else None
+        return cls(signed, floor, robots, strategy, configs, plan.capabilities(), plan.headings_deg(), terms)
 
 
 def unpack_alone(signed: SignedPlan, earlier: UnpackedPlan | None, source: Path) -> UnpackedPlan:
@@ -141,6 +148,7 @@ class Assembly:
             plan_port=self.exchange,
             keyring=keyring,
         )
+        self._beacons: Beacons | None = None
         self._fill_context(keyring)
 
     @property
@@ -151,6 +159,10 @@ class Assembly:
     @property
     def strategy(self) -> Strategy:
         return self._unpacked.strategy
+
+    def bidder(self, radio: Radio) -> Bidder:
+        beacons = self._beacons_on(radio)
+        return self.strategy.bidder(self.context, beacons.radio if beacons else radio)
 
     def robot(
         self,
@@ -166,6 +178,7 @@ class Assembly:
         """The caller wakes the vehicle when the chassis has news. On a `bench` nothing is really carried."""
         context, computer = self.context, self._computer
         self.exchange.use_radio(radio)
+        beacons = self._beacons_on(radio)
         vehicle = ChassisVehicle(
             context,
             chassis,
@@ -177,8 +190,11 @@ class Assembly:
             unused_holds=computer.unused_holds,
         )
         self.on_plan.append(vehicle.on_plan)
-        bidder = bidder or self.strategy.bidder(context, radio)
-        node = RobotNode(context, bidder, vehicle, dock, computer.disk, self.robot_config, vehicle.fault)
+        bidder, rest = bidder or self.bidder(radio), (computer.disk, self.robot_config, vehicle.fault)
+        if beacons is None:
+            return RobotNode(context, bidder, vehicle, dock, *rest), vehicle
+        node = RobotInTraffic(context, bidder, vehicle, beacons.watch(dock), *rest)
+        node.beacons = beacons
         return node, vehicle
 
     def induct(
@@ -212,12 +228,44 @@ class Assembly:
             self.exchange.use_radio(radio)
             auctioneer = self.strategy.auctioneer(context, radio)
         links = GatedLink(dock, disk), GatedLink(wire, disk)
-        return InductNode(context, auctioneer, belt, *links, disk, self.induct_config), disk
+        if self._unpacked.terms is None:
+            return InductNode(context, auctioneer, belt, *links, disk, self.induct_config), disk
+        node = InductInTraffic(context, auctioneer, belt, *links, disk, self.induct_config)
+        own_radio, plan = None if is_mirror(context.me) else radio, node.plan_confirmation
+        ports = StationPorts(own_radio, dock, wire, disk, disk.then, lambda: plan.confirmed)
+        node.traffic = self._traffic_station(ports)
+        return node, disk
 
-    def eject(self, dock: Link, wire: Link, gate: Gate) -> EjectNode:
+    @property
+    def has_a_radio(self) -> bool:
+        return self.signed.plan.has_a_radio(self.context.me)
+
+    def eject(self, dock: Link, wire: Link, gate: Gate, radio: Radio | None = None) -> EjectNode:
+        """The caller gives a radio if the station `has_a_radio`."""
         context, computer = self.context, self._computer
         chute = InterlockedChute(context, gate, dock, computer.defer_stop)
-        return EjectNode(context, chute, dock, wire, computer.disk, self.eject_config)
+        if self._unpacked.terms is None:
+            return EjectNode(context, chute, dock, wire, computer.disk, self.eject_config)
+        node = EjectInTraffic(context, chute, dock, wire, computer.disk, self.eject_config)
+        node.traffic = self._traffic_station(StationPorts(radio, dock, wire, computer.disk, call))
+        return node
+
+    def _traffic_station(self, ports: StationPorts) -> TrafficStation:
+        station = TrafficStation(self.context, *self._traffic(), ports)
+        self.on_plan.append(lambda: station.on_plan(*self._traffic()))
+        return station
+
+    def _beacons_on(self, radio: Radio) -> Beacons | None:
+        """The robot's one port for traffic. Only vehicles with scanners need it."""
+        if self._beacons is None and self._unpacked.terms:
+            self._beacons = beacons = Beacons(self.context, *self._traffic(), radio)
+            self.on_plan.insert(0, lambda: beacons.on_plan(*self._traffic()))
+        return self._beacons
+
+    def _traffic(self) -> tuple[Terms, bytes]:
+        """The terms and the key. A node restarts if a plan gives its site scanners, or takes them away."""
+        assert self._unpacked.terms is not None
+        return self._unpacked.terms, self._own_keyring.traffic_key()
 
     def _adopt(self, fetched: SignedPlan) -> NodeKeyring:
         computer, me = self._computer, self.context.me
@@ -247,6 +295,7 @@ class Assembly:
         context.handling_s, context.equipment = settings.handling_s, settings.equipment
         context.hardware.learn(settings.equipment.declared)
         context.keyring, context.site_key = keyring, keyring.radio_key()
+        self._own_keyring = keyring
         context.site_key_revoked_in = self.signed.plan.radio_revoked_in
         context.mirrors = tuple(filter(self.signed.plan.has, self.signed.plan.mirrors_ever_named))
         context.removed_mirrors = frozenset(self.signed.plan.mirrors_ever_named).difference(context.mirrors)

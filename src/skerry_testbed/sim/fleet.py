@@ -6,6 +6,7 @@ from functools import partial
 from random import Random
 from types import SimpleNamespace
 
+from skerry.grants.frames import MARK as TRAFFIC_MARK
 from skerry.model.node_names import Kind, NodeId, is_mirror, kind_of
 from skerry.model.strategy import Strategy
 from skerry.runtime.assembly import Assembly
@@ -119,7 +120,8 @@ class SimFleet:
         hardware, site = self.hardware, assembly.signed.site
         driver = partial(self._failpoints.driver, me, context=assembly.context)
         if kind_of(me) is Kind.EJECT:
-            return assembly.eject(dock, wire, driver(hardware.chute(me)))
+            radio = self._radio(me) if assembly.has_a_radio else None
+            return assembly.eject(dock, wire, driver(hardware.chute(me)), radio)
         if kind_of(me) is Kind.INDUCT:
             file = LabelledDisk(hardware.files[me], site, me, "belt")
             syncs = SimSyncs(me, self._network.hosts[me], self._timeline, self._failpoints)
@@ -142,7 +144,16 @@ class SimFleet:
     def _radio(self, node: NodeId) -> SimRadio:
         network, dispatcher, spec = self._network, self._dispatcher, self._fleet_setup.scenario.radio
         host = network.hosts[node]
-        carry = (lambda _, frame: network.beam(dispatcher, frame)) if dispatcher else network.broadcast
+
+        def beam(sender: NodeId, frame: bytes) -> None:
+            """Traffic's frames go on the air under every strategy."""
+            assert dispatcher is not None
+            if frame.startswith(TRAFFIC_MARK):
+                network.broadcast(sender, frame)
+            else:
+                network.beam(dispatcher, frame)
+
+        carry = beam if dispatcher else network.broadcast
         return SimRadio(node, spec.mtu, spec.kbit_s, self._failpoints, carry, host.nap, host.sleep_through)
 
     def _wall(self, node: NodeId) -> Callable[[], float]:
