@@ -7,7 +7,7 @@ from random import Random
 from skerry.auction import AuctionConfig, tuned
 from skerry.floors.floor import Cell, Floor, parse_floor
 from skerry.model.node_names import NOBODY, Kind, NodeId
-from skerry.model.ports import DIGEST_AT, DIGEST_END
+from skerry.model.ports import CALLEE_AT, CALLEE_END, DIGEST_AT, DIGEST_END
 from skerry.model.strategy import Auctioneer, Availability, Bidder, Participant
 from tests.contexts import context_of
 
@@ -124,7 +124,8 @@ class Rig:
             arriving, self.in_flight = self.in_flight, []
             for member, frame in arriving:
                 member.inbox.append(frame)
-                if frame[DIGEST_AT:DIGEST_END] != member.digest:
+                is_called = frame[CALLEE_AT:CALLEE_END] == member.me.to_bytes(2)
+                if is_called or frame[DIGEST_AT:DIGEST_END] != member.digest:
                     member.wake = min(member.wake, member.origin + member.asleep_until)
             for member in self.members.values():
                 if member.running and member.now >= member.wake:

@@ -31,8 +31,10 @@ def robot(
     docking: Docking = Docking.NONE,
     battery: BatteryModel = BATTERY,
 ) -> Bidder:
+    rig.robots.add(me)
     member = rig.members[me] = Member(rig, me)
     member.context = replace(member.context, equipment=Equipment(battery=battery))
+    member.context.robots = rig.robots
     member.participant = bidder = rig.strategy.bidder(member.context, member)
     report(rig, me, cell, charge, docking)
     return bidder

@@ -151,6 +151,14 @@ def test_frames_with_the_hearers_digest_wake_nobody_and_come_with_one_that_does(
     assert heard == [(412, True, [0, 30, 400, 410]), (752, True, [412, 750])]
 
 
+def test_a_frame_whose_callee_is_the_hearer_wakes_it_whatever_its_digest(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    bench = Bench(tmp_path, monkeypatch, "jitter_ms = 0")
+    bench.radios[1].sleep_through(b"same")
+    assert hear(bench, {0: b"same\0\2", 30: b"same\0\1"}) == [(32, True, [0, 30])]
+
+
 def test_frames_that_wake_nobody_are_there_for_a_timed_step(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -39,6 +39,11 @@ def test_the_kernel_wakes_a_node_only_for_another_digest_and_keeps_every_frame(c
     ]  # fmt: skip
     hearer.sleep_through(b"\xffabd")
     assert wakes(b"\xffabc") and not wakes(b"\xffabd")
+    hearer.answer_to(0x0102)
+    hearer.sleep_through(b"same")
+    assert [wakes(start) for start in (b"same\1\2", b"same\1\3", b"same\1", b"news\1\3")] == [
+        True, False, False, True,
+    ]  # fmt: skip
 
 
 def test_the_interface_may_be_given_by_its_host_s_name():

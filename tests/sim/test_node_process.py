@@ -83,6 +83,17 @@ def test_a_frame_with_the_hearers_digest_wakes_nobody_and_starts_no_rest():
     assert heard == [(101, [10]), (104, [102]), (162, [150, 160])]
 
 
+def test_a_frame_whose_callee_is_the_hearer_wakes_it_whatever_its_digest():
+    bench = Bench("radio = {loss = 0.0, edge_loss = 0.0, fade_share = 0.0, jitter_ms = 0.0}", period_s=0.1005)
+    bench.network.air.tune(Links(bench.physics.fleet_setup).at(0.0))
+    bench.hosts[0].sleep_through(b"same")
+    for at_ms, callee in ((10, 2), (20, 0)):
+        bench.until(at_ms)
+        bench.network.broadcast(1, bytes(DIGEST_AT) + b"same" + callee.to_bytes(2))
+    bench.until(90)
+    assert [(ms, len(frames)) for ms, frames in bench.hosts[0].node.steps if frames] == [(22, 2)]
+
+
 def test_timers_run_on_the_nodes_own_drifting_clock():
     bench = Bench("clocks.drift_ppm = 100000", period_s=10.0)
     bench.until(12_000)

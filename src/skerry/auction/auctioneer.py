@@ -228,7 +228,9 @@ class DefaultAuctioneer:
 
     def dock_sync(self, now: float) -> bytes:
         records = self._table.heartbeats.blocks_of(JUMPED)
-        records += [held for record in self._slots.records if (held := self._table.store.shown_for(record.key))]
+        records += [
+            held for record in self._slots.records if (held := self._table.store.shown_for(record.key))
+        ]
         records = [record for record in records if record not in self._table.unproven]
         return write_dock_sync(self._me, records, self._adverts.own(self._me), self._gossip.clock.at(now))
 

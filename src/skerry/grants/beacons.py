@@ -28,7 +28,7 @@ from skerry.grants.messages import Answer, Done, Report
 from skerry.grants.terms import Terms
 from skerry.model.flat import FlatTable, cells_for, number_at
 from skerry.model.node_names import NOBODY, Kind, NodeId
-from skerry.model.ports import DIGEST_AT, DIGEST_END, Link, NodeContext, Radio
+from skerry.model.ports import CALLEE_END, DIGEST_AT, Link, NodeContext, Radio
 
 MOST_VEHICLE_BYTES = 55
 """With the longest report, a beacon then fits the smallest frame that a plan allows."""
@@ -146,11 +146,11 @@ class Beacons:
 
     def _with_beacon(self, frame: bytes) -> bytes:
         """Only a transceiver's frame is sure to be a broadcast, and that begins with its sender."""
-        fits = DIGEST_END <= len(frame) < self._radio.mtu - OVERHEAD_BYTES - len(self._waiting)
+        fits = CALLEE_END <= len(frame) < self._radio.mtu - OVERHEAD_BYTES - len(self._waiting)
         if self._send_at == inf or not fits or number_at(frame, 0, 2) != self._me:
             return frame
         self._send_at = inf
-        return self._frame(frame[DIGEST_AT:DIGEST_END], self._now) + frame
+        return self._frame(frame[DIGEST_AT:CALLEE_END], self._now) + frame
 
     def _keep(self, sender: NodeId, sent_s: float, frame: bytes, end: int) -> None:
         latest, said_s, size = self._latest, sent_s - frame[BODY_AT] * _TICK_S, frame[BODY_AT + 1]

@@ -3,6 +3,7 @@
 
     head       8 bytes: MARK, and the sender's time on the traffic clock (see `frame_auth`)
     digest     4 bytes that are copied from the strategy, so that this frame wakes only whom that would wake
+    callee     2 bytes, which are copied from the frame that this one rides on, and are otherwise NOBODY
     size       2 bytes: where the tag ends
     sender     2 bytes
     body       see `beacons`
@@ -18,21 +19,21 @@ from collections.abc import Sequence
 
 from skerry.model.flat import FlatTable, number_at
 from skerry.model.node_names import NodeId
-from skerry.model.ports import DIGEST_END, Recorder
+from skerry.model.ports import CALLEE_END, DIGEST_AT, Recorder
 from skerry.net.radio.frame_auth import SERIAL_BITS, mac_for
 from skerry.net.radio.logical_clock import LogicalClock
 
 MARK = b"\xff\xfe"
 """No node has this number, so no other frame or dock packet begins with it."""
 NO_DIGEST = b"road"
-BODY_AT = 16
-OVERHEAD_BYTES = 24
+BODY_AT = 18
+OVERHEAD_BYTES = 26
 
 FRAME, SENDER, SENT_S, BODY_END = range(4)
 """The columns of `heard`. The key is the frame's place among those that were given."""
 
 _MARK = 0xFFFE
-_SIZE_AT, _SENDER_AT = DIGEST_END, DIGEST_END + 2
+_SIZE_AT, _SENDER_AT = CALLEE_END, CALLEE_END + 2
 
 
 class TrafficFrames:
@@ -51,6 +52,8 @@ class TrafficFrames:
         self._mac = mac_for(key)
 
     def close(self, body: bytes, digest: bytes, now: float) -> bytes:
+        """The callee may follow the digest."""
+        digest = digest.ljust(CALLEE_END - DIGEST_AT, b"\xff")
         size_and_sender = ((len(body) + OVERHEAD_BYTES) << 16 | self._me).to_bytes(4)
         stamp = int(self.clock.at(now) * 1000) << SERIAL_BITS
         return self._mac.close(_MARK, stamp, digest + size_and_sender + body)

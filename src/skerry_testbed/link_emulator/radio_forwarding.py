@@ -18,7 +18,7 @@ from skerry_testbed.machine.addresses import Port
 from skerry_testbed.machine.peer_transport import PAYLOAD_BYTES, PeerTransport
 from skerry_testbed.machine.run_context import RunContext
 from skerry_testbed.machine.shared_memory import CONTACT_S, PAUSE_S
-from skerry_testbed.world.frame_digest import digest_in
+from skerry_testbed.world.frame_digest import callee_in, digest_in
 
 KEEPALIVE_S = 0.02
 
@@ -56,12 +56,14 @@ class RadioForwarder:
         self._shared_memory = run_context.shared_memory
         self._peers = {machine: _Peer(machine) for machine in run_context.machines.peers}
         self._transport = PeerTransport(run_context.machines, Port.TRANSPORT, run_context.digest)
+        self._place = run_context.fleet_setup.place
         self._last_digests = [0] * len(run_context.fleet_setup.radios)
 
     def forward(self, sender: int, frame: bytes, sent_s: float, machines: int) -> None:
         """`machines` has one bit for each other machine that is to get this frame."""
         record, digest = _SENT.pack(sender, len(frame), sent_s) + frame, digest_in(frame, 0, len(frame))
         changed, self._last_digests[sender] = digest != self._last_digests[sender], digest
+        is_call = callee_in(frame, 0, len(frame)) in self._place
         while machines:
             machine = machines.bit_length() - 1
             machines ^= 1 << machine
@@ -69,7 +71,7 @@ class RadioForwarder:
             if peer.records and len(peer.records) + len(record) > _RECORDS_BYTES:
                 self._send(peer)
             peer.records += record
-            if changed or digest != peer.digest:
+            if is_call or changed or digest != peer.digest:
                 peer.send_at = -math.inf
 
     def flush(self) -> None:

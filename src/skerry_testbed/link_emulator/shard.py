@@ -23,7 +23,7 @@ from skerry_testbed.link_emulator.traffic_stats import LagHistogram, TrafficStat
 from skerry_testbed.machine.rings import Rings
 from skerry_testbed.machine.run_context import RunContext
 from skerry_testbed.machine.system_calls import ring_bell
-from skerry_testbed.world.frame_digest import digest_in
+from skerry_testbed.world.frame_digest import callee_in, digest_in
 
 GC_THRESHOLD = 200_000  # its objects are short-lived, and there are no cycles to find
 
@@ -69,7 +69,7 @@ class RadioShard:
         self._batches, self._number = batches, number
         mine = [node for rank, node in enumerate(bells) if rank * batches.count // len(bells) == number]
         fds = dict.fromkeys(fleet_setup.radios, -1) | {node: bells[node] for node in mine}
-        self._bells = array("i", fds.values())
+        self._nodes, self._bells = array("i", fds), array("i", fds.values())
         self._inboxes, self._rung = shared_memory.inboxes, shared_memory.bell_rung
         self._digests, self._naps_until_s = shared_memory.radio_digest, shared_memory.radio_nap_until_s
         self._now = shared_memory.true_clock()
@@ -154,16 +154,16 @@ class RadioShard:
         """Puts the frames into their hearers' inboxes, and notes whom to wake. A full inbox loses a frame."""
         for at in range(slot.wakes.count):
             self._to_wake.add(slot.wakes.numbers[at])
-        frame, digest, frames = b"", 0, 0
+        frame, digest, callee, frames = b"", 0, 0, 0
         for at in range(slot.due.count):
             radio = slot.due.numbers[at]
             if radio == _NEXT_FRAME:
                 frame, frames = slot.frames[frames], frames + 1
-                digest = digest_in(frame, 0, len(frame))
+                digest, callee = digest_in(frame, 0, len(frame)), callee_in(frame, 0, len(frame))
                 continue
             self._frames_heard += 1
             self._inboxes.put(radio, frame, 0.0)
-            if digest != self._digests[radio]:
+            if digest != self._digests[radio] or callee == self._nodes[radio]:
                 if not self._waking_until[radio]:
                     self._to_wake.add(radio)
                 self._waking_until[radio] = self._inboxes.written[radio]

@@ -126,7 +126,9 @@ class Host:
         if self.waking:
             return False
         size = len(frame)
-        self.waking = digest_in(frame, 0, size) != self._digest or callee_in(frame, 0, size) == self.answers_to
+        self.waking = (
+            digest_in(frame, 0, size) != self._digest or callee_in(frame, 0, size) == self.answers_to
+        )
         return self.waking
 
     def step(self) -> None:

@@ -7,6 +7,7 @@ import logging
 from collections.abc import Sequence
 from typing import Any
 
+from skerry.model.node_names import NodeId
 from skerry.runtime.drivers.interfaces import Napping
 
 log = logging.getLogger(__name__)
@@ -43,3 +44,9 @@ class PluggedRadio(PluggedLink, Napping):
         """A radio that can't do so wakes its node for every frame, which costs only processor time."""
         if sleep_through := getattr(self._driver, "sleep_through", None):
             sleep_through(digest)
+
+    def answer_to(self, node: NodeId) -> None:
+        """A radio that sleeps through frames should still wake for those that name this node as their callee.
+        If it can't, a busy site's news is flooded from here, which costs only processor time."""
+        if answer_to := getattr(self._driver, "answer_to", None):
+            answer_to(node)

@@ -1,0 +1,204 @@
+"""On a busy site news goes to one station and comes back in waves, and no fault on the way loses any."""
+
+from itertools import count
+from random import Random
+
+import pytest
+
+from skerry.auction.consensus.claim import Claim
+from skerry.auction.consensus.records import RecordStore
+from skerry.auction.gossip.config import GossipConfig
+from skerry.auction.gossip.message_format import NO_DEPTH
+from skerry.auction.gossip.waves import Waves
+from skerry.floors.floor import Floor
+from skerry.model.node_names import NOBODY
+from tests.auction.rig import CORRIDOR, EJECT, INDUCT, TICK_S, Rig
+
+THREE_BELTS = Floor(CORRIDOR.free, [80, 100, 120], CORRIDOR.ejects)
+WEST, MIDDLE, EAST = INDUCT, INDUCT + 1, INDUCT + 2
+LINE = [WEST, 0, 1, 2, 3, MIDDLE, 4, 5, 6, 7, EAST]
+
+
+class Line:
+    """Each node hears only the next two on either side. The outer stations write records."""
+
+    def __init__(self, **options: object) -> None:
+        self.rig = rig = Rig(floor=THREE_BELTS, **options)
+        self.cut: set[tuple[int, int]] = set()
+        rig.hears = lambda a, b: abs(LINE.index(a) - LINE.index(b)) <= 2 and (a, b) not in self.cut
+        for place, node in enumerate(LINE):
+            rig.station(node) if node >= INDUCT else rig.robot(node, 79 + 4 * place, halted=False)
+        self._versions, self._random = count(1), Random(1)
+        rig.run(2)
+
+    def gossip(self, node: int):
+        return self.rig.members[node].participant._gossip
+
+    def now_s(self, node: int) -> float:
+        return self.gossip(node).clock.at(self.rig.members[node].now)
+
+    def write(self, station: int) -> bytes:
+        """A record that says that a slot is empty, as when a parcel has left."""
+        member, version = self.rig.members[station], next(self._versions)
+        claim = Claim(station, 10 + version % 100, 1, version, eject=NOBODY)
+        self.gossip(station).publish(
+            claim._replace(epoch=member.participant._slots.epoch), self.now_s(station)
+        )
+        member.participant._slots.is_foreign = lambda _: False
+        member.wake = 0.0
+        return member.participant._table.store.held(claim.key)
+
+    def work(self, seconds: float) -> None:
+        """With 20 records a second."""
+        for tick in range(round(seconds / TICK_S)):
+            if tick % 5 == 0:
+                self.write(self._random.choice([WEST, EAST]))
+            self.rig.run(TICK_S)
+
+    def depths(self) -> list[int]:
+        return [self.gossip(node)._waves.depth(self.now_s(node)) for node in LINE]
+
+    def lacking(self, record: bytes) -> list[int]:
+        running = [node for node in LINE if self.rig.members[node].running]
+        return [node for node in running if self.gossip(node)._store.held(record) != record]
+
+    def digests(self) -> set[int]:
+        return {self.gossip(node)._store.digest for node in LINE}
+
+
+@pytest.fixture
+def busy() -> Line:
+    line = Line()
+    line.work(7)
+    return line
+
+
+def test_the_station_in_the_middle_is_the_root_while_the_site_is_busy(busy: Line) -> None:
+    assert busy.depths() == [3, 2, 2, 1, 1, 0, 1, 1, 2, 2, 3]
+    busy.rig.run(4)
+    assert set(busy.depths()) == {NO_DEPTH} and len(busy.digests()) == 1
+
+
+def test_a_burst_begins_no_waves() -> None:
+    line = Line()
+    line.work(2)
+    assert set(line.depths()) == {NO_DEPTH}
+
+
+def test_a_node_learns_twenty_records_a_second_in_five_steps(busy: Line) -> None:
+    digests = set()
+    for _ in range(40):
+        busy.work(0.05)
+        digests.add(busy.gossip(2)._store.digest)
+    assert 9 <= len(digests) <= 12
+
+
+def test_a_writer_acts_on_its_record_at_once_but_keeps_its_neighbours_digest(busy: Line) -> None:
+    busy.rig.run(0.35)
+    digests, record = busy.digests(), busy.write(WEST)
+    assert len(digests) == 1 and busy.digests() == digests and busy.lacking(record) == LINE[1:]
+    busy.rig.run(0.3)
+    assert not busy.lacking(record) and len(busy.digests()) == 1 and not busy.gossip(WEST)._store.shown
+
+
+def test_a_parcel_that_is_open_to_bids_and_the_bid_wait_for_no_wave(busy: Line) -> None:
+    busy.rig.members[WEST].participant._bids.tie = lambda *_: None
+    for task in "abcd":  # at each phase of the waves
+        busy.rig.offer(task, at=WEST)
+        busy.work(0.15)
+        assert task in busy.rig.view(EAST)
+        busy.rig.members[WEST].participant.close(task, busy.rig.members[WEST].now)
+        busy.work(1.1)
+
+
+def test_a_record_goes_round_a_parent_that_has_crashed(busy: Line) -> None:
+    busy.rig.members[1].running = False
+    record = busy.write(WEST)
+    busy.work(0.45)
+    assert not busy.lacking(record)
+
+
+def test_a_node_whose_parents_are_all_deaf_to_it_floods_the_record(busy: Line) -> None:
+    busy.cut = {(1, 3), (1, 2), (0, 2)}
+    record = busy.write(WEST)
+    busy.rig.run(0.5)
+    assert not {0, 1} & set(busy.lacking(record))
+
+
+def test_a_record_that_dies_with_the_root_is_flooded_by_its_writer_and_another_root_takes_over(
+    busy: Line,
+) -> None:
+    while busy.now_s(MIDDLE) % 0.2 > 0.02:
+        busy.rig.run(TICK_S)
+    record = busy.write(WEST)
+    busy.rig.run(0.08)
+    assert record in busy.gossip(MIDDLE)._inward._gathered
+    busy.rig.members[MIDDLE].running = False
+    busy.work(1.1)
+    assert not busy.lacking(record)
+    busy.work(1)
+    assert busy.depths().count(0) == 1 and busy.depths().count(NO_DEPTH) == 1
+
+
+def test_a_node_that_has_missed_a_wave_is_pushed_its_records_without_a_summary(busy: Line) -> None:
+    busy.rig.run(0.3)
+    busy.cut, record = {(6, EAST), (7, EAST)}, busy.write(WEST)
+    while 7 in busy.lacking(record):
+        busy.rig.run(TICK_S)
+    busy.rig.run(0.03)
+    for node in (6, 7):
+        busy.gossip(node)._queue.repeating.clear()  # or it would ride on their beacons
+    busy.cut, answered = set(), busy.rig.counts["gossip_summary_answered"]
+    busy.gossip(EAST)._beacon_s = busy.gossip(EAST)._early_beacon_s = busy.rig.members[EAST].wake = 0.0
+    busy.rig.run(0.03)
+    assert not busy.lacking(record) and busy.rig.counts["gossip_summary_answered"] == answered
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_every_record_crosses_a_lossy_line_within_the_time_that_promise_3_allows(seed: int) -> None:
+    line = Line(loss=0.3, seed=seed)
+    line.work(7)
+    for _ in range(4):
+        assert line.depths().count(NO_DEPTH) < len(LINE) / 2
+        records = [line.write(WEST), line.write(EAST)]
+        line.work(1.5)
+        assert [line.lacking(record) for record in records] == [[], []]
+
+
+@pytest.mark.parametrize("root_runs", [True, False])
+def test_a_heartbeat_reaches_its_own_robot_with_everyone_else(busy: Line, root_runs: bool) -> None:
+    def vouching() -> set[int]:
+        return {node for node in LINE if busy.gossip(node)._table.heartbeats.vouches_for(0, halted=False)}
+
+    busy.rig.members[MIDDLE].running = root_runs
+    busy.gossip(0).heartbeat(0, busy.now_s(0), halted=False)
+    busy.rig.members[0].wake = 0.0
+    assert not vouching()
+    busy.work(0.4 if root_runs else 1.1)
+    assert vouching() | {MIDDLE} == set(LINE)
+
+
+def test_any_change_of_a_hidden_record_leaves_the_digest_that_of_what_is_held() -> None:
+    old, new, newer = (Claim(INDUCT, 0, 1, version, eject=EJECT).pack() for version in (1, 2, 3))
+    hiding, plain = RecordStore(), RecordStore()
+    plain.put(old, old, 0.0)
+    hiding.put(new, new, 0.0)
+    hiding.show(new, old, 0.0)
+    assert (hiding.held(new), hiding.digest, hiding.summary(0, 99)) == (
+        new,
+        plain.digest,
+        plain.summary(0, 99),
+    )
+    for store in (hiding, plain):
+        store.put(newer, newer, 0.0)
+    assert (hiding.digest, hiding.shown) == (plain.digest, {})
+
+
+def test_parents_are_the_least_deep_neighbours_of_the_latest_wave() -> None:
+    waves, now_s = Waves(0, CORRIDOR, GossipConfig()), 10_000.1
+    number = 50_000 << 16 & 0xFFFFFF
+    waves.on_frame(9, number - (1 << 16), 0, now_s)
+    for sender, depth in ((1, 5), (2, 4), (3, 4), (4, 6), (2, 4)):
+        waves.on_frame(sender, number, depth, now_s)
+    assert waves.depth(now_s) == 5 and waves.depth(now_s + 1) == NO_DEPTH
+    assert [waves.parent(turn) for turn in range(6)] == [2, 3, 2, 2, 3, 1]
