@@ -100,7 +100,7 @@ def _incarnations(run: Path, folders: Sequence[Path]) -> list[_Incarnation]:
         assignments = [entry for entry in entries if isinstance(entry, NodeAssignment)]
         pattern = f"{files.FOLDER}/{connectivity.NAME}-{stream:08x}.*.events"
         paths = [path for folder in folders for path in folder.glob(pattern)]
-        floor = files.read_events(paths[0])[0] if paths else None
+        floor = [event for path in paths for event in files.read_events(path)[0]] if paths else None
         if heartbeats and assignments:
             machine, nodes = event_log.author(stream), assignments[0].nodes
             incarnations.append(_Incarnation(machine, nodes, entries, heartbeats, floor))

@@ -1,20 +1,28 @@
 """The links, ten times a second: in shared memory for the emulator, and in the history as groups.
 
-The emulator needs only the links that have an end on this machine, so that work grows with the machine's
-share of the fleet. Groups need every link of the floor, and only the first few machines, the *witnesses*,
-record them. A witness does that on a thread of its own, from a copy of the radios' positions, so that the
-world server goes on answering its nodes meanwhile. No tick is ever skipped there.
+The world server only sends where the radios are. The process `links` works out the links that have an end on
+this machine, and posts them. If it is late, it goes on with the latest tick, and the emulator counts the
+delay as lag. On a lone machine it also records the groups of the links that it has posted.
+
+On several machines, groups need every link of the floor, and only the first few machines, the *witnesses*,
+record them. They do that in a further process, `witness`, which skips no tick.
 """
 
-from collections import deque
-from concurrent.futures import Future, ThreadPoolExecutor
+import pickle
+import socket
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
+from functools import partial
 
 import numpy as np
+from msgspec import Struct
 
-from skerry_testbed.history import Writer, events
+from skerry_testbed.history import events
+from skerry_testbed.machine.child_process import IpcStream, await_data
 from skerry_testbed.machine.run_context import RunContext
 from skerry_testbed.world.physics import Physics
-from skerry_testbed.world.radio_links import LinkInputs, Links, Mesh
+from skerry_testbed.world.radio_links import Links, Mesh
 from skerry_testbed.world.world_recorder import WorldRecorder
 
 NAME = "floor"
@@ -24,35 +32,47 @@ _POSITIONS_S = 1.0
 _DRIVEN_S = 5.0
 
 
+class _Tick(Struct):
+    t: float
+    layout: bytes  # `LinkInputs`, pickled
+    is_witness: bool
+    record: str  # the name under which this incarnation of the machine records the floor
+
+
+def link_processes(run_context: RunContext) -> dict[str, Callable[[socket.socket], None]]:
+    """By their names. Each takes its end of a stream from the world server, and ends when that does."""
+    processes: dict[str, Callable[[socket.socket], None]] = {"links": partial(_post_links, run_context)}
+    if run_context.machines.count > 1:
+        processes["witness"] = partial(_witness, run_context)
+    return processes
+
+
 class ConnectivityMonitor:
-    def __init__(self, run_context: RunContext, links: Links, physics: Physics, writer: Writer) -> None:
-        radios = len(run_context.fleet_setup.radios)
-        self._run_context = run_context
+    """The world server's part. It also records the robots' positions, distances and batteries."""
+
+    def __init__(
+        self,
+        run_context: RunContext,
+        links: Links,
+        physics: Physics,
+        record: str,
+        socks: Sequence[socket.socket],
+    ) -> None:
+        """`socks` lead to the `link_processes`."""
+        self.writer = run_context.writer(record)
+        self._record = record
         self._links = links
         self._physics = physics
-        self._world_recorder = WorldRecorder(run_context.fleet_setup, writer)
-        self._writer = writer
-        self._witness: WorldRecorder | None = None
-        self._thread = ThreadPoolExecutor(1)
-        self._pending: deque[Future[None]] = deque()
-        self._homes = run_context.homes[:radios]
-        self._mine = self._homes == run_context.machines.place
-        self._alone = run_context.machines.count == 1
-        self._audience = np.frombuffer(run_context.shared_memory.audience, np.uint64)[:radios]
+        self._world_recorder = WorldRecorder(run_context.fleet_setup, self.writer)
+        self._streams = [IpcStream[None](sock, None) for sock in socks]
         self._positions_s = self._driven_s = 0.0
-
-    @property
-    def groups(self) -> int:
-        """How many groups there are; 0 on a machine that is no witness."""
-        return self._witness.group_count if self._witness else 0
 
     def tick(self, now: float, rank: int) -> None:
         """`rank`: this machine's place among those in contact."""
-        layout = self._links.layout(now)
-        mesh = self._links.mesh(layout, None if self._alone else self._mine)
-        self._post(mesh)
-        self._record_groups(layout, mesh, is_witness=rank < _WITNESSES)
-        if self._witness and now >= self._positions_s:
+        tick = _Tick(now, pickle.dumps(self._links.layout(now)), rank < _WITNESSES, self._record)
+        for stream in self._streams:
+            stream.send(tick)
+        if tick.is_witness and now >= self._positions_s:
             self._positions_s = now - now % _POSITIONS_S + _POSITIONS_S
             self._world_recorder.positions(self._physics, now)
         if now >= self._driven_s:
@@ -61,34 +81,61 @@ class ConnectivityMonitor:
             self._world_recorder.batteries(self._physics, now)
 
     def finish(self) -> None:
-        """Waits until the groups of every tick are recorded, and records the last holds."""
-        self._world_recorder.holds(self._physics, self._writer.clock())
-        while self._pending:
-            self._pending.popleft().result()
+        """Records the last holds, and waits until every tick has been sent."""
+        self._world_recorder.holds(self._physics, self.writer.clock())
+        for stream in self._streams:
+            while not stream.flush():
+                time.sleep(0.01)
 
-    def _post(self, mesh: Mesh) -> None:
-        starts, receivers, _ = mesh.by_sender  # cached, and so posted with it: no shard has to sort
-        self._run_context.shared_memory.links.post(mesh)
-        if not self._alone:
-            senders = np.repeat(np.arange(self._mine.size), np.diff(starts))
-            far = ~self._mine[receivers]
-            audience = np.zeros_like(self._audience)
-            np.bitwise_or.at(audience, senders[far], np.uint64(1) << self._homes[receivers[far]])
-            self._audience[:] = audience
 
-    def _record_groups(self, layout: LinkInputs, mesh: Mesh, *, is_witness: bool) -> None:
-        posted_at = self._writer.clock()
-        while self._pending and self._pending[0].done():
-            self._pending.popleft().result()
-        if is_witness:
-            witness = self._witness = self._witness or WorldRecorder(
-                self._run_context.fleet_setup, self._writer
-            )
-            if self._alone:
-                witness.groups(mesh, posted_at)
-            else:
-                job = self._thread.submit(lambda: witness.groups(self._links.mesh(layout), posted_at))
-                self._pending.append(job)
-        elif self._witness:
-            self._witness = None
-            self._pending.append(self._thread.submit(self._writer.write, events.Groups.of([], posted_at)))
+def _ticks(sock: socket.socket) -> Iterator[list[_Tick]]:
+    """Each time, all that have come."""
+    stream, ticks = IpcStream[_Tick](sock, _Tick), list[_Tick]()
+    with suppress(EOFError):
+        while True:
+            if await_data(stream.fileno(), 0.0 if ticks else 1.0):
+                ticks += stream.drain()
+            elif ticks:
+                yield ticks
+                ticks = []
+    if ticks:
+        yield ticks
+
+
+def _post_links(run_context: RunContext, sock: socket.socket) -> None:
+    links, shared_memory = Links(run_context.fleet_setup), run_context.shared_memory
+    alone, recorder = run_context.machines.count == 1, None
+    mine = run_context.homes[: len(run_context.fleet_setup.radios)] == run_context.machines.place
+    for *_, tick in _ticks(sock):
+        mesh = links.mesh(pickle.loads(tick.layout), None if alone else mine)
+        _ = mesh.reach_by_sender if mesh.unlinked else mesh.by_sender  # cached, and so posted with it
+        shared_memory.links.post(mesh)
+        if alone:
+            recorder = recorder or WorldRecorder(run_context.fleet_setup, run_context.writer(tick.record))
+            recorder.groups(mesh)
+            shared_memory.groups[0] = recorder.group_count
+        else:
+            _post_audience(run_context, mesh)
+
+
+def _post_audience(run_context: RunContext, mesh: Mesh) -> None:
+    starts, receivers, _ = mesh.by_sender
+    senders, homes = np.repeat(np.arange(mesh.hears.size), np.diff(starts)), run_context.homes[receivers]
+    far, posted = homes != run_context.machines.place, np.asarray(run_context.shared_memory.audience)
+    audience = np.zeros_like(posted)
+    np.bitwise_or.at(audience, senders[far], np.uint64(1) << homes[far])
+    posted[:] = audience
+
+
+def _witness(run_context: RunContext, sock: socket.socket) -> None:
+    links, writer, recorder = Links(run_context.fleet_setup), None, None
+    for ticks in _ticks(sock):
+        for tick in ticks:
+            writer = writer or run_context.writer(tick.record)
+            if tick.is_witness:
+                recorder = recorder or WorldRecorder(run_context.fleet_setup, writer)
+                recorder.groups(links.mesh(pickle.loads(tick.layout)), tick.t)
+            elif recorder:
+                recorder = None
+                writer.write(events.Groups.of([], tick.t))
+        run_context.shared_memory.groups[0] = recorder.group_count if recorder else 0

@@ -38,6 +38,7 @@ class RunContext:
         self.out = out
         self.folder = out if machines.count == 1 else folder_of(out, machines.place)
         self.logs = self.folder / "logs"
+        self.undo_logs = self.folder / "disks"
         self.shared_memory = SharedMemory(len(fleet_setup.nodes), len(fleet_setup.radios), machines.count)
 
         self.homes = assign_machines(fleet_setup, machines.count)

@@ -44,8 +44,11 @@ class SharedMemory:
         self.unplugged = _array("?", nodes)
         self.chute_full = _array("?", nodes)
         self.jump_s = _array("d", nodes)
+        self.parcel_changes = _array("q", nodes)  # how often a parcel has come to a station or left it
+        # By the processes that work out the links.
         self.audience = _array("Q", nodes)  # one bit for each other machine on which a radio hears this one
         self.links = SharedRecord()
+        self.groups = _array("q", 1)  # how many there are; 0 on a machine that is no witness
         # By the fork servers.
         self.pid = _array("i", nodes)
         self.spent_cpu_s = _array("d", nodes)  # by its earlier incarnations

@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 
 from skerry_testbed.machine.child_process import exit_reason, fork_helper
+from skerry_testbed.machine.peer_transport import with_large_buffers
 from skerry_testbed.machine.run_context import RunContext, bind_tcp
 from skerry_testbed.process.fork_server import ForkServer, fork_server_of
 from skerry_testbed.process.node_main import run_node, warm_up
@@ -48,10 +49,11 @@ class Supervisor:
             self._start_emulator()
         from skerry_testbed.process.world_server import WorldServer
 
-        theirs = [self._world_servers_end, *fork_servers.values()]
+        links = self._start_link_processes()
+        theirs = [self._world_servers_end, *fork_servers.values(), *links]
 
         def serve_world() -> None:
-            WorldServer(run_context, load, self._world_servers_end, fork_servers).serve()
+            WorldServer(run_context, load, self._world_servers_end, fork_servers, links).serve()
 
         self._start(_WORLD_SERVER, "world", serve_world, [sock.fileno() for sock in theirs])
         for sock in theirs:
@@ -72,22 +74,24 @@ class Supervisor:
     def stop(self) -> str | None:
         """The world server ends when its socket closes, and then the fork servers reap the nodes and end.
 
-        If the world server does not end well, it may not have recorded everything, and this says why.
+        If a process of the world does not end well, it may not have recorded everything, and this says why.
         """
         self.world_server.close()
         deadline = time.monotonic() + (_SHUTDOWN_S if self._run_context.shared_memory.serving[0] else 0)
         exit_codes: dict[str, int] = {}
+        world = [name for pid, name in reversed(self._names.items()) if self.kinds[pid] == "world"]
         while time.monotonic() < deadline and any(self.kinds[pid] in _WAITED_FOR for pid in self._names):
             time.sleep(0.01)
             exit_codes.update(self._reap())
-        hangs = _WORLD_SERVER in self._names.values()
+        hung = [name for name in world if name in self._names.values()]
         for pid in self._names:
             os.kill(pid, signal.SIGKILL)
         while self._names:
             os.waitpid(self._names.popitem()[0], 0)
-        if exit_code := exit_codes.get(_WORLD_SERVER):
-            return exit_reason(_WORLD_SERVER, self._run_context.logs, exit_code)
-        return "the world server did not end when it was told to" if hangs else None
+        for name in world:
+            if exit_code := exit_codes.get(name):
+                return exit_reason(name, self._run_context.logs, exit_code)
+        return f"the {hung[0].replace('-', ' ')} did not end when it was told to" if hung else None
 
     def _reap(self) -> list[tuple[str, int]]:
         ends = [os.waitpid(pid, os.WNOHANG) for pid in self._names]
@@ -129,6 +133,17 @@ class Supervisor:
             listener.listen()
             self.dashboard_port = listener.getsockname()[1]
             self._start(_LIVE, _LIVE, watch, [listener.fileno()])
+
+    def _start_link_processes(self) -> list[socket.socket]:
+        from skerry_testbed.link_emulator.connectivity import link_processes
+
+        socks = []
+        for name, body in link_processes(self._run_context).items():
+            ours, theirs = socket.socketpair()
+            self._start(name, "world", partial(body, theirs), [theirs.fileno()])
+            theirs.close()
+            socks.append(with_large_buffers(ours))
+        return socks
 
     def _start_emulator(self) -> None:
         from skerry_testbed.link_emulator.processes import emulator_processes

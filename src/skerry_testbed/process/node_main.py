@@ -7,6 +7,7 @@ fleet can be made ready first, and begin together at the run's second 0.
 import os
 import socket
 from bisect import bisect_left
+from collections.abc import Callable
 from contextlib import closing
 from functools import cached_property, partial
 from pathlib import Path
@@ -33,7 +34,7 @@ from skerry_testbed.process.fork_server import Spawn
 from skerry_testbed.process.memory_sampler import learn_classes, sample_memory_regularly
 from skerry_testbed.process.old_or_empty_disk import RollbackDisk
 from skerry_testbed.world.emulated_hardware import EmulatedChute, EmulatedConveyor, declare_hardware
-from skerry_testbed.world.hardware import sensors_with_stands
+from skerry_testbed.world.hardware import Answer, StationCall, sensors_with_stands
 from skerry_testbed.world.route_orders import chassis_of
 
 _UPTIME_S = 1000.0
@@ -70,9 +71,11 @@ class _Incarnation:
         self._writer = run_context.writer(name)
         if self._node < Kind.EJECT:
             self._writer.create_files()
-        folder = run_context.folder / "disks" / name
+        folder, undo_folder = run_context.folder / "disks" / name, run_context.undo_logs / name
         holds_tasks = Kind.INDUCT <= self._node < Kind.EJECT
-        self._disk = RollbackDisk(folder, self._writer.clock, spawn.disk, spawn.crashed_at, holds_tasks)
+        self._disk = RollbackDisk(
+            folder, self._writer.clock, spawn.disk, spawn.crashed_at, holds_tasks, undo_folder
+        )
         run_context.shared_memory.claiming[self._node_index] = False
         self._world_client = WorldClient(run_context, spawn.node, listens=True, ready=False)
 
@@ -114,18 +117,21 @@ class _Incarnation:
         file = self._transfer_file("belt")
         self._await_start()
         stand = sensors_with_stands(run_context.fleet_setup).get(node)
-        conveyor = EmulatedConveyor(world.ask, senses=not stand or stand.gate, diverts=not stand)
+        conveyor = EmulatedConveyor(self._sensors(world), senses=not stand or stand.gate, diverts=not stand)
         induct.run(server, radio=radio, conveyor=conveyor, belt_file=file, dock=dock, wire=wire)
 
     def as_eject(self) -> NoReturn:
         full, node_index = self._run_context.shared_memory.chute_full, self._node_index
-        gate = EmulatedChute(
-            WorldClient(self._run_context, self._node, listens=False).ask, lambda: full[node_index]
-        )
+        world = WorldClient(self._run_context, self._node, listens=False)
+        gate = EmulatedChute(self._sensors(world), lambda: full[node_index])
         dock = EmulatedDock(self._world_client, alone=True)
         assembly = self._assemble(NodeRecorder(self._writer, self._node), SystemRandom())
         self._await_start()
         run_eject(assembly.eject(dock, self._wire, gate), dock=dock, wire=self._wire, clock=self._clock)
+
+    def _sensors(self, world: WorldClient) -> Callable[[StationCall], Answer]:
+        changes = self._run_context.shared_memory.parcel_changes
+        return drivers.SensorReadings(world.ask, changes[self._node_index : self._node_index + 1]).ask
 
     def _transfer_file(self, name: str) -> LabelledDisk:
         """It is always kept, whatever a fault does to the node's own disk."""

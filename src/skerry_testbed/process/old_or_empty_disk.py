@@ -1,8 +1,8 @@
 """A node's real disk, with the means to make it come back old or empty.
 
-Before each commit, what it overwrites goes to an undo log beside the disk. Going back in time is playing that
-log backwards, and is itself logged, so a second crash soon after the first also finds the disk as it then
-was. The log has one file a minute, and keeps three.
+Before each commit, what it overwrites goes to an undo log. Going back in time is playing that log backwards,
+and is itself logged, so a second crash soon after the first also finds the disk as it then was.
+The log has one file a minute, and keeps three.
 """
 
 import shutil
@@ -31,8 +31,10 @@ class RollbackDisk:
         fate: DiskFate,
         crashed_at: float,
         notices_restores: bool = False,
+        undo_folder: Path | None = None,
     ) -> None:
-        self._folder = folder
+        self._folder = undo_folder or folder
+        self._folder.mkdir(parents=True, exist_ok=True)
         self._clock = clock
         self._minute: int | None = None
         self.home = folder / "disk"  # all that is the node's own

@@ -30,7 +30,14 @@ from skerry_testbed.process.fork_server import ChildStopped, Signal, Spawn, fork
 from skerry_testbed.process.world_rpc_server import RpcServer
 from skerry_testbed.world.hardware import Hardware, Pursue
 from skerry_testbed.world.load import Load
-from skerry_testbed.world.physical_events import Admitted, ChuteChanged, Fact, FaultChange, ParcelFact
+from skerry_testbed.world.physical_events import (
+    Admitted,
+    ChuteChanged,
+    Fact,
+    FaultChange,
+    ParcelFact,
+    Unloaded,
+)
 from skerry_testbed.world.radio_links import TICK_S, Links
 from skerry_testbed.world.scenario_site import note_of_signing
 from skerry_testbed.world.solid_physics import physics_of
@@ -54,6 +61,7 @@ class WorldServer:
         load: Load,
         coordinator: socket.socket,
         fork_servers: dict[str, socket.socket],
+        link_processes: list[socket.socket],
     ) -> None:
         """`fork_servers` go by the names that `fork_server_of` gives."""
         machines = run_context.machines
@@ -89,10 +97,10 @@ class WorldServer:
         recorder.hardware(self._hardware)
         writer.write(note_of_signing(run_context.plan.plan, 0.0))
         stream = f"-{self._membership.replicator.stream:08x}" if self._membership else ""
-        self._writer = run_context.writer(connectivity.NAME + stream)
         self._connectivity = connectivity.ConnectivityMonitor(
-            run_context, self._links, self._physics, self._writer
+            run_context, self._links, self._physics, connectivity.NAME + stream, link_processes
         )
+        self._writer = self._connectivity.writer
 
     def serve(self) -> None:
         """Until the coordinator goes."""
@@ -205,6 +213,9 @@ class WorldServer:
 
     def _record(self, entry: Entry) -> None:
         self._exporter.write(entry)
+        if isinstance(entry, ParcelFact):  # see `SensorReadings`
+            station = entry.at if isinstance(entry, Unloaded) else entry.label.induct
+            self._shared_memory.parcel_changes[self._run_context.fleet_setup.place[station]] += 1
         if isinstance(entry, _FOR_COORDINATOR) or (self._hardware.stands and isinstance(entry, ParcelFact)):
             self._coordinator.queue(world_rpc.Logged(pack(entry)))
 
@@ -238,7 +249,7 @@ class WorldServer:
             self._fleet_status_s = now + _FLEET_STATUS_S
             running = len(self._run_context.fleet_setup.nodes) - len(self._physics.active_faults.down)
             quiet = self._fault_ownership.over and not self._physics.carriers()
-            groups = self._connectivity.groups or (
+            groups = self._shared_memory.groups[0] or (
                 self._membership.replicator.groups() if self._membership else 0
             )
             self._coordinator.send(world_rpc.FleetStatus(running, groups, quiet))
@@ -271,7 +282,7 @@ class WorldServer:
             for change in membership.absences(now):
                 self._apply(change)
                 self._writer.write(events.Apart(change.nodes, change.on))
-            if (error_s := membership.heartbeat(now, self._connectivity.groups)) is not None:
+            if (error_s := membership.heartbeat(now, self._shared_memory.groups[0])) is not None:
                 self._writer.write(events.Clock(0.0, error_s))
         membership.replicator.pass_on_docked()
 
