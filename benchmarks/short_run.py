@@ -43,7 +43,7 @@ def main(scenario: str, seed: str, warmup_s: str, duration_s: str) -> int:
         copy, out, began = Path(folder, "short.toml"), Path(folder, "run"), time.monotonic()
         copy.write_text(shortened(Path(scenario), warmup_s, duration_s))
         options = ["--seed", seed, "--drain", "15", "--out", out]
-        run = subprocess.Popen([sys.executable, "-m", "skerry", "run", copy, *options])
+        run = subprocess.Popen([sys.executable, "-m", "skerry", "run", copy, *options], stdout=subprocess.DEVNULL)
         while not (out / "endpoints.json").exists():
             if run.poll() is not None:
                 return run.returncode
@@ -52,9 +52,9 @@ def main(scenario: str, seed: str, warmup_s: str, duration_s: str) -> int:
         time.sleep(float(warmup_s))
         processes = watch(run.pid, float(duration_s) - float(warmup_s))
         used_gb, watched = psutil.virtual_memory().used / 1e9, time.monotonic()
+        print(*processes, f"{ready - began:.0f} s to start, {used_gb:.0f} GB in use", sep="\n", flush=True)
         run.wait()
-        print("", *processes, sep="\n")
-        print(f"{ready - began:.0f} s to start, {time.monotonic() - watched:.0f} s to end, {used_gb:.0f} GB")
+        print(f"{time.monotonic() - watched:.0f} s to end")
         if (out / "report.json").exists():
             report = json.loads((out / "report.json").read_text())
             print(*(f"{name} {report[name]}" for name in FIGURES), sep="; ")
