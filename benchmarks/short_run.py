@@ -11,11 +11,15 @@ import re
 import subprocess
 import sys
 import time
+from collections import Counter, defaultdict
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
 import psutil
 from where_time_goes import watch
+
+from skerry_testbed.history import events, read_history
+from skerry_testbed.world.scenario import read_scenario
 
 FIGURES = (
     "cores",
@@ -29,13 +33,25 @@ FIGURES = (
 
 
 def shortened(scenario: Path, warmup_s: str, duration_s: str) -> str:
-    text = re.sub(r"^(warmup|duration)_s = .*\n", "", scenario.read_text(), flags=re.MULTILINE)
-    tables = re.split(
-        r"^(?=\[)", text.replace('map = "', f'map = "{scenario.resolve().parent}/'), flags=re.MULTILINE
-    )
+    text = re.sub(r"^((warmup|duration)_s|map) = .*\n", "", scenario.read_text(), flags=re.MULTILINE)
+    text = text.replace("[floor]", f'[floor]\nmap = "{Path(read_scenario(scenario).floor.map).resolve()}"')
+    tables = re.split(r"^(?=\[)", text, flags=re.MULTILINE)
     starts_s = [float(found[1]) if (found := re.search(r"at_s = (\S+)", table)) else 0 for table in tables]
     kept = [table for table, at_s in zip(tables, starts_s, strict=True) if at_s < float(duration_s)]
     return f"warmup_s = {warmup_s}\nduration_s = {duration_s}\n{''.join(kept)}"
+
+
+def course(out: Path, every_s: int = 10) -> list[str]:
+    """From the start on: the cores of robots and of induct stations, frames sent, and the worst lag."""
+    history, sums, lags_ms = read_history(out), defaultdict(Counter), defaultdict(float)
+    for usage in history.of(events.Usage):
+        sums[usage.kind][int(usage.t - 1) // every_s] += usage.cpu_s / every_s
+    for traffic in history.of(events.Traffic):
+        sums["thousand frames"][int(traffic.t - 2.5) // every_s] += traffic.frames_sent / every_s / 1000
+    for lag in history.of(events.Lag):
+        lags_ms[span] = max([lags_ms[span := int(lag.t - 2.5) // every_s], *lag.ms])
+    rows = {name: sums[name] for name in ("robot", "induct", "thousand frames")} | {"lag ms": lags_ms}
+    return [f"{name}: {' '.join(f'{row[span]:.3g}' for span in sorted(row))}" for name, row in rows.items()]
 
 
 def main(scenario: str, seed: str, warmup_s: str, duration_s: str) -> int:
@@ -43,7 +59,9 @@ def main(scenario: str, seed: str, warmup_s: str, duration_s: str) -> int:
         copy, out, began = Path(folder, "short.toml"), Path(folder, "run"), time.monotonic()
         copy.write_text(shortened(Path(scenario), warmup_s, duration_s))
         options = ["--seed", seed, "--drain", "15", "--out", out]
-        run = subprocess.Popen([sys.executable, "-m", "skerry", "run", copy, *options], stdout=subprocess.DEVNULL)
+        run = subprocess.Popen(
+            [sys.executable, "-m", "skerry", "run", copy, *options], stdout=subprocess.DEVNULL
+        )
         while not (out / "endpoints.json").exists():
             if run.poll() is not None:
                 return run.returncode
@@ -59,6 +77,7 @@ def main(scenario: str, seed: str, warmup_s: str, duration_s: str) -> int:
             report = json.loads((out / "report.json").read_text())
             print(*(f"{name} {report[name]}" for name in FIGURES), sep="; ")
             print(*(f"{one['promise']} {one['status']}" for one in report["promises"]), sep=", ")
+            print("every 10 s", *course(out), sep="\n")
     return run.returncode
 
 

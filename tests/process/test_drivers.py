@@ -6,10 +6,19 @@ import pytest
 
 from skerry.transfer.hardware import Pose
 from skerry_testbed.machine.child_process import Orphaned
-from skerry_testbed.process.emulated_drivers import WorldClient
+from skerry_testbed.process.emulated_drivers import SensorReadings, WorldClient
 from skerry_testbed.process.world_rpc import DockSend
 from skerry_testbed.process.world_rpc_server import RpcServer
-from skerry_testbed.world.hardware import Pursue, Report, Scan
+from skerry_testbed.world.hardware import (
+    Answer,
+    CloseGate,
+    HasPassed,
+    IsClear,
+    IsWaiting,
+    Pursue,
+    Report,
+    Scan,
+)
 from tests.process.tiny_floor import run_context_in
 
 
@@ -68,6 +77,16 @@ def test_a_node_that_reads_late_gets_all_its_messages_in_order(tmp_path: Path) -
         world_client.listen()
         server.serve_ready()
     assert world_client.messages == sent
+
+
+def test_a_station_asks_for_a_sensor_s_reading_again_only_once_a_parcel_has_moved() -> None:
+    asked, changes = [], [0]
+    sensors = SensorReadings(lambda call: asked.append(call) or Answer(bool(changes[0])), changes)
+    calls = [HasPassed("P"), HasPassed("Q"), IsWaiting("P"), Scan(), IsClear(), CloseGate("P")]
+    assert not any(sensors.ask(call).yes for call in 2 * calls)
+    assert asked == [*calls, IsClear(), CloseGate("P")]
+    changes[0] += 1
+    assert all(sensors.ask(call).yes for call in calls)
 
 
 def test_a_message_that_can_never_be_sent_is_an_error(tmp_path: Path) -> None:

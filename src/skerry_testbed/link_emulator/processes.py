@@ -18,14 +18,16 @@ from skerry_testbed.link_emulator.ingress import RadioIngress
 from skerry_testbed.link_emulator.shard import RadioShard
 from skerry_testbed.machine.run_context import RunContext
 
-_RADIOS_A_SHARD = 600
+_RADIOS_A_SHARD = 900  # each shard wakes a thousand times a second, which costs a twentieth of a core
+_RADIOS_IN_THE_INGRESS = 450
 
 
 def emulator_processes(run_context: RunContext, shards: int | None = None) -> dict[str, Callable[[], None]]:
     """By their names. Each needs the run's `bell_fds`. The number of shards follows from the fleet and the
     machine unless it is given."""
-    spare_cores = len(os.sched_getaffinity(0)) // 2
-    shards = shards or max(1, min(math.ceil(len(run_context.bells) / _RADIOS_A_SHARD), spare_cores))
+    radios, spare_cores = len(run_context.bells), len(os.sched_getaffinity(0)) // 2
+    wanted = max(2, math.ceil(radios / _RADIOS_A_SHARD)) if radios > _RADIOS_IN_THE_INGRESS else 1
+    shards = shards or max(1, min(wanted, spare_cores))
     batches = rings_for(shards)
 
     def serve_shard(number: int) -> None:
