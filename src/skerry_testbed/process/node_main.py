@@ -126,8 +126,10 @@ class _Incarnation:
         gate = EmulatedChute(self._sensors(world), lambda: full[node_index])
         dock = EmulatedDock(self._world_client, alone=True)
         assembly = self._assemble(NodeRecorder(self._writer, self._node), SystemRandom())
+        radio = EmulatedRadio(self._run_context, self._node) if assembly.has_a_radio else None
         self._await_start()
-        run_eject(assembly.eject(dock, self._wire, gate), dock=dock, wire=self._wire, clock=self._clock)
+        eject = assembly.eject(dock, self._wire, gate, radio)
+        run_eject(eject, dock=dock, wire=self._wire, radio=radio, clock=self._clock)
 
     def _sensors(self, world: WorldClient) -> Callable[[StationCall], Answer]:
         changes = self._run_context.shared_memory.parcel_changes
