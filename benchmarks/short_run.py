@@ -49,7 +49,8 @@ def course(out: Path, every_s: int = 10) -> list[str]:
     for traffic in history.of(events.Traffic):
         sums["thousand frames"][int(traffic.t - 2.5) // every_s] += traffic.frames_sent / every_s / 1000
     for lag in history.of(events.Lag):
-        lags_ms[span] = max([lags_ms[span := int(lag.t - 2.5) // every_s], *lag.ms])
+        span = int(lag.t - 2.5) // every_s
+        lags_ms[span] = max([lags_ms[span], *lag.ms])
     rows = {name: sums[name] for name in ("robot", "induct", "thousand frames")} | {"lag ms": lags_ms}
     return [f"{name}: {' '.join(f'{row[span]:.3g}' for span in sorted(row))}" for name, row in rows.items()]
 
