@@ -148,7 +148,7 @@ def test_a_robot_that_stands_by_takes_ordinary_parcels_when_the_others_are_too_f
     rig, _, capable = dock_with_oversize_parcels(capable=[0])
     rig.place(0, 4, halted=False)
     rig.offer(*"abcdefghijkl")
-    rig.run(60)
+    rig.run(30)
     assert capable.goal == INDUCT
 
 

@@ -306,7 +306,7 @@ from_an_eject_station = st.one_of(
     st.builds(wired.Voided, labels, st.lists(st.tuples(numbers, numbers), max_size=2).map(tuple)),
     st.builds(wired.AskGenerations, st.lists(nodes, max_size=2).map(tuple)),
     st.builds(wired.EjectStatus, numbers, st.tuples(st.tuples(st.binary(max_size=20), st.floats()))),
-    st.builds(wired.Suspect, nodes, st.floats()),
+    st.builds(wired.Suspect, nodes),
 )
 
 

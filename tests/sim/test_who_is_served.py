@@ -44,9 +44,7 @@ def test_a_parcel_that_is_due_soon_passes_those_that_have_hours(priority):
     expect(delivered(site, "urgent"), "it has missed its cutoff")
 
 
-@pytest.mark.parametrize(
-    "is_cut", [False, pytest.param(True, marks=known_issue(2053, "every robot is loaded for a silent chute"))]
-)
+@pytest.mark.parametrize("is_cut", [False, True])
 def test_chutes_that_are_off_the_wire_do_not_stop_another(is_cut):
     rows = room(12, 4, [(0, 0)], [(11, 0), (11, 1), (11, 3)])
     site = SimSite(fleet_setup_of(rows, robots=[(3, 1), (4, 2)]))
@@ -59,12 +57,10 @@ def test_chutes_that_are_off_the_wire_do_not_stop_another(is_cut):
         site.save(f"second-{number}", EJECT + 1)
         site.save(f"sound-{number}", EJECT + 2)
     site.run(180)
-    expect(delivered(site, "sound") == 4, "the parcels for the sound chute are still on the belt")
+    assert delivered(site, "sound") == 4
 
 
-@pytest.mark.parametrize(
-    "is_blocked", [False, pytest.param(True, marks=known_issue(2052, "robots gather at the blocked belt"))]
-)
+@pytest.mark.parametrize("is_blocked", [False, True])
 def test_a_blocked_berth_does_not_starve_another_belt(is_blocked):
     rows = room(20, 10, [(4, 0), (15, 0)], [(10, 9)])
     site = SimSite(fleet_setup_of(rows, "[traffic]", [(x, 5) for x in (4, 8, 12, 16)]))
@@ -76,4 +72,4 @@ def test_a_blocked_berth_does_not_starve_another_belt(is_blocked):
         site.save(f"open-{number}", at=HOME + 1)
         site.run(20)
     site.run(60)
-    expect(delivered(site, "open") == 10, "the open belt has starved")
+    assert delivered(site, "open") == 10

@@ -28,6 +28,7 @@ from skerry.auction.gossip.dock_sync import read_dock_sync, write_dock_sync
 from skerry.auction.rebalancing.advert_kinds import MOST_MOVES
 from skerry.auction.rebalancing.adverts import Adverts
 from skerry.auction.rebalancing.adviser import Adviser
+from skerry.auction.rebalancing.blockage import Blockage
 from skerry.auction.rebalancing.demand import DemandAdvertiser
 from skerry.auction.rebalancing.special_demand import OnBelt
 from skerry.auction.slots import Slots
@@ -110,6 +111,7 @@ class DefaultAuctioneer:
         self._readmit_at = self._reorder_at = -inf
         self._late: set[NodeId] = set()
         """Robots whose last word was long on its way: they may have crashed a lease ago."""
+        self._blockage = Blockage(context)
         self._awards = context.random.getrandbits(32)
         self._start()
 
@@ -181,6 +183,8 @@ class DefaultAuctioneer:
             return
         self._open_if_put_off(now)
         self._end_unlisted_award(parcel)
+        if parcel.awarded is not None or not self._parcels:
+            self._blockage.end()
         if task in self._slots.listed:
             self._gossip.publish(self._slots.empty(task), self._gossip.clock.at(now))
             self._list_at = min(self._list_at, now)
@@ -192,6 +196,9 @@ class DefaultAuctioneer:
             return parcel.awarded
         claim = self._claim_on(task)
         return claim.robot if claim and claim.robot != NOBODY else None
+
+    def waiting_in_vain(self) -> NodeId | None:
+        return self._blockage.robot if self._blockage.is_blocked else None
 
     def take_reports(self) -> list[bytes]:
         return self._gossip.reports.collect()
@@ -301,6 +308,7 @@ class DefaultAuctioneer:
         if now >= self._list_at or self._has_room_again(now, logical_now_s):
             self._list(now, logical_now_s)
         if self._demand.is_due(logical_now_s):
+            self._watch_for_a_blockage(now, logical_now_s)
             self._advertise(now, logical_now_s)
         elif logical_now_s >= self._adviser.due_s:
             self._adviser.advise(logical_now_s)
@@ -312,9 +320,25 @@ class DefaultAuctioneer:
         if not self._held_back or now < self._readmit_at:
             return False
         self._readmit_at = now + _READMIT_EVERY_S
-        return not self._calling and any(
-            self._admission.allows(one, logical_now_s) for one in self._held_back
+        return self._may_list and any(self._admission.allows(one, logical_now_s) for one in self._held_back)
+
+    @property
+    def _may_list(self) -> bool:
+        return not (self._calling or (self._blockage.is_blocked and self._slots.listed))
+
+    def _watch_for_a_blockage(self, now: float, logical_now_s: float) -> None:
+        """A new epoch takes all the belt's parcels out of the auction with one record."""
+        was_blocked, requires = (
+            self._blockage.is_blocked,
+            [self._parcels[t].requires for t in self._in_order()],
         )
+        self._blockage.observe(
+            requires, self._demand.inbound(logical_now_s) if requires else (), logical_now_s
+        )
+        if self._blockage.is_blocked and not was_blocked:
+            self._recorder.count("auction_belt_blocked")
+            if len(self._slots.listed) > 1:
+                self._begin_epoch(now)
 
     def _list(self, now: float, logical_now_s: float) -> None:
         if self._slots.is_short_of_versions:
@@ -346,7 +370,7 @@ class DefaultAuctioneer:
             self._list_at = min(self._list_at, now + wait_s + _TICK_S)
 
     def _admits(self, requires: int, logical_now_s: float) -> bool:
-        if self._calling or requires in self._held_back:
+        if not self._may_list or requires in self._held_back:
             return False
         return self._admission.allows(requires, logical_now_s, has_bid=self._bids.best(requires) is not None)
 
@@ -366,7 +390,7 @@ class DefaultAuctioneer:
 
     def _advertise(self, now: float, logical_now_s: float) -> None:
         parcels = [OnBelt(now - parcel.rank_s, parcel.requires) for parcel in self._parcels.values()]
-        advertised = self._demand.update(parcels, logical_now_s)
+        advertised = self._demand.update(parcels, logical_now_s, is_blocked=self._blockage.is_blocked)
         if advertised and not self._gossip.neighbours.count:
             # If it is deaf, it is heard, so nobody comes to look, but it can't hear what they lack.
             self._gossip.resend(listed.key for listed in self._slots.listed.values())

@@ -29,7 +29,8 @@ class InductConfig(Struct, kw_only=True, forbid_unknown_fields=True):
     no_robot_s: float = 3600.0
     """A parcel is diverted once no robot has come for it, or for one ahead of it, for this long."""
     withhold_s: float = 60.0
-    """Parcels stay on the belt while their eject station has been silent for longer than this."""
+    """Parcels stay on the belt while their eject station is silent. After this long, those on robots are
+    overdue, and the head of a first-in, first-out belt is diverted."""
     chute_full_s: float = 600.0
     """A chute that has been full or drained for this long is out of service. Parcels with no other end."""
     blocked_head_s: float = 15.0

@@ -4,7 +4,8 @@ A strategy is a `Bidder` in each robot and an `Auctioneer` in each induct statio
 node's view. Safety does not rest on them: whatever they decide, the station's ledger gives one token.
 
 A class that inherits from `Bidder` or `Auctioneer` may leave out the methods that return nothing, and
-`dock_sync`, `is_awaited`, `told_to_rest_at`, `fleet_halted`, `take_reports` and `award_among`.
+`dock_sync`, `is_awaited`, `told_to_rest_at`, `fleet_halted`, `waiting_in_vain`, `take_reports` and
+`award_among`.
 docs/research.md has a worked example.
 """
 
@@ -133,6 +134,10 @@ class Auctioneer(Participant, Protocol):
     def fleet_halted(self, now: float) -> bool:
         """Whether there is word of robots, and all of it says that they are halted."""
         return False
+
+    def waiting_in_vain(self) -> NodeId | None:
+        """If robots have long been at the dock and none has been loaded, one of them. It is for operators."""
+        return None
 
     def take_reports(self) -> list[bytes]:
         """The robots' status reports that have arrived since the last call. The station calls it about twice

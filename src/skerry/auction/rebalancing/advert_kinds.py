@@ -113,6 +113,11 @@ class StationDemand(NamedTuple):
     special: Special = Special()
     stopped: NodeId = NOBODY  # a robot that was about to arrive, and has fallen silent
 
+    @property
+    def is_blocked(self) -> bool:
+        """A belt that loads nobody (`blockage`) expects to use no robot, and no other rate is so low."""
+        return self.rate <= _LEAST_RATE
+
     def pack(self) -> bytes:
         special = self.special
         return DEMAND.pack(

@@ -110,16 +110,18 @@ class DemandAdvertiser:
             return logical_now_s >= last.stamp_s + _COUNT_EVERY_S
         return logical_now_s >= self._counted_s + _COUNT_EVERY_S
 
-    def update(self, parcels: Sequence[OnBelt], logical_now_s: float) -> bool:
+    def update(self, parcels: Sequence[OnBelt], logical_now_s: float, *, is_blocked: bool = False) -> bool:
         """Counts, and advertises if robots could not have foreseen the count. Says whether it did."""
         self._counted_s, self._is_urgent = logical_now_s, False
         adverts, last = self._adverts, self._last
+        if is_blocked:
+            parcels = sorted(parcels, key=lambda parcel: parcel.waited_s)[-1:]
         docked, stopped = self._roll_call(logical_now_s)
         special = sum(parcel.requires > 0 for parcel in parcels)
         elapsed_s = min(_LONGEST_GAP_S, logical_now_s - last.stamp_s) if last else 0.0
         if (
             last
-            and (special, stopped) == (self._special_said, last.stopped)
+            and (special, stopped, is_blocked) == (self._special_said, last.stopped, last.is_blocked)
             and elapsed_s < (_WAITING_RENEW_S if parcels else RENEW_S)
             and self._me not in adverts.unusable
             and adverts.own(self._me) is not None
@@ -129,6 +131,8 @@ class DemandAdvertiser:
             if len(docked) - len(parcels) == last.surplus + arrived:
                 return False
         demand = self._demand(parcels, docked, max(0.0, elapsed_s), logical_now_s)
+        if is_blocked:
+            demand = demand._replace(rate=0.0, log_weight=-_MOST_LOG_WEIGHT)
         self._last = demand._replace(stopped=stopped)
         self._arrivals, self._special_said = 0, special
         adverts.move_near(self._near, logical_now_s)

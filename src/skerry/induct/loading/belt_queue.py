@@ -190,7 +190,7 @@ class BeltQueue:
         is_due = now >= withholding.switch_by and not self._auctioneer.fleet_halted(now)
         if is_due or (now >= berths.next_free_at and berths.candidates(now)):
             self._switch_withholding(now)
-        elif now >= withholding.release_by:
+        elif withholding.has_releases:
             self._switch_withholding(now, in_halt=True)
 
     def hold_back_changed(self, now: float) -> None:

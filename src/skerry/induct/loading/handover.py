@@ -132,6 +132,13 @@ class HandoverControl:
             row = self._ledger.rows.get(self._unseen)
             why = _OUT_OF_ORDER if row and row.is_mistaken else why
             yield f"its parcel {barcode_of(self._unseen)} has ended unconfirmed, since {why}"
+        if (robot := self._auctioneer.waiting_in_vain()) is not None:
+            floor = self._context.floor
+            if self.robots:
+                yield f"its belt does not load {name_of(next(iter(self.robots)))}, and may be jammed"
+            else:
+                where = floor.place(floor.cell_of(self._context.me))
+                yield f"its berths are blocked: clear the floor at {where}, where {name_of(robot)} can't get in"
 
     def on_ended_unseen(self, task: str, now: float) -> None:
         self._unseen, self._unseen_at = task, now

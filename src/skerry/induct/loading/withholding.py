@@ -4,8 +4,9 @@ A robot sent to a dead, full or drained chute is lost to the fleet for minutes, 
 bound for one are *withheld*. They keep their places, and draw no robot.
 
 A fleet that stands still is to be spared a change of its views. So in a halt, and always if a chute has only
-fallen silent or spoken again, a change takes effect when a robot is at the dock or a parcel arrives. Until
-then it matters little. Even so, a change waits for no more than `_SWITCH_S`.
+fallen silent, withholding begins when a robot is at the dock or a parcel arrives. Until then it matters
+little. Outside a halt it waits for no more than `_SWITCH_S`. A release never waits, since a halt may be only
+one vehicle's.
 """
 
 from math import inf
@@ -27,12 +28,14 @@ class Withholding:
         self.ejects: set[NodeId] = set()
         self.switch_by = inf
         """When the change is due in any case. A halt of the fleet puts that off."""
-        self.release_by = inf
-        """When its releases are due. A halt may be one vehicle's, so it stops none."""
 
     @property
     def is_pending(self) -> bool:
         return self.ejects != self._wanted()
+
+    @property
+    def has_releases(self) -> bool:
+        return not self.ejects <= self._wanted()
 
     def why(self, eject: NodeId) -> OutcomeKind | None:
         """What keeps a chute from taking parcels now, whether or not that has taken effect."""
@@ -52,15 +55,14 @@ class Withholding:
         if self.is_pending:
             wait_s = 0.0 if self._is_urgent else _SWITCH_S
             self.switch_by = now + _SWITCH_S if halted else min(self.switch_by, now + wait_s)
-            self.release_by = min(self.release_by, now + _SWITCH_S)
         else:
-            self.switch_by = self.release_by = inf
+            self.switch_by = inf
 
     def switch(self, *, releases_only: bool) -> set[NodeId]:
         """Puts what was asked into effect, and returns the eject stations for which that is a change."""
         withheld = self.ejects & self._wanted() if releases_only else self._wanted()
         changed, self.ejects = self.ejects ^ withheld, withheld
-        self.switch_by = self.release_by = inf
+        self.switch_by = inf
         self._is_urgent &= releases_only
         return changed
 

@@ -16,7 +16,9 @@ from skerry.model.ports import NodeContext
 from skerry.net.wire.messages import Ping, Suspect, Wire
 
 _QUIET_S = 10.0  # between questions to a station that answers
-_URGENT_S = 4.0  # to one that doesn't, or that a late parcel is expected at
+_URGENT_S = (
+    4.0  # to one that doesn't, or that a late parcel is expected at, or that a parcel on the belt is for
+)
 _ANSWER_S = 0.5
 _CALL_GAP_S = 0.1  # the first answer of a new incarnation takes six messages, any of which may be lost
 _NEW_WATCH_GAP_S = 0.2  # or a flood of tasks would set off as many first greetings at once
@@ -37,7 +39,6 @@ class _Watch:
     probe_only: bool = False  # it has had no task, so one answer ends the watch
     unproven_s: float = 0.0  # the first part of the silence, before it had any task or the ledger worked
     summed_s: float = 0.0  # all those parts of it in which the ledger worked
-    reported_s: float = 0.0  # how much longer another station has found it silent
 
 
 class EjectMonitor:
@@ -56,14 +57,13 @@ class EjectMonitor:
     def silent_s(self, eject: NodeId) -> float:
         return self._watches[eject].silent_s if eject in self._watches else 0.0
 
+    def has_just_fallen_silent(self, eject: NodeId) -> bool:
+        return self.silent_s(eject) == _URGENT_S
+
     def is_silent(self, eject: NodeId) -> bool:
         """With a witness or without."""
         watch = self._watches.get(eject)
         return watch is not None and watch.silent_s + watch.unwitnessed_s > 0
-
-    def suspected_s(self, eject: NodeId) -> float:
-        """Includes other stations' reports, so it may delay a parcel but must never decide an outcome."""
-        return self.silent_s(eject) + (self._watches[eject].reported_s if eject in self._watches else 0.0)
 
     def proven_s(self, eject: NodeId) -> float:
         """Leaves out the time before its first task, when it was asked too seldom to rule out mere loss."""
@@ -83,10 +83,9 @@ class EjectMonitor:
         """Whether a silence is adding up that may decide an outcome, even if only that of a later task."""
         return any(watch.missed and not watch.probe_only for watch in self._watches.values())
 
-    def watch(self, eject: NodeId, reported_s: float = 0.0) -> None:
+    def watch(self, eject: NodeId) -> None:
         """Asks it at the next step, and from then on until it answers."""
-        watch = self._watches.setdefault(eject, _Watch(probe_only=True))
-        watch.reported_s = max(watch.reported_s, reported_s - watch.silent_s)
+        self._watches.setdefault(eject, _Watch(probe_only=True))
 
     def watched_s(self, eject: NodeId) -> float:
         return self._watches[eject].watched_s if eject in self._watches else 0.0
@@ -114,7 +113,7 @@ class EjectMonitor:
         if watch is None:
             return False
         was_silent, watch.judge_at, watch.missed, watch.silent_s = watch.missed, inf, False, 0.0
-        watch.watched_s = watch.unproven_s = watch.summed_s = watch.reported_s = watch.unwitnessed_s = 0.0
+        watch.watched_s = watch.unproven_s = watch.summed_s = watch.unwitnessed_s = 0.0
         watch.relayed = relayed
         if watch.probe_only:
             del self._watches[eject]
@@ -181,7 +180,7 @@ class EjectMonitor:
 class EjectProber:
     """Notices a dead eject station before any parcel for it has come.
 
-    Otherwise every induct station would hand out a minute's parcels for one that has been dead for an hour.
+    Otherwise every induct station would hand out a parcel or two for one that has been dead for an hour.
     It would cost too much for all to ask all, so each eject station is probed by three induct stations. One
     that gets no answer tells the others, and each then watches for itself.
     """
@@ -210,6 +209,13 @@ class EjectProber:
         eject = self._monitored[self._turn % len(self._monitored)]
         self._turn += 1
         self._eject_monitor.watch(eject)
-        if silent_s := self._eject_monitor.silent_s(eject):
-            for induct in self._others:
-                self._wire.send(induct, Suspect(eject, silent_s))
+        if self._eject_monitor.silent_s(eject):
+            self._tell_the_others(eject)
+
+    def on_fallen_silent(self, eject: NodeId) -> None:
+        if eject in self._monitored:
+            self._tell_the_others(eject)
+
+    def _tell_the_others(self, eject: NodeId) -> None:
+        for induct in self._others:
+            self._wire.send(induct, Suspect(eject))

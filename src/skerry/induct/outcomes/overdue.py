@@ -157,7 +157,7 @@ class OverdueTracker:
                     self._end_if_stranded(row, is_at_a_chute=False)
             in_vain = self._handover.count_waiting(tick_s, now, halted=halted) if self._handover else {}
             for task, kind in in_vain.items():
-                if task in self._open and not self._is_hearsay(kind, self._ledger.rows[task].eject):
+                if task in self._open and not self._may_yet_answer(kind, self._ledger.rows[task].eject):
                     self._end(self._ledger.rows[task], kind, kind.name.lower())
         rows = self.open_rows()
         for row in rows:
@@ -171,8 +171,9 @@ class OverdueTracker:
         urgent = {one for row in rows if self._is_late(row, now) for one in self._leases.places(row)}
         peers = self._ledger.peers
         unwitnessed_max_s = inf if peers else self._config.no_robot_s
+        on_the_belt = {row.eject for row in rows if self._handover and row.task in self._handover.parcels}
         silent, wake = self.eject_monitor.step(
-            now, wanted, urgent, peers, commits=commits, unwitnessed_max_s=unwitnessed_max_s
+            now, wanted, urgent | on_the_belt, peers, commits=commits, unwitnessed_max_s=unwitnessed_max_s
         )
         is_waiting = self._leases.any_is_waiting
         self._test_ledger(now, needed=bool(urgent) or is_waiting or self.eject_monitor.is_counting_silence)
@@ -191,7 +192,7 @@ class OverdueTracker:
 
     def on_suspect(self, suspect: Suspect) -> None:
         if self._context.floor.has(suspect.eject):
-            self.eject_monitor.watch(suspect.eject, suspect.silent_s)
+            self.eject_monitor.watch(suspect.eject)
 
     def on_heard(self, eject: NodeId, now: float, *, relayed: bool = False) -> None:
         silent_s = self.eject_monitor.silent_s(eject)
@@ -307,8 +308,8 @@ class OverdueTracker:
             self._recorder.count("token_voided")
             self._ledger.write(replace(row, void=True, is_stranded=True))
 
-    def _is_hearsay(self, kind: OutcomeKind, eject: NodeId) -> bool:
-        """Another station's report of a silence withholds a belt's head, but only this one's own ends it."""
+    def _may_yet_answer(self, kind: OutcomeKind, eject: NodeId) -> bool:
+        """A short silence withholds a belt's head, but only a long one ends it."""
         is_for_silence = kind is OutcomeKind.EJECT_DOWN and self._context.floor.has(eject)
         return is_for_silence and self.eject_monitor.proven_s(eject) < self._config.withhold_s
 
@@ -383,11 +384,11 @@ class OverdueTracker:
             self._tested_at = now
 
     def _on_silence(self, eject: NodeId, rows: list[Row]) -> None:
-        monitor, config = self.eject_monitor, self._config
         if self._handover:
             self._chutes.note_silence(eject, True)
-        if self._handover and monitor.suspected_s(eject) >= config.withhold_s:
             self._handover.withhold(eject, True)
+        if self._eject_prober and self.eject_monitor.has_just_fallen_silent(eject):
+            self._eject_prober.on_fallen_silent(eject)
         if self._dead_ends.is_gone(eject):
             for row in rows:
                 if row.eject != eject:

@@ -191,6 +191,9 @@ class CentralAuctioneer(_NoDockSync):
     def fleet_halted(self, now: float) -> bool:
         return False
 
+    def waiting_in_vain(self) -> NodeId | None:
+        return None
+
     def tell_to_rest(self, robots: Sequence[NodeId], now: float) -> None:
         """No status report comes by radio, so none is answered."""
 
