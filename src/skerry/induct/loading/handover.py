@@ -138,7 +138,7 @@ class HandoverControl:
                 yield f"its belt does not load {name_of(next(iter(self.robots)))}, and may be jammed"
             else:
                 where = floor.place(floor.cell_of(self._context.me))
-                yield f"its berths are blocked: clear the floor at {where}, where {name_of(robot)} can't get in"
+                yield f"its berths are blocked: clear the floor at {where} for {name_of(robot)}"
 
     def on_ended_unseen(self, task: str, now: float) -> None:
         self._unseen, self._unseen_at = task, now
