@@ -151,6 +151,13 @@ class StandStop(_Record):
     after: Annotated[tuple[str, ...], _doc("Up to eight ids whose tasks have ended. Take them off.")] = ()
 
 
+class AwaitedRobot(_Record):
+    """A silent robot that may hold a grant. Other vehicles creep where it may."""
+
+    robot: str
+    owners: Annotated[tuple[str, ...], _doc("The stations at whose crossings that is.")]
+
+
 class Station(_Record):
     """An induct station or a mirror. For one that is silent, the client makes up a record with no `time`, and
     the phase `down`, or `retired` if its replicas say so. So it does for one whose plan is unconfirmed."""
@@ -182,6 +189,11 @@ class Station(_Record):
     zone: Annotated[str | None, _doc("The computers that it may fail together with.")] = None
     needs_zones: Annotated[tuple[str, ...], _doc("Other zones whose loss would now stop its belt.")] = ()
     hears_rival_plan: Annotated[bool, _doc("A node that it has lately heard by radio holds one.")] = False
+    awaited: Annotated[tuple[AwaitedRobot, ...], _doc("Only the keepers of the owners' rolls know.")] = ()
+    crawl_waits_for: Annotated[
+        tuple[str, ...] | None,
+        _doc("Null unless the plan crawls, and this station calls its roll: who has yet to answer that."),
+    ] = None
     gets_undated: Annotated[bool, _doc("It has had a submission with no date in the last day.")] = False
     forgetting: Annotated[
         float, _doc("How much is gone, from 0 to 1, of the time until it refuses submissions with no date.")

@@ -11,7 +11,7 @@
  * -DROBOTS, -DREQUESTS (of each robot), -DRESTARTS (of robots) and -DOWNER_RESTARTS set the size.
  * -DFROM and -DTO give three plans that change the crossing's rule, and -DJOIN three that add robot 0.
  * -DTOWING lets a person switch a robot off and take it away.
- * -DLICENCES adds journal/2241-excusing-silent-robots.md for robot 0, which the Python code does not have yet.
+ * An owner's roll is taken as a register that loses nothing. `roll.pml` shows that its keepers are one.
  * The SHOW options assert that a good ending can't be reached. The others each plant one bug.
  */
 #ifndef ROBOTS
@@ -56,14 +56,8 @@ byte plan_answers;   /* the robots that have answered the roll call of plan 1 */
 
 #ifdef JOIN
 #define in_service(p) ((p) == 0 -> ALL - 1 : ALL)
-#ifdef GRANT_TO_A_NEW_ROBOT
-#define may_ask(p) in_service(p)
-#else
-#define may_ask(p) ((p) < 2 -> ALL - 1 : ALL)
-#endif
 #else
 #define in_service(p) ALL
-#define may_ask(p) ALL
 #endif
 
 /* A robot has one passage of the crossing at a time, which is in one of these stages. */
@@ -89,25 +83,7 @@ byte asks, grants, dones, by_way_1, ask_plan[IDS];
 
 /* The owners. Neither stores anything, but for the planted bug that trusts a disk. */
 byte owner_plan[2], holds[2], roll[2], owner_restarts;
-
-/* Robot 0's licence. A quorum stores its number and phase, which only ever advance. */
-#define VALID 0
-#define CLOSING 1
-#define CLOSED 2
-byte licence, phase = CLOSED;
-byte held;                /* the number that the robot has */
-byte ask_licence[IDS];    /* the number in each request */
-byte vouched;             /* the numbers for which the owner has said that it has no open grant */
-byte barred;              /* in the owner's memory: it grants nothing under this number or a lower one */
-#ifdef LICENCES
-bool has_read;            /* the owner has read the quorum since its start */
-#define is_licensed(r) ((r) != 0 || held)
-#define is_not_barred(id) (robot_of(id) != 0 || ask_licence[id] > barred)
-#else
-#define has_read true
-#define is_licensed(r) true
-#define is_not_barred(id) true
-#endif
+byte listed[2]; /* the robots on each owner's roll, which outlives its restarts */
 
 #define answered(set, p) ((((set) | off) & in_service(p)) == in_service(p))
 #define same_way(id) (has(by_way_1, id) -> by_way_1 : ~by_way_1)
@@ -115,8 +91,6 @@ bool has_read;            /* the owner has read the quorum since its start */
 
 #ifdef ANSWER_WHILE_A_PASSAGE_IS_OPEN
 #define may_answer(r) (runs(r) && has(confirmed, r))
-#elif defined(ANSWER_ON_AN_UNCONFIRMED_PLAN)
-#define may_answer(r) (runs(r) && stage[r] == NONE)
 #else
 #define may_answer(r) (runs(r) && stage[r] == NONE && has(confirmed, r))
 #endif
@@ -132,8 +106,8 @@ active [ROBOTS] proctype robot() {
     :: d_step { runs(me) && stage[me] == NONE && has(confirmed & in_service(plan[me]), me) &&
                 rule[plan[me]] < OWNER_0 ->
             way[me] = rule[plan[me]]; stage[me] = DECIDED }
-    :: atomic { runs(me) && stage[me] == NONE && has(confirmed & may_ask(plan[me]), me) && made[me] < REQUESTS &&
-                rule[plan[me]] >= OWNER_0 && rule[plan[me]] != ALL_CREEP && is_licensed(me) ->
+    :: atomic { runs(me) && stage[me] == NONE && has(confirmed & in_service(plan[me]), me) && made[me] < REQUESTS &&
+                rule[plan[me]] >= OWNER_0 && rule[plan[me]] != ALL_CREEP ->
 #ifdef SEVERAL_PLANS
             way[me] = me % 2; /* following is left to the runs with one plan */
 #else
@@ -141,7 +115,6 @@ active [ROBOTS] proctype robot() {
 #endif
             request[me] = bit(me * REQUESTS + made[me]);
             ask_plan[me * REQUESTS + made[me]] = plan[me];
-            ask_licence[me * REQUESTS + made[me]] = (me == 0 -> held : 0);
             asks = asks | request[me];
             by_way_1 = (way[me] -> by_way_1 | request[me] : by_way_1);
             made[me]++; stage[me] = ASKED }
@@ -189,9 +162,6 @@ active [ROBOTS] proctype robot() {
             confirmed = confirmed & ~bit(me);
 #endif
             do :: plan[me] > 0 -> plan[me]-- :: break od }
-#ifdef LICENCES
-    :: d_step { me == 0 && held < licence -> held++ } /* it may go on using an old one */
-#endif
 #ifdef TOWING
     :: d_step { runs(me) -> off = off | bit(me); on_its_way[me] = 0; base[me] = 0; end_passage() }
 #endif
@@ -225,7 +195,7 @@ bool freed; /* only for the SHOW options */
 
 inline grant(id) {
     d_step { id < IDS && has(asks, id) && ready && rule[owner_plan[mine]] == OWNER_0 + mine &&
-             same_plan(id % IDS) && is_not_barred(id % IDS) && !in_the_way(id) ->
+             same_plan(id % IDS) && !in_the_way(id) ->
 #ifdef SHOW_A_GRANT_AFTER_AN_EMPTY_DISK
         assert(!owner_restarts || !(grants & ~same_way(id)));
 #endif
@@ -240,6 +210,9 @@ inline grant(id) {
 #endif
 #ifdef REMEMBER_ONLY_THE_LAST_FOLLOWER
         holds[mine] = 0;
+#endif
+#ifndef GRANT_BEFORE_THE_ROLL_IS_STORED
+        listed[mine] = listed[mine] | bit(robot_of(id));
 #endif
         holds[mine] = holds[mine] | bit(id); grants = grants | bit(id) }
 }
@@ -263,18 +236,40 @@ inline release(id) {
 #endif
 }
 
+#ifdef STRIKE_OFF_A_HOLDER
+#define holds_nothing(r) (ready || has(roll[mine], r))
+#elif defined(STRIKE_OFF_AN_UNCALLED_ROBOT)
+#define holds_nothing(r) (!(holds[mine] & ids_of(r)))
+#else
+#define holds_nothing(r) (!(holds[mine] & ids_of(r)) && (ready || has(roll[mine], r)))
+#endif
+#ifdef CALL_ONLY_THE_PLANS_ROBOTS
+#define uncalled (listed[mine] & ~roll[mine] & ~off & in_service(owner_plan[mine]))
+#else
+#define uncalled (listed[mine] & ~roll[mine] & ~off)
+#endif
+
+inline strike_off(r) {
+    d_step { has(listed[mine], r) && holds_nothing(r) -> listed[mine] = listed[mine] & ~bit(r) }
+}
+
 active [OWNERS] proctype owner() {
-    bool ready; /* a roll call that began after its start has been answered by all */
+    bool ready; /* a roll call that began after its start has been answered by all on its roll */
     byte disk;
     do
     :: grant(0) :: grant(1) :: grant(2) :: grant(3) :: grant(4) :: grant(5)
     :: release(0) :: release(1) :: release(2) :: release(3) :: release(4) :: release(5)
-    :: d_step { !ready && has_read && answered(roll[mine], owner_plan[mine]) -> ready = true; roll[mine] = ALL }
-    :: d_step { owner_plan[mine] < newest -> owner_plan[mine]++; roll[mine] = (ready -> ALL : 0) }
+    :: strike_off(0) :: strike_off(1) :: strike_off(2)
+    :: d_step { !ready && !uncalled ->
+#ifdef SHOW_A_GRANT_WITHOUT_A_SILENT_ROBOT
+            freed = owner_restarts && !has(roll[mine], 0) && grants & ids_of(0);
+#endif
+            ready = true; roll[mine] = ALL }
+    :: d_step { owner_plan[mine] < newest -> owner_plan[mine]++ }
     :: atomic { owner_restarts < OWNER_RESTARTS ->
             owner_restarts++; holds[mine] = 0; ready = false;
-#ifdef LICENCES
-            has_read = false; barred = 0; freed = false;
+#ifdef READ_AN_OLD_ROLL
+            listed[mine] = disk;
 #endif
 #ifndef TAKE_OLD_ANSWERS
             roll[mine] = 0;
@@ -283,32 +278,6 @@ active [OWNERS] proctype owner() {
             holds[mine] = disk; ready = true;
 #endif
             do :: owner_plan[mine] > 0 -> owner_plan[mine]-- :: break od }
-#ifdef LICENCES
-    :: d_step { !has_read ->
-            has_read = true; barred = (phase == VALID -> licence - 1 : licence);
-#ifdef SHOW_A_GRANT_WITHOUT_A_SILENT_ROBOT
-            freed = phase == CLOSED && owner_restarts && !has(roll[mine], 0);
-#endif
-            roll[mine] = roll[mine] | phase == CLOSED }
-#ifdef READ_AN_OLD_LICENCE
-    :: d_step { !has_read -> has_read = true; roll[mine] = roll[mine] | 1 }
-#endif
-#ifdef VOUCH_BEFORE_THE_CLOSING_IS_STORED
-#define is_asked_to_vouch (phase != CLOSED)
-#else
-#define is_asked_to_vouch (phase == CLOSING)
-#endif
-#ifdef VOUCH_BEFORE_THE_ROLL_CALL
-#define knows_its_grants has_read
-#else
-#define knows_its_grants (has_read && has(roll[mine], 0))
-#endif
-    :: d_step { is_asked_to_vouch && knows_its_grants && !(holds[mine] & ids_of(0)) ->
-#ifndef GRANT_AFTER_VOUCHING
-            barred = licence;
-#endif
-            vouched = vouched | bit(licence) }
-#endif
 #ifdef TRUST_THE_DISK
     :: disk = holds[mine] /* a backup */
 #endif
@@ -325,20 +294,6 @@ active [OWNERS] proctype owner() {
 #endif
     od
 }
-
-#ifdef LICENCES
-active proctype quorum() {
-    do
-    :: d_step { phase != VALID && licence < LICENCES -> licence++; phase = VALID } /* the robot is heard */
-    :: d_step { phase == VALID -> phase = CLOSING }                                /* it seems silent */
-#ifdef CLOSE_ON_SILENCE_ALONE
-    :: d_step { phase == CLOSING -> phase = CLOSED }
-#else
-    :: d_step { phase == CLOSING && has(vouched, licence) -> phase = CLOSED }
-#endif
-    od
-}
-#endif
 
 #ifdef SEVERAL_PLANS
 active proctype operator() {

@@ -10,8 +10,8 @@ from tests.induct.test_exploration import spin
 pytestmark = pytest.mark.full
 
 MODEL = Path(__file__).with_name("grants.pml")
+ROLL = MODEL.with_name("roll.pml")
 NEW_AXIS, NEW_OWNER = "FROM=AXIS_0 TO=AXIS_1", "FROM=OWNER_0 TO=OWNER_1"
-LICENCES = "LICENCES=2 OWNER_RESTARTS=2"
 CONTACT = "pan:1: assertion violated (((base[me]+"
 
 
@@ -27,7 +27,6 @@ CONTACT = "pan:1: assertion violated (((base[me]+"
         "FROM=OWNER_0 TO=AXIS_1",
         "FROM=AXIS_0 TO=OWNER_0",
         "JOIN",
-        LICENCES,
     ],
 )
 def test_no_two_vehicles_are_ever_ordered_to_cross_at_full_speed(size, tmp_path):
@@ -65,14 +64,12 @@ def test_no_two_vehicles_are_ever_ordered_to_cross_at_full_speed(size, tmp_path)
         f"{NEW_AXIS} CALL_THE_ROBOTS_BEFORE_THE_STATIONS",
         f"{NEW_AXIS} RIVAL_WITHOUT_A_VOTE",
         f"{NEW_OWNER} RESTARTS=0 GRANT_UNDER_ANY_PLAN",
-        "JOIN GRANT_TO_A_NEW_ROBOT",
-        "JOIN ANSWER_ON_AN_UNCONFIRMED_PLAN",
-        # Licences.
-        f"{LICENCES} CLOSE_ON_SILENCE_ALONE",
-        f"{LICENCES} READ_AN_OLD_LICENCE",
-        f"{LICENCES} VOUCH_BEFORE_THE_CLOSING_IS_STORED",
-        f"{LICENCES} VOUCH_BEFORE_THE_ROLL_CALL",
-        f"{LICENCES} GRANT_AFTER_VOUCHING",
+        # An owner's roll.
+        "GRANT_BEFORE_THE_ROLL_IS_STORED",
+        "STRIKE_OFF_A_HOLDER",
+        "STRIKE_OFF_AN_UNCALLED_ROBOT",
+        "READ_AN_OLD_ROLL",
+        "JOIN CALL_ONLY_THE_PLANS_ROBOTS",
         # An assumption: a station runs on one computer at a time.
         "SECOND_COPY",
     ],
@@ -89,9 +86,29 @@ def test_each_rule_is_needed(bug, tmp_path):
         "SHOW_A_GRANT_AFTER_A_DEAD_HOLDER",
         "SHOW_A_GRANT_AFTER_A_DEAD_HOLDER TOWING RESTARTS=0",
         f"{NEW_OWNER} SHOW_A_GRANT_BY_A_NEW_OWNER",
-        f"{LICENCES} SHOW_A_GRANT_WITHOUT_A_SILENT_ROBOT",
+        "SHOW_A_GRANT_WITHOUT_A_SILENT_ROBOT",
     ],
 )
 def test_each_good_ending_is_reached(ending, tmp_path):
     report = spin(tmp_path, *ending.split(), model_file=MODEL)
     assert "pan:1: assertion violated" in report and CONTACT not in report
+
+
+def test_a_restarted_owner_inherits_every_robot_that_may_hold_a_grant(tmp_path):
+    report = spin(tmp_path, model_file=ROLL)
+    assert "errors: 0" in report
+    assert not re.search("Search not completed|too small", report)
+
+
+@pytest.mark.parametrize(
+    "bug",
+    [
+        "GRANT_ON_ONE_KEEPERS_WORD",
+        "TRUST_TWO_DISKS",
+        "KEEP_A_ROLL_FOR_AN_EARLIER_LIFE",
+        "KEEP_AN_OLDER_SERIAL",
+        "LOST_DISKS=2",  # a limit, and no bug
+    ],
+)
+def test_each_rule_of_the_keepers_is_needed(bug, tmp_path):
+    assert "pan:1: assertion violated" in spin(tmp_path, bug, model_file=ROLL)

@@ -30,7 +30,7 @@ _ONLY_FOR = {
     "capabilities": ("robot",),
     "trust_lifts": ("robot",),
     "heading_deg": tuple(LETTERS),
-    "radio_interface": ("robot", "induct"),
+    "radio_interface": _ON_THE_FLOOR,
     **dict.fromkeys(("x", "y", "at"), _ON_THE_FLOOR),
 }
 _KINDS = {**{prefix: prefix for prefix in IDS}, "chute": "eject"}

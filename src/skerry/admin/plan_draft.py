@@ -4,6 +4,7 @@ import re
 from contextlib import suppress
 from pathlib import Path
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from skerry.admin.locations import check_zone
@@ -14,7 +15,7 @@ from skerry.model.api_tokens import ApiToken
 from skerry.model.capabilities import check_capability
 from skerry.model.errors import BadInput
 from skerry.model.node_labels import check_label
-from skerry.model.node_names import NodeId, id_of, prefix_of
+from skerry.model.node_names import NodeId, id_of, name_of, prefix_of
 from skerry.runtime.config_files import NodeTable, Positive, SiteFile, address_of, blaming, convert, read_file
 from skerry.site_plan import Draft, Member, MemberStatus, Settings
 from skerry.site_plan.link_keys import is_public_key
@@ -127,6 +128,10 @@ def _settings(site: SiteFile, path: Path) -> Settings:
     for role, config in (("robot", site.robot), ("induct", site.induct), ("eject", site.eject)):
         for rule, value in config.items():
             convert(value, Positive, path, f"{role}.{rule}")
+    with blaming(path, "switched_off"):
+        off = sorted(set(map(id_of, site.switched_off)))
+        if off and prefix_of(off[-1]) != "robot":
+            raise BadInput(f"{name_of(off[-1])}: expected a robot")
     settings = Settings(
         radio=site.radio,
         handling_s=site.handling_s,
@@ -135,6 +140,7 @@ def _settings(site: SiteFile, path: Path) -> Settings:
         robot=site.robot,
         induct=site.induct,
         eject=site.eject,
+        switched_off=tuple(map(name_of, off)) or UNSET,
     )
     config_of(settings, {}, path)
     return settings

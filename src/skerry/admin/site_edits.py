@@ -66,6 +66,17 @@ def set_capability(folder: SiteFolder, capability: str, robots: Iterable[str], o
             table["capabilities"] = sorted(others | {capability} if on else others)
 
 
+def set_switched_off(folder: SiteFolder, robots: Iterable[str], off: bool) -> None:
+    """A robot that has been removed can be named too."""
+    known, names = folder.plan().plan.nodes, set(robots)
+    for name in names:
+        if kind_of(id_of(name)) is not Kind.ROBOT or id_of(name) not in known:
+            raise BadInput(f"{name}: expected a robot that the site has, or has had")
+    with editing(folder) as site:
+        others = set(site.get("switched_off", ())) - names
+        site["switched_off"] = sorted(others | names if off else others, key=id_of)
+
+
 def set_zone(folder: SiteFolder, zone: str, stations: Iterable[str]) -> None:
     check_zone(zone)
     with editing(folder) as site:

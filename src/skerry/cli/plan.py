@@ -17,6 +17,7 @@ from skerry.admin.site_edits import (
     set_capability,
     set_chute_closed,
     set_label,
+    set_switched_off,
     set_zone,
     with_real_hardware,
     write_draft,
@@ -31,6 +32,7 @@ from skerry.runtime.config_files import blaming
 from skerry.runtime.drivers.declared import PORTS
 from skerry.site_plan import Draft
 from skerry.site_plan.rollout import Rollout
+from skerry.site_plan.succession import draft_of
 
 _aisle = click.option("--aisle", type=(int,) * 4, metavar="X1 Y1 X2 Y2", help="Two opposite corners.")
 _track = click.option(
@@ -60,6 +62,10 @@ def apply(change: SiteChange, yes: bool) -> None:
     change.save(signed)
     change.report(signed, change.spread(signed))
     change.follow_growth(signed)
+    if signed.plan.crawls:
+        change.await_roll_call(signed)
+        change.save(signed := change.decide(draft_of(signed.plan), None))
+        change.report(signed, change.spread(signed))
 
 
 @plan.command()
@@ -162,6 +168,17 @@ def capability(name: str, robots: tuple[str, ...], undo: bool, folder: SiteFolde
     set_capability(folder, name, list(map(folder.name_of, robots)), not undo)
     done = f"Took {name} from" if undo else f"Gave {name} to"
     click.echo(f"{done} {', '.join(robots)}. Next: `skerry plan apply`")
+
+
+@plan.command("switched-off")
+@click.argument("robots", nargs=-1, required=True)
+@click.option("--undo", is_flag=True, help="They are back in service.")
+@site_option
+def switched_off(robots: tuple[str, ...], undo: bool, folder: SiteFolder) -> None:
+    """State in site.toml that robots are off and that their vehicles can't move, so that no station waits
+    for them. If that is untrue, vehicles with scanners may touch."""
+    set_switched_off(folder, list(map(folder.name_of, robots)), not undo)
+    click.echo(f"Marked {', '.join(robots)} as {'on' if undo else 'switched off'}. Next: `skerry plan apply`")
 
 
 @plan.command()

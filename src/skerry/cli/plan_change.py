@@ -8,6 +8,7 @@
     save      write it into the folder
     spread    give it to the induct stations, which pass it on                 `site_plan/relay.py`
     follow    after a growth, see that the ledgers have moved                  `admin/growth.py`
+              after a change of vehicles' rights, wait for the roll call       `site_plan/rights.py`
 
 The folder is not written to before `save`. From `retire` on, a failure can't say that nothing changed.
 """
@@ -45,7 +46,7 @@ from skerry.ledger.witnesses import ejects_by_plan
 from skerry.model.api_tokens import token_hash
 from skerry.model.errors import BadInput
 from skerry.model.node_labels import could_be_label
-from skerry.model.node_names import Kind, NodeId, id_of, name_of
+from skerry.model.node_names import Kind, NodeId, id_of, in_words, name_of
 from skerry.runtime.config_files import blaming
 from skerry.site_plan import Draft, SignedPlan, SitePlan, describe
 from skerry.site_plan.plan_vote import majority
@@ -63,6 +64,10 @@ REFUSED, UNFINISHED = 1, 3
 _POLL_S = 0.5
 _CAME_SECOND = "another command came first. Your change was not made: repeat it"
 _NOT_MOVED = "the plan is made, but the growth is not done until the ledgers have moved"
+_NOT_CALLED = (
+    "did not answer in time. Start each, or say `skerry plan switched-off ROBOT` of one that is off and "
+    "can't move. Then run `skerry plan apply` again"
+)
 _RIVAL_STAYS = (
     "A robot has been heard on a rival plan, which this one does not replace. If `skerry status` goes on "
     "listing that, run `skerry plan apply` with no edit."
@@ -278,6 +283,18 @@ class SiteChange:
         if signed.plan.grown_at == signed.version or not was_done:
             self.folder.note_growth_done(signed.plan)
             click.echo("The growth is done: every ledger has moved.")
+
+    def await_roll_call(self, signed: SignedPlan) -> None:
+        """It returns once a further plan may end this one's crawl."""
+        click.echo("Every vehicle crawls, until all robots have answered this plan's roll call.")
+        give_up_at = time.monotonic() + self.patience_s
+        while True:
+            self.survey_again()
+            if not (uncalled := self._rollout.uncalled(signed)):
+                return
+            if time.monotonic() >= give_up_at:
+                _fail(UNFINISHED, f"the vehicles go on crawling, since {in_words(uncalled)} {_NOT_CALLED}")
+            time.sleep(_POLL_S)
 
     def stations_plan(self) -> SignedPlan:
         """The first of the stations' plans, or the folder's if that follows from it."""

@@ -18,6 +18,7 @@ from skerry.model.vehicle_faults import VehicleFault
 _BLOCKING_CELLS = 15
 """A robot may have driven on since its last report, and those that it holds up back off and try again."""
 _NAMED = 3
+_SWITCHED_OFF = "`skerry plan switched-off` for a robot that is off and can't move"
 _WARNS_FROM = 0.5  # of the time until a station forgets tasks, as in deploy/alerts.yml
 
 
@@ -72,11 +73,13 @@ class Trouble(StrEnum):
     STAND_STOPPED = "stand_stopped"
     HARDWARE_FAULT = "hardware_fault"
     RIVAL_PLAN = "rival_plan"
+    PLAN_CRAWLS = "plan_crawls"
     STATION_FULL = "station_full"
     PARCELS_UNFETCHED = "parcels_unfetched"
     EJECT_SILENT = "eject_silent"
     CHUTE_OUT_OF_SERVICE = "chute_out_of_service"
     ROBOT_BLOCKING = "robot_blocking"
+    ROBOT_AWAITED = "robot_awaited"
     ROBOT_FLAT = "robot_flat"
     ROBOT_SILENT = "robot_silent"
     VEHICLE_FAULT = "vehicle_fault"
@@ -111,6 +114,7 @@ def problems_of(
     found += _of_retired_ledgers(stations)
     found += [problem for robot in robots if not robot.drained for problem in _of_robot(robot)]
     found += _of_blockers(robots)
+    found += _of_awaited_robots(stations)
     silent = [eject for eject in ejects if eject.silent and not (eject.closed or eject.drained)]
     found += [Problem(Trouble.EJECT_SILENT, eject.name, _silence(eject.age_s)) for eject in silent]
     found += [problem for eject in ejects for problem in _of_chute(eject)]
@@ -154,6 +158,12 @@ def _of_station(station: Station) -> Iterator[Problem]:
     if station.hears_rival_plan:
         text = "has heard a node on a rival plan, which can't work with it: run `skerry plan apply`"
         yield Problem(Trouble.RIVAL_PLAN, name, text)
+    if (uncalled := station.crawl_waits_for) is not None:
+        whom = (
+            f"waits for {_some_of(uncalled)} to answer a roll call. Start each, or use {_SWITCHED_OFF}. Then"
+        )
+        text = f"has every vehicle crawl, and {whom if uncalled else 'all robots have answered:'} run `skerry plan apply`"
+        yield Problem(Trouble.PLAN_CRAWLS, name, text)
     if station.gets_undated and station.forgetting >= _WARNS_FROM:
         yield Problem(Trouble.UNDATED_SUBMISSIONS, name, undated_in_words(station))
     if station.is_full:
@@ -275,9 +285,23 @@ def _of_blockers(robots: Sequence[Robot]) -> Iterator[Problem]:
             if apart and (nearest := min(apart))[0] <= _BLOCKING_CELLS:
                 held_up.setdefault(candidates[nearest[1]], []).append(robot.name)
     for robot, names in held_up.items():
-        whom = ", ".join(names[:_NAMED]) + f" and {len(names) - _NAMED} more" * (len(names) > _NAMED)
         where = f"{'near' if robot.silent else 'at'} x={stopped[robot].x}, y={stopped[robot].y}"
-        yield Problem(Trouble.ROBOT_BLOCKING, robot.name, f"seems to block {whom}, {where}")
+        yield Problem(Trouble.ROBOT_BLOCKING, robot.name, f"seems to block {_some_of(names)}, {where}")
+
+
+def _of_awaited_robots(stations: Sequence[Station]) -> Iterator[Problem]:
+    """A drained or removed robot is no exception."""
+    owners = {awaited.robot: awaited.owners for station in stations for awaited in station.awaited}
+    for robot, names in owners.items():
+        text = (
+            f"is silent and may hold a grant, so vehicles creep at crossings of {_some_of(names)}. "
+            f"Start it, or use {_SWITCHED_OFF}"
+        )
+        yield Problem(Trouble.ROBOT_AWAITED, robot, text)
+
+
+def _some_of(names: Sequence[str]) -> str:
+    return ", ".join(names[:_NAMED]) + f" and {len(names) - _NAMED} more" * (len(names) > _NAMED)
 
 
 def _silence(age_s: float | None) -> str:

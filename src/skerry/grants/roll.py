@@ -21,6 +21,8 @@ from skerry.model.ports import Disk, DiskError
 
 LISTED_S = 20.0
 """A robot stays on the roll for so long after its last request."""
+_NEARBY_S = 2.0
+_STRIKE_GAP_S = 8.0
 _REPEAT_S = 0.5
 _REFRESH_S = 20.0  # so that a keeper that has restarted soon has a current record
 _SYNC_GAP_S = 0.05  # a keeper stores all that comes within this time at once
@@ -44,26 +46,33 @@ class Roll:
         self._stored_serial = 0
         self._listed: dict[NodeId, int] = {}  # each with the serial since which it has been
         self._asked_at: dict[NodeId, float] = {}
-        self._send_at = self._refresh_at = -inf
+        self._send_at = self._refresh_at = self._strike_at = -inf
 
     def __contains__(self, robot: object) -> bool:
         return isinstance(robot, int) and self._listed.get(robot, inf) <= self._stored_serial
 
-    def on_ask(self, robot: NodeId, now: float) -> None:
-        if robot not in self._listed:
-            if self.inherited is None or len(self._listed) >= ROBOTS_A_MESSAGE:
-                return
-            self._serial, self._send_at = self._serial + 1, now
-            self._listed[robot] = self._serial
+    def on_ask_nearby(self, robot: NodeId, now: float) -> None:
+        """The robot asks some owner. It is listed with the next one that asks this owner, to save a write."""
         self._asked_at[robot] = now
+
+    def on_ask(self, robot: NodeId, now: float) -> None:
+        self._asked_at[robot] = now
+        if robot in self._listed or self.inherited is None or len(self._listed) >= ROBOTS_A_MESSAGE:
+            return
+        self._serial, self._send_at = self._serial + 1, now
+        self._listed[robot] = self._serial
+        for nearby, asked_at in self._asked_at.items():
+            if now < asked_at + _NEARBY_S and len(self._listed) < ROBOTS_A_MESSAGE // 2:
+                self._listed.setdefault(nearby, self._serial)
 
     def strike_off_all_but(self, needed: Container[NodeId], now: float) -> None:
         """`needed` has every robot that may hold a grant, of this start or an earlier one."""
-        for robot in list(self._listed):
-            if robot not in needed and now >= self._asked_at.get(robot, -inf) + LISTED_S:
+        self._asked_at = {robot: at for robot, at in self._asked_at.items() if now < at + LISTED_S}
+        if now >= self._strike_at:
+            self._strike_at = now + _STRIKE_GAP_S
+            for robot in [one for one in self._listed if one not in needed and one not in self._asked_at]:
                 self._serial += 1
                 del self._listed[robot]
-                self._asked_at.pop(robot, None)
 
     def on_read(self, keeper: NodeId, life: int, read: RollRead) -> None:
         if read.life != self._life or self.inherited is not None:

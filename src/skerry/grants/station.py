@@ -1,4 +1,4 @@
-"""All that a station does for traffic. Each is a relay, most are owners, and three are keepers.
+"""All that a station does for traffic. Each is a relay, most are owners, and five are keepers.
 
 An induct station also confirms robots' plans. The first keeper calls the roll of a plan that crawls, once
 every induct station holds that plan (`site_plan/rights.py`).
@@ -147,6 +147,8 @@ class TrafficStation:
                 self._context.recorder.count("traffic_malformed")
                 continue
             self._search.on_heard(robot, self._me, now)
+            if report and report.asks and self.ownership:
+                self.ownership.on_ask_nearby(robot, now)
             if self._relay.on_robot(robot, report, now, at_dock=at_dock):
                 self._busy_until = now + _BUSY_S
             if not at_dock:

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 from skerry.floors.floor import Cell, Floor
 from skerry.floors.layout.crossings import Crossings
-from skerry.model.node_names import Kind, NodeId
+from skerry.model.node_names import Kind, NodeId, id_of
 from skerry.site_plan import SignedPlan
 from skerry.site_plan.rights import crossings_of, keepers_of
 
@@ -32,7 +32,7 @@ class Terms:
         for cell, owner in crossings.owners.items():
             cells_of.setdefault(owner, set()).add(cell)
         robots = frozenset(node for node in plan.nodes if node < Kind.INDUCT)
-        off = frozenset(plan.settings.switched_off or ())
+        off = frozenset(map(id_of, plan.settings.switched_off or ()))
         return cls(
             signed.digest[:_PLAN_BYTES],
             crossings,

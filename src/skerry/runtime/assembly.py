@@ -234,6 +234,7 @@ class Assembly:
         own_radio, plan = None if is_mirror(context.me) else radio, node.plan_confirmation
         ports = StationPorts(own_radio, dock, wire, disk, disk.then, lambda: plan.confirmed)
         node.traffic = self._traffic_station(ports)
+        self.exchange.uncalled = node.traffic.plan_waits_for
         return node, disk
 
     @property

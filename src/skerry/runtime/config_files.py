@@ -69,6 +69,7 @@ class SiteFile(Table, frozen=True, kw_only=True):
     handling_s: Positive = 3.0
     equipment: Equipment = Equipment()
     strategy: str | None = None
+    switched_off: tuple[str, ...] = ()  # see `Settings`
     # The fields of RobotConfig, InductConfig and EjectConfig, which check them.
     robot: Mapping[str, Any] = field(default_factory=dict)
     induct: Mapping[str, Any] = field(default_factory=dict)
@@ -139,7 +140,8 @@ class EjectFile(NodeFile, frozen=True, kw_only=True):
     dock: DriverTable | None = None
     chute: DriverTable | None = None
     full_file: Path | None = None  # see `drivers/chute_button.py`
-    radio_interface: str = ""  # these two are used only if the plan has `radio.eject_radios`
+    # These two are used only if the plan has `radio.eject_radios`. The default is the host of its dock.
+    radio_interface: str = ""
     radio: DriverTable | None = None
 
     @property

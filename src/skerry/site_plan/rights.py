@@ -13,7 +13,7 @@ from skerry.floors.layout.crossings import Crossings, derive_crossings
 from skerry.model.node_names import Kind, NodeId
 from skerry.site_plan.signed_plan import OWNERS_REACH_M, SitePlan
 
-_KEEPERS = 3
+_KEEPERS = 5  # three must store a roll, so it outlives two lost disks, as a ledger does
 
 
 def crossings_of(plan: SitePlan, floor: Floor) -> Crossings:
@@ -36,7 +36,7 @@ def keepers_of(plan: SitePlan) -> tuple[NodeId, ...]:
 def changes_rights(old: SitePlan, new: SitePlan) -> bool:
     """Whether a robot on the new plan could have a right that is a rival of one on the old plan."""
     if not (old.settings.has_scanners and new.settings.has_scanners):
-        return new.settings.has_scanners
+        return False  # one of them gives no rights, and promises nothing about contacts
 
     def sources(plan: SitePlan) -> tuple[object, ...]:
         equipment = plan.settings.equipment

@@ -29,6 +29,7 @@ from skerry.model.formats import ReleaseTooOld
 from skerry.model.node_names import NOBODY, Kind, NodeId
 from skerry.site_plan import transfer
 from skerry.site_plan.plan_vote import PlanBallot, SignedBallot, majority
+from skerry.site_plan.rights import keepers_of
 from skerry.site_plan.signed_plan import SignedPlan, SitePlan, read_body
 from skerry.site_plan.succession import are_rivals, descends_from
 from skerry.site_plan.transfer import Downloads, PlanStamp, Vote, VoterStamp
@@ -121,6 +122,13 @@ class Rollout:
         """Whether a station has accepted a plan that would follow the newest."""
         voters = (stamp for stamp in self.stamps.values() if isinstance(stamp, VoterStamp))
         return any(stamp.has_accepted and stamp.digest == self.heads()[0].digest for stamp in voters)
+
+    def uncalled(self, signed: SignedPlan) -> Sequence[NodeId]:
+        """Some of the nodes that the roll call of this plan waits for. It is empty only on proof."""
+        stamp = self.stamps.get(caller := keepers_of(signed.plan)[0])
+        if isinstance(stamp, VoterStamp) and stamp.digest == signed.digest and stamp.uncalled is not None:
+            return stamp.uncalled
+        return [caller]
 
     def promised_versions(self) -> dict[NodeId, int]:
         """A voter takes no ballot of a lower version than this."""

@@ -94,7 +94,7 @@ class Settings(Struct, frozen=True, kw_only=True):
     induct: Mapping[str, Any] = {}
     eject: Mapping[str, Any] = {}
     # A person's word that these robots are switched off, and that their vehicles can't move (docs/grants.md).
-    switched_off: tuple[NodeId, ...] | UnsetType = UNSET
+    switched_off: tuple[str, ...] | UnsetType = UNSET
 
     @property
     def has_scanners(self) -> bool:

@@ -8,7 +8,8 @@ from fastapi import APIRouter, Request, Response
 from fastapi.responses import PlainTextResponse
 from msgspec.structs import asdict
 
-from skerry.api_schema import Done, Drain, Evacuation, Ledger, StandStop, Station
+from skerry.api_schema import AwaitedRobot, Done, Drain, Evacuation, Ledger, StandStop, Station
+from skerry.grants.station import TrafficStation
 from skerry.model.node_names import Kind, id_of, is_mirror, kind_of, name_of
 from skerry.model.requests import EvacuationReport
 from skerry.model.tasks import BARE, StatusCode, TaskResponse
@@ -18,6 +19,7 @@ from skerry.runtime.api.metrics import MEDIA_TYPE, Metrics
 from skerry.runtime.api.middleware import HAS_TOKEN
 from skerry.runtime.api.operations_metrics import OperationsMetrics
 from skerry.runtime.api.request_bodies import EjectName, HolderName, InductName, NodeName, SeenHead, Stamp
+from skerry.runtime.traffic_nodes import InductInTraffic
 
 router = APIRouter()
 probes = APIRouter()
@@ -75,10 +77,22 @@ async def read_station(backend: GivenBackend) -> Station:
     fields.update({key: tuple(map(name_of, fields[key])) for key in ("mirrors", "retired", "written_off")})
     fields.update(ledgers=tuple(ledgers), hears_rival_plan=backend.context.plan_port.hears_rival)
     fields.update(stand_stop=health.stand_stop and StandStop(**asdict(health.stand_stop)))
+    if isinstance(backend.station, InductInTraffic):
+        fields.update(_of_traffic(backend.station.traffic))
     time = datetime.fromtimestamp(backend.context.wall(), UTC)
     me = backend.context.me
     queue, zone = 0 if is_mirror(me) else backend.config.queue, backend.context.plan_port.zones.get(me)
     return Station(name=name_of(me), time=time, queue=queue, zone=zone, **fields)
+
+
+def _of_traffic(traffic: TrafficStation) -> dict[str, object]:
+    awaited, uncalled = sorted(traffic.awaited_robots().items()), traffic.plan_waits_for()
+    return {
+        "awaited": tuple(
+            AwaitedRobot(robot=name_of(one), owners=tuple(map(name_of, by))) for one, by in awaited
+        ),
+        "crawl_waits_for": None if uncalled is None else tuple(map(name_of, sorted(uncalled))),
+    }
 
 
 @router.post("/station/accept-loss", responses=documented(412, 428))
