@@ -30,7 +30,7 @@ _REMEDIES = {
     Trouble.STAND_STOPPED: "Go to the stand. It loads nothing until you have answered.",
     Trouble.HARDWARE_FAULT: "Check that device and its cable. The station's log has the details.",
     Trouble.RIVAL_PLAN: "Join the two plans. Until then, the nodes on the other plan do no work here.",
-    Trouble.PLAN_CRAWLS: "Finish the change of plan. Until then, vehicles drive at a fraction of their speed.",
+    Trouble.PLAN_CRAWLS: "Finish the change of plan. Until then, vehicles drive very slowly.",
     Trouble.STATION_FULL: "Put parcels on other belts, and check that enough robots are in service.",
     Trouble.PARCELS_UNFETCHED: "Check that robots can reach the belt, and that it is not jammed.",
     Trouble.EJECT_SILENT: "Check its power and its cable, and restart it. Redirect its parcels meanwhile.",

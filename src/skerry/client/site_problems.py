@@ -158,12 +158,8 @@ def _of_station(station: Station) -> Iterator[Problem]:
     if station.hears_rival_plan:
         text = "has heard a node on a rival plan, which can't work with it: run `skerry plan apply`"
         yield Problem(Trouble.RIVAL_PLAN, name, text)
-    if (uncalled := station.crawl_waits_for) is not None:
-        whom = (
-            f"waits for {_some_of(uncalled)} to answer a roll call. Start each, or use {_SWITCHED_OFF}. Then"
-        )
-        text = f"has every vehicle crawl, and {whom if uncalled else 'all robots have answered:'} run `skerry plan apply`"
-        yield Problem(Trouble.PLAN_CRAWLS, name, text)
+    if station.crawl_waits_for is not None:
+        yield Problem(Trouble.PLAN_CRAWLS, name, _of_crawl(station.crawl_waits_for))
     if station.gets_undated and station.forgetting >= _WARNS_FROM:
         yield Problem(Trouble.UNDATED_SUBMISSIONS, name, undated_in_words(station))
     if station.is_full:
@@ -178,6 +174,15 @@ def _of_station(station: Station) -> Iterator[Problem]:
     if station.held_up:
         text = f"{_has_parcels(station.held_up)} a robot has long been waiting to unload"
         yield Problem(Trouble.PARCELS_HELD_UP, name, text)
+
+
+def _of_crawl(uncalled: Sequence[str]) -> str:
+    if not uncalled:
+        return "runs a plan that has vehicles crawl, and every robot has it: run `skerry plan apply`"
+    return (
+        f"runs a plan that has vehicles crawl, and waits for {_some_of(uncalled)} to answer its roll call. "
+        f"Start each, or use {_SWITCHED_OFF}. Then run `skerry plan apply`"
+    )
 
 
 def _of_stand(name: str, stop: StandStop) -> str:
