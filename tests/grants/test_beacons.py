@@ -8,7 +8,7 @@ from skerry.grants.beacons import MOST_VEHICLE_BYTES, RIDE_WITHIN_S, Beacons, pa
 from skerry.grants.frames import BODY_END, TrafficFrames, parts_of
 from skerry.grants.messages import Ask, Done, Grant, Present, Report, Wait
 from skerry.model.node_names import Kind
-from skerry.model.ports import DIGEST_AT, DIGEST_END
+from skerry.model.ports import DIGEST_AT, DIGEST_END, Datagram
 
 KEY, PLAN, STATION = b"key", b"8 bytes.", int(Kind.INDUCT)
 
@@ -137,5 +137,7 @@ def test_a_robot_at_a_dock_also_speaks_there_and_takes_the_stations_time():
     assert [to for to, _ in one.docked] == [STATION] * 2
     assert reports([one.docked[1][1]]) == [Report(1, PLAN, which_plan=5)]
     ahead.clock.at(0.0)
-    assert one.port.on_dock(ahead.close(b"", b"same", 500.0), 3.0) and not one.port.on_dock(b"welcome", 3.0)
+    assert one.port.on_dock(Datagram(ahead.close(b"", b"same", 500.0)), 3.0) and not one.port.on_dock(
+        b"welcome", 3.0
+    )
     assert one.port.clock.at(3.0) == ahead.clock.at(500.0)

@@ -128,7 +128,7 @@ class Beacons:
 
     def on_dock(self, message: bytes, now: float) -> bool:
         """Is shown each dock message first. True if it was traffic's."""
-        self.sift([message] if (is_traffic := message.startswith(MARK)) else (), now)
+        self.sift([bytes(message)] if (is_traffic := message.startswith(MARK)) else (), now)
         return is_traffic
 
     def flush(self, now: float) -> float:

@@ -103,7 +103,7 @@ class TrafficStation:
     def on_dock(self, message: bytes, now: float) -> bool:
         """Is shown each dock message first. True if it was traffic's."""
         if is_traffic := message.startswith(MARK):
-            self._hear([message], now, at_dock=True)
+            self._hear([bytes(message)], now, at_dock=True)
         return is_traffic
 
     def sift(self, frames: Sequence[bytes], now: float) -> Sequence[bytes]:
