@@ -20,7 +20,7 @@ from skerry.runtime.drivers.udp_link import Address, bind_udp
 from skerry_testbed.history import FileWriter
 from skerry_testbed.machine import run_folder
 from skerry_testbed.machine.addresses import Machines, Port, assign_machines, folder_of
-from skerry_testbed.machine.shared_memory import SharedMemory
+from skerry_testbed.machine.shared_memory import DispatcherLink, SharedMemory
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.scenario_site import ScenarioSite
 
@@ -59,7 +59,9 @@ class RunContext:
         self.bells = {
             node: self._new_bell() for node in fleet_setup.radios if self.home[node] == machines.place
         }
-        self.bell_fds = [self.ingress_bell, *self.bells.values()]
+        self.dispatcher = DispatcherLink(len(fleet_setup.radios), self._new_bell()) if self.central else None
+        self._rung_by_radios = [self.ingress_bell, *([self.dispatcher.bell] if self.dispatcher else ())]
+        self.bell_fds = [*self._rung_by_radios, *self.bells.values()]
         self.wire: dict[NodeId, Address] = {}
         self.http: dict[NodeId, Address] = {}
         self.wire_fds: dict[NodeId, int] = {}
@@ -93,7 +95,7 @@ class RunContext:
     def fds_of(self, node: NodeId) -> list[int]:
         """The open files that a node inherits."""
         wire = [self.wire_fds[node]] if node in self.wire_fds else []
-        return [*wire, self.bells[node], self.ingress_bell] if node in self.bells else wire
+        return [*wire, self.bells[node], *self._rung_by_radios] if node in self.bells else wire
 
     def _new_bell(self) -> int:
         self._held.append(os.fdopen(os.eventfd(0, os.EFD_NONBLOCK), "rb", buffering=0))

@@ -81,6 +81,14 @@ class SharedMemory:
         return TrueClock(self.origin).now
 
 
+class DispatcherLink:
+    """The perfect link between each radio and a central dispatcher."""
+
+    def __init__(self, radios: int, bell: int) -> None:
+        self.reports, self.orders = (Rings(radios, _OUTBOX_BYTES, _LONGEST_FRAME_BYTES) for _ in range(2))
+        self.bell = bell  # the dispatcher's
+
+
 class SharedRecord:
     """An object that one process replaces and one other reads. The reader uses its arrays where they lie."""
 

@@ -45,7 +45,7 @@ class Supervisor:
             from skerry_testbed.link_emulator.central_link import dispatch
 
             self._start("dispatcher", "dispatcher", partial(dispatch, run_context), run_context.bell_fds)
-        else:
+        if not run_context.central or run_context.fleet_setup.scenario.scanner:
             self._start_emulator()
         from skerry_testbed.process.world_server import WorldServer
 

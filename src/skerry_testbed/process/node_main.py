@@ -25,7 +25,7 @@ from skerry.runtime.logs import log_as
 from skerry.runtime.robot_process import run_robot
 from skerry.site_plan import LabelledDisk
 from skerry_testbed.history import NodeRecorder, events
-from skerry_testbed.link_emulator.node_radio import EmulatedRadio
+from skerry_testbed.link_emulator.dispatched_radio import radio_of
 from skerry_testbed.machine.run_context import RunContext, bind_tcp
 from skerry_testbed.machine.true_clock import DriftingClock
 from skerry_testbed.process import emulated_drivers as drivers
@@ -83,7 +83,7 @@ class _Incarnation:
         self._clock = DriftingClock(Random().uniform(0, _UPTIME_S), rate).now
 
     def as_robot(self) -> NoReturn:
-        radio = EmulatedRadio(self._run_context, self._node)
+        radio = radio_of(self._run_context, self._node)
         recorder = drivers.RobotRecorder(self._writer, self._node, self._run_context.shared_memory.claiming)
         assembly = self._assemble(recorder, Random())
         world = self._world_client
@@ -103,7 +103,7 @@ class _Incarnation:
         run_context, node = self._run_context, self._node
         listener = bind_tcp((run_context.machines.listen, run_context.http[node][1]))
         listener.listen(_BACKLOG)
-        radio, world = EmulatedRadio(run_context, node), WorldClient(run_context, node, listens=False)
+        radio, world = radio_of(run_context, node), WorldClient(run_context, node, listens=False)
         dock = EmulatedDock(self._world_client, alone=True)
         unplugged, node_index = run_context.shared_memory.unplugged, self._node_index
 
@@ -126,7 +126,7 @@ class _Incarnation:
         gate = EmulatedChute(self._sensors(world), lambda: full[node_index])
         dock = EmulatedDock(self._world_client, alone=True)
         assembly = self._assemble(NodeRecorder(self._writer, self._node), SystemRandom())
-        radio = EmulatedRadio(self._run_context, self._node) if assembly.has_a_radio else None
+        radio = radio_of(self._run_context, self._node) if assembly.has_a_radio else None
         self._await_start()
         eject = assembly.eject(dock, self._wire, gate, radio)
         run_eject(eject, dock=dock, wire=self._wire, radio=radio, clock=self._clock)
