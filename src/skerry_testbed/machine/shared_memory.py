@@ -44,8 +44,11 @@ class SharedMemory:
         self.unplugged = _array("?", nodes)
         self.chute_full = _array("?", nodes)
         self.jump_s = _array("d", nodes)
+        self.parcel_changes = _array("q", nodes)  # how often a parcel has come to a station or left it
+        # By the processes that work out the links.
         self.audience = _array("Q", nodes)  # one bit for each other machine on which a radio hears this one
         self.links = SharedRecord()
+        self.groups = _array("q", 1)  # how many there are; 0 on a machine that is no witness
         # By the fork servers.
         self.pid = _array("i", nodes)
         self.spent_cpu_s = _array("d", nodes)  # by its earlier incarnations
@@ -76,6 +79,14 @@ class SharedMemory:
 
     def true_clock(self) -> Callable[[], float]:
         return TrueClock(self.origin).now
+
+
+class DispatcherLink:
+    """The perfect link between each radio and a central dispatcher."""
+
+    def __init__(self, radios: int, bell: int) -> None:
+        self.reports, self.orders = (Rings(radios, _OUTBOX_BYTES, _LONGEST_FRAME_BYTES) for _ in range(2))
+        self.bell = bell  # the dispatcher's
 
 
 class SharedRecord:
