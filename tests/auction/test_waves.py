@@ -111,6 +111,17 @@ def test_a_parcel_that_is_open_to_bids_and_the_bid_wait_for_no_wave(busy: Line) 
         busy.work(1.1)
 
 
+def test_a_robot_near_the_dock_learns_before_the_wave_that_it_has_got_a_parcel(busy: Line) -> None:
+    busy.rig.run(0.35)
+    while busy.now_s(MIDDLE) % 0.2 > 0.02:
+        busy.rig.run(TICK_S)
+    busy.rig.offer("a", at=WEST)
+    busy.rig.run(0.03)
+    busy.rig.members[0].wake = 0.0
+    busy.rig.run(TICK_S)
+    assert [node for node in LINE if busy.rig.view(node)] == [WEST, 0] and len(busy.digests()) == 1
+
+
 def test_a_record_goes_round_a_parent_that_has_crashed(busy: Line) -> None:
     busy.rig.members[1].running = False
     record = busy.write(WEST)

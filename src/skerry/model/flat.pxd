@@ -35,6 +35,7 @@ cdef class Dice:
 
     cpdef double roll(self)
 
+cpdef bytes as_bytes(bytes piece)
 @cython.locals(number=cython.longlong)
 cpdef long long number_at(bytes data, Py_ssize_t at, Py_ssize_t size) except -1
 cpdef long long bits_in(long long word) except -1

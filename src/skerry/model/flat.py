@@ -116,7 +116,7 @@ class FlatTable:
         start = cell * _CELL_BYTES + 1
         end = min(start + self.string_bytes(cell), self._cells * _CELL_BYTES)
         data = self._buffer  # compiled, this is a pointer, which is cheap to slice
-        return bytes(data[start:end])
+        return as_bytes(data[start:end])
 
     def compare_string(self, cell: int, data: bytes, at: int, end: int) -> int:
         """Above 0 if `data[at:end]` sorts after the string, and 0 if it is equal."""
@@ -175,6 +175,11 @@ class _Array(list[_Number]):
 def filled(size: int, value: _Number) -> list[_Number]:
     """For an attribute that is declared as a C array of that size."""
     return _Array([value] * size)
+
+
+def as_bytes(piece: bytes | bytearray | list[int]) -> bytes:
+    """For a slice of a buffer. Compiled, that is `bytes` already, and a call of the type costs a microsecond."""
+    return piece if type(piece) is bytes else bytes(piece)
 
 
 def cells_for(string_bytes: int) -> int:

@@ -10,10 +10,21 @@ def without_same_stamps(frames: Sequence[bytes], plan_digest: bytes) -> Sequence
     stamps = 0
     for frame in frames:
         if _begins_with(frame, len(frame), MARK):
-            if not _begins_with(frame, len(frame), MARK_BEFORE_DIGEST) or plan_digest not in frame:
+            if not _begins_with(frame, len(frame), MARK_BEFORE_DIGEST) or not _has(frame, plan_digest):
                 return None
             stamps += 1
     return [frame for frame in frames if not _begins_with(frame, len(frame), MARK)] if stamps else frames
+
+
+def _has(frame: bytes, part: bytes) -> bool:
+    """Compiled, this is cheaper than `in`, whose code is cold."""
+    for start in range(len(frame) - len(part) + 1):
+        at = 0
+        while at < len(part) and frame[start + at] == part[at]:
+            at += 1
+        if at == len(part):
+            return True
+    return False
 
 
 def _begins_with(frame: bytes, size: int, mark: bytes) -> bool:

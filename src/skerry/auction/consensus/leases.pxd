@@ -1,7 +1,7 @@
 cimport cython
 
 from skerry.auction.consensus.records cimport RecordStore
-from skerry.model.flat cimport number_at
+from skerry.model.flat cimport as_bytes, number_at
 
 cdef double LEASE_S, _HALTED_LEASE_S, _INTERVAL_S
 cdef int RECORD_BYTES, _BLOCK_BYTES, _INTERVALS_KEPT, _HALTED_INTERVALS_KEPT, _SLOTS, _BLOCK_ROBOTS, _BLOCKS

@@ -14,7 +14,7 @@ A heartbeat is good until a fixed logical time, so neither an echo nor a pause c
 import struct
 
 from skerry.auction.consensus.records import KEY_BYTES, RECORD_BYTES, RecordStore
-from skerry.model.flat import filled, number_at
+from skerry.model.flat import as_bytes, filled, number_at
 from skerry.model.node_names import Kind, NodeId
 from skerry.model.ports import LEASE_S
 
@@ -95,7 +95,7 @@ class HeartbeatBitmap:
             is_new |= self._joined[at] != known
         if not is_new:
             return False
-        self._store.put(record, bytes(self._joined[:RECORD_BYTES]), logical_now_s)
+        self._store.put(record, as_bytes(self._joined[:RECORD_BYTES]), logical_now_s)
         if not held:
             self._keys[record[:KEY_BYTES]] = interval
         return True

@@ -27,7 +27,6 @@ cdef class AntiEntropy:
     cdef double[128] _held_until_s
 
     cpdef on_change(self, long long former_digest, list keys, double logical_now_s)
-    @cython.locals(is_needed=bint)
     cpdef list missed_by(self, long long sender, long long digest, double sent_s)
     cpdef compare(self, long long sender, long long digest, long long flags, double sent_s, bint to_me)
     cpdef tuple question(self, Py_ssize_t room_bytes, double logical_now_s)

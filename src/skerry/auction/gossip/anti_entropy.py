@@ -83,16 +83,15 @@ class AntiEntropy:
     def missed_by(self, sender: NodeId, digest: int, sent_s: float) -> list[bytes]:
         """The keys to push to a neighbour, if its digest shows that it has missed only the last changes."""
         keys: list[bytes] = []
-        if sent_s < self._pushed_s + _PUSH_AFTER_S or digest == self._store.digest:
-            return keys
-        for age in range(_CHANGES_KEPT):
+        for age in range(_CHANGES_KEPT if sent_s >= self._pushed_s + _PUSH_AFTER_S else 0):
             place = (self._latest - age) & (_DIGESTS_REMEMBERED - 1)
-            keys += self._changed_keys[place % _CHANGES_KEPT]
             if self._digests[place] == digest and self._held_until_s[place] < sent_s - _PUSH_AFTER_S:
                 self._pushed_s, neighbours = sent_s, self._neighbours
-                is_needed = neighbours.weak.find(sender) or self._dice.roll() * neighbours.count < _PUSHERS
-                return keys if is_needed else []
-        return []
+                if neighbours.weak.find(sender) or self._dice.roll() * neighbours.count < _PUSHERS:
+                    for later in range(age + 1):
+                        keys += self._changed_keys[(place + later) % _CHANGES_KEPT]
+                break
+        return keys
 
     def compare(self, sender: NodeId, digest: int, flags: int, sent_s: float, *, to_me: bool) -> None:
         self._note_sender(sender, sent_s)

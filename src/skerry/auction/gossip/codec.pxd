@@ -1,7 +1,7 @@
 cimport cython
 
 from skerry.auction.consensus.records cimport RecordStore
-from skerry.model.flat cimport FlatTable, bits_in, number_at
+from skerry.model.flat cimport FlatTable, as_bytes, bits_in, number_at
 
 cdef int RECORD_BYTES, NOBODY, _CALLEE_AT, _WAVE_AT, _DEPTH_AT, _FLAGS_AT, _MASK_BYTES, _SLOT_COLUMN, _ROBOT_COLUMN
 cdef int QUESTION, HELLO, RECORDS, REPORTS, ADVERTS, ITEM_FRAMING_BYTES, LEAST_ITEM_BYTES, MOST_RECORD_BYTES

@@ -18,7 +18,7 @@ from skerry.auction.gossip.message_format import (
     RECORDS,
     REPORTS,
 )
-from skerry.model.flat import FlatTable, bits_in, filled, number_at
+from skerry.model.flat import FlatTable, as_bytes, bits_in, filled, number_at
 from skerry.model.node_names import NOBODY, NodeId
 
 _CALLEE_AT, _WAVE_AT, _DEPTH_AT, _FLAGS_AT = 4, 6, 9, 10
@@ -89,7 +89,7 @@ class Message:
                 if is_masked:
                     mask >>= 1
             if but_those_in is None or not but_those_in.shows(self._record):
-                records.append(bytes(self._record[:RECORD_BYTES]))
+                records.append(as_bytes(self._record[:RECORD_BYTES]))
         return records
 
     def _pass(self, part: int) -> int:
@@ -147,7 +147,7 @@ class Draft:
         self._put_number(0, _CALLEE_AT, digest)
         self._data[_FLAGS_AT] = flags | self._parts
         data = self._data  # compiled, this is a pointer, which is cheap to slice
-        return bytes(data[: self.size])
+        return as_bytes(data[: self.size])
 
     def _extend(self, part: int, size: int) -> int:
         """Makes a part longer, and says where the new bytes go."""
@@ -185,4 +185,4 @@ def shorten(records: list[bytes]) -> bytes:
         data[mask_at], data[mask_at + 1], data[mask_at + 2] = mask >> 16, mask >> 8 & 0xFF, mask & 0xFF
         former = record
     written = data  # compiled, this is a pointer, which is cheap to slice
-    return bytes(written[:at])
+    return as_bytes(written[:at])

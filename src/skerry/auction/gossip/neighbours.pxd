@@ -1,6 +1,6 @@
 cimport cython
 
-from skerry.model.flat cimport Dice, FlatTable, bits_in
+from skerry.model.flat cimport Dice, FlatTable, as_bytes, bits_in
 
 cdef double _REMEMBERED_S, _RESIGNING_CHANCE, _NEVER
 cdef Py_ssize_t _UNREACHABLE_HOPS, _FEW, _HIDDEN, _WORDS

@@ -20,7 +20,7 @@ counts the *strangers*: relays from which it has heard frames, but no hello.
 from random import Random
 
 from skerry.auction.gossip.config import GossipConfig
-from skerry.model.flat import Dice, FlatTable, bits_in, filled
+from skerry.model.flat import Dice, FlatTable, as_bytes, bits_in, filled
 from skerry.model.node_names import Kind, NodeId
 
 UNREACHABLE_HOPS = _UNREACHABLE_HOPS = 24  # compiled, the private names are C integers
@@ -127,7 +127,7 @@ class Neighbours:
         self.quiet = needless and self._are_relays_connected()
         self._hello[0] = self.hops = 0 if self._is_station else hops
         self.bytes_s = self._airtime_bytes_s / max(crowd, tags + _HIDDEN * strangers)
-        return bytes(self._hello[: max(0, min(1 + tags, most_bytes))])
+        return as_bytes(self._hello[: max(0, min(1 + tags, most_bytes))])
 
     def _is_known(self, row: int) -> bool:
         return row > 0 and self._heard.floats[row + _HELLO_AT] > _NEVER

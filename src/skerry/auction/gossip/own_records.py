@@ -3,6 +3,9 @@
 Most go `inward` to the root, and come back in a wave. Until then they are hidden (see `records`). Two kinds
 are flooded at once, since robots take turns to bid by backing off for only milliseconds: a record that leaves
 a parcel open to bids, and a robot's new bid. A record that no wave has brought in time is flooded too.
+
+A robot near a dock overhears the station's calls, and treats the records about itself as its own. Otherwise it
+would withdraw from a parcel that the station has just given to another, and so open that to bids again.
 """
 
 from math import inf
@@ -30,16 +33,14 @@ class OwnRecords:
 
     def hide(self, record: bytes, logical_now_s: float) -> bool:
         """Enters a claim's record, unless it is a new bid, or begins an epoch and so changes a whole belt."""
-        table, store = self._table, self._table.store
-        if epoch_of(record) != table.epochs.get(induct_of(record)):
-            return False
-        held, shown = store.held(record), store.shown_for(record)
-        if robot_of(record) == self._me and not (held and robot_of(held) == self._me):
-            return False
-        if table.merge([record], logical_now_s):
-            store.show(record, shown, logical_now_s)
-            self._await(record, logical_now_s)
-        return True
+        is_new_bid = robot_of(record) == self._me and not self._names_me(self._table.store.held(record))
+        return not is_new_bid and self._enter(record, logical_now_s)
+
+    def overhear(self, records: list[bytes], logical_now_s: float) -> None:
+        """Enters those of a call's records that give this robot a parcel, or take one from it."""
+        for record in records:
+            if self._names_me(record) or self._names_me(self._table.store.held(record)):
+                self._enter(record, logical_now_s)
 
     def tell(self, key: bytes) -> None:
         """The record leaves at the end of the step. A station may list a parcel and tie it before then."""
@@ -67,6 +68,19 @@ class OwnRecords:
             floods.append(record)
             del self._awaited[key]
         return floods
+
+    def _names_me(self, record: bytes) -> bool:
+        return len(record) > 0 and robot_of(record) == self._me
+
+    def _enter(self, record: bytes, logical_now_s: float) -> bool:
+        table, store = self._table, self._table.store
+        if epoch_of(record) != table.epochs.get(induct_of(record)):
+            return False
+        shown = store.shown_for(record)
+        if record > store.held(record) and table.merge([record], logical_now_s):
+            store.show(record, shown, logical_now_s)
+            self._await(record, logical_now_s)
+        return True
 
     def _await(self, record: bytes, logical_now_s: float) -> None:
         self._awaited.pop(record[:KEY_BYTES], None)

@@ -69,7 +69,7 @@ class Waves:
     def on_frame(self, sender: NodeId, sent_number: int, depth: int, sent_s: float) -> None:
         if depth >= NO_DEPTH - 1:
             return
-        latest = (int(sent_s / self._wave_s) + 2) * _RANKS - 1  # the time of sending is rounded down
+        latest = (self._tick_at(sent_s) + 2) * _RANKS - 1  # the time of sending is rounded down
         number = latest - (latest - sent_number) % (_RANKS * _TICKS_SENT)
         if number % _RANKS > self._rank >= 0:
             self._outranked_until_s = max(self._outranked_until_s, self._recent_until(number))

@@ -15,6 +15,7 @@ from hmac import compare_digest
 
 from skerry.model.formats import FORMAT
 from skerry.model.node_names import NodeId
+from skerry.net.radio.keyed_hash import KeyedHash
 
 _FORMAT = b"skerry radio %d" % FORMAT  # it goes into the key, so other formats are not heard
 _HEAD_BYTES = 8
@@ -25,20 +26,16 @@ MOST_FORMER_KEYS = 8
 """One hash has enough bytes for a tag in each of this many places."""
 _AS_FORMER, _AS_NEW = b"former key", b"new key"
 _STAMP_MASK = (1 << 47) - 1
-_update, _digest = blake2b.update, blake2b.digest
 
 
 class FrameMac:
     def __init__(self, site_key: bytes) -> None:
         self._key = blake2b(site_key, person=_FORMAT).digest()
-        self._begin_tag = blake2b(key=self._key, digest_size=_TAG_BYTES).copy
+        self._hash = KeyedHash(self._key)
 
     def close(self, sender: NodeId, stamp: int, payload: bytes, *, greeting: bool = False) -> bytes:
         """`stamp` is the logical time in milliseconds, shifted left by SERIAL_BITS, plus a serial number."""
-        body = (sender << 48 | (stamp & _STAMP_MASK) << 1 | greeting).to_bytes(_HEAD_BYTES) + payload
-        tag = self._begin_tag()
-        _update(tag, body)
-        return body + _digest(tag)
+        return self._hash.seal(sender << 48 | (stamp & _STAMP_MASK) << 1 | greeting, payload)
 
     def with_former_tags(self, frame: bytes, formers: Sequence["FrameMac"]) -> bytes:
         body, count = frame[:-_TAG_BYTES], bytes([len(formers)])
@@ -68,12 +65,7 @@ class FrameMac:
         return _split_tags(blake2b(body, key=self._key, person=_AS_FORMER, digest_size=size).digest())
 
     def is_authentic(self, frame: bytes) -> bool:
-        if len(frame) < _HEAD_BYTES + _TAG_BYTES:
-            return False
-        data = frame  # compiled, this is a pointer, which is cheap to slice
-        tag_at, tag = len(frame) - _TAG_BYTES, self._begin_tag()
-        _update(tag, data[:tag_at])
-        return compare_digest(_digest(tag), data[tag_at : tag_at + _TAG_BYTES])
+        return self._hash.is_sealed(frame)
 
 
 def _split_tags(tags: bytes) -> list[bytes]:
