@@ -34,10 +34,14 @@ The other vehicle's speed is anything up to v, so all this holds between two tha
 that both drive straight from the start of the creep to the crossing.
 """
 
-from dataclasses import dataclass
-from math import cos, pi, sin, sqrt
-from typing import NamedTuple
+from dataclasses import dataclass, replace
+from math import cos, inf, pi, sin, sqrt
+from typing import NamedTuple, Self
 
+from msgspec import UNSET, structs
+
+from skerry.model.equipment import Equipment
+from skerry.model.orders import REAR_M, REVERSE_M_S
 from skerry.model.scanner import Scanner
 
 _USED = 0.95  # of each margin, so that some room is left between two that have stopped
@@ -58,6 +62,30 @@ class SafeSpeeds:
     scanner: Scanner
     top_m_s: float  # of the fastest vehicle on the floor
     accel_m_s2: float  # of the quickest
+
+    @classmethod
+    def of(cls, equipment: Equipment) -> Self:
+        sheet = equipment.scanner
+        assert sheet is not UNSET
+        return cls(sheet, sheet.top_m_s, min(equipment.accel_m_s2 or inf, sheet.brake_m_s2))
+
+    @property
+    def sight_m(self) -> float:
+        """Between the middles of a vehicle at top speed and one that is just in its field."""
+        scanner, top_m_s = self.scanner, self.top_m_s
+        stopping_m = top_m_s * (scanner.response_s + top_m_s / (2 * scanner.brake_m_s2))
+        return scanner.body_m + scanner.front_m + stopping_m + 2 * scanner.position_error_m
+
+    @property
+    def reverse_m_s(self) -> float:
+        """It is a creep for every lane that the vehicle may back into, and lets two back up to each other."""
+        behind = replace(self, scanner=structs.replace(self.scanner, front_m=REAR_M))
+        return min(REVERSE_M_S, self.creep().limit_m_s, self.against_a_lane_m_s, behind.head_on_m_s)
+
+    def before_a_body_m_s(self, apart_m: float) -> float:
+        """For a vehicle that may first see another when their middles are so far apart, at any angle."""
+        margin_m = apart_m - self.scanner.body_m * (1 + sqrt(2)) / 2 - self.scanner.front_m
+        return max(self._covering(max(margin_m, 0.0), after_s=0.0), self.reverse_m_s)
 
     @property
     def head_on_m_s(self) -> float:

@@ -32,6 +32,9 @@ SLIGHT_BEND_RAD = radians(25)
 REVERSE_M_S = 0.3
 """No vehicle reverses faster."""
 
+REAR_M = 0.03
+"""The field of a vehicle that reverses is at least this much longer than its stopping distance."""
+
 
 class Point(Struct, frozen=True, array_like=True):
     """A point of an order, and the edge that leads to it."""

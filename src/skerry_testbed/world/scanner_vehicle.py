@@ -10,12 +10,12 @@ from random import Random
 
 from skerry.floors.floor import Cell
 from skerry.model.node_names import NodeId
-from skerry.model.orders import NO_ORDER, REVERSE_M_S, SLIGHT_BEND_RAD, Point, Progress
+from skerry.model.orders import NO_ORDER, REAR_M, REVERSE_M_S, SLIGHT_BEND_RAD, Point, Progress
 from skerry.model.scanner import Scanner
 from skerry_testbed.world.squares import Square, Squares
 
 _LONGEST_TICK_S, _SHORTEST_TICK_S = 0.05, 0.01
-_REAR_M = 0.03  # the field of a vehicle that reverses is this much longer than its stopping distance
+_REAR_M = REAR_M  # as a C number
 _WARNING_M = 0.05  # the warning field stops it this far before a body would be in the protective field
 _SPARE_M = 0.002  # what it keeps between a body and the protective field as it closes up
 _LEAST_M = 0.001  # a shorter edge has no direction

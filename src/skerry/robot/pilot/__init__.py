@@ -1,0 +1,14 @@
+"""Drives a vehicle that has only a scanner along its navigator's routes. docs/scanners.md has the rules.
+
+    limits      how fast a vehicle may drive each part of a step, so that no two can touch
+    base        the part of the way that has been released, and the orders that say so
+    intents     what a vehicle's beacon says, and what the beacons of others mean for it
+    passages    gets leave to omit a creep, from the plan or from a crossing's owner
+    pilot       decides when to release the next cell, and when to back up
+
+Safety rests on `limits` and `passages` alone. Beacons only spare vehicles from stopping each other.
+"""
+
+from skerry.robot.pilot.pilot import Pilot
+
+__all__ = ["Pilot"]

@@ -1,0 +1,142 @@
+"""The part of a vehicle's way that has been released, and the orders that release it.
+
+The *way* begins with the last cell whose middle the vehicle has reached, and runs on along the route.
+"""
+
+from cmath import phase, rect
+from math import inf, pi, remainder, sqrt, tau
+
+from skerry.floors.floor import Cell
+from skerry.grants.holder import Holder
+from skerry.model.orders import ON_A_POINT_M, Order, Point, Progress
+from skerry.robot.pilot.limits import LEAST_M, Limits, Profile, rolls
+
+_STEP_S = 0.05  # by which its robot may be late
+
+
+class Base:
+    def __init__(self, limits: Limits, holder: Holder, turn_s: float) -> None:
+        self.limits, self.turn_s = limits, turn_s
+        self.way: list[Cell] = []
+        self.order = Order(holder.order_id)
+        self.last_point = 0
+        """The number of the last that has been released."""
+        self.is_over = False
+        """The vehicle has carried out the whole order, so the next points begin a new one."""
+        self._holder = holder
+        self._middles: list[int] = []  # for each released step, the number of its last point
+        self._new_points: list[Point] = []
+        self._end = 0j  # where the base ends
+        self._heading = 0.0  # there
+        self._creep_ends = 0  # the number of the point that ends the last creep
+
+    @property
+    def steps(self) -> int:
+        return len(self._middles)
+
+    @property
+    def end_cell(self) -> Cell:
+        return self.way[len(self._middles)]
+
+    def on_progress(self, progress: Progress) -> bool:
+        """True if the vehicle has reached another cell's middle."""
+        middles, before = self._middles, len(self._middles)
+        if progress.order == self.order.id:
+            while middles and middles[0] <= progress.passed:
+                del middles[0], self.way[0]
+            self.is_over = progress.passed == self.last_point and not progress.driving
+        if self.is_over:
+            self._end, self._heading = complex(progress.x_m, progress.y_m), progress.heading_rad
+        return len(middles) < before
+
+    def cancel(self) -> None:
+        self.order, self.last_point, self.is_over = Order(self._holder.new_order()), 0, False
+        self._middles.clear()
+
+    def begin(self, cell: Cell) -> None:
+        """Call it before adding points. `cell` is the one that the vehicle reports."""
+        if self.is_over:
+            start = Point(self._end.real, self._end.imag, cell)
+            self.order, self.is_over = Order(self._holder.new_order(), (start,)), False
+            self.last_point = self._creep_ends = 0
+
+    def add_step(self, profile: Profile) -> None:
+        """Releases the way's next cell. The vehicle may stand part of the way there, or a little aside."""
+        origin, goal = self.end_cell, self.way[self.steps + 1]
+        middle, length_m = self.limits.middle(goal), profile[-1][0]
+        left_m = abs(run := middle - self._end)
+        for part, (ends_m, limit_m_s) in enumerate(profile[:-1]):
+            if (before_m := length_m - ends_m) < left_m - LEAST_M:
+                place = middle - run * before_m / left_m
+                self._add(Point(place.real, place.imag, origin if 2 * before_m > length_m else goal, limit_m_s))
+                if limit_m_s < profile[part + 1][1]:
+                    self._creep_ends = self.last_point
+        self._add(Point(middle.real, middle.imag, goal, profile[-1][1]))
+        self._middles.append(self.last_point)
+        self._end, self._heading = middle, phase(run) if left_m >= LEAST_M else self._heading
+
+    def add_turn(self) -> None:
+        """Has the vehicle face the way's next cell, at the end of its base."""
+        self._heading = self._next_heading()
+        self._add(Point(self._end.real, self._end.imag, self.end_cell, facing_rad=self._heading))
+
+    def add_reverse(self) -> None:
+        """Backs the vehicle onto the first cell of its way."""
+        self._end = middle = self.limits.middle(self.way[0])
+        self._add(Point(middle.real, middle.imag, self.way[0], self.limits.speeds.reverse_m_s, in_reverse=True))
+
+    def send(self, goal: Cell | None) -> None:
+        """Makes `order` of the points that have been added. `goal` is where the route ends."""
+        order, goal = self.order, None if goal == self.end_cell else goal
+        if self._new_points:
+            first = self.last_point - len(self._new_points)
+            self.order = Order(order.id, (order.points[-1], *self._new_points), first, goal)
+            self._new_points.clear()
+        elif goal != order.goal and (goal is None or order.goal is None):
+            self.order = Order(order.id, order.points[-1:], self.last_point, goal)
+
+    @property
+    def has_to_turn(self) -> bool:
+        """For the next step, at the end of its base."""
+        return not rolls(self._heading, self._next_heading())
+
+    def spare_s(self, progress: Progress) -> float:
+        """For how long after this report the next cell can be held back, without slowing the vehicle."""
+        if self.is_over:
+            return 0.0
+        is_taken, speeds = progress.order == self.order.id, self.limits.speeds
+        if self._creep_ends > (progress.passed if is_taken else 0):
+            return inf
+        left_m, place = 0.0, complex(progress.x_m, progress.y_m)
+        for cell in self.way[1 : self.steps + 1]:
+            left_m += abs((middle := self.limits.middle(cell)) - place)
+            place = middle
+        lag_s, accel = speeds.scanner.order_s[1] + _STEP_S, speeds.accel_m_s2
+        heading = self._heading if self.steps else progress.heading_rad
+        if not rolls(heading, next_heading := self._next_heading()):
+            turn_s = self.turn_s * abs(remainder(next_heading - heading, tau)) / (pi / 2)
+            return max(left_m / speeds.top_m_s, sqrt(2 * left_m / accel)) + turn_s - lag_s
+        speed = progress.speed_m_s
+        peak = min(speeds.top_m_s, sqrt(speed * speed / 2 + accel * left_m))  # at which it begins to brake
+        level_m = left_m - (2 * peak * peak - speed * speed) / (2 * accel)
+        return (peak - speed) / accel + level_m / peak - lag_s if peak else 0.0
+
+    def ends_of_its_step(self, cell: Cell, progress: Progress) -> tuple[Cell, Cell]:
+        """The cells behind and ahead of a vehicle that is nearest to this one. They are the same if it
+        stands on the middle."""
+        middle = self.limits.middle(cell)
+        off = complex(progress.x_m, progress.y_m) - middle
+        if abs(off) <= ON_A_POINT_M:
+            return cell, cell
+        runs = {other: self.limits.middle(other) - middle for other in self.limits.neighbours(cell)}
+        other = min(runs, key=lambda one: abs(phase(runs[one] / off)) if runs[one] else inf)
+        faces_it = (runs[other] * rect(1, -progress.heading_rad)).real > 0
+        return (cell, other) if faces_it else (other, cell)
+
+    def _next_heading(self) -> float:
+        run = self.limits.middle(self.way[self.steps + 1]) - self._end
+        return phase(run) if abs(run) > 2 * ON_A_POINT_M else self._heading
+
+    def _add(self, point: Point) -> None:
+        self._new_points.append(point)
+        self.last_point += 1

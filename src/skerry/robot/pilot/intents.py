@@ -1,0 +1,113 @@
+"""What a vehicle's beacon says of it, and what the beacons of others mean for the next cell.
+
+Times in a beacon count from when it is said, so no clock has to agree. Any beacon may be lost or late.
+"""
+
+from collections.abc import Iterable, Sequence
+from functools import cache
+from struct import Struct
+from typing import NamedTuple
+
+from skerry.floors.floor import Cell
+from skerry.model.node_names import NodeId
+
+MOST_BASE, MOST_NEXT = 5, 3
+
+_STANDS, _NEXT_SHIFT, _BASE_MASK = 0x80, 4, 0x0F
+_TICKS_A_S = 100
+_MOST_TICKS = 0x7FFF
+_DRIVING_KEPT_S, _STANDING_KEPT_S = 1.2, 2.5
+_DUE_KEPT_S = 0.8
+
+
+class Intent(NamedTuple):
+    base: Sequence[Cell]
+    """From the last cell whose middle it has reached."""
+    stands_since: float | None
+    """None while it drives. One that stands between two cells has both in its base."""
+    next_cells: Sequence[Cell] = ()
+    """A vehicle that names none is stopping at the end of its base."""
+    due: Sequence[float] = ()
+    """For each of those, when it wants to release it, or has first wanted to."""
+
+    @property
+    def stops_on(self) -> Sequence[Cell]:
+        return self.base[-1:] if self.stands_since is None else self.base
+
+
+@cache
+def _layout(first_byte: int) -> Struct:
+    base, coming = first_byte & _BASE_MASK, (first_byte & ~_STANDS) >> _NEXT_SHIFT
+    return Struct(f"<Bh{base + coming}I{coming}h")
+
+
+def packed(intent: Intent, now: float) -> bytes:
+    base, stands = intent.base[-MOST_BASE:], intent.stands_since is not None
+    first_byte = len(base) | len(intent.next_cells) << _NEXT_SHIFT | _STANDS * stands
+    times = now if intent.stands_since is None else intent.stands_since, *intent.due
+    since, *due = (max(-_MOST_TICKS, min(round((at - now) * _TICKS_A_S), _MOST_TICKS)) for at in times)
+    return _layout(first_byte).pack(first_byte, since, *base, *intent.next_cells, *due)
+
+
+def unpacked(part: bytes, said_at: float) -> Intent | None:
+    """None if it is malformed. Whatever follows the vehicle's part is ignored."""
+    if not part or len(part) < (layout := _layout(part[0])).size or not (count := part[0] & _BASE_MASK):
+        return None
+    _, since, *rest = layout.unpack_from(part)
+    cells = (len(rest) + count) // 2
+    stands_since = said_at + since / _TICKS_A_S if part[0] & _STANDS else None
+    due = [said_at + ticks / _TICKS_A_S for ticks in rest[cells:]]
+    return Intent(rest[:count], stands_since, rest[count:cells], due)
+
+
+class Neighbours:
+    """The latest beacons. One is unpacked only if its bytes have the cell that is asked about."""
+
+    def __init__(self, me: NodeId) -> None:
+        self.heard: Sequence[tuple[NodeId, float, bytes]] = ()
+        """Each with its sender, and the time when it was said."""
+        self._me = me
+
+    def standing_on(self, cells: Iterable[Cell], now: float) -> list[Cell]:
+        """Those of the cells on which a vehicle stands or is stopping."""
+        standing = [one for one in self.heard if one[2] and not _BASE_MASK < one[2][0] < _STANDS]
+        parts = b"".join([one[2] for one in standing])
+        return [
+            cell
+            for cell in (cells if standing else ())
+            if cell.to_bytes(4, "little") in parts
+            and any(cell in intent.stops_on for _, _, intent in self._naming(cell, standing, now))
+        ]
+
+    def hold(self, cell: Cell, origin: Cell, now: float, *, stands: bool) -> bool:
+        """Whether another's base keeps a vehicle from entering the cell from `origin`."""
+        for _, _, intent in self._naming(cell, self.heard, now):
+            if cell not in (base := intent.base):
+                continue
+            at = base.index(cell)
+            leaves = at < len(base) - 1 and intent.stands_since is None
+            is_ahead = leaves and (base[at - 1] == origin if at else base[1] != origin)
+            is_behind = stands and at > 1 and base[at - 1] == origin
+            if not (is_ahead or is_behind):
+                return True
+        return False
+
+    def come_sooner(self, cell: Cell, origin: Cell, due: float, now: float) -> bool:
+        """Whether the cell is due earlier to one that comes by another way."""
+        for sender, said_at, intent in self._naming(cell, self.heard, now):
+            if cell in intent.next_cells and now < said_at + _DUE_KEPT_S:
+                at = intent.next_cells.index(cell)
+                its_origin = intent.next_cells[at - 1] if at else intent.base[-1]
+                if its_origin != origin and (intent.due[at], sender) < (due, self._me):
+                    return True
+        return False
+
+    def _naming(
+        self, cell: Cell, heard: Sequence[tuple[NodeId, float, bytes]], now: float
+    ) -> list[tuple[NodeId, float, Intent]]:
+        needle, found = cell.to_bytes(4, "little"), []
+        for sender, said_at, part in heard:
+            if needle in part and (intent := unpacked(part, said_at)):
+                if now < said_at + (_DRIVING_KEPT_S if intent.stands_since is None else _STANDING_KEPT_S):
+                    found.append((sender, said_at, intent))
+        return found

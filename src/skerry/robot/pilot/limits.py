@@ -1,0 +1,234 @@
+"""How fast a vehicle may drive each part of a step. `grants/speeds.py` derives the speeds.
+
+A step is the straight drive between the middles of two cells, and its *rivals* are the steps nearby. Of two
+steps that cross or merge, the one with the lower *rank* creeps, and both do if their ranks are equal. A lane
+ranks above any other step, and a lane that leads to a junction along its main axis ranks highest. Two lanes
+into a crossing that has an owner both creep, unless that has granted the passage.
+
+Steps that point at each other have a limit instead, and so has a step before a bend that hides the track.
+Places are complex numbers of metres. A rival is turned and shifted so that the step runs from 0 along x.
+"""
+
+from cmath import phase
+from collections.abc import Iterator
+from enum import IntEnum
+from functools import lru_cache
+from itertools import pairwise
+from math import ceil, cos, inf, pi, sin
+from typing import NamedTuple
+
+from skerry.floors.floor import Cell, Floor
+from skerry.floors.layout import layout_of
+from skerry.floors.layout.crossings import Crossings
+from skerry.floors.waypoints import node_at
+from skerry.grants.speeds import SafeSpeeds
+from skerry.model.equipment import Equipment
+from skerry.model.orders import SLIGHT_BEND_RAD
+
+LEAST_M = 0.002
+"""A shorter step, such as an elevator's, has no direction."""
+
+_PARALLEL_RAD = 0.01
+_JUNCTION_STEPS = 8  # a step that is further from its next junction takes no rank from it
+
+Profile = tuple[tuple[float, float], ...]
+"""The parts of a step, in order. Each ends so many metres from the step's start, and has a speed limit."""
+
+
+class Step(NamedTuple):
+    length_m: float
+    granted: Profile
+    """With a passage: the crossing's grant if `needs_a_grant`, and otherwise a confirmed plan."""
+    creeping: Profile
+    """With a confirmed plan, and no grant."""
+    wary: Profile
+    """For a robot whose plan may be an old one, and which therefore gives way to every rival."""
+
+    @property
+    def needs_a_grant(self) -> bool:
+        return self.granted != self.creeping
+
+
+class _Rank(IntEnum):
+    NO_LANE = 0
+    LANE = 1
+    MAIN_AXIS = 2
+
+
+class _Zone(NamedTuple):
+    from_m: float
+    to_m: float
+    limit_m_s: float
+
+
+class Limits:
+    """Its tables are filled as steps are asked for, and are bounded by the floor."""
+
+    def __init__(self, floor: Floor, equipment: Equipment, crossings: Crossings) -> None:
+        self.floor = floor
+        self.speeds = speeds = SafeSpeeds.of(equipment)
+        self._ground, self._crossings = floor.ground, crossings
+        self._lanes = layout_of(floor, equipment).lanes
+        self._body_m = speeds.scanner.body_m
+        self._error_m = 2 * speeds.scanner.position_error_m
+        self._middles: dict[Cell, complex] = {}
+        self._steps: dict[int, Step] = {}
+        self._kinds: dict[Step, Step] = {}
+
+    def middle(self, cell: Cell) -> complex:
+        if (middle := self._middles.get(cell)) is None:
+            node = node_at(self.floor, cell)
+            middle = self._middles[cell] = complex(node.x, node.y)
+        return middle
+
+    def step(self, origin: Cell, goal: Cell) -> Step:
+        if (step := self._steps.get(key := origin * self._ground.size + goal)) is None:
+            step = self._derive(origin, goal)
+            step = self._steps[key] = self._kinds.setdefault(step, step)
+        return step
+
+    def gives_way(self, origin: Cell, goal: Cell) -> bool:
+        """Whether a vehicle on this step creeps across a main axis, or drives against a lane."""
+        rank = self._rank(origin, goal)
+        return not rank or (rank < _Rank.MAIN_AXIS and len(self.step(origin, goal).creeping) > 1)
+
+    def neighbours(self, cell: Cell) -> list[Cell]:
+        """The free cells that a step joins to this one, in either direction."""
+        near = self._ground.neighbours(cell) if self.floor.tracks else self._ground.within(cell, 1)
+        return [other for other in near if self.floor.free.flat[other]]
+
+    def _derive(self, origin: Cell, goal: Cell) -> Step:
+        start, speeds = self.middle(origin), self.speeds
+        length_m = round(abs(run := self.middle(goal) - start), 9)
+        top_m_s = speeds.top_m_s
+        if self.floor.tracks:
+            limit = self._ground.steps.limit.item(origin, self._ground.move(origin, goal))
+            top_m_s = min(top_m_s, limit * self.floor.cell_m, self._round_a_bend_m_s(origin, goal))
+        always, ungranted, unconfirmed = [_Zone(0, length_m, top_m_s)], [], []
+        rank, in_line = self._rank(origin, goal), self._in_line(origin, goal)
+        for rival in self._rivals(origin, goal) if length_m >= LEAST_M else ():
+            first, last = ((self.middle(cell) - start) * length_m / run for cell in rival)
+            if abs(last - first) < LEAST_M:
+                continue
+            its_rank, angle = self._rank(*rival), abs(phase(last - first))
+            if rival[::-1] in in_line or angle >= pi - SLIGHT_BEND_RAD:
+                if its_rank or not rank:
+                    limit_m_s = speeds.against_a_lane_m_s if its_rank and not rank else speeds.head_on_m_s
+                    always += self._facing(first, last, limit_m_s, is_in_line=rival[::-1] in in_line)
+            elif rival not in in_line and angle > _PARALLEL_RAD:
+                if rank and its_rank and rival[1] == goal and goal in self._crossings.owners:
+                    zones = ungranted
+                else:
+                    zones = always if rank <= its_rank else unconfirmed
+                zones += self._creep(length_m, first, last, (origin, goal), rival)
+        wanted = always, always + ungranted, always + ungranted + unconfirmed
+        return Step(length_m, *(_profile(zones, length_m) for zones in wanted))
+
+    def _rank(self, origin: Cell, goal: Cell) -> _Rank:
+        ground = self._ground
+        if not self._lanes.item(ground.move(origin, goal), origin):
+            return _Rank.NO_LANE
+        for _ in range(_JUNCTION_STEPS if self.floor.tracks else 0):
+            if len(around := self.neighbours(goal)) != 2:
+                break
+            origin, goal = goal, sum(around) - origin
+        heading = ground.heading_after(origin, goal)
+        is_main = self._crossings.main_axes.item(goal) in (heading, ground.opposite(heading))
+        return _Rank.MAIN_AXIS if is_main else _Rank.LANE
+
+    def _rivals(self, origin: Cell, goal: Cell) -> Iterator[tuple[Cell, Cell]]:
+        """They include steps against an arrow, since a vehicle may back up or be found anywhere."""
+        floor, ground = self.floor, self._ground
+        if floor.tracks:
+            radius = (self.speeds.sight_m + self._body_m) / floor.cell_m + 1.5
+            near = {cell for end in (origin, goal) for cell in (end, *ground.within(end, radius))}
+            steps = ((cell, other) for cell in near for other in self.neighbours(cell))
+            yield from (step for step in steps if floor.free.flat[step[0]] and step != (origin, goal))
+            return
+        yield from ((cell, goal) for cell in self.neighbours(goal) if cell not in (origin, 2 * goal - origin))
+        for _ in range(1 + ceil(self.speeds.sight_m / floor.cell_m)):
+            yield goal, origin
+            origin, goal = goal, ground.straight_on(origin, goal)
+            if goal not in self.neighbours(origin):
+                return
+
+    def _rolls_on(self, origin: Cell, goal: Cell) -> Iterator[tuple[Cell, Cell, float]]:
+        """The steps within sight that a vehicle can take next without a stop, and how far each begins."""
+        stack = [(origin, goal, 0.0)]
+        while stack:
+            before, cell, far_m = stack.pop()
+            run = self.middle(cell) - self.middle(before)
+            for onward in self.neighbours(cell) if far_m < 2 * self.speeds.sight_m else ():
+                next_run = self.middle(onward) - self.middle(cell)
+                if min(abs(run), abs(next_run)) >= LEAST_M and rolls(phase(run), phase(next_run)):
+                    yield cell, onward, far_m
+                    stack.append((cell, onward, far_m + abs(next_run)))
+
+    def _in_line(self, origin: Cell, goal: Cell) -> set[tuple[Cell, Cell]]:
+        """The steps on which vehicles follow one another. A grid's need no list, since they are parallel."""
+        if not self.floor.tracks:
+            return set()
+        ahead = {(one, other) for one, other, _ in self._rolls_on(origin, goal)}
+        return {(origin, goal), *ahead, *((other, one) for one, other, _ in self._rolls_on(goal, origin))}
+
+    def _round_a_bend_m_s(self, origin: Cell, goal: Cell) -> float:
+        """The vehicle must be able to stop for the nearest body on its track that its field can miss."""
+        end, scanner = self.middle(goal), self.speeds.scanner
+        run, seen_m, hidden_m = end - self.middle(origin), self._body_m + scanner.side_m - self._error_m, inf
+        for one, other, far_m in self._rolls_on(origin, goal):
+            first, last = (abs(((self.middle(cell) - end) * abs(run) / run).imag) for cell in (one, other))
+            if first < seen_m <= last:
+                share = (seen_m - first) / (last - first)
+                hidden_m = min(hidden_m, far_m + share * abs(self.middle(other) - self.middle(one)))
+        return self.speeds.before_a_body_m_s(hidden_m)
+
+    def _facing(self, first: complex, last: complex, limit_m_s: float, *, is_in_line: bool) -> list[_Zone]:
+        """The part from which a vehicle on the rival could be in sight."""
+        width_m = inf if is_in_line else self._body_m * _breadth(phase(first - last)) + self._error_m
+        if min(abs(first.imag), abs(last.imag)) >= width_m and first.imag * last.imag > 0:
+            return []
+        return [_Zone(last.real - self.speeds.sight_m, first.real, limit_m_s)]
+
+    def _creep(
+        self, length_m: float, first: complex, last: complex, own: tuple[Cell, Cell], rival: tuple[Cell, Cell]
+    ) -> list[_Zone]:
+        """There is none unless a creep would fall on both steps, and one of them leads towards the other."""
+        its_length_m, angle = abs(last - first), abs(phase(last - first))
+        its_crossing_m = its_length_m * first.imag / (first.imag - last.imag)
+        crossing_m = (first + (last - first) * its_crossing_m / its_length_m).real
+        creep = self.speeds.creep(angle)
+        if max(crossing_m, its_crossing_m) < LEAST_M:
+            return []
+        if its_crossing_m - creep.to_m <= 0 or its_crossing_m - creep.from_m >= its_length_m:
+            return []
+        return [_Zone(crossing_m - creep.from_m, crossing_m - creep.to_m, creep.limit_m_s)]
+
+
+def rolls(heading_rad: float, next_rad: float) -> bool:
+    """Whether a vehicle changes from one heading to the other without a stop."""
+    return cos(next_rad - heading_rad) >= cos(SLIGHT_BEND_RAD)
+
+
+def _breadth(angle_rad: float) -> float:
+    """Of a square that is turned so far, in sides."""
+    return abs(sin(angle_rad)) + abs(cos(angle_rad))
+
+
+def _profile(zones: list[_Zone], length_m: float) -> Profile:
+    """Wherever zones overlap, the lowest limit holds. A part that would be tiny joins the slower side."""
+    inside = {round(at_m, 4) for zone in zones for at_m in zone[:2] if LEAST_M < at_m < length_m - LEAST_M}
+    parts: list[tuple[float, float]] = []
+    begins_m = 0.0
+    for from_m, to_m in pairwise([0.0, *sorted(inside), length_m]):
+        at_m = (from_m + to_m) / 2
+        limit_m_s = min(zone.limit_m_s for zone in zones if zone.from_m <= at_m <= zone.to_m)
+        if parts and (limit_m_s == parts[-1][1] or min(to_m - from_m, from_m - begins_m) < 2 * LEAST_M):
+            parts[-1] = to_m, min(limit_m_s, parts[-1][1])
+        else:
+            parts.append((to_m, limit_m_s))
+            begins_m = from_m
+    return tuple(parts)
+
+
+limits_of = lru_cache(maxsize=4)(Limits)
+"""All robots of a process share them."""

@@ -1,0 +1,82 @@
+"""A robot's `Vehicle` port for a vehicle that has only a scanner: a pilot between it and the chassis.
+
+To `ChassisVehicle` the pair looks like a chassis with holds, so lifts, holds and recalls need nothing new.
+"""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from skerry.floors.floor import Cell
+from skerry.floors.routes import route as shortest_route
+from skerry.model.ports import NodeContext, Route, VehicleState
+from skerry.model.vehicle_faults import VehicleFault
+from skerry.robot.pilot import Pilot
+from skerry.transfer import ChassisVehicle
+from skerry.transfer.hardware import Aim, FaultFinder, Lift, OrderTaker, Pose
+
+
+class PilotedChassis:
+    def __init__(self, context: NodeContext, chassis: OrderTaker, pilot: Pilot) -> None:
+        self.pilot = pilot
+        self._context, self._chassis = context, chassis
+        self._wanted: Route | Cell | None = None
+
+    @property
+    def speed_m_s(self) -> float:
+        return self._chassis.speed_m_s
+
+    def fault(self) -> VehicleFault | None:
+        return self._chassis.fault() if isinstance(self._chassis, FaultFinder) else None
+
+    def on_plan(self, context: NodeContext) -> None:
+        self._chassis.on_plan(context)
+        self.pilot.on_plan()
+
+    def follow(self, route: Route, now: float) -> Pose | None:
+        return self._steer(route, route[-1], None, now)
+
+    def pursue(self, aim: Aim, now: float) -> Pose | None:
+        """A cell for which the robot has given no route is reached by the shortest way."""
+        if isinstance(aim, Lift):
+            return self._steer(aim.cell, aim.cell, aim, now)
+        return self._steer(aim, aim, None, now)
+
+    def _steer(
+        self, wanted: Route | Cell | None, goal: Cell | None, lift: Lift | None, now: float
+    ) -> Pose | None:
+        pilot, order = self.pilot, self.pilot.order
+        if was_there := self._is_at(goal):
+            pose = self._chassis.pursue(lift, now)
+        else:
+            pose = self._chassis.pursue(None, now) if pilot.is_at_rest else self._chassis.release(order, now)
+        if pose is None or pose.progress is None:
+            return None
+        is_kept = pose.halted or pose.is_at_a_door
+        if not pilot.is_placed:
+            pilot.place(pose.cell, now)
+        if isinstance(wanted, tuple) or wanted is None:
+            if wanted != self._wanted:
+                pilot.follow(wanted or ())
+        elif wanted != pilot.goal:
+            pilot.follow(tuple(shortest_route(self._context.floor, pilot.stop_cell, wanted)))
+        self._wanted, is_done = wanted, pose.done and order is pilot.order
+        pilot.step(pose.progress, pose.cell, now, is_done=is_done, is_kept=is_kept)
+        if pilot.order is not order:
+            self._chassis.release(pilot.order, now)
+        elif lift and not was_there and self._is_at(goal):
+            pose = self._chassis.pursue(lift, now) or pose
+        done = pose.done and self._is_at(goal)
+        return replace(pose, done=done, stop_cell=pilot.stop_cell, sight=pilot.sight)
+
+    def _is_at(self, goal: Cell | None) -> bool:
+        return self.pilot.is_at_rest and goal in (None, self.pilot.stop_cell)
+
+
+class PilotedVehicle(ChassisVehicle):
+    def step(self, now: float) -> Sequence[VehicleState]:
+        states = super().step(now)
+        assert isinstance(self._chassis, PilotedChassis)
+        if (due := self._chassis.pilot.due) > now:  # or else the pilot was not asked, and will be
+            self.due_at = min(self.due_at, due)
+        return states
