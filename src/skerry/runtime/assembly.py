@@ -37,9 +37,11 @@ from skerry.model.ports import (
 from skerry.model.strategy import Auctioneer, Bidder, Strategy
 from skerry.model.write_behind import GatedLink, Offload, WriteBehindDisk
 from skerry.robot import RobotConfig, RobotNode
+from skerry.robot.pilot import Pilot
 from skerry.robot.traffic import road_map_of
 from skerry.runtime.config_files import blaming, convert
 from skerry.runtime.no_belt import NoAuction
+from skerry.runtime.piloted_vehicle import PilotedChassis, PilotedVehicle
 from skerry.runtime.traffic_nodes import RobotInTraffic
 from skerry.site_plan import (
     LabelledDisk,
@@ -177,7 +179,11 @@ class Assembly:
         context, computer = self.context, self._computer
         self.exchange.use_radio(radio)
         beacons = self._beacons_on(radio)
-        vehicle = ChassisVehicle(
+        kind = ChassisVehicle
+        if beacons:
+            with blaming(computer.plan_path, "equipment.scanner"):
+                kind, chassis = PilotedVehicle, PilotedChassis(context, chassis, Pilot(context, beacons))
+        vehicle = kind(
             context,
             chassis,
             dock,
@@ -192,7 +198,7 @@ class Assembly:
         if beacons is None:
             return RobotNode(context, bidder, vehicle, dock, *rest), vehicle
         node = RobotInTraffic(context, bidder, vehicle, beacons.watch(dock), *rest)
-        node.beacons = beacons
+        node.beacons, beacons.on_answer = beacons, vehicle.wake
         return node, vehicle
 
     def induct(

@@ -9,15 +9,21 @@ from msgspec.structs import replace
 
 from skerry.floors.floor import Cell
 from skerry.floors.routes import route as shortest_route
+from skerry.model.errors import BadInput
 from skerry.model.ports import NodeContext, Route, VehicleState
 from skerry.model.vehicle_faults import VehicleFault
 from skerry.robot.pilot import Pilot
 from skerry.transfer import ChassisVehicle
-from skerry.transfer.hardware import Aim, FaultFinder, Lift, OrderTaker, Pose
+from skerry.transfer.hardware import Aim, Chassis, FaultFinder, Lift, OrderTaker, Pose
 
 
 class PilotedChassis:
-    def __init__(self, context: NodeContext, chassis: OrderTaker, pilot: Pilot) -> None:
+    def __init__(self, context: NodeContext, chassis: Chassis, pilot: Pilot) -> None:
+        if not isinstance(chassis, OrderTaker):
+            raise BadInput(
+                "this robot's driver can't release a base with speed limits, so nothing would keep its "
+                "vehicle from others. Give it another driver, or take this table out of the plan"
+            )
         self.pilot = pilot
         self._context, self._chassis = context, chassis
         self._wanted: Route | Cell | None = None

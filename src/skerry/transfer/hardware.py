@@ -215,7 +215,8 @@ class RouteFollower(Protocol):
         """Called in place of `pursue` while the aim is to reach the route's end by that route."""
 
 
-class OrderTaker(Protocol):
+@runtime_checkable
+class OrderTaker(Chassis, Protocol):
     """A chassis whose vehicle drives only what has been released to it. Its poses have `progress`."""
 
     def release(self, order: Order, now: float) -> Pose | None:

@@ -32,9 +32,13 @@ from skerry_testbed.process.emulated_drivers import ChassisNews, EmulatedDock, W
 from skerry_testbed.process.fork_server import Spawn
 from skerry_testbed.process.memory_sampler import learn_classes, sample_memory_regularly
 from skerry_testbed.process.old_or_empty_disk import RollbackDisk
-from skerry_testbed.world.emulated_hardware import EmulatedChute, EmulatedConveyor, declare_hardware
+from skerry_testbed.world.emulated_hardware import (
+    EmulatedChute,
+    EmulatedConveyor,
+    chassis_of,
+    declare_hardware,
+)
 from skerry_testbed.world.hardware import sensors_with_stands
-from skerry_testbed.world.route_orders import chassis_of
 
 _UPTIME_S = 1000.0
 _BACKLOG = 1024

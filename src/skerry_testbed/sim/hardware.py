@@ -19,10 +19,14 @@ from skerry_testbed.sim.failpoints import Failpoints, Port
 from skerry_testbed.sim.node_process import Host
 from skerry_testbed.sim.timeline import Timeline
 from skerry_testbed.world import hardware as calls
-from skerry_testbed.world.emulated_hardware import EmulatedChassis, EmulatedChute, EmulatedConveyor
+from skerry_testbed.world.emulated_hardware import (
+    EmulatedChassis,
+    EmulatedChute,
+    EmulatedConveyor,
+    chassis_of,
+)
 from skerry_testbed.world.hardware import Answer, Hardware, Pursue, Report, StationCall
 from skerry_testbed.world.physics import Physics
-from skerry_testbed.world.route_orders import chassis_of
 from skerry_testbed.world.scenario import DiskFate
 
 _SENSING = (calls.Scan, calls.HasPassed, calls.IsWaiting, calls.IsClear)

@@ -10,6 +10,7 @@ from skerry.model.ports import Label, NodeContext, Route
 from skerry.model.real_hardware import Real
 from skerry.transfer.hardware import Aim, Monitor, OrderTaker, Pose
 from skerry_testbed.world import hardware
+from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.hardware import Answer, Pursue, Report, StationCall
 from skerry_testbed.world.scenario import Scenario
 
@@ -77,6 +78,12 @@ class OrderedChassis(EmulatedChassis, OrderTaker):
             self.order, self._aim, self._aims_told = order, None, self._aims_told + 1
             self._tell(Pursue(None, order))
         return self.latest.pose if self.is_at_rest else replace(self.latest.pose, done=False)
+
+
+def chassis_of(fleet_setup: FleetSetup, robot: NodeId, tell: Callable[[Pursue], None]) -> EmulatedChassis:
+    """The kind that the scenario asks for."""
+    kind = OrderedChassis if fleet_setup.scenario.scanner else EmulatedChassis
+    return kind(fleet_setup.speeds_m_s[robot], tell)
 
 
 class EmulatedConveyor(Monitor):

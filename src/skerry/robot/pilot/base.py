@@ -68,7 +68,9 @@ class Base:
         for part, (ends_m, limit_m_s) in enumerate(profile[:-1]):
             if (before_m := length_m - ends_m) < left_m - LEAST_M:
                 place = middle - run * before_m / left_m
-                self._add(Point(place.real, place.imag, origin if 2 * before_m > length_m else goal, limit_m_s))
+                self._add(
+                    Point(place.real, place.imag, origin if 2 * before_m > length_m else goal, limit_m_s)
+                )
                 if limit_m_s < profile[part + 1][1]:
                     self._creep_ends = self.last_point
         self._add(Point(middle.real, middle.imag, goal, profile[-1][1]))
@@ -83,7 +85,9 @@ class Base:
     def add_reverse(self) -> None:
         """Backs the vehicle onto the first cell of its way."""
         self._end = middle = self.limits.middle(self.way[0])
-        self._add(Point(middle.real, middle.imag, self.way[0], self.limits.speeds.reverse_m_s, in_reverse=True))
+        self._add(
+            Point(middle.real, middle.imag, self.way[0], self.limits.speeds.reverse_m_s, in_reverse=True)
+        )
 
     def send(self, goal: Cell | None) -> None:
         """Makes `order` of the points that have been added. `goal` is where the route ends."""

@@ -64,11 +64,13 @@ class _Zone(NamedTuple):
 class Limits:
     """Its tables are filled as steps are asked for, and are bounded by the floor."""
 
-    def __init__(self, floor: Floor, equipment: Equipment, crossings: Crossings) -> None:
+    def __init__(self, floor: Floor, equipment: Equipment, crossings: Crossings, *, crawls: bool) -> None:
+        """While a site `crawls`, robots may have plans whose lanes differ, so no step counts as a lane."""
         self.floor = floor
         self.speeds = speeds = SafeSpeeds.of(equipment)
         self._ground, self._crossings = floor.ground, crossings
         self._lanes = layout_of(floor, equipment).lanes
+        self._crawls = crawls
         self._body_m = speeds.scanner.body_m
         self._error_m = 2 * speeds.scanner.position_error_m
         self._middles: dict[Cell, complex] = {}
@@ -100,11 +102,11 @@ class Limits:
     def _derive(self, origin: Cell, goal: Cell) -> Step:
         start, speeds = self.middle(origin), self.speeds
         length_m = round(abs(run := self.middle(goal) - start), 9)
-        top_m_s = speeds.top_m_s
+        top_m_s = speeds.against_a_lane_m_s if self._crawls else speeds.top_m_s
         if self.floor.tracks:
             limit = self._ground.steps.limit.item(origin, self._ground.move(origin, goal))
             top_m_s = min(top_m_s, limit * self.floor.cell_m, self._round_a_bend_m_s(origin, goal))
-        always, ungranted, unconfirmed = [_Zone(0, length_m, top_m_s)], [], []
+        always, ungranted, unconfirmed = [_Zone(0, length_m, top_m_s)], list[_Zone](), list[_Zone]()
         rank, in_line = self._rank(origin, goal), self._in_line(origin, goal)
         for rival in self._rivals(origin, goal) if length_m >= LEAST_M else ():
             first, last = ((self.middle(cell) - start) * length_m / run for cell in rival)
@@ -126,7 +128,7 @@ class Limits:
 
     def _rank(self, origin: Cell, goal: Cell) -> _Rank:
         ground = self._ground
-        if not self._lanes.item(ground.move(origin, goal), origin):
+        if self._crawls or not self._lanes.item(ground.move(origin, goal), origin):
             return _Rank.NO_LANE
         for _ in range(_JUNCTION_STEPS if self.floor.tracks else 0):
             if len(around := self.neighbours(goal)) != 2:

@@ -91,7 +91,10 @@ class Pilot:
         """The vehicle joins the route at `stop_cell`, and stops there if that is not on it."""
         self._route, base = route, self._base
         fixed, cell = 0 if self._is_held_up else base.steps, self.stop_cell
-        before, base.way = base.way, [*base.way[:fixed], *(route[route.index(cell) :] if cell in route else (cell,))]
+        before, base.way = (
+            base.way,
+            [*base.way[:fixed], *(route[route.index(cell) :] if cell in route else (cell,))],
+        )
         if base.way[fixed + 1 : fixed + 2] != before[fixed + 1 : fixed + 2]:
             self._needs_since = self._free_since = inf
             if self._is_held_up:
@@ -123,7 +126,8 @@ class Pilot:
         self._beacons.send(packed(self._intent(cell, spare_s), now), self._holder.take_report(), now)
 
     def _limits(self) -> Limits:
-        return limits_of(self._context.floor, self._context.equipment, self._beacons.terms.crossings)
+        context, terms = self._context, self._beacons.terms
+        return limits_of(context.floor, context.equipment, terms.crossings, crawls=terms.crawls)
 
     def _is_past(self, at: float) -> bool:
         """If not, it asks to be stepped then."""
@@ -175,7 +179,9 @@ class Pilot:
                 base.way = self._onward_from(cell)
             return
         base.begin(cell)
-        self._backs |= behind in self._route and ahead not in self._route and not self._barred_before.get(behind)
+        self._backs |= (
+            behind in self._route and ahead not in self._route and not self._barred_before.get(behind)
+        )
         if self._backs:
             base.way = self._onward_from(behind)
             base.add_reverse()
@@ -247,7 +253,9 @@ class Pilot:
         self._free_since = min(self._free_since, now)
         if passages.is_granted(origin, cell):
             return True
-        if now < self._free_since + _DEFERS_S and neighbours.come_sooner(cell, origin, self._needs_since, now):
+        if now < self._free_since + _DEFERS_S and neighbours.come_sooner(
+            cell, origin, self._needs_since, now
+        ):
             return False
         if not self._barred_before:
             passages.ask_for(self._base, self._base.way[self._base.steps :][: 1 + _ASKS_AHEAD], now)
