@@ -8,7 +8,7 @@ from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.orders import Order
 from skerry.model.ports import Label, NodeContext, Route
 from skerry.model.real_hardware import Real
-from skerry.transfer.hardware import Aim, Monitor, OrderTaker, Pose
+from skerry.transfer.hardware import Aim, Monitor, Pose
 from skerry_testbed.world import hardware
 from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.hardware import Answer, Pursue, Report, StationCall
@@ -56,7 +56,7 @@ class EmulatedChassis:
         return replace(pose, done=False, to_go_m=None, to_go_s=None)
 
 
-class OrderedChassis(EmulatedChassis, OrderTaker):
+class OrderedChassis(EmulatedChassis):
     """Of a vehicle that has only a scanner. `pursue` takes a lift on the cell where it stands, or None."""
 
     def __init__(self, speed_m_s: float, tell: Callable[[Pursue], None]) -> None:

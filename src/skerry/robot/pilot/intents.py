@@ -108,6 +108,7 @@ class Neighbours:
         needle, found = cell.to_bytes(4, "little"), []
         for sender, said_at, part in heard:
             if needle in part and (intent := unpacked(part, said_at)):
-                if now < said_at + (_DRIVING_KEPT_S if intent.stands_since is None else _STANDING_KEPT_S):
+                kept_s = _DRIVING_KEPT_S if intent.stands_since is None else _STANDING_KEPT_S
+                if now < said_at + kept_s:
                     found.append((sender, said_at, intent))
         return found

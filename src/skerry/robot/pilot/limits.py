@@ -42,7 +42,7 @@ class Step(NamedTuple):
     creeping: Profile
     """With a confirmed plan, and no grant."""
     wary: Profile
-    """For a robot whose plan may be an old one, and which therefore gives way to every rival."""
+    """While robots may have different plans. Any rival may then be a lane, and have the main axis."""
 
     @property
     def needs_a_grant(self) -> bool:
@@ -64,13 +64,11 @@ class _Zone(NamedTuple):
 class Limits:
     """Its tables are filled as steps are asked for, and are bounded by the floor."""
 
-    def __init__(self, floor: Floor, equipment: Equipment, crossings: Crossings, *, crawls: bool) -> None:
-        """While a site `crawls`, robots may have plans whose lanes differ, so no step counts as a lane."""
+    def __init__(self, floor: Floor, equipment: Equipment, crossings: Crossings) -> None:
         self.floor = floor
         self.speeds = speeds = SafeSpeeds.of(equipment)
         self._ground, self._crossings = floor.ground, crossings
         self._lanes = layout_of(floor, equipment).lanes
-        self._crawls = crawls
         self._body_m = speeds.scanner.body_m
         self._error_m = 2 * speeds.scanner.position_error_m
         self._middles: dict[Cell, complex] = {}
@@ -102,11 +100,12 @@ class Limits:
     def _derive(self, origin: Cell, goal: Cell) -> Step:
         start, speeds = self.middle(origin), self.speeds
         length_m = round(abs(run := self.middle(goal) - start), 9)
-        top_m_s = speeds.against_a_lane_m_s if self._crawls else speeds.top_m_s
+        top_m_s = speeds.top_m_s
         if self.floor.tracks:
             limit = self._ground.steps.limit.item(origin, self._ground.move(origin, goal))
             top_m_s = min(top_m_s, limit * self.floor.cell_m, self._round_a_bend_m_s(origin, goal))
-        always, ungranted, unconfirmed = [_Zone(0, length_m, top_m_s)], list[_Zone](), list[_Zone]()
+        always, ungranted = [_Zone(0, length_m, top_m_s)], list[_Zone]()
+        unconfirmed = [_Zone(0, length_m, speeds.against_a_lane_m_s)]
         rank, in_line = self._rank(origin, goal), self._in_line(origin, goal)
         for rival in self._rivals(origin, goal) if length_m >= LEAST_M else ():
             first, last = ((self.middle(cell) - start) * length_m / run for cell in rival)
@@ -128,7 +127,7 @@ class Limits:
 
     def _rank(self, origin: Cell, goal: Cell) -> _Rank:
         ground = self._ground
-        if self._crawls or not self._lanes.item(ground.move(origin, goal), origin):
+        if not self._lanes.item(ground.move(origin, goal), origin):
             return _Rank.NO_LANE
         for _ in range(_JUNCTION_STEPS if self.floor.tracks else 0):
             if len(around := self.neighbours(goal)) != 2:

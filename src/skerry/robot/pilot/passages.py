@@ -4,6 +4,7 @@
 """
 
 from collections.abc import Sequence
+from itertools import pairwise
 from math import inf
 
 from skerry.floors.floor import Cell
@@ -15,8 +16,9 @@ _TURN_S = 1.5  # likewise, for a crossing that seems free while its owner says t
 
 
 class Passages:
-    def __init__(self, holder: Holder) -> None:
-        self._holder = holder
+    def __init__(self, holder: Holder, *, crawls: bool) -> None:
+        """A site `crawls` between two plans whose rights differ, and no vehicle then has any leave."""
+        self._holder, self._crawls = holder, crawls
         self._asked: dict[tuple[Cell, Cell], tuple[int, float]] = {}  # by step: the number, and since when
         self._in_line: int | None = None  # the request that an owner has last told to wait
         self._hears_owners = True
@@ -28,7 +30,7 @@ class Passages:
     def ask_for(self, base: Base, cells: Sequence[Cell], now: float) -> None:
         """Asks for the steps along these cells that need a grant, and withdraws every other request."""
         limits, asked, self._asked = base.limits, self._asked, {}
-        for step in zip(cells, cells[1:], strict=False):
+        for step in pairwise(cells):
             if step in asked:
                 self._asked[step] = asked.pop(step)
             elif limits.step(*step).needs_a_grant:
@@ -59,7 +61,7 @@ class Passages:
             if asked:
                 holder.withdraw(asked[0])
                 self._hears_owners &= asked[0] == self._in_line
-            number = holder.take_main_axis() if step.creeping != step.wary else None
+            number = None if self._crawls else holder.take_main_axis()
             profile = step.wary if number is None else step.creeping
         base.add_step(profile)
         if number is not None:

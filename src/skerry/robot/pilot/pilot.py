@@ -41,7 +41,8 @@ class Pilot:
         self._context, self._beacons = context, beacons
         self._holder = holder = Holder(context.me, beacons.terms.plan, context.random)
         self._base = Base(self._limits(), holder, context.equipment.turn_s)
-        self._passages, self._neighbours = Passages(holder), Neighbours(context.me)
+        self._passages = Passages(holder, crawls=beacons.terms.crawls)
+        self._neighbours = Neighbours(context.me)
         self._route: Route = ()
         self._progress: Progress | None = None
         self._now = self._reported_at = self._moved_at = self._cancelled_at = -inf
@@ -85,7 +86,7 @@ class Pilot:
         """A base that has been released stays as it is."""
         self._holder.on_plan(self._beacons.terms.plan)
         self._base.limits, self._base.turn_s = self._limits(), self._context.equipment.turn_s
-        self._passages = Passages(self._holder)
+        self._passages = Passages(self._holder, crawls=self._beacons.terms.crawls)
 
     def follow(self, route: Route) -> None:
         """The vehicle joins the route at `stop_cell`, and stops there if that is not on it."""
@@ -126,8 +127,7 @@ class Pilot:
         self._beacons.send(packed(self._intent(cell, spare_s), now), self._holder.take_report(), now)
 
     def _limits(self) -> Limits:
-        context, terms = self._context, self._beacons.terms
-        return limits_of(context.floor, context.equipment, terms.crossings, crawls=terms.crawls)
+        return limits_of(self._context.floor, self._context.equipment, self._beacons.terms.crossings)
 
     def _is_past(self, at: float) -> bool:
         """If not, it asks to be stepped then."""
