@@ -3,7 +3,7 @@
 Times in a beacon count from when it is said, so no clock has to agree. Any beacon may be lost or late.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import cache
 from struct import Struct
 from typing import NamedTuple
@@ -18,6 +18,10 @@ _TICKS_A_S = 100
 _MOST_TICKS = 0x7FFF
 _DRIVING_KEPT_S, _STANDING_KEPT_S = 1.2, 2.5
 _DUE_KEPT_S = 0.8
+_NO_TURN = 2
+
+Turns = Callable[[Cell, Cell, Cell], bool]
+"""Whether a vehicle has to stop and turn on the second of three cells."""
 
 
 class Intent(NamedTuple):
@@ -79,14 +83,18 @@ class Neighbours:
             and any(cell in intent.stops_on for _, _, intent in self._naming(cell, standing, now))
         ]
 
-    def hold(self, cell: Cell, origin: Cell, now: float, *, stands: bool) -> bool:
-        """Whether another's base keeps a vehicle from entering the cell from `origin`."""
+    def hold(self, cell: Cell, origin: Cell, now: float, turns: Turns, *, stands: bool) -> bool:
+        """Whether another's base keeps a vehicle from entering the cell from `origin`. It may follow one that
+        has been told to leave, unless that is about to turn nearby, and swing its corners into its field."""
         for _, _, intent in self._naming(cell, self.heard, now):
             if cell not in (base := intent.base):
                 continue
             at = base.index(cell)
             leaves = at < len(base) - 1 and intent.stands_since is None
             is_ahead = leaves and (base[at - 1] == origin if at else base[1] != origin)
+            if is_ahead and _NO_TURN:
+                cells = (*base, *intent.next_cells)[max(at - 1, 0) : at + _NO_TURN + 1]
+                is_ahead = not any(map(turns, cells, cells[1:], cells[2:]))
             is_behind = stands and at > 1 and base[at - 1] == origin
             if not (is_ahead or is_behind):
                 return True

@@ -87,6 +87,15 @@ class Limits:
             step = self._steps[key] = self._kinds.setdefault(step, step)
         return step
 
+    def turns(self, before: Cell, cell: Cell, after: Cell) -> bool:
+        """Whether a vehicle stops on the cell to turn. Another plan's beacon may name cells that this lacks."""
+        if not self.floor.tracks:
+            return cell - before != after - cell
+        if max(before, cell, after) >= self._ground.size:
+            return False
+        middle = self.middle(cell)
+        return not rolls(phase(middle - self.middle(before)), phase(self.middle(after) - middle))
+
     def gives_way(self, origin: Cell, goal: Cell) -> bool:
         """Whether a vehicle on this step creeps across a main axis, or drives against a lane."""
         rank = self._rank(origin, goal)

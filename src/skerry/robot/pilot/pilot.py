@@ -21,7 +21,8 @@ from skerry.robot.pilot.passages import Passages
 
 _LOOK_S, _LOOK_AT_REST_S = 0.25, 1.0  # between two looks at the beacons
 _EARLY_S = 0.15  # a step that comes so early for a release makes it, and spares another step
-_ASKS_AHEAD = 2  # steps beyond the base
+_ASKS_AHEAD = 1  # steps beyond the base
+_ASKS_S = 0.9
 _DEFERS_S = 2.0  # at most, to one that is due earlier at a free cell, and doesn't take it
 _RETRY_S = 1.0  # for an order that the vehicle has lost
 _BARRED_S = 0.8  # on a middle, until the navigator is told
@@ -120,7 +121,7 @@ class Pilot:
         spare_s = inf
         if len(base.way) > base.steps + 1 and (base.is_over or base.order.points) and not self._backs:
             spare_s = self._release(cell, progress)
-        asks = spare_s < inf and not self._barred_before
+        asks = spare_s < _ASKS_S and not self._barred_before
         self._passages.ask_for(base, base.way[base.steps :][: 1 + _ASKS_AHEAD] if asks else (), now)
         base.send(base.way[-1])
         self._look(cell)
@@ -227,7 +228,7 @@ class Pilot:
             if base.steps and self._barred_before and not progress.speed_m_s:
                 return inf  # one step is enough to find out whether the way has cleared
             if (spare_s := base.spare_s(progress) - (now - self._reported_at)) > _EARLY_S:
-                self._is_past(now + spare_s)
+                self._is_past(now + (spare_s if spare_s < _ASKS_S else spare_s - _ASKS_S / 2))
                 break
             self._needs_since = min(self._needs_since, now)
             if not self._may_enter(base.end_cell, base.way[base.steps + 1]):
@@ -247,7 +248,7 @@ class Pilot:
         now, neighbours, passages = self._now, self._neighbours, self._passages
         if cell in self._barred_before and not self._is_past(self._yields_until):
             return False
-        if neighbours.hold(cell, origin, now, stands=not self._base.steps):
+        if neighbours.hold(cell, origin, now, self._base.limits.turns, stands=not self._base.steps):
             self._free_since = inf
             return False
         self._free_since = min(self._free_since, now)
