@@ -10,12 +10,14 @@ from math import inf
 from types import SimpleNamespace
 from typing import Any, NamedTuple, cast
 
+from msgspec.structs import replace
+
 from skerry.floors.floor import Cell
 from skerry.floors.layout import layout_of
 from skerry.floors.layout.crossings import derive_crossings
-from skerry.grants import owner
+from skerry.grants.owner import Duties, Owner
 from skerry.grants.beacons import KEPT_S, RIDE_WITHIN_S
-from skerry.grants.messages import Answer, Report, ThisPlan, Wait
+from skerry.grants.messages import Answer, Done, Report, ThisPlan, Wait
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Route
 from skerry.robot.pilot import Pilot
@@ -52,6 +54,7 @@ class _Robot:
         self.answers: list[tuple[float, Answer]] = []
         self.beacons: list[tuple[float, tuple[NodeId, float, bytes]]] = []  # each after when it is heard
         self.bucket = (0, 0)
+        self.dones: tuple[Done, ...] = ()  # that no beacon has delivered yet
         self.progress = fleet.bodies.vehicles[number].progress()
         self.restart()
 
@@ -83,8 +86,10 @@ class _Robot:
         fleet = self.fleet
         if report.which_plan is not None:
             fleet.answer(self.number, ThisPlan(report.which_plan, _PLAN))
+        self.dones += report.dones
         if fleet.rng.random() < fleet.air.loss:
             return
+        report, self.dones = replace(report, dones=self.dones), ()
         bucket = int(self.progress.x_m // _BUCKET_M), int(self.progress.y_m // _BUCKET_M)
         fleet.buckets[self.bucket].pop(self, None)
         self.bucket, fleet.buckets[bucket][self] = bucket, None
@@ -116,12 +121,7 @@ class PilotedFleet:
         radios = (*floor.induct_ids, *floor.eject_ids) if air.has_owners else ()
         crossings = derive_crossings(floor, layout_of(floor, equipment), radios, _REACH_M)
         self.terms = SimpleNamespace(plan=_PLAN, crossings=crossings, crawls=False)
-        everybody = frozenset(setup.robots)
-        self._owner = owner.Owner(
-            0, owner.Terms(_PLAN, frozenset(crossings.owners), everybody, everybody), self.rng
-        )
-        self._owner.roll_call.missing.clear()
-        self._repeat_s = 0.0
+        self._owner = Owner(0, Duties(_PLAN, crossings.owners), (), setup.robots, self.rng)
         self._timers: list[tuple[float, NodeId]] = []
         self.robots = [_Robot(self, number) for number in setup.robots]
 
@@ -137,10 +137,6 @@ class PilotedFleet:
             self.robots[number].progress = bodies.vehicles[number].progress()
             self._wake(self.robots[number], now)
         bodies.changed.clear()
-        if now >= self._repeat_s:
-            self._repeat_s = now + 1
-            for grant in self._owner.repeats(now):
-                self.answer(grant.robot, grant)
         while self._timers and self._timers[0][0] <= now:
             due_s, number = heappop(self._timers)
             if (robot := self.robots[number]).due_s == due_s:
@@ -169,11 +165,8 @@ class PilotedFleet:
         return self.robots[number].pilot.sight
 
     def tell_the_owner(self, report: Report) -> None:
-        grants = self._owner.on_report(report, self.now)
-        for grant in grants:
-            self.answer(grant.robot, grant)
-        for number in {ask.number for ask in report.asks} - {grant.number for grant in grants}:
-            self.answer(report.robot, Wait(number))
+        for number, answer in self._owner.on_report(report, self.now):
+            self.answer(number, answer)
 
     def answer(self, number: NodeId, answer: Answer) -> None:
         self.robots[number].answers.append((self.now + _ANSWER_S, answer))
