@@ -1,4 +1,4 @@
-"""Navigators and pilots alone, on the test world's vehicles with scanners, .
+"""Navigators and pilots alone, on the test world's vehicles with scanners.
 
     python benchmarks/pilots.py sorter narrows --radio good none --with "" robot.pilot.pilot._YIELDS_S=1
 

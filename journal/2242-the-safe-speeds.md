@@ -6,7 +6,7 @@ The study of [grants](2240-grants-at-crossings.md) had right angles only, and no
 
 ## What was chosen
 
-`grants/speeds.py` derives every limit from the vehicle's data, and uses 95% of each margin. For the usual vehicle, at 1.5 m/s and 2 m/s², that is 0.77 m/s head on, 0.18 m/s against a lane, and these creeps:
+`model/safe_speeds.py` derives every limit from the vehicle's data, and uses 95% of each margin. For the usual vehicle, at 1.5 m/s and 2 m/s², that is 0.77 m/s head on, 0.18 m/s against a lane, and these creeps:
 
 | angle between the headings | from, before the crossing | to | m/s | takes |
 | --- | --- | --- | --- | --- |

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from skerry.grants.speeds import SafeSpeeds
+from skerry.model.safe_speeds import SafeSpeeds
 from skerry.model.scanner import Scanner
 from tests.world.scanner_floor import EXACT, OPEN, ScannerFloor, at
 

@@ -46,9 +46,9 @@ class Wanderers:
         fleet, began = self.fleet, round(self.fleet.now * 2)
         for half in range(began, began + 2 * seconds):
             for robot in fleet.robots:
-                pilot = robot.pilot
                 if self.rng.random() < 0.002:
                     robot.restart()
+                pilot = robot.pilot
                 if pilot.sight or pilot.stop_cell == pilot.goal or self.rng.random() < 0.05:
                     fleet.follow(robot.number, self._walk(pilot.stop_cell, pilot.sight), fleet.now)
             while fleet.next_s < (half + 1) / 2:

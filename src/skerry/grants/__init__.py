@@ -3,7 +3,6 @@
 A vehicle *creeps* into a cell unless it has the cell's main axis, or a *grant* from the station that owns the
 cell. Silence therefore costs only speed. journal/2240-grants-at-crossings.md has the protocol and its model.
 
-    speeds      how slowly a vehicle creeps, and where
     terms       what the plan says
     messages    what robots and owners say
     holder      a robot's rules

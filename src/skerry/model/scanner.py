@@ -1,5 +1,6 @@
 """The data sheet of a vehicle that has only a scanner to keep it from others. See docs/scanners.md."""
 
+from math import sqrt
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -18,6 +19,11 @@ class Scanner(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     warning_field: bool = True  # it brakes in time for what it sees, and so avoids most protective stops
     order_s: tuple[_Seconds, _Seconds] = (0.1, 0.3)  # from an order until the vehicle acts on it
     position_error_m: Annotated[float, Meta(ge=0, le=1)] = 0.02  # from where it believes that it is
+
+    @property
+    def sweep_m(self) -> float:
+        """By so much its corners reach beyond its sides, as it turns on the spot."""
+        return self.body_m * (sqrt(2) - 1) / 2
 
 
 class ScannerSettings(Scanner, frozen=True, kw_only=True):

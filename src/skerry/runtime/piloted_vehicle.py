@@ -30,7 +30,7 @@ class PilotedChassis:
 
     @property
     def speed_m_s(self) -> float:
-        return self._chassis.speed_m_s
+        return min(self._chassis.speed_m_s, self.pilot.top_m_s)
 
     def fault(self) -> VehicleFault | None:
         return self._chassis.fault() if isinstance(self._chassis, FaultFinder) else None

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from skerry.floors.floor import Cell, Floor
 from skerry.floors.layout import layout_of
 from skerry.floors.travel_times import TravelTimes
+from skerry.model.safe_speeds import SafeSpeeds
 from skerry.model.errors import BadInput
 from skerry.model.node_names import IDS, Kind, NodeId, id_of, kind_of, name_of
 from skerry.robot.traffic import road_map_of
@@ -35,6 +36,8 @@ class FleetSetup:
         self.scenario = scenario
         self.floor = floor
         self.equipment = scenario.equipment()
+        if scenario.scanner:
+            SafeSpeeds.of(self.equipment).check(None if floor.tracks else floor.cell_m)
         TravelTimes(floor, self.equipment, for_a_robot=True).prepare()
         self.layout = layout_of(floor, self.equipment) if scenario.traffic else None
         """The bays and parking cells of solid robots."""

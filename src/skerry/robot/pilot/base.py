@@ -4,14 +4,16 @@ The *way* begins with the last cell whose middle the vehicle has reached, and ru
 """
 
 from cmath import phase, rect
-from math import inf, pi, remainder, sqrt, tau
+from math import ceil, inf, pi, remainder, sqrt, tau
 
 from skerry.floors.floor import Cell
 from skerry.grants.holder import Holder
-from skerry.model.orders import ON_A_POINT_M, Order, Point, Progress
+from skerry.model.orders import ON_A_POINT_M, SLIGHT_BEND_RAD, Order, Point, Progress
 from skerry.robot.pilot.limits import LEAST_M, Limits, Profile, rolls
 
 _STEP_S = 0.05  # by which its robot may be late
+_LEAST_BEND_RAD = 0.02
+_BEND_M = 0.02  # the part of a step that has the limit of the bend before it
 
 
 class Base:
@@ -28,6 +30,7 @@ class Base:
         self._new_points: list[Point] = []
         self._end = 0j  # where the base ends
         self._heading = 0.0  # there
+        self._may_be_met = True  # head on, as it comes to the end of its base
         self._creep_ends = 0  # the number of the point that ends the last creep
 
     @property
@@ -52,6 +55,7 @@ class Base:
     def cancel(self) -> None:
         self.order, self.last_point, self.is_over = Order(self._holder.new_order()), 0, False
         self._middles.clear()
+        self._may_be_met = True
 
     def begin(self, cell: Cell) -> None:
         """Call it before adding points. `cell` is the one that the vehicle reports."""
@@ -60,9 +64,14 @@ class Base:
             self.order, self.is_over = Order(self._holder.new_order(), (start,)), False
             self.last_point = self._creep_ends = 0
 
-    def add_step(self, profile: Profile) -> None:
+    def add_step(self, profile: Profile, *, is_crossed: bool) -> None:
         """Releases the way's next cell. The vehicle may stand part of the way there, or a little aside."""
         origin, goal = self.end_cell, self.way[self.steps + 1]
+        if self.has_to_turn and self.limits.backs_within_m == inf:
+            self.add_turn()
+        elif is_crossed and _LEAST_BEND_RAD < (bend_rad := abs(self._turn_rad())) <= SLIGHT_BEND_RAD:
+            if profile[0][0] > 2 * _BEND_M:
+                profile = (_BEND_M, min(profile[0][1], self.limits.speeds.into_a_bend_m_s(bend_rad))), *profile
         middle, length_m = self.limits.middle(goal), profile[-1][0]
         left_m = abs(run := middle - self._end)
         for part, (ends_m, limit_m_s) in enumerate(profile[:-1]):
@@ -75,19 +84,31 @@ class Base:
                     self._creep_ends = self.last_point
         self._add(Point(middle.real, middle.imag, goal, profile[-1][1]))
         self._middles.append(self.last_point)
+        self._may_be_met = profile[-1][1] < self.limits.speeds.top_m_s
         self._end, self._heading = middle, phase(run) if left_m >= LEAST_M else self._heading
 
     def add_turn(self) -> None:
-        """Has the vehicle face the way's next cell, at the end of its base."""
-        self._heading = self._next_heading()
-        self._add(Point(self._end.real, self._end.imag, self.end_cell, facing_rad=self._heading))
+        """Has the vehicle turn towards the way's next cell at the end of its base, as far as is safe.
+
+        It checks its circle as it begins each part of a turn. So the parts are small where another may back
+        into the circle, and only one is released where another may drive through it."""
+        turn_rad, is_careful = self._turn_rad(), self._lacks_room
+        is_whole = not is_careful and self.limits.backs_within_m < inf
+        parts = 1 if is_whole else ceil(abs(turn_rad) / self.limits.speeds.turn_step_rad)
+        for _ in range(1 if is_careful else parts):
+            self._heading += turn_rad / parts
+            self._add(Point(self._end.real, self._end.imag, self.end_cell, facing_rad=self._heading))
+
+    def can_back_up(self, cell: Cell, progress: Progress) -> bool:
+        return abs(complex(progress.x_m, progress.y_m) - self.limits.middle(cell)) < self.limits.backs_within_m
 
     def add_reverse(self) -> None:
-        """Backs the vehicle onto the first cell of its way."""
-        self._end = middle = self.limits.middle(self.way[0])
-        self._add(
-            Point(middle.real, middle.imag, self.way[0], self.limits.speeds.reverse_m_s, in_reverse=True)
-        )
+        """Backs the vehicle onto the first cell of its way. It backs straight, if that ends near enough."""
+        middle, facing = self.limits.middle(self.way[0]), rect(1, self._heading)
+        aside_m = ((self._end - middle) / facing).imag
+        self._end = end = middle + 1j * aside_m * facing if abs(aside_m) <= ON_A_POINT_M else middle
+        self._add(Point(end.real, end.imag, self.way[0], self.limits.speeds.reverse_m_s, in_reverse=True))
+        self._may_be_met = True
 
     def send(self, goal: Cell | None) -> None:
         """Makes `order` of the points that have been added. `goal` is where the route ends."""
@@ -101,8 +122,15 @@ class Base:
 
     @property
     def has_to_turn(self) -> bool:
-        """For the next step, at the end of its base."""
-        return not rolls(self._heading, self._next_heading())
+        """On the spot at the end of its base, for the next step."""
+        turn_rad = abs(self._turn_rad())
+        return turn_rad > SLIGHT_BEND_RAD or (turn_rad > self.limits.speeds.turn_step_rad and self._lacks_room)
+
+    @property
+    def pauses_to_turn(self) -> bool:
+        """A vehicle checks its circle only as it begins a turn. So it first has to stand until any other has
+        stopped, if that may be coming head on, or may pass through the circle without seeing its body."""
+        return self._may_be_met or self._lacks_room
 
     def spare_s(self, progress: Progress) -> float:
         """For how long after this report the next cell can be held back, without slowing the vehicle."""
@@ -136,6 +164,15 @@ class Base:
         other = min(runs, key=lambda one: abs(phase(runs[one] / off)) if runs[one] else inf)
         faces_it = (runs[other] * rect(1, -progress.heading_rad)).real > 0
         return (cell, other) if faces_it else (other, cell)
+
+    @property
+    def _lacks_room(self) -> bool:
+        cell = self.end_cell
+        room_m = self.limits.room_to_turn_m(cell)
+        return room_m < ON_A_POINT_M and room_m < abs(self._end - self.limits.middle(cell))
+
+    def _turn_rad(self) -> float:
+        return remainder(self._next_heading() - self._heading, tau)
 
     def _next_heading(self) -> float:
         run = self.limits.middle(self.way[self.steps + 1]) - self._end

@@ -1,4 +1,4 @@
-"""How fast a vehicle may drive each part of a step. `grants/speeds.py` derives the speeds.
+"""How fast a vehicle may drive each part of a step. `model/safe_speeds.py` derives the speeds.
 
 A step is the straight drive between the middles of two cells, and its *rivals* are the steps nearby. Of two
 steps that cross or merge, the one with the lower *rank* creeps, and both do if their ranks are equal. A lane
@@ -21,13 +21,14 @@ from skerry.floors.floor import Cell, Floor
 from skerry.floors.layout import layout_of
 from skerry.floors.layout.crossings import Crossings
 from skerry.floors.waypoints import node_at
-from skerry.grants.speeds import SafeSpeeds
+from skerry.model.safe_speeds import SafeSpeeds
 from skerry.model.equipment import Equipment
-from skerry.model.orders import SLIGHT_BEND_RAD
+from skerry.model.orders import ON_A_POINT_M, SLIGHT_BEND_RAD
 
 LEAST_M = 0.002
 """A shorter step, such as an elevator's, has no direction."""
 
+_LONGEST_STEP = 1.5  # in cells
 _PARALLEL_RAD = 0.01
 _JUNCTION_STEPS = 8  # a step that is further from its next junction takes no rank from it
 
@@ -36,13 +37,14 @@ Profile = tuple[tuple[float, float], ...]
 
 
 class Step(NamedTuple):
-    length_m: float
     granted: Profile
     """With a passage: the crossing's grant if `needs_a_grant`, and otherwise a confirmed plan."""
     creeping: Profile
     """With a confirmed plan, and no grant."""
     wary: Profile
     """While robots may have different plans. Any rival may then be a lane, and have the main axis."""
+    is_crossed: bool
+    """It is a track, and another crosses or joins it within sight of its start."""
 
     @property
     def needs_a_grant(self) -> bool:
@@ -71,7 +73,10 @@ class Limits:
         self._lanes = layout_of(floor, equipment).lanes
         self._body_m = speeds.scanner.body_m
         self._error_m = 2 * speeds.scanner.position_error_m
+        self.backs_within_m = self._backs_within_m()
+        """A vehicle that is further past a middle doesn't back up to it. Infinite if it always may."""
         self._middles: dict[Cell, complex] = {}
+        self._rooms_m: dict[Cell, float] = {}
         self._steps: dict[int, Step] = {}
         self._kinds: dict[Step, Step] = {}
 
@@ -96,6 +101,15 @@ class Limits:
         middle = self.middle(cell)
         return not rolls(phase(middle - self.middle(before)), phase(self.middle(after) - middle))
 
+    def room_to_turn_m(self, cell: Cell) -> float:
+        """Between the circle that a vehicle sweeps on this cell, and the nearest path of one that may not see
+        its body. It is negative if they overlap."""
+        if (room_m := self._rooms_m.get(cell)) is None:
+            apart_m = self._nearest_unseen_m(cell) if self.floor.tracks else self.floor.cell_m
+            room_m = apart_m - self._body_m - self.speeds.scanner.sweep_m - self._error_m
+            self._rooms_m[cell] = room_m
+        return room_m
+
     def gives_way(self, origin: Cell, goal: Cell) -> bool:
         """Whether a vehicle on this step creeps across a main axis, or drives against a lane."""
         rank = self._rank(origin, goal)
@@ -105,6 +119,15 @@ class Limits:
         """The free cells that a step joins to this one, in either direction."""
         near = self._ground.neighbours(cell) if self.floor.tracks else self._ground.within(cell, 1)
         return [other for other in near if self.floor.free.flat[other]]
+
+    def _backs_within_m(self) -> float:
+        """A vehicle's rear field is too short to keep it out of the circle of one that is turning. It is
+        safe if it begins inside that circle. On a tight grid that rule costs nothing: a vehicle can drive
+        up to any occupied cell, and of two that meet, one is near enough to back up."""
+        scanner, cell_m = self.speeds.scanner, self.floor.cell_m
+        inside_m = self._body_m + scanner.sweep_m - self._error_m - ON_A_POINT_M
+        is_tight = self._body_m + scanner.front_m + self._error_m < cell_m <= inside_m + self._body_m / 2
+        return inside_m if is_tight and not self.floor.tracks else inf
 
     def _derive(self, origin: Cell, goal: Cell) -> Step:
         start, speeds = self.middle(origin), self.speeds
@@ -132,7 +155,10 @@ class Limits:
                     zones = always if rank <= its_rank else unconfirmed
                 zones += self._creep(length_m, first, last, (origin, goal), rival)
         wanted = always, always + ungranted, always + ungranted + unconfirmed
-        return Step(length_m, *(_profile(zones, length_m) for zones in wanted))
+        granted, creeping, wary = (_profile(zones, length_m) for zones in wanted)
+        near = self._steps_near(origin, speeds.sight_m) if self.floor.tracks else ()
+        is_crossed = any(step not in in_line and step[::-1] not in in_line for step in near)
+        return Step(granted, creeping, wary, is_crossed)
 
     def _rank(self, origin: Cell, goal: Cell) -> _Rank:
         ground = self._ground
@@ -150,10 +176,8 @@ class Limits:
         """They include steps against an arrow, since a vehicle may back up or be found anywhere."""
         floor, ground = self.floor, self._ground
         if floor.tracks:
-            radius = (self.speeds.sight_m + self._body_m) / floor.cell_m + 1.5
-            near = {cell for end in (origin, goal) for cell in (end, *ground.within(end, radius))}
-            steps = ((cell, other) for cell in near for other in self.neighbours(cell))
-            yield from (step for step in steps if floor.free.flat[step[0]] and step != (origin, goal))
+            reach_m = self.speeds.sight_m + self._body_m + _LONGEST_STEP * floor.cell_m
+            yield from {*self._steps_near(origin, reach_m), *self._steps_near(goal, reach_m)} - {(origin, goal)}
             return
         yield from ((cell, goal) for cell in self.neighbours(goal) if cell not in (origin, 2 * goal - origin))
         for _ in range(1 + ceil(self.speeds.sight_m / floor.cell_m)):
@@ -161,6 +185,23 @@ class Limits:
             origin, goal = goal, ground.straight_on(origin, goal)
             if goal not in self.neighbours(origin):
                 return
+
+    def _steps_near(self, cell: Cell, reach_m: float) -> list[tuple[Cell, Cell]]:
+        floor, radius = self.floor, reach_m / self.floor.cell_m
+        near = (one for one in (cell, *self._ground.within(cell, radius)) if floor.free.flat[one])
+        return [(one, other) for one in near for other in self.neighbours(one)]
+
+    def _nearest_unseen_m(self, cell: Cell) -> float:
+        """To the steps from which a body on this cell may lie outside the field."""
+        middle, nearest_m = self.middle(cell), inf
+        seen_m = self._body_m + self.speeds.scanner.side_m - self._error_m - ON_A_POINT_M
+        for one, other in self._steps_near(cell, 2 * self._body_m + _LONGEST_STEP * self.floor.cell_m):
+            if (length_m := abs(run := self.middle(other) - self.middle(one))) >= LEAST_M:
+                place = (middle - self.middle(one)) * length_m / run
+                beyond_m = max(-place.real, place.real - length_m, self._body_m / 2) - self._body_m / 2
+                if abs(place.imag) > seen_m and beyond_m < self._body_m:
+                    nearest_m = min(nearest_m, abs(place.imag))
+        return nearest_m
 
     def _rolls_on(self, origin: Cell, goal: Cell) -> Iterator[tuple[Cell, Cell, float]]:
         """The steps within sight that a vehicle can take next without a stop, and how far each begins."""

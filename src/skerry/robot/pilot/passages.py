@@ -63,7 +63,7 @@ class Passages:
                 self._hears_owners &= asked[0] == self._in_line
             number = None if self._crawls else holder.take_main_axis()
             profile = step.wary if number is None else step.creeping
-        base.add_step(profile)
+        base.add_step(profile, is_crossed=step.is_crossed)
         if number is not None:
             is_ordered = holder.order(number, base.last_point)
             assert is_ordered

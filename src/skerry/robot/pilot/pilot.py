@@ -46,7 +46,7 @@ class Pilot:
         self._neighbours = Neighbours(context.me)
         self._route: Route = ()
         self._progress: Progress | None = None
-        self._now = self._reported_at = self._moved_at = self._cancelled_at = -inf
+        self._now = self._reported_at = self._moved_at = self._cancelled_at = self._rests_since = -inf
         self._barred_since = inf
         self._patience = 1.0  # drawn for each bar, so that two vehicles don't mirror each other for ever
         self._restarts_at = -inf  # after a protective stop
@@ -59,6 +59,10 @@ class Pilot:
     @property
     def order(self) -> Order:
         return self._base.order
+
+    @property
+    def top_m_s(self) -> float:
+        return self._base.limits.speeds.top_m_s
 
     @property
     def is_placed(self) -> bool:
@@ -153,6 +157,8 @@ class Pilot:
         now, before, base = self._now, self._progress, self._base
         self._progress, self._reported_at = progress, now
         self._holder.on_progress(progress.order, progress.passed)
+        if not base.is_over:
+            self._rests_since = now
         if base.on_progress(progress):
             self._barred_before.clear()
         if progress.speed_m_s or (before and before.speed_m_s):
@@ -183,6 +189,7 @@ class Pilot:
         self._backs |= (
             behind in self._route and ahead not in self._route and not self._barred_before.get(behind)
         )
+        self._backs &= base.can_back_up(behind, progress)
         if self._backs:
             base.way = self._onward_from(behind)
             base.add_reverse()
@@ -214,7 +221,7 @@ class Pilot:
             if self._is_past(since + _BACKS_FOR_S * self._patience):
                 self._cancel()
                 self._barred_before[behind] = self._now
-        else:
+        elif base.can_back_up(behind, progress):
             after_s = _GIVES_WAY_AFTER_S if base.limits.gives_way(behind, ahead) else _BACKS_AFTER_S
             if self._is_past(since + after_s * self._patience):
                 self._cancel()
@@ -227,6 +234,13 @@ class Pilot:
         while len(base.way) > base.steps + 1:
             if base.steps and self._barred_before and not progress.speed_m_s:
                 return inf  # one step is enough to find out whether the way has cleared
+            if base.has_to_turn and base.pauses_to_turn:
+                speeds = base.limits.speeds
+                if not (base.is_over and self._is_past(self._rests_since + speeds.stop_s - speeds.scanner.order_s[0])):
+                    return _LOOK_AT_REST_S
+                base.begin(cell)
+                base.add_turn()
+                continue
             if (spare_s := base.spare_s(progress) - (now - self._reported_at)) > _EARLY_S:
                 self._is_past(now + (spare_s if spare_s < _ASKS_S else spare_s - _ASKS_S / 2))
                 break

@@ -35,16 +35,20 @@ that both drive straight from the start of the creep to the crossing.
 """
 
 from dataclasses import dataclass, replace
-from math import cos, inf, pi, sin, sqrt
+from math import acos, cos, inf, pi, sin, sqrt
 from typing import NamedTuple, Self
 
 from msgspec import UNSET, structs
 
 from skerry.model.equipment import Equipment
+from skerry.model.errors import BadInput
 from skerry.model.orders import REAR_M, REVERSE_M_S
 from skerry.model.scanner import Scanner
 
 _USED = 0.95  # of each margin, so that some room is left between two that have stopped
+_LEAST_KEPT = 0.25  # of the margin f
+_BEND_SHARE = 0.7  # of the margin s, which leaves the rest for the next bend of a curve
+_SLOWEST_M_S = 0.01
 
 
 class Creep(NamedTuple):
@@ -65,9 +69,41 @@ class SafeSpeeds:
 
     @classmethod
     def of(cls, equipment: Equipment) -> Self:
+        """The top speed is lowered if speeding up could take too much of the margin f."""
         sheet = equipment.scanner
         assert sheet is not UNSET
-        return cls(sheet, sheet.top_m_s, min(equipment.accel_m_s2 or inf, sheet.brake_m_s2))
+        accel_m_s2 = min(equipment.accel_m_s2 or inf, sheet.brake_m_s2)
+        kept_m = sheet.front_m * _LEAST_KEPT if sheet.warning_field else sheet.sweep_m / _USED
+        gained_m_s = accel_m_s2 * sheet.response_s
+        lost_s = (sheet.front_m - kept_m) / gained_m_s if gained_m_s else inf
+        return cls(sheet, min(sheet.top_m_s, sheet.brake_m_s2 * (lost_s - sheet.response_s / 2)), accel_m_s2)
+
+    def check(self, grid_m: float | None) -> None:
+        """Raises `BadInput` if no speeds keep such vehicles apart, on tracks or on a grid of such cells."""
+        sheet = self.scanner
+        if sheet.front_m * _USED <= sheet.sweep_m:
+            raise BadInput(
+                f"scanner.front_m: expected more than {sheet.sweep_m / _USED:.3f}, since the corners of a "
+                "vehicle that turns on the spot would hit one that has stopped so close behind it"
+            )
+        if self.top_m_s < _SLOWEST_M_S or self.reverse_m_s < _SLOWEST_M_S:
+            raise BadInput(
+                "scanner: these vehicles could keep apart only below 1 cm/s. Expected a larger side_m and "
+                "front_m, a shorter response_s, or a lower top speed"
+            )
+        needed_m = sheet.body_m + sheet.side_m + 2 * sheet.position_error_m
+        if grid_m is not None and needed_m >= grid_m:
+            raise BadInput(
+                f"scanner.side_m: vehicles in neighbouring cells would stop each other. Expected cells of "
+                f"more than {needed_m:g} m, which is body_m, side_m and twice position_error_m"
+            )
+
+    @property
+    def turn_step_rad(self) -> float:
+        """A turn by so much moves no corner through the margin of another's field, in front or behind."""
+        scanner = self.scanner
+        margin_m, radius_m = min(scanner.side_m, self._front_left_m(self.top_m_s)), scanner.body_m / sqrt(2)
+        return min(_USED * margin_m / radius_m, acos(1 - REAR_M / radius_m) / 2)
 
     @property
     def sight_m(self) -> float:
@@ -82,6 +118,11 @@ class SafeSpeeds:
         behind = replace(self, scanner=structs.replace(self.scanner, front_m=REAR_M))
         return min(REVERSE_M_S, self.creep().limit_m_s, self.against_a_lane_m_s, behind.head_on_m_s)
 
+    def into_a_bend_m_s(self, bend_rad: float) -> float:
+        """For a bend after which another's nose may be at the edge of the path. The field must have had it."""
+        seen_m = _BEND_SHARE * self.scanner.side_m / sin(bend_rad) - self.scanner.body_m / 2
+        return max(self._covering(max(seen_m, 0.0), after_s=0.0), self.reverse_m_s)
+
     def before_a_body_m_s(self, apart_m: float) -> float:
         """For a vehicle that may first see another when their middles are so far apart, at any angle."""
         margin_m = apart_m - self.scanner.body_m * (1 + sqrt(2)) / 2 - self.scanner.front_m
@@ -95,7 +136,7 @@ class SafeSpeeds:
     @property
     def against_a_lane_m_s(self) -> float:
         """For a vehicle that may meet one at top speed."""
-        return self._covering(self._front_left_m(self.top_m_s), after_s=self._stop_s)
+        return self._covering(self._front_left_m(self.top_m_s), after_s=self.stop_s)
 
     def creep(self, angle_rad: float = pi / 2) -> Creep:
         """For a vehicle that crosses or joins a lane, at this angle between its heading and the lane's. Where
@@ -103,17 +144,17 @@ class SafeSpeeds:
         assert 0 < angle_rad < pi, "parallel vehicles follow each other, or meet head on"
         scanner, across, along = self.scanner, sin(angle_rad), cos(angle_rad)
         half_m, error_m = scanner.body_m / 2, 2 * scanner.position_error_m
-        limit_m_s = self._covering(scanner.side_m / across, after_s=self._stop_s)
+        limit_m_s = self._covering(scanner.side_m / across, after_s=self.stop_s)
         from_m = (half_m * (1 + across + abs(along)) + scanner.side_m + error_m) / across
         to_m = (half_m * (1 + across + along) - error_m) / across
         if (against := -along) > 0:
             limit_m_s = min(limit_m_s, self.against_a_lane_m_s / against)
-            left_m = _USED * self._front_left_m(self.top_m_s) - against * limit_m_s * self._stop_s
+            left_m = _USED * self._front_left_m(self.top_m_s) - against * limit_m_s * self.stop_s
             to_m -= max(0.0, scanner.body_m / across - left_m / against)
         return Creep(from_m, to_m, limit_m_s)
 
     @property
-    def _stop_s(self) -> float:
+    def stop_s(self) -> float:
         return self.scanner.response_s + self.top_m_s / self.scanner.brake_m_s2
 
     @property
