@@ -5,7 +5,7 @@ from random import Random
 
 from msgspec.structs import replace
 
-from skerry.floors.floor import parse_floor, map_text
+from skerry.floors.floor import map_text, parse_floor
 from skerry.floors.layout import layout_of
 from skerry.model.errors import BadInput
 from skerry_testbed.checker.evidence.contacts import find_contacts

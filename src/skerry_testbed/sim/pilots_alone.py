@@ -15,9 +15,9 @@ from msgspec.structs import replace
 from skerry.floors.floor import Cell
 from skerry.floors.layout import layout_of
 from skerry.floors.layout.crossings import derive_crossings
-from skerry.grants.owner import Duties, Owner
 from skerry.grants.beacons import KEPT_S, RIDE_WITHIN_S
 from skerry.grants.messages import Answer, Done, Report, ThisPlan, Wait
+from skerry.grants.owner import Duties, Owner
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Route
 from skerry.robot.pilot import Pilot
