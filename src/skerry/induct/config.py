@@ -40,6 +40,6 @@ class InductConfig(Struct, kw_only=True, forbid_unknown_fields=True):
     priority_s: float = 600.0
     """Each level of priority counts as having waited this much longer."""
     urgent_s: float = 240.0
-    """A cutoff that is nearer than this counts as extra waiting ..."""
-    urgency_max_s: float = 60.0
-    """... but never more than this, since the station's wall clock may be wrong."""
+    """A parcel with less slack than this is urgent, and goes first on its belt."""
+    urgency_max_s: float = 240.0
+    """Against other belts, what its slack lacks of that counts as extra waiting, up to this much."""

@@ -150,10 +150,10 @@ class Auctioneer(Participant, Protocol):
         tries this between `offer` and the next `step`."""
 
     def award_among(self, allowed: Mapping[str, Sequence[NodeId]], now: float) -> tuple[str, NodeId] | None:
-        """Takes the place of `award` while requirements or a first-in, first-out belt rule some pair out.
+        """Takes the place of `award` while requirements, an urgent parcel or the belt rule some pair out.
 
         `allowed` has the parcels that can leave now, in order, each with the ready robots that may take it.
-        Nothing in it is empty. The station loads no other pair: it offers that parcel again.
+        Nothing in it is empty. The station loads no pair that is impossible: it offers that parcel again.
         """
         return self.award(next(iter(allowed.values())), now)
 

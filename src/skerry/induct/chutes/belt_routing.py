@@ -47,6 +47,8 @@ class BeltRouting:
     def on_change(self, task: str) -> None:
         self._reviewed.discard(task)
         row = self._ledger.committed.get(task)
+        if row and row.open and row.picked:  # the belt has moved up, and others may have become urgent
+            self._reviewed.clear()
         if row and row.end.kind <= OutcomeKind.UNCONFIRMED:
             self._undelivered.add(task)
         elif task in self._undelivered:

@@ -1,19 +1,23 @@
 """Chooses among the chutes that can take a parcel, by the time that its robot needs for the whole cycle.
 
-That is the drive to the chute, the line there, and the way on to the next parcel. No promise depends on the
-choice, since every candidate is one of the task's own chutes.
+That is the drive to the chute, the line there, and the way on to the next parcel. A parcel that would be
+urgent or too late at that chute (`induct/slack.py`) goes to the one that it reaches soonest, if it can still
+make its cutoff there. No promise depends on the choice, since every candidate is one of the task's own chutes.
 """
 
 from collections.abc import Callable, Sequence
+from math import inf
 
 from skerry.floors.layout.capacity import chute_turn_s
-from skerry.model.node_names import Kind, NodeId, kind_of
+from skerry.induct.slack import USUAL_M_S, trip
+from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
 
-_USUAL_M_S = 1.5  # the robot is not known yet, and a speed only weighs the drives against the line
 _TURNS_AT_CAPACITY = 27.0
 """What one more parcel costs at a chute with a load of 1, in turns of its berth. That is far over its own
 wait, since it delays all that follow, and a long line of solid robots closes the aisle."""
+_OWN_TURNS_AT_CAPACITY = 5.0
+_WORTH_A_NEW_LABEL_S = 5.0
 
 
 def choose_chute(
@@ -23,17 +27,38 @@ def choose_chute(
 
     `load_of` gives the rate of a chute's parcels over what its berth can take, or 0 if that is low.
     """
-    floor, travel = context.floor, context.travel
-    turn_s = chute_turn_s(context.equipment, floor.cell_m, context.handling_s)
 
     def cycle_s(chute: NodeId) -> float:
-        cell, load = floor.cell_of(chute), load_of(chute)
-        if kind_of(origin) is Kind.INDUCT:
-            drive_s = travel.from_induct_s(origin, cell, _USUAL_M_S)
-        else:
-            drive_m = floor.drive_m(origin=floor.cell_of(origin), goal=cell)
-            drive_s = drive_m / _USUAL_M_S * context.equipment.traffic_factor
-        line_s = _TURNS_AT_CAPACITY * turn_s * load**2
-        return drive_s + line_s + float(travel.to_inducts_s(cell, _USUAL_M_S).min())
+        line_s = _TURNS_AT_CAPACITY * _turn_s(context) * load_of(chute) ** 2
+        onward_s = float(context.travel.to_inducts_s(context.floor.cell_of(chute), USUAL_M_S).min())
+        return trip(context, origin, chute, USUAL_M_S).expected_s + line_s + onward_s
 
     return candidates[0] if len(candidates) == 1 else min(candidates, key=cycle_s)
+
+
+def chute_in_a_hurry(
+    context: NodeContext,
+    origin: NodeId,
+    candidates: Sequence[NodeId],
+    load_of: Callable[[NodeId], float],
+    *,
+    usual: NodeId,
+    cutoff: float,
+    urgent_s: float,
+) -> NodeId:
+    """The `usual` candidate, unless the parcel has little slack there, and another is clearly sooner."""
+
+    def delivery_s(chute: NodeId) -> float:
+        line_s = _OWN_TURNS_AT_CAPACITY * _turn_s(context) * load_of(chute) ** 2
+        return trip(context, origin, chute, USUAL_M_S).expected_s + line_s
+
+    wall, usual_s = context.wall(), delivery_s(usual)
+    if cutoff - wall - usual_s >= urgent_s:
+        return usual
+    soonest = min(candidates, key=delivery_s)
+    can_make_it = trip(context, origin, soonest, USUAL_M_S).slack_s(cutoff, wall) < inf
+    return soonest if can_make_it and delivery_s(soonest) + _WORTH_A_NEW_LABEL_S < usual_s else usual
+
+
+def _turn_s(context: NodeContext) -> float:
+    return chute_turn_s(context.equipment, context.floor.cell_m, context.handling_s)

@@ -11,7 +11,7 @@ from enum import IntEnum, auto
 from math import inf
 from typing import NamedTuple
 
-from skerry.induct.chutes.choice import choose_chute
+from skerry.induct.chutes.choice import choose_chute, chute_in_a_hurry
 from skerry.induct.config import InductConfig
 from skerry.induct.pending_requests import PENDING_MAX, PendingRequests, Steps
 from skerry.induct.service.robot_drains import RobotDrains
@@ -96,7 +96,8 @@ class ChuteStates:
 
     def best_for(self, row: Row, origin: NodeId, avoid: Collection[NodeId] = (), *, keep: bool) -> NodeId:
         """The chute for a parcel that is at the station `origin`. If none can take it, it is one to wait
-        for. With `keep`, it stays bound for its present chute unless another has a better prospect."""
+        for. With `keep`, it stays bound for its present chute unless another has a better prospect, or
+        it is still on its belt and has become urgent."""
         if len(row.chutes) == 1:
             return row.eject
         floor, ejects = self._context.floor, row.ejects
@@ -116,10 +117,15 @@ class ChuteStates:
         candidates = [chute for chute in row.chutes if prospect(chute) is best]
         if best >= _Prospect.BLOCKED:
             return next(chute for chute in (origin, row.eject, *candidates) if chute in candidates)
-        if keep and row.eject in candidates:
-            return row.eject
-        chute = choose_chute(self._context, origin, candidates, self.load_of)
-        self._wire.send(chute, ChuteChosen())
+        context, is_kept = self._context, keep and row.eject in candidates
+        chute = row.eject if is_kept else choose_chute(context, origin, candidates, self.load_of)
+        if (cutoff := row.terms.cutoff) is not None and (origin == context.me or not is_kept):
+            urgent_s = self._config.urgent_s
+            chute = chute_in_a_hurry(
+                context, origin, candidates, self.load_of, usual=chute, cutoff=cutoff, urgent_s=urgent_s
+            )
+        if not is_kept or chute != row.eject:
+            self._wire.send(chute, ChuteChosen())
         return chute
 
     def note_silence(self, chute: NodeId, is_silent: bool) -> None:

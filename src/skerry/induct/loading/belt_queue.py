@@ -199,19 +199,22 @@ class BeltQueue:
             if (row := self._ledger.rows.get(task)) and (not row.open or self._is_redirecting(row)):
                 self._hold_back(task, now)
 
-    def bring_forward(self, robots: Sequence[NodeId], now: float) -> None:
-        """Puts a parcel first if its cutoff has drawn near enough since it was offered.
+    def next_for(self, robot: NodeId, now: float, *, halted: bool) -> str | None:
+        """While any parcel is urgent, the one that this robot in a berth must take. It is ranked first.
 
-        A new rank voids the bids for a parcel. So it is given only just before an award, and only if it
-        changes which parcel is next for one of these robots: the views of a fleet that stands still don't
-        follow the clock.
+        A new rank voids the bids for a parcel. So it is given only here, just before an award: the views of a
+        fleet that stands still don't follow the clock.
         """
+        if self._context.equipment.is_fifo:
+            return None
         meets = self._context.capabilities.meets
-        for robot in () if self._context.equipment.is_fifo else robots:
-            its_own = {task: parcel for task, parcel in self.parcels.items() if meets(robot, parcel.requires)}
-            if first := self._ranking.has_become_first(its_own):
-                self._rank_anew(*first, now)
-                return
+        its_own = {task: parcel for task, parcel in self.parcels.items() if meets(robot, parcel.requires)}
+        self._ranking.speed_m_s = self._berths.robots[robot].speed_m_s
+        order, any_urgent = self._ranking.in_order(its_own)
+        first = order[0] if any_urgent else None
+        for task, rank_s in () if halted else self._ranking.outdated(its_own, first).items():
+            self._rank_anew(task, rank_s, now)
+        return first
 
     def keep_in_line(self, head: str | None, now: float) -> None:
         """Makes the ranks follow the order in which parcels stand on a first-in, first-out belt."""
@@ -243,9 +246,10 @@ class BeltQueue:
         self._hold_back(task, now)
         return self.parcels.pop(task)
 
-    def on_pickup(self, rank_s: float, now: float) -> None:
+    def on_pickup(self, loading: Loading, now: float) -> None:
         for other, parcel in list(self.parcels.items()):
-            parcel.on_pickup(rank_s)
+            parcel.on_pickup(loading.rank_s)
+            parcel.overtaken += parcel.arrived_at < loading.parcel.arrived_at and parcel.offer is not None
             if parcel.turns_to_wait == 1:
                 parcel.least_rank_s = -inf
                 self._hold_back(other, now)

@@ -298,9 +298,7 @@ class HandoverControl:
             return not_before
         if not (candidates := berths.candidates(now, self._pairing.may_load)):
             return inf
-        if not halted:
-            queue.bring_forward(candidates, now)
-        if (pair := self._pairing.choose(candidates, now)) is None:
+        if (pair := self._pairing.choose(candidates, now, halted=halted)) is None:
             berths.forgive_silence()  # they give way only to a robot that can be given a parcel
             self.undecided = True
             return inf
@@ -340,7 +338,7 @@ class HandoverControl:
         self._loadings.follow(loading, now, is_excused=halted or is_cut_off)
         if loading.stage is Stage.MOVED:
             self._record_pickup(loading)
-            self._queue.on_pickup(loading.rank_s, now)
+            self._queue.on_pickup(loading, now)
         elif loading.has_freed_its_parcel:
             self._queue.put_back(loading, now)
 

@@ -2,6 +2,7 @@
 
 A robot must have all that the parcel's task requires, and on a first-in, first-out belt the parcel must be
 the head. A strategy that names any other pair is overruled, and is asked again a moment later.
+While a parcel is urgent (`ranking.py`), each robot is proposed only for the first that it can take.
 """
 
 from collections.abc import Mapping, Sequence
@@ -58,12 +59,16 @@ class Pairing:
             return loading.robot != robot and loading.waited_s + loading.put_off_s > self._context.handling_s
         return any(map(self._can_leave, self._queue.parcels)) and not self.has_a_parcel_for(robot)
 
-    def choose(self, robots: Sequence[NodeId], now: float) -> tuple[str, NodeId] | None:
-        able = {task: [one for one in robots if self.allows(task, one)] for task in self._queue.on_offer()}
+    def choose(self, robots: Sequence[NodeId], now: float, *, halted: bool) -> tuple[str, NodeId] | None:
+        first = {robot: self._queue.next_for(robot, now, halted=halted) for robot in robots}
+        able = {
+            task: [one for one in robots if first[one] in (None, task) and self.allows(task, one)]
+            for task in self._queue.on_offer()
+        }
         allowed = {task: some for task, some in able.items() if some}
         is_free = all(len(some) == len(robots) for some in able.values())
         pair = self._auctioneer.award(robots, now) if is_free else self._auctioneer.award_among(allowed, now)
-        if pair is None or pair[1] in allowed.get(pair[0], ()):
+        if pair is None or (pair[1] in robots and self.allows(*pair)):
             return pair
         self._context.recorder.count("award_overruled")
         self.rests_until = now + _AFTER_OVERRULING_S

@@ -37,6 +37,7 @@ class Parcel:
     rest_s: float = 0.0  # until it is offered again
     turns_to_wait: int = 0  # for so many pickups of others, it stays at the back of the line
     least_rank_s: float = -inf  # which is here
+    overtaken: int = 0  # by so many later parcels, while it was on offer
     may_have_left: bool = False  # on a vehicle
     # On a first-in, first-out belt:
     empty_head_s: float = 0.0  # for how long the head has been empty on end, while it was to come

@@ -1,14 +1,21 @@
 """The order in which a belt's parcels are loaded.
 
-A parcel's *rank* is the time of its arrival, brought forward for a priority or a near shipping cutoff. The
-lowest goes first. Arrivals from before the station's start are recalled from the ledger.
+A parcel's *rank* is the time of its arrival, brought forward for a priority and for little slack
+(`induct/slack.py`). The lowest goes first. A rank also tells robots how much a belt needs them, since they
+take the time since then for the parcel's wait. Arrivals from before the station's start are recalled from the
+ledger.
+
+An urgent parcel goes before all others of its priority, however long those have waited, and the one with the
+least slack goes first. That is worked out anew for each robot that is about to be loaded.
 """
 
+from collections import deque
 from collections.abc import Mapping, Sequence
 from math import inf
 
 from skerry.induct.config import InductConfig
 from skerry.induct.loading.parcel import Parcel
+from skerry.induct.slack import USUAL_M_S, trip
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import Row
 from skerry.model.ports import NodeContext
@@ -16,6 +23,9 @@ from skerry.model.strategy import TIE_S
 
 _LEAST_GAP_S = 0.001  # between two arrivals
 _TURNS_MAX = 4  # pickups between two tries of a parcel that its belt lacks
+
+OVERTAKEN_MAX = 64
+"""Once so many later parcels have gone before a parcel, urgent ones wait for it."""
 
 
 class Ranking:
@@ -25,6 +35,8 @@ class Ranking:
         self._config = config
         self._arrivals: dict[str, float] = {}  # of the parcels from before this epoch, the newest first
         self._last_arrived_at = -inf
+        self.speed_m_s = USUAL_M_S
+        """Of the robot that is about to be loaded, or last was."""
 
     def recall_arrivals(self, oldest_first: Sequence[str], now: float) -> None:
         """The wall clock only adds to the waits, so a wrong one can't change the order."""
@@ -44,7 +56,12 @@ class Ranking:
         return self._last_arrived_at
 
     def rank_s(self, row: Row, parcel: Parcel, wall: float) -> float:
-        lead_s = row.level * self._config.priority_s + self._urgency_s(row, wall)
+        config = self._config
+        lead_s = min(max(config.urgent_s - self._slack_s(row, wall), 0.0), config.urgency_max_s)
+        return self._rank_s(row, parcel, lead_s)
+
+    def _rank_s(self, row: Row, parcel: Parcel, lead_s: float = 0.0) -> float:
+        lead_s += row.level * self._config.priority_s
         return max(self._spread(parcel.arrived_at - lead_s), parcel.least_rank_s)
 
     def send_to_the_back(self, task: str, parcels: Mapping[str, Parcel], now: float) -> None:
@@ -56,22 +73,42 @@ class Ranking:
         as_urgent = sum(task in rows and rows[other].level >= rows[task].level for other in others)
         parcel.turns_to_wait = min(parcel.absences + as_urgent, _TURNS_MAX)  # those may be absent too
 
-    def has_become_first(self, parcels: Mapping[str, Parcel]) -> tuple[str, float] | None:
-        """The parcel whose cutoff has drawn near enough since it was offered, with its new rank."""
+    def in_order(self, parcels: Mapping[str, Parcel]) -> tuple[list[str], bool]:
+        """The parcels on offer in the order in which they are to leave, and whether any is urgent."""
         rows, wall = self._ledger.rows, self._context.wall()
-        offered = {task: one.offer.rank_s for task, one in parcels.items() if one.offer}
-        ranks = {
-            task: min(rank_s, self.rank_s(rows[task], parcels[task], wall))
-            for task, rank_s in offered.items()
-            if task in rows and rows[task].terms.cutoff is not None
+        offered = {task: one for task, one in parcels.items() if one.offer and task in rows}
+        slacks = {
+            task: slack_s
+            for task, one in offered.items()
+            if one.least_rank_s == -inf
+            and (slack_s := self._slack_s(rows[task], wall)) < self._config.urgent_s
         }
-        if not ranks:
-            return None
-        task, first = min(ranks, key=ranks.__getitem__), min(offered, key=offered.__getitem__)
-        due = offered | ranks
-        tied = (other for other, rank_s in offered.items() if rank_s <= offered[task] + TIE_S)
-        ends_a_tie = due[task] <= due[first] and any(due[task] + TIE_S < due[other] for other in tied)
-        return (task, ranks[task]) if due[task] < due[first] or ends_a_tie else None
+        urgent = deque(sorted(slacks, key=lambda task: (-rows[task].level, slacks[task])))
+        order = []
+        for task in sorted(offered, key=lambda task: self._rank_s(rows[task], offered[task])):
+            gives_way = offered[task].overtaken < OVERTAKEN_MAX
+            while urgent and gives_way and rows[urgent[0]].level >= rows[task].level:
+                order.append(urgent.popleft())
+            order.append(task)
+        return list(dict.fromkeys(order)), bool(slacks)
+
+    def outdated(self, parcels: Mapping[str, Parcel], first: str | None) -> dict[str, float]:
+        """The new ranks that put this parcel first, and take the lead from those that are too late."""
+        rows, wall = self._ledger.rows, self._context.wall()
+        ranks = {task: one.offer.rank_s for task, one in parcels.items() if one.offer and task in rows}
+        new_ranks = {
+            task: plain_s
+            for task, rank_s in ranks.items()
+            if rows[task].terms.cutoff is not None
+            and rank_s < (plain_s := self._rank_s(rows[task], parcels[task]))
+            and self._slack_s(rows[task], wall) == inf
+        }
+        if first is not None:
+            due = ranks | new_ranks
+            next_s = min((rank_s for task, rank_s in due.items() if task != first), default=inf)
+            if due[first] + TIE_S >= next_s:
+                new_ranks[first] = next_s - 2 * TIE_S
+        return new_ranks
 
     @staticmethod
     def out_of_line(parcels: Mapping[str, Parcel], head: str | None) -> dict[str, float]:
@@ -85,11 +122,11 @@ class Ranking:
                 behind_s = offer.rank_s
         return new_ranks
 
-    def _urgency_s(self, row: Row, wall: float) -> float:
-        if row.terms.cutoff is None:
-            return 0.0
-        near_s = self._config.urgent_s - (row.terms.cutoff - wall)
-        return min(max(near_s, 0.0), self._config.urgency_max_s)
+    def _slack_s(self, row: Row, wall: float) -> float:
+        context = self._context
+        if row.terms.cutoff is None or not (context.floor.has(row.eject) and context.floor.has(context.me)):
+            return inf
+        return trip(context, context.me, row.eject, self.speed_m_s).slack_s(row.terms.cutoff, wall)
 
     def _spread(self, rank_s: float) -> float:
         """Stretches time so that no two recalled parcels are tied, since the clock may have been wrong.
