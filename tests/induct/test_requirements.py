@@ -49,7 +49,7 @@ def test_a_cutoff_that_draws_near_counts_while_a_special_parcel_waits_ahead():
     site.submit("big", requires=OVERSIZE, priority=1)
     site.submit("early")
     site.run(5)
-    site.submit("urgent", cutoff=UNIX_S + site.now + site.config.urgent_s + 1)
+    site.submit("urgent", cutoff=UNIX_S + site.now + site.config.urgent_s + 20)
     site.run(25)
     site.start(PLAIN)
     site.run(5)

@@ -21,10 +21,7 @@ def delivered(site, prefix):
     return sum(drop.task.startswith(prefix) and drop.at is not None for drop in drops)
 
 
-@pytest.mark.parametrize(
-    "priority",
-    [1, pytest.param(0, marks=known_issue(2051, "a cutoff counts as a minute of waiting at most"))],
-)
+@pytest.mark.parametrize("priority", [1, 0])
 def test_a_parcel_that_is_due_soon_passes_those_that_have_hours(priority):
     site = SimSite(fleet_setup_of(open_rows(12, 3), robots=[(3, 1)]))
     site.run(1)
@@ -41,7 +38,7 @@ def test_a_parcel_that_is_due_soon_passes_those_that_have_hours(priority):
     save("urgent", 100, priority)
     site.run(100)
     assert delivered(site, "") >= 6
-    expect(delivered(site, "urgent"), "it has missed its cutoff")
+    assert delivered(site, "urgent")
 
 
 @pytest.mark.parametrize(

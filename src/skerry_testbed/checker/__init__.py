@@ -10,6 +10,7 @@ from skerry_testbed.checker.evidence.traffic import traffic_of
 from skerry_testbed.checker.findings import Finding, Judgement, Violation
 from skerry_testbed.checker.promises import (
     agreement,
+    cutoffs_first,
     lease,
     no_contact,
     no_gridlock,
@@ -26,6 +27,7 @@ __all__ = ["Evidence", "Finding", "Judgement", "Violation", "judge"]
 def judge(run: History | Evidence) -> Judgement:
     evidence = run if isinstance(run, Evidence) else Evidence(run)
     traffic, contacts = traffic_of(evidence), contacts_of(evidence)
+    cutoffs = cutoffs_first.check(evidence)
     return Judgement(
         [
             saved.check(evidence),
@@ -37,5 +39,6 @@ def judge(run: History | Evidence) -> Judgement:
             *([no_gridlock.check(evidence, traffic)] if traffic else []),
             right_chute.check(evidence),
             *([] if contacts is None else [no_contact.check(evidence, contacts)]),
+            *([cutoffs] if cutoffs else []),
         ]
     )

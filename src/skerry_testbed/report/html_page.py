@@ -35,6 +35,8 @@ def page(record: Record) -> str:
         "smaller groups": [parcel.allocation_s for parcel in parcel_metrics if parcel.small_group],
     }
     halves = [plots.tails("Belt wait and the dock bound", waits), plots.stations(record)]
+    if any(parcel.slack_s is not None for parcel in parcel_metrics):
+        halves.append(plots.slack_at_delivery(record))
     if record.setup.radio:
         halves += [plots.tails("Allocation time", allocations), plots.islands(record)]
     parts = [

@@ -25,6 +25,7 @@ SERIES = (BLUE, ORANGE, GREEN, PURPLE, "#0f9bb3", "#a8683a")
 _FAULT_COLOURS = {"split": ORANGE, "freeze": "#0f9bb3", "crash": RED, "pause": PURPLE, "wire_cut": GREEN}
 _WIDE, _HALF = (11.0, 3.6), (5.4, 3.4)
 _MANY_POINTS = 1500
+_SLACK_SHOWN_S = 100.0  # on a linear scale
 
 matplotlib.rcParams.update(
     {
@@ -124,6 +125,31 @@ def tails(title: str, series: Mapping[str, Iterable[float | None]]) -> Figure:
     axes.annotate("p99", (1.01, 1), xycoords=("axes fraction", "data"), color=GREY, va="center")
     if ranked:
         axes.legend()
+    return figure
+
+
+def slack_at_delivery(record: Record) -> Figure:
+    """Each parcel's time from its delivery to its cutoff, on a scale that shows the minute around zero."""
+    figure = Figure(_HALF, layout="constrained")
+    axes = figure.subplots()
+    known = [(one.t, one.slack_s) for one in record.measured_parcels if one.slack_s is not None]
+    t, slack_s = np.array(known).T
+    bottom = 1.5 * slack_s[np.isfinite(slack_s)].min(initial=-_SLACK_SHOWN_S / 2)
+    kinds = {
+        "in time": (slack_s >= 0, BLUE, "o"),
+        "late": (np.isfinite(slack_s) & (slack_s < 0), ORANGE, "o"),
+        "never": (np.isinf(slack_s), RED, "X"),
+    }
+    many = len(t) > _MANY_POINTS
+    for name, (these, colour, marker) in kinds.items():
+        if these.any():
+            label, shown_s = f"{name} ({np.count_nonzero(these):,})", np.maximum(slack_s[these], bottom)
+            axes.scatter(t[these], shown_s, 10, colour, marker=marker, lw=0, label=label, rasterized=many)
+    axes.axhline(0, color=GREY, lw=0.8)
+    axes.set_yscale("symlog", linthresh=_SLACK_SHOWN_S)
+    axes.yaxis.set_major_formatter("{x:g}")
+    axes.set(title="Slack at delivery", xlabel="submitted at (s)", ylabel="seconds before the cutoff")
+    axes.legend(loc="lower right", bbox_to_anchor=(1, 1), ncols=3, borderaxespad=0, columnspacing=0.4)
     return figure
 
 

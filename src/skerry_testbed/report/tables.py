@@ -120,6 +120,8 @@ def _times(record: Record) -> Table:
     if service.allocation_in_small_groups_s.count:
         rows.append(row("  in groups of under 10 robots", service.allocation_in_small_groups_s))
     rows.append(row("Submission to delivery", service.submission_to_delivery_s))
+    if service.late_by_s.count:
+        rows.append(row("Past the cutoff, of the late", service.late_by_s))
     since = f", from {record.start.warmup_s:g} s on" if record.start.warmup_s else ""
     return Table(f"Times{since}", rows, ("p50", "p99", "max", "tasks"))
 
@@ -129,7 +131,8 @@ def _flow(record: Record) -> Table:
         listed = ", ".join(f"{name}: {count:,}" for name, count in parts.items())
         return f"{total:,} ({listed})" if parts else "0"
 
-    flow = record.figures.flow
+    flow, service = record.figures.flow, record.figures.service
+    urgent = f"{service.urgent_parcels:,}; {service.urgent_parcels_late:,}"
     rows: list[Row] = [
         ("Submitted", f"{flow.submitted:,}"),
         ("Saved", f"{flow.saved:,} ({percent(flow.share_saved)})"),
@@ -138,6 +141,7 @@ def _flow(record: Record) -> Table:
         ("Undeliverable", split(flow.undeliverables, flow.undeliverables_by_reason)),
         *([("Cancelled", f"{flow.cancelled:,}")] if flow.cancelled else []),
         ("Missed cutoffs", f"{flow.missed_cutoffs:,}"),
+        *([("Urgent when submitted; late", urgent)] if service.urgent_parcels else []),
         ("Deliveries an hour", number(flow.deliveries_an_hour)),
         ("Driven empty; loaded", f"{flow.driven_empty_m:,.0f} m; {flow.driven_loaded_m:,.0f} m"),
         ("Mean loaded trip", number(flow.mean_loaded_trip_s, "s")),

@@ -2,7 +2,7 @@
 
 That is the drive to the chute, the line there, and the way on to the next parcel. A parcel that would be
 urgent or too late at that chute (`induct/slack.py`) goes to the one that it reaches soonest, if it can still
-make its cutoff there. No promise depends on the choice, since every candidate is one of the task's own chutes.
+make its cutoff there. No promise depends on the choice, since each candidate is one of the task's chutes.
 """
 
 from collections.abc import Callable, Sequence

@@ -9,6 +9,7 @@ from msgspec import Struct
 from skerry.model.node_names import NOBODY, NodeId
 from skerry_testbed.checker.evidence.indexed_history import Evidence
 from skerry_testbed.checker.evidence.parcels import Parcel
+from skerry_testbed.checker.evidence.slack import URGENT_S, Slack, slack_at_delivery_s
 from skerry_testbed.checker.metrics.who_chose import Chooser, chooser
 from skerry_testbed.checker.parallel import parallel_map
 from skerry_testbed.history.events import Submit
@@ -35,6 +36,8 @@ class ParcelMetrics(Struct):
     unheard: bool = False  # picked up without any robot's ever naming a claimant: there was no auction
     chosen_by: Chooser | None = None
     requires: tuple[str, ...] = ()
+    slack_s: float | None = None  # from its delivery to its cutoff; -inf if it has missed that undelivered
+    was_urgent: bool = False  # when it was submitted
 
 
 def parcel_metrics(evidence: Evidence) -> list[ParcelMetrics]:
@@ -42,9 +45,14 @@ def parcel_metrics(evidence: Evidence) -> list[ParcelMetrics]:
     submitted = [(parcel, parcel.submit) for parcel in evidence.parcels.values() if parcel.submit]
     start, submits = evidence.start, [submit for _, submit in submitted]
     bounds = dock_bounds(submits, start.handling_s, start.queue, start.berths, start.swap_s)
-    return parallel_map(
+    every = parallel_map(
         lambda pair: _metrics(evidence, *pair, bounds[pair[0].task]), submitted, evidence.workers
     )
+    slack = Slack(evidence)
+    for (parcel, submit), metrics in zip(submitted, every, strict=True):
+        metrics.slack_s = slack_at_delivery_s(parcel, evidence.end)
+        metrics.was_urgent = slack.at_most_s(parcel, submit.t) < URGENT_S
+    return every
 
 
 def dock_bounds(

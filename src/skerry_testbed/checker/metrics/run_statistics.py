@@ -16,7 +16,7 @@ from skerry.model.node_names import NodeId, name_of
 from skerry.model.tasks import State
 from skerry_testbed.checker.evidence.contacts import contacts_of
 from skerry_testbed.checker.evidence.indexed_history import Evidence
-from skerry_testbed.checker.evidence.parcels import Parcel
+from skerry_testbed.checker.evidence.slack import slack_at_delivery_s
 from skerry_testbed.checker.evidence.traffic import traffic_of
 from skerry_testbed.checker.metrics.allocation import ParcelMetrics
 from skerry_testbed.checker.metrics.chute_use import ChuteUse, chute_use
@@ -87,12 +87,16 @@ class ServiceFigures(Struct, frozen=True):
     allocation_by_radio_s: Spread = Spread(0)  # without the parcels that went straight to a robot at the dock
     who_chose: dict[Chooser, float] = {}  # shares of the parcels that were picked up
     belt_wait_by_requirement_s: dict[str, Spread] = {}  # if any parcel has one; the others are under "none"
+    late_by_s: Spread = Spread(0)  # of the saved parcels that missed their cutoffs
+    urgent_parcels: int = 0  # the saved ones that were urgent when they were submitted
+    urgent_parcels_late: int = 0
 
     @classmethod
     def of(cls, parcel_metrics: Sequence[ParcelMetrics]) -> Self:
         stations = by_station(parcel_metrics)
         worst = max(stations, key=lambda induct: stations[induct].p99 or 0.0, default=None)
         in_large_groups = [parcel for parcel in parcel_metrics if not parcel.small_group]
+        slacks = [(one.slack_s, one.was_urgent) for one in parcel_metrics if one.slack_s is not None]
         return cls(
             belt_wait_s=Spread.of(parcel.belt_wait_s for parcel in parcel_metrics),
             worst_station=None if worst is None else name_of(worst),
@@ -107,6 +111,9 @@ class ServiceFigures(Struct, frozen=True):
             allocation_by_radio_s=Spread.of(p.allocation_s for p in in_large_groups if not p.unheard),
             who_chose=shares(parcel.chosen_by for parcel in parcel_metrics),
             belt_wait_by_requirement_s=_by_requirement(parcel_metrics),
+            late_by_s=Spread.of(-slack_s for slack_s, _ in slacks if slack_s < 0),
+            urgent_parcels=sum(was_urgent for _, was_urgent in slacks),
+            urgent_parcels_late=sum(was_urgent and slack_s < 0 for slack_s, was_urgent in slacks),
         )
 
 
@@ -209,7 +216,7 @@ def _flow(evidence: Evidence) -> Flow:
         undeliverables=reasons.total(),
         undeliverables_by_reason=dict(reasons),
         cancelled=sum(read.state == State.CANCELLED for read in outcomes),
-        missed_cutoffs=sum(_missed_cutoff(parcel, evidence.end) for parcel in saved),
+        missed_cutoffs=sum((slack_at_delivery_s(parcel, evidence.end) or 0.0) < 0 for parcel in saved),
         share_saved=len(saved) / len(parcels) if parcels else None,
         share_delivered=delivered / len(saved) if saved else None,
         deliveries_an_hour=3600 * drops / (end - start) if end > start else None,
@@ -221,14 +228,6 @@ def _flow(evidence: Evidence) -> Flow:
         contacts=None if contacts is None else len(contacts),
         protective_stops=None if contacts is None else stops,
     )
-
-
-def _missed_cutoff(parcel: Parcel, end: float) -> bool:
-    last = parcel.outcomes[-1].state if parcel.outcomes else None
-    if not parcel.submit or parcel.submit.cutoff_s is None or last == State.CANCELLED:
-        return False
-    done = parcel.delivery.t if parcel.delivery else math.inf if last == State.UNDELIVERABLE else end
-    return done > parcel.submit.t + parcel.submit.cutoff_s
 
 
 def known_mean(values: Iterable[float | None]) -> float | None:

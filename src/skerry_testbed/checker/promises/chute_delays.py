@@ -21,6 +21,7 @@ from skerry.model.node_names import NodeId, name_of
 from skerry_testbed.checker.evidence.indexed_history import Evidence
 from skerry_testbed.checker.evidence.parcels import Parcel
 from skerry_testbed.checker.evidence.quorums import Quorums
+from skerry_testbed.checker.evidence.slack import URGENT_S, Slack
 from skerry_testbed.checker.evidence.traffic import traffic_of
 from skerry_testbed.checker.intervals import Span, common, gaps
 from skerry_testbed.checker.promises.saved import Breach
@@ -41,6 +42,7 @@ class ChuteDelays:
     def __init__(self, evidence: Evidence) -> None:
         self._evidence = evidence
         self._chutes = evidence.chutes
+        self._slack = Slack(evidence)
         self._unable = cache(self._find_unable)
 
     def of(self, parcel: Parcel) -> Iterator[Breach]:
@@ -55,6 +57,11 @@ class ChuteDelays:
             yield from self._tied_up(parcel, submit, handover, since)
             if evidence.floor:
                 yield from self._kept(parcel, submit, handover, evidence.floor, max(since, handover.t))
+
+    def may_be_held_back(self, parcel: Parcel, induct: NodeId) -> list[Span]:
+        """When a fault, or a chute of the parcel's that was out of use, may have kept it on its belt."""
+        unusable = [span for eject in parcel.destinations for span in self._chutes.unusable(eject, [induct])]
+        return [*self._faults(induct, parcel.destinations), *_noticed(unusable)]
 
     def _tied_up(self, parcel: Parcel, submit: Submit, handover: Handover, since: float) -> Iterator[Breach]:
         ordered = max((one.t for one in parcel.agreed if one.t <= handover.began), default=handover.began)
@@ -156,9 +163,17 @@ class ChuteDelays:
             if start + NOTICE_S < handover.began < end
             if other.priority_at(handover.began) <= parcel.priority_at(handover.began)
             if later.t >= submit.t + _MUCH_LATER_S and _cutoff(later) >= _cutoff(submit)
+            if not self._overtakes_by_slack(other, parcel, handover.began)
             if parcel.is_met_by(self._evidence.start.capabilities.get(handover.robot, ()))
             if set(later.requires) <= set(submit.requires)  # scarce robots may go to those that need them
         ]
+
+    def _overtakes_by_slack(self, other: Parcel, parcel: Parcel, t: float) -> bool:
+        """With no sooner cutoff it may still be urgent, while the parcel is too late or has more slack."""
+        slack, since = self._slack, t - NOTICE_S
+        if not (slack.at_least_s(other, t) < URGENT_S and slack.at_most_s(other, since) >= 0):
+            return False
+        return slack.in_a_dash_s(parcel, t) < 0 or slack.at_least_s(other, t) < slack.at_most_s(parcel, t)
 
     def _near(
         self, robot: NodeId, eject: NodeId, floor: Floor, within: Span, others: Sequence[NodeId] = ()
