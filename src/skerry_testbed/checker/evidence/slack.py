@@ -37,7 +37,7 @@ class Slack:
         self._evidence = evidence
         self._trips_s = cache(self._find_trips_s)
         scenario = evidence.setup.scenario if evidence.setup else {}
-        self._skew_s = scenario.get("clocks", {}).get("skew_s", 0.0) + evidence.clock_error_s
+        self._skew_s: float = scenario.get("clocks", {}).get("skew_s", 0.0) + evidence.clock_error_s
         self._factor = 1.0 if scenario.get("traffic") is None else _TRAFFIC_FACTOR
 
     def at_most_s(self, parcel: Parcel, t: float) -> float:
