@@ -114,6 +114,21 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: ticket}
             exp_annotations: {summary: "A parcel from a has missed its shipping cutoff."}
+  - name: a's parcels are at risk from 5m to 9m, and b's only one has missed its cutoff already
+    interval: 1m
+    input_series:
+      - {series: 'skerry_tasks_at_risk{instance="a"}', values: 0x4 2x4 0x5}
+      - {series: 'skerry_tasks_past_cutoff{instance="a"}', values: 0x15}
+      - {series: 'skerry_tasks_at_risk{instance="b"}', values: 1x15}
+      - {series: 'skerry_tasks_past_cutoff{instance="b"}', values: 1x15}
+    alert_rule_test:
+      - {alertname: CutoffAtRisk, eval_time: 4m, exp_alerts: []}
+      - alertname: CutoffAtRisk
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: page}
+            exp_annotations: {summary: "2 of a's parcels may miss their cutoffs. `skerry status` lists them."}
+      - {alertname: CutoffAtRisk, eval_time: 11m, exp_alerts: []}
   - name: after a restart at 20m, a has missed another cutoff by its first scrape, and b has not
     interval: 1m
     input_series:

@@ -65,6 +65,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "There is work, but nothing has been delivered for ten minutes."
+      - alert: CutoffAtRisk
+        expr: skerry_tasks_at_risk - skerry_tasks_past_cutoff > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} of {{ $labels.instance }}'s parcels may miss their cutoffs. `skerry status` lists them."
       # A restarted station's counter can be back at its old value by the first scrape, and so show no increase.
       - alert: CutoffMissed
         expr: >

@@ -84,6 +84,13 @@ class Task(_Record):
     overflow: Annotated[str | None, _doc("The chute for when none of those can take it.")] = None
     destination: Annotated[str | None, _doc("A label for people and reports.")] = None
     requires: Annotated[tuple[str, ...], _doc("The capabilities that its robot must have.")] = ()
+    # These two follow the clock, so they don't count when tasks are compared.
+    expected_at: Annotated[_Time, _doc("Its delivery. Null once it has ended, or if nobody can tell.")] = (
+        field(default=None, compare=False)
+    )
+    at_risk: Annotated[bool, _doc("It is open, and may miss its cutoff, or has.")] = field(
+        default=False, compare=False
+    )
 
     @property
     def ended(self) -> bool:
@@ -170,6 +177,7 @@ class Station(_Record):
     carried: Annotated[int | None, _doc("Likewise.")] = None
     overdue: Annotated[int, _doc("Also those of retired stations whose ledgers it has taken over.")] = 0
     held_up: Annotated[int, _doc("Other carried parcels, whose robots have long waited to unload.")] = 0
+    at_risk: Annotated[int, _doc("Open tasks that may miss their cutoffs, or have.")] = 0
     unfetched: Annotated[int, _doc("Waiting parcels whose line has not moved for `give_up_s`.")] = 0
     blocked: Annotated[int, _doc("Waiting parcels that none of their chutes can take now.")] = 0
     fault: Annotated[str, _doc("What is wrong with its belt's driver or its dock link, if anything.")] = ""

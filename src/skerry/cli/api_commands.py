@@ -19,8 +19,9 @@ from msgspec import to_builtins
 
 from skerry.cli.site_options import ca_option, site_option_with
 from skerry.cli.site_status import hub_in_words, read_hub
-from skerry.cli.task_words import all_gone_in_words, evacuation_in_words, tasks_in_words
+from skerry.cli.task_words import all_gone_in_words, at_risk_in_words, evacuation_in_words, tasks_in_words
 from skerry.client import Client, Found, Refused, Reply, SortPlan, Task, Unknown
+from skerry.client.alarms import some_of
 from skerry.client.api import Body
 from skerry.client.replies import NO_ANSWER
 from skerry.client.sort_plan import route_fields
@@ -117,7 +118,7 @@ def _route_options(command: Callable[..., Reply]) -> Callable[..., Reply]:
 
 def _in_words(body: Any, labels: NodeLabels) -> str:
     if "stations" in body:
-        return labels.in_text(hub_in_words(body))
+        return "\n".join([labels.in_text(hub_in_words(body)), *at_risk_in_words(body.get("at_risk"), labels)])
     if "in_doubt" in body:
         return evacuation_in_words(body, labels)
     if "state" not in body:
@@ -133,6 +134,7 @@ def _change(
     uid: str | None,
     action: str,
     body: Body = None,
+    method: str = "POST",
 ) -> Reply:
     named = parse_task(uid or "")
     found = find_tasks(client, barcode, induct, attempt or (named.attempt if named else NEWEST))
@@ -145,7 +147,7 @@ def _change(
             return Reply.problem(task.status, f"{task.detail}. {advice}")
         return task
     reply = client.transport.change(
-        task.induct, "POST", task_path(task.id, task.attempt, action, task.uid), body
+        task.induct, method, task_path(task.id, task.attempt, action, task.uid), body
     )
     if reply.unknown:  # by the time of a repeat, the barcode may have come again
         options = f"{_options_for(task)} --uid {shlex.quote(task.uid)}"
@@ -213,6 +215,36 @@ def redirect(
 ) -> Reply:
     """Send a parcel to other eject stations, or to another destination of a sort plan."""
     return _change(client, task, induct, attempt, uid, "/redirect", route(is_redirect=True))
+
+
+@_client_command
+@click.argument("task", required=False)
+@click.option("--destination", metavar="TEXT", help="In place of TASK: all that wait on any belt for it.")
+@click.option(
+    "--priority", type=click.IntRange(0, 9), default=9, help="Each level counts as 10 min of waiting."
+)
+@_whose
+@_which
+@_only
+def prioritise(
+    client: Client,
+    task: str | None,
+    destination: str | None,
+    priority: int,
+    induct: str | None,
+    attempt: int,
+    uid: str | None,
+) -> Reply:
+    """Set the priority of a parcel on a belt, or raise that of all for one destination. Higher goes first."""
+    if task is not None and destination is None:
+        return _change(client, task, induct, attempt, uid, "", {"priority": priority}, "PATCH")
+    if not destination or task is not None or induct or attempt or uid:
+        raise BadInput("give either a barcode, or --destination with no --induct, --attempt or --uid")
+    raised = client.prioritise_destination(destination, priority)
+    detail = f"parcels for {destination} that were raised to priority {priority}: {len(raised.tasks):,}"
+    if raised.unanswered:
+        return Reply.problem(NO_ANSWER, f"{detail}. {some_of(raised.unanswered)} may have more: repeat this")
+    return Reply(200, {"detail": detail, "raised": [one.uid for one in raised.tasks]})
 
 
 @_client_command

@@ -26,7 +26,8 @@ def read_hub(client: Client, induct: str | None) -> Reply:
         status = HubStatus(stations, [], [], problems, alarms=alarms)
     if all(station.down for station in status.stations):
         return Reply.problem(0, status.stations[0].detail)
-    return Reply(200, msgspec.to_builtins(status))
+    at_risk = client.at_risk(inducts=[station.name for station in status.stations if station.at_risk])
+    return Reply(200, msgspec.to_builtins(status) | {"at_risk": msgspec.to_builtins(at_risk)})
 
 
 def hub_in_words(body: Any) -> str:

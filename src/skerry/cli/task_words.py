@@ -6,6 +6,7 @@ from skerry.model.node_labels import NO_LABELS, NodeLabels
 from skerry.model.tasks import OUTCOMES, WRITTEN_OFF, State
 
 _NAMING = ("induct", "eject", "ejects", "overflow", "robot", "unanswered", "away")
+_AT_RISK_LISTED = 10
 
 
 def _labelled(value: Any, labels: NodeLabels, field: str = "") -> Any:
@@ -44,12 +45,30 @@ def evacuation_in_words(body: Any, labels: NodeLabels = NO_LABELS) -> str:
     return "\n".join(lines)
 
 
+def at_risk_in_words(at_risk: Any, labels: NodeLabels = NO_LABELS) -> list[str]:
+    if not at_risk or not at_risk["tasks"]:
+        return []
+    listed = _labelled(at_risk["tasks"][:_AT_RISK_LISTED], labels)
+    lines = ["\nParcels that may miss their cutoffs:", *(f"  {_task_in_words(task)}" for task in listed)]
+    if more := at_risk["count"] - len(listed):
+        lines.append(f"  and {more:,} more; --json lists the first {len(at_risk['tasks'])}")
+    return lines
+
+
 def _task_in_words(task: Any) -> str:
     place = task["last_seen"]
     seen = place and f"last seen at x={place['x']}, y={place['y']}"
     details = [task["state"], task["reason"], task["robot"], task["overdue"] and "overdue", seen]
+    details += [task.get("priority") and f"priority {task['priority']}", _outlook_in_words(task)]
     attempt = f", attempt {task['attempt']}" if task["attempt"] > 1 else ""
     return f"{task['id']} ({_route_in_words(task)}{attempt}): {', '.join(filter(None, details))}"
+
+
+def _outlook_in_words(task: Any) -> str:
+    if task["state"] in OUTCOMES or not task.get("cutoff"):
+        return ""
+    expected = f"expected {task['expected_at']}" if task.get("expected_at") else "no time can be told yet"
+    return f"{'at risk, ' * task.get('at_risk', False)}cutoff {task['cutoff']}, {expected}"
 
 
 def _route_in_words(task: Any) -> str:

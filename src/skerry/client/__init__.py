@@ -5,7 +5,7 @@ typed calls, which return the records of `skerry.api_schema`. `outcome_stream` j
 outcomes into one. `search` finds a barcode, `batches` sends many writes at once, and `sort_plan` reads which
 chutes serve each destination. `status_poller` joins what the stations have heard of robots and eject
 stations, and `site_problems` says what is wrong in that picture. `causes` and `shared_faults` group those
-problems into `alarms`.
+problems into `alarms`. `cutoffs` lists the parcels at risk, and raises a destination's priority.
 """
 
 from skerry.api_schema import Evacuation, FloorPlan, GoneTask, Place, StandStop, Station, Task
@@ -13,6 +13,7 @@ from skerry.client.alarms import Alarm
 from skerry.client.api import Client
 from skerry.client.batches import Redirection, Submission
 from skerry.client.cursor_file import CursorFile
+from skerry.client.cutoffs import AtRisk, Raised
 from skerry.client.outcome_stream import Outcome
 from skerry.client.replies import Full, Gap, Gone, Refused, Reply, Unknown
 from skerry.client.search import Found
@@ -22,6 +23,7 @@ from skerry.client.status_poller import HubStatus
 
 __all__ = [
     "Alarm",
+    "AtRisk",
     "Client",
     "CursorFile",
     "Destination",
@@ -37,6 +39,7 @@ __all__ = [
     "Outcome",
     "Place",
     "Problem",
+    "Raised",
     "Redirection",
     "Refused",
     "Reply",

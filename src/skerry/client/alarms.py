@@ -16,6 +16,7 @@ _NAMED = 10
 _MILD = (
     Trouble.CHUTE_FULL,
     Trouble.DRAIN_PENDING,
+    Trouble.PARCELS_AT_RISK,
     Trouble.PARCELS_BLOCKED,
     Trouble.PARCELS_OVERDUE,
     Trouble.PARCELS_HELD_UP,
@@ -40,6 +41,7 @@ _REMEDIES = {
     Trouble.VEHICLE_FAULT: "See to what it names. The robot's log has the details.",
     Trouble.CHUTE_FULL: "Empty it, or redirect its parcels.",
     Trouble.DRAIN_PENDING: "Keep clear of the chute. Check that its station runs and can write to its disk.",
+    Trouble.PARCELS_AT_RISK: "Raise their priority (`skerry prioritise`), or hold their trucks.",
     Trouble.PARCELS_BLOCKED: "Empty the full chutes, put drained ones back in service, or redirect parcels.",
     Trouble.PARCELS_OVERDUE: "Find the robots that carry them. The console shows where each was last seen.",
     Trouble.PARCELS_HELD_UP: "Empty or mend the chutes at which robots wait, or redirect their parcels.",

@@ -7,6 +7,7 @@ or `Unknown`.
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime
+from functools import partial
 from http import HTTPStatus
 from pathlib import Path
 from typing import Self
@@ -14,6 +15,7 @@ from urllib.parse import urlencode
 
 from skerry.api_schema import Drain, Evacuation, FloorPlan, Task, TaskPage
 from skerry.client.batches import Batches, Redirection, Submission, change_of
+from skerry.client.cutoffs import AtRisk, Raised, at_risk, raise_priority
 from skerry.client.outcome_stream import Outcome, hub_outcomes
 from skerry.client.replies import NO_ANSWER, Refused, Reply, Unknown
 from skerry.client.search import Found, search
@@ -144,7 +146,8 @@ class Client:
     def tasks(self, induct: str, among: Among = None, **filters: str | bool) -> Iterator[Task]:
         """One station's tasks.
 
-        Filters are `state`, `open`, `eject`, `ejects`, `destination`, `requires`, `robot` and `overdue`.
+        Filters are `state`, `open`, `eject`, `ejects`, `destination`, `requires`, `robot`, `overdue` and
+        `at_risk`.
         """
         induct = self.labels.name(induct)
         after: str | None = ""
@@ -153,6 +156,11 @@ class Client:
             page = self.transport.read_ledger(induct, f"/v1/tasks?{query}", among).as_type(TaskPage)
             yield from page.tasks
             after = page.next
+
+    def at_risk(self, limit: int = 100, inducts: Sequence[str] | None = None) -> AtRisk:
+        """The open tasks that may miss their cutoffs, or have, at every station or at those named."""
+        inducts = self.inducts if inducts is None else list(map(self.labels.name, inducts))
+        return at_risk(self.transport, inducts, partial(self.tasks, at_risk=True), limit)
 
     def cancel(self, barcode: str, induct: str, attempt: int = NEWEST) -> Task:
         """If it returns, no robot will ever get the parcel. `Refused` with 409: its loading has begun."""
@@ -176,6 +184,12 @@ class Client:
 
     def prioritise(self, barcode: str, induct: str, priority: int, attempt: int = NEWEST) -> Task:
         return self._change(barcode, induct, attempt, "PATCH", "", {"priority": priority})
+
+    def prioritise_destination(self, destination: str, priority: int) -> Raised:
+        """Raises to this priority every parcel for that destination that is on any belt now."""
+        return raise_priority(
+            self.transport, partial(self.tasks, open=True, destination=destination), priority
+        )
 
     def drain(self, node: str, on: bool = True) -> None:
         """Takes a robot, an induct station or a chute out of service, or puts it back.

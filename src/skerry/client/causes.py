@@ -87,7 +87,7 @@ class _Diagnosis:
                 mostly_blocked = (Trouble.PARCELS_BLOCKED,) * (2 * station.blocked > station.queue)
                 kinds = (*_STOPS_A_BELT, Trouble.PARCELS_UNFETCHED, *mostly_blocked)
                 return self._of(node, kinds) or self._fleet_stop
-            case Trouble.PARCELS_UNFETCHED:
+            case Trouble.PARCELS_UNFETCHED | Trouble.PARCELS_AT_RISK:
                 return self._of(node, _STOPS_A_BELT) or self._fleet_stop
             case Trouble.PARCELS_BLOCKED | Trouble.PARCELS_HELD_UP:
                 return self._chute_stop

@@ -21,6 +21,7 @@ _OF_THE_SETTINGS = (VehicleFault.BROKER, VehicleFault.TLS, VehicleFault.LOGIN, V
 _CHECK_THE_WIRE = "Check the switch, the cables and the power that they share."
 _OF_THE_WHOLE_SITE = {
     Trouble.RIVAL_PLAN: "stations have heard a node on a rival plan",
+    Trouble.PARCELS_AT_RISK: "stations have parcels that may miss a cutoff",
     Trouble.PARCELS_BLOCKED: "stations have parcels that no chute can take",
     Trouble.PARCELS_OVERDUE: "stations have overdue parcels",
     Trouble.PARCELS_HELD_UP: "stations have parcels that robots have long been waiting to unload",

@@ -82,6 +82,7 @@ class Trouble(StrEnum):
     VEHICLE_FAULT = "vehicle_fault"
     CHUTE_FULL = "chute_full"
     DRAIN_PENDING = "drain_pending"
+    PARCELS_AT_RISK = "parcels_at_risk"
     PARCELS_BLOCKED = "parcels_blocked"
     PARCELS_OVERDUE = "parcels_overdue"
     PARCELS_HELD_UP = "parcels_held_up"
@@ -160,6 +161,8 @@ def _of_station(station: Station) -> Iterator[Problem]:
         yield Problem(Trouble.STATION_FULL, name, "is full, and turns parcels away")
     if station.unfetched:
         yield Problem(Trouble.PARCELS_UNFETCHED, name, f"{_has_parcels(station.unfetched)} no robot fetches")
+    if station.at_risk:
+        yield Problem(Trouble.PARCELS_AT_RISK, name, f"{_has_parcels(station.at_risk)} may miss a cutoff")
     if station.blocked:
         yield Problem(Trouble.PARCELS_BLOCKED, name, f"{_has_parcels(station.blocked)} no chute can take")
     if station.overdue:

@@ -124,6 +124,9 @@ class ParcelState(Struct):
     barcode: str | None = None  # if that is not the id
     attempt: int = 1
     cutoff_in_s: int | None = None  # negative once it has passed; None once the task has ended
+    expected_in_s: int | None = None  # until its delivery, if a station can tell
+    at_risk: bool = False
+    priority: int = 0
     note: str = ""  # where this state was read, if not from the parcel's own station
     is_stale: bool = False  # nobody has lately said that it is still so
     ejects: tuple[str, ...] = ()
@@ -142,8 +145,15 @@ class ParcelTrace(Struct, frozen=True):
     steps: list[Step]
 
 
+class Waiting(Struct, frozen=True):
+    """The parcels for one destination that are on a site's belts."""
+
+    parcels: list[ParcelState]
+    silent: list[str]  # stations whose parcels may be missing from that
+
+
 class PageStatus(Struct, frozen=True, kw_only=True):
-    troubles: list[ParcelState]  # the overdue, the undeliverable, and those near their cutoffs
+    troubles: list[ParcelState]  # the overdue, the undeliverable, and those near their cutoffs or at risk
     silent: list[str]  # stations whose parcels may be missing from that
     promises: object = None  # a run's promises
     marks: list[object] = []  # a run's faults

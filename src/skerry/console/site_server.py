@@ -63,7 +63,11 @@ class _Redirect(_Cancel, tag="redirect"):
     eject: str  # one name or several
 
 
-_Command = _Drain | _NameHead | _Cancel | _Redirect
+class _Prioritise(_Cancel, tag="prioritise"):
+    priority: int
+
+
+_Command = _Drain | _NameHead | _Cancel | _Redirect | _Prioritise
 
 
 def site_application(
@@ -80,8 +84,12 @@ def site_application(
         raise BadInput(f"{source}: the stations refuse it: {view.poller.refusal}")
     visitors = _Visitors(site, ca_file, client, view)
 
+    async def on_belts(destination: str) -> Response:
+        return as_json(await view.on_belts(destination))
+
     app = page_application(view, dependencies=[Depends(visitors.admit)])
     app.add_api_route("/api/commands", visitors.command, methods=["POST"])
+    app.add_api_route("/api/waiting", on_belts)
     view.start()
     return app
 
@@ -131,6 +139,8 @@ class _Visitors:
         task = reply.as_type(Task)
         self._view.tasks.add([task], task.induct)
         fate = f"is {task.state}" if task.ended else f"now goes to {self._view.labels.both(task.eject)}"
+        if isinstance(command, _Prioritise):
+            fate = f"now has priority {task.priority}"
         return as_json({"detail": f"{task.id} {fate}."})
 
     def _request_for(self, command: _Command) -> tuple[str, str, str, dict[str, object] | None]:
@@ -147,6 +157,8 @@ class _Visitors:
             if unknown := [name for name in chutes if not looks_like_a_name(name)]:
                 raise Refused(422, f"The site has no chute named {unknown[0][:80]!r}.")
             return station, "POST", path("/redirect") + owner, {"eject": chutes}
+        if isinstance(command, _Prioritise):
+            return station, "PATCH", path("") + owner, {"priority": command.priority}
         return station, "POST", path("/cancel") + owner, None
 
     async def _may_look(self, token: str) -> bool:

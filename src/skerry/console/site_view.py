@@ -30,14 +30,23 @@ from skerry.client.status_poller import StatusPoller
 from skerry.client.threads import in_background
 from skerry.client.transport import is_heir
 from skerry.console.archive_search import ArchiveSearch
-from skerry.console.page_model import LISTED, FloorView, Frame, NotYet, PageStatus, ParcelState, ParcelTrace
+from skerry.console.page_model import (
+    LISTED,
+    FloorView,
+    Frame,
+    NotYet,
+    PageStatus,
+    ParcelState,
+    ParcelTrace,
+    Waiting,
+)
 from skerry.console.site_frames import TREND_S, WINDOW_S, frame_of, layout_of, steps_of
 from skerry.console.task_poller import TaskEntry, TaskPoller
 from skerry.console.trends import NEAR_CUTOFF_S
 from skerry.model.node_labels import NodeLabels
 from skerry.model.node_names import id_of, is_mirror
 from skerry.model.task_id import is_barcode
-from skerry.model.tasks import State
+from skerry.model.tasks import ON_THE_BELT, State
 
 log = logging.getLogger(__name__)
 
@@ -156,10 +165,11 @@ class SiteView:
         silent, entries = self._unread, self.tasks.table.entries()
         failed = [entry for entry in entries if entry.task.state is State.UNDELIVERABLE]
         unended = [entry for entry in entries if not entry.task.ended]
-        urgent = [one for one in unended if _cutoff_in_s(one) < NEAR_CUTOFF_S and not one.task.overdue]
+        near = (one for one in unended if one.task.at_risk or _cutoff_in_s(one) < NEAR_CUTOFF_S)
+        urgent = [one for one in near if not one.task.overdue]
         troubles = [
             *[entry for entry in unended if entry.task.overdue][:LISTED],
-            *heapq.nsmallest(LISTED, urgent, key=_cutoff_in_s),
+            *heapq.nsmallest(LISTED, urgent, key=_need_of_help),
             *heapq.nlargest(LISTED, failed, key=lambda entry: entry.ended),
         ]
         since = self._now() - TREND_S
@@ -189,7 +199,7 @@ class SiteView:
 
         def rank(entry: TaskEntry) -> tuple[bool, bool, float]:
             """Of a node's parcels, those that are still on a belt come first."""
-            on_belt = entry.task.state in (State.WAITING, State.CLAIMED)
+            on_belt = entry.task.state in ON_THE_BELT
             return entry.task.id == text, on_belt and is_named(entry.task), entry.saved
 
         entries = self.tasks.table.entries()
@@ -203,6 +213,10 @@ class SiteView:
         return (
             None if entry is None else ParcelTrace(self._state_of(entry), list(steps_of(entry, self.labels)))
         )
+
+    async def on_belts(self, destination: str) -> Waiting:
+        tasks = (entry for entry in self.tasks.table.entries() if entry.task.destination == destination)
+        return Waiting([self._state_of(one) for one in tasks if one.task.state in ON_THE_BELT], self._unread)
 
     def _look_up(self, barcode: str) -> None:
         """Asks the replicas of unread ledgers. No search waits for that, since the page searches again."""
@@ -226,6 +240,9 @@ class SiteView:
             last_seen=self._carried_to.get(task.robot, task.last_seen) if task.overdue else task.last_seen,
             reason=task.reason,
             cutoff_in_s=None if cutoff_in_s == inf else round(cutoff_in_s),
+            expected_in_s=task.expected_at and round(task.expected_at.timestamp() - time.time()),
+            at_risk=task.at_risk,
+            priority=task.priority,
             note=self._provenance(entry),
             is_stale=self._is_stale(entry),
             ejects=task.ejects,
@@ -253,6 +270,12 @@ class SiteView:
 def _cutoff_in_s(entry: TaskEntry) -> float:
     task = entry.task
     return inf if task.ended or task.cutoff is None else task.cutoff.timestamp() - time.time()
+
+
+def _need_of_help(entry: TaskEntry) -> tuple[bool, bool, float]:
+    """Those at risk come first, and of those, the ones whose cutoff has yet to pass."""
+    cutoff_in_s = _cutoff_in_s(entry)
+    return not entry.task.at_risk, cutoff_in_s < 0, cutoff_in_s
 
 
 def _repeat(round_of_reads: Callable[[], None]) -> None:

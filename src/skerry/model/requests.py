@@ -30,6 +30,7 @@ class Query(Struct, frozen=True, kw_only=True):
     requires: str | None = None  # one of them
     robot: NodeId | None = None
     overdue: bool | None = None
+    at_risk: bool | None = None
     open: bool | None = None  # True: it has no outcome yet
     after: str = ""  # the previous page's `next`
     limit: int = 100
@@ -37,7 +38,7 @@ class Query(Struct, frozen=True, kw_only=True):
     def outcomes(self) -> set[OutcomeKind]:
         """Those that a matching task can have."""
         kinds = {OutcomeKind.OPEN} if self.open is not False and self.state not in OUTCOMES else set()
-        if not (self.open or self.overdue):
+        if not (self.open or self.overdue or self.at_risk):
             ended = (kind for kind in OutcomeKind if kind is not OutcomeKind.OPEN)
             kinds.update(kind for kind in ended if self.state in (None, kind.state))
         return kinds
@@ -58,6 +59,7 @@ class Query(Struct, frozen=True, kw_only=True):
             self.state in (None, status.state)
             and self.robot in (None, status.robot, carrier)
             and self.overdue in (None, status.overdue)
+            and self.at_risk in (None, status.at_risk)
             and self.open in (None, status.state not in OUTCOMES)
         )
 
@@ -151,6 +153,7 @@ class Health(Struct, frozen=True, kw_only=True):
     carried: int | None
     overdue: int  # also those of retired stations whose ledgers it has taken over
     held_up: int = 0  # likewise: not overdue, but their carriers have long been waiting to unload
+    at_risk: int = 0  # likewise: open tasks that may miss their cutoffs, or have
     unfetched: int = 0  # of those waiting: no robot has come for them, or for any ahead, for `give_up_s`
     blocked: int = 0  # of those waiting: none of their chutes can take them
     fault: str = ""  # of its belt's driver or its dock link

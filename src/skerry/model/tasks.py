@@ -71,6 +71,7 @@ class State(StrEnum):
 
 
 OUTCOMES = frozenset({State.DELIVERED, State.UNDELIVERABLE, State.CANCELLED})
+ON_THE_BELT = frozenset({State.WAITING, State.CLAIMED})
 
 
 EJECTS_MAX = 8
@@ -128,6 +129,8 @@ class TaskStatus(Struct, frozen=True):
     saved_at: float | None = None
     picked_up_at: float | None = None
     ended_at: float | None = None
+    expected_at: float | None = None  # its delivery, if the task is open and that can be told
+    at_risk: bool = False  # of missing its cutoff, or it has, and is still open
 
 
 WRITTEN_OFF = "written_off"

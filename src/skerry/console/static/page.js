@@ -106,11 +106,13 @@ async function sendStamped(command) {
 let turn = Promise.resolve();
 
 /** Commands go one at a time. After one that may still be on its way, the next waits until it has expired. */
-export function operate(command) {
+export function inTurn(command) {
   const done = turn.then(() => sendStamped(command));
   turn = done.catch((error) => error.status < 500 || new Promise((then) => setTimeout(then, WRITE_LIFE_MS)));
-  return attempt(() => done);
+  return done;
 }
+
+export const operate = (command) => attempt(() => inTurn(command));
 
 /** Does a chore again and again while the page is in sight, whether or not the server answered. */
 export async function keepOn(chore, gapMs) {

@@ -1,10 +1,36 @@
 // The side panel's parcels: the search, one parcel's story with its commands, and the parcels in trouble.
 
-import { $, ask, clock, duration, element, lengthOf, list, operate, some } from "./page.js";
+import { $, ask, attempt, clock, duration, element, inTurn, lengthOf, list, operate, some } from "./page.js";
+
+const HIGHEST = 9;
+const HAS_LEFT = [404, 409, 410];
 
 const words = (text) => text.replaceAll("_", " ");
 const title = ({ id, barcode, attempt }) => (barcode ? barcode + (attempt > 1 ? ` (attempt ${attempt})` : "") : id);
 const cutoff = (s) => (s < 0 ? `cutoff missed by ${duration(-s)}` : `cutoff in ${duration(s)}`);
+const expected = (s) => (s == null ? "delivery time unknown" : `expected in ${duration(Math.max(s, 0))}`);
+const named = ({ id, barcode, induct, attempt }) => ({ uid: id, barcode, induct, attempt });
+const raising = (parcel) => ({ command: "prioritise", ...named(parcel), priority: HIGHEST });
+
+/** Each parcel gets a command of its own, so that none can act as a late copy. A station that fails is left. */
+async function raiseAll(destination) {
+  const { parcels, silent } = await ask("waiting", { destination });
+  const unsure = new Set(silent);
+  let raised = 0;
+  for (const parcel of parcels.filter(({ priority }) => priority < HIGHEST)) {
+    if (unsure.has(parcel.induct)) continue;
+    try {
+      await inTurn(raising(parcel));
+      raised++;
+    } catch (error) {
+      if (error.status >= 500) unsure.add(parcel.induct);
+      else if (!HAS_LEFT.includes(error.status)) throw error;
+    }
+  }
+  const more = unsure.size ? ` ${some([...unsure])} may have more, so try again.` : "";
+  return `Parcels for ${destination} that were raised to priority ${HIGHEST}: ${raised}.${more}`;
+}
+
 /** The archive has parcels of other days. */
 function day(t) {
   const [then, today] = [new Date(1000 * t), new Date()].map((date) => date.toLocaleDateString("en-GB", { dateStyle: "medium" }));
@@ -33,7 +59,12 @@ export class Parcels {
     });
     $("close").addEventListener("click", () => this.follow(null));
     $("eject-names").replaceChildren(...Object.keys(plan.ejects).map((name) => element("option", { value: nodes.label(name) })));
-    const which = () => (({ id, barcode, induct, attempt }) => ({ uid: id, barcode, induct, attempt }))(this.#standing);
+    const which = () => named(this.#standing);
+    $("raise").addEventListener("click", () => operate(raising(this.#standing)));
+    $("raise-all").addEventListener("click", () => {
+      const { destination } = this.#standing;
+      if (confirm(`Put every waiting parcel for ${destination} before all others?`)) attempt(() => raiseAll(destination));
+    });
     $("cancel").addEventListener("click", () => {
       const task = which();
       if (confirm(`Cancel ${title(this.#standing)} at ${nodes.label(task.induct)}? There is no undo.`)) operate({ command: "cancel", ...task });
@@ -82,9 +113,15 @@ export class Parcels {
     const label = (name) => this.nodes.label(name);
     const terms = [destination, ejects.length > 1 && `any of ${ejects.map(label).join(", ")}`, overflow && `overflow ${label(overflow)}`, ...requires];
     const route = [eject && `${label(induct)} to ${label(eject)}`, ...terms, label(robot), cutoffIn != null && cutoff(cutoffIn)];
+    const { priority, at_risk: atRisk, expected_in_s: expectedIn } = story.standing;
+    const isOpenOnASite = this.plan.mode === "site" && ["waiting", "claimed", "picked_up"].includes(state);
+    route.push(isOpenOnASite && expected(expectedIn), atRisk && "at risk", priority && `priority ${priority}`);
     $("route").textContent = route.filter(Boolean).join(" · ");
     $("note").textContent = note;
-    $("parcel-commands").hidden = this.plan.mode !== "site" || !["waiting", "claimed", "picked_up"].includes(state);
+    $("parcel-commands").hidden = !isOpenOnASite;
+    $("priority-commands").hidden = !isOpenOnASite;
+    $("raise").hidden = state === "picked_up" || priority === HIGHEST;
+    $("raise-all").hidden = !destination;
     $("cancel").hidden = state === "picked_up";
     const steps = story.steps.map((step) => ({ ...step, later: t != null && step.t > t }));
     list($("steps"), steps, (step) => {
@@ -96,12 +133,13 @@ export class Parcels {
   showTroubles(troubles, silent) {
     this.floor.troubles = troubles;
     this.#knowsAll = !silent.length;
-    const kindOf = (parcel) => (parcel.state === "undeliverable" ? "undeliverable" : parcel.overdue ? "overdue" : "urgent");
-    for (const kind of ["overdue", "urgent", "undeliverable"]) {
+    const kindOf = (parcel) => (parcel.state === "undeliverable" ? "undeliverable" : parcel.overdue ? "overdue" : parcel.at_risk ? "at-risk" : "urgent");
+    for (const kind of ["overdue", "at-risk", "urgent", "undeliverable"]) {
       const parcels = troubles.filter((parcel) => kindOf(parcel) === kind);
       $(`${kind}-count`).textContent = lengthOf(parcels, this.plan.listed);
       $(kind).classList.toggle("partial", !this.#knowsAll);
-      this.#list($(kind), parcels, ({ state, robot, induct, last_seen: place, reason, cutoff_in_s: cutoffIn }) => {
+      this.#list($(kind), parcels, ({ state, robot, induct, last_seen: place, reason, cutoff_in_s: cutoffIn, expected_in_s: expectedIn }) => {
+        if (kind === "at-risk") return `${words(state)}; ${cutoff(cutoffIn)}; ${expected(expectedIn)}`;
         if (kind === "urgent") return `${words(state)}; ${cutoff(cutoffIn)}`;
         const where = `${this.nodes.label(robot ?? induct)}${place ? ` at ${place.x}, ${place.y}` : ""}`;
         return reason ? `${words(reason)}; ${where}` : where;

@@ -16,6 +16,7 @@ carrier, whatever a scan shows. `on_change` works out from the row and the scan 
 """
 
 from collections.abc import Iterable, Sequence
+from itertools import takewhile
 from math import inf
 
 from msgspec.structs import replace
@@ -27,6 +28,7 @@ from skerry.induct.loading.berths import Berths
 from skerry.induct.loading.blind_stand import BlindStand
 from skerry.induct.loading.loading import Loading
 from skerry.induct.loading.loadings import Loadings
+from skerry.induct.loading.pace import Pace
 from skerry.induct.loading.parcel import Offer, Parcel
 from skerry.induct.loading.ranking import Ranking
 from skerry.induct.loading.withholding import Withholding
@@ -59,7 +61,8 @@ class BeltQueue:
         self._config = config
         self._epoch = 0
         self.stand = BlindStand(belt, ledger, context.recorder)
-        self._ranking = Ranking(context, ledger, config)
+        self.pace = Pace()
+        self._ranking = Ranking(context, ledger, config, self.pace)
         self._withholding = Withholding(chutes)
         self.withhold = self._withholding.ask
         self._coming: set[str] = set()  # to a first-in, first-out belt
@@ -85,6 +88,16 @@ class BeltQueue:
         """In the order of their ranks."""
         ranks = {task: parcel.offer.rank_s for task, parcel in self.parcels.items() if parcel.offer}
         return sorted(ranks, key=ranks.__getitem__)
+
+    def waits_s(self, now: float) -> dict[str, float]:
+        """For how long each parcel is expected to stay on the belt, where that can be told."""
+        if self._context.equipment.is_fifo:
+            by_arrival = sorted(self.parcels, key=lambda task: self.parcels[task].arrived_at)
+            line = list(takewhile(self.is_on_offer, by_arrival))
+        else:
+            line, _ = self._ranking.in_order(self.parcels)
+        first_came_at = min((self.parcels[task].arrived_at for task in line), default=now)
+        return self.pace.waits_s(line, first_came_at, self._loadings.in_doubt, now)
 
     def is_on_offer(self, task: str) -> bool:
         return task in self.parcels and self.parcels[task].offer is not None
@@ -205,11 +218,11 @@ class BeltQueue:
         A new rank voids the bids for a parcel. So it is given only here, just before an award: the views of a
         fleet that stands still don't follow the clock.
         """
+        self.pace.speed_m_s = self._berths.robots[robot].speed_m_s
         if self._context.equipment.is_fifo:
             return None
         meets = self._context.capabilities.meets
         its_own = {task: parcel for task, parcel in self.parcels.items() if meets(robot, parcel.requires)}
-        self._ranking.speed_m_s = self._berths.robots[robot].speed_m_s
         order, any_urgent = self._ranking.in_order(its_own)
         first = order[0] if any_urgent else None
         for task, rank_s in () if halted else self._ranking.outdated(its_own, first).items():
@@ -247,6 +260,7 @@ class BeltQueue:
         return self.parcels.pop(task)
 
     def on_pickup(self, loading: Loading, now: float) -> None:
+        self.pace.on_pickup(loading, now)
         for other, parcel in list(self.parcels.items()):
             parcel.on_pickup(loading.rank_s)
             parcel.overtaken += parcel.arrived_at < loading.parcel.arrived_at and parcel.offer is not None

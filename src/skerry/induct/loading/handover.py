@@ -81,6 +81,7 @@ class HandoverControl:
         self._forgotten: set[str] = set()  # tasks whose pickup the belt's record has been found to lack
         self.parcels, self.awaits_diversion = self._queue.parcels, self._queue.awaits_diversion
         self.stand, self.stop_stand = self._queue.stand, self._queue.stand.stop_now
+        self.pace, self.waits_s = self._queue.pace, self._queue.waits_s
         self.doubts = loadings.in_doubt
         self.robots = berths.robots
         self.still_has, self.can_withdraw = belt.still_has, belt.can_withdraw

@@ -14,8 +14,9 @@ from collections.abc import Mapping, Sequence
 from math import inf
 
 from skerry.induct.config import InductConfig
+from skerry.induct.loading.pace import Pace
 from skerry.induct.loading.parcel import Parcel
-from skerry.induct.slack import USUAL_M_S, trip
+from skerry.induct.slack import trip
 from skerry.ledger.replica import Replica
 from skerry.model.ledger_rows import Row
 from skerry.model.ports import NodeContext
@@ -29,14 +30,13 @@ OVERTAKEN_MAX = 64
 
 
 class Ranking:
-    def __init__(self, context: NodeContext, ledger: Replica, config: InductConfig) -> None:
+    def __init__(self, context: NodeContext, ledger: Replica, config: InductConfig, pace: Pace) -> None:
+        self._pace = pace
         self._context = context
         self._ledger = ledger
         self._config = config
         self._arrivals: dict[str, float] = {}  # of the parcels from before this epoch, the newest first
         self._last_arrived_at = -inf
-        self.speed_m_s = USUAL_M_S
-        """Of the robot that is about to be loaded, or last was."""
 
     def recall_arrivals(self, oldest_first: Sequence[str], now: float) -> None:
         """The wall clock only adds to the waits, so a wrong one can't change the order."""
@@ -126,7 +126,7 @@ class Ranking:
         context = self._context
         if row.terms.cutoff is None or not (context.floor.has(row.eject) and context.floor.has(context.me)):
             return inf
-        return trip(context, context.me, row.eject, self.speed_m_s).slack_s(row.terms.cutoff, wall)
+        return trip(context, context.me, row.eject, self._pace.speed_m_s).slack_s(row.terms.cutoff, wall)
 
     def _spread(self, rank_s: float) -> float:
         """Stretches time so that no two recalled parcels are tied, since the clock may have been wrong.

@@ -20,6 +20,7 @@ from skerry.floors.floor import Floor
 from skerry.induct.chutes.belt_routing import BeltRouting
 from skerry.induct.chutes.states import ChuteStates
 from skerry.induct.config import InductConfig
+from skerry.induct.forecast import Forecast, Outlook
 from skerry.induct.loading.belt_list import unaccounted_for
 from skerry.induct.loading.handover import HandoverControl
 from skerry.induct.outcomes.carrier_search import CarrierSearch
@@ -108,6 +109,7 @@ class HeldLedger:
         self.routing = BeltRouting(context, ledger, chutes)
         self.role: Role = Recovering()
         self._mirrored_outcomes: MirroredOutcomes | None = None
+        self._forecast: Forecast | None = None
         self.heartbeat_at = -inf
         self._fresh_starts = ledger.fresh_starts
         self.expects_carrier_until = -inf
@@ -164,7 +166,17 @@ class HeldLedger:
 
     def status(self, task: str) -> TaskStatus:
         claimant = self._auctioneer.claimant(task) if self._auctioneer and self.intake else None
-        return _status_of(self.ledger, task, self._context.floor, claimant)
+        outlook = self.outlook(self.ledger.committed[task])
+        return _status_of(self.ledger, task, self._context.floor, claimant, outlook)
+
+    def outlook(self, row: Row) -> Outlook:
+        """The answers of one moment share a forecast, until a row changes."""
+        if not (self._forecast and self._forecast.is_current):
+            handover = self._handover if self.intake else None
+            self._forecast = Forecast(
+                self._context, self._config, self.ledger.owner, self._chutes, handover, self._wire.now
+            )
+        return self._forecast.of(row)
 
     def listed(self, query: Query) -> Iterator[TaskStatus]:
         """As this replica has them. A client is told only with the evidence that it does not lag."""
@@ -301,6 +313,7 @@ class HeldLedger:
         return Primary(sequencer, tracker, intake, refusals)
 
     def _on_change(self, task: str, now: float) -> None:
+        self._forecast = None
         self.delivery.recall.on_change(task)
         row, committed = self.ledger.rows.get(task), self.ledger.committed.get(task)
         if self._mirrored_outcomes:
@@ -336,7 +349,9 @@ class HeldLedger:
             ledger.write_header(replace(ledger.header, gap_epoch=sequencer.epoch))
 
 
-def _status_of(ledger: Replica, task: str, floor: Floor, claimant: NodeId | None = None) -> TaskStatus:
+def _status_of(
+    ledger: Replica, task: str, floor: Floor, claimant: NodeId | None, outlook: Outlook
+) -> TaskStatus:
     """A committed task as a client sees it. Nothing is shown that is not committed."""
     row = ledger.committed[task]
     barcode, attempt, _, _ = parse_task(task) or TaskId(task, 1, ledger.owner)
@@ -360,6 +375,8 @@ def _status_of(ledger: Replica, task: str, floor: Floor, claimant: NodeId | None
         saved_at=row.saved_at or None,
         picked_up_at=None if row.open and row.needs_a_sensor else times.picked_up_at or None,
         ended_at=times.ended_at or None,
+        expected_at=outlook.expected_at,
+        at_risk=outlook.at_risk,
     )
 
 

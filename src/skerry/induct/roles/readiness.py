@@ -157,6 +157,12 @@ class Readiness:
             carried=carried + sum(row.picked for row in inherited) if knows_rows else None,
             overdue=sum(row.carrier_status.overdue for row in with_inherited),
             held_up=sum(one.held_up for one in trackers if one and not self.retired),
+            at_risk=sum(
+                held.outlook(row).at_risk
+                for held in self._held.values()
+                for row in self._tracked_rows(held)
+                if row.terms.cutoff is not None
+            ),
             unfetched=own.unfetched,
             blocked=own.blocked,
             fault=own.fault,

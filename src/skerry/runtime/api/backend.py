@@ -79,6 +79,8 @@ class Backend:
             overflow=None if request.overflow is None else name_of(request.overflow),
             destination=request.destination or None,
             requires=request.requires,
+            expected_at=time_of(status.expected_at),
+            at_risk=status.at_risk,
         )
 
     def gone_task_of(self, gone: tasks.GoneTask, earlier: tuple[TaskStatus, ...]) -> GoneTask:
