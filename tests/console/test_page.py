@@ -52,7 +52,7 @@ def test_an_operator_sees_the_dead_follows_a_parcel_and_gives_commands(tmp_path)
         eventually(lambda: hub.status().robots[0].activity == "drained")
         hub.submit("<b>1</b>", "induct-0", "eject-0", cutoff=datetime.now(UTC) + timedelta(minutes=4))
         hub.submit("second", "induct-0", "eject-1")
-        expect(page.locator("#urgent")).to_contain_text("<b>1</b>")
+        expect(page.locator("#at-risk")).to_contain_text("<b>1</b>")
         follow(page, "<b>1</b>")
         page.click("#cancel")
         expect(page.locator("#state")).to_have_text("cancelled")
@@ -130,3 +130,38 @@ def test_a_mirror_has_a_button_and_a_card_though_it_is_not_on_the_floor(tmp_path
         expect(page.locator("#drain")).to_be_hidden()
         site.kill("mirror-0")
         expect(page.locator("#alerts")).to_contain_text("mirror-0 is down")
+
+
+def test_an_operator_sees_a_parcel_at_risk_and_raises_it_and_then_its_destination(tmp_path):
+    with bench(tmp_path, inducts=2) as site, chromium_page(90) as page:
+        site.start("induct-0", "induct-1", "eject-0")
+        hub, now = Client(site.folder, patience_s=90), datetime.now(UTC)
+        hub.submit("due", "induct-0", "eject-0", destination=ODD, cutoff=now + timedelta(minutes=3))
+        hub.submit("same", "induct-1", "eject-0", destination=ODD, cutoff=now + timedelta(hours=6))
+        hub.submit("other", "induct-1", "eject-0", destination="elsewhere")
+        site.spawn("console", [*SKERRY, "console", str(site.folder), "--port", "0"])
+        page.goto(eventually(lambda: re.search(r"Console: (\S+)", site.log("console")))[1])
+        page.on("dialog", lambda dialog: dialog.accept())
+
+        def priorities():
+            return {task.id: task.priority for induct in hub.inducts for task in hub.tasks(induct)}
+
+        expect(page.locator("#at-risk li")).to_have_text([re.compile("due.*delivery time unknown")])
+        expect(page.locator("#alerts")).to_contain_text("induct-0 has 1 parcel that may miss a cutoff")
+        page.locator("#at-risk").get_by_role("button", name="due").click()
+        page.click("#raise")
+        expect(page.locator("#said")).to_contain_text("needs the fleet's token")
+        page.fill("#token", site.token)
+        page.click("#raise")
+        expect(page.locator("#route")).to_contain_text("priority 9")
+        assert priorities() == {"due": 9, "same": 0, "other": 0}
+
+        expect(page.locator("#at-risk")).not_to_have_class(re.compile("partial"))
+        page.click("#raise-all")
+        expect(page.locator("#said")).to_have_text(f"Parcels for {ODD} that were raised to priority 9: 1.")
+        assert priorities() == {"due": 9, "same": 9, "other": 0}
+
+        site.start("robot-0")
+        expect(page.locator("#state")).to_have_text("delivered")
+        expect(page.locator("#priority-commands")).to_be_hidden()
+        expect(page.locator("#at-risk li")).to_have_count(0)

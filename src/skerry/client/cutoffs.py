@@ -1,4 +1,4 @@
-"""The calls about shipping cutoffs that span every belt: the parcels at risk, and a destination's priority."""
+"""The calls about cutoffs that span every belt: the parcels at risk, and a destination's priority."""
 
 import heapq
 from collections.abc import Callable, Iterable, Sequence

@@ -240,7 +240,7 @@ class SiteView:
             last_seen=self._carried_to.get(task.robot, task.last_seen) if task.overdue else task.last_seen,
             reason=task.reason,
             cutoff_in_s=None if cutoff_in_s == inf else round(cutoff_in_s),
-            expected_in_s=task.expected_at and round(task.expected_at.timestamp() - time.time()),
+            expected_in_s=round(task.expected_at.timestamp() - time.time()) if task.expected_at else None,
             at_risk=task.at_risk,
             priority=task.priority,
             note=self._provenance(entry),

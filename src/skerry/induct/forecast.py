@@ -29,7 +29,7 @@ class Outlook(NamedTuple):
 
 
 class Forecast:
-    """Of one ledger's tasks, at one moment. `handover` is None unless this station runs that ledger's belt."""
+    """Of one ledger's tasks, at one moment. `handover` is None unless this station runs its belt."""
 
     def __init__(
         self,
