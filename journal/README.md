@@ -72,6 +72,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [282](282-races-and-batches.md) Racing reads, and batches.
 - [436](436-the-causes-of-bug-664.md) The causes of bug 664.
 - [460](460-a-carriers-lease.md) A carrier's lease.
+- [2600](2600-order-by-slack.md) Ordering parcels by slack, and warning of those at risk.
 
 **Sorting to chutes**
 - [184](184-one-chute-holds-permits.md) Changing chutes and late redirects: one chute holds permits at a time.

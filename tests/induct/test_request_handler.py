@@ -122,7 +122,7 @@ def test_a_cutoff_that_draws_near_while_its_parcel_waits_brings_it_forward() -> 
     site = FakeSite(late=[0])
     site.submit("first")
     site.run(1)
-    site.submit("near", cutoff=UNIX_S + 250)
+    site.submit("near", cutoff=UNIX_S + 280)
     site.submit("far", cutoff=UNIX_S + 900)
     site.run(100)
     assert site.auctioneers[HOME].offers == ["first", "near", "far"], "the views change with no robot there"
@@ -132,7 +132,7 @@ def test_a_cutoff_that_draws_near_while_its_parcel_waits_brings_it_forward() -> 
     assert site.auctioneers[HOME].offers == ["first", "near", "far", "near"]
 
 
-def test_a_wrong_wall_clock_moves_a_parcel_by_a_minute_at_most() -> None:
+def test_a_wall_clock_that_is_far_ahead_gives_no_parcel_a_lead() -> None:
     site = FakeSite(robots=0)
     site.submit("before", cutoff=UNIX_S + 900)
     site.run(61)
