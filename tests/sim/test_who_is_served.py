@@ -6,7 +6,6 @@ from skerry.model.tasks import StatusCode, TaskRequest
 from skerry_testbed.history import events
 from skerry_testbed.sim.http import START_UNIX_S
 from skerry_testbed.world.scenario import FaultSpec
-from tests.known_issues import expect, known_issue
 from tests.sim.sim_site import EJECT, HOME, SimSite
 from tests.world.floors import fleet_setup_of, open_rows
 
