@@ -95,7 +95,7 @@ def test_a_vehicle_that_creeps_is_never_touched_at_any_angle(sheet):
 @pytest.mark.parametrize(
     ("degrees", "change"),
     [
-        (90, lambda creep: creep._replace(limit_m_s=3 * creep.limit_m_s)),
+        (90, lambda creep: creep._replace(limit_m_s=2 * creep.limit_m_s)),
         (60, lambda creep: SafeSpeeds(Scanner(), TOP_M_S, ACCEL_M_S2).creep()),
         (135, lambda creep: creep._replace(to_m=creep.from_m - 0.3)),
     ],
@@ -115,7 +115,7 @@ def test_vehicles_that_meet_head_on_touch_only_above_their_limits(sheet):
 
 def test_the_usual_vehicle_creeps_through_the_margin_of_the_field_and_twice_its_error_either_side():
     creep = SafeSpeeds(Scanner(), TOP_M_S, ACCEL_M_S2).creep()
-    assert creep == pytest.approx((0.84, 0.66, 0.13), abs=0.005)
+    assert creep == pytest.approx((0.84, 0.66, 0.19), abs=0.005)
 
 
 def test_a_scanner_with_no_margin_allows_no_speed_and_a_slow_fleet_needs_no_limit():

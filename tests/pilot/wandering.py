@@ -30,7 +30,7 @@ def drawn(seed, *, on_tracks):
             fleet = replace(fleet, accel_m_s2=rng.choice((0, 0.5, 2, 2)), turn_s=rng.choice((0, 0.5, 1)))
             scenario = with_a_data_sheet(replace(scenario, fleet=fleet), rng)
             floor = draw_sketch(rng, ["pick", "drop"]).floor() if on_tracks else draw_grid(rng, LIKE)
-            robots = min(40, int(floor.reachable.sum()) // 8)
+            robots = min(40, 2 + int(floor.reachable.sum()) // 8)
             setup = FleetSetup(replace(scenario, fleet=replace(fleet, robots=robots)), floor)
             return PilotedFleet(setup, RADIOS[rng.choice(("none", "none", "poor", "good"))])
 

@@ -21,6 +21,8 @@ lane's line. A contact begins with one vehicle's front edge, since a side only s
 2. From there that corner has s / sin a to go to the lane's path, and the creeper keeps to the speed within
    that. A vehicle that sees the corner stands before it arrives. One that slides past the corner, or was past
    it already, is in the creeper's field by then, and the creeper stands before it arrives.
+   At a right angle, a vehicle that can't stop outside the creeper's path is in the creeper's field for the
+   last sqrt(2s / b) of its stop, so the creeper has only the rest of T to allow for.
 3. The creep ends once any vehicle that still comes must stop outside the creeper's path. If a is acute, that
    vehicle would meet the path first on the creeper's side of the lane. So it is enough that the corner which
    faces that vehicle has reached the lane's path, at x sin a = h + h (sin a + cos a).
@@ -48,6 +50,8 @@ from skerry.model.scanner import Scanner
 _USED = 0.95  # of each margin, so that some room is left between two that have stopped
 _LEAST_KEPT = 0.25  # of the margin f
 _BEND_SHARE = 0.7  # of the margin s, which leaves the rest for the next bend of a curve
+_SEEN_SHARE = 0.8  # of the margin s; a vehicle that stops in the rest of it leaves room to pass
+_SQUARE = 0.1  # the cosine of an angle that counts as a right one
 _SLOWEST_M_S = 0.01
 
 
@@ -144,7 +148,9 @@ class SafeSpeeds:
         assert 0 < angle_rad < pi, "parallel vehicles follow each other, or meet head on"
         scanner, across, along = self.scanner, sin(angle_rad), cos(angle_rad)
         half_m, error_m = scanner.body_m / 2, 2 * scanner.position_error_m
-        limit_m_s = self._covering(scanner.side_m / across, after_s=self.stop_s)
+        seen_s = sqrt(2 * _SEEN_SHARE * scanner.side_m / scanner.brake_m_s2) if abs(along) < _SQUARE else 0.0
+        after_s = max(self.stop_s - seen_s, scanner.response_s)
+        limit_m_s = self._covering(scanner.side_m / across, after_s=after_s)
         from_m = (half_m * (1 + across + abs(along)) + scanner.side_m + error_m) / across
         to_m = (half_m * (1 + across + along) - error_m) / across
         if (against := -along) > 0:

@@ -209,8 +209,8 @@ class Scenario(_Table, frozen=True):
     # machine. Turn it on to work on the robots' traffic rules.
     traffic: TrafficSpec | None = None
     # With a scanner, solid vehicles have no holds, like real ones, and the checker judges promise 9
-    # (journal/2220-a-vehicle-with-only-a-scanner.md). It is off because today's rules of traffic break that
-    # promise (bug 2021). Turn it on to judge rules that are meant for real vehicles.
+    # (journal/2220-a-vehicle-with-only-a-scanner.md). It is off because creeps cost deliveries, and
+    # such vehicles cost more to simulate. Turn it on to judge what real vehicles would do.
     scanner: Scanner | None = None
     chutes: ChutesSpec = ChutesSpec()
     radio: RadioSpec = RadioSpec()

@@ -31,7 +31,8 @@ class Base:
         self._end = 0j  # where the base ends
         self._heading = 0.0  # there
         self._may_be_met = True  # head on, as it comes to the end of its base
-        self._creep_ends = 0  # the number of the point that ends the last creep
+        self._creep_end = Point(0.0, 0.0, 0)
+        self._creep_ends = 0  # the number of that point, if a creep of the last step ends there
 
     @property
     def steps(self) -> int:
@@ -55,7 +56,7 @@ class Base:
     def cancel(self) -> None:
         self.order, self.last_point, self.is_over = Order(self._holder.new_order()), 0, False
         self._middles.clear()
-        self._may_be_met = True
+        self._may_be_met, self._creep_ends = True, 0
 
     def begin(self, cell: Cell) -> None:
         """Call it before adding points. `cell` is the one that the vehicle reports."""
@@ -76,7 +77,7 @@ class Base:
                     *profile,
                 )
         middle, length_m = self.limits.middle(goal), profile[-1][0]
-        left_m = abs(run := middle - self._end)
+        left_m, self._creep_ends = abs(run := middle - self._end), 0
         for part, (ends_m, limit_m_s) in enumerate(profile[:-1]):
             if (before_m := length_m - ends_m) < left_m - LEAST_M:
                 place = middle - run * before_m / left_m
@@ -84,7 +85,7 @@ class Base:
                     Point(place.real, place.imag, origin if 2 * before_m > length_m else goal, limit_m_s)
                 )
                 if limit_m_s < profile[part + 1][1]:
-                    self._creep_ends = self.last_point
+                    self._creep_ends, self._creep_end = self.last_point, self._new_points[-1]
         self._add(Point(middle.real, middle.imag, goal, profile[-1][1]))
         self._middles.append(self.last_point)
         self._may_be_met = profile[-1][1] < self.limits.speeds.top_m_s
@@ -144,9 +145,10 @@ class Base:
         if self.is_over:
             return 0.0
         is_taken, speeds = progress.order == self.order.id, self.limits.speeds
-        if self._creep_ends > (progress.passed if is_taken else 0):
-            return inf
         left_m, place = 0.0, complex(progress.x_m, progress.y_m)
+        if (points := self._creep_ends - (progress.passed if is_taken else 0)) > 0:
+            end = self._creep_end
+            return inf if points > 1 else abs(complex(end.x_m, end.y_m) - place) / end.limit_m_s
         for cell in self.way[1 : self.steps + 1]:
             left_m += abs((middle := self.limits.middle(cell)) - place)
             place = middle

@@ -1,0 +1,49 @@
+"""Pilots keep vehicles apart whatever their navigators ask for, and whatever the radio loses."""
+
+import pytest
+
+from skerry.model.safe_speeds import SafeSpeeds
+from skerry.runtime.drivers.vda5050.mqtt import MqttChassis
+from skerry_testbed.sim.pilots_alone import RADIOS, PilotedFleet
+from tests.known_issues import expect, known_issue
+from tests.pilot.wandering import Wanderers, drawn
+from tests.world.floors import fleet_setup_of, open_rows
+
+
+def crowd():
+    toml = "fleet.robots = 40\nfleet.accel_m_s2 = 2\nfleet.turn_s = 0.5\n[traffic]\n[scanner]\n"
+    return Wanderers(PilotedFleet(fleet_setup_of(open_rows(22, 22), toml), RADIOS["none"]))
+
+
+def test_vehicles_with_no_radio_never_touch():
+    wanderers = crowd()
+    assert wanderers.run(120) == []
+    assert min(vehicle.driven_m for vehicle in wanderers.fleet.bodies.vehicles) > 20
+
+
+def test_a_doubled_creep_speed_gives_contacts(monkeypatch):
+    safe = SafeSpeeds.creep
+
+    def doubled(speeds, *angle):
+        creep = safe(speeds, *angle)
+        return creep._replace(limit_m_s=2 * creep.limit_m_s)
+
+    monkeypatch.setattr(SafeSpeeds, "creep", doubled)
+    wanderers = crowd()
+    assert any(wanderers.run(120) for _ in range(10))
+
+
+@pytest.mark.parametrize(("seed", "on_tracks"), [(18, False), (3, True), (29, True), (45, True)])
+def test_turns_and_bends_hit_no_vehicle_that_backs_up_or_creeps(seed, on_tracks):
+    assert Wanderers(drawn(seed, on_tracks=on_tracks)).run(80) == []
+
+
+@pytest.mark.full
+@pytest.mark.parametrize("on_tracks", [False, True], ids=["grids", "tracks"])
+def test_no_data_sheet_and_no_floor_lets_vehicles_touch(on_tracks):
+    assert [seed for seed in range(1000, 1030) if Wanderers(drawn(seed, on_tracks=on_tracks)).run(120)] == []
+
+
+@known_issue(2021, "the VDA 5050 driver can't take a pilot's orders, so real vehicles touch and deadlock")
+def test_the_driver_of_real_vehicles_takes_orders():
+    expect(hasattr(MqttChassis, "release"), "it has no `release`")
