@@ -193,7 +193,7 @@ def test_a_flat_robots_parcel_is_overdue_and_then_undeliverable_and_the_report_c
     def fail_the_battery(second):
         if second == 9:
             batteries = simulation.physics._batteries
-            batteries._terms[0] = batteries._terms[0]._replace(charge=0.0)
+            batteries._terms[0].charge = 0.0
 
     history, record = judged(simulation, fail_the_battery)
     assert history.counters["overdue"] == 1 and not history.of(events.Drop)

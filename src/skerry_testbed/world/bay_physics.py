@@ -61,9 +61,8 @@ class BayPhysics(Physics, ABC):
 
     def reports(self, now: float) -> list[tuple[NodeId, VehicleState]]:
         self._solids.advance(now)
-        for robot in sorted(self._solids.changed):
-            self.wake(robot, 0.0)
-        self._solids.changed.clear()
+        while self._solids.changed:
+            self.wake(self._solids.changed.pop(), 0.0)
         return super().reports(now)
 
     def take_blocks(self, now: float) -> list[events.Event]:

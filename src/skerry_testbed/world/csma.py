@@ -1,3 +1,4 @@
+# cython: boundscheck=False, wraparound=False, initializedcheck=False
 """Shared air: 802.11 broadcast, as scenarios/FORMAT.md defines it for `mac = "csma"`.
 
 This is a discrete-event model in whole microseconds, and both drivers run it unchanged. A driver offers
@@ -15,7 +16,6 @@ compare the new one with those that have not ended.
 
 import math
 from array import array
-from heapq import heappop, heappush
 from random import Random
 from typing import Any
 
@@ -24,6 +24,7 @@ import numpy as np
 from skerry_testbed.world.radio_links import Mesh
 from skerry_testbed.world.radio_model import FrameTooLong, Hearers
 from skerry_testbed.world.scenario import CAPTURE_RATIO, RadioSpec
+from skerry_testbed.world.timer_heap import TimerHeap
 
 _DIFS_US = 34  # the silence that a sender waits for before it counts slots
 _SLOT_US = 9
@@ -33,13 +34,12 @@ _QUEUE_FRAMES = 64
 _QUEUE_US = 500_000
 _CAPTURE_RATIO = CAPTURE_RATIO
 
-# An event is one integer: its time, its kind and its radio. So events of one microsecond go in this order.
+# An event's number is its kind and its radio. So events of one microsecond go in this order.
 _END = 0
 _OFFER = 1 << 16
 _FIRE = 2 << 16
 _KIND = 3 << 16
 _RADIO = 0xFFFF
-_TIME_SHIFT = 18
 
 _SPOILT = -1
 _FAR_M = math.inf
@@ -95,7 +95,7 @@ class SharedAir:
         self._delay_s, self._jitter_s = spec.delay_ms / 1000, spec.jitter_ms / 1000
         self._random = rng.random
         self._radios = [_Radio(index) for index in range(radios)]
-        self._events: list[int] = []
+        self._events = TimerHeap()
         self._offers: dict[int, list[_Offer]] = {}  # by their time
         self._now_us = 0
         self._starts = np.zeros(radios + 1, np.int64).data
@@ -104,7 +104,7 @@ class SharedAir:
         self._signals = array("d", [0.0]) * (2 * radios)
 
     def is_idle(self) -> bool:
-        return not self._events
+        return not self._events.count
 
     def tune(self, mesh: Mesh) -> None:
         starts, receivers, metres, loss = mesh.reach_by_sender
@@ -119,6 +119,8 @@ class SharedAir:
 
     def offer(self, sender: int, size: int, at_us: int, frame: object) -> None:
         """A frame that is offered for a time that the model has passed counts as offered now."""
+        if not 0 <= sender < len(self._radios):
+            raise IndexError(f"there is no radio {sender}")
         if size >= len(self._airtimes_us):
             raise FrameTooLong(f"a frame of {size} bytes, with an MTU of {len(self._airtimes_us) - 1}")
         at_us = max(at_us, self._now_us)
@@ -130,12 +132,10 @@ class SharedAir:
     def next_ended(self, until_us: int) -> Transmission | None:
         """Runs until a transmission ends, which holds until the next call; or else up to that time."""
         events = self._events
-        while events:
-            event = events[0]
-            now_us, sender = event >> _TIME_SHIFT, self._radios[event & _RADIO]
-            if now_us >= until_us:
-                break
-            heappop(events)
+        while events.first_at < until_us:
+            now_us = int(events.first_at)
+            event = events.pop()
+            sender = self._radios[event & _RADIO]
             if event & _KIND == _END:
                 return self._finish(sender.sending)
             if event & _KIND == _OFFER:
@@ -151,7 +151,7 @@ class SharedAir:
         return None
 
     def _plan(self, at_us: int, kind: int, radio: int) -> None:
-        heappush(self._events, at_us << _TIME_SHIFT | kind | radio)
+        self._events.push(at_us, kind | radio)
 
     def _enqueue(self, offer: _Offer) -> None:
         sender = self._radios[offer.sender]

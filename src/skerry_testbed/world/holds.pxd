@@ -2,9 +2,10 @@ cimport cython
 
 from skerry_testbed.world.leg cimport Leg
 from skerry_testbed.world.positions cimport Positions
+from skerry_testbed.world.timer_heap cimport TimerHeap
 
 cdef int _NONE, _BACK_OFF
-cdef double _ROUNDING_S
+cdef double _ROUNDING_S, inf
 
 cdef class Vehicle:
     cdef public long long robot, heading, last, goal, asked, awaited
@@ -26,11 +27,12 @@ cdef class Holds:
     cdef double _turn_s, _sense_s, _sight_steps, _now
     cdef object _rng, _ground
     cdef bytes _is_inland
-    cdef list _sight_offsets, _in_sight, _holders, _timers, _to_block
+    cdef list _sight_offsets, _in_sight, _holders, _to_block
+    cdef TimerHeap _timers
     cdef dict _asking, _waiting, _touching, _obstacles
     cdef bint _frozen
 
-    @cython.locals(timers=list, vehicle=Vehicle, due_s=double)
+    @cython.locals(timers=TimerHeap, vehicle=Vehicle, due_s=double)
     cpdef double advance(self, double now)
     @cython.locals(vehicle=Vehicle)
     cpdef long long cell(self, long long robot, double now)

@@ -21,7 +21,6 @@ The outcome therefore depends on the orders and their times, and not on how ofte
 """
 
 from collections.abc import Sequence
-from heapq import heappop, heappush
 from math import inf
 from random import Random
 from typing import Any
@@ -36,6 +35,7 @@ from skerry.model.node_names import NodeId
 from skerry_testbed.history.hold_rows import Change, HoldLog
 from skerry_testbed.world.leg import Leg
 from skerry_testbed.world.positions import Positions
+from skerry_testbed.world.timer_heap import TimerHeap
 
 _NONE = -1
 _ROUNDING_S = 1e-9
@@ -122,7 +122,7 @@ class Holds:
         self._holders: list[Vehicle | None] = [None] * ground.size
         self._asking: dict[Cell, list[Vehicle]] = {}
         self._waiting: dict[Cell, list[Vehicle]] = {}
-        self._timers: list[tuple[float, NodeId]] = []
+        self._timers = TimerHeap()
         self._now = 0.0
         self._frozen = False
         self._obstacles: dict[Cell, Vehicle] = {}
@@ -133,14 +133,13 @@ class Holds:
 
     @property
     def next_s(self) -> float:
-        return self._timers[0][0] if self._timers else inf
+        return self._timers.first_at
 
     def advance(self, now: float) -> float:
         """Does what is due. Gives the time that counts as now."""
         timers = self._timers
-        while timers and timers[0][0] <= now:
-            due_s, robot = heappop(timers)
-            vehicle = self.vehicles[robot]
+        while timers.count and (due_s := timers.first_at) <= now:
+            vehicle = self.vehicles[timers.pop()]
             if due_s == vehicle.due_s:
                 vehicle.due_s = inf
                 self._step(vehicle, due_s)
@@ -391,7 +390,7 @@ class Holds:
     def _wake(self, vehicle: Vehicle, at_s: float) -> None:
         if at_s < vehicle.due_s:
             vehicle.due_s = at_s
-            heappush(self._timers, (at_s, vehicle.robot))
+            self._timers.push(at_s, vehicle.robot)
 
     def _part(self, vehicle: Vehicle, now: float) -> float:
         """How far it has come from the first cell that it holds towards the second."""

@@ -1,6 +1,8 @@
 cimport cython
 
-cdef double _ROUNDING
+from skerry_testbed.world.square_root cimport sqrt
+
+cdef double _ROUNDING, inf
 
 cdef class Leg:
     cdef public double top, accel, end, brake_s, end_s

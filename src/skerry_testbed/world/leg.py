@@ -4,7 +4,9 @@ It speeds up, cruises and brakes, and any of the three may take no time. Distanc
 floor's cells, and count from where the vehicle stood when the run of the scenario began.
 """
 
-from math import inf, sqrt
+from math import inf
+
+from skerry_testbed.world.square_root import sqrt
 
 _ROUNDING = 1e-6
 

@@ -1,5 +1,6 @@
 cimport cython
 
+@cython.final
 cdef class Shelving:
     cdef long long[::1] _starts, _crossed, _keys
     cdef float[::1] _lengths_m

@@ -1,3 +1,4 @@
+# cython: boundscheck=False, wraparound=False, initializedcheck=False
 """How much shelving lies on the straight line between two cells' centres.
 
 The cells that a line crosses, and its length in each, depend only on the offset between its ends. They are

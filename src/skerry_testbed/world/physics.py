@@ -22,7 +22,6 @@ Physics hides no bug: it never asks whether a parcel ought to change hands. A pi
 there (`picks`), and a drop lets go of what is aboard, even into a full chute. The history names the true one.
 """
 
-import heapq
 import math
 from collections import Counter
 from collections.abc import Callable, Container
@@ -45,6 +44,7 @@ from skerry_testbed.world.motion import Bodies, Motion
 from skerry_testbed.world.parcels import Parcels
 from skerry_testbed.world.physical_events import Fact, FaultChange
 from skerry_testbed.world.picks import Picks
+from skerry_testbed.world.timer_heap import TimerHeap
 
 REPORT_S = 1.0
 STANDING_REPORT_S = 2.0
@@ -107,7 +107,9 @@ class Physics:
         self._chutes = ChuteLevels(fleet_setup)
         self._my_ejects = {eject for eject in fleet_setup.ejects if mine is None or eject in mine}
         self._due_s = dict.fromkeys(self._mine, 0.0) | dict.fromkeys(fleet_setup.ejects, math.inf)
-        self._timers = [(0.0, robot) for robot in sorted(self._mine)]
+        self._timers = TimerHeap()
+        for robot in self._mine:
+            self._timers.push(0.0, robot)
 
     # Vehicles.
 
@@ -172,13 +174,13 @@ class Physics:
     @property
     def next_s(self) -> float:
         """When `reports` is next to be called. Any other call may bring it forward."""
-        return self._timers[0][0] if self._timers else math.inf
+        return self._timers.first_at
 
     def reports(self, now: float) -> list[tuple[NodeId, VehicleState]]:
         """Does what is due, and gives the reports that this machine's running robots are owed."""
         reports = []
-        while self._timers and self._timers[0][0] <= now:
-            due_s, robot = heapq.heappop(self._timers)
+        while self._timers.count and (due_s := self._timers.first_at) <= now:
+            robot = self._timers.pop()
             if due_s != self._due_s[robot]:
                 continue
             self._due_s[robot] = math.inf
@@ -516,4 +518,4 @@ class Physics:
         """Its next report is due by then."""
         if at_s < self._due_s[robot]:
             self._due_s[robot] = at_s
-            heapq.heappush(self._timers, (at_s, robot))
+            self._timers.push(at_s, robot)

@@ -2,6 +2,7 @@ cimport cython
 
 cdef unsigned long long _LOW_HALF
 
+@cython.final
 cdef class Fades:
     cdef unsigned long long _mask, _shift
     cdef unsigned long long[::1] _keys

@@ -1,3 +1,4 @@
+# cython: boundscheck=False, wraparound=False, initializedcheck=False
 """Fades: whether a link is down, as a function of the seed, the pair and the time, with no state.
 
 One long tape of outages and good spells, both of exponential length, is drawn from the seed. Every pair of

@@ -2,7 +2,9 @@ cimport cython
 
 from skerry_testbed.world.line_of_sight cimport Shelving
 from skerry_testbed.world.radio_fades cimport Fades
+from skerry_testbed.world.square_root cimport sqrt
 
+@cython.final
 cdef class PairList:
     cdef Py_ssize_t _count
     cdef tuple _columns

@@ -1,10 +1,10 @@
+# cython: boundscheck=False, wraparound=False, initializedcheck=False
 """The loops over pairs of radios, which run at every tick of the links. `radio_links` says what they are for.
 
 They work on flat arrays, so that a small fleet pays for no library's overhead and a large one makes no
 object for each pair.
 """
 
-from math import sqrt
 from typing import Any
 
 import numpy as np
@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from skerry_testbed.world.line_of_sight import Shelving
 from skerry_testbed.world.radio_fades import Fades
+from skerry_testbed.world.square_root import sqrt
 
 RadioIndices = NDArray[np.int64]
 Flags = NDArray[np.bool_]
@@ -109,7 +110,7 @@ def both_ways(a: RadioIndices, b: RadioIndices, hears: Flags) -> tuple[RadioIndi
                 row = starts[sender + 1]  # which thereby moves on to where the next sender starts
                 receivers[row], pairs[row], starts[sender + 1] = receiver, pair, row + 1
         ones, others = b.data, a.data
-    return all_starts[:-1], table[0], table[1]
+    return all_starts[: len(hears) + 1], table[0], table[1]
 
 
 def groups_of(a: RadioIndices, b: RadioIndices, hears: Flags, running: Flags) -> NDArray[np.int32]:

@@ -65,7 +65,8 @@ class SolidPhysics(BayPhysics):
 
     def follow(self, robot: NodeId, route: Route, now: float) -> None:
         """It joins the route at its last held cell, and stops on that if the route doesn't have it."""
-        if not self._can_drive(robot) or route == self._routes.get(robot):
+        known = self._routes.get(robot)
+        if route is known or route == known or not self._can_drive(robot):
             return
         last = self.holds.vehicle(robot, now).last
         cells = route[route.index(last) :] if last in route else (last,)

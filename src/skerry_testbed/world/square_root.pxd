@@ -1,0 +1,1 @@
+cpdef double sqrt(double number) except? -1
