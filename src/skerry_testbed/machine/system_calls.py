@@ -58,9 +58,10 @@ class SharedBytes:
 
     def __init__(self, size: int) -> None:
         self.memory = mmap.mmap(-1, size, mmap.MAP_SHARED | _MAP_NORESERVE)
+        self._view = memoryview(self.memory)
 
     def write(self, at: int, data: bytes) -> None:
-        self.memory[at : at + len(data)] = data
+        self._view[at : at + len(data)] = data
 
     def read(self, at: int, size: int) -> bytes:
         return self.memory[at : at + size]
