@@ -3,7 +3,7 @@
     python benchmarks/pilots.py sorter narrows --radio good none --with "" robot.pilot.pilot._YIELDS_S=1
 
 The load and the choice of belts are those of traffic.py. The radio is ideal but for its loss, and owners
-answer at once. `--radio beacons` has no owners, and `--radio none` has nothing.
+answer at once. `--radio beacons` has no owners, and `none` has nothing. Counts are for a robot and minute.
 """
 
 import argparse
@@ -45,11 +45,9 @@ def measure(name: str, radio: str, settings: str, seed: int, warmup_s: int, for_
         poses, robot_s = pilots.bodies.poses.take(fleet.now), len(setup.robots) * fleet.now
         pilots.counts["protective stops"] = len(poses.protective_stops)
         words.append(f"contacts {len(find_contacts([poses]))}")
-        words += [
-            f"{what.removeprefix('robot_')} {60 * count / robot_s:.3g}"
-            for what, count in sorted(pilots.counts.items())
-        ]
-    return f"{scenario.name} {radio} {seed} [{settings}] {'; '.join(words)}; CPU {time.process_time() - began_s:.0f} s"
+        words += [f"{what} {60 * count / robot_s:.3g}" for what, count in sorted(pilots.counts.items())]
+    words.append(f"CPU {time.process_time() - began_s:.0f} s")
+    return f"{scenario.name} {radio} {seed} [{settings}] {'; '.join(words)}"
 
 
 def main() -> None:

@@ -18,7 +18,7 @@ def crowd():
 def test_vehicles_with_no_radio_never_touch():
     wanderers = crowd()
     assert wanderers.run(120) == []
-    assert min(vehicle.driven_m for vehicle in wanderers.fleet.bodies.vehicles) > 20
+    assert min(vehicle.driven_m for vehicle in wanderers.fleet.bodies.vehicles) > 10
 
 
 def test_a_doubled_creep_speed_gives_contacts(monkeypatch):

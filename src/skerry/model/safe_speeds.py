@@ -123,7 +123,7 @@ class SafeSpeeds:
         return min(REVERSE_M_S, self.creep().limit_m_s, self.against_a_lane_m_s, behind.head_on_m_s)
 
     def into_a_bend_m_s(self, bend_rad: float) -> float:
-        """For a bend after which another's nose may be at the edge of the path. The field must have had it."""
+        """Another's nose may be at the edge of the path beyond the bend, and must be seen before it."""
         seen_m = _BEND_SHARE * self.scanner.side_m / sin(bend_rad) - self.scanner.body_m / 2
         return max(self._covering(max(seen_m, 0.0), after_s=0.0), self.reverse_m_s)
 

@@ -70,12 +70,9 @@ class Base:
         origin, goal = self.end_cell, self.way[self.steps + 1]
         if self.has_to_turn and self.limits.backs_within_m == inf:
             self.add_turn()
-        elif is_crossed and _LEAST_BEND_RAD < (bend_rad := abs(self._turn_rad())) <= SLIGHT_BEND_RAD:
-            if profile[0][0] > 2 * _BEND_M:
-                profile = (
-                    (_BEND_M, min(profile[0][1], self.limits.speeds.into_a_bend_m_s(bend_rad))),
-                    *profile,
-                )
+        bend_rad = abs(self._turn_rad()) if is_crossed else 0.0
+        if _LEAST_BEND_RAD < bend_rad <= SLIGHT_BEND_RAD and profile[0][0] > 2 * _BEND_M:
+            profile = (_BEND_M, min(profile[0][1], self.limits.speeds.into_a_bend_m_s(bend_rad))), *profile
         middle, length_m = self.limits.middle(goal), profile[-1][0]
         left_m, self._creep_ends = abs(run := middle - self._end), 0
         for part, (ends_m, limit_m_s) in enumerate(profile[:-1]):

@@ -93,7 +93,7 @@ class Limits:
         return step
 
     def turns(self, before: Cell, cell: Cell, after: Cell) -> bool:
-        """Whether a vehicle stops on the cell to turn. Another plan's beacon may name cells that this lacks."""
+        """Whether a vehicle stops on the cell to turn. A beacon may name cells of another plan."""
         if not self.floor.tracks:
             return cell - before != after - cell
         if max(before, cell, after) >= self._ground.size:
