@@ -16,6 +16,7 @@ carrier, whatever a scan shows. `on_change` works out from the row and the scan 
 """
 
 from collections.abc import Iterable, Sequence
+from itertools import takewhile
 from math import inf
 
 from msgspec.structs import replace
@@ -27,6 +28,7 @@ from skerry.induct.loading.berths import Berths
 from skerry.induct.loading.blind_stand import BlindStand
 from skerry.induct.loading.loading import Loading
 from skerry.induct.loading.loadings import Loadings
+from skerry.induct.loading.pace import Pace
 from skerry.induct.loading.parcel import Offer, Parcel
 from skerry.induct.loading.ranking import Ranking
 from skerry.induct.loading.withholding import Withholding
@@ -59,7 +61,8 @@ class BeltQueue:
         self._config = config
         self._epoch = 0
         self.stand = BlindStand(belt, ledger, context.recorder)
-        self._ranking = Ranking(context, ledger, config)
+        self.pace = Pace()
+        self._ranking = Ranking(context, ledger, config, self.pace)
         self._withholding = Withholding(chutes)
         self.withhold = self._withholding.ask
         self._coming: set[str] = set()  # to a first-in, first-out belt
@@ -85,6 +88,16 @@ class BeltQueue:
         """In the order of their ranks."""
         ranks = {task: parcel.offer.rank_s for task, parcel in self.parcels.items() if parcel.offer}
         return sorted(ranks, key=ranks.__getitem__)
+
+    def waits_s(self, now: float) -> dict[str, float]:
+        """For how long each parcel is expected to stay on the belt, where that can be told."""
+        if self._context.equipment.is_fifo:
+            by_arrival = sorted(self.parcels, key=lambda task: self.parcels[task].arrived_at)
+            line = list(takewhile(self.is_on_offer, by_arrival))
+        else:
+            line, _ = self._ranking.in_order(self.parcels)
+        first_came_at = min((self.parcels[task].arrived_at for task in line), default=now)
+        return self.pace.waits_s(line, first_came_at, self._loadings.in_doubt, now)
 
     def is_on_offer(self, task: str) -> bool:
         return task in self.parcels and self.parcels[task].offer is not None
@@ -199,19 +212,22 @@ class BeltQueue:
             if (row := self._ledger.rows.get(task)) and (not row.open or self._is_redirecting(row)):
                 self._hold_back(task, now)
 
-    def bring_forward(self, robots: Sequence[NodeId], now: float) -> None:
-        """Puts a parcel first if its cutoff has drawn near enough since it was offered.
+    def next_for(self, robot: NodeId, now: float, *, halted: bool) -> str | None:
+        """While any parcel is urgent, the one that this robot in a berth must take. It is ranked first.
 
-        A new rank voids the bids for a parcel. So it is given only just before an award, and only if it
-        changes which parcel is next for one of these robots: the views of a fleet that stands still don't
-        follow the clock.
+        A new rank voids the bids for a parcel. So it is given only here, just before an award: the views of a
+        fleet that stands still don't follow the clock.
         """
+        self.pace.speed_m_s = self._berths.robots[robot].speed_m_s
+        if self._context.equipment.is_fifo:
+            return None
         meets = self._context.capabilities.meets
-        for robot in () if self._context.equipment.is_fifo else robots:
-            its_own = {task: parcel for task, parcel in self.parcels.items() if meets(robot, parcel.requires)}
-            if first := self._ranking.has_become_first(its_own):
-                self._rank_anew(*first, now)
-                return
+        its_own = {task: parcel for task, parcel in self.parcels.items() if meets(robot, parcel.requires)}
+        order, any_urgent = self._ranking.in_order(its_own)
+        first = order[0] if any_urgent else None
+        for task, rank_s in () if halted else self._ranking.outdated(its_own, first).items():
+            self._rank_anew(task, rank_s, now)
+        return first
 
     def keep_in_line(self, head: str | None, now: float) -> None:
         """Makes the ranks follow the order in which parcels stand on a first-in, first-out belt."""
@@ -243,9 +259,11 @@ class BeltQueue:
         self._hold_back(task, now)
         return self.parcels.pop(task)
 
-    def on_pickup(self, rank_s: float, now: float) -> None:
+    def on_pickup(self, loading: Loading, now: float) -> None:
+        self.pace.on_pickup(loading, now)
         for other, parcel in list(self.parcels.items()):
-            parcel.on_pickup(rank_s)
+            parcel.on_pickup(loading.rank_s)
+            parcel.overtaken += parcel.arrived_at < loading.parcel.arrived_at and parcel.offer is not None
             if parcel.turns_to_wait == 1:
                 parcel.least_rank_s = -inf
                 self._hold_back(other, now)
