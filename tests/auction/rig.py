@@ -7,8 +7,9 @@ from random import Random
 from skerry.auction import AuctionConfig, tuned
 from skerry.floors.floor import Cell, Floor, parse_floor
 from skerry.model.node_names import NOBODY, Kind, NodeId
-from skerry.model.ports import CALLEE_AT, CALLEE_END, DIGEST_AT, DIGEST_END
+from skerry.model.ports import DIGEST_AT, DIGEST_END
 from skerry.model.strategy import Auctioneer, Availability, Bidder, Participant
+from skerry.net.radio.heard import CALLEE_AT, CALLEE_END
 from tests.contexts import context_of
 
 INDUCT, OTHER_INDUCT, EJECT = Kind.INDUCT + 0, Kind.INDUCT + 1, Kind.EJECT + 0

@@ -28,7 +28,8 @@ from skerry.grants.messages import Answer, Done, Report
 from skerry.grants.terms import Terms
 from skerry.model.flat import FlatTable, cells_for, number_at
 from skerry.model.node_names import NOBODY, Kind, NodeId
-from skerry.model.ports import CALLEE_END, DIGEST_AT, Link, NodeContext, Radio
+from skerry.model.ports import DIGEST_AT, Link, NodeContext, Radio
+from skerry.net.radio.heard import CALLEE_END
 
 MOST_VEHICLE_BYTES = 55
 """With the longest report, a beacon then fits the smallest frame that a plan allows."""

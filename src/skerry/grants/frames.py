@@ -19,8 +19,9 @@ from collections.abc import Sequence
 
 from skerry.model.flat import FlatTable, number_at
 from skerry.model.node_names import NodeId
-from skerry.model.ports import CALLEE_END, DIGEST_AT, Recorder
+from skerry.model.ports import DIGEST_AT, Recorder
 from skerry.net.radio.frame_auth import SERIAL_BITS, mac_for
+from skerry.net.radio.heard import CALLEE_END
 from skerry.net.radio.logical_clock import LogicalClock
 
 MARK = b"\xff\xfe"

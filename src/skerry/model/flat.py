@@ -178,7 +178,7 @@ def filled(size: int, value: _Number) -> list[_Number]:
 
 
 def as_bytes(piece: bytes | bytearray | list[int]) -> bytes:
-    """For a slice of a buffer. Compiled, that is `bytes` already, and a call of the type costs a microsecond."""
+    """For a slice of a buffer. Compiled, that is `bytes` already, and a call of the type is dear."""
     return piece if type(piece) is bytes else bytes(piece)
 
 

@@ -1,6 +1,7 @@
 """Reads the digest and the callee of a frame, by which both drivers decide whether it wakes its hearer."""
 
-from skerry.model.ports import CALLEE_AT, CALLEE_END, DIGEST_AT, DIGEST_END
+from skerry.model.ports import DIGEST_AT, DIGEST_END
+from skerry.net.radio.heard import CALLEE_AT, CALLEE_END
 
 
 def digest_in(data: bytes, start: int, end: int) -> int:
@@ -12,7 +13,7 @@ def digest_in(data: bytes, start: int, end: int) -> int:
 
 
 def callee_in(data: bytes, start: int, end: int) -> int:
-    """The node that the frame `data[start:end]` wakes whatever its digest; or -1 if the frame is too short."""
+    """The node that the frame `data[start:end]` wakes whatever its digest; or -1 if it is too short."""
     if end - start < CALLEE_END:
         return -1
     return data[start + CALLEE_AT] * 256 + data[start + CALLEE_AT + 1]

@@ -5,8 +5,8 @@ To find out where two stores differ, keys are dealt into buckets, so that four n
 belt share one. A *summary* has one byte of hash for each bucket, with the buckets folded together until
 there are about as many as are in use. A salt picks which byte is used, so that no collision lasts.
 
-A record that a node has written may be *hidden* until a wave brings it to the neighbours too. The node acts on
-it at once, but gossip is still *shown* the one before it, so the node's digest stays equal to theirs.
+A record that a node has written may be *hidden* until a wave brings it to the neighbours too. The node acts
+on it at once, but gossip is still *shown* the one before, so the node's digest stays equal to theirs.
 """
 
 from array import array

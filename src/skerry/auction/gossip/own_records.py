@@ -4,8 +4,8 @@ Most go `inward` to the root, and come back in a wave. Until then they are hidde
 are flooded at once, since robots take turns to bid by backing off for only milliseconds: a record that leaves
 a parcel open to bids, and a robot's new bid. A record that no wave has brought in time is flooded too.
 
-A robot near a dock overhears the station's calls, and treats the records about itself as its own. Otherwise it
-would withdraw from a parcel that the station has just given to another, and so open that to bids again.
+A robot near a dock overhears the station's calls, and treats the records about itself as its own. Otherwise
+it would withdraw from a parcel that the station has just given to another, and so open that to bids again.
 """
 
 from math import inf

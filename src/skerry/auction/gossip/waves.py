@@ -2,8 +2,8 @@
 """On a busy site, news crosses the group in *waves*, so that a node's wake-ups don't grow with the site.
 
 Each flood wakes every node. So where there is nearly always news, records first travel to one induct station,
-the *root* (see `inward`). Five times a second, at each *tick* of logical time, the root floods all that it has
-been brought. That flood is a wave, and it is passed on and repaired like any other.
+the *root* (see `inward`). Five times a second, at each *tick* of logical time, the root floods all that it
+has been brought. That flood is a wave, and it is passed on and repaired like any other.
 
 This module finds the root and the way to it. Every frame names the latest wave that its sender knows of, and
 the sender's *depth*, which is its distance in hops from that wave's root. So each wave lays the ways anew, as
@@ -27,7 +27,7 @@ _RECENT_S = 0.8
 """A wave shows the way for so long after its tick."""
 _PARENTS, _STRICT_TURNS = 4, 3
 _BUSY_GAIN = 0.05
-"""The weight of one tick in the share of ticks that had news. A burst is over before it has moved that far."""
+"""The weight of one tick in the share of ticks that had news. It is too small for a burst to begin waves."""
 _CALM_SHARE = 0.75
 """A site stays busy until the share has fallen to this part of what made it so."""
 _RANKS, _TICKS_SENT = 1 << 16, 1 << 8

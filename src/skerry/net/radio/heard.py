@@ -6,3 +6,5 @@ COLUMNS = 4
 
 PAYLOAD_AT = 8
 """Where every frame's payload begins."""
+CALLEE_AT, CALLEE_END = 12, 14
+"""A frame that has its hearer's id here, just after its digest, wakes that node whatever the digest."""
