@@ -11,6 +11,7 @@ from skerry_testbed.history.events import (
     Fault,
     Handover,
     Prioritise,
+    PriorityAsked,
     Setup,
     Submit,
 )
@@ -52,6 +53,13 @@ def test_a_higher_priority_of_its_own_is_no_excuse():
     assert finding(Prioritise("due", 1, t=25)).broken
 
 
+def test_a_priority_that_the_other_has_lost_is_no_excuse():
+    changes = [
+        kind("idle", level, t=t) for t, level in ((10, 1), (30, 0)) for kind in (PriorityAsked, Prioritise)
+    ]
+    assert finding(*changes).broken
+
+
 @pytest.mark.parametrize(("overtakers", "status"), [(63, "BROKEN"), (64, "kept")])
 def test_it_may_stay_behind_one_that_has_often_been_overtaken(overtakers, status):
     others = [one for n in range(overtakers) for one in (*saved(f"o{n}", 2, None), *loaded(f"o{n}", 3))]
@@ -66,6 +74,7 @@ def test_it_may_stay_behind_one_that_has_often_been_overtaken(overtakers, status
         ((), {"due_at": 49}),
         ((), {"requires": ("oversize",)}),
         ((Prioritise("idle", 1, t=25),), {}),
+        ((PriorityAsked("idle", 1, t=25),), {}),
         ((Cancel("due", t=45),), {}),
         ((Fault(1, "clock_jump", [INDUCT], t=30),), {}),
     ],
@@ -75,6 +84,7 @@ def test_it_may_stay_behind_one_that_has_often_been_overtaken(overtakers, status
         "just come",
         "another robot's",
         "priority",
+        "unanswered priority",
         "cancelled",
         "wrong clock",
     ],

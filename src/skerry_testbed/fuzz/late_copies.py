@@ -101,6 +101,7 @@ class LateCopies:
                 if answer.code is StatusCode.OK:
                     self._hold(arrival.induct, late_copy)
 
+            self._operator.record_asking(arrival, 2)
             station.requests.prioritise(
                 arrival.barcode, 2, now, station.gated(answered), arrival.attempt, stamp
             )

@@ -50,9 +50,13 @@ class TaskOperator:
         self.hurried.add(arrival.task)
         if self._reachable(arrival.induct):
             barcode, attempt = arrival.barcode, arrival.attempt
+            self.record_asking(arrival, priority)
             record = partial(self.record_priority, arrival, priority)
             call = self._simulation.hosts[arrival.induct].call
             call(lambda station, now: station.requests.prioritise(barcode, priority, now, record, attempt))
+
+    def record_asking(self, arrival: Arrival, priority: int) -> None:
+        self._simulation.writer.write(events.PriorityAsked(arrival.task, priority))
 
     def record_priority(self, arrival: Arrival, priority: int, answer: TaskResponse) -> None:
         if answer.code is StatusCode.OK:

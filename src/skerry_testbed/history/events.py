@@ -204,6 +204,13 @@ class Cancel(Event):
     task: str
 
 
+class PriorityAsked(Event):
+    """Recorded before the request is sent. With no clear answer, it may take effect all the same."""
+
+    task: str
+    priority: int
+
+
 class Prioritise(Event):
     """Recorded once a station has granted it."""
 

@@ -31,6 +31,7 @@ class Parcel:
     knocked_off: events.KnockedOff | None = None
     label: NodeId | None = None  # the eject station on the parcel's last label
     priorities: list[events.Prioritise] = field(default_factory=list)
+    priorities_asked: list[events.PriorityAsked] = field(default_factory=list)
     redirects: list[events.Redirect | events.Redirected] = field(default_factory=list)
     agreed: list[events.Agreed] = field(default_factory=list)
     settled: events.Settled | None = None  # the last
@@ -101,6 +102,16 @@ class Parcel:
     def priority_at(self, t: float) -> int:
         return next((one.priority for one in reversed(self.priorities) if one.t <= t), 0)
 
+    def priorities_within(self, start: float, end: float) -> set[int]:
+        """Each that it may have had then: those that were granted, and any that was asked for in vain."""
+        granted = [(one.t, one.priority) for one in self.priorities if one.t <= end]
+        unclear = {
+            asked.priority
+            for asked in self.priorities_asked
+            if asked.t <= end and not any(t >= asked.t and level == asked.priority for t, level in granted)
+        }
+        return {self.priority_at(start), *(level for t, level in granted if t > start), *unclear}
+
     def is_met_by(self, capabilities: Collection[str]) -> bool:
         return any(set(requires).issubset(capabilities) for requires in self.requirements)
 
@@ -156,6 +167,8 @@ class Parcel:
                 self.refuse = self.refuse or event
             case events.Cancel():
                 self.cancel = self.cancel or event
+            case events.PriorityAsked():
+                self.priorities_asked.append(event)
             case events.Prioritise():
                 self.priorities.append(event)
             case events.Divert():

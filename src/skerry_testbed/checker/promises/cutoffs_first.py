@@ -64,10 +64,9 @@ def _could_have_gone(urgent: Parcel, parcel: Parcel, order: Agreed, evidence: Ev
     before, after = order.t - _CHOSEN_S, order.t + _CHOSEN_S
     if since > before or until <= order.t or (urgent.cancel and urgent.cancel.t < after):
         return False
-    changes = (one.t for one in (*urgent.priorities, *parcel.priorities, *parcel.redirects))
     return (
-        not any(before <= t <= after for t in changes)
-        and urgent.priority_at(order.t) >= parcel.priority_at(order.t)
+        not any(before <= one.t <= after for one in parcel.redirects)
+        and min(urgent.priorities_within(before, order.t)) >= max(parcel.priorities_within(before, order.t))
         and urgent.is_met_by(evidence.start.capabilities.get(order.robot, ()))
     )
 
