@@ -85,14 +85,23 @@ def test_a_beacon_goes_alone_if_no_frame_has_room_and_then_wakes_no_neighbour_th
     assert Robot(2).port.sift(one.sent[2:], 0.0) == []
 
 
-def test_news_goes_at_once_and_a_done_goes_twice():
-    one, ask, done = Robot(1), Ask(7, 30, 1), Done(6, 29)
-    one.step(0.0, b"", asks=(ask,), dones=(done,))
-    one.step(0.1, b"", asks=(ask,))
+def test_news_goes_at_once_and_a_done_is_repeated_for_a_second():
+    one, done = Robot(1), Done(6, 29)
+    one.step(0.0, b"", dones=(done,))
     assert len(one.sent) == 1
-    for now in 0.5, 0.6, 1.0:
-        one.step(now, b"" if now == 0.6 else None)
-    assert reports(one.sent) == [Report(1, PLAN, (ask,), (done,))] * 2 + [None]
+    for now in 0.5, 1.0:
+        one.step(one.step(now, b""))
+    assert reports(one.sent) == [Report(1, PLAN, dones=(done,))] * 2 + [None]
+
+
+def test_a_request_is_repeated_twice_unless_it_is_answered():
+    unheard, heard = Robot(1), Robot(2)
+    for robot in unheard, heard:
+        wake = robot.step(0.0, b"", asks=(Ask(7, 30, 1),))
+        robot.port.sift([station().close(packed_answer(2, Wait(7)), b"same", 0.0)], 0.05)
+        while wake < 1:
+            wake = robot.step(wake)
+    assert (len(unheard.sent), len(heard.sent)) == (3, 1)
 
 
 def test_the_longest_beacon_fits_the_smallest_frame():

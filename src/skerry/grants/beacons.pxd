@@ -13,9 +13,10 @@ cdef class Beacons:
     cdef public LogicalClock clock
     cdef public FlatTable _latest
     cdef public object terms, on_answer, radio, _count, _radio, _dock, _report
+    cdef public dict _dones
     cdef public list _answers
     cdef public bytes _waiting, _digest
-    cdef public long long _me, _station
+    cdef public long long _me, _station, _tries
     cdef public double _now, _said_at, _forget_at, _send_at, _read_at, _docked_until
 
     cpdef list heard(self, double now)

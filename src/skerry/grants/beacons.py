@@ -34,8 +34,10 @@ MOST_VEHICLE_BYTES = 55
 """With the longest report, a beacon then fits the smallest frame that a plan allows."""
 KEPT_S = 3.0
 RIDE_WITHIN_S = 0.3
-_READ_ANSWER_S = 0.1
-"""No answer wakes a robot, so it steps this long after a request."""
+_READ_ANSWER_S = 0.11
+"""No answer wakes a robot, so it steps this long after a request. If none has come, it asks again."""
+_TRIES = 3
+_DONE_SAID_S = 1.0
 _DOCKED_S = 2.0
 _TICK_S = 0.004  # the unit of the time for which a beacon has waited
 _MOST_DONES = 4
@@ -66,7 +68,8 @@ class Beacons:
         self._waiting = b""  # the body that is to be sent, without its first byte
         self._report = Report(context.me, terms.plan)
         self._digest = NO_DIGEST
-        self._station = NOBODY
+        self._dones: dict[Done, float] = {}  # the newest first, each with when it was first said
+        self._station, self._tries = NOBODY, 0
         self._now = self._said_at = self._forget_at = 0.0
         self._send_at = self._read_at = inf
         self._docked_until = -inf
@@ -82,12 +85,15 @@ class Beacons:
         self._frames.use_key(key)
 
     def send(self, vehicle: bytes, report: Report, now: float) -> None:
-        """It replaces a beacon that has not left yet. Each `Done` is said again in the next beacon."""
+        """It replaces a beacon that has not left yet. Each `Done` is repeated for a moment."""
         assert len(vehicle) <= MOST_VEHICLE_BYTES
         last, self._report = self._report, report
         asks_anew = any(ask not in last.asks for ask in report.asks)
         has_news = asks_anew or report.dones or report.presents
-        dones: tuple[Done, ...] = tuple(dict.fromkeys(report.dones + last.dones))[:_MOST_DONES]
+        if report.dones or self._dones:
+            kept = {done: at for done, at in self._dones.items() if now < at + _DONE_SAID_S}
+            self._dones = dict(list((dict.fromkeys(report.dones, now) | kept).items())[:_MOST_DONES])
+        dones = tuple(self._dones)
         self._waiting, self._said_at = bytes([len(vehicle)]) + vehicle, now
         if report.asks or dones or report.presents or report.which_plan is not None:
             said = Report(report.robot, report.plan, report.asks, dones, report.presents, report.which_plan)
@@ -96,7 +102,7 @@ class Beacons:
             self._dock.send(self._station, self._frame(NO_DIGEST, now))
         self._send_at = min(self._send_at, now if has_news else now + RIDE_WITHIN_S)
         if asks_anew:
-            self._read_at = now + _READ_ANSWER_S
+            self._read_at, self._tries = now + _READ_ANSWER_S, 1
 
     def heard(self, now: float) -> list[tuple[NodeId, float, bytes]]:
         """Each neighbour's latest vehicle's part, after when it was said, on this robot's own clock."""
@@ -133,11 +139,13 @@ class Beacons:
 
     def flush(self, now: float) -> float:
         """Ends a step. It sends a beacon that can wait no longer, and says when to step next."""
+        if now >= self._read_at:
+            self._read_at = inf
+            if self._report.asks and self._tries < _TRIES:
+                self._send_at, self._read_at, self._tries = now, now + _READ_ANSWER_S, self._tries + 1
         if now >= self._send_at:
             self._radio.send(self._frame(self._digest, now))
             self._send_at = inf
-        if now >= self._read_at:
-            self._read_at = inf
         return min(self._send_at, self._read_at)
 
     def _frame(self, digest: bytes, now: float) -> bytes:
@@ -169,6 +177,7 @@ class Beacons:
                     self._answers.append(_decode_answer(frame[start:at]))
                 except DecodeError:
                     self._count("traffic_malformed")
+                self._read_at = inf
                 self.on_answer()
 
     def _forget(self, now: float) -> None:

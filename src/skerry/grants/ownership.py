@@ -21,7 +21,7 @@ class Ownership:
         self.owner: Owner | None = None
         """It is made once the roll has been read."""
         self._context, self._search, self._send = context, search, send
-        self._roll = Roll(life, terms.keepers, send)
+        self._roll = Roll(life, terms.keepers, send, self._may_hold_a_grant)
         self.on_ask_nearby = self._roll.on_ask_nearby
         self._duties = self._duties_under(terms)
         self._called_since = self._complain_at = -inf
@@ -59,7 +59,6 @@ class Ownership:
         if (owner := self.owner) is None:
             return {}
         self._review(owner, now)
-        self._roll.strike_off_all_but(owner.may_hold_a_grant(), now)
         grants, missing = owner.open_grants(), owner.roll_call.missing
         stuck = {grant.robot for grant, at in grants.items() if now >= at + _COMPLAIN_AFTER_S}
         stuck |= missing if now >= self._called_since + _COMPLAIN_AFTER_S else set()
@@ -69,6 +68,10 @@ class Ownership:
                 self._send(keeper, WaitsFor(tuple(sorted(stuck)[:ROBOTS_A_MESSAGE])))
         questions: dict[Grant | Call, set[NodeId]] = {owner.roll_call.call: missing} if missing else {}
         return questions | {one: {one.robot} for one, at in grants.items() if now >= at + _QUESTION_AFTER_S}
+
+    def _may_hold_a_grant(self) -> set[NodeId]:
+        assert self.owner is not None, "the roll is revised only after it has been read"
+        return self.owner.may_hold_a_grant()
 
     def _review(self, owner: Owner, now: float) -> None:
         for grant in owner.review(now):

@@ -22,9 +22,8 @@ from skerry.model.ports import Disk, DiskError
 LISTED_S = 20.0
 """A robot stays on the roll for so long after its last request."""
 _NEARBY_S = 2.0
-_STRIKE_GAP_S = 8.0
 _REPEAT_S = 0.5
-_REFRESH_S = 20.0  # so that a keeper that has restarted soon has a current record
+_REFRESH_S = 20.0  # at most, between two writes, so a keeper that has restarted soon has a current record
 _SYNC_GAP_S = 0.05  # a keeper stores all that comes within this time at once
 _KEY = "traffic/roll/"
 
@@ -34,8 +33,11 @@ Send = Callable[[NodeId, Message], None]
 class Roll:
     """The owner's side. `robot in roll` says whether the robot may be granted."""
 
-    def __init__(self, life: int, keepers: Sequence[NodeId], send: Send) -> None:
-        self.keepers = keepers
+    def __init__(
+        self, life: int, keepers: Sequence[NodeId], send: Send, may_hold: Callable[[], Container[NodeId]]
+    ) -> None:
+        """`may_hold` gives every robot that may hold a grant, of this start or an earlier one."""
+        self.keepers, self._may_hold = keepers, may_hold
         self.inherited: set[NodeId] | None = None
         """The robots that may hold a grant of an earlier start. It is None until the roll has been read."""
         self._life, self._send = life, send
@@ -46,33 +48,34 @@ class Roll:
         self._stored_serial = 0
         self._listed: dict[NodeId, int] = {}  # each with the serial since which it has been
         self._asked_at: dict[NodeId, float] = {}
-        self._send_at = self._refresh_at = self._strike_at = -inf
+        self._send_at = self._refresh_at = -inf
 
     def __contains__(self, robot: object) -> bool:
         return isinstance(robot, int) and self._listed.get(robot, inf) <= self._stored_serial
 
     def on_ask_nearby(self, robot: NodeId, now: float) -> None:
         """The robot asks some owner. It is listed with the next one that asks this owner, to save a write."""
-        self._asked_at[robot] = now
+        if self.inherited is not None:
+            self._asked_at[robot] = now
 
     def on_ask(self, robot: NodeId, now: float) -> None:
-        self._asked_at[robot] = now
+        self.on_ask_nearby(robot, now)
         if robot in self._listed or self.inherited is None or len(self._listed) >= ROBOTS_A_MESSAGE:
             return
-        self._serial, self._send_at = self._serial + 1, now
+        self._revise(now)
         self._listed[robot] = self._serial
         for nearby, asked_at in self._asked_at.items():
             if now < asked_at + _NEARBY_S and len(self._listed) < ROBOTS_A_MESSAGE // 2:
                 self._listed.setdefault(nearby, self._serial)
 
-    def strike_off_all_but(self, needed: Container[NodeId], now: float) -> None:
-        """`needed` has every robot that may hold a grant, of this start or an earlier one."""
+    def _revise(self, now: float) -> None:
+        """Begins the next serial, without the robots that are idle."""
+        self._serial, self._send_at, self._refresh_at = self._serial + 1, now, now + _REFRESH_S
         self._asked_at = {robot: at for robot, at in self._asked_at.items() if now < at + LISTED_S}
-        if now >= self._strike_at:
-            self._strike_at = now + _STRIKE_GAP_S
-            for robot in [one for one in self._listed if one not in needed and one not in self._asked_at]:
-                self._serial += 1
-                del self._listed[robot]
+        needed = self._may_hold()
+        self._listed = {
+            one: since for one, since in self._listed.items() if one in needed or one in self._asked_at
+        }
 
     def on_read(self, keeper: NodeId, life: int, read: RollRead) -> None:
         if read.life != self._life or self.inherited is not None:
@@ -84,7 +87,7 @@ class Roll:
         elif len(reads) < len(self.keepers):
             return
         self.inherited = {robot for read in reads for robot in read.robots}
-        self._listed, self._send_at = dict.fromkeys(sorted(self.inherited), self._serial), -inf
+        self._listed = dict.fromkeys(sorted(self.inherited), self._serial)
 
     def on_kept(self, keeper: NodeId, life: int, kept: RollKept) -> None:
         if kept.life != self._life:
@@ -96,13 +99,13 @@ class Roll:
         self._stored_serial = max(self._stored_serial, serials[self._majority - 1])
 
     def step(self, now: float) -> float:
-        """Says when to call it again. A robot that has been struck off can wait for any later call."""
-        if now < self._send_at:
-            return self._send_at if self._lagging() else inf
-        if now >= self._refresh_at:
-            self._refresh_at, self._kept = now + _REFRESH_S, {}
+        """Says when to call it again. It must also be called every few seconds."""
+        if now >= self._refresh_at and self.inherited is not None:
+            self._revise(now)
         if not (lagging := self._lagging()):
             return inf
+        if now < self._send_at:
+            return self._send_at
         self._send_at = now + _REPEAT_S
         for keeper in lagging:
             if self.inherited is None:

@@ -1,9 +1,10 @@
 """How a station reaches robots: through whoever heard them last, or else by asking others to listen for them.
 
-A robot that is not heard is sought first at the nearest stations, and later at all, ever less often.
+A robot that is not heard is sought at ever more stations, the nearest first, and ever less often.
 """
 
 from collections.abc import Collection, Mapping
+from itertools import product
 
 from skerry.grants.messages import Answer, Call, Grant
 from skerry.grants.relay import SOUGHT_S
@@ -13,9 +14,9 @@ from skerry.model.node_names import NodeId
 from skerry.model.ports import NodeContext
 
 _IN_REACH_S = 2.5
-_NEAR_STATIONS = 8
-_FIRST_GAP_S = 4.0
-_LONGEST_GAP_S = SOUGHT_S - 10
+_ROUNDS = (6, 2.0), (24, 8.0), (24, 2.0), (None, 16.0), (None, SOUGHT_S - 10)
+"""How many stations are asked in each round, and how long it is until the next. The last one repeats."""
+_FIRST_ROUND_OF_A_CALL = 2  # its robots have driven on while the owner was down
 
 
 class Search:
@@ -23,7 +24,7 @@ class Search:
         self._context, self._send = context, send
         self._heard: dict[NodeId, tuple[NodeId, float]] = {}  # by the robot: which station heard it, and when
         self._to_tell: dict[NodeId, list[tuple[NodeId, Answer]]] = {}
-        self._far: dict[Grant | Call, tuple[float, float]] = {}  # when to ask all stations, and the last gap
+        self._rounds: dict[Grant | Call, tuple[int, float]] = {}  # the next of each search, and when
         self._stations: list[NodeId] = []  # the nearest first
 
     def on_plan(self) -> None:
@@ -50,24 +51,19 @@ class Search:
     def repeat(self, questions: Mapping[Grant | Call, Collection[NodeId]], now: float) -> None:
         """Call it every few seconds, with all the questions that are open and the robots that owe a reply."""
         self._heard = {robot: heard for robot, heard in self._heard.items() if now < heard[1] + _IN_REACH_S}
-        far, self._far = self._far, {}
+        rounds, self._rounds = self._rounds, {}
         for question, robots in questions.items():
             for robot in robots:
                 self.tell(robot, question)
             if not (lost := sorted(robot for robot in robots if robot not in self._heard)):
                 continue
-            first_at = now if isinstance(question, Call) else now + _FIRST_GAP_S  # a holder is seldom far
-            far_at, gap_s = far.get(question, (first_at, _FIRST_GAP_S))
-            stations = self._nearest_first()
-            if now >= far_at:
-                gap_s = min(2 * gap_s, _LONGEST_GAP_S)
-                far_at = now + gap_s
-            else:
-                stations = stations[:_NEAR_STATIONS]
-            self._far[question] = far_at, gap_s
-            for some in batched(lost, ROBOTS_A_MESSAGE):
-                for station in stations:
+            number, at = rounds.get(question, (_FIRST_ROUND_OF_A_CALL * isinstance(question, Call), now))
+            if now >= at:
+                count, gap_s = _ROUNDS[number]
+                number, at = min(number + 1, len(_ROUNDS) - 1), now + gap_s
+                for some, station in product(batched(lost, ROBOTS_A_MESSAGE), self._nearest_first()[:count]):
                     self._send(station, Seek(question, some))
+            self._rounds[question] = number, at
 
     def _nearest_first(self) -> list[NodeId]:
         if not self._stations:

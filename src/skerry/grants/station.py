@@ -30,7 +30,7 @@ _POLL_S = 0.08
 _IDLE_NAP_S = 0.2
 _BUSY_S = 2.0  # after a request
 _TIDY_S = 2.0
-_SAME_REPORT_S = 0.2  # a report that comes again within this time is the second hearer's copy
+_SAME_REPORT_S = 0.1  # a report that comes again within this time is the second hearer's copy
 _CLOCK_LAG_S = 0.1  # a robot at the dock that is further behind is told the time
 
 

@@ -71,7 +71,10 @@ class Base:
             self.add_turn()
         elif is_crossed and _LEAST_BEND_RAD < (bend_rad := abs(self._turn_rad())) <= SLIGHT_BEND_RAD:
             if profile[0][0] > 2 * _BEND_M:
-                profile = (_BEND_M, min(profile[0][1], self.limits.speeds.into_a_bend_m_s(bend_rad))), *profile
+                profile = (
+                    (_BEND_M, min(profile[0][1], self.limits.speeds.into_a_bend_m_s(bend_rad))),
+                    *profile,
+                )
         middle, length_m = self.limits.middle(goal), profile[-1][0]
         left_m = abs(run := middle - self._end)
         for part, (ends_m, limit_m_s) in enumerate(profile[:-1]):
@@ -100,7 +103,9 @@ class Base:
             self._add(Point(self._end.real, self._end.imag, self.end_cell, facing_rad=self._heading))
 
     def can_back_up(self, cell: Cell, progress: Progress) -> bool:
-        return abs(complex(progress.x_m, progress.y_m) - self.limits.middle(cell)) < self.limits.backs_within_m
+        return (
+            abs(complex(progress.x_m, progress.y_m) - self.limits.middle(cell)) < self.limits.backs_within_m
+        )
 
     def add_reverse(self) -> None:
         """Backs the vehicle onto the first cell of its way. It backs straight, if that ends near enough."""
@@ -124,7 +129,9 @@ class Base:
     def has_to_turn(self) -> bool:
         """On the spot at the end of its base, for the next step."""
         turn_rad = abs(self._turn_rad())
-        return turn_rad > SLIGHT_BEND_RAD or (turn_rad > self.limits.speeds.turn_step_rad and self._lacks_room)
+        return turn_rad > SLIGHT_BEND_RAD or (
+            turn_rad > self.limits.speeds.turn_step_rad and self._lacks_room
+        )
 
     @property
     def pauses_to_turn(self) -> bool:

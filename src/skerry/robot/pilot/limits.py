@@ -177,7 +177,9 @@ class Limits:
         floor, ground = self.floor, self._ground
         if floor.tracks:
             reach_m = self.speeds.sight_m + self._body_m + _LONGEST_STEP * floor.cell_m
-            yield from {*self._steps_near(origin, reach_m), *self._steps_near(goal, reach_m)} - {(origin, goal)}
+            yield from {*self._steps_near(origin, reach_m), *self._steps_near(goal, reach_m)} - {
+                (origin, goal)
+            }
             return
         yield from ((cell, goal) for cell in self.neighbours(goal) if cell not in (origin, 2 * goal - origin))
         for _ in range(1 + ceil(self.speeds.sight_m / floor.cell_m)):

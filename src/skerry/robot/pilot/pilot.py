@@ -236,7 +236,10 @@ class Pilot:
                 return inf  # one step is enough to find out whether the way has cleared
             if base.has_to_turn and base.pauses_to_turn:
                 speeds = base.limits.speeds
-                if not (base.is_over and self._is_past(self._rests_since + speeds.stop_s - speeds.scanner.order_s[0])):
+                if not (
+                    base.is_over
+                    and self._is_past(self._rests_since + speeds.stop_s - speeds.scanner.order_s[0])
+                ):
                     return _LOOK_AT_REST_S
                 base.begin(cell)
                 base.add_turn()
