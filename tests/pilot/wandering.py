@@ -5,7 +5,7 @@ from random import Random
 
 from msgspec.structs import replace
 
-from skerry.floors.floor import parse_floor, map_text
+from skerry.floors.floor import map_text, parse_floor
 from skerry.floors.layout import layout_of
 from skerry.model.errors import BadInput
 from skerry_testbed.checker.evidence.contacts import find_contacts
@@ -30,7 +30,7 @@ def drawn(seed, *, on_tracks):
             fleet = replace(fleet, accel_m_s2=rng.choice((0, 0.5, 2, 2)), turn_s=rng.choice((0, 0.5, 1)))
             scenario = with_a_data_sheet(replace(scenario, fleet=fleet), rng)
             floor = draw_sketch(rng, ["pick", "drop"]).floor() if on_tracks else draw_grid(rng, LIKE)
-            robots = min(40, int(floor.reachable.sum()) // 8)
+            robots = min(40, 2 + int(floor.reachable.sum()) // 8)
             setup = FleetSetup(replace(scenario, fleet=replace(fleet, robots=robots)), floor)
             return PilotedFleet(setup, RADIOS[rng.choice(("none", "none", "poor", "good"))])
 

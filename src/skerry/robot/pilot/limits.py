@@ -21,9 +21,9 @@ from skerry.floors.floor import Cell, Floor
 from skerry.floors.layout import layout_of
 from skerry.floors.layout.crossings import Crossings
 from skerry.floors.waypoints import node_at
-from skerry.model.safe_speeds import SafeSpeeds
 from skerry.model.equipment import Equipment
 from skerry.model.orders import ON_A_POINT_M, SLIGHT_BEND_RAD
+from skerry.model.safe_speeds import SafeSpeeds
 
 LEAST_M = 0.002
 """A shorter step, such as an elevator's, has no direction."""
@@ -93,7 +93,7 @@ class Limits:
         return step
 
     def turns(self, before: Cell, cell: Cell, after: Cell) -> bool:
-        """Whether a vehicle stops on the cell to turn. Another plan's beacon may name cells that this lacks."""
+        """Whether a vehicle stops on the cell to turn. A beacon may name cells of another plan."""
         if not self.floor.tracks:
             return cell - before != after - cell
         if max(before, cell, after) >= self._ground.size:
