@@ -19,7 +19,8 @@ from skerry.model.node_names import NodeId
 
 MOST_PASSAGES = 16
 _MOST_ASKS = _MOST_DONES = 4
-_MOST_CALLS = 2
+_MOST_PRESENTS = 2
+_MOST_CALLS = 64  # after a power cut, every owner near which it has driven calls it
 
 
 class _Stage(Enum):
@@ -123,6 +124,7 @@ class Holder:
         """For the next beacon. It repeats every open `Ask`, but says each `Done` and `Present` only once."""
         oldest = next(iter(self._passages), self._next_number)
         presents = tuple(answer for answer, first_after in self._calls.items() if first_after <= oldest)
+        presents = presents[:_MOST_PRESENTS]
         report = Report(self._me, self._plan, self._asks(), tuple(self._dones), presents, self._which_plan)
         self._dones.clear()
         for answer in presents:

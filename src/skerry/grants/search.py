@@ -4,13 +4,12 @@ A robot that is not heard is sought at ever more stations, the nearest first, an
 """
 
 from collections.abc import Collection, Mapping
-from itertools import product
 
 from skerry.grants.messages import Answer, Call, Grant
 from skerry.grants.relay import SOUGHT_S
 from skerry.grants.roll import Send
 from skerry.grants.wire import ANSWERS_A_MESSAGE, ROBOTS_A_MESSAGE, Seek, Tell, batched
-from skerry.model.node_names import NodeId
+from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import NodeContext
 
 _IN_REACH_S = 2.5
@@ -53,17 +52,19 @@ class Search:
         self._heard = {robot: heard for robot, heard in self._heard.items() if now < heard[1] + _IN_REACH_S}
         rounds, self._rounds = self._rounds, {}
         for question, robots in questions.items():
-            for robot in robots:
-                self.tell(robot, question)
-            if not (lost := sorted(robot for robot in robots if robot not in self._heard)):
-                continue
-            number, at = rounds.get(question, (_FIRST_ROUND_OF_A_CALL * isinstance(question, Call), now))
-            if now >= at:
-                count, gap_s = _ROUNDS[number]
-                number, at = min(number + 1, len(_ROUNDS) - 1), now + gap_s
-                for some, station in product(batched(lost, ROBOTS_A_MESSAGE), self._nearest_first()[:count]):
+            by_hearer: dict[NodeId, list[NodeId]] = {}
+            for robot in (everybody := sorted(robots)):
+                by_hearer.setdefault(self._heard.get(robot, (NOBODY,))[0], []).append(robot)
+            if by_hearer.pop(NOBODY, None):
+                number, at = rounds.get(question, (_FIRST_ROUND_OF_A_CALL * isinstance(question, Call), now))
+                if now >= at:
+                    count, gap_s = _ROUNDS[number]
+                    number, at = min(number + 1, len(_ROUNDS) - 1), now + gap_s
+                    by_hearer |= dict.fromkeys(self._nearest_first()[:count], everybody)
+                self._rounds[question] = number, at
+            for station, sought in by_hearer.items():
+                for some in batched(sought, ROBOTS_A_MESSAGE):
                     self._send(station, Seek(question, some))
-            self._rounds[question] = number, at
 
     def _nearest_first(self) -> list[NodeId]:
         if not self._stations:
