@@ -58,8 +58,9 @@ def test_a_restarted_owner_waits_for_a_paused_holder_and_the_keepers_name_it(dis
 @full
 def test_after_a_power_cut_owners_grant_although_a_robot_has_long_been_off():
     site = SiteOfCrossings()
-    assert site.run(30, lambda: site.ordered and not any(grant.robot == 0 for grant in site.open_grants()))
+    assert site.run(30, lambda: site.leaves(0))
     site.suffer("mute", [0])
+    assert site.run(120, lambda: not any(grant.robot == 0 for grant in site.open_grants()))
     site.run(2 * LISTED_S + 5)
     site.suffer("crash", [node for node in site.setup.nodes if node], 2)
     site.suffer("crash", [0])

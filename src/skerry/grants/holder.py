@@ -55,6 +55,12 @@ class Holder:
         """Until it is, the vehicle has to creep into every cell."""
         return self._has_vehicle and self._which_plan is None
 
+    @property
+    def delays_a_call(self) -> bool:
+        """A roll call waits for an open passage. If the vehicle is barred, its order should be cancelled."""
+        oldest = next(iter(self._passages), self._next_number)
+        return any(oldest < first_after for first_after in self._calls.values())
+
     def ask(self, cell: Cell, way: Move) -> int | None:
         """Begins a passage of a cell that has an owner, and gives its number. None means: creep."""
         if len(self._asks()) >= _MOST_ASKS:

@@ -212,7 +212,7 @@ class Pilot:
                 return
             if not self._backs:
                 self._barred_before |= dict.fromkeys(self._onward_from(cell)[1:2], self._now)
-            if base.steps > 1 or base.way[0] != cell or self._backs:
+            if base.steps > 1 or base.way[0] != cell or self._backs or self._holder.delays_a_call:
                 self._cancel()
             elif not self._is_held_up:
                 self._is_held_up = True
