@@ -1,0 +1,173 @@
+"""Grants on whole simulated sites, while stations and robots fail."""
+
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from skerry.grants.roll import LISTED_S
+from skerry.model.node_names import Kind
+from skerry.site_plan import successor
+from skerry.site_plan.succession import draft_of
+from skerry_testbed.history import events
+from tests.grants.site_of_crossings import SiteOfCrossings
+
+CALLER = int(Kind.INDUCT)
+full = pytest.mark.full
+
+
+@pytest.mark.parametrize(
+    ("strategy", "eject_radios"),
+    [("auction", True), ("auction", False), ("central", True), pytest.param("cbba", True, marks=full)],
+)
+def test_vehicles_are_granted_under_every_strategy(strategy, eject_radios):
+    site = SiteOfCrossings(strategy=strategy, radio=f"eject_radios = {str(eject_radios).lower()}")
+    assert site.grants_again(15)
+    assert any(owner >= Kind.EJECT for owner in site.terms.cells_of) == eject_radios
+
+
+def test_an_eject_stations_radio_joins_no_groups():
+    def groups(radio):
+        site = SiteOfCrossings(radio=f"range_m = 7, fade_share = 0, {radio}")
+        first = site.simulation.writer.history().of(events.Groups)[-1]
+        return [array.tolist() for array in first.arrays()]
+
+    assert groups("eject_radios = true") == groups("eject_radios = false")
+
+
+def test_a_new_site_grants_although_robots_are_mute_or_off_from_the_start():
+    site = SiteOfCrossings()
+    site.suffer("mute", [0, 1])
+    site.suffer("crash", [2])
+    assert site.grants_again(15)
+
+
+@pytest.mark.parametrize("disk", ["empty", pytest.param("kept", marks=full), pytest.param("old", marks=full)])
+def test_a_restarted_owner_waits_for_a_paused_holder_and_the_keepers_name_it(disk):
+    site = SiteOfCrossings()
+    site.run(35 if disk == "old" else 0)
+    robot, owner = site.await_a_holder()
+    site.suffer("pause", [robot], 50)
+    site.suffer("crash", [owner], 1, disk=disk)
+    site.run(48)
+    assert site.owner(owner).roll_call.missing == {robot}
+    assert owner in site.node(CALLER).traffic.awaited_robots()[robot]
+    assert site.grants_again() and site.contacts() == 0
+
+
+@full
+def test_after_a_power_cut_owners_grant_although_a_robot_has_long_been_off():
+    site = SiteOfCrossings()
+    assert site.run(30, lambda: site.leaves(0))
+    site.suffer("mute", [0])
+    assert site.run(120, lambda: not any(grant.robot == 0 for grant in site.open_grants()))
+    site.run(2 * LISTED_S + 5)
+    site.suffer("crash", [node for node in site.setup.nodes if node], 2)
+    site.suffer("crash", [0])
+    site.run(3)
+    assert site.grants_again() and site.contacts() == 0
+
+
+def test_a_holder_that_falls_mute_gives_its_grant_back_at_a_dock():
+    site = SiteOfCrossings()
+    robot, _ = site.await_a_holder()
+    site.suffer("mute", [robot])
+
+    def holds():
+        return any(grant.robot == robot for grant in site.open_grants())
+
+    assert not site.run(3, lambda: not holds()) and site.run(120, lambda: not holds())
+
+
+@full
+def test_owners_grant_while_two_keepers_are_cut_off_and_again_once_a_third_is_back():
+    site = SiteOfCrossings()
+    assert site.grants_again()
+    first, second, third, *_ = site.terms.keepers
+    owner = max(site.terms.cells_of)
+    site.suffer("wire_cut", [first, second])
+    site.suffer("crash", [owner], 1, disk="empty")
+    assert site.run(1, lambda: not site.owner(owner)) and site.run(5, lambda: site.owner(owner))
+    site.suffer("wire_cut", [third], 10)
+    site.suffer("crash", [owner], 1, disk="empty")
+    assert not site.run(9, lambda: site.owner(owner)) and site.run(5, lambda: site.owner(owner))
+
+
+def publish(site, earlier, draft=None, **changes):
+    scenario_site = site.simulation.fleet.site
+    plan = replace(successor(draft or draft_of(earlier.plan), [earlier.plan]), **changes)
+    signed = scenario_site.sign(plan)
+    for station in site.setup.stations:
+        site.simulation.fleet.deployment.push(station, signed)
+    return signed
+
+
+def with_settings(signed, **changes):
+    draft = draft_of(signed.plan)
+    return draft._replace(settings=replace(draft.settings, **changes))
+
+
+def test_owners_change_by_way_of_a_crawl_that_waits_for_a_robot_on_the_old_plan():
+    site = SiteOfCrossings()
+    first, old_owners = site.simulation.fleet.site.plan, site.terms.crossings.owners
+    robot, _ = site.await_a_holder()
+    site.suffer("pause", [robot], 25)
+    crawling = publish(
+        site, first, with_settings(first, radio=replace(first.plan.settings.radio, reach_m=4.0))
+    )
+    assert crawling.plan.crawls
+    site.run(24)
+    assert site.node(CALLER).traffic.plan_waits_for() == {robot}
+    assert site.run(30, lambda: not site.node(CALLER).traffic.plan_waits_for())
+    publish(site, crawling, crawls=False)
+    assert site.run(10, lambda: not site.terms.crawls) and site.terms.crossings.owners != old_owners
+    assert site.grants_again(60) and site.contacts() == 0
+
+
+@full
+def test_a_plans_roll_call_begins_only_once_every_induct_station_has_the_plan():
+    site = SiteOfCrossings()
+    first, last = site.simulation.fleet.site.plan, site.setup.inducts[-1]
+    site.suffer("crash", [last], 15)
+    publish(site, first, crawls=True)
+    site.run(14)
+    assert site.node(CALLER).traffic.plan_waits_for() == {last}
+    assert site.run(60, lambda: not site.node(CALLER).traffic.plan_waits_for())
+
+
+@full
+def test_a_persons_word_frees_the_crossings_of_a_dead_holder():
+    site = SiteOfCrossings()
+    robot, owner = site.await_a_holder()
+    site.suffer("crash", [robot])
+    site.suffer("crash", [owner], 1)
+    assert not site.run(20, site.all_grant)
+    first = site.simulation.fleet.site.plan
+    assert not publish(site, first, with_settings(first, switched_off=(f"robot-{robot}",))).plan.crawls
+    assert site.grants_again() and not any(grant.robot == robot for grant in site.open_grants())
+
+
+def storm(seed):
+    """Every second something fails, but no more than two keepers lose their disks."""
+    random = Random(seed)
+    radio = random.choice(("loss = 0.05", "loss = 0.3, edge_loss = 0.55, jitter_ms = 300"))
+    site = SiteOfCrossings(14, radio=f"eject_radios = true, {radio}", seed=seed)
+    losers = {*random.sample(site.terms.keepers, 2), *set(site.setup.stations) - set(site.terms.keepers)}
+    for _ in range(90):
+        node = random.choice(site.setup.nodes)
+        kind = random.choice(
+            ("crash", "pause", "mute", "deaf", "wire_cut" if node >= Kind.INDUCT else "mute")
+        )
+        disk = random.choice(("kept", "old", "empty")) if node in losers and kind == "crash" else "kept"
+        if site.simulation.physics.active_faults.running(node):
+            site.suffer(kind, [node], random.choice((0.3, 2, 8)), disk=disk)
+        site.run(1)
+    site.run(10)
+    return site
+
+
+@full
+@pytest.mark.parametrize("seed", range(3))
+def test_no_storm_of_faults_gives_rival_grants_and_all_owners_grant_after_it(seed):
+    site = storm(seed)
+    assert len(site.ordered) > 20 and site.grants_again(90) and site.contacts() == 0
