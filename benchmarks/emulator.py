@@ -151,7 +151,7 @@ def start_emulator(run_context: RunContext, shards: int) -> list[int]:
 def real(fleet_setup: FleetSetup, load: Load, shards: int, folder: Path) -> str:
     run_context = RunContext(fleet_setup, STRATEGIES[DEFAULT], Machines.alone(), folder, endless=False)
     rows, sums = shared_sums(len(fleet_setup.radios))
-    run_context.shared_memory.origin[0] = time.monotonic() + 3.0
+    run_context.shared_memory.origin[0] = time.monotonic() + 12.0
 
     def live(place: int) -> None:
         radio, clock = (
@@ -171,6 +171,8 @@ def real(fleet_setup: FleetSetup, load: Load, shards: int, folder: Path) -> str:
         for place, node in enumerate(fleet_setup.radios)
     ]
     run_context.shared_memory.serving[0] = True
+    if run_context.shared_memory.true_clock()() > START_S:
+        raise SystemExit("The nodes took so long to start that frames would be missing.")
     before_s = cpu_s_at(START_S)
     emulator_s, nodes_s = np.subtract(cpu_s_at(START_S + SECONDS), before_s)
     cpu_s_at(START_S + SECONDS + TALLY_S + 0.5)

@@ -311,6 +311,33 @@ def test_every_frame_gets_through_shards_that_are_processes(tmp_path: Path, shar
     assert heard == {bytes([number]) * 1200: len(hearers) for number in range(40)}
 
 
+@pytest.mark.parametrize("mac", ["cap", "csma"])
+def test_in_a_large_fleet_the_model_s_process_delivers_nothing_and_each_shard_only_its_share(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, mac: str
+) -> None:
+    """Bug 2042: on shared air, one process read every frame from a socket, and packed every delivery."""
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(32))
+    monkeypatch.setattr("skerry_testbed.link_emulator.processes._RADIOS_IN_THE_INGRESS", 2)
+    monkeypatch.setattr("skerry_testbed.link_emulator.processes._RADIOS_A_SHARD", 2)
+    bench = Bench(tmp_path, monkeypatch, f'mac = "{mac}"\nloss = 0\nedge_loss = 0\nfade_share = 0')
+    run_context, batches = bench.run_context, rings_for(5)
+    assert list(emulator_processes(run_context)) == [*(f"shard-{n}" for n in range(5)), "emulator"]
+    radios = [EmulatedRadio(run_context, node) for node in run_context.fleet_setup.radios]
+    run_context.shared_memory.links.post(Links(run_context.fleet_setup).at(0.0))
+
+    def woken() -> list[int]:
+        return [
+            place for place, radio in enumerate(radios) if await_data(radio.fileno(), 0) and radio.drain()
+        ]
+
+    radios[0].send(b"news")
+    bench.now = 0.01
+    assert RadioIngress(run_context, Air(run_context, batches)).turn() == 1
+    assert not any(radio.drain() for radio in radios)
+    shares = [RadioShard(run_context, batches, number).turn() or woken() for number in range(5)]
+    assert shares == [[1], [2, 3], [4, 5], [6, 7], [8, 9]]
+
+
 class Stop(Exception):
     pass
 

@@ -38,6 +38,7 @@ _REPEAT_S = 0.25
 _STORE_AGAIN_S = 0.25
 _FIRST_ASK_S = 2.0  # induct stations that started with it can't vote before they have their ledgers
 _ASK_AGAIN_S = 2.0
+_ALL_ASK_WITHIN_S = 45.0  # a chute whose first parcel comes before it has asked needs a read of its own
 _LOAD_OVER_S = 45.0
 _BUSY = 0.5  # a line forms only above about this load
 
@@ -127,14 +128,15 @@ class ChuteCondition:
         if self.knows_drain:
             return inf
         floor, number = self._context.floor, number_of(self._context.me)
+        gap_s = min(ASK_DRAIN_GAP_S, _ALL_ASK_WITHIN_S / len(floor.eject_ids))
         if self._ask_at is None:
-            self._ask_at = now + _FIRST_ASK_S + ASK_DRAIN_GAP_S * number
+            self._ask_at = now + _FIRST_ASK_S + gap_s * number
         if now >= self._ask_at:
             inducts = self._context.ledger_stations
             turn = number // chutes_a_read(len(inducts)) + self._asked
             self._wire.send(inducts[turn % len(inducts)], AskDrain(self._context.hardware.real))
             self._asked += 1
-            self._ask_at = now + max(_ASK_AGAIN_S, ASK_DRAIN_GAP_S * len(floor.eject_ids))
+            self._ask_at = now + max(_ASK_AGAIN_S, gap_s * len(floor.eject_ids))
         return self._ask_at
 
     def _store(self) -> bool:

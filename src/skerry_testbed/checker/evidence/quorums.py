@@ -162,11 +162,11 @@ class Quorums:
         def away(node: NodeId) -> list[Span]:
             return [*self._outages.away(node, [replica]), *self._plan_waits.for_ejects(node)]
 
-        no_quorum = self._too_few(TO_RECOVER, away)
+        restarts = [outage.end for outage in self._outages.of(replica) if outage.kind == "crash"]
+        no_quorum = self._too_few(TO_RECOVER, away) if restarts else []
         hindered = [*self._outages.away(replica), *self._plan_waits.for_ejects(replica), *no_quorum]
         # A member that fails in the middle of a recovery makes it begin again, even if enough are left.
         hindered += [(t, t) for node in self.nodes for t, _ in self._outages.away(node, [replica])]
-        restarts = [outage.end for outage in self._outages.of(replica) if outage.kind == "crash"]
         return [self._founding, *((start, first_chance(hindered, start)) for start in restarts)]
 
     @cached_property
@@ -218,14 +218,21 @@ class Quorums:
         return len(others & {*first, *founded}) < _LOSSES_THAT_MAY_STOP_IT
 
     def _too_few(self, sizes: Mapping[int, int], out: Callable[[NodeId], list[Span]]) -> list[Span]:
-        def short(t: float, gone: set[NodeId]) -> bool:
-            groups, retired = self._groups_at(t), self._retired(t)
+        def counted(t: float, gone: set[NodeId]) -> set[NodeId]:
             if sizes is TO_COMMIT and self._zones:
-                gone = gone - self._misplaced(max(since for since, _ in self._generations if since <= t))
-            useless = gone | retired | (self._without_a_say(t) if sizes is TO_RECOVER else set())
+                return gone - self._misplaced(max(since for since, _ in self._generations if since <= t))
+            return gone
+
+        def lacks_replicas(t: float, gone: set[NodeId]) -> bool:
+            groups, gone = self._groups_at(t), counted(t, gone)
+            useless = gone | self._retired(t) | (self._without_a_say(t) if sizes is TO_RECOVER else set())
             reached = all(len(set(group) - useless) >= sizes[len(group)] for group in groups)
-            if reached and not (sizes is TO_RECOVER and self._outgrown(groups[0], gone)):
+            return not reached or (sizes is TO_RECOVER and self._outgrown(groups[0], gone))
+
+        def short(t: float, gone: set[NodeId]) -> bool:
+            if not lacks_replicas(t, gone):
                 return False
+            groups, retired, gone = self._groups_at(t), self._retired(t), counted(t, gone)
             missed = {node for node in retired if self._written_off_s.get(node, math.inf) > t}
             stranded = any(len(set(group) - missed) < TO_COMMIT[len(group)] for group in groups)
             asked = missed - self._granted(t)
@@ -235,6 +242,9 @@ class Quorums:
         changes = [t for moves in (self._generations, *self._all_moves) for t, _ in moves]
         changes += [*self._retired_s.values(), *self._written_off_s.values(), *self._granted_s.values()]
         changes += [t for t, _ in self._signed_plans]
+        replicas_out = {node: out(node) for node in self.nodes}
+        if (at_most := when(lacks_replicas, replicas_out, changes)) == when(short, replicas_out, changes):
+            return at_most  # other stations could only add to it, and a large site has hundreds
         return when(short, {node: out(node) for node in {*self.nodes, *self._stations}}, changes)
 
     def _without_a_say(self, t: float) -> set[NodeId]:
