@@ -111,7 +111,14 @@ def test_the_longest_beacon_fits_the_smallest_frame():
             [kind(big + first + n, far, *way) for n in range(4)] for kind, *way in ((Ask, 99), (Done,))
         )
         presents = (Present(0xEFFF, big),) * 2
-        one.step(0.0, bytes(MOST_VEHICLE_BYTES), asks=tuple(asks), dones=tuple(dones), presents=presents)
+        one.step(
+            0.0,
+            bytes(MOST_VEHICLE_BYTES),
+            asks=tuple(asks),
+            dones=tuple(dones),
+            presents=presents,
+            holds=True,
+        )
     assert len(one.sent) == 2 and max(map(len, one.sent)) <= one.mtu
 
 

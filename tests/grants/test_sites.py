@@ -68,6 +68,14 @@ def test_after_a_power_cut_owners_grant_although_a_robot_has_long_been_off():
     assert site.grants_again() and site.contacts() == 0
 
 
+def test_an_owner_calls_the_holders_that_it_hears_if_every_station_has_lost_its_disk():
+    site = SiteOfCrossings()
+    robot, owner = site.await_a_holder()
+    site.suffer("crash", site.setup.stations, 0.2, disk="empty")
+    assert site.run(1, lambda: not site.owner(owner)) and site.run(5, lambda: site.owner(owner))
+    assert robot in site.owner(owner).roll_call.missing and site.run(30, site.all_grant)
+
+
 def test_a_holder_that_falls_mute_gives_its_grant_back_at_a_dock():
     site = SiteOfCrossings()
     robot, _ = site.await_a_holder()

@@ -12,6 +12,7 @@ from collections.abc import Callable, Sequence
 from math import inf
 
 from msgspec import DecodeError, msgpack
+from msgspec.structs import replace
 
 from skerry.grants.frames import (
     BODY_AT,
@@ -95,9 +96,8 @@ class Beacons:
             self._dones = dict(list((dict.fromkeys(report.dones, now) | kept).items())[:_MOST_DONES])
         dones = tuple(self._dones)
         self._waiting, self._said_at = bytes([len(vehicle)]) + vehicle, now
-        if report.asks or dones or report.presents or report.which_plan is not None:
-            said = Report(report.robot, report.plan, report.asks, dones, report.presents, report.which_plan)
-            self._waiting += _encode(said)
+        if report.asks or dones or report.holds or report.presents or report.which_plan is not None:
+            self._waiting += _encode(replace(report, dones=dones))
         if self._dock and now < self._docked_until:
             self._dock.send(self._station, self._frame(NO_DIGEST, now))
         self._send_at = min(self._send_at, now if has_news else now + RIDE_WITHIN_S)

@@ -131,7 +131,9 @@ class Holder:
         oldest = next(iter(self._passages), self._next_number)
         presents = tuple(answer for answer, first_after in self._calls.items() if first_after <= oldest)
         presents = presents[:_MOST_PRESENTS]
-        report = Report(self._me, self._plan, self._asks(), tuple(self._dones), presents, self._which_plan)
+        holds = any(one.ask and one.stage is not _Stage.ASKED for one in self._passages.values())
+        dones = tuple(self._dones)
+        report = Report(self._me, self._plan, self._asks(), dones, presents, self._which_plan, holds)
         self._dones.clear()
         for answer in presents:
             del self._calls[answer]

@@ -69,3 +69,4 @@ class Report(Struct, frozen=True, array_like=True, omit_defaults=True):
     dones: tuple[Done, ...] = ()
     presents: tuple[Present, ...] = ()
     which_plan: int | None = None  # a nonce, until the robot's plan is confirmed
+    holds: bool = False  # some grant of its is open

@@ -22,7 +22,7 @@ class Ownership:
         """It is made once the roll has been read."""
         self._context, self._search, self._send = context, search, send
         self._roll = Roll(life, terms.keepers, send, self._may_hold_a_grant)
-        self.on_ask_nearby = self._roll.on_ask_nearby
+        self.overhear = self._roll.overhear
         self._duties = self._duties_under(terms)
         self._called_since = self._complain_at = -inf
 

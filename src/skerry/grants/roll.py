@@ -6,6 +6,9 @@ robots. So a robot that is mute, or was switched off some time ago, keeps no own
 
 A keeper's record is *current* if the owner has written it since that keeper started. A read needs so many
 current records that one of them must have had the last write, or else a record from every keeper.
+
+If more than two keepers' disks have gone back, those records may lack a holder, and nothing shows that. So an
+owner first listens for a moment. If its read then rests on disks, it also calls the holders that it heard.
 """
 
 from collections.abc import Callable, Container, Iterable, Mapping, Sequence
@@ -15,12 +18,14 @@ from math import inf
 
 from msgspec import DecodeError, msgpack
 
+from skerry.grants.messages import Report
 from skerry.grants.wire import ROBOTS_A_MESSAGE, KeepRoll, Message, ReadRoll, RollKept, RollRead
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Disk, DiskError
 
 LISTED_S = 20.0
 """A robot stays on the roll for so long after its last request."""
+_LISTENS_S = 2.5  # a robot that stands sends a beacon each second
 _NEARBY_S = 2.0
 _REPEAT_S = 0.5
 _REFRESH_S = 20.0  # at most, between two writes, so a keeper that has restarted soon has a current record
@@ -49,18 +54,24 @@ class Roll:
         self._listed: dict[NodeId, int] = {}  # each with the serial since which it has been
         self._asked_at: dict[NodeId, float] = {}
         self._send_at = self._refresh_at = -inf
+        self._listens_until: float | None = None
+        self._overheard: set[NodeId] = set()
 
     def __contains__(self, robot: object) -> bool:
         return isinstance(robot, int) and self._listed.get(robot, inf) <= self._stored_serial
 
-    def on_ask_nearby(self, robot: NodeId, now: float) -> None:
-        """The robot asks some owner. It is listed with the next one that asks this owner, to save a write."""
+    def overhear(self, report: Report, now: float) -> None:
+        """A robot that asks some owner is listed with the next one that asks this owner, to save a write."""
         if self.inherited is not None:
-            self._asked_at[robot] = now
+            if report.asks:
+                self._asked_at[report.robot] = now
+        elif report.holds and (self._listens_until is None or now < self._listens_until):
+            self._overheard.add(report.robot)
 
     def on_ask(self, robot: NodeId, now: float) -> None:
-        self.on_ask_nearby(robot, now)
-        if robot in self._listed or self.inherited is None or len(self._listed) >= ROBOTS_A_MESSAGE:
+        """The roll has been read."""
+        self._asked_at[robot] = now
+        if robot in self._listed or len(self._listed) >= ROBOTS_A_MESSAGE:
             return
         self._revise(now)
         self._listed[robot] = self._serial
@@ -83,10 +94,11 @@ class Roll:
         self._reads[keeper], self._lives[keeper] = read, life
         reads = [self._reads[keeper] for keeper in self.keepers if keeper in self._reads]
         if len(current := [read for read in reads if read.is_current]) > len(self.keepers) - self._majority:
-            reads = current
-        elif len(reads) < len(self.keepers):
+            self.inherited = {robot for read in current for robot in read.robots}
+        elif len(reads) == len(self.keepers):
+            self.inherited = {robot for read in reads for robot in read.robots} | self._overheard
+        else:
             return
-        self.inherited = {robot for read in reads for robot in read.robots}
         self._listed = dict.fromkeys(sorted(self.inherited), self._serial)
 
     def on_kept(self, keeper: NodeId, life: int, kept: RollKept) -> None:
@@ -100,6 +112,8 @@ class Roll:
 
     def step(self, now: float) -> float:
         """Says when to call it again. It must also be called every few seconds."""
+        if self._listens_until is None:
+            self._listens_until = self._send_at = now + _LISTENS_S
         if now >= self._refresh_at and self.inherited is not None:
             self._revise(now)
         if not (lagging := self._lagging()):

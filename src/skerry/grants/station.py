@@ -147,8 +147,8 @@ class TrafficStation:
                 self._context.recorder.count("traffic_malformed")
                 continue
             self._search.on_heard(robot, self._me, now)
-            if report and report.asks and self.ownership:
-                self.ownership.on_ask_nearby(robot, now)
+            if report and self.ownership:
+                self.ownership.overhear(report, now)
             if self._relay.on_robot(robot, report, now, at_dock=at_dock):
                 self._busy_until = now + _BUSY_S
             if not at_dock:
