@@ -106,6 +106,8 @@ def test_a_robot_that_never_stops_answers_once_its_older_passages_are_over():
     assert holder.order(holder.take_main_axis(), 2) and not holder.take_report().presents
     holder.on_progress(holder.order_id, 1)
     assert holder.take_report().presents
+    holder.on_call(owner.roll_call.call)
+    assert holder.take_report().presents, "an answer that was lost waits for no later passage"
 
 
 def test_a_grant_that_comes_after_the_choice_to_creep_is_given_back():

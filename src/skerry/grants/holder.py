@@ -49,6 +49,7 @@ class Holder:
         self._passages: dict[int, _Passage] = {}  # by number, the oldest first
         self._dones: deque[Done] = deque(maxlen=_MOST_DONES)  # an owner asks again for one that is dropped
         self._calls: dict[Present, int] = {}  # each with the first number that was given out after it came
+        self._answered: deque[Present] = deque(maxlen=_MOST_CALLS)  # if one was lost, it is repeated at once
 
     @property
     def is_ready(self) -> bool:
@@ -113,7 +114,8 @@ class Holder:
 
     def on_call(self, call: Call) -> None:
         if call.plan == self._plan and self.is_ready and len(self._calls) < _MOST_CALLS:
-            self._calls.setdefault(Present(call.station, call.nonce), self._next_number)
+            answer = Present(call.station, call.nonce)
+            self._calls.setdefault(answer, 0 if answer in self._answered else self._next_number)
 
     def on_this_plan(self, answer: ThisPlan) -> None:
         if (answer.nonce, answer.plan) == (self._which_plan, self._plan):
@@ -137,6 +139,7 @@ class Holder:
         self._dones.clear()
         for answer in presents:
             del self._calls[answer]
+        self._answered += presents
         return report
 
     def _asks(self) -> tuple[Ask, ...]:
