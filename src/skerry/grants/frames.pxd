@@ -14,3 +14,6 @@ cdef class TrafficFrames:
 
     @cython.locals(frame=bytes, place=Py_ssize_t)
     cpdef list sift(self, frames, double now)
+
+@cython.locals(end=Py_ssize_t)
+cpdef list parts_of(bytes frame)

@@ -47,6 +47,7 @@ class Relay:
         self._frames, self._radio, self._dock, self._send = frames, radio, dock, send
         self._searches: dict[tuple[NodeId, Grant | Call], _Search] = {}  # by the seeker and its question
         self._docked_until: dict[NodeId, float] = {}
+        self._dones: set[Done] = set()  # those heard lately, which robots repeat
         self._to_pass_on: dict[NodeId, list[Report]] = {}
         self._pass_on_at = inf
         self._to_say: list[bytes] = []
@@ -62,11 +63,12 @@ class Relay:
             crossings, me = self.terms.crossings, self._me
             # A robot that is heard only at docks would keep its grant until the next dock.
             asked = [] if at_dock else [ask.cell for ask in report.asks]
-            for cell in asked + [done.cell for done in report.dones]:
+            for cell in asked + [done.cell for done in report.dones if done not in self._dones]:
                 owner = crossings.owners.get(cell)
                 if owner is not None and (at_dock or me in (owner, crossings.relays.get(cell))):
                     stations.add(owner)
                     self._pass_on_at, asks_here = now, not at_dock
+            self._dones.update(report.dones)
             if report.which_plan is not None:
                 stations.add(self._induct_to_ask())
         for station in stations:
@@ -109,6 +111,7 @@ class Relay:
 
     def tidy(self, now: float) -> None:
         self._searches = {key: one for key, one in self._searches.items() if one.robots and now < one.until}
+        self._dones.clear()
         self._docked_until = {robot: until for robot, until in self._docked_until.items() if now < until}
 
     def _seekers_of(self, robot: NodeId, report: Report | None, now: float) -> set[NodeId]:
