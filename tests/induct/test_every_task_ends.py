@@ -329,7 +329,7 @@ def test_so_does_any_other_task(mishap: str) -> None:
     belt = site.hardware[HOME]
     if mishap == "its loading gets no result":
         doubts: dict[Label, int] = {}
-        belt.hand_over = lambda task, robot, _: doubts.setdefault(belt.parcels.pop(task), robot) == robot
+        belt.hand_over = lambda task, robot, *_: doubts.setdefault(belt.parcels.pop(task), robot) == robot
         belt.in_doubt, belt.result = lambda: doubts, lambda _: Transfer.IN_DOUBT
     assert site.submit("p") is StatusCode.SAVED
     if mishap == "its chute dies":

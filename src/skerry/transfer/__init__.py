@@ -8,7 +8,7 @@ scans, moves, diverts and senses. A site and the test bed run the same code here
     interlock      the signals that the two ends exchange over the dock link
     states         the states of a transfer at its station, as tables
     hardware       the ports that a conveyor, a chute and a chassis fill
-    evidence       what follows from a station's sensors
+    verdict        the table that says whether a parcel has moved
 
     station_end    asks a vehicle to hold still, orders the lift, and follows it
     belt           an induct station's list of parcels, and its loadings

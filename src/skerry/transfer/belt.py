@@ -19,6 +19,7 @@ begins with a roll call of the vehicles.
 """
 
 from collections.abc import Container, Mapping, Sequence
+from hashlib import blake2b
 from itertools import chain, islice
 from math import inf
 
@@ -30,16 +31,19 @@ from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Disk, DiskError, Label, Link, NodeContext, Sight, Transfer
 from skerry.transfer.barcodes import digests_of
 from skerry.transfer.belt_order import BeltOrder
-from skerry.transfer.hardware import Conveyor, monitor_of
-from skerry.transfer.interlock import MARK, AskClear, Clear, DeferStop, MayResume, Resume, never_defer, unseal
+from skerry.transfer.hardware import SLIDE_S, Conveyor, monitor_of
+from skerry.transfer.interlock import MARK, AskClear, Clear, DeferStop, Go, MayResume, Resume, never_defer, unseal
 from skerry.transfer.roll_call import RollCaller
 from skerry.transfer.states import OrderState
 from skerry.transfer.station_end import StationEnd
+from skerry.transfer.verdict import Verdict
 
 _REMEMBERED = 4096  # parcels handed over, and as many diverted, so that none is admitted again
 _RIVALS = ""  # their key in the file, which no task has
 _BLAMELESS = "#"  # likewise, of the rivals that can have taken no other's parcel
 _ASK_RIVALS_S = 1.0
+_MISSES_MAX = 3  # a parcel that so many picks have left behind is not tried again
+_NUMBERS_AHEAD = 4  # an old file may lack so many loadings of a parcel
 _LATELY_LEFT = 8  # parcels handed over, and as many diverted, that may in truth still be on the belt
 
 
@@ -54,9 +58,10 @@ class _Entry(Struct, frozen=True, array_like=True):
     place: int = 0  # in the order in which parcels came onto the belt; an earlier release noted none
     backlog: int = 0  # of a diversion: how many of those before it the conveyor had yet to make
     is_absent: bool = False  # when a sensor last told
-    salt: bytes = b""  # for the names of its holds, once a loading has been withdrawn
+    unused: bytes = b""  # it keeps the later fields in their places
     was_blind: bool = False  # its sensor could not tell as this loading began
     evidence: Evidence = Evidence.NONE  # of a loading that has ended, which a crash may keep from the ledger
+    loading: int = 0  # the number of its loading in doubt, or else of its next
 
 
 class InterlockedBelt:
@@ -74,6 +79,7 @@ class InterlockedBelt:
         self._context = context
         self._conveyor = conveyor
         self._monitor = monitor_of(conveyor)
+        self._profile = self._monitor.profile
         self._end = StationEnd(context, conveyor, dock, defer_stop)
         self._memory = memory
         stored = dict(memory.load())
@@ -94,7 +100,7 @@ class InterlockedBelt:
         for task in self._doubts:
             self._take_up(task)
         self._end.last_sights |= {one.label.task: Sight.ABSENT for one in entries if one.is_absent}
-        self._end.salts = {one.label.task: one.salt for one in entries if one.salt}
+        self._numbers = {one.label.task: one.loading for one in entries if one.loading}
         self._unwritten: dict[str, bytes | None] = {}
         self._handovers = entries[-1].handover if entries else 0
         self._roll_call: RollCaller | None = None
@@ -171,7 +177,10 @@ class InterlockedBelt:
         """Notes the picks that an old file lacks. A loading that it lists may have gone to another robot."""
         for label, listed in {**dict.fromkeys(self.scan(), NOBODY), **self.in_doubt()}.items():
             task = label.task
-            pickers = [one for one, holds in used.items() if self._end.loading_hold(task, one) in holds]
+            numbers = range(self.number_of(task), self.number_of(task) + _NUMBERS_AHEAD)
+            pickers = [
+                one for one, holds in used.items() if any(self._name(task, one, n) in holds for n in numbers)
+            ]
             if pickers and listed not in pickers:
                 # Its task may have ended long ago, so it must not read `picked_up`. Under a hold that no
                 # vehicle knows, the loading stays in doubt until the parcel reaches its chute.
@@ -213,7 +222,7 @@ class InterlockedBelt:
 
     def divert(self, task: str) -> None:
         place, is_fifo = self._line.places.get(task, 0), self._context.equipment.is_fifo
-        if self.still_has(task) or self._end.is_seen_waiting(task):
+        if self.still_has(task) or self._is_seen_waiting(task):
             self.call_off(task)
         self._close_if_left_open(task)
         if task in self._waiting:
@@ -228,6 +237,12 @@ class InterlockedBelt:
         if is_fifo and task not in self._diverted:  # it may stand at the head, and stop all others
             self._line.take_off(task, place)
 
+    def _is_seen_waiting(self, task: str) -> bool:
+        """A parcel that is in the way is taken off, even if a vehicle has once begun to pick it."""
+        order = self._end.orders.get(task)
+        is_still = order and order.state is not OrderState.MOVED and self._end.now >= order.said_begun_at + SLIDE_S
+        return bool(is_still) and self._end.sight(task) is Sight.WAITING
+
     def head(self) -> Label | None:
         in_doubt = (entry.label for entry in self._doubts.values() if not entry.is_past)
         return self._line.head((*in_doubt, *self._waiting.values()), self._diverted)
@@ -240,8 +255,7 @@ class InterlockedBelt:
         entry = _Entry(label, self._handovers, is_diverted=True, place=place, backlog=self._monitor.backlog())
         self._write({task: msgpack.encode(entry), **dict.fromkeys(forgotten)})
         self._diverted[task] = None
-        self._end.on_left(task)
-        del self._serials[task]
+        self._on_left(task)
         for old in forgotten:
             del self._diverted[old]
 
@@ -277,13 +291,13 @@ class InterlockedBelt:
     def in_doubt(self) -> Mapping[Label, NodeId]:
         return {entry.label: entry.robot for entry in self._doubts.values()}
 
-    def hand_over(self, task: str, robot: NodeId, token: str) -> bool:
+    def hand_over(self, task: str, robot: NodeId, token: str, number: int = 0) -> bool:
         if self._unwritten and not self._write({}):  # or a vehicle and the conveyor would get ready in vain
             return False
         if self._end.now < self._rival_waits_until:
             return False
-        label = self._waiting.get(task)
-        if label is None or (hold := self._end.hold(task, robot, loading=True)) is None:
+        label, name = self._waiting.get(task), self._name(task, robot, number)
+        if label is None or (hold := self._end.hold(task, robot, name=name)) is None:
             return False
         if not self._conveyor.is_clear():  # another loading may have begun since this vehicle was asked
             return False
@@ -292,7 +306,7 @@ class InterlockedBelt:
         if self._context.equipment.is_fifo and not ((head := self.head()) and head.task == task):
             return False
         # A vehicle that has picked this parcel before gives a hold of another name, which starts no lift.
-        is_past = hold != self._end.loading_hold(task, robot)
+        is_past, self._numbers[task] = hold != name, number
         self._may_be_open.pop(task, None)
         self._conveyor.open(task, robot, token)
         if not self._order(label, robot, hold, is_new=not is_past, is_past=is_past):
@@ -306,29 +320,36 @@ class InterlockedBelt:
     def _follow(self, task: str) -> None:
         entry = self._doubts[task]
         has_a_rival = self.has_a_sensor() and bool(self.rivals() - {entry.robot})
-        by_order, hold = self.goes_by_order(), entry.hold or b""
         left = (islice(reversed(tasks), _LATELY_LEFT) for tasks in (self._gone, self._diverted))
-        others = digests_of(chain(*left, self._waiting))
-        self._end.follow(
-            task,
-            entry.robot,
-            hold,
+        go = Go(
+            self._end.nonce(),
+            entry.hold or b"",
             entry.label,
+            task,
+            may_withdraw=self._profile.takes_back or self._context.equipment.is_fifo,
             has_a_rival=has_a_rival,
-            goes_by_order=by_order,
-            others=others,
+            goes_by_order=self.goes_by_order(),
+            others=digests_of(chain(*left, self._waiting)),
+            loading=entry.loading,
         )
+        self._end.follow(entry.robot, go)
+
+    def _name(self, task: str, robot: NodeId, number: int) -> bytes:
+        """Of a loading's hold. A vehicle makes no lift twice under one name."""
+        key, salt = self._context.keyring.own_key(), number.to_bytes(8)
+        return blake2b(robot.to_bytes(2) + task.encode(), key=key, salt=salt, digest_size=8).digest()
+
+    def number_of(self, task: str) -> int:
+        return self._numbers.get(task, 0)
 
     def goes_by_order(self) -> bool:
-        is_blind = self._context.equipment.is_fifo and not (self.has_a_sensor() and self._monitor.diverts())
+        is_blind = self._context.equipment.is_fifo and not (self.has_a_sensor() and self._profile.diverts)
         return is_blind and self._conveyor.scan_head() is None
 
     def _take_up(self, task: str) -> None:
         """An earlier incarnation may have seen the parcel, so a sensor that can't tell now is not blind."""
         self._follow(task)
-        if self._doubts[task].was_blind:
-            self._end.orders[task].was_blind = True
-        elif self.has_a_sensor():
+        if self.has_a_sensor() and not self._doubts[task].was_blind:
             self._end.last_sights.setdefault(task, Sight.UNPASSED)
 
     def beware_of(self, robot: NodeId) -> None:
@@ -367,7 +388,7 @@ class InterlockedBelt:
         return self._end.last_sights.get(task, Sight.BLIND).lacks_the_parcel
 
     def has_a_sensor(self) -> bool:
-        return self._monitor.has_a_sensor()
+        return self._profile.has_a_sensor
 
     def evidence(self, task: str) -> Evidence:
         return self._stored_evidence.get(task) or self._end.evidence(task)
@@ -389,21 +410,25 @@ class InterlockedBelt:
         self._write({task: msgpack.encode(self._on_the_belt(label))})
 
     def can_withdraw(self, task: str) -> bool:
-        order = self._end.orders.get(task)
-        is_safe = self._context.equipment.berths == 1 and not self.had_forgotten(task)
-        return order is not None and order.may_withdraw and (is_safe or order.is_withdrawn)
+        """If the vehicle shows a load, one of the two sensors is wrong, or that load is another parcel."""
+        if (order := self._end.orders.get(task)) is None or self.had_forgotten(task):
+            return False
+        is_hopeless = order.state is OrderState.MOVED and order.go.loading + 1 >= _MISSES_MAX
+        return order.may_withdraw and not (is_hopeless or Evidence.SEEN in order.evidence)
 
     def withdraw(self, task: str) -> bool:
         if not self.can_withdraw(task):
             return False
         order = self._end.orders[task]
-        if not order.is_withdrawn and self._end.is_abandoned(task):
+        if not order.is_withdrawn and self._end.is_abandoned(order) and self.still_has(task):
             order.is_withdrawn = True
             self._monitor.withdraw(task)
         if not order.is_withdrawn or self.sight(task) is Sight.UNREAD:
             return False
-        if self._end.is_abandoned(task):
-            self._end.salts[task] = self._end.nonce()  # a vehicle makes no lift twice under one name
+        if self._end.is_abandoned(order) and self.still_has(task):
+            if order.state is not OrderState.MOVED:
+                self.beware_of(order.robot)
+            self._numbers[task] = order.go.loading + 1
             return True
         order.is_withdrawn = order.may_withdraw = False  # it may have been picked at the last moment
         self._conveyor.open(task, order.robot, "")
@@ -412,15 +437,15 @@ class InterlockedBelt:
     def hold_of(self, task: str) -> bytes:
         return (entry.hold if (entry := self._doubts.get(task)) else None) or b""
 
-    def resume(self, task: str, robot: NodeId, hold: bytes = b"") -> bool:
+    def resume(self, task: str, robot: NodeId, hold: bytes = b"", number: int = 0) -> bool:
         if label := self._waiting.get(task):
             self._may_be_open.pop(task, None)
-            self._order(label, robot, hold or self._end.loading_hold(task, robot), is_new=False)
+            self._numbers[task] = number
+            self._order(label, robot, hold or self._name(task, robot, number), is_new=False)
             self._conveyor.open(task, robot, "")
             self._take_up(task)
             if self._conveyor.has_passed(task) is None:  # no record shows that it was ever seen to wait
                 self._note_sight(task, was_blind=True)
-                self._end.orders[task].was_blind = True
         return label is not None
 
     def _order(
@@ -449,11 +474,11 @@ class InterlockedBelt:
             order.calls_back = on
 
     def still_has(self, task: str) -> bool:
-        return self._end.is_unmoved(task)
+        return self._end.verdict(task) is Verdict.NOT_MOVED
 
     def may_be_picked_in_vain(self, task: str) -> bool:
         order = self._end.orders.get(task)
-        return order is not None and order.state is not OrderState.MOVED and self._monitor.takes_back()
+        return order is not None and order.state is not OrderState.MOVED and self._profile.takes_back
 
     def fault(self) -> str:
         return self._end.fault()
@@ -467,29 +492,32 @@ class InterlockedBelt:
         if order and not order.go.goes_by_order and self.goes_by_order():
             order.go = replace(order.go, goes_by_order=True, may_withdraw=True)
         if (result := self._end.result(task)) is Transfer.MOVED:
-            if not (order and Evidence.SEEN in order.evidence):
-                self._note_blameless(set())
-            if order and order.go.may_withdraw and order.state is not OrderState.MOVED:
-                self.beware_of(order.robot)  # somebody else may have taken its parcel
-                self._note_blameless((self._blameless | {order.robot}) & self._rivals)
+            if order and Evidence.SEEN not in order.evidence:
+                if is_unheard := order.go.may_withdraw and order.state is not OrderState.MOVED:
+                    self.beware_of(order.robot)  # somebody else may have taken its parcel
+                self._note_blameless({order.robot} & self._rivals if is_unheard else set())
             self._end_doubt(task, self._gone[task], self.evidence(task))
         return result
 
     def _end_doubt(self, task: str, picker: NodeId, evidence: Evidence = Evidence.NONE) -> None:
         self._gone[task] = picker
-        self._end.on_left(task)
+        self._on_left(task)
         self._conveyor.close(task)
         entry = self._doubts.pop(task)
-        del self._serials[task]
         gone = _Entry(
             entry.label, entry.handover, picker, place=self._line.places.pop(task), evidence=evidence
         )
         self._write({task: msgpack.encode(gone)})
 
+    def _on_left(self, task: str) -> None:
+        del self._serials[task]
+        self._end.last_sights.pop(task, None)
+        self._numbers.pop(task, None)
+
     def _on_the_belt(self, label: Label) -> _Entry:
         serial, place = self._serials[label.task], self._line.places[label.task]
-        is_absent, salt = self._is_absent(label.task), self._end.salts.get(label.task, b"")
-        return _Entry(label, serial=serial, place=place, is_absent=is_absent, salt=salt)
+        is_absent, number = self._is_absent(label.task), self.number_of(label.task)
+        return _Entry(label, serial=serial, place=place, is_absent=is_absent, loading=number)
 
     def _write(self, changes: Mapping[str, bytes | None]) -> bool:
         was_failing = bool(self._unwritten)

@@ -7,7 +7,7 @@ from skerry.model.evidence import Evidence
 from skerry.model.node_names import NodeId, name_of
 from skerry.model.ports import LIFT_PATIENCE_S, Link, NodeContext, Sight, Transfer
 from skerry.transfer.hardware import SLIDE_S, FullSensor, Gate, monitor_of
-from skerry.transfer.interlock import HOLD_S, MARK, DeferStop, MayResume, Resume, never_defer, unseal
+from skerry.transfer.interlock import HOLD_S, MARK, DeferStop, Go, MayResume, Resume, never_defer, unseal
 from skerry.transfer.states import OrderState
 from skerry.transfer.station_end import StationEnd
 
@@ -85,7 +85,7 @@ class InterlockedChute:
         self._opening = None
         self._sensed = task if end.sight(task) is Sight.UNPASSED else None
         end.take_berth()
-        end.follow(task, robot, hold, None)
+        end.follow(robot, Go(end.nonce(), hold, None, task))
         self._awaited.add(task)
         end.result(task)
         if len(end.orders) > _FOLLOWED:
@@ -105,7 +105,7 @@ class InterlockedChute:
             return None
         hold = opening.hold if opening else None
         if hold is None and not (end.awaits_the_sensor() or end.now < self._rested_at + _REST_S):
-            hold = end.hold(task, robot, loading=False)
+            hold = end.hold(task, robot)
         if hold:
             self._opening = _Opening(task, robot, hold, end.now)
             if opening is None:
@@ -139,7 +139,7 @@ class InterlockedChute:
 
     def _why_it_is_blind(self) -> str:
         end = self._end
-        for task in sorted(self._awaited) if self._monitor.has_a_sensor() else ():
+        for task in sorted(self._awaited) if self._monitor.profile.has_a_sensor else ():
             order = end.orders[task]
             if end.now >= order.lifted_by + _LONG_AWAITED_S and end.sight(task) is Sight.BLIND:
                 why = f"its sensor can't tell parcels apart while {name_of(order.robot)} may yet drop one"

@@ -39,6 +39,7 @@ class Deck(Struct, frozen=True):
     given_up: str = ""  # the id of such a pick that has not ended well, and is never made again
     others: bytes = b""  # as in the `Go` of its parcel's pick
     doubt: tuple[str, Evidence] = ("", Evidence.NONE)  # the last task whose pick has left one, and which
+    loading: int = 0  # the number of its last
 
     @property
     def used_holds(self) -> tuple[bytes, ...]:

@@ -94,7 +94,7 @@ def salvaged(deck: Deck, pose: Pose, *, knows_every_lift: bool) -> Deck:
     label = None if is_empty else pose.label or UNKNOWN_PARCEL
     kept = Deck(label, None, deck.cell, deck.rejected, holds, dropped=deck.dropped, doubt=deck.doubt)
     given_up = under_way if under_way and deck.goes_by_order else deck.given_up
-    return replace(kept, has_vanished=vanished, given_up=given_up)
+    return replace(kept, has_vanished=vanished, given_up=given_up, loading=deck.loading)
 
 
 def undone(deck: Deck, lift: Lift, pose: Pose) -> Deck:

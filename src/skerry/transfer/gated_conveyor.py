@@ -17,6 +17,7 @@ class GatedConveyor(Monitor):
     def __init__(self, conveyor: Conveyor, disk: WriteBehindDisk, file: WriteBehindDisk) -> None:
         self._conveyor = conveyor
         self._monitor = monitor_of(conveyor)
+        self.profile = self._monitor.profile
         self._disk = disk
         self._file = file
         self._coming: dict[str, Label] = {}
@@ -69,26 +70,11 @@ class GatedConveyor(Monitor):
     def has_passed(self, task: str) -> bool | None:
         return self._conveyor.has_passed(task)
 
-    def is_ready_for(self, task: str) -> bool:
-        return self._monitor.is_ready_for(task)
-
-    def has_a_sensor(self) -> bool:
-        return self._monitor.has_a_sensor()
+    def age_s(self, task: str) -> float:
+        return self._monitor.age_s(task)
 
     def is_waiting(self, task: str) -> bool | None:
         return self._monitor.is_waiting(task)
-
-    def lag_s(self) -> float:
-        return self._monitor.lag_s()
-
-    def takes_back(self) -> bool:
-        return self._monitor.takes_back()
-
-    def diverts(self) -> bool:
-        return self._monitor.diverts()
-
-    def withdraws(self) -> bool:
-        return self._monitor.withdraws()
 
     def withdraw(self, task: str) -> None:
         self._monitor.withdraw(task)

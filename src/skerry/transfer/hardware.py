@@ -8,7 +8,7 @@ Every sensor is optional, and one that is missing answers None. A delivery needs
 """
 
 from collections.abc import Iterable, Sequence
-from typing import Literal, Protocol, runtime_checkable
+from typing import Literal, NamedTuple, Protocol, runtime_checkable
 
 from msgspec import Struct
 
@@ -20,6 +20,9 @@ from skerry.model.vehicle_faults import VehicleFault
 
 SLIDE_S = 10.0
 """A parcel takes at most so long from the end of its lift to a gate's sensor."""
+
+STALE_S = 3.0
+"""A reading of a station's sensors that is so old shows nothing."""
 
 SENSOR_LAG_S = 3.0
 """A vehicle's load sensor may show a change so late."""
@@ -71,19 +74,27 @@ class Conveyor(Gate, Protocol):
         parcel that `scan_head` has just shown. The task is empty if that can't be read."""
 
 
+class Profile(NamedTuple):
+    """What a belt or a chute can do. It is worked out once, when its driver is opened."""
+
+    has_a_sensor: bool = False  # that may show a transfer
+    withdraws: bool = False  # it is *controlled*: it sees a parcel wait, and can keep it from every vehicle
+    takes_back: bool = False  # a pick that is made after `close` or `divert` may find no parcel
+    diverts: bool = True  # `divert` really takes a parcel off
+    lag_s: float = 2.0  # for so long after a pick, it may still say that the parcel waits
+
+
 class Monitor:
     """What else a station needs of hardware that carries its orders out later, and may fail to.
 
     Such a conveyor or gate inherits from this. These defaults are for hardware that acts at once.
     """
 
-    def is_ready_for(self, task: str) -> bool:
-        """Whether it has carried out `open` for this parcel, and has lately read its sensor since."""
-        return True
+    profile = Profile()
 
-    def has_a_sensor(self) -> bool:
-        """Whether it has one that may show a transfer."""
-        return False
+    def age_s(self, task: str) -> float:
+        """Of its answers about this parcel. It is infinite until they show the last order about that."""
+        return 0.0
 
     def can_tell(self) -> bool:
         """False while a chute's sensor would not know the next parcel from another, and soon will."""
@@ -94,24 +105,8 @@ class Monitor:
         While it is False, no pick begins."""
         return None
 
-    def lag_s(self) -> float:
-        """For how long after a pick it may still say that the parcel waits."""
-        return 2.0
-
-    def takes_back(self) -> bool:
-        """Whether a pick that is made after `close` or `divert` may find no parcel."""
-        return False
-
-    def diverts(self) -> bool:
-        """Whether `divert` really takes a parcel off."""
-        return True
-
-    def withdraws(self) -> bool:
-        """Whether it can tell that a parcel waits, and can keep it from every vehicle."""
-        return False
-
     def withdraw(self, task: str) -> None:
-        """Like `close`, but it goes on watching the parcel. It `is_ready_for` it again once that is done."""
+        """Like `close`, but it goes on watching the parcel."""
 
     def backlog(self) -> int:
         """How many diversions it has yet to make."""

@@ -20,8 +20,8 @@ counted as moved. If the hold has lapsed unused, the vehicle says "not moved".
 A captured robot could say that with the parcel aboard, so the station goes on ordering the same
 vehicle: a `Go` with a ticket renews the hold, and the vehicle comes back if it has driven off. A vehicle
 speaks only of holds that are on its disk, so one that has lost that is silent, unless the `Go` says that the
-parcel still waits on the belt. A loading's hold is named by the station, after the task and the robot, so
-that it can still ask about it if it loses its own record.
+parcel still waits on the belt. A loading's hold is named by the station, after the task, the robot and the
+loading's number, so that it can still ask about it if it loses its own record.
 The name needs the station's secret, so a robot can't claim a hold that it was never asked for.
 Only a belt that sees the parcel can take a loading from its vehicle (`withdrawal.py`).
 
@@ -104,6 +104,8 @@ class Go(Struct, frozen=True, tag=True, array_like=True):
     has_a_rival: bool = False  # so the belt needs what the vehicle's sensor shows, even if that is slow
     goes_by_order: bool = False  # nothing but their order on the stand shows which parcel a pick gets
     others: bytes = b""  # digests of the barcodes that a pick could get by mistake (`barcodes.py`)
+    loading: int = 0  # its number
+    is_unread: bool = False  # the station's hardware is silent, so a pick may have found nothing
 
 
 class Begun(Struct, frozen=True, tag=True, array_like=True):

@@ -4,7 +4,7 @@ Nothing here waits. A call sends whichever signal is due and says what is known 
 each answer, and the station then calls again. So a signal that could bind a vehicle is sent only while the
 station still wants it.
 
-Sensors have the last word on whether a lift may begin, and on what came of it (`evidence.py`).
+Sensors have the last word on whether a lift may begin, and on what came of it (`verdict.py`).
 """
 
 from dataclasses import dataclass
@@ -15,10 +15,9 @@ from msgspec.structs import replace
 
 from skerry.model.evidence import Evidence
 from skerry.model.node_names import Kind, NodeId, kind_of
-from skerry.model.ports import LIFT_PATIENCE_S, Label, Link, NodeContext, Sight, Transfer
+from skerry.model.ports import LIFT_PATIENCE_S, Link, NodeContext, Sight, Transfer
 from skerry.model.real_hardware import Real
 from skerry.transfer.dock_delays import DockDelays
-from skerry.transfer.evidence import shows_a_move, shows_no_pick, sight_at, takes_the_vehicles_word
 from skerry.transfer.hardware import SLIDE_S, Gate, monitor_of
 from skerry.transfer.interlock import (
     ANSWER_S,
@@ -38,12 +37,12 @@ from skerry.transfer.interlock import (
     seal,
 )
 from skerry.transfer.states import ASK_TRANSITIONS, ORDER_TRANSITIONS, AskState, Event, OrderState
+from skerry.transfer.verdict import Verdict, Word, judge, sight_at
 from skerry.transfer.withdrawal import QUIET_S
 
 _ROUND_TRIP_S = 2.0  # a `Held` that is older may be of a hold that is about to end
 _REPEAT_S = 0.025
 _REMIND_S = 0.25  # a vehicle that lifts tells of the end by itself, and one that is silent may long stay so
-_USUAL_LAG_S = 0.5
 _AFTER_REFUSAL_S = 0.05
 _COMMIT_S = 0.25  # a pickup usually reaches the mirrors within this
 _START_S = 8.0  # by then a loading that has been agreed has usually started, or has been called off
@@ -81,7 +80,6 @@ class _Order:
     is_withdrawn: bool = False
     is_given_up: bool = False  # by its vehicle
     evidence: Evidence = Evidence.NONE  # the vehicle's
-    was_blind: bool = False  # a `Go` has allowed the lift, though the parcel had not been seen to wait
     has_a_load: bool = False  # as in the latest `Begun`, unless the vehicle has since asked to go on
     has_missed: bool = False  # as in the latest `Begun`
     was_unread: bool = False  # its hardware was silent at some time during the lift
@@ -102,6 +100,7 @@ class StationEnd:
         self._context = context
         self._gate = gate
         self._monitor = monitor_of(gate)
+        self._profile = self._monitor.profile
         self._delays = DockDelays(context.recorder)
         self._dock = dock
         self._defer_stop = defer_stop
@@ -109,25 +108,25 @@ class StationEnd:
         self._busy_until: list[float] = []  # of the berths that are in use
         self.orders: dict[str, _Order] = {}
         self.last_sights: dict[str, Sight] = {}  # of a belt's parcels, through all their loadings
-        self.salts: dict[str, bytes] = {}  # likewise
         self._last_moved: dict[str, Evidence] = {}
         self.now = 0.0
 
-    def hold(self, task: str, robot: NodeId, *, loading: bool) -> bytes | None:
-        """The name of the vehicle's hold, once it has agreed. Each call until then carries the ask on."""
+    def hold(self, task: str, robot: NodeId, *, name: bytes = b"") -> bytes | None:
+        """The name of the vehicle's hold, once it has agreed. Each call until then carries the ask on.
+        A belt gives the `name`, and a chute leaves it to the vehicle."""
+        loading = bool(name)
         self._busy_until = [until for until in self._busy_until if self.now < until]
         berths = self._context.equipment.berths if loading else 1
         if len(self._busy_until) >= berths or robot not in self._context.robots:
             return None
         asking = self._asking.get(robot)
-        is_repeat = asking is not None and asking.ask.task == task
+        is_repeat = asking is not None and (asking.ask.task, asking.ask.hold) == (task, name)
         if asking is None or not is_repeat or self.now >= asking.expires_at:
             if not self._gate.is_clear():
                 return None
-            hold = self.loading_hold(task, robot) if loading else b""
-            senses = self._monitor.has_a_sensor() and self._monitor.can_tell()
+            senses = self._profile.has_a_sensor and self._monitor.can_tell()
             me, real = self._context.me, self._context.hardware.real
-            ask = Ask(self.nonce(), me, robot, task, loading, hold=hold, has_a_sensor=senses, real=real)
+            ask = Ask(self.nonce(), me, robot, task, loading, hold=name, has_a_sensor=senses, real=real)
             awaited_until = -inf if is_repeat else self.now + ANSWER_S
             asking = self._asking[robot] = _Asking(ask, self.now + _ROUND_TRIP_S, awaited_until)
             self._delays.on_asked(ask.nonce, self.now)
@@ -148,47 +147,16 @@ class StationEnd:
     def ask_afresh(self, robot: NodeId) -> None:
         self._asking.pop(robot, None)
 
-    def loading_hold(self, task: str, robot: NodeId) -> bytes:
-        key, salt = self._context.keyring.own_key(), self.salts.get(task, b"")
-        return blake2b(robot.to_bytes(2) + task.encode(), key=key, salt=salt, digest_size=8).digest()
-
     def take_berth(self) -> None:
         self._busy_until.append(self.now + self._context.handling_s)
 
-    def follow(
-        self,
-        task: str,
-        robot: NodeId,
-        hold: bytes,
-        deck: Label | None,
-        *,
-        has_a_rival: bool = False,
-        goes_by_order: bool = False,
-        others: bytes = b"",
-    ) -> None:
+    def follow(self, robot: NodeId, go: Go) -> None:
         """Takes up an order. It is `result` that sends the `Go`."""
-        monitor = self._monitor
-        may_move_on = monitor.takes_back() or self._context.equipment.is_fifo
-        go = Go(
-            self.nonce(),
-            hold,
-            deck,
-            task,
-            may_withdraw=deck is not None and may_move_on,
-            has_a_rival=has_a_rival,
-            goes_by_order=goes_by_order,
-            others=others,
-        )
-        self.orders[task] = _Order(robot, go, may_withdraw=monitor.withdraws())
+        self.orders[go.task] = _Order(robot, go, may_withdraw=self._profile.withdraws)
 
     def forget(self, task: str) -> None:
         if self.orders.pop(task, None) and self._is_witness and not self.orders:
             self._defer_stop(_COMMIT_S)
-
-    def on_left(self, task: str) -> None:
-        """The parcel has left its belt for good."""
-        self.last_sights.pop(task, None)
-        self.salts.pop(task, None)
 
     def confirm(self, task: str) -> bool:
         order = self.orders[task]
@@ -198,45 +166,57 @@ class StationEnd:
         return order.state is OrderState.CONFIRMED and self.sight(task).allows_a_lift
 
     def sight(self, task: str) -> Sight:
-        loading = kind_of(self._context.me) is Kind.INDUCT
-        sight = sight_at(self._gate, self._monitor, task, self.last_sights.get(task), loading=loading)
-        if sight in (Sight.WAITING, Sight.ABSENT, Sight.GONE) and task in self.orders:
+        order, last = self.orders.get(task), self.last_sights.get(task)
+        sight = sight_at(self._gate, self._monitor, task, last, is_withdrawn=bool(order and order.is_withdrawn))
+        if order and sight in (Sight.WAITING, Sight.ABSENT, Sight.GONE):
             self.last_sights[task] = sight
         return sight
 
-    def is_unmoved(self, task: str) -> bool:
-        """No lift is under way, and the sensors show that none has moved the parcel."""
+    def verdict(self, task: str) -> Verdict:
+        """A sight counts only if it is newer than what the vehicle may have done."""
         if (order := self.orders.get(task)) is None:
-            return False
+            return Verdict.ASK_A_PERSON
+        sight = self._sight_for_the_table(task)
         if order.state is OrderState.MOVED:
-            return self.is_seen_waiting(task)
-        is_unpicked = self.is_seen_waiting(task) or shows_no_pick(self.sight(task), order.state)
-        return is_unpicked and not order.go.begun
+            is_early = sight is Sight.WAITING and self.now < order.said_moved_at + self._profile.lag_s
+        else:
+            is_early = sight is Sight.PASSED and not self._has_outlasted_its_lift(order)
+        return judge(self._word(order), Sight.UNREAD if is_early else sight)
 
-    def is_abandoned(self, task: str) -> bool:
-        """The sensors show that its vehicle has made no pick, and that vehicle has long given no sign of
-        one, or has finished one with nothing aboard after the belt had been out of action."""
-        order = self.orders[task]
+    def _word(self, order: _Order) -> Word:
+        if order.is_given_up:
+            return Word.GAVE_UP
+        if order.state is OrderState.MOVED:
+            return Word.DOUBTED if order.is_refuted else Word.FINISHED
+        if order.go.begun and not (order.may_withdraw and self.is_abandoned(order)):
+            return Word.BEGUN
+        return Word.UNUSED if order.state is OrderState.LAPSED else Word.NONE
+
+    def _sight_for_the_table(self, task: str) -> Sight:
+        """Hardware that has never told anything of this parcel is not waited for."""
+        sight = self.sight(task)
+        has_told = task in self.last_sights or self._gate.has_passed(task) is not None
+        return Sight.BLIND if sight is Sight.UNREAD and not has_told else sight
+
+    def _has_outlasted_its_lift(self, order: _Order) -> bool:
+        """Whether a passing ends this order without the vehicle's word. A parcel that had passed before the
+        order may have left with another vehicle. A vehicle that has fumbled its parcel tries again, and must
+        not be presented the next."""
+        quiet_by = order.stirred_at + QUIET_S + self._context.handling_s
+        over_by = quiet_by if order.go.may_withdraw else order.lifted_by
+        return order.was_unsensed and (order.has_a_load or self.now >= over_by)
+
+    def is_abandoned(self, order: _Order) -> bool:
+        """Its vehicle has finished the pick, or has long given no sign of one. An empty deck counts as the
+        end only if the belt was out of action, since the vehicle's sensor may be slow."""
         lift_s = self._context.handling_s + LIFT_PATIENCE_S * (order.state is OrderState.LIFTING)
-        is_over = self.now >= order.stirred_at + QUIET_S + lift_s or (order.has_missed and order.was_unread)
-        return is_over and shows_no_pick(self.sight(task), order.state)
-
-    def is_seen_waiting(self, task: str) -> bool:
-        """By a sensor that has had time to show whatever lift the vehicle has told of."""
-        if (order := self.orders.get(task)) is None:
-            return False
-        has_ended = order.state is OrderState.MOVED
-        shown_from = (
-            order.said_moved_at + self._monitor.lag_s() if has_ended else order.said_begun_at + SLIDE_S
-        )
-        return self.now >= shown_from and self.sight(task) is Sight.WAITING
+        has_finished = order.state is OrderState.MOVED or (order.has_missed and order.was_unread)
+        return has_finished or (order.stirred_at > -inf and self.now >= order.stirred_at + QUIET_S + lift_s)
 
     def is_unseen(self, task: str) -> bool:
         """Whether a sensor has yet to bear this transfer out, so that the vehicle's word does not count."""
-        sight, order = self.sight(task), self.orders.get(task)
-        if takes_the_vehicles_word(self._gate, task, sight, self.last_sights.get(task)):
-            return order is not None and order.is_refuted
-        return sight is not Sight.PASSED
+        word = Word.DOUBTED if task in self.orders and self.orders[task].is_refuted else Word.FINISHED
+        return judge(word, self._sight_for_the_table(task)) is not Verdict.MOVED
 
     def evidence(self, task: str) -> Evidence:
         """Of an order, or of the one that has just ended."""
@@ -244,7 +224,7 @@ class StationEnd:
             return self._last_moved.get(task, Evidence.NONE)
         if order.go.has_a_rival:
             return order.evidence | Evidence.UNVOUCHED
-        is_seen = shows_a_move(self.sight(task), was_waiting=not (order.was_blind or order.is_refuted))
+        is_seen = self.sight(task) is Sight.PASSED
         return Evidence.SEEN | (order.evidence & Evidence.MISTAKEN) if is_seen else order.evidence
 
     def awaits_the_sensor(self) -> bool:
@@ -280,14 +260,16 @@ class StationEnd:
                 self._start(task, order)
         elif order.is_given_up:
             return Transfer.REFUTED
-        elif self._has_moved(task, order):
+        elif (verdict := self.verdict(task)) is Verdict.MOVED:
             self._last_moved = {task: self.evidence(task)}
             self.forget(task)
             return Transfer.MOVED
-        elif order.state is not OrderState.MOVED and self.now >= order.due:
+        elif order.state is OrderState.MOVED:
+            is_overdue = self.now >= order.said_moved_at + SLIDE_S
+            order.is_refuted |= is_overdue and self.sight(task) is not Sight.UNREAD
+            return Transfer.REFUTED if verdict is Verdict.NOT_MOVED else Transfer.IN_DOUBT
+        elif self.now >= order.due:
             self._send_go(order)
-        elif order.is_loading and self.now >= order.said_moved_at + _USUAL_LAG_S:
-            return Transfer.REFUTED if self.is_unmoved(task) else Transfer.IN_DOUBT
         is_expected = order.is_loading and order.calls_back and self.now < order.expected_until
         return (
             Transfer.PUT_OFF if is_expected and not self.sight(task).lacks_the_parcel else Transfer.IN_DOUBT
@@ -329,39 +311,20 @@ class StationEnd:
     @property
     def _is_witness(self) -> bool:
         """A station's sensor may be the only one, so a planned stop waits for what it shows."""
-        return self._monitor.has_a_sensor()
+        return self._profile.has_a_sensor
 
     def _send_go(self, order: _Order) -> None:
         is_urgent = order.calls_back and self.now < order.urgent_until
         order.due = self.now + (_REPEAT_S if is_urgent else _REMIND_S)
-        task = order.go.task
-        may_begin = self._may_begin(order)
-        order.was_blind |= may_begin and self.last_sights.get(task) is not Sight.WAITING
-        go = replace(order.go, is_waiting=self.is_seen_waiting(task), may_begin=may_begin)
+        sight, may_begin = self.sight(order.go.task), self._may_begin(order)
+        is_waiting = sight is Sight.WAITING and self.now >= order.said_begun_at + SLIDE_S
+        go = replace(order.go, is_waiting=is_waiting, may_begin=may_begin, is_unread=sight is Sight.UNREAD)
         self.send(go if order.calls_back and may_begin else replace(go, ticket=b""), order.robot)
 
     def _may_begin(self, order: _Order) -> bool:
         """A chute's gate may have shut since it gave the order. A belt's is not clear while it has one."""
         is_shut = order.state is OrderState.LAPSED and not (order.is_loading or self._gate.is_clear())
         return self.sight(order.go.task).allows_a_lift and not (order.is_withdrawn or is_shut)
-
-    def _has_moved(self, task: str, order: _Order) -> bool:
-        """A parcel that had passed before this order may have left with another vehicle."""
-        by_its_word = order.state is OrderState.MOVED
-        # A vehicle that has fumbled its parcel tries again, and must not be presented the next.
-        over_by = (
-            order.stirred_at + QUIET_S + self._context.handling_s
-            if order.go.may_withdraw
-            else order.lifted_by
-        )
-        if not (by_its_word or (order.was_unsensed and (order.has_a_load or self.now >= over_by))):
-            return False
-        sight = self.sight(task)
-        if takes_the_vehicles_word(self._gate, task, sight, self.last_sights.get(task)):
-            return by_its_word and not self.is_unseen(task)
-        if sight not in (Sight.PASSED, Sight.UNREAD) and self.now >= order.said_moved_at + SLIDE_S:
-            order.is_refuted = True
-        return sight is Sight.PASSED
 
     def _on_ask_answered(self, asking: _Asking, answer: Signal) -> None:
         before = asking.state

@@ -31,7 +31,7 @@ from skerry.model.vehicle_faults import VehicleFault
 from skerry.transfer import deck_checks
 from skerry.transfer.barcodes import BarcodeCheck
 from skerry.transfer.deck import DeckFile
-from skerry.transfer.hardware import SENSOR_LAG_S, Chassis, FaultFinder, Lift, Pose, RouteFollower
+from skerry.transfer.hardware import Chassis, FaultFinder, Lift, Pose, RouteFollower
 from skerry.transfer.interlock import MARK, DeferStop, never_defer
 from skerry.transfer.vehicle_end import VehicleEnd
 from skerry.transfer.withdrawal import PAUSE_S, Recheck
@@ -257,6 +257,7 @@ class ChassisVehicle:
             recalled_to=self._recalled_to(pose),
             evidence=end.evidence(deck.label.task if deck.label else "", pose.loaded),
             dropped=deck.dropped,
+            loading=deck.loading,
         )
         if is_first and dropped:  # the robot may be the only witness, so it is shown the drop's end again
             return replace(state, deck=dropped, handling=True, dropped=None), state
@@ -370,7 +371,7 @@ class ChassisVehicle:
         patience_s = self._context.handling_s + LIFT_PATIENCE_S
         rejects = lift.station == "reject"  # only a drop that has finished shows that the deck is clear
         end.missed_pick = lift.id if picks and pose.done and pose.loaded is False and not end.jammed else ""
-        if pose.done and pose.loaded is None and end.has_a_rival and self._unshown_s < SENSOR_LAG_S:
+        if pose.done and pose.loaded is None and self._unshown_s < end.unshown_pick_waits_s:
             self._unshown_s += gap_s
         elif pose.done and not end.jammed and pose.loaded in (None, picks):
             label, dropped = (deck.label, None) if picks else (None, deck.label)

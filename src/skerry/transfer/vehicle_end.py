@@ -25,11 +25,11 @@ from skerry.floors import guard
 from skerry.floors.floor import Cell
 from skerry.model.evidence import Evidence
 from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
-from skerry.model.ports import Datagram, Docking, Label, Link, NodeContext
+from skerry.model.ports import LIFT_PATIENCE_S, Datagram, Docking, Label, Link, NodeContext
 from skerry.model.real_hardware import Real
 from skerry.transfer.deck import Deck, DeckFile
 from skerry.transfer.deck_checks import is_missing, sensor_agrees
-from skerry.transfer.hardware import Lift, Pose
+from skerry.transfer.hardware import SENSOR_LAG_S, Lift, Pose
 from skerry.transfer.interlock import (
     HOLD_S,
     NONCE_BYTES,
@@ -97,6 +97,7 @@ class VehicleEnd:
         self.has_goal = False
         self.jammed = False  # a lift has been given up, so a person has to look, and restart the robot
         self.missed_pick = ""  # the id of one that has finished with nothing aboard
+        self.is_belt_unread = False  # by its last word of the pick under way
         self.stays_away = False  # its robot is drained
         self.hold: Hold | None = None  # while it is in force
         self.recheck: Recheck | None = None  # while an interrupted pick may not go on
@@ -161,8 +162,12 @@ class VehicleEnd:
         return self.recheck is not None and self.recheck.is_put_off
 
     @property
-    def has_a_rival(self) -> bool:
-        return self._follower is not None and self._follower.go.has_a_rival
+    def unshown_pick_waits_s(self) -> float:
+        """For how long a finished pick waits in the berth for a sensor to show it. A belt that can't be read
+        may have kept the parcel, and can load it anew only until this vehicle has got a permit."""
+        if self.is_belt_unread and self._file.deck.may_be_withdrawn:
+            return LIFT_PATIENCE_S
+        return SENSOR_LAG_S if self._follower and self._follower.go.has_a_rival else 0.0
 
     def note_whether_it_stands(self, pose: Pose) -> None:
         """Called with each new pose, since the age of its reading is true only at that time.
@@ -208,7 +213,7 @@ class VehicleEnd:
 
         answer = self.answer(station, signal)
         if isinstance(answer, Begun) and isinstance(signal, Go):
-            self._follower = _Follower(signal, tell)
+            self._follower, self.is_belt_unread = _Follower(signal, tell), signal.is_unread
         if answer:
             tell(answer)
         if isinstance(signal, Go) and self._will_never_drop(signal, station):
@@ -233,6 +238,7 @@ class VehicleEnd:
             case Confirm() if self._confirms(signal.hold):
                 return Confirmed(signal.nonce)
             case Resume() if self.recheck and self.recheck.nonce == signal.nonce:
+                self.is_belt_unread = signal.must_wait
                 if not signal.is_ordered:
                     self.recheck.is_denied, self.recheck.has_left = True, False
                 elif signal.has_left:
@@ -319,6 +325,8 @@ class VehicleEnd:
             return Held(ask.nonce, None)
         if hold and (hold.station, hold.task) != (ask.station, ask.task):  # its `Go` may be on the way
             return Held(ask.nonce, None)
+        if hold and ask.hold not in (b"", hold.id):  # that one is of a loading that has been withdrawn
+            hold = None
         hold_id = hold.id if hold else ask.hold or self.random_name()
         if hold_id in deck.used_holds:  # the station has forgotten this pick, and a refusal would block it
             return Held(ask.nonce, self.random_name())  # no `Go` starts that, so it ends `unconfirmed`

@@ -89,7 +89,7 @@ class Controller:
         self._to_present.discard(task)
 
     def has_passed(self, task: str) -> bool | None:
-        is_known = task in self._opened or self._hardware.withdraws()
+        is_known = task in self._opened or self._hardware.profile.withdraws
         return self._hardware.has_passed(task) if is_known else None
 
     def is_waiting(self, task: str) -> bool | None:

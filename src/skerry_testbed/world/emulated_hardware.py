@@ -8,7 +8,7 @@ from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.orders import Order
 from skerry.model.ports import Label, NodeContext, Route
 from skerry.model.real_hardware import Real
-from skerry.transfer.hardware import Aim, Monitor, OrderTaker, Pose
+from skerry.transfer.hardware import Aim, Monitor, OrderTaker, Pose, Profile
 from skerry_testbed.world import hardware
 from skerry_testbed.world.hardware import Answer, Pursue, Report, StationCall
 from skerry_testbed.world.scenario import Scenario
@@ -91,9 +91,7 @@ class EmulatedConveyor(Monitor):
         diverts: bool = True,
     ) -> None:
         self._ask = ask
-        self._tracks = tracks
-        self._senses = senses
-        self._diverts = diverts
+        self.profile = Profile(senses or tracks, withdraws=tracks, takes_back=tracks, diverts=diverts)
 
     def is_clear(self) -> bool:
         return bool(self._ask(hardware.IsClear()).yes)
@@ -104,20 +102,8 @@ class EmulatedConveyor(Monitor):
     def has_passed(self, task: str) -> bool | None:
         return self._ask(hardware.HasPassed(task)).yes
 
-    def has_a_sensor(self) -> bool:
-        return self._senses or self._tracks
-
     def is_waiting(self, task: str) -> bool | None:
         return self._ask(hardware.IsWaiting(task)).yes
-
-    def takes_back(self) -> bool:
-        return self._tracks
-
-    def diverts(self) -> bool:
-        return self._diverts
-
-    def withdraws(self) -> bool:
-        return self._tracks
 
     def withdraw(self, task: str) -> None:
         self.close(task)
@@ -144,3 +130,6 @@ class EmulatedChute(EmulatedConveyor):
     def __init__(self, ask: Callable[[StationCall], Answer], is_full: Callable[[], bool]) -> None:
         super().__init__(ask)
         self.is_full = is_full
+
+    def is_waiting(self, task: str) -> None:
+        """No parcel waits at a chute."""

@@ -139,7 +139,7 @@ class WorldRecorder(FactRecorder):
                 self._write(events.Note(node, "sensors", {"has": has}))
         for induct in self._fleet_setup.inducts:
             sensors = hardware.sensors[induct]
-            if sensors.tracks and self._fleet_setup.equipment.berths == 1:
+            if sensors.tracks:
                 self._write(events.Note(induct, "withdrawing_belt", {}))
             elif not sensors.see_a_parcel_wait:
                 self._write(events.Note(induct, "blind_belt", {}))

@@ -72,6 +72,8 @@ def _ledger_knows_better(belt: Belt, ledger: Replica, task: str, robot: NodeId) 
     have needed the roll call to learn of one that the ledger has, which `Loadings.resume` then takes up."""
     if (row := ledger.rows.get(task)) is None:
         return False
+    if row.loading > belt.number_of(task) and not belt.had_forgotten(task):
+        return True
     is_to_be_resumed = row.open and not row.picked and belt.had_forgotten(task)
     never_started = row.call_offs or row.end.kind is OutcomeKind.CANCELLED  # as by an evacuation
     if not (is_to_be_resumed if row.carrier == robot else never_started):

@@ -80,7 +80,7 @@ class Loadings:
     def resume(self, row: Row, parcel: Parcel, now: float) -> None:
         """A loading that the ledger has, and that the belt has forgotten."""
         is_in_time = not parcel.has_waited_in_vain(self._config)
-        resumed = is_in_time and self._belt.resume(row.task, row.carrier, row.hold)
+        resumed = is_in_time and self._belt.resume(row.task, row.carrier, row.hold, row.loading)
         if not resumed:
             self._belt.divert(row.task)
         stage = Stage.BOUND if resumed else Stage.LOST
@@ -145,8 +145,8 @@ class Loadings:
         loading.is_put_off = result is Transfer.PUT_OFF
         if result is Transfer.MOVED:
             self._on(loading, Event.BELT_HAS_MOVED_IT)
-        elif result is Transfer.REFUTED:  # its robot must not get as far as a permit
-            loading.waited_s = inf
+        elif result is Transfer.REFUTED and not self._belt.can_withdraw(loading.task):
+            loading.waited_s = inf  # its robot must not get as far as a permit
         elif not is_excused and self._may_withdraw(loading) and self._belt.withdraw(loading.task):
             self._context.recorder.count("loading_withdrawn")
             self._call_off(loading, Event.BELT_HAS_WITHDRAWN_IT)
@@ -157,7 +157,7 @@ class Loadings:
 
     def _may_withdraw(self, loading: Loading) -> bool:
         ledger, row = self._ledger, self._ledger.rows.get(loading.task)
-        is_untouched = row is not None and row.open and not (row.void or row.permits)
+        is_untouched = row is not None and row.open and not (row.void or row.permits or row.rejected)
         return is_untouched and loading.stage is Stage.LIFTING and ledger.in_touch and not ledger.disk_failing
 
     def _allow_for_a_late_lift(self, loading: Loading) -> None:
@@ -202,7 +202,7 @@ class Loadings:
             self._context.recorder.count("loading_called_off")
             loading.sight = self._sight_before_any_lift(row)
             self._belt.call_off(loading.task)
-            self._free_of_its_carrier(row)
+            self._free_of_its_carrier(replace(row, loading=row.loading + (why is Event.BELT_HAS_WITHDRAWN_IT)))
 
     def _sight_before_any_lift(self, row: Row) -> Sight:
         """A parcel that is gone can't have passed, if mirrors vouch that no vehicle has been given it."""

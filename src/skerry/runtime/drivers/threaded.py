@@ -16,6 +16,7 @@ import logging
 import threading
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import partial
 from math import inf
 from typing import Any, NamedTuple
 
@@ -24,13 +25,11 @@ import msgspec
 from skerry.model.node_names import NodeId
 from skerry.model.ports import FAULT_CHARS, TRANSFER_POLL_S, UNKNOWN_PARCEL, Label
 from skerry.runtime.drivers.interfaces import Clock, node_clock
-from skerry.transfer.hardware import SLIDE_S, Monitor
+from skerry.transfer.hardware import SLIDE_S, STALE_S, Monitor, Profile
 
 log = logging.getLogger(__name__)
 
-STALE_S = 3.0
 _SLOW_GATE_S = 15.0  # a chute may take so long over its orders before it counts as stuck
-_JUST_NOW_S = 1.5
 _IDLE_POLL_S = 0.2
 _ORDERS_S = 0.2  # between two readings
 
@@ -57,6 +56,18 @@ def ask(driver: object, question: str, *about: str) -> Any:
         raise TypeError(f"{question} gave {answer!r}: {error}") from None
 
 
+def _profile_of(driver: object) -> Profile:
+    """Only the driver knows whether its `close` keeps a parcel from every vehicle."""
+    has = partial(hasattr, driver)
+    return Profile(
+        has_a_sensor=has("has_passed") or has("is_waiting"),
+        withdraws=has("close") and getattr(driver, "withdraws", False) is True,
+        takes_back=has("close") or has("divert"),
+        diverts=has("divert"),
+        lag_s=Profile().lag_s if has("is_waiting") else SLIDE_S,
+    )
+
+
 class _Order(NamedTuple):
     method: str
     task: str
@@ -81,7 +92,6 @@ class _Watch:
     has_passed: bool | None = False
     is_waiting: bool | None = None
     is_read = False
-    is_withdrawn = False  # so no vehicle can take it after a reading
     had_passed = False  # at the first reading, so perhaps with another vehicle
 
 
@@ -91,6 +101,7 @@ class ThreadedHardware(Monitor):
     def __init__(
         self, driver: object, noun: str, wake: Callable[[], None] = lambda: None, clock: Clock = node_clock
     ) -> None:
+        self.profile = _profile_of(driver)
         self._driver = driver
         self._noun = noun
         self._wake = wake
@@ -133,8 +144,6 @@ class ThreadedHardware(Monitor):
 
     def withdraw(self, task: str) -> None:
         self._order("close", task, task)
-        if watch := self._watches.get(task):
-            watch.is_withdrawn = True
 
     def divert(self, task: str) -> None:
         if task == UNKNOWN_PARCEL.task:
@@ -194,36 +203,18 @@ class ThreadedHardware(Monitor):
             head = self._reading.head
             return () if head and (self._diversions or not self._is_recent()) else head
 
-    def is_ready_for(self, task: str) -> bool:
+    def age_s(self, task: str) -> float:
         with self._lock:
             watch = self._watches.get(task)
-            return watch is not None and watch.is_read and task not in self._ordered and self._is_recent()
+            is_read = watch is not None and watch.is_read and task not in self._ordered and not self._error
+            return self._clock() - self._reading.at if is_read else inf
 
     def is_waiting(self, task: str) -> bool | None:
-        """A yes lapses with its reading. A no stands until the next, since it only holds a lift back."""
-        if (watch := self._watches.get(task)) is None:
-            return None
-        is_fresh = watch.is_withdrawn or self._clock() < self._reading.at + _JUST_NOW_S
-        return watch.is_waiting and ((is_fresh and self.is_ready_for(task)) or None)
-
-    def has_a_sensor(self) -> bool:
-        return hasattr(self._driver, "has_passed") or hasattr(self._driver, "is_waiting")
+        watch = self._watches.get(task)
+        return watch.is_waiting if watch else None
 
     def can_tell(self) -> bool:
         return self._reading.can_tell
-
-    def withdraws(self) -> bool:
-        """Only the driver knows whether its `close` keeps a parcel from every vehicle."""
-        return getattr(self._driver, "withdraws", False) is True and hasattr(self._driver, "close")
-
-    def lag_s(self) -> float:
-        return super().lag_s() if hasattr(self._driver, "is_waiting") else SLIDE_S
-
-    def takes_back(self) -> bool:
-        return hasattr(self._driver, "close") or hasattr(self._driver, "divert")
-
-    def diverts(self) -> bool:
-        return hasattr(self._driver, "divert")
 
     def backlog(self) -> int:
         return self._diversions
