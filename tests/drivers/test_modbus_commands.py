@@ -9,10 +9,13 @@ import pytest
 
 from skerry.drivers import UNKNOWN_PARCEL, Label, Place
 from skerry.model.node_names import number_of
+from skerry.model.ports import Sight
 from skerry.runtime.drivers.modbus import belt, controller
 from skerry.runtime.drivers.modbus.belt import Command, ScanningModbusBelt, Where
 from skerry.runtime.drivers.modbus.chute import ModbusChute
 from skerry.runtime.drivers.threaded import ThreadedHardware
+from skerry.transfer.hardware import STALE_S
+from skerry.transfer.verdict import sight_at
 from tests.induct.fakes import HOME
 from tests.transfer.scripted_vehicles import Vehicles
 
@@ -115,7 +118,7 @@ def test_a_write_that_comes_after_its_successor_does_nothing(plc, restarts):
     hardware.open("B", 0, "")
     plc.turn(hardware, 2)
     plc.accept(*plc.late)
-    assert (plc.shown, hardware.is_ready_for("B")) == ("B", True)
+    assert (plc.shown, hardware.age_s("B") < STALE_S) == ("B", True)
 
 
 @pytest.mark.parametrize("restarts", [False, True])
@@ -219,7 +222,7 @@ def test_a_belt_that_is_clear_is_ready_after_one_command_however_slow(plc, admis
     hardware.open("A", 0, "")
     opened_at = plc.now
     hardware.take_a_turn()
-    assert hardware.is_ready_for("A")
+    assert hardware.age_s("A") < STALE_S
     assert plc.now < opened_at + 1.1
 
 
@@ -246,10 +249,10 @@ def test_a_reading_from_before_a_failure_starts_no_lift(plc):
     hardware = plc.hardware()
     hardware.open("A", 0, "")
     plc.turn(hardware, 1)
-    assert hardware.is_ready_for("A")
+    assert hardware.age_s("A") < STALE_S
     plc.is_cut = True
     hardware.take_a_turn()
-    assert not (hardware.is_ready_for("A") or hardware.is_waiting("A"))
+    assert sight_at(hardware, hardware, "A", None, is_withdrawn=False) is Sight.UNREAD
 
 
 def test_a_controller_with_the_earlier_registers_is_named_and_gets_no_command(plc):

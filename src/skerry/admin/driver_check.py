@@ -16,8 +16,7 @@ from skerry.model.node_names import Kind, kind_of
 from skerry.model.ports import WIRE_MTU, Label, NodeContext
 from skerry.model.task_id import NONCE_BYTES, TaskId
 from skerry.runtime.drivers.threaded import ask
-from skerry.transfer.hardware import STALE_S
-from skerry.transfer.hardware import Aim, Pose
+from skerry.transfer.hardware import STALE_S, Aim, Pose
 
 PATIENCE_S = 30.0
 _AT_ONCE_S = 0.25

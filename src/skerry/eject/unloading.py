@@ -111,6 +111,7 @@ class Unloading:
                 self._ask_anew(visit, now)  # the ledger has to hear of that
             visit.evidence, visit.other_name = arrived.evidence & Evidence.OF_A_VEHICLE, arrived.other_name
             visit.may_charge, visit.bound_for = arrived.may_charge, arrived.bound_for
+            visit.loading = arrived.loading
             visit.away_s = min(max(0.0, arrived.away_s), _AWAY_MAX_S)
         elif not arrived.battery_low:
             self._keep_waiting(robot, arrived.label, now)
@@ -266,6 +267,7 @@ class Unloading:
             visit.evidence,
             self._receipts[visit.label].is_denied,
             visit.other_name,
+            visit.loading,
         )
         self._tell_replicas(visit.label, request, visit.backoff.tries)
         visit.ask_at = now + visit.backoff.count_try()

@@ -23,7 +23,7 @@ from msgspec.msgpack import Decoder
 
 from skerry.model.evidence import Evidence
 from skerry.model.node_names import NOBODY, NodeId
-from skerry.model.ports import Label, Link, NodeContext
+from skerry.model.ports import Label, Link, LoadingNumber, NodeContext
 from skerry.model.task_id import BARCODE_CHARS
 from skerry.net.authenticated_channel import Channel
 
@@ -74,6 +74,7 @@ class Grant(_Message, frozen=True, tag=5):
     token: str
     has_other_chutes: bool = False  # than the one on the label
     chutes: Annotated[tuple[NodeId, ...], Meta(max_length=_CHUTES_MAX)] = ()  # only to keep out of their way
+    loading: int = 0  # the number of the one for which the token is
 
 
 class Arrived(_Message, frozen=True, tag=6):
@@ -89,6 +90,7 @@ class Arrived(_Message, frozen=True, tag=6):
     bound_for: NodeId = NOBODY  # its own chute, if it has come only to ask the way
     evidence: Evidence = Evidence.NONE  # as in its `VehicleState`
     other_name: Annotated[str, Meta(max_length=BARCODE_CHARS)] = ""  # as in its `VehicleState`
+    loading: LoadingNumber = 0
 
 
 class Hold(_Message, frozen=True, tag=7):
@@ -129,6 +131,7 @@ class ReceiptStored(_Message, frozen=True, tag=12):
 
 class Rejected(_Message, frozen=True, tag=13):
     label: Label
+    loading: LoadingNumber = 0
 
 
 class AskOutcome(_Message, frozen=True, tag=14):

@@ -28,7 +28,7 @@ class DropReporter:
         self._store = store
         self._patience_s = patience_s
         self._ordered_reject: Label | None = None  # only the vehicle knows whether a take came first
-        self._uncommitted_reject: Label | None = None
+        self._uncommitted_reject: said.Rejected | None = None
         self.staying_for: Label | None = None  # the last drop, until its eject station has stored it
         self.trip: ReportTrip | None = None
         self._stay_until = self._spoke_at = -inf
@@ -47,7 +47,9 @@ class DropReporter:
 
     def on_vehicle(self, before: VehicleState | None, state: VehicleState, now: float) -> None:
         if state.rejected and not (before and before.rejected == state.rejected):
-            self._uncommitted_reject = state.rejected
+            self._uncommitted_reject = said.Rejected(state.rejected, state.loading)
+        if state.deck and not (before and before.deck):  # it may be another loading of the same parcel
+            self._ordered_reject = None
         if before is None and self._store.drops:
             self._begin_trip(self._store.drops[-1], state, now)
         gone = before.deck if before and _is_same(before.deck, state.dropped) else None
@@ -71,7 +73,7 @@ class DropReporter:
     def on_receipt_committed(self, task: str) -> None:
         self._store.forget_drop(task)
         self._end_trip(task)
-        if self._uncommitted_reject and self._uncommitted_reject.task == task:
+        if self._uncommitted_reject and self._uncommitted_reject.label.task == task:
             self._uncommitted_reject = None
 
     @property
@@ -103,7 +105,7 @@ class DropReporter:
                     self._context.recorder.count("robot_vouched")
                     self._dock.send(station, said.Dropped(label))
                 if self._uncommitted_reject:
-                    self._dock.send(station, said.Rejected(self._uncommitted_reject))
+                    self._dock.send(station, self._uncommitted_reject)
         return self._spoke_at + gap_s
 
     def _begin_trip(self, label: Label, state: VehicleState, now: float) -> None:

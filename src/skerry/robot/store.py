@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from skerry.model.node_names import NodeId
 from skerry.model.ports import Disk, DiskError, Label, Recorder
+from skerry.net.dock import Grant
 
 _KEY = "pocket"
 _DROPS = 4
@@ -20,6 +21,7 @@ class _Kept(Struct, frozen=True):
     chute: NodeId | None = None  # to which it has been sent on
     chutes: tuple[NodeId, ...] = ()  # all that the task had at its pickup
     needs_charge: bool = False  # before it takes that parcel any farther
+    loading: int = 0  # the number of the one for which the token is
 
 
 class RobotStore:
@@ -55,13 +57,12 @@ class RobotStore:
         self._keep(replace(self._kept, service_version=service_version, drained=drained))
         return True
 
-    def token(self, task: str) -> str:
-        return self._kept.token if self._kept.task == task else ""
+    def token(self, task: str, loading: int = 0) -> str:
+        return self._kept.token if (self._kept.task, self._kept.loading) == (task, loading) else ""
 
-    def keep_token(
-        self, task: str, token: str, has_other_chutes: bool = False, chutes: tuple[NodeId, ...] = ()
-    ) -> None:
-        self._keep(replace(self._about(task), token=token, has_other_chutes=has_other_chutes, chutes=chutes))
+    def keep_grant(self, grant: Grant) -> None:
+        kept = replace(self._about(grant.task), token=grant.token, loading=grant.loading)
+        self._keep(replace(kept, has_other_chutes=grant.has_other_chutes, chutes=grant.chutes))
 
     def chutes(self, task: str) -> tuple[NodeId, ...]:
         return self._about(task).chutes

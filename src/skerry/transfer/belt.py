@@ -32,7 +32,17 @@ from skerry.model.ports import Disk, DiskError, Label, Link, NodeContext, Sight,
 from skerry.transfer.barcodes import digests_of
 from skerry.transfer.belt_order import BeltOrder
 from skerry.transfer.hardware import SLIDE_S, Conveyor, monitor_of
-from skerry.transfer.interlock import MARK, AskClear, Clear, DeferStop, Go, MayResume, Resume, never_defer, unseal
+from skerry.transfer.interlock import (
+    MARK,
+    AskClear,
+    Clear,
+    DeferStop,
+    Go,
+    MayResume,
+    Resume,
+    never_defer,
+    unseal,
+)
 from skerry.transfer.roll_call import RollCaller
 from skerry.transfer.states import OrderState
 from skerry.transfer.station_end import StationEnd
@@ -240,7 +250,9 @@ class InterlockedBelt:
     def _is_seen_waiting(self, task: str) -> bool:
         """A parcel that is in the way is taken off, even if a vehicle has once begun to pick it."""
         order = self._end.orders.get(task)
-        is_still = order and order.state is not OrderState.MOVED and self._end.now >= order.said_begun_at + SLIDE_S
+        is_still = (
+            order and order.state is not OrderState.MOVED and self._end.now >= order.said_begun_at + SLIDE_S
+        )
         return bool(is_still) and self._end.sight(task) is Sight.WAITING
 
     def head(self) -> Label | None:

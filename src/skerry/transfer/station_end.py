@@ -8,7 +8,6 @@ Sensors have the last word on whether a lift may begin, and on what came of it (
 """
 
 from dataclasses import dataclass
-from hashlib import blake2b
 from math import inf
 
 from msgspec.structs import replace
@@ -167,7 +166,9 @@ class StationEnd:
 
     def sight(self, task: str) -> Sight:
         order, last = self.orders.get(task), self.last_sights.get(task)
-        sight = sight_at(self._gate, self._monitor, task, last, is_withdrawn=bool(order and order.is_withdrawn))
+        sight = sight_at(
+            self._gate, self._monitor, task, last, is_withdrawn=bool(order and order.is_withdrawn)
+        )
         if order and sight in (Sight.WAITING, Sight.ABSENT, Sight.GONE):
             self.last_sights[task] = sight
         return sight

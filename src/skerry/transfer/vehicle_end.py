@@ -387,11 +387,12 @@ class VehicleEnd:
             label = go.deck if loading else deck.label
             lift = Lift(hold.id.hex(), "pick" if loading else "drop", cell, name_of(hold.station), hold.task)
             holds = tuple((one, begun or one == hold.id) for one, begun in deck.holds)
-            lifting = Deck(label, lift, cell, None, holds, deck.load_id, doubt=deck.doubt)
-            lifting = replace(
-                lifting, goes_by_order=go.goes_by_order, others=go.others if loading else deck.others
-            )
-            self.begin(replace(lifting, was_loaded=bool(pose.loaded), may_be_withdrawn=go.may_withdraw))
+            lifting = Deck(label, lift, cell, None, holds, deck.load_id, goes_by_order=go.goes_by_order)
+            lifting = replace(lifting, was_loaded=bool(pose.loaded), may_be_withdrawn=go.may_withdraw)
+            known = go if loading else deck
+            is_new_try = loading and deck.doubt[0] == hold.task
+            doubt = lifting.doubt if is_new_try else deck.doubt
+            self.begin(replace(lifting, others=known.others, loading=known.loading, doubt=doubt))
 
     def _account_for(self, go: Go, sender: NodeId) -> Begun | Ended | None:
         """What became of a hold. It starts no lift, so it may be asked wherever the vehicle is."""

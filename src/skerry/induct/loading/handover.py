@@ -30,7 +30,7 @@ from skerry.induct.loading.pairing import Pairing
 from skerry.induct.loading.parcel import Parcel
 from skerry.induct.service.robot_drains import ASK_AGAIN_S, RobotDrains
 from skerry.ledger.replica import Replica
-from skerry.model.ledger_rows import OutcomeKind
+from skerry.model.ledger_rows import OutcomeKind, Row
 from skerry.model.node_names import NOBODY, NodeId, name_of
 from skerry.model.ports import FAULT_CHARS, TRANSFER_POLL_S, Belt, Label, NodeContext
 from skerry.model.strategy import Auctioneer
@@ -205,7 +205,12 @@ class HandoverControl:
     def repeat_token(self, robot: NodeId, task: str) -> None:
         if (row := self._ledger.rows.get(task)) and row.carrier == robot and row.deliverable:
             self._recorder.count("token_repeated")
-            self._dock.send(robot, Grant(task, row.token(robot), len(row.chutes) > 1, row.chutes))
+            self._grant(row, robot)
+
+    def _grant(self, row: Row, robot: NodeId) -> None:
+        self._dock.send(
+            robot, Grant(row.task, row.token(robot), len(row.chutes) > 1, row.chutes, row.loading)
+        )
 
     def load(self, now: float, *, halted: bool = False) -> float:
         """Follows the loadings in doubt, starts another if one can start, and says when to look again."""
@@ -321,9 +326,9 @@ class HandoverControl:
 
     def _order(self, award: Award, now: float) -> float:
         task, robot = award.task, award.robot
-        offer = self.parcels[task].offer
+        offer, row = self.parcels[task].offer, self._ledger.rows[task]
         assert offer, "only a parcel on offer is handed over"
-        if not self._belt.hand_over(task, robot, self._ledger.rows[task].token(robot)):
+        if not self._belt.hand_over(task, robot, row.token(robot), row.loading):
             if not self._belt.awaits_answer(robot):
                 self._recorder.count("belt_refused")
             return now + _RETRY_S
@@ -347,8 +352,7 @@ class HandoverControl:
     def _record_pickup(self, loading: Loading) -> None:
         if (row := self._ledger.rows.get(loading.task)) is None:
             return
-        grant = Grant(row.task, row.token(loading.robot), len(row.chutes) > 1, row.chutes)
-        self._dock.send(loading.robot, grant)
+        self._grant(row, loading.robot)
         evidence = row.evidence | self._belt.evidence(row.task)
         row = replace(row, picked=True, carrier=loading.robot, speed_m_s=loading.speed_m_s, evidence=evidence)
         # A mirror may have told the outcome of a task that has ended, and its times have to stand.

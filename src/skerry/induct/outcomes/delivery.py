@@ -207,9 +207,9 @@ class Delivery:
         )
         if not committed.deliverable:
             self._refuse(incarnation, request, void=committed.end.kind is not OutcomeKind.DELIVERED)
-        elif self._director.is_welcome(
-            committed, request
-        ):  # or else another chute or a redirect has come between
+        elif request.loading < committed.loading:  # its belt has withdrawn the parcel meanwhile
+            self._refuse(incarnation, request)
+        elif self._director.is_welcome(committed, request):  # or another chute or a redirect has come between
             if self._context.me != self._ledger.owner:
                 self._recorder.count("cleared_by_mirror")
             yield from self._grant(incarnation, request)
@@ -284,13 +284,16 @@ class Delivery:
         return row.carrier in (NOBODY, robot) and self._belts_carrier(row) in (None, robot)
 
     def _may_carry(self, row: Row, request: UnloadRequest) -> bool:
-        return self._may_have_had(row, request.robot) and request.token in ("", row.token(request.robot))
+        """A ledger that has gone back in time may lack the latest loading, so a higher number counts."""
+        has_its_token = request.token in ("", row.token(request.robot, request.loading))
+        return self._may_have_had(row, request.robot) and request.loading >= row.loading and has_its_token
 
     def _grant_unlisted(self, incarnation: int, request: UnloadRequest, earlier: Row) -> None:
         if (
             (row := self._ledger.rows.get(request.label.task))
             and row.permit_round == earlier.permit_round
             and row.deliverable
+            and request.loading >= row.loading
             and self._director.is_welcome(row, request)
         ):
             self._recorder.count("cleared_beyond_the_lives_kept")
@@ -356,6 +359,7 @@ class Delivery:
         A replica behind a split may yet commit a permit, or the carrier's name, that no other has seen. So
         the report is kept though the row lists no permit, and is not acknowledged while it has neither.
         """
+        row = row if row and report.loading >= row.loading else None
         if row and row.open and row.carrier == NOBODY and not row.permits:
             return
         if row and row.open and self._may_have_had(row, report.robot):
