@@ -9,14 +9,13 @@ import pytest
 
 from skerry.drivers import UNKNOWN_PARCEL, Label, Place
 from skerry.model.node_names import number_of
-from skerry.model.ports import Sight
 from skerry.runtime.drivers.modbus import belt, controller
 from skerry.runtime.drivers.modbus.belt import Command, ScanningModbusBelt, Where
 from skerry.runtime.drivers.modbus.chute import ModbusChute
 from skerry.runtime.drivers.threaded import ThreadedHardware
 from skerry.transfer.hardware import STALE_S
-from skerry.transfer.verdict import sight_at
 from tests.induct.fakes import HOME
+from tests.transfer.readings import waits
 from tests.transfer.scripted_vehicles import Vehicles
 
 
@@ -171,11 +170,11 @@ def test_nor_does_its_memory_show_that_a_withdrawn_parcel_has_stayed(plc, restar
     hardware.open("A", 0, "")
     plc.turn(hardware, 1)
     hardware.withdraw("A")
-    assert hardware.is_waiting("A") is None
+    assert waits(hardware, "A", is_withdrawn=True) is None
     if restarts:
         plc.restart()
     plc.turn(hardware, 1)
-    assert (plc.shown, hardware.is_waiting("A")) == (None, is_waiting)
+    assert (plc.shown, waits(hardware, "A", is_withdrawn=True)) == (None, is_waiting)
 
 
 @pytest.mark.parametrize("fate", ["unanswered", "late", "cut", "stuck"])
@@ -252,7 +251,7 @@ def test_a_reading_from_before_a_failure_starts_no_lift(plc):
     assert hardware.age_s("A") < STALE_S
     plc.is_cut = True
     hardware.take_a_turn()
-    assert sight_at(hardware, hardware, "A", None, is_withdrawn=False) is Sight.UNREAD
+    assert hardware.age_s("A") == inf and not waits(hardware, "A")
 
 
 def test_a_controller_with_the_earlier_registers_is_named_and_gets_no_command(plc):
@@ -282,6 +281,6 @@ def test_whether_a_parcel_waits_has_three_answers_and_a_yes_lapses(answers, at_f
     hardware.open("A", 0, "")
     assert hardware.is_waiting("A") is None
     hardware.take_a_turn()
-    assert hardware.is_waiting("A") is at_first
+    assert waits(hardware, "A") is at_first
     now = 2.0
-    assert hardware.is_waiting("A") is later
+    assert waits(hardware, "A") is later

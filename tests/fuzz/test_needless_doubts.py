@@ -107,8 +107,8 @@ def test_a_carrier_that_misses_the_order_to_drop_leaves_no_doubt_once_it_is_hear
     ("belt", "load", "robots"),
     [
         (Sensors(tracks=True), True, 2),
-        pytest.param(Sensors(tracks=True), True, 1, marks=known_issue(1962, "its vehicle picks no more")),
-        pytest.param(Sensors(tracks=True), False, 2, marks=known_issue(1962, "its vehicle drops nothing")),
+        (Sensors(tracks=True), True, 1),
+        (Sensors(tracks=True), False, 2),
         pytest.param(TRACKS, False, 2, marks=known_issue(1962, "its vehicle drops nothing")),
     ],
 )

@@ -167,7 +167,8 @@ def test_a_belt_that_cannot_be_read_for_a_moment_is_not_blind(monkeypatch):
 
     site.once(HOME, "Begun", miss_the_pick)
     site.submit("P")
-    assert site.follow("P", for_s=60) == ["no_robot"]
+    assert (site.follow("P", for_s=60), site.places["P"]) == (["delivered"], "eject-0")
+    assert site.counts["loading_withdrawn"] == 1
 
 
 def test_absent_parcels_of_high_priority_keep_no_other_waiting(monkeypatch):

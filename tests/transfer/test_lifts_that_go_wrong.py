@@ -13,6 +13,7 @@ from tests.induct.fake_site import EJECT
 from tests.induct.fakes import HANDLING_S, HOME
 from tests.runtime import transfer_site
 from tests.runtime.transfer_site import Site
+from tests.transfer.readings import waits
 from tests.transfer.tracking_site import TrackingBelt, TrackingSite
 from tests.vehicles import habits
 from tests.vehicles.habits import having
@@ -100,10 +101,10 @@ def test_a_slow_belt_still_shows_a_parcel_that_it_has_withdrawn():
     hardware = ThreadedHardware(belt, "belt", clock=lambda: belt.now)
     hardware.open("P", 0, "")
     hardware.take_a_turn()
-    assert hardware.is_waiting("P") is None
+    assert waits(hardware, "P") is None
     hardware.withdraw("P")
     hardware.take_a_turn()
-    assert hardware.is_waiting("P") is True
+    assert waits(hardware, "P", is_withdrawn=True) is True
 
 
 def test_a_belt_that_restarts_looks_first_at_the_parcel_that_is_in_doubt(monkeypatch):

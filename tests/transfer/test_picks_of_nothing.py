@@ -4,8 +4,9 @@ from math import inf
 
 import pytest
 
+from skerry.net.wire.messages import RejectReport, UnloadRequest
+from tests.induct.fake_site import EJECT
 from tests.induct.fakes import HOME
-from tests.known_issues import expect, known_issue
 from tests.runtime.test_transfers_with_two_faults import revoke
 from tests.transfer.tracking_site import EVERY_SENSOR, TrackingBelt, TrackingSite
 
@@ -42,15 +43,44 @@ def test_a_station_whose_belt_file_is_old_withdraws_no_parcel_that_is_being_pick
     assert site.follow("Q") == ["delivered"]
 
 
-@known_issue(1721, "it ends no_robot at once")
-def test_a_parcel_that_a_pick_has_missed_is_fetched_again(monkeypatch):
-    """The belt withdraws it by itself, as when its controller restarts."""
-    site = TrackingSite(monkeypatch, robots=2)
+@pytest.mark.parametrize("berths", [1, 2])
+@pytest.mark.parametrize("robots", [1, 2])
+def test_a_parcel_that_a_pick_has_missed_is_fetched_again(monkeypatch, robots, berths):
+    """Bug 1721. The belt withdraws it by itself, as when its controller restarts."""
+    site = TrackingSite(monkeypatch, robots=robots, berths=berths)
     site.once(HOME, "Begun", lambda site: setattr(site, "opened", None))
     site.submit("P")
-    outcomes = site.follow("P", for_s=120)
-    assert (outcomes, site.places["P"]) in ((["delivered"], "eject-0"), (["no_robot"], "diverted"))
-    expect(outcomes == ["delivered"], outcomes)
+    assert (site.follow("P", for_s=120), site.places["P"]) == (["delivered"], "eject-0")
+
+
+def test_one_that_three_picks_have_missed_is_diverted(monkeypatch):
+    monkeypatch.setattr(TrackingBelt, "open", lambda *_: None)
+    site = TrackingSite(monkeypatch, robots=2)
+    site.submit("P")
+    assert (site.follow("P", for_s=120), site.places["P"]) == (["no_robot"], "diverted")
+    assert site.counts["loading_withdrawn"] == 2
+
+
+@pytest.mark.parametrize("inducts", [1, 6])
+@pytest.mark.parametrize("late", [UnloadRequest, RejectReport])
+def test_a_late_message_from_a_missed_pick_counts_for_nothing_in_its_robots_next(monkeypatch, late, inducts):
+    """The message is repeated just as that robot begins to pick the parcel again."""
+    site, rows = TrackingSite(monkeypatch, robots=1, inducts=inducts), []
+
+    def repeat(site):
+        label = site.vehicles[0].driver._file.deck.label
+        message = UnloadRequest(label, 0, "", 999) if late is UnloadRequest else RejectReport(label, 0)
+        site.call(EJECT, lambda node, now: [node._wire.send(one, message) for one in site.inducts])
+        site.at(site.now + 0.3, lambda: rows.append(site.nodes[HOME]._own.ledger.rows[label.task]))
+
+    def miss(site):
+        site.opened = None
+        site.at(site.now + 4, lambda: site.once(HOME, "Begun", repeat))
+
+    site.once(HOME, "Begun", miss)
+    site.submit("P")
+    assert (site.follow("P", for_s=120), site.places["P"]) == (["delivered"], "eject-0")
+    assert [(row.picked, row.permits, row.rejected) for row in rows] == [(False, (), False)]
 
 
 @pytest.mark.parametrize("lists_picks", [False, True])
@@ -100,16 +130,44 @@ def test_a_parcel_that_was_taken_by_hand_before_a_power_cut_is_not_delivered(mon
     assert site.follow("P", for_s=90) == ["unconfirmed"]
 
 
-@pytest.mark.parametrize("berths", [1, pytest.param(2, marks=known_issue(1822, "it ends no_robot"))])
-def test_a_parcel_whose_robot_never_comes_back_for_it_goes_to_another(monkeypatch, berths):
-    site = TrackingSite(monkeypatch, robots=2, late=[1], berths=berths)
+@pytest.mark.parametrize(
+    ("berths", "witness", "outcome"),
+    [
+        (1, {}, "delivered"),
+        (2, {"load_sensor": True}, "delivered"),
+        (2, {"counts": True}, "delivered"),
+        (2, {}, "unconfirmed"),
+    ],
+)
+def test_a_parcel_whose_robot_never_comes_back_for_it_goes_to_another(monkeypatch, berths, witness, outcome):
+    """Bug 1822."""
+    site = TrackingSite(monkeypatch, robots=2, late=[1], berths=berths, **witness)
+    site.run(70)  # a chute's counter can't tell at first
     site.once(HOME, "before Go", lambda site: site.kill(0, for_s=inf))
     site.submit("P")
     site.run(5)
     site.start(1)
-    outcomes = site.follow("P", for_s=90)
-    assert (outcomes, site.places["P"]) in ((["delivered"], "eject-0"), (["no_robot"], "diverted"))
-    expect(outcomes == ["delivered"], outcomes)
+    assert (site.follow("P", for_s=90), site.places["P"]) == ([outcome], "eject-0")
+
+
+@pytest.mark.parametrize("witness", [{}, {"load_sensor": True}, {"counts": True}])
+@pytest.mark.parametrize("back_s", [1, 30, inf])
+def test_it_is_not_delivered_if_the_first_vehicle_takes_it_after_all(monkeypatch, witness, back_s):
+    site = TrackingSite(monkeypatch, robots=2, late=[1], berths=2, give_up_s=100.0, **witness)
+    site.run(70)
+    old = site.vehicles[0]
+
+    def take_it(site):
+        old._lift(old.driver._file.deck.lift)
+        site.at(site.now + back_s, lambda: site.start(0))
+
+    site.once(HOME, "Begun", lambda site: site.kill(0, for_s=inf))
+    site.submit("P")
+    site.run(5)
+    site.once(HOME, "Begun", take_it)
+    site.start(1)
+    assert site.follow("P", for_s=400) == ["unconfirmed"]
+    assert (site.when, site.places["P"]) == (None, 0 if back_s == inf else "reject")
 
 
 @pytest.mark.parametrize("moment", ["before Go", "Begun"])

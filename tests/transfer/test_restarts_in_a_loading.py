@@ -5,9 +5,8 @@ from math import inf
 import pytest
 from msgspec.structs import replace
 
-from skerry.model.equipment import Equipment
 from tests.induct.fakes import HOME
-from tests.transfer.tracking_site import EVERY_SENSOR, TrackingSite
+from tests.transfer.tracking_site import EVERY_SENSOR, TrackingBelt, TrackingSite
 
 PHASES = {"Held": "held", "before Go": "ordered", "Begun": "lifting", "lifted": "lifted"}
 SENSORS = {
@@ -113,15 +112,9 @@ def test_nor_if_its_vehicle_keeps_no_list_of_picks(monkeypatch, counts, outcome)
     assert (site.counts["loading_withdrawn"], site.vehicles[1].lifted) == (0, set())
 
 
-def test_a_belt_with_two_berths_withdraws_no_loading(monkeypatch):
-    site = TrackingSite(monkeypatch, robots=2, late=[1], equipment=Equipment(berths=2))
-    lose_a_robot_unheard(site, "kill", inf)
-    assert (site.follow("P", for_s=60), site.lifts) == (["no_robot"], 0)
-
-
-def test_nor_does_one_whose_driver_has_not_said_that_it_can(monkeypatch):
+def test_a_belt_whose_driver_has_not_said_that_it_can_withdraws_no_loading(monkeypatch):
+    monkeypatch.setattr(TrackingBelt, "withdraws", False)
     site = TrackingSite(monkeypatch, robots=2, late=[1])
-    del site.threads[HOME]._driver.withdraws
     lose_a_robot_unheard(site, "kill", inf)
     assert (site.follow("P", for_s=60), site.lifts) == (["no_robot"], 0)
 

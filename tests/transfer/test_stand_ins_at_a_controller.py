@@ -38,14 +38,12 @@ def test_a_model_of_a_controller_goes_on_loading_it(monkeypatch):
     assert site.follow(*"PQ") == ["delivered"] * 2
 
 
-@pytest.mark.parametrize(("sensors", "first"), [(EVERY_SENSOR, "no_robot"), ((), "waiting")])
-def test_a_real_belt_refuses_it_after_one_pick_of_nothing_or_at_once_without_a_sensor(
-    monkeypatch, sensors, first
-):
+@pytest.mark.parametrize("sensors", [EVERY_SENSOR, ()])
+def test_a_real_belt_refuses_it_after_one_pick_of_nothing_or_at_once_without_a_sensor(monkeypatch, sensors):
     site = ControllerSite(monkeypatch, sensors)
     site.follows_the_stand_in = False
     site.submit("P")
     site.run(2)
     site.submit("Q")
-    assert site.follow(*"PQ", for_s=60) == [first, "waiting"]
+    assert site.follow(*"PQ", for_s=60) == ["waiting"] * 2 and site.places["P"] == "stand"
     assert site.vehicles[0].driver.fault() is VehicleFault.STAND_IN

@@ -31,7 +31,7 @@ from skerry.model.node_names import NOBODY, NodeId
 from skerry.model.ports import Disk, DiskError, Label, Link, NodeContext, Sight, Transfer
 from skerry.transfer.barcodes import digests_of
 from skerry.transfer.belt_order import BeltOrder
-from skerry.transfer.hardware import SLIDE_S, Conveyor, monitor_of
+from skerry.transfer.hardware import Conveyor, monitor_of
 from skerry.transfer.interlock import (
     MARK,
     AskClear,
@@ -232,7 +232,7 @@ class InterlockedBelt:
 
     def divert(self, task: str) -> None:
         place, is_fifo = self._line.places.get(task, 0), self._context.equipment.is_fifo
-        if self.still_has(task) or self._is_seen_waiting(task):
+        if self.still_has(task) or self._end.is_seen_waiting(task):
             self.call_off(task)
         self._close_if_left_open(task)
         if task in self._waiting:
@@ -246,14 +246,6 @@ class InterlockedBelt:
             self._end_doubt(task, NOBODY)
         if is_fifo and task not in self._diverted:  # it may stand at the head, and stop all others
             self._line.take_off(task, place)
-
-    def _is_seen_waiting(self, task: str) -> bool:
-        """A parcel that is in the way is taken off, even if a vehicle has once begun to pick it."""
-        order = self._end.orders.get(task)
-        is_still = (
-            order and order.state is not OrderState.MOVED and self._end.now >= order.said_begun_at + SLIDE_S
-        )
-        return bool(is_still) and self._end.sight(task) is Sight.WAITING
 
     def head(self) -> Label | None:
         in_doubt = (entry.label for entry in self._doubts.values() if not entry.is_past)
@@ -361,7 +353,9 @@ class InterlockedBelt:
     def _take_up(self, task: str) -> None:
         """An earlier incarnation may have seen the parcel, so a sensor that can't tell now is not blind."""
         self._follow(task)
-        if self.has_a_sensor() and not self._doubts[task].was_blind:
+        if self._doubts[task].was_blind:
+            self._end.orders[task].was_blind = True
+        elif self.has_a_sensor():
             self._end.last_sights.setdefault(task, Sight.UNPASSED)
 
     def beware_of(self, robot: NodeId) -> None:
@@ -458,6 +452,7 @@ class InterlockedBelt:
             self._take_up(task)
             if self._conveyor.has_passed(task) is None:  # no record shows that it was ever seen to wait
                 self._note_sight(task, was_blind=True)
+                self._end.orders[task].was_blind = True
         return label is not None
 
     def _order(

@@ -36,7 +36,7 @@ from skerry.transfer.interlock import (
     seal,
 )
 from skerry.transfer.states import ASK_TRANSITIONS, ORDER_TRANSITIONS, AskState, Event, OrderState
-from skerry.transfer.verdict import Verdict, Word, judge, sight_at
+from skerry.transfer.verdict import Reading, Verdict, Word, judge, sight_of
 from skerry.transfer.withdrawal import QUIET_S
 
 _ROUND_TRIP_S = 2.0  # a `Held` that is older may be of a hold that is about to end
@@ -79,6 +79,7 @@ class _Order:
     is_withdrawn: bool = False
     is_given_up: bool = False  # by its vehicle
     evidence: Evidence = Evidence.NONE  # the vehicle's
+    was_blind: bool = False  # a `Go` has allowed the lift, though the parcel had not been seen to wait
     has_a_load: bool = False  # as in the latest `Begun`, unless the vehicle has since asked to go on
     has_missed: bool = False  # as in the latest `Begun`
     was_unread: bool = False  # its hardware was silent at some time during the lift
@@ -165,10 +166,11 @@ class StationEnd:
         return order.state is OrderState.CONFIRMED and self.sight(task).allows_a_lift
 
     def sight(self, task: str) -> Sight:
-        order, last = self.orders.get(task), self.last_sights.get(task)
-        sight = sight_at(
-            self._gate, self._monitor, task, last, is_withdrawn=bool(order and order.is_withdrawn)
-        )
+        order, monitor = self.orders.get(task), self._monitor
+        age_s = monitor.age_s(task)  # first, since a newer reading may come at any moment
+        is_waiting = monitor.is_waiting(task) if kind_of(self._context.me) is Kind.INDUCT else None
+        reading = Reading(self._gate.has_passed(task), is_waiting, age_s)
+        sight = sight_of(reading, self.last_sights.get(task), is_withdrawn=bool(order and order.is_withdrawn))
         if order and sight in (Sight.WAITING, Sight.ABSENT, Sight.GONE):
             self.last_sights[task] = sight
         return sight
@@ -179,7 +181,7 @@ class StationEnd:
             return Verdict.ASK_A_PERSON
         sight = self._sight_for_the_table(task)
         if order.state is OrderState.MOVED:
-            is_early = sight is Sight.WAITING and self.now < order.said_moved_at + self._profile.lag_s
+            is_early = sight is Sight.WAITING and not self.is_seen_waiting(task)
         else:
             is_early = sight is Sight.PASSED and not self._has_outlasted_its_lift(order)
         return judge(self._word(order), Sight.UNREAD if is_early else sight)
@@ -214,6 +216,14 @@ class StationEnd:
         has_finished = order.state is OrderState.MOVED or (order.has_missed and order.was_unread)
         return has_finished or (order.stirred_at > -inf and self.now >= order.stirred_at + QUIET_S + lift_s)
 
+    def is_seen_waiting(self, task: str) -> bool:
+        """By a sensor that has had time to show whatever lift the vehicle has told of."""
+        if (order := self.orders.get(task)) is None:
+            return False
+        has_ended = order.state is OrderState.MOVED
+        shown_from = order.said_moved_at + self._profile.lag_s if has_ended else order.said_begun_at + SLIDE_S
+        return self.now >= shown_from and self.sight(task) is Sight.WAITING
+
     def is_unseen(self, task: str) -> bool:
         """Whether a sensor has yet to bear this transfer out, so that the vehicle's word does not count."""
         word = Word.DOUBTED if task in self.orders and self.orders[task].is_refuted else Word.FINISHED
@@ -225,7 +235,8 @@ class StationEnd:
             return self._last_moved.get(task, Evidence.NONE)
         if order.go.has_a_rival:
             return order.evidence | Evidence.UNVOUCHED
-        is_seen = self.sight(task) is Sight.PASSED
+        sight, was_waiting = self.sight(task), not (order.was_blind or order.is_refuted)
+        is_seen = sight is Sight.PASSED or (sight is Sight.GONE and was_waiting)
         return Evidence.SEEN | (order.evidence & Evidence.MISTAKEN) if is_seen else order.evidence
 
     def awaits_the_sensor(self) -> bool:
@@ -317,9 +328,10 @@ class StationEnd:
     def _send_go(self, order: _Order) -> None:
         is_urgent = order.calls_back and self.now < order.urgent_until
         order.due = self.now + (_REPEAT_S if is_urgent else _REMIND_S)
-        sight, may_begin = self.sight(order.go.task), self._may_begin(order)
-        is_waiting = sight is Sight.WAITING and self.now >= order.said_begun_at + SLIDE_S
-        go = replace(order.go, is_waiting=is_waiting, may_begin=may_begin, is_unread=sight is Sight.UNREAD)
+        task, may_begin = order.go.task, self._may_begin(order)
+        order.was_blind |= may_begin and self.last_sights.get(task) is not Sight.WAITING
+        is_waiting, is_unread = self.is_seen_waiting(task), self.sight(task) is Sight.UNREAD
+        go = replace(order.go, is_waiting=is_waiting, may_begin=may_begin, is_unread=is_unread)
         self.send(go if order.calls_back and may_begin else replace(go, ticket=b""), order.robot)
 
     def _may_begin(self, order: _Order) -> bool:

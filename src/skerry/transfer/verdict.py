@@ -9,11 +9,20 @@ parcel (`model/evidence.py`).
 """
 
 from enum import Enum, auto
+from typing import NamedTuple
 
 from skerry.model.ports import Sight
-from skerry.transfer.hardware import STALE_S, Gate, Monitor
+from skerry.transfer.hardware import STALE_S
 
 _JUST_NOW_S = 1.5  # a vehicle may have taken a parcel that was seen to wait before that
+
+
+class Reading(NamedTuple):
+    """What a station's hardware says of one parcel. None means that it can't tell."""
+
+    has_passed: bool | None
+    is_waiting: bool | None
+    age_s: float
 
 
 class Word(Enum):
@@ -56,17 +65,17 @@ def judge(word: Word, sight: Sight) -> Verdict:
     return _VERDICTS[word].get(sight, Verdict.ASK_A_PERSON)
 
 
-def sight_at(gate: Gate, monitor: Monitor, task: str, last: Sight | None, *, is_withdrawn: bool) -> Sight:
+def sight_of(reading: Reading, last: Sight | None, *, is_withdrawn: bool = False) -> Sight:
     """That a parcel has passed stays true. All else counts only if it was read lately.
 
     `last` is the latest sight that showed whether the parcel waits. A belt that can no longer tell is not
     blind: an absence stands, and a pick is still to be borne out.
     """
-    if has_passed := gate.has_passed(task):
+    has_passed, is_waiting, age_s = reading
+    if has_passed:
         return Sight.PASSED
-    if (age_s := monitor.age_s(task)) >= STALE_S:
+    if age_s >= STALE_S:
         return Sight.UNREAD
-    is_waiting = monitor.is_waiting(task)
     if is_waiting and age_s >= _JUST_NOW_S and not is_withdrawn:
         is_waiting = None
     if is_waiting is None and last is not None:

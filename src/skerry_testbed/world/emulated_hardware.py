@@ -130,6 +130,3 @@ class EmulatedChute(EmulatedConveyor):
     def __init__(self, ask: Callable[[StationCall], Answer], is_full: Callable[[], bool]) -> None:
         super().__init__(ask)
         self.is_full = is_full
-
-    def is_waiting(self, task: str) -> None:
-        """No parcel waits at a chute."""

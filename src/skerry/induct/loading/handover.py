@@ -208,9 +208,8 @@ class HandoverControl:
             self._grant(row, robot)
 
     def _grant(self, row: Row, robot: NodeId) -> None:
-        self._dock.send(
-            robot, Grant(row.task, row.token(robot), len(row.chutes) > 1, row.chutes, row.loading)
-        )
+        grant = Grant(row.task, row.token(robot), len(row.chutes) > 1, row.chutes, row.loading)
+        self._dock.send(robot, grant)
 
     def load(self, now: float, *, halted: bool = False) -> float:
         """Follows the loadings in doubt, starts another if one can start, and says when to look again."""

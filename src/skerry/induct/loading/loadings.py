@@ -202,9 +202,8 @@ class Loadings:
             self._context.recorder.count("loading_called_off")
             loading.sight = self._sight_before_any_lift(row)
             self._belt.call_off(loading.task)
-            self._free_of_its_carrier(
-                replace(row, loading=row.loading + (why is Event.BELT_HAS_WITHDRAWN_IT))
-            )
+            may_have_lifted = why is Event.BELT_HAS_WITHDRAWN_IT
+            self._free_of_its_carrier(replace(row, loading=row.loading + 1) if may_have_lifted else row)
 
     def _sight_before_any_lift(self, row: Row) -> Sight:
         """A parcel that is gone can't have passed, if mirrors vouch that no vehicle has been given it."""
