@@ -61,7 +61,7 @@ class TestAnOpenTaskIsRenewed:
         told: list[Outcome] = []
 
         def ask(delivery: Any, label: Label, now: float) -> None:
-            delivery.tell_outcome(ROBOT, AskOutcome(label), now, told.append)
+            delivery.tell_outcome(AskOutcome(label), now, told.append)
 
         site.fate = lambda point: 2.0 if point.to == FIRST else 0.0
         self.deliver(site, ask)

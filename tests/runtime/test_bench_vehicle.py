@@ -1,11 +1,10 @@
-"""A bench vehicle remembers nothing but its deck's file, and that file comes back old."""
+"""A bench vehicle senses its load like any other, and its deck's file comes back old."""
 
 from functools import partial
 
 import pytest
 
 from skerry.model.tasks import StatusCode
-from skerry.transfer import ChassisVehicle
 from skerry.transfer.deck import read_deck
 from tests.induct.fake_site import EJECT
 from tests.induct.fakes import HOME
@@ -16,9 +15,7 @@ PATIENCE_S = 30.0
 
 class Site(transfer_site.Site):
     def __init__(self, monkeypatch, **more):
-        on_a_bench = partial(ChassisVehicle, bench=True)
-        monkeypatch.setattr(transfer_site, "ChassisVehicle", on_a_bench)
-        super().__init__(monkeypatch, sensor=False, robots=1, give_up_s=120.0, **more)
+        super().__init__(monkeypatch, robots=1, give_up_s=120.0, **more)
         assert self.robot_config.eject_patience_s == PATIENCE_S
 
     def context(self, node):
@@ -50,23 +47,23 @@ def test_an_old_file_does_not_make_a_rejected_parcel_read_delivered(monkeypatch,
     site = Site(monkeypatch)
     site.restore(site.reject_at_a_dead_chute(deck_after_s))
     site.start(EJECT)
-    assert (site.follow("P", for_s=200), site.places["P"]) == (["unconfirmed"], "reject")
+    assert (site.follow("P", for_s=200), site.places["P"]) == (["carrier_lost"], "reject")
     site.submit("Q")
     assert site.follow("Q") == ["delivered"]
 
 
 def test_an_old_file_does_not_make_a_delivered_parcel_read_carrier_lost(monkeypatch):
-    """Bug 179. The robot waits for the chute, and its second unloading, of nothing, gives a true receipt."""
+    """Bug 179. Neither the chute nor the robot remembers the drop."""
     site = Site(monkeypatch)
     site.once(EJECT, "lifted", lambda site: site.crash(EJECT, for_s=60))
     old = site.deck_after(3)
     site.run(30, until=lambda: site.when is None)
     site.restore(old)
-    assert (site.follow("P", for_s=200), site.places["P"]) == (["delivered"], "eject-0")
+    assert (site.follow("P", for_s=200), site.places["P"]) == (["unconfirmed"], "eject-0")
 
 
 def test_nor_if_the_robot_is_turned_away(monkeypatch):
-    """Bug 179. Its second unloading, of nothing, is no evidence of a reject."""
+    """Bug 179."""
     site = Site(monkeypatch)
     site.once(EJECT, "lifted", lambda site: site.crash(EJECT, for_s=2))
     old = site.deck_after(3)
@@ -237,11 +234,11 @@ def test_a_robot_that_restarts_after_it_has_agreed_is_unloaded_under_a_new_permi
 
 @pytest.mark.parametrize("moment", ["before Go", "Begun", "lifted"])
 @pytest.mark.parametrize("back", [1, 2, 3])
-def test_a_drop_that_an_old_file_does_not_know_is_made_again(monkeypatch, moment, back):
+def test_a_drop_that_an_old_file_does_not_know_holds_no_robot_up(monkeypatch, moment, back):
     """Or the robot would wait for as long as the station has its doubt."""
     site = Site(monkeypatch)
     site.once(EJECT, moment, lambda site: site.swap(0, site.vehicles[0].memory, back))
     site.submit("P")
-    assert site.follow("P") == ["delivered"]
+    assert site.follow("P", for_s=300) == ["unconfirmed"]
     site.submit("Q")
     assert site.follow("Q") == ["delivered"]

@@ -14,14 +14,12 @@ from skerry.model.ledger_rows import Row
 from skerry.model.node_names import NOBODY
 from skerry.model.task_routes import Terms
 from skerry.model.tasks import StatusCode
-from skerry.transfer import ChassisVehicle
 from skerry.transfer.interlock import HOLD_S, Ask, Go
 from tests.induct.fake_site import EJECT, FIRST
 from tests.induct.fakes import HOME, FakeAuctioneer
 from tests.known_issues import expect, known_issue
 from tests.ledger.no_keepers import keep_no_checkpoints
 from tests.ledger.test_saved_retirements import losing_service_states
-from tests.runtime import transfer_site
 from tests.runtime.test_vehicle_on_chassis import INDUCT, LABEL, LOAD, ROBOT, Rig
 from tests.runtime.transfer_site import MOMENTS, ONLY_IN_A_LOADING, Memory, Site
 from tests.transfer.scripted_vehicles import Vehicles
@@ -408,7 +406,6 @@ def test_a_vehicle_keeps_an_unused_hold_however_many_parcels_it_carries_meanwhil
 @pytest.mark.parametrize("station", ["restarts", "hears nothing"])
 def test_a_bench_vehicle_on_an_old_file_picks_no_parcel_again(monkeypatch, station):
     """Bug 352. The station doesn't know, or no longer knows, that the lift had begun."""
-    monkeypatch.setattr(transfer_site, "ChassisVehicle", partial(ChassisVehicle, bench=True))
     site = Site(monkeypatch, sensor=False, robots=1)
     vehicle, tables = site.vehicles[0], []
     site.once(HOME, "before Go", lambda site: (tables.append(vehicle.memory.table), site.deafen(5)))
@@ -426,7 +423,6 @@ def test_a_bench_vehicle_on_an_old_file_picks_no_parcel_again(monkeypatch, stati
 @pytest.mark.parametrize("away_s", [0.3, 4, inf])
 def test_one_that_is_killed_while_its_loading_is_held_loses_no_parcel(monkeypatch, inducts, moment, away_s):
     """Bug 382."""
-    monkeypatch.setattr(transfer_site, "ChassisVehicle", partial(ChassisVehicle, bench=True))
     site = Site(monkeypatch, inducts=inducts, sensor=False, late=[1])
     site.once(HOME, moment, lambda site: site.kill(site.robot, for_s=away_s))
     site.submit("P")
@@ -437,7 +433,6 @@ def test_one_that_is_killed_while_its_loading_is_held_loses_no_parcel(monkeypatc
 
 def test_nor_does_one_that_restarts_during_a_longer_hold(monkeypatch):
     """Bug 382. Its hold has lapsed by then, so nothing puts a planned stop off."""
-    monkeypatch.setattr(transfer_site, "ChassisVehicle", partial(ChassisVehicle, bench=True))
     site = Site(monkeypatch, inducts=6, sensor=False, robots=1, late=[0])
     site.submit("P")
     ledger = site.nodes[HOME]._own.ledger
@@ -471,7 +466,6 @@ def test_a_vehicle_that_has_picked_the_parcel_before_has_no_loading_called_off(m
 
 def test_one_that_is_killed_just_before_its_pick_cannot_say_that_it_has_not_made_it(monkeypatch):
     """Its sound file looks just like one from before a pick whose `Begun` was lost."""
-    monkeypatch.setattr(transfer_site, "ChassisVehicle", partial(ChassisVehicle, bench=True))
     site = Site(monkeypatch, sensor=False, robots=1)
     site.once(HOME, "before Go", lambda site: site.kill(site.robot, for_s=2))
     site.submit("P")
@@ -753,7 +747,6 @@ def test_a_pickup_that_only_a_vehicles_held_has_shown_is_not_forgotten_again(mon
 @pytest.mark.parametrize("moment", ["Held", "before Confirm"])
 def test_a_bench_robot_whose_disk_has_filled_confirms_no_loading(monkeypatch, inducts, moment):
     """Bug 382. After its restart it could not say that it never made the pick."""
-    monkeypatch.setattr(transfer_site, "ChassisVehicle", partial(ChassisVehicle, bench=True))
     site = Site(monkeypatch, inducts=inducts, sensor=False, robots=1)
 
     def fill(site):

@@ -3,12 +3,11 @@
 from copy import copy
 
 from tests.induct.fake_site import EJECT
-from tests.known_issues import expect, known_issue
 from tests.transfer.tracking_site import TrackingSite
 
 
-@known_issue(1801, "the station adopts the plan at once")
 def test_a_restart_for_a_new_plan_waits_for_what_the_chutes_sensor_shows(monkeypatch):
+    """Bug 1801."""
     site = TrackingSite(monkeypatch, robots=1, counts=True, settings={})
     site.run(70)
     fetched = []
@@ -25,4 +24,4 @@ def test_a_restart_for_a_new_plan_waits_for_what_the_chutes_sensor_shows(monkeyp
     site.submit("P")
     outcome = site.follow("P", for_s=200)
     assert site.places["P"] == "eject-0" and not fetched
-    expect(outcome == ["delivered"], outcome)
+    assert outcome == ["delivered"]

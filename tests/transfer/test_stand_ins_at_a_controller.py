@@ -11,7 +11,7 @@ class ControllerSite(TrackingSite):
     follows_the_stand_in = True
 
     def __init__(self, monkeypatch, sensors=EVERY_SENSOR):
-        super().__init__(monkeypatch, sensors, settings={"bench": True})
+        super().__init__(monkeypatch, sensors, settings={})
 
     def context(self, node):
         context = super().context(node)

@@ -53,7 +53,7 @@ class _Doubt:
     robot: NodeId
     number: int  # of the visit whose permit it uses
     usual_until: float  # a drop that goes well is over by then
-    unproven_in: int  # as in that visit
+    needs_the_sensor: bool  # its vehicle's word does not count
     told: bool = False  # the ledger has heard of the doubt, and ends the task
 
 
@@ -98,11 +98,10 @@ class Unloading:
             return False
         return not any(self.is_unloading(label, now) for label in self.doubts)
 
-    def on_arrived(self, robot: NodeId, incarnation: int, arrived: said.Arrived, now: float) -> None:
+    def on_arrived(self, robot: NodeId, arrived: said.Arrived, now: float) -> None:
         if self._closed_at < inf:
             return
-        unproven_in = incarnation if arrived.unproven else 0
-        if visit := self._arrived(robot, arrived.label, arrived.token, unproven_in, now):
+        if visit := self._arrived(robot, arrived.label, arrived.token, now):
             visit.echoed |= arrived.visit == visit.number
             visit.battery_low, visit.avoid = arrived.battery_low, arrived.avoid
             has_a_new_name = arrived.other_name not in ("", visit.other_name)
@@ -154,10 +153,8 @@ class Unloading:
         waiting |= {(robot, visit.label) for robot, visit in lapsed if visit.counts_as_waiting(now)}
         return waiting
 
-    def _arrived(self, robot: NodeId, label: Label, token: str, unproven_in: int, now: float) -> Visit | None:
-        # An order that is in doubt stands, unless its robot has since restarted and takes only a new one.
-        doubt = self.doubts.get(label)
-        if doubt and (doubt.robot != robot or unproven_in in (0, doubt.unproven_in)):
+    def _arrived(self, robot: NodeId, label: Label, token: str, now: float) -> Visit | None:
+        if label in self.doubts:
             return None
         if self._receipts[label].void:
             self._turn_away(robot, label, "voided_token", now)
@@ -168,14 +165,13 @@ class Unloading:
             self._turn_away(robot, label, "stray_parcel", now)
         elif not self._receipts[label].is_taken_for(robot):
             visit = self.visits.get(robot)
-            is_same = visit is not None and (visit.label, visit.unproven_in) == (label, unproven_in)
-            if visit and is_same and now < visit.heard_at + PRESENT_S:
+            if visit and visit.label == label and now < visit.heard_at + PRESENT_S:
                 visit.heard_at = now
             else:
                 self.end_visit(robot, now)
                 self._chute.ask_afresh(robot)
                 self.requests += 1
-                visit = Visit(label, token, self.requests, now, unproven_in, self._condition.is_blocked)
+                visit = Visit(label, token, self.requests, now, self._condition.is_blocked)
                 if len(self.visits) < _QUEUE_MAX:
                     self.visits[robot] = visit
             self._dock.send(robot, said.Hold(label.task, visit.number, visit.withdrawn))
@@ -315,7 +311,8 @@ class Unloading:
         self._free_at = now + self._context.handling_s
         self._condition.on_unloading(now)
         visit = self.visits.pop(robot)
-        self.doubts[label] = _Doubt(robot, visit.number, self._free_at + LATELY_S, visit.unproven_in)
+        needs_the_sensor = Evidence.UNVOUCHED in visit.evidence
+        self.doubts[label] = _Doubt(robot, visit.number, self._free_at + LATELY_S, needs_the_sensor)
         return True
 
     def _on_refused(self, visit: Visit, now: float) -> None:
@@ -347,8 +344,6 @@ class Unloading:
                 gap_s = TRANSFER_POLL_S if now < doubt.usual_until else LAST_RETRY_S
                 wake = min(wake, max(now + gap_s, self._chute.quiet_until()))
                 continue
-            if (visit := self.visits.get(doubt.robot)) and visit.label == label:
-                self.end_visit(doubt.robot, now)  # while the doubt keeps its permit from counting as unused
             del self.doubts[label]
             at, evidence = self._context.wall(), self._chute.evidence(label.task)
             self._receipts.take(
@@ -367,6 +362,13 @@ class Unloading:
 
     def is_unloading(self, label: Label, now: float) -> bool:
         return label in self.doubts and now < self.doubts[label].usual_until
+
+    def is_the_only_witness(self, now: float) -> bool:
+        """Of a drop that is under way, which a restart of this station would leave `unconfirmed`."""
+        return any(
+            doubt.needs_the_sensor and now < doubt.usual_until and self._chute.lacks(label.task)
+            for label, doubt in self.doubts.items()
+        )
 
     def is_unseen(self, label: Label) -> bool:
         """Whether the chute's sensor has been watching for this parcel in vain. It overrules the robot."""

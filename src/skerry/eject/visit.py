@@ -22,7 +22,6 @@ class Visit:
     token: str
     number: int
     heard_at: float
-    unproven_in: int  # the robot's incarnation, if no permit from before that one counts; otherwise 0
     is_blocked: bool  # the chute is, so the request asks only where to send the robot
     avoid: tuple[NodeId, ...] = ()  # chutes that the robot has found silent
     bound_for: NodeId = NOBODY  # its own chute, if it has come only to ask the way

@@ -84,7 +84,6 @@ class Arrived(_Message, frozen=True, tag=6):
     status: bytes = b""  # as in `Ready`
     battery_low: bool = False  # if it waited much longer, it could no longer reach a charger
     away_s: float = 0.0  # it is about to leave with `AskOutcome`, and will be back within this time
-    unproven: bool = False  # it may have rejected the parcel before its restart, so no earlier permit counts
     avoid: Annotated[tuple[NodeId, ...], Meta(max_length=AVOID_MAX)] = ()  # chutes that it has found silent
     may_charge: bool = False  # if it is sent on or told to wait, it may have to go to a charger first
     bound_for: NodeId = NOBODY  # its own chute, if it has come only to ask the way
@@ -136,7 +135,6 @@ class Rejected(_Message, frozen=True, tag=13):
 
 class AskOutcome(_Message, frozen=True, tag=14):
     label: Label
-    final: bool = False  # `unconfirmed` counts as an end only once this robot can get no further permit
 
 
 class Outcome(_Message, frozen=True, tag=15):

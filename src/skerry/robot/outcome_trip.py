@@ -3,8 +3,6 @@
 A station that is cut from the wire gets no unload permit. It can't tell whether the ledger has given it up,
 or is only waiting for a split to heal. So the robot drives to an induct station, asks, and comes back. It
 uses the reject lane only if the task has an outcome. Otherwise it waits again, then asks the next station.
-A vehicle that may forget a reject makes these trips from a silent eject station too, and counts only an
-outcome after which it can get no further permit.
 
 It first tells the eject station for how long it will be away. That station reports it as waiting meanwhile,
 so that a ledger that is back in touch does not take it for lost.
@@ -85,7 +83,7 @@ class OutcomeTrip:
         if now >= self._ask_at:
             self._ask_at = now + REPEAT_S
             if state.cell == self._context.floor.cell_of(station):
-                self._dock.send(station, AskOutcome(self.label, state.forgets_rejects))
+                self._dock.send(station, AskOutcome(self.label))
         return self._ask_at
 
     def _end(self) -> None:

@@ -169,11 +169,10 @@ class Assembly:
         chassis: Chassis,
         deck_file: LabelledDisk,
         *,
-        bench: bool = False,
         bidder: Bidder | None = None,
         trust_lifts: bool = False,
     ) -> tuple[RobotNode, ChassisVehicle]:
-        """The caller wakes the vehicle when the chassis has news. On a `bench` nothing is really carried."""
+        """The caller wakes the vehicle when the chassis has news."""
         context, computer = self.context, self._computer
         self.exchange.use_radio(radio)
         beacons = self._beacons_on(radio)
@@ -183,7 +182,6 @@ class Assembly:
             dock,
             deck_file,
             computer.defer_stop,
-            bench=bench,
             trust_lifts=trust_lifts,
             unused_holds=computer.unused_holds,
         )

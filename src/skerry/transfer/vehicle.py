@@ -3,10 +3,6 @@
 It adds what a chassis lacks: a deck that knows its parcel's label, and the vehicle's end of the interlock.
 At each step it gives the chassis its aim, which is the lift under way, or else the station to which it has
 promised to hold still, or else the robot's goal. Then it brings the deck into line with what has come of it.
-
-A bench vehicle remembers nothing but the deck's file, so it believes a file of any age. That is safe because
-its robot rejects a parcel only once it can get no further permit (`VehicleState.forgets_rejects`), and after
-a restart is unloaded only under a permit that was asked for since (`VehicleState.unproven`).
 """
 
 from collections.abc import Sequence
@@ -52,18 +48,15 @@ class ChassisVehicle:
         memory: Disk,
         defer_stop: DeferStop = never_defer,
         *,
-        bench: bool = False,
         trust_lifts: bool = False,
         unused_holds: set[bytes] | None = None,
     ) -> None:
-        """On a `bench` the deck's file stands for the parcel, so `trust_lifts` goes without saying."""
         self.due_at = -inf
         self._context = context
         self._floor = context.floor
         self._chassis = chassis
         self._follower = chassis if isinstance(chassis, RouteFollower) else None
         self._fault_finder = chassis if isinstance(chassis, FaultFinder) else None
-        self._bench = bench
         self._file = DeckFile(memory, context.recorder)
         unused_holds = set() if unused_holds is None else unused_holds
         self.end = VehicleEnd(
@@ -73,8 +66,7 @@ class ChassisVehicle:
             defer_stop,
             unused_holds,
             lambda: chassis.speed_m_s,
-            bench=bench,
-            is_trusted=bench or trust_lifts or context.hardware.is_stand_in,
+            is_trusted=trust_lifts or context.hardware.is_stand_in,
         )
         self._inherits_lift = self._file.deck.lift is not None
         self._barcodes = BarcodeCheck()
@@ -129,9 +121,7 @@ class ChassisVehicle:
         if cell is not None and cell in self._floor.ejects and deck.carries(task):
             vanished = self.end.pose is not None and deck_checks.has_vanished(deck, self.end.pose)
             lift = Lift(self.end.random_name().hex(), "drop", cell, "reject", is_forced=vanished)
-            rejected = (
-                None if deck.label in (UNKNOWN_PARCEL, self.end.unproven) else deck.label
-            )  # no evidence
+            rejected = None if deck.label == UNKNOWN_PARCEL else deck.label
             self.end.begin(replace(deck, label=None, lift=lift, rejected=rejected, has_vanished=vanished))
             self.wake()
 
@@ -248,8 +238,6 @@ class ChassisVehicle:
             to_go_s=pose.to_go_s if is_routed else None,
             can_lift=can_lift,
             held=held,
-            unproven=end.unproven is not None and deck.label == end.unproven,
-            forgets_rejects=self._bench,
             stalled=pose.stalled,
             is_at_a_door=pose.is_at_a_door,
             stop_cell=pose.stop_cell,
@@ -312,7 +300,7 @@ class ChassisVehicle:
             deck = self._file.deck
         if lift != self._tried:
             self._tried, self._pursued_at, self._lifting_s, self._unshown_s = lift, now, 0.0, 0.0
-        if is_first and not self._bench and deck_checks.was_lost(deck, pose):
+        if is_first and deck_checks.was_lost(deck, pose):
             self._distrust(pose, knows_every_lift=lift is not None and not deck_checks.is_behind(deck, pose))
         elif pose.restarted or (not is_first and deck_checks.is_unaccounted(deck, pose)):
             self._distrust(pose, knows_every_lift=False)
@@ -355,7 +343,7 @@ class ChassisVehicle:
             self.end.resume()
             self.due_at = now
         elif pose.done and recheck.has_left and (pose.loaded or deck_checks.may_have_made(lift, pose)):
-            if pose.finished_picks is None and not (pose.loaded or self._bench):  # a person may have it
+            if pose.finished_picks is None and not pose.loaded:  # a person may have it
                 self._file.note(self._file.deck.with_doubt(lift.task, Evidence.UNVOUCHED))
             self._follow(lift, pose, 0.0)  # which ends it, and orders nothing
         elif pose.done and (recheck.has_left or recheck.has_failed(now, is_loaded=bool(pose.loaded))):
@@ -364,7 +352,7 @@ class ChassisVehicle:
 
     def _has_lost_its_belt(self, lift: Lift) -> bool:
         """Whether it is a pick at a station that has been removed. Another may stand on that cell by now."""
-        return lift.action == "pick" and not self._bench and id_of(lift.station) in self._floor.removed
+        return lift.action == "pick" and id_of(lift.station) in self._floor.removed
 
     def _follow(self, lift: Lift, pose: Pose, gap_s: float) -> None:
         """Ends a lift that is done, or gives up one that keeps failing. The sensor can overrule either."""

@@ -25,7 +25,7 @@ from skerry.floors import guard
 from skerry.floors.floor import Cell
 from skerry.model.evidence import Evidence
 from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
-from skerry.model.ports import LIFT_PATIENCE_S, Datagram, Docking, Label, Link, NodeContext
+from skerry.model.ports import LIFT_PATIENCE_S, Datagram, Docking, Link, NodeContext
 from skerry.model.real_hardware import Real
 from skerry.transfer.deck import Deck, DeckFile
 from skerry.transfer.deck_checks import is_missing, sensor_agrees
@@ -88,7 +88,6 @@ class VehicleEnd:
         unused_holds: set[bytes],
         speed_m_s: Callable[[], float],
         *,
-        bench: bool,
         is_trusted: bool,
     ) -> None:
         """`unused_holds` are those that this process has given, and not used. They outlast its restart for a
@@ -101,26 +100,20 @@ class VehicleEnd:
         self.stays_away = False  # its robot is drained
         self.hold: Hold | None = None  # while it is in force
         self.recheck: Recheck | None = None  # while an interrupted pick may not go on
-        deck = file.deck
-        # This may have left the deck since the file was written. A drop that has begun there always ends.
-        drops = deck.lift is not None and deck.lift.action == "drop"
-        self.unproven: Label | None = deck.label if bench and not drops else None
         self._context = context
         self._file = file
         self._dock = dock
         self._defer_stop = defer_stop
         self._speed_m_s = speed_m_s
-        self._bench = bench
         self._bare_word = Evidence.NONE if is_trusted else Evidence.UNVOUCHED
         self._now = 0.0
         self._stands: tuple[Cell | None, float] = None, inf  # where, and since when
         self._is_read_here = False  # the load sensor's reading is no older than that
         # An old disk may list as unused a hold that an earlier incarnation did use.
-        self._inherited = set(dict(deck.holds)) - unused_holds
+        self._inherited = set(dict(file.deck.holds)) - unused_holds
         self._unused_holds = unused_holds
         self._ticket, self._ticket_until = b"", -inf
         self._confirmed = b""  # the hold for whose `Confirm` the disk has been tried
-        self._first_nonce = b""  # of the first `Ask` for an unproven parcel
         self._is_hold_new = False  # it was written since the time was last set
         self._cleared_at = -inf  # when its station last ordered the lift under way
         self._follower: _Follower | None = None
@@ -308,11 +301,6 @@ class VehicleEnd:
             return Held(ask.nonce, hold.id)
         if not self._redeem(ask.ticket):
             return Ticket(ask.nonce, self._ticket)
-        if self.unproven and self.unproven.task == ask.task:
-            # A station that was paused in mid-step may hold an old permit. It checks that before it retries.
-            self._first_nonce = self._first_nonce or ask.nonce
-            if ask.nonce == self._first_nonce:
-                return Held(ask.nonce, None)
         if ask.loading and not self._is_a_safe_pair(ask):
             return Held(ask.nonce, None)
         fits = self.can_lift and self._fits(ask.station, ask.task, loading=ask.loading)
@@ -411,7 +399,7 @@ class VehicleEnd:
             has_missed = self.missed_pick == go.hold.hex()
             lifting = Begun(go.nonce, needs_a_berth, self.is_halted_with_a_load, has_missed)
             return lifting if is_lifting else self._moved(go)
-        may_be_used = (go.deck or self._bench) and go.hold in self._inherited
+        may_be_used = go.deck and go.hold in self._inherited
         if pose.loaded is None and (go.begun or may_be_used) and not go.is_waiting:
             return None  # its disk may be old, and no sensor shows that the lift is still to be done
         if go.deck and self.stays_away:

@@ -108,19 +108,12 @@ class Delivery:
             probe = report.reported_by_robot or not is_enough
             self._start(report.label, partial(self._commit_receipt, report, acknowledge), now, probe=probe)
 
-    def tell_outcome(
-        self, robot: NodeId, ask: AskOutcome, now: float, tell: Callable[[Outcome], None]
-    ) -> None:
+    def tell_outcome(self, ask: AskOutcome, now: float, tell: Callable[[Outcome], None]) -> None:
         """For a carrier. A task that a read quorum doesn't know has been pruned, and would get no permit."""
 
         def steps(row: Row | None) -> Steps:
             if row and not row.open:
                 row = yield from self._until_committed(row, lambda row: not row.open)
-            is_unconfirmed = row is not None and row.end.kind is OutcomeKind.UNCONFIRMED
-            if ask.final and row and is_unconfirmed and row.carrier in (NOBODY, robot):
-                if not row.void:  # that ends its permits, and a late receipt still counts
-                    self._ledger.write(replace(row, void=True))
-                yield from self._until_committed(row, lambda row: row.void)
             tell(Outcome(ask.label.task, row is None or not row.open, row.eject if row else NOBODY))
 
         self._start(ask.label, steps, now, probe=True)
@@ -232,7 +225,7 @@ class Delivery:
     def _send_on(self, incarnation: int, request: UnloadRequest, row: Row, chute: NodeId | None) -> Steps:
         """The new heading is committed first, since the carrier's timer goes by it."""
         asker = request.label.eject
-        if chute is None:  # a vehicle may forget a reject, so there must be no permit after it
+        if chute is None:  # its robot will use the reject lane, so there must be no permit after this
             self._recorder.count("clearance_for_no_chute")
             self._ledger.write(replace(self._as_carried(row, request), void=True))
             yield from self._until_committed(row, lambda later: later.void)

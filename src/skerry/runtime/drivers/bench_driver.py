@@ -1,17 +1,23 @@
 """The vehicle driver `bench`."""
 
+from pathlib import Path
+
 from skerry.floors.floor import Cell, Floor
 from skerry.model.errors import BadInput
 from skerry.runtime.config_files import Bench
 from skerry.runtime.drivers.bench_chassis import BenchChassis, pushed_clear
+from skerry.runtime.drivers.bench_load import BenchLoad, SensingBench
 from skerry.runtime.drivers.plugins import Driver, Place
-from skerry.transfer.deck import read_deck
+from skerry.transfer.deck import Deck, read_deck
 
 
 def _open(vehicle: Bench, place: Place) -> BenchChassis:
-    context, last = place.context, read_deck(place.deck_file).cell if place.deck_file else None
-    cell = bench_cell(context.floor, vehicle, last, place.plan_version)
-    return BenchChassis(context.floor, cell, vehicle.speed_m_s, context.handling_s)
+    context, deck = place.context, read_deck(place.deck_file) if place.deck_file else Deck()
+    cell = bench_cell(context.floor, vehicle, deck.cell, place.plan_version)
+    if place.deck_path is None:
+        return BenchChassis(context.floor, cell, vehicle.speed_m_s, context.handling_s)
+    load = BenchLoad(Path(f"{place.deck_path}-bench"), deck)
+    return SensingBench(context.floor, cell, vehicle.speed_m_s, context.handling_s, load)
 
 
 def bench_cell(floor: Floor, vehicle: Bench, last: Cell | None, plan_version: int) -> Cell:

@@ -49,6 +49,7 @@ class Place:
     wake: Callable[[], None] = lambda: None  # for a vehicle: any thread may call it to have `pursue` called
     deck_file: Disk | None = None  # for a vehicle, which may add entries but must leave "deck" alone
     may_move: bool = True  # False in a check without --move: the driver must set nothing in motion by itself
+    deck_path: Path | None = None  # for a vehicle, which may keep files beside it; None in a check
 
 
 @dataclass(frozen=True, slots=True)
