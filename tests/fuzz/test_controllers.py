@@ -1,11 +1,13 @@
 """What the seeds with controllers have found, each cut down to a story."""
 
+import re
 from functools import partial
 
 import pytest
 
 from skerry.auction import STRATEGY
 from skerry.model.node_names import Kind
+from skerry.model.tasks import StatusCode
 from skerry_testbed.fuzz.controllers import Controller
 from skerry_testbed.fuzz.random_scenario import HASTY
 from skerry_testbed.history import MemoryWriter, events
@@ -52,7 +54,6 @@ class SiteWithoutAScanner(Site):
         (Site, 0.1),
         (Site, 5),
         (Site, 120),
-        pytest.param(SiteWithoutAScanner, 120, marks=known_issue(1494, "it picked nothing")),
     ],
 )
 def test_a_loading_waits_for_a_controller_that_falls_silent_in_its_pick(kind, silent_s):
@@ -61,6 +62,32 @@ def test_a_loading_waits_for_a_controller_that_falls_silent_in_its_pick(kind, si
     site = kind(toml, lambda robot: site.controller.restart(silent_s), load_sensors=True)
     (outcome,) = site.outcomes().values()
     expect(outcome == "delivered", outcome)
+
+
+@pytest.mark.parametrize("silent_s", [5, 120])
+@pytest.mark.parametrize("word", ["true", "of another loading", "none"])
+def test_without_a_scanner_a_person_says_that_the_parcel_is_on_the_belt(word, silent_s):
+    """Bug 1494."""
+    toml, answers = "duration_s = 2\nburst = [{at_s = 1, tasks = 1}]", []
+
+    def look(node, now):
+        stop, barcode = re.search(
+            r"stand induct-0 --stop (\d+) --head (\w+)", node._handover.fault()
+        ).groups()
+        say = partial(node.requests.name_head, int(stop) + (word != "true"), barcode, now, answers.append)
+        if word != "none":
+            say()
+
+    def strike(robot):
+        site.controller.restart(silent_s)
+        call = site.simulation.hosts[Kind.INDUCT].call
+        site.simulation.timeline.after(1000 * (silent_s + 10), partial(call, look))
+
+    site = SiteWithoutAScanner(toml, strike, load_sensors=True)
+    (outcome,) = site.outcomes().values()
+    assert outcome == ("delivered" if word == "true" else "undeliverable (unconfirmed)")
+    codes = {"true": [StatusCode.OK], "of another loading": [StatusCode.CONFLICT], "none": []}
+    assert [answer.code for answer in answers] == codes[word]
 
 
 @pytest.mark.parametrize("down_s", [1, 60])

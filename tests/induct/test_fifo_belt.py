@@ -13,7 +13,7 @@ from skerry.runtime.drivers.bare_stand import BareStand
 from tests.induct.fake_site import EJECT, OTHER_EJECT, on_time
 from tests.induct.fakes import HOME, FakeAuctioneer
 from tests.induct.stand_attendant import attend
-from tests.known_issues import expect, known_issue
+from tests.known_issues import expect
 from tests.runtime.transfer_site import MOMENTS, Site
 
 ROBOTS = [0, 1]
@@ -240,14 +240,21 @@ def test_nor_does_the_time_in_which_the_head_cannot_be_read(site):
     assert site.follow(*"ab") == ["delivered"] * 2
 
 
+def keep_three_in_line(site):
+    while len(site.conveyor.line) < 3:
+        site.put_on([f"later-{len(site.conveyor.line) + len(site.conveyor.left)}"])
+    site.run(1)
+
+
 def test_a_task_whose_parcel_never_comes_ends_though_the_head_is_never_empty(site):
     """Bug 1163."""
     site.put_on("", submitted="a")
     site.start_robots()
-    for second in range(90):
-        while len(site.conveyor.line) < 3:
-            site.put_on([f"later-{second}-{len(site.conveyor.line)}-{len(site.conveyor.left)}"])
-        site.run(1)
+    while len(site.conveyor.left) < 17:  # one more than the belt can hold
+        assert site.read("a") in ("waiting", "claimed")
+        keep_three_in_line(site)
+    for _ in range(35):
+        keep_three_in_line(site)
     assert site.read("a") == "no_robot"
 
 
@@ -265,9 +272,9 @@ def test_a_parcel_is_not_given_up_behind_a_slow_line_of_later_ones(monkeypatch, 
     assert site.follow("p") == ["delivered"]
 
 
-@pytest.mark.parametrize("down_s", [5, pytest.param(100, marks=known_issue(1940, "it seems long overdue"))])
+@pytest.mark.parametrize("down_s", [5, 100])
 def test_a_parcel_is_not_late_before_its_task_is_saved(monkeypatch, down_s):
-    """Its row is written before the outage, and committed after it. Four others then get ahead of it."""
+    """Bug 1940. Its row is written before the outage, and committed after it. Four others then pass it."""
     site = FifoSite(monkeypatch, give_up_s=60.0)
     site.fate = lambda point: inf if point.what == "wire" and point.to == HOME else 0.0
     assert site.submit("p") is StatusCode.UNAVAILABLE

@@ -440,6 +440,15 @@ class InterlockedBelt:
         self._conveyor.open(task, order.robot, "")
         return False
 
+    def needs_a_person(self, task: str) -> bool:
+        order = self._end.orders.get(task)
+        if not (order and order.has_missed and order.was_unread and self.can_withdraw(task)):
+            return False
+        return order.is_seen_by_a_person or self.sight(task) is Sight.UNPASSED
+
+    def on_seen_by_a_person(self, task: str) -> None:
+        self._end.orders[task].is_seen_by_a_person = True
+
     def hold_of(self, task: str) -> bytes:
         return (entry.hold if (entry := self._doubts.get(task)) else None) or b""
 

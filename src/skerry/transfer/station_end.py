@@ -82,6 +82,7 @@ class _Order:
     was_blind: bool = False  # a `Go` has allowed the lift, though the parcel had not been seen to wait
     has_a_load: bool = False  # as in the latest `Begun`, unless the vehicle has since asked to go on
     has_missed: bool = False  # as in the latest `Begun`
+    is_seen_by_a_person: bool = False  # its parcel, on the belt, since the pick has missed it
     was_unread: bool = False  # its hardware was silent at some time during the lift
 
     @property
@@ -171,6 +172,8 @@ class StationEnd:
         is_waiting = monitor.is_waiting(task) if kind_of(self._context.me) is Kind.INDUCT else None
         reading = Reading(self._gate.has_passed(task), is_waiting, age_s)
         sight = sight_of(reading, self.last_sights.get(task), is_withdrawn=bool(order and order.is_withdrawn))
+        if order and order.is_seen_by_a_person and sight is Sight.UNPASSED:
+            sight = Sight.WAITING
         if order and sight in (Sight.WAITING, Sight.ABSENT, Sight.GONE):
             self.last_sights[task] = sight
         return sight
@@ -368,6 +371,7 @@ class StationEnd:
                 order.go, order.urgent_until = replace(order.go, begun=True), -inf
                 order.said_begun_at = order.stirred_at = self.now
                 order.has_a_load, order.has_missed = answer.has_a_load, answer.has_missed
+                order.is_seen_by_a_person &= answer.has_missed
                 order.was_unread |= self.sight(order.go.task) is Sight.UNREAD
                 order.due = self.now + _REMIND_S
                 if answer.needs_a_berth:

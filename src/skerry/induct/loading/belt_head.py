@@ -8,8 +8,9 @@ Parcels need not stand in the order of their requests, so the station goes by a 
     was cancelled or given up         diverted at once, by the belt itself
     has nowhere to go                 given up once it has had nowhere for `blocked_head_s`
     is a *stray*                      diverted after standing there for `blocked_head_s`
-    is absent                         if that lasts, each parcel is missing until it or one ahead of it comes
-    was saved long after another      a sign that the other is not there, and proof from `give_up_s` on
+    is absent                         if that lasts, each parcel is missing until one comes
+
+A parcel is also missing once more parcels that were saved after it have come by than the belt can hold.
 
 A stray can't be read, or has no open task: its request was refused or has yet to come, or its task has ended.
 
@@ -48,7 +49,8 @@ class BeltHead:
         self._loadings = loadings
         self._config = config
         self._scanned_at = -inf
-        self._stray_s = self._stood_s = 0.0
+        self._stray_s = 0.0
+        self._counted = ""  # the last head that has counted as passing the others
         self.task: str | None = None
         """As of the last scan. It is empty if the label can't be read, and None if no parcel is there."""
 
@@ -71,7 +73,6 @@ class BeltHead:
             self._stray_s = 0.0
         else:
             self._count_stray(self.task, gap_s)
-        self._stood_s = self._stood_s + gap_s if self.task == before else 0.0
         tells_nothing = is_stopped or self._belt.fault()  # the conveyor may stand still, or can't be read
         self._note_absences(0.0 if tells_nothing else gap_s, now)
         self._queue.keep_in_line(self.task, now)
@@ -91,21 +92,17 @@ class BeltHead:
             self._context.recorder.event("parcel_diverted", task=task, why=why, remedy="submit it again")
 
     def _note_absences(self, gap_s: float, now: float) -> None:
-        """A parcel may stand behind any head, unless many that were saved long after it have come by."""
         loading, has_changed = self._loadings.get(self.task or ""), False
         head = loading.parcel if loading else self._queue.parcels.get(self.task or "")
+        is_new = self.task != self._counted
         for parcel in self._queue.parcels.values():
-            if self.task is None:
-                parcel.empty_head_s += gap_s
-                parcel.late_by_s = now - parcel.arrived_at if self._stood_s >= _TRAVEL_S else parcel.late_by_s
-            elif head is None or head.arrived_at < parcel.arrived_at + _TRAVEL_S:
-                parcel.empty_head_s = 0.0
-                parcel.overtaken_s = 0.0 if head else parcel.overtaken_s
-            else:
-                parcel.empty_head_s = parcel.empty_head_s if parcel.never_came else 0.0
-                parcel.overtaken_s += gap_s if self._stood_s < _TRAVEL_S else 0.0
-                parcel.late_by_s = max(parcel.late_by_s, head.arrived_at - parcel.arrived_at)
-            has_changed |= parcel.never_came != (parcel.empty_head_s >= _TRAVEL_S)
-            parcel.never_came = parcel.empty_head_s >= _TRAVEL_S
+            parcel.empty_head_s = parcel.empty_head_s + gap_s if self.task is None else 0.0
+            if head and is_new:
+                parcel.passed_by = parcel.passed_by + 1 if head.arrived_at > parcel.arrived_at else 0
+            never_came = parcel.empty_head_s >= _TRAVEL_S or parcel.passed_by > self._config.queue
+            has_changed |= never_came != parcel.never_came
+            parcel.never_came = never_came
+        if head and self.task:
+            self._counted = self.task
         if has_changed:
             self._queue.scan_again(now)

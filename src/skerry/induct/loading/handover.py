@@ -85,6 +85,7 @@ class HandoverControl:
         self.robots = berths.robots
         self.still_has, self.can_withdraw = belt.still_has, belt.can_withdraw
         self.may_be_picked_in_vain = belt.may_be_picked_in_vain
+        self.on_seen_by_a_person = belt.on_seen_by_a_person
         self.undecided = False  # a berth is free, with robots and parcels, but the auctioneer named no pair
         self.hears_of_a_stop = False  # from a robot that need not be at any dock
         self.on_the_wire = True  # some station has been heard lately
@@ -118,13 +119,16 @@ class HandoverControl:
         return (self._belt.fault() or next(self._hold_ups(), ""))[:FAULT_CHARS]
 
     def _hold_ups(self) -> Iterator[str]:
+        for task, stop in self.asked_of_a_person().items():
+            command = f"skerry stand {name_of(self._context.me)} --stop {stop} --head {barcode_of(task)}"
+            yield f"its sensors can't find a parcel: if you see it on the belt, run `{command}`"
         for task, one in self.doubts.items():
             if one.waited_s >= self._context.handling_s + _STUCK_S or (
                 one.is_put_off and one.put_off_s >= _LONG_S
             ):
                 yield f"its loading of {barcode_of(task)} is stuck, and waits for {name_of(one.robot)}"
         for task, parcel in (self.parcels | {task: one.parcel for task, one in self.doubts.items()}).items():
-            if max(parcel.seen_absent_s, parcel.overtaken_s) >= _LONG_S:
+            if max(parcel.seen_absent_s, parcel.missing_s or 0.0) >= _LONG_S:
                 yield f"its belt does not show {barcode_of(task)}, which is saved"
         if self._unseen:
             rivals = ", ".join(map(name_of, sorted(self._belt.rivals())))
@@ -132,6 +136,11 @@ class HandoverControl:
             row = self._ledger.rows.get(self._unseen)
             why = _OUT_OF_ORDER if row and row.is_mistaken else why
             yield f"its parcel {barcode_of(self._unseen)} has ended unconfirmed, since {why}"
+
+    def asked_of_a_person(self) -> dict[str, int]:
+        """The loadings that only a person can put back, each with a number that their word has to name."""
+        rows = filter(None, map(self._ledger.rows.get, filter(self._belt.needs_a_person, self.doubts)))
+        return {row.task: row.serial + row.loading for row in rows}
 
     def on_ended_unseen(self, task: str, now: float) -> None:
         self._unseen, self._unseen_at = task, now

@@ -40,8 +40,7 @@ class Parcel:
     may_have_left: bool = False  # on a vehicle
     # On a first-in, first-out belt:
     empty_head_s: float = 0.0  # for how long the head has been empty on end, while it was to come
-    overtaken_s: float = 0.0  # for how long only much later parcels have come by
-    late_by_s: float = 0.0  # it is known not to have come so long after it was saved
+    passed_by: int = 0  # so many parcels in a row that were saved after it have come to the head
     never_came: bool = False
     # Since it came, or since a robot fetched a parcel that was ahead of it:
     unvisited_s: float = 0.0  # the time in which no robot was to be expected
@@ -78,7 +77,6 @@ class Parcel:
         self.unvisited_s, self.put_off_s = 0.0, 0.0 if is_behind else self.put_off_s + self.unvisited_s
 
     def has_waited_in_vain(self, config: InductConfig) -> bool:
-        missing_s = min(self.missing_s or 0.0, self.late_by_s if self.never_came else inf)
-        if max(missing_s, self.seen_absent_s, min(self.overtaken_s, self.late_by_s)) >= config.give_up_s:
+        if max(self.missing_s or 0.0, self.seen_absent_s) >= config.give_up_s:
             return True
         return max(self.unvisited_s, self.put_off_s - config.standstill_max_s) >= config.no_robot_s

@@ -153,8 +153,18 @@ class Intake:
     def name_head(self, stop: int, barcode: str | None, admit: Admit) -> TaskResponse | None:
         """Ends a blind stand's stop, if the person has seen the parcel for which the next pick would be made.
 
+        At a controlled belt, their word puts back a parcel that its sensors have lost in a missed pick.
         Any other word changes nothing. A slip of theirs then ends no task, and they are told what to do.
         """
+        if barcode and (task := self._ledger.index.find(barcode)):
+            if self._handover.asked_of_a_person().get(task) == stop:
+                if not admit():
+                    return STALE
+                self._handover.on_seen_by_a_person(task)
+                return None
+            row, committed = self._ledger.rows[task], self._ledger.committed.get(task)
+            if row.serial <= stop < row.serial + row.loading:
+                return TaskResponse(StatusCode.OK) if committed and committed.loading == row.loading else None
         stand, checked_at = self._handover.stand, self._ledger.header.stand_checked_at
         if stop == checked_at > 0:
             is_saved = self._ledger.committed_header.stand_checked_at == stop
