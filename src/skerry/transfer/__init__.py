@@ -3,7 +3,8 @@
 A *transfer* is one such crossing: a *loading* or an *unloading*. Two computers take part, either may stop at
 any moment, and the lift itself takes seconds. This package has both ends of the protocol that keeps them in
 agreement. It fills the nodes' `Belt`, `Chute` and `Vehicle` ports, and asks of the hardware only that it
-scans, moves, diverts and senses. A site and the test bed run the same code here.
+scans, moves, diverts and senses. A site and the test bed run the same code here. docs/transfers.md
+explains the design.
 
     interlock      the signals that the two ends exchange over the dock link
     states         the states of a transfer at its station, as tables
@@ -13,7 +14,7 @@ scans, moves, diverts and senses. A site and the test bed run the same code here
     station_end    asks a vehicle to hold still, orders the lift, and follows it
     belt           an induct station's list of parcels, and its loadings
     chute          an eject station's unloadings
-    withdrawal     how a belt takes a loading from a vehicle that stays away
+    withdrawal     how a belt takes a loading from a vehicle, and gives its parcel another
 
     vehicle_end    a vehicle's answers to the signals
     deck           what a vehicle carries, and which lifts it has made, in a file

@@ -9,8 +9,8 @@ parcel (`withdrawal.py`).
 
 A vehicle whose robot has died in a pick may finish it at any time, and with several berths it may then get
 another's parcel. Until its robot says that it can't, or is removed, it is a *rival*, and that a parcel has
-left the belt does not show which vehicle has it. Nor is the rival's load taken for its own parcel, once
-another has left whose own vehicle has not shown it.
+left the belt does not show which vehicle has it. If a later parcel has left that its own vehicle has not
+shown, the rival may have that one. Otherwise the rival is *blameless*, and its load counts as its own parcel.
 
 A file, unlike a belt, can come back old.
 So a loading is held back until the station has had its ledger record the carrier. A ledger that has
@@ -50,7 +50,7 @@ from skerry.transfer.verdict import Verdict
 
 _REMEMBERED = 4096  # parcels handed over, and as many diverted, so that none is admitted again
 _RIVALS = ""  # their key in the file, which no task has
-_BLAMELESS = "#"  # likewise, of the rivals that can have taken no other's parcel
+_BLAMELESS = "#"  # the key of the blameless rival
 _ASK_RIVALS_S = 1.0
 _MISSES_MAX = 3  # a parcel that so many picks have left behind is not tried again
 _NUMBERS_AHEAD = 4  # an old file may lack so many loadings of a parcel
@@ -419,8 +419,9 @@ class InterlockedBelt:
         """If the vehicle shows a load, one of the two sensors is wrong, or that load is another parcel."""
         if (order := self._end.orders.get(task)) is None or self.had_forgotten(task):
             return False
-        is_hopeless = order.state is OrderState.MOVED and order.go.loading + 1 >= _MISSES_MAX
-        return order.may_withdraw and not (is_hopeless or Evidence.SEEN in order.evidence)
+        is_last_try = order.go.goes_by_order or order.go.loading + 1 >= _MISSES_MAX
+        is_over = order.is_given_up or (is_last_try and order.state is OrderState.MOVED)
+        return order.may_withdraw and not (is_over or Evidence.SEEN in order.evidence)
 
     def withdraw(self, task: str) -> bool:
         if not self.can_withdraw(task):

@@ -1,15 +1,15 @@
-"""How a loading that has been ordered is taken from a vehicle that stays away, so that its belt can go on.
+"""How a loading that has been ordered is taken from a vehicle that stays away or has missed its parcel.
 
 It needs a belt that sees the parcel wait, and can *withdraw* it: a pick then finds nothing. The old vehicle
-may have begun its pick unheard, and may finish it at any time. Three rules keep the parcel from it:
+may have begun its pick unheard, and may finish it at any time. Three rules keep outcomes true:
 
     read again   the parcel is offered anew only if the belt shows it unpicked after the withdrawal
-    one berth    a vehicle that lifts with no robot stands in the berth, so no other is presented a parcel
+    beware       with several berths it is a rival, so the belt's sensor no longer shows who has a parcel
     ask first    a robot that has restarted or been paused goes on with a pick only if its station agrees
 
-tests/transfer/test_withdrawal_model.py shows that each is needed. `belt.py` keeps the first two, and this is
-the vehicle's part of the third. That also holds wherever a loading that is given up makes way for another
-parcel, and for a pick that takes long, as in an emergency stop.
+With one berth, tests/transfer/test_withdrawal_model.py shows that the old vehicle can't get the parcel at all.
+`belt.py` keeps the first two rules, and this is the vehicle's part of the third. The vehicle also asks wherever
+a loading that is given up makes way for another parcel, and in a pick that takes long.
 """
 
 from dataclasses import dataclass
