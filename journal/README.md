@@ -143,6 +143,8 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [48](48-a-plan-adopted-in-place.md) A plan is adopted in place, with no restart.
 - [49](49-one-check-for-every-change.md) One check and one vote for every change of the plan.
 - [110](110-one-transfer-path.md) One transfer path for a site and the test bed, and what it costs.
+- [2640](2640-numbered-loadings.md) Numbered loadings, and one way back.
+- [2641](2641-one-table-for-transfers.md) One table for transfers, and the special cases that had to stay.
 - [111](111-a-finished-lift-is-final.md) A finished lift is never ordered again.
 - [270](270-zones.md) Zones, and what spreading a ledger costs.
 - [271](271-mirrors-without-belts.md) Mirrors without belts.

@@ -1,4 +1,4 @@
-# 1494. A loading is given up while its belt's controller is silent (partly open)
+# 1494. A loading is given up while its belt's controller is silent
 
 ## How it showed
 The fuzzer found it, in seed 800000047. The controller restarted in a pick, so the vehicle got no parcel, and the task ended `unconfirmed`.
@@ -9,10 +9,10 @@ A parcel is given up only on evidence. The time in which the belt could not be r
 ## Fix
 That time is now excused, for up to `standstill_max_s`. The belt tells a late vehicle that shows no load to wait, and it then tries again.
 
-**It stays open for a vehicle that finishes its pick with nothing aboard,** unless [a scanner sees the parcel wait](2012-a-missed-pick-at-a-belt-with-a-scanner.md). A finished lift is never repeated, since a load sensor may lag. Nor can the parcel go to another robot, since a controller that has restarted may have missed the pick.
+A vehicle may instead finish its pick with nothing aboard. The parcel is then loaded again if [a scanner sees it wait](2012-a-missed-pick-at-a-belt-with-a-scanner.md), or if a person says so with `skerry stand` ([the way back](../2640-numbered-loadings.md)). The controller's own memory is no proof, since it may have missed the pick. If nobody comes within `give_up_s`, the task still ends `unconfirmed`.
 
 ## Test
-`test_a_pick_that_fails_while_its_belts_controller_is_silent_waits_for_that`. `test_a_loading_waits_for_a_controller_that_falls_silent_in_its_pick` shows the rest, and is expected to fail without a scanner.
+`test_a_pick_that_fails_while_its_belts_controller_is_silent_waits_for_that`. `test_a_loading_waits_for_a_controller_that_falls_silent_in_its_pick` and `test_without_a_scanner_a_person_says_that_the_parcel_is_on_the_belt` show the rest.
 
 ## Cost
 A vehicle stays in the berth of a silent belt for up to `standstill_max_s` longer.

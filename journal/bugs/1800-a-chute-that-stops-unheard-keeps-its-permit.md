@@ -14,3 +14,6 @@ None has been tried. The stop could wait for an acknowledgement, which would cov
 
 ## Cost
 None, as nothing has changed.
+
+## Why it stays
+The replicas hear nothing from a chute that has stopped behind a cut, and nothing from one that has crashed after a drop. A permit for another chute could then make one task read delivered at the wrong chute.

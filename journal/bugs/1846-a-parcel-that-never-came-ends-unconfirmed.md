@@ -25,3 +25,6 @@ None, as nothing has changed.
 
 ## What was tried and failed
 **Trusting a row of the present epoch** would mend the first row. It was dropped on paper. A station on a restored disk saves the repeat of a forgotten task in its new epoch, though that parcel may have been carried. `no_robot` would then be false, and final.
+
+## Why it stays
+A belt that only sees parcels wait says the same of a parcel that never came and of one that a vehicle has taken. In each row of the table the station has no record that rules the second out, so `no_robot` could be false.

@@ -16,3 +16,6 @@ None. The station seems to give the only safe answer, and it is the checker that
 
 ## Cost
 None, as nothing has changed.
+
+## Why it stays
+`test_a_dead_robots_vehicle_takes_no_parcel_from_the_other_berth` has a history in which the rival takes the later parcel, and the belt and the second vehicle say just what they say here. The only other safe answer is to stop the belt until that robot is back ([2641](../2641-one-table-for-transfers.md)).

@@ -16,3 +16,6 @@ None. The station seems to keep its promise, and it is the checker that lacks th
 
 ## Cost
 None, as nothing has changed.
+
+## Why it stays
+A robot in false hands can make the drop and then deny it, and a chute with no sensor sees the same in both histories. So `carrier_lost` could be false.

@@ -1,4 +1,4 @@
-# 1940. A parcel is late before its task is saved (open)
+# 1940. A parcel is late before its task is saved
 
 ## How it showed
 The fuzzer found it, in seed 500918419. A parcel comes onto a first-in, first-out belt 0.3 s after its task is saved, and ends `no_robot` 42 s later, while it stands in line.
@@ -9,10 +9,13 @@ The fuzzer found it, in seed 500918419. A parcel comes onto a first-in, first-ou
 This row was written at 8 s, and could not be committed until the station was back at 55 s. Tasks that were saved in that same instant seemed 47 s younger, and two of their parcels got ahead of it. In the seed, a jump of the wall clock added 10,000,000 s to that.
 
 ## Fix
-None yet. Lateness should count from when the belt was first told of the parcel, which no row records. Counting from the station's start would be safe, but would put off the end of each task whose parcel never comes. With the default `give_up_s`, the parcels ahead must take 270 s to leave, and no time over 30 s counts for any one of them.
+The station no longer compares how much later other parcels were saved. A parcel is missing while the head has been empty for 30 s, or once more later parcels have come by in a row than the belt can hold.
 
 ## Test
-`test_a_parcel_is_not_late_before_its_task_is_saved` is expected to fail.
+`test_a_parcel_is_not_late_before_its_task_is_saved`.
 
 ## Cost
-None, as nothing has changed.
+On a busy belt, a parcel that never comes keeps its place until 17 others have passed it, and for `give_up_s` more.
+
+## What was tried and failed
+We first planned to delete the rule with nothing in its place. Each parcel that never comes would then keep one of a busy belt's 16 places for 90 minutes, so that was dropped on paper.

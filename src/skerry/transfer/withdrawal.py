@@ -7,8 +7,8 @@ may have begun its pick unheard, and may finish it at any time. Three rules keep
     beware       with several berths it is a rival, so the belt's sensor no longer shows who has a parcel
     ask first    a robot that has restarted or been paused goes on with a pick only if its station agrees
 
-With one berth, tests/transfer/test_withdrawal_model.py shows that the old vehicle can't get the parcel at all.
-`belt.py` keeps the first two rules, and this is the vehicle's part of the third. The vehicle also asks wherever
+tests/transfer/test_withdrawal_model.py shows that with one berth the old vehicle can't get the parcel at all.
+`belt.py` keeps the first two rules, and this is the vehicle's part of the third. The vehicle also asks where
 a loading that is given up makes way for another parcel, and in a pick that takes long.
 """
 
