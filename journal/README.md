@@ -72,6 +72,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [282](282-races-and-batches.md) Racing reads, and batches.
 - [436](436-the-causes-of-bug-664.md) The causes of bug 664.
 - [460](460-a-carriers-lease.md) A carrier's lease.
+- [2600](2600-order-by-slack.md) Ordering parcels by slack, and warning of those at risk.
 
 **Sorting to chutes**
 - [184](184-one-chute-holds-permits.md) Changing chutes and late redirects: one chute holds permits at a time.
@@ -107,6 +108,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [2240](2240-grants-at-crossings.md) Grants at crossings: a protocol that rests on no timeout and no disk.
 - [2241](2241-excusing-silent-robots.md) Licences, which excuse silent robots from an owner's roll call.
 - [2242](2242-the-safe-speeds.md) The safe speeds of vehicles that have only a scanner.
+- [2500](2500-the-pilot.md) The pilot: orders that keep vehicles with scanners apart.
 
 **The test world**
 - [20](20-links.md) Links that any shard can work out for itself.

@@ -6,7 +6,6 @@ from skerry.model.tasks import StatusCode, TaskRequest
 from skerry_testbed.history import events
 from skerry_testbed.sim.http import START_UNIX_S
 from skerry_testbed.world.scenario import FaultSpec
-from tests.known_issues import expect, known_issue
 from tests.sim.sim_site import EJECT, HOME, SimSite
 from tests.world.floors import fleet_setup_of, open_rows
 
@@ -21,10 +20,7 @@ def delivered(site, prefix):
     return sum(drop.task.startswith(prefix) and drop.at is not None for drop in drops)
 
 
-@pytest.mark.parametrize(
-    "priority",
-    [1, pytest.param(0, marks=known_issue(2051, "a cutoff counts as a minute of waiting at most"))],
-)
+@pytest.mark.parametrize("priority", [1, 0])
 def test_a_parcel_that_is_due_soon_passes_those_that_have_hours(priority):
     site = SimSite(fleet_setup_of(open_rows(12, 3), robots=[(3, 1)]))
     site.run(1)
@@ -41,12 +37,10 @@ def test_a_parcel_that_is_due_soon_passes_those_that_have_hours(priority):
     save("urgent", 100, priority)
     site.run(100)
     assert delivered(site, "") >= 6
-    expect(delivered(site, "urgent"), "it has missed its cutoff")
+    assert delivered(site, "urgent")
 
 
-@pytest.mark.parametrize(
-    "is_cut", [False, pytest.param(True, marks=known_issue(2053, "every robot is loaded for a silent chute"))]
-)
+@pytest.mark.parametrize("is_cut", [False, True])
 def test_chutes_that_are_off_the_wire_do_not_stop_another(is_cut):
     rows = room(12, 4, [(0, 0)], [(11, 0), (11, 1), (11, 3)])
     site = SimSite(fleet_setup_of(rows, robots=[(3, 1), (4, 2)]))
@@ -59,12 +53,10 @@ def test_chutes_that_are_off_the_wire_do_not_stop_another(is_cut):
         site.save(f"second-{number}", EJECT + 1)
         site.save(f"sound-{number}", EJECT + 2)
     site.run(180)
-    expect(delivered(site, "sound") == 4, "the parcels for the sound chute are still on the belt")
+    assert delivered(site, "sound") == 4
 
 
-@pytest.mark.parametrize(
-    "is_blocked", [False, pytest.param(True, marks=known_issue(2052, "robots gather at the blocked belt"))]
-)
+@pytest.mark.parametrize("is_blocked", [False, True])
 def test_a_blocked_berth_does_not_starve_another_belt(is_blocked):
     rows = room(20, 10, [(4, 0), (15, 0)], [(10, 9)])
     site = SimSite(fleet_setup_of(rows, "[traffic]", [(x, 5) for x in (4, 8, 12, 16)]))
@@ -76,4 +68,4 @@ def test_a_blocked_berth_does_not_starve_another_belt(is_blocked):
         site.save(f"open-{number}", at=HOME + 1)
         site.run(20)
     site.run(60)
-    expect(delivered(site, "open") == 10, "the open belt has starved")
+    assert delivered(site, "open") == 10

@@ -3,13 +3,12 @@
 A vehicle *creeps* into a cell unless it has the cell's main axis, or a *grant* from the station that owns the
 cell. Silence therefore costs only speed. journal/2240-grants-at-crossings.md has the protocol and its model.
 
-    speeds      how slowly a vehicle creeps, and where
     terms       what the plan says
     messages    what robots and owners say
     holder      a robot's rules
     owner       an owner's rules
     roll_call   waits until some robots have finished what they had begun
-    roll        the robots that an owner may have granted to, which three stations store for it
+    roll        the robots that an owner may have granted to, which five stations store for it
 
 The rest only carries those messages, and no safety rests on it:
 

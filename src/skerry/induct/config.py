@@ -29,7 +29,8 @@ class InductConfig(Struct, kw_only=True, forbid_unknown_fields=True):
     no_robot_s: float = 3600.0
     """A parcel is diverted once no robot has come for it, or for one ahead of it, for this long."""
     withhold_s: float = 60.0
-    """Parcels stay on the belt while their eject station has been silent for longer than this."""
+    """Parcels stay on the belt while their eject station is silent. After this long, those on robots are
+    overdue, and the head of a first-in, first-out belt is diverted."""
     chute_full_s: float = 600.0
     """A chute that has been full or drained for this long is out of service. Parcels with no other end."""
     blocked_head_s: float = 15.0
@@ -40,6 +41,6 @@ class InductConfig(Struct, kw_only=True, forbid_unknown_fields=True):
     priority_s: float = 600.0
     """Each level of priority counts as having waited this much longer."""
     urgent_s: float = 240.0
-    """A cutoff that is nearer than this counts as extra waiting ..."""
-    urgency_max_s: float = 60.0
-    """... but never more than this, since the station's wall clock may be wrong."""
+    """A parcel with less slack than this is urgent, and goes first on its belt."""
+    urgency_max_s: float = 240.0
+    """Against other belts, what its slack lacks of that counts as extra waiting, up to this much."""

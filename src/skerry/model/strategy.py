@@ -4,7 +4,8 @@ A strategy is a `Bidder` in each robot and an `Auctioneer` in each induct statio
 node's view. Safety does not rest on them: whatever they decide, the station's ledger gives one token.
 
 A class that inherits from `Bidder` or `Auctioneer` may leave out the methods that return nothing, and
-`dock_sync`, `is_awaited`, `told_to_rest_at`, `fleet_halted`, `take_reports` and `award_among`.
+`dock_sync`, `is_awaited`, `told_to_rest_at`, `fleet_halted`, `waiting_in_vain`, `take_reports` and
+`award_among`.
 docs/research.md has a worked example.
 """
 
@@ -134,6 +135,10 @@ class Auctioneer(Participant, Protocol):
         """Whether there is word of robots, and all of it says that they are halted."""
         return False
 
+    def waiting_in_vain(self) -> NodeId | None:
+        """If robots have long been at the dock and none has been loaded, one of them. It is for operators."""
+        return None
+
     def take_reports(self) -> list[bytes]:
         """The robots' status reports that have arrived since the last call. The station calls it about twice
         a second. A strategy keeps a bounded number meanwhile."""
@@ -150,10 +155,10 @@ class Auctioneer(Participant, Protocol):
         tries this between `offer` and the next `step`."""
 
     def award_among(self, allowed: Mapping[str, Sequence[NodeId]], now: float) -> tuple[str, NodeId] | None:
-        """Takes the place of `award` while requirements or a first-in, first-out belt rule some pair out.
+        """Takes the place of `award` while requirements, an urgent parcel or the belt rule some pair out.
 
         `allowed` has the parcels that can leave now, in order, each with the ready robots that may take it.
-        Nothing in it is empty. The station loads no other pair: it offers that parcel again.
+        Nothing in it is empty. The station loads no pair that is impossible: it offers that parcel again.
         """
         return self.award(next(iter(allowed.values())), now)
 

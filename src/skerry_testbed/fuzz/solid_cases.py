@@ -47,7 +47,7 @@ def with_solid_robots(
     stations = replace(scenario.stations, berths=rng.randint(1, 3), swap_s=0.0)
     robots = scenario.fleet.robots * rng.choice((1, 1, 2))
     while True:
-        floor = (draw_floor or _draw_floor)(rng, case.floor)
+        floor = (draw_floor or draw_grid)(rng, case.floor)
         try:
             roles = derive_layout(floor, stations.berths, traffic.line).roles
         except BadInput:
@@ -85,7 +85,7 @@ def rubble(rng: Random, width: int, height: int) -> NDArray[np.bool_]:
     return np.array([[rng.random() > share for _ in range(width)] for _ in range(height)])
 
 
-def _draw_floor(rng: Random, like: Floor) -> Floor:
+def draw_grid(rng: Random, like: Floor) -> Floor:
     """With as many stations and chargers, since the faults were drawn for so many."""
     places = "E" * len(like.inducts) + "S" * len(like.ejects) + "C" * len(like.chargers)
     while True:

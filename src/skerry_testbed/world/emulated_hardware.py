@@ -8,8 +8,9 @@ from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.orders import Order
 from skerry.model.ports import Label, NodeContext, Route
 from skerry.model.real_hardware import Real
-from skerry.transfer.hardware import Aim, Monitor, OrderTaker, Pose, Profile
+from skerry.transfer.hardware import Aim, Monitor, Pose, Profile
 from skerry_testbed.world import hardware
+from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.hardware import Answer, Pursue, Report, StationCall
 from skerry_testbed.world.scenario import Scenario
 
@@ -55,7 +56,7 @@ class EmulatedChassis:
         return replace(pose, done=False, to_go_m=None, to_go_s=None)
 
 
-class OrderedChassis(EmulatedChassis, OrderTaker):
+class OrderedChassis(EmulatedChassis):
     """Of a vehicle that has only a scanner. `pursue` takes a lift on the cell where it stands, or None."""
 
     def __init__(self, speed_m_s: float, tell: Callable[[Pursue], None]) -> None:
@@ -77,6 +78,12 @@ class OrderedChassis(EmulatedChassis, OrderTaker):
             self.order, self._aim, self._aims_told = order, None, self._aims_told + 1
             self._tell(Pursue(None, order))
         return self.latest.pose if self.is_at_rest else replace(self.latest.pose, done=False)
+
+
+def chassis_of(fleet_setup: FleetSetup, robot: NodeId, tell: Callable[[Pursue], None]) -> EmulatedChassis:
+    """The kind that the scenario asks for."""
+    kind = OrderedChassis if fleet_setup.scenario.scanner else EmulatedChassis
+    return kind(fleet_setup.speeds_m_s[robot], tell)
 
 
 class EmulatedConveyor(Monitor):

@@ -81,6 +81,7 @@ class HandoverControl:
         self._forgotten: set[str] = set()  # tasks whose pickup the belt's record has been found to lack
         self.parcels, self.awaits_diversion = self._queue.parcels, self._queue.awaits_diversion
         self.stand, self.stop_stand = self._queue.stand, self._queue.stand.stop_now
+        self.pace, self.waits_s = self._queue.pace, self._queue.waits_s
         self.doubts = loadings.in_doubt
         self.robots = berths.robots
         self.still_has, self.can_withdraw = belt.still_has, belt.can_withdraw
@@ -136,6 +137,13 @@ class HandoverControl:
             row = self._ledger.rows.get(self._unseen)
             why = _OUT_OF_ORDER if row and row.is_mistaken else why
             yield f"its parcel {barcode_of(self._unseen)} has ended unconfirmed, since {why}"
+        if (robot := self._auctioneer.waiting_in_vain()) is not None:
+            floor = self._context.floor
+            if self.robots:
+                yield f"its belt does not load {name_of(next(iter(self.robots)))}, and may be jammed"
+            else:
+                where = floor.place(floor.cell_of(self._context.me))
+                yield f"its berths are blocked: clear the floor at {where} for {name_of(robot)}"
 
     def asked_of_a_person(self) -> dict[str, int]:
         """The loadings that only a person can put back, each with a number that their word has to name."""
@@ -311,9 +319,7 @@ class HandoverControl:
             return not_before
         if not (candidates := berths.candidates(now, self._pairing.may_load)):
             return inf
-        if not halted:
-            queue.bring_forward(candidates, now)
-        if (pair := self._pairing.choose(candidates, now)) is None:
+        if (pair := self._pairing.choose(candidates, now, halted=halted)) is None:
             berths.forgive_silence()  # they give way only to a robot that can be given a parcel
             self.undecided = True
             return inf
@@ -353,7 +359,7 @@ class HandoverControl:
         self._loadings.follow(loading, now, is_excused=halted or is_cut_off)
         if loading.stage is Stage.MOVED:
             self._record_pickup(loading)
-            self._queue.on_pickup(loading.rank_s, now)
+            self._queue.on_pickup(loading, now)
         elif loading.has_freed_its_parcel:
             self._queue.put_back(loading, now)
 

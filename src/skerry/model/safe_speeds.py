@@ -21,6 +21,8 @@ lane's line. A contact begins with one vehicle's front edge, since a side only s
 2. From there that corner has s / sin a to go to the lane's path, and the creeper keeps to the speed within
    that. A vehicle that sees the corner stands before it arrives. One that slides past the corner, or was past
    it already, is in the creeper's field by then, and the creeper stands before it arrives.
+   At a right angle, a vehicle that can't stop outside the creeper's path is in the creeper's field for the
+   last sqrt(2s / b) of its stop, so the creeper has only the rest of T to allow for.
 3. The creep ends once any vehicle that still comes must stop outside the creeper's path. If a is acute, that
    vehicle would meet the path first on the creeper's side of the lane. So it is enough that the corner which
    faces that vehicle has reached the lane's path, at x sin a = h + h (sin a + cos a).
@@ -34,13 +36,23 @@ The other vehicle's speed is anything up to v, so all this holds between two tha
 that both drive straight from the start of the creep to the crossing.
 """
 
-from dataclasses import dataclass
-from math import cos, pi, sin, sqrt
-from typing import NamedTuple
+from dataclasses import dataclass, replace
+from math import acos, cos, inf, pi, sin, sqrt
+from typing import NamedTuple, Self
 
+from msgspec import UNSET, structs
+
+from skerry.model.equipment import Equipment
+from skerry.model.errors import BadInput
+from skerry.model.orders import REAR_M, REVERSE_M_S
 from skerry.model.scanner import Scanner
 
 _USED = 0.95  # of each margin, so that some room is left between two that have stopped
+_LEAST_KEPT = 0.25  # of the margin f
+_BEND_SHARE = 0.7  # of the margin s, which leaves the rest for the next bend of a curve
+_SEEN_SHARE = 0.8  # of the margin s; a vehicle that stops in the rest of it leaves room to pass
+_SQUARE = 0.1  # the cosine of an angle that counts as a right one
+_SLOWEST_M_S = 0.01
 
 
 class Creep(NamedTuple):
@@ -59,6 +71,67 @@ class SafeSpeeds:
     top_m_s: float  # of the fastest vehicle on the floor
     accel_m_s2: float  # of the quickest
 
+    @classmethod
+    def of(cls, equipment: Equipment) -> Self:
+        """The top speed is lowered if speeding up could take too much of the margin f."""
+        sheet = equipment.scanner
+        assert sheet is not UNSET
+        accel_m_s2 = min(equipment.accel_m_s2 or inf, sheet.brake_m_s2)
+        kept_m = sheet.front_m * _LEAST_KEPT if sheet.warning_field else sheet.sweep_m / _USED
+        gained_m_s = accel_m_s2 * sheet.response_s
+        lost_s = (sheet.front_m - kept_m) / gained_m_s if gained_m_s else inf
+        return cls(sheet, min(sheet.top_m_s, sheet.brake_m_s2 * (lost_s - sheet.response_s / 2)), accel_m_s2)
+
+    def check(self, grid_m: float | None) -> None:
+        """Raises `BadInput` if no speeds keep such vehicles apart, on tracks or on a grid of such cells."""
+        sheet = self.scanner
+        if sheet.front_m * _USED <= sheet.sweep_m:
+            raise BadInput(
+                f"scanner.front_m: expected more than {sheet.sweep_m / _USED:.3f}, since the corners of a "
+                "vehicle that turns on the spot would hit one that has stopped so close behind it"
+            )
+        if self.top_m_s < _SLOWEST_M_S or self.reverse_m_s < _SLOWEST_M_S:
+            raise BadInput(
+                "scanner: these vehicles could keep apart only below 1 cm/s. Expected a larger side_m and "
+                "front_m, a shorter response_s, or a lower top speed"
+            )
+        needed_m = sheet.body_m + sheet.side_m + 2 * sheet.position_error_m
+        if grid_m is not None and needed_m >= grid_m:
+            raise BadInput(
+                f"scanner.side_m: vehicles in neighbouring cells would stop each other. Expected cells of "
+                f"more than {needed_m:g} m, which is body_m, side_m and twice position_error_m"
+            )
+
+    @property
+    def turn_step_rad(self) -> float:
+        """A turn by so much moves no corner through the margin of another's field, in front or behind."""
+        scanner = self.scanner
+        margin_m, radius_m = min(scanner.side_m, self._front_left_m(self.top_m_s)), scanner.body_m / sqrt(2)
+        return min(_USED * margin_m / radius_m, acos(1 - REAR_M / radius_m) / 2)
+
+    @property
+    def sight_m(self) -> float:
+        """Between the middles of a vehicle at top speed and one that is just in its field."""
+        scanner, top_m_s = self.scanner, self.top_m_s
+        stopping_m = top_m_s * (scanner.response_s + top_m_s / (2 * scanner.brake_m_s2))
+        return scanner.body_m + scanner.front_m + stopping_m + 2 * scanner.position_error_m
+
+    @property
+    def reverse_m_s(self) -> float:
+        """It is a creep for every lane that the vehicle may back into, and lets two back up to each other."""
+        behind = replace(self, scanner=structs.replace(self.scanner, front_m=REAR_M))
+        return min(REVERSE_M_S, self.creep().limit_m_s, self.against_a_lane_m_s, behind.head_on_m_s)
+
+    def into_a_bend_m_s(self, bend_rad: float) -> float:
+        """Another's nose may be at the edge of the path beyond the bend, and must be seen before it."""
+        seen_m = _BEND_SHARE * self.scanner.side_m / sin(bend_rad) - self.scanner.body_m / 2
+        return max(self._covering(max(seen_m, 0.0), after_s=0.0), self.reverse_m_s)
+
+    def before_a_body_m_s(self, apart_m: float) -> float:
+        """For a vehicle that may first see another when their middles are so far apart, at any angle."""
+        margin_m = apart_m - self.scanner.body_m * (1 + sqrt(2)) / 2 - self.scanner.front_m
+        return max(self._covering(max(margin_m, 0.0), after_s=0.0), self.reverse_m_s)
+
     @property
     def head_on_m_s(self) -> float:
         """For both of two vehicles that may meet on a two-way track."""
@@ -67,7 +140,7 @@ class SafeSpeeds:
     @property
     def against_a_lane_m_s(self) -> float:
         """For a vehicle that may meet one at top speed."""
-        return self._covering(self._front_left_m(self.top_m_s), after_s=self._stop_s)
+        return self._covering(self._front_left_m(self.top_m_s), after_s=self.stop_s)
 
     def creep(self, angle_rad: float = pi / 2) -> Creep:
         """For a vehicle that crosses or joins a lane, at this angle between its heading and the lane's. Where
@@ -75,17 +148,19 @@ class SafeSpeeds:
         assert 0 < angle_rad < pi, "parallel vehicles follow each other, or meet head on"
         scanner, across, along = self.scanner, sin(angle_rad), cos(angle_rad)
         half_m, error_m = scanner.body_m / 2, 2 * scanner.position_error_m
-        limit_m_s = self._covering(scanner.side_m / across, after_s=self._stop_s)
+        seen_s = sqrt(2 * _SEEN_SHARE * scanner.side_m / scanner.brake_m_s2) if abs(along) < _SQUARE else 0.0
+        after_s = max(self.stop_s - seen_s, scanner.response_s)
+        limit_m_s = self._covering(scanner.side_m / across, after_s=after_s)
         from_m = (half_m * (1 + across + abs(along)) + scanner.side_m + error_m) / across
         to_m = (half_m * (1 + across + along) - error_m) / across
         if (against := -along) > 0:
             limit_m_s = min(limit_m_s, self.against_a_lane_m_s / against)
-            left_m = _USED * self._front_left_m(self.top_m_s) - against * limit_m_s * self._stop_s
+            left_m = _USED * self._front_left_m(self.top_m_s) - against * limit_m_s * self.stop_s
             to_m -= max(0.0, scanner.body_m / across - left_m / against)
         return Creep(from_m, to_m, limit_m_s)
 
     @property
-    def _stop_s(self) -> float:
+    def stop_s(self) -> float:
         return self.scanner.response_s + self.top_m_s / self.scanner.brake_m_s2
 
     @property
