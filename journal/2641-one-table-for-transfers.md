@@ -22,7 +22,7 @@ The bench's file is longer than the protocol that it replaces, and [the way back
 
 | special case | without it | how we know |
 | --- | --- | --- |
-| the learned trust in a load sensor | A vehicle whose declared sensor lags picks with a parcel aboard. Undeclared sensors lose their parcel in 14 stories. Keeping only the loss of trust would save two lines. | It was deleted, and 15 tests in `tests/vehicles` failed. |
+| the learned trust in a load sensor | The test that a vehicle with a lagging sensor never has two parcels aboard fails, and 14 stories end with a sound parcel undelivered. Keeping only the loss of trust would save a few lines. | It was deleted, and 15 tests in `tests/vehicles` failed. |
 | the sight `GONE`, as evidence of a pick | A task ends `unconfirmed` in its chute if its station restarts in the pick, also at a controlled belt. | It was deleted, and two tests in `test_what_shows_a_delivery.py` failed. |
 | the sight `UNPASSED` at belts | A controller that has restarted looks like a belt with no sensor, so with `trust_lifts` a pick of nothing reads `delivered`. | By reading, and bug 1361. |
 | the rivals | The belt would have to stop until the crashed robot is back, and the set of such robots would still be needed for that. | By reading, and bug 1308. |

@@ -13,7 +13,7 @@ def test_a_permit_for_a_request_that_was_withdrawn_before_it_was_sent_is_release
     label, receipts, tell_replicas = Label("p", HOME, EJECT), MagicMock(), Mock()
     unloading = Unloading(Mock(), Mock(), Mock(is_blocked=False), Mock(), receipts, Mock(), tell_replicas)
     unloading.requests = 1
-    visit = unloading.visits[0] = Visit(label, "token", 1, 0.0, 0, is_blocked=False, echoed=True)
+    visit = unloading.visits[0] = Visit(label, "token", 1, 0.0, is_blocked=False, echoed=True)
     unloading.step(0.0)
     unloading.give_up_permits(label, 0.1)
     unloading.step(0.1)  # after a recall, it waits a moment before it asks again

@@ -199,7 +199,7 @@ def test_an_answer_from_a_carriers_earlier_visit_orders_no_unloading(monkeypatch
     def arrive_again(node, now):
         visit = node._unloading.visits[0]
         node._unloading.end_visit(0, now)
-        node._unloading._arrived(0, visit.label, visit.token, 0, now)
+        node._unloading._arrived(0, visit.label, visit.token, now)
 
     def end_visit(site):
         site.dock_delay_s = 1.7  # for this answer, and then nothing more gets through for a while
@@ -404,7 +404,7 @@ def test_a_vehicle_keeps_an_unused_hold_however_many_parcels_it_carries_meanwhil
 
 
 @pytest.mark.parametrize("station", ["restarts", "hears nothing"])
-def test_a_bench_vehicle_on_an_old_file_picks_no_parcel_again(monkeypatch, station):
+def test_a_vehicle_with_no_sensor_on_an_old_file_picks_no_parcel_again(monkeypatch, station):
     """Bug 352. The station doesn't know, or no longer knows, that the lift had begun."""
     site = Site(monkeypatch, sensor=False, robots=1)
     vehicle, tables = site.vehicles[0], []
@@ -415,7 +415,11 @@ def test_a_bench_vehicle_on_an_old_file_picks_no_parcel_again(monkeypatch, stati
         site.crash(HOME, for_s=2)
     site.crash(0, for_s=2)
     vehicle.memory.table, vehicle.lifted = tables[0], set()
-    assert (site.follow("P", for_s=60), vehicle.lifted) == (["unconfirmed"], set())
+    assert (site.follow("P", for_s=60), site.places["P"], len(vehicle.lifted)) == (
+        ["unconfirmed"],
+        "reject",
+        1,
+    )
 
 
 @pytest.mark.parametrize("inducts", [1, 3, 6])
@@ -596,7 +600,7 @@ def test_a_captured_robot_cannot_take_a_loading_from_the_robot_that_has_made_it(
     belt = link.belt(memory := Memory())
     belt.admit(LABEL)
     assert link.hand_over(belt, LABEL.task, 1)
-    link.used = {robot: (belt._end.loading_hold(LABEL.task, robot),) for robot in range(3)}
+    link.used = {robot: (belt._name(LABEL.task, robot, 0),) for robot in range(3)}
     assert link.belt(memory).in_doubt() == {LABEL: 1}
 
 

@@ -8,12 +8,14 @@ from msgspec.structs import replace
 
 from skerry.eject import unloading
 from skerry.model.tasks import StatusCode, TaskRequest
+from skerry.runtime.drivers.bare_stand import BareStand
 from skerry.runtime.drivers.vda5050.ids import unknown_lift
+from skerry.transfer import InterlockedBelt
 from skerry.transfer.deck import Deck
 from skerry.transfer.interlock import HOLD_S, Ended, Go, unseal
-from skerry.transfer.station_end import StationEnd
 from tests.induct.fake_site import EJECT, OTHER_EJECT, SECOND, on_time
 from tests.induct.fakes import HOME
+from tests.runtime import transfer_site
 from tests.runtime.transfer_site import Site, Socket
 
 
@@ -313,8 +315,8 @@ def test_a_captured_robot_cannot_tell_a_lone_station_that_it_has_parcels_that_it
     site.submit("Q")
     site.start(0)
     site.vehicles[0].memory.failing = "unwritten"  # so it agrees to no loading
-    its_own = StationEnd(site.context(0), Mock(), Mock(), Mock())
-    holds = tuple((its_own.loading_hold(label.task, 0), True) for label in site.hardware[HOME].scan())
+    its_own = InterlockedBelt(site.context(0), BareStand(), Mock(), transfer_site.Memory())
+    holds = tuple((its_own._name(label.task, 0, 0), True) for label in site.hardware[HOME].scan())
     site.vehicles[0].driver._file.deck = Deck(holds=holds)
     site.restart(HOME)
     site.start(1)
