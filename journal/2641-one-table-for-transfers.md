@@ -15,8 +15,8 @@ We counted the lines that are not blank, a comment or a docstring. The files are
 
 | | before | after |
 | --- | --- | --- |
-| all those files | @B | @A |
-| `transfer/` alone | @b | @a |
+| all those files | 3,786 | 3,867 |
+| `transfer/` alone | 2,305 | 2,324 |
 
 The bench's file is longer than the protocol that it replaces, and [the way back](2640-numbered-loadings.md) is new. Each of the other special cases turned out to guard an outcome.
 
@@ -31,4 +31,4 @@ The bench's file is longer than the protocol that it replaces, and [the way back
 A fifth could be had only by refusing hardware outside the three profiles, and by stopping a belt after each crash in a pick. The last two rows would go if a controller presented a parcel to one berth only, which the Modbus registers can't say today.
 
 ## Cost
-@COST
+In real-peak.toml with its crashes and seed 7301, belt wait p99 was 8.89 s before and 9.80 s after, and the longest wait 14.6 s and 13.9 s. The second run also had other changes to the test bed.

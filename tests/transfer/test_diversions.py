@@ -38,8 +38,9 @@ def test_a_diversion_that_a_crash_cut_short_is_made_at_the_next_start():
 
 
 def assembled_belt(monkeypatch, link, file, conveyor, syncs):
-    monkeypatch.setattr("skerry.runtime.assembly.InductInTraffic", lambda context, auctioneer, belt, *_: belt)
+    monkeypatch.setattr("skerry.runtime.assembly.InductNode", lambda context, auctioneer, belt, *_: belt)
     assembly = Mock(context=link.context(Kind.INDUCT), _computer=Mock(disk=FillingDisk()))
+    assembly._unpacked.terms = None
     monkeypatch.setattr("skerry.runtime.assembly.PlanAcceptor", Mock())
     belt, _ = Assembly.induct(
         assembly, Mock(), link, Mock(), conveyor, file, lambda _, work, done: syncs.append((work, done))
