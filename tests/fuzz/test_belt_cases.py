@@ -4,10 +4,10 @@ import pytest
 
 from skerry.auction import STRATEGY
 from skerry.model.ports import Sight
+from skerry.transfer import InterlockedBelt
 from skerry.transfer.vehicle_end import VehicleEnd
 from skerry_testbed.fuzz import run_trial
 from skerry_testbed.fuzz.belt_cases import BELT_SEEDS, with_belt_cases
-from skerry_testbed.world.emulated_hardware import EmulatedConveyor
 
 
 def test_a_campaign_adds_them_to_the_seeds_that_it_was_given():
@@ -29,7 +29,7 @@ def never_taking_up_a_forgotten_loading(patch):
         return account_for(self, go, sender) if go.hold in dict(self._file.deck.holds) else None
 
     patch.setattr(VehicleEnd, "_account_for", only_of_known_holds)
-    patch.setattr(EmulatedConveyor, "withdraws", lambda self: False)
+    patch.setattr(InterlockedBelt, "can_withdraw", lambda self, task: False)
 
 
 FIRST_TRIED = {
