@@ -13,7 +13,9 @@ from skerry.runtime.drivers.modbus import belt, controller
 from skerry.runtime.drivers.modbus.belt import Command, ScanningModbusBelt, Where
 from skerry.runtime.drivers.modbus.chute import ModbusChute
 from skerry.runtime.drivers.threaded import ThreadedHardware
+from skerry.transfer.hardware import STALE_S
 from tests.induct.fakes import HOME
+from tests.transfer.readings import waits
 from tests.transfer.scripted_vehicles import Vehicles
 
 
@@ -115,7 +117,7 @@ def test_a_write_that_comes_after_its_successor_does_nothing(plc, restarts):
     hardware.open("B", 0, "")
     plc.turn(hardware, 2)
     plc.accept(*plc.late)
-    assert (plc.shown, hardware.is_ready_for("B")) == ("B", True)
+    assert (plc.shown, hardware.age_s("B") < STALE_S) == ("B", True)
 
 
 @pytest.mark.parametrize("restarts", [False, True])
@@ -168,11 +170,11 @@ def test_nor_does_its_memory_show_that_a_withdrawn_parcel_has_stayed(plc, restar
     hardware.open("A", 0, "")
     plc.turn(hardware, 1)
     hardware.withdraw("A")
-    assert hardware.is_waiting("A") is None
+    assert waits(hardware, "A", is_withdrawn=True) is None
     if restarts:
         plc.restart()
     plc.turn(hardware, 1)
-    assert (plc.shown, hardware.is_waiting("A")) == (None, is_waiting)
+    assert (plc.shown, waits(hardware, "A", is_withdrawn=True)) == (None, is_waiting)
 
 
 @pytest.mark.parametrize("fate", ["unanswered", "late", "cut", "stuck"])
@@ -219,7 +221,7 @@ def test_a_belt_that_is_clear_is_ready_after_one_command_however_slow(plc, admis
     hardware.open("A", 0, "")
     opened_at = plc.now
     hardware.take_a_turn()
-    assert hardware.is_ready_for("A")
+    assert hardware.age_s("A") < STALE_S
     assert plc.now < opened_at + 1.1
 
 
@@ -246,10 +248,10 @@ def test_a_reading_from_before_a_failure_starts_no_lift(plc):
     hardware = plc.hardware()
     hardware.open("A", 0, "")
     plc.turn(hardware, 1)
-    assert hardware.is_ready_for("A")
+    assert hardware.age_s("A") < STALE_S
     plc.is_cut = True
     hardware.take_a_turn()
-    assert not (hardware.is_ready_for("A") or hardware.is_waiting("A"))
+    assert hardware.age_s("A") == inf and not waits(hardware, "A")
 
 
 def test_a_controller_with_the_earlier_registers_is_named_and_gets_no_command(plc):
@@ -279,6 +281,6 @@ def test_whether_a_parcel_waits_has_three_answers_and_a_yes_lapses(answers, at_f
     hardware.open("A", 0, "")
     assert hardware.is_waiting("A") is None
     hardware.take_a_turn()
-    assert hardware.is_waiting("A") is at_first
+    assert waits(hardware, "A") is at_first
     now = 2.0
-    assert hardware.is_waiting("A") is later
+    assert waits(hardware, "A") is later

@@ -108,19 +108,12 @@ class Delivery:
             probe = report.reported_by_robot or not is_enough
             self._start(report.label, partial(self._commit_receipt, report, acknowledge), now, probe=probe)
 
-    def tell_outcome(
-        self, robot: NodeId, ask: AskOutcome, now: float, tell: Callable[[Outcome], None]
-    ) -> None:
+    def tell_outcome(self, ask: AskOutcome, now: float, tell: Callable[[Outcome], None]) -> None:
         """For a carrier. A task that a read quorum doesn't know has been pruned, and would get no permit."""
 
         def steps(row: Row | None) -> Steps:
             if row and not row.open:
                 row = yield from self._until_committed(row, lambda row: not row.open)
-            is_unconfirmed = row is not None and row.end.kind is OutcomeKind.UNCONFIRMED
-            if ask.final and row and is_unconfirmed and row.carrier in (NOBODY, robot):
-                if not row.void:  # that ends its permits, and a late receipt still counts
-                    self._ledger.write(replace(row, void=True))
-                yield from self._until_committed(row, lambda row: row.void)
             tell(Outcome(ask.label.task, row is None or not row.open, row.eject if row else NOBODY))
 
         self._start(ask.label, steps, now, probe=True)
@@ -207,9 +200,9 @@ class Delivery:
         )
         if not committed.deliverable:
             self._refuse(incarnation, request, void=committed.end.kind is not OutcomeKind.DELIVERED)
-        elif self._director.is_welcome(
-            committed, request
-        ):  # or else another chute or a redirect has come between
+        elif request.loading < committed.loading:  # its belt has withdrawn the parcel meanwhile
+            self._refuse(incarnation, request)
+        elif self._director.is_welcome(committed, request):  # or another chute or a redirect has come between
             if self._context.me != self._ledger.owner:
                 self._recorder.count("cleared_by_mirror")
             yield from self._grant(incarnation, request)
@@ -232,7 +225,7 @@ class Delivery:
     def _send_on(self, incarnation: int, request: UnloadRequest, row: Row, chute: NodeId | None) -> Steps:
         """The new heading is committed first, since the carrier's timer goes by it."""
         asker = request.label.eject
-        if chute is None:  # a vehicle may forget a reject, so there must be no permit after it
+        if chute is None:  # its robot will use the reject lane, so there must be no permit after this
             self._recorder.count("clearance_for_no_chute")
             self._ledger.write(replace(self._as_carried(row, request), void=True))
             yield from self._until_committed(row, lambda later: later.void)
@@ -284,13 +277,16 @@ class Delivery:
         return row.carrier in (NOBODY, robot) and self._belts_carrier(row) in (None, robot)
 
     def _may_carry(self, row: Row, request: UnloadRequest) -> bool:
-        return self._may_have_had(row, request.robot) and request.token in ("", row.token(request.robot))
+        """A ledger that has gone back in time may lack the latest loading, so a higher number counts."""
+        has_its_token = request.token in ("", row.token(request.robot, request.loading))
+        return self._may_have_had(row, request.robot) and request.loading >= row.loading and has_its_token
 
     def _grant_unlisted(self, incarnation: int, request: UnloadRequest, earlier: Row) -> None:
         if (
             (row := self._ledger.rows.get(request.label.task))
             and row.permit_round == earlier.permit_round
             and row.deliverable
+            and request.loading >= row.loading
             and self._director.is_welcome(row, request)
         ):
             self._recorder.count("cleared_beyond_the_lives_kept")
@@ -356,6 +352,7 @@ class Delivery:
         A replica behind a split may yet commit a permit, or the carrier's name, that no other has seen. So
         the report is kept though the row lists no permit, and is not acknowledged while it has neither.
         """
+        row = row if row and report.loading >= row.loading else None
         if row and row.open and row.carrier == NOBODY and not row.permits:
             return
         if row and row.open and self._may_have_had(row, report.robot):
