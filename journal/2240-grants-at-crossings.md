@@ -1,6 +1,7 @@
 # Grants at crossings: a protocol that rests on no timeout and no disk
 
-This design has a checked model, `tests/grants/grants.pml`, and its two state machines are in `grants/`. No node runs them yet.
+This design has a checked model, `tests/grants/grants.pml`, and its two state machines are in `grants/`.
+[Entry 2540](2540-an-owners-roll.md) has since narrowed whom an owner calls, and [entry 2541](2541-carrying-the-grants.md) says how the messages travel and how plans change.
 
 ## The problem
 
@@ -141,10 +142,3 @@ The model checks safety. Of progress it shows only that some good endings can be
 
 `tests/grants/test_any_faults.py` runs the real `Holder` and `Owner` under the same faults, at random, with two crossings and many passages at once. After each run the faults end, and each way must be granted again.
 Single random steps seldom reached a contact: of eight planted bugs, two showed in none of 600 runs. With a step that takes a whole passage at once, seven show in 2 to 43% of the runs. The eighth, which believes a vehicle's report from before the restart, has a story instead.
-
-## What is left to build
-
-1. A beacon that carries `Report`, and the relay of it and of `Grant`, `Call` and `ThisPlan` by wire, radio and dock. A repeated `Grant` must reach a robot that is far away.
-2. The navigator's use of `Holder`. An answer that means "wait, another is passing" would let it tell a busy crossing from a silent owner.
-3. The plan's part: `Terms`, a person's word that a robot is off, the plan between, and its roll call. A robot that is only removed stays on the owners' roll.
-4. One roll call for many owners, licences, and the robots that `skerry status` has to name.

@@ -1,6 +1,6 @@
 # Excusing silent robots from an owner's roll call
 
-This design is in the model (`LICENCES` in `tests/grants/grants.pml`), and not yet in `grants/`.
+This design was modelled (`LICENCES` in `tests/grants/grants.pml`, as of commit f3c79fae). [A roll for each owner](2540-an-owners-roll.md) was built in its place.
 
 ## The problem
 

@@ -1,6 +1,7 @@
 cimport cython
 
 from skerry.model.flat cimport FlatTable, number_at
+from skerry.net.radio.frame_auth cimport FrameMac
 from skerry.net.radio.logical_clock cimport LogicalClock
 
 cdef int _MARK, _SIZE_AT, _SENDER_AT, SERIAL_BITS
@@ -9,7 +10,8 @@ cdef int _MARK, _SIZE_AT, _SENDER_AT, SERIAL_BITS
 cdef class TrafficFrames:
     cdef public LogicalClock clock
     cdef public FlatTable heard
-    cdef public object _mac, _count
+    cdef public FrameMac _mac
+    cdef public object _count
     cdef public long long _me
 
     @cython.locals(frame=bytes, place=Py_ssize_t)
