@@ -12,7 +12,7 @@ from skerry.cli import skerry
 from skerry.induct.loading.handover import HandoverControl
 from skerry.induct.membership.plan_confirmation import PlanConfirmation
 from skerry.induct.requests.request_stamps import Stamps
-from skerry.induct.roles.quorum_read import Evidence
+from skerry.induct.roles.quorum_read import ReadEvidence
 from skerry.induct.roles.readiness import Readiness
 from skerry.induct.saving.refusals import Refusals
 from skerry.induct.service.robot_drains import RobotDrains
@@ -51,9 +51,11 @@ def a_bare_write_that_is_taken_for_new(patch):
 
 
 def asking_no_quorum(patch, is_hasty):
-    supports = Evidence.supports
+    supports = ReadEvidence.supports
     patch.setattr(
-        Evidence, "supports", lambda self, answer, now: is_hasty(self, answer) or supports(self, answer, now)
+        ReadEvidence,
+        "supports",
+        lambda self, answer, now: is_hasty(self, answer) or supports(self, answer, now),
     )
 
 
@@ -81,13 +83,13 @@ def a_mirror_that_asks_no_quorum(patch):
 
 def earlier_attempts_for_which_no_quorum_is_asked(patch):
     """Bug 28."""
-    supports = Evidence.supports
+    supports = ReadEvidence.supports
 
     def of_one_attempt(self, answer, now):
         self._with_earlier = False
         return supports(self, answer, now)
 
-    patch.setattr(Evidence, "supports", of_one_attempt)
+    patch.setattr(ReadEvidence, "supports", of_one_attempt)
 
 
 def pruning_that_leaves_no_trace(patch):

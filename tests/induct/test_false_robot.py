@@ -31,7 +31,7 @@ class Site(FakeSite):
     def on_vehicle(self, state: object, now: float) -> None: ...
 
     def on_dock(self, message: bytes, now: float) -> None:
-        if (heard := self.dock.receive(message, now)) and isinstance(heard.message, said.Hold):
+        if (heard := self.dock.receive(message, now)) and isinstance(heard.message, said.Wait):
             self.visit = heard.message.visit
 
     def overhear(self) -> None:

@@ -174,7 +174,7 @@ class Unloading:
                 visit = Visit(label, token, self.requests, now, self._condition.is_blocked)
                 if len(self.visits) < _QUEUE_MAX:
                     self.visits[robot] = visit
-            self._dock.send(robot, said.Hold(label.task, visit.number, visit.withdrawn))
+            self._dock.send(robot, said.Wait(label.task, visit.number, visit.withdrawn))
             return visit
         return None
 
@@ -182,7 +182,7 @@ class Unloading:
         """Unanswered, a carrier whose unloading is in doubt would use the reject lane before its time."""
         doubt = self.doubts.get(label)
         if doubt and doubt.robot == robot and not doubt.told and now < doubt.usual_until + _KEPT_WAITING_S:
-            self._dock.send(robot, said.Hold(label.task, doubt.number))
+            self._dock.send(robot, said.Wait(label.task, doubt.number))
 
     def _serve(self, now: float) -> float:
         """Gives robots their turns in order. It asks for a permit late, so that few go unused."""

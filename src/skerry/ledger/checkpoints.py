@@ -153,9 +153,9 @@ class Checkpoints:
             return unheard
         return [eject for eject in unheard if not self._is_silent(self._keepers[eject])]
 
-    def evidence(self) -> "Evidence":
+    def evidence(self) -> "KnownCheckpoints":
         needed = 1 if self._is_small else min(2, len(self._planned), *map(len, self._named))
-        return Evidence(tuple(self._unjudged.values()), needed)
+        return KnownCheckpoints(tuple(self._unjudged.values()), needed)
 
     def suggest_a_loss(self) -> bool:
         """For a replica that works in a generation. It may only be behind, so this proves nothing."""
@@ -315,7 +315,7 @@ class Checkpoints:
 
 
 @dataclass(frozen=True, slots=True)
-class Evidence:
+class KnownCheckpoints:
     """The checkpoints that a proposer knew of before anybody promised, and how many prove a loss."""
 
     checkpoints: tuple[Checkpoint, ...] = ()

@@ -2,7 +2,7 @@
 
     at an induct station                      at an eject station
     robot: Ready     each second              robot: Arrived   each second
-    station: Welcome                          station: Hold    until it may unload, or
+    station: Welcome                          station: Wait    until it may unload, or
     station: Grant   as loading starts        station: Directions, to another chute or to wait, or
                                               station: TurnedAway, and the robot uses the reject lane
                                               station: ReceiptStored     once its own disk has the receipt
@@ -80,7 +80,7 @@ class Grant(_Message, frozen=True, tag=5):
 class Arrived(_Message, frozen=True, tag=6):
     label: Label
     token: str  # empty if the robot has lost its disk; the ledger then goes by its name
-    visit: int = 0  # echoed from the last `Hold`, to show that this message is recent
+    visit: int = 0  # echoed from the last `Wait`, to show that this message is recent
     status: bytes = b""  # as in `Ready`
     battery_low: bool = False  # if it waited much longer, it could no longer reach a charger
     away_s: float = 0.0  # it is about to leave with `AskOutcome`, and will be back within this time
@@ -92,7 +92,7 @@ class Arrived(_Message, frozen=True, tag=6):
     loading: LoadingNumber = 0
 
 
-class Hold(_Message, frozen=True, tag=7):
+class Wait(_Message, frozen=True, tag=7):
     task: str
     visit: int
     is_unanswered: bool = False  # the station has asked the ledger in vain
@@ -148,7 +148,7 @@ class Lifting(_Message, frozen=True, tag=16):
 
 
 _FromRobot = Ready | Leaving | AskToken | AskOutcome | Arrived | Dropped | Rejected | Halted | Lifting
-_FromStation = Welcome | Grant | Hold | Directions | TurnedAway | ReceiptStored | ReceiptCommitted | Outcome
+_FromStation = Welcome | Grant | Wait | Directions | TurnedAway | ReceiptStored | ReceiptCommitted | Outcome
 Message = _FromRobot | _FromStation
 Dock = Channel[Message]
 

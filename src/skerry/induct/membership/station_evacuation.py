@@ -10,7 +10,7 @@ the same cancellations.
 
 from skerry.induct.membership.station_retirement import PING_S, LedgerCensus
 from skerry.induct.roles.ledger_roles import HeldLedger
-from skerry.induct.roles.quorum_read import GAP, Evidence
+from skerry.induct.roles.quorum_read import GAP, ReadEvidence
 from skerry.ledger.evacuation import was_open_when_evacuated
 from skerry.model.node_names import name_of
 from skerry.model.requests import EvacuationReport
@@ -31,7 +31,7 @@ class Evacuation:
         self._until = until
         self._pings = 0
         self._first_epoch = 0  # as this request found it
-        self.evidence = Evidence(held)
+        self.evidence = ReadEvidence(held)
 
     def poll(self, now: float) -> EvacuationReport | None:
         ledger, name = self._held.ledger, name_of(self._held.ledger.owner)

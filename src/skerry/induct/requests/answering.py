@@ -18,7 +18,7 @@ from skerry.induct.requests.denials import Denials
 from skerry.induct.requests.request_stamps import Stamps
 from skerry.induct.requests.stamp_witness import StampWitness
 from skerry.induct.roles.ledger_roles import HeldLedger
-from skerry.induct.roles.quorum_read import GAP, OUT_OF_DATE, Evidence
+from skerry.induct.roles.quorum_read import GAP, OUT_OF_DATE, ReadEvidence
 from skerry.induct.roles.readiness import RETIRED, Readiness
 from skerry.induct.saving.intake import Intake
 from skerry.induct.service.robot_drains import RobotDrains
@@ -108,7 +108,7 @@ class Answering:
         return f"{name_of(self._context.me)} is no mirror of {name_of(induct)}"
 
     def _ask(
-        self, now: float, reply: Reply, answers: Answers, evidence: Evidence | None, for_s: float = 0.0
+        self, now: float, reply: Reply, answers: Answers, evidence: ReadEvidence | None, for_s: float = 0.0
     ) -> None:
         self._answer(now, reply, answers, evidence, TaskResponse, for_s)
 
@@ -117,7 +117,7 @@ class Answering:
         now: float,
         reply: Callable[[AnyAnswer], None],
         answers: Iterator[AnyAnswer | None],
-        evidence: Evidence | None,
+        evidence: ReadEvidence | None,
         kind: type[AnyAnswer],
         for_s: float = 0.0,
     ) -> None:
@@ -151,7 +151,7 @@ class Answering:
                 each.overdue_tracker.eject_monitor.wire_works(now + _CLIENT_VOUCHES_S)
         self._pending.start(steps(), now + (for_s or self._config.answer_s), give_up)
 
-    def _ask_intake(self, now: float, reply: Reply, answers: Answers, evidence: Evidence | None) -> None:
+    def _ask_intake(self, now: float, reply: Reply, answers: Answers, evidence: ReadEvidence | None) -> None:
         """Like `_ask`, but the request is resumed only while the station is serving."""
 
         def poll(now: float) -> TaskResponse | None:

@@ -10,7 +10,7 @@ from functools import partial
 
 from skerry.induct.requests.answering import NO_SUCH_ID, Answering, Answers
 from skerry.induct.roles.ledger_roles import HeldLedger, Primary
-from skerry.induct.roles.quorum_read import Evidence, meant, row_of, without_a_row
+from skerry.induct.roles.quorum_read import ReadEvidence, meant, row_of, without_a_row
 from skerry.induct.saving.amendments import Amendment, NewRoute
 from skerry.induct.saving.late_redirect import LateRedirect
 from skerry.model.ledger_rows import OutcomeKind
@@ -53,7 +53,7 @@ class InheritedWrites(Answering):
                 return next(answers) if held.role is role else None
 
             tell = self.stamps.marking(name.barcode, stamp, reply)
-            self._ask(now, tell, self._polled(poll), Evidence(held, wanted))
+            self._ask(now, tell, self._polled(poll), ReadEvidence(held, wanted))
 
     def _answers_as_heir(
         self, held: HeldLedger, wanted: TaskId, change: Amendment | None, stamp: str | None

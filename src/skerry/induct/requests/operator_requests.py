@@ -10,7 +10,7 @@ from skerry.induct.membership.station_evacuation import Evacuation, is_alive
 from skerry.induct.membership.station_retirement import Retirement
 from skerry.induct.requests.answering import Answering, Answers
 from skerry.induct.requests.request_stamps import ACTS_WITHIN_S, stale
-from skerry.induct.roles.quorum_read import Evidence
+from skerry.induct.roles.quorum_read import ReadEvidence
 from skerry.induct.saving.intake import STALE
 from skerry.induct.service.robot_drains import quorum_size
 from skerry.ledger.replica import Replica
@@ -98,7 +98,7 @@ class OperatorRequests(Answering):
             waiting = any(one.header.has_gap or one.committed_header != one.header for one in ledgers)
             return None if waiting else TaskResponse(StatusCode.OK)
 
-        self._ask_intake(now, reply, self._polled(poll), Evidence(self._own))
+        self._ask_intake(now, reply, self._polled(poll), ReadEvidence(self._own))
 
     def dismiss_restore(self, now: float, reply: Reply, stamp: str | None = None) -> None:
         """An operator says that the disks which were found to be copies lack nothing. It covers the same
@@ -119,7 +119,7 @@ class OperatorRequests(Answering):
             while True:
                 yield _NOT_ONLY_MOVED if self._ledgers_with_gaps() else TaskResponse(StatusCode.OK)
 
-        self._ask_intake(now, reply, answers(), Evidence(self._own))
+        self._ask_intake(now, reply, answers(), ReadEvidence(self._own))
 
     def _ledgers_with_gaps(self) -> list[Replica]:
         whose = {self._context.me, *self._registry.retired}
@@ -142,7 +142,7 @@ class OperatorRequests(Answering):
         me = self._context.me
         admit = partial(self.stamps.admit, me, stamp)
         answers = self._polled(lambda _: self._intake.name_head(stop, barcode, admit))
-        self._ask_intake(now, self.stamps.marking(me, stamp, reply), answers, Evidence(self._own))
+        self._ask_intake(now, self.stamps.marking(me, stamp, reply), answers, ReadEvidence(self._own))
 
     def confirm_plan(self, version: int, now: float, reply: Reply) -> None:
         """An operator says which plan is the newest: 200, or 409 if this station has another."""

@@ -5,7 +5,7 @@ from itertools import islice, takewhile
 
 from skerry.induct.requests.answering import Answering
 from skerry.induct.roles.ledger_roles import HeldLedger, Mirror, Primary
-from skerry.induct.roles.quorum_read import GAP, Evidence
+from skerry.induct.roles.quorum_read import GAP, ReadEvidence
 from skerry.ledger.cursors import first_cursor
 from skerry.ledger.mirrored_outcomes import Told
 from skerry.ledger.quorum import commit_size
@@ -37,7 +37,7 @@ class OutcomeReads(Answering):
         if (held := self._held_for(self._context.me if induct is None else induct)) is None:
             reply(OutcomeListing(StatusCode.INVALID, detail=self._no_mirror_of(induct)))
             return
-        ledger, limit, evidence = held.ledger, min(limit, PAGE_MAX), Evidence(held)
+        ledger, limit, evidence = held.ledger, min(limit, PAGE_MAX), ReadEvidence(held)
         # The evidence covers only what was committed before this moment.
         upto_in_volume = {ledger.installed.volume: ledger.committed_upto}
         others_turn_ends = now + _OTHERS_TURN_S

@@ -4,7 +4,7 @@ from collections.abc import Callable
 from itertools import islice
 
 from skerry.induct.requests.answering import NO_SUCH_ID, Answering
-from skerry.induct.roles.quorum_read import GAP, Evidence, meant, read
+from skerry.induct.roles.quorum_read import GAP, ReadEvidence, meant, read
 from skerry.model.ledger_rows import OutcomeKind
 from skerry.model.node_names import NodeId
 from skerry.model.requests import PAGE_MAX, Query, Reply, TaskListing
@@ -53,7 +53,7 @@ class TaskReads(Answering):
         if not is_barcode(barcode) or (wanted := meant(barcode, attempt, induct, uid)) is None:
             reply(NO_SUCH_ID)
             return
-        evidence = Evidence(held, wanted, with_earlier=uid is None)
+        evidence = ReadEvidence(held, wanted, with_earlier=uid is None)
         once_committed = self.denials.for_this_client()
         binds = may_write and not uid
         may_deny = self.denials.tell_owner(wanted) if binds else self.denials.ask_about_volume(held.ledger)
@@ -85,7 +85,7 @@ class TaskReads(Answering):
             reply(TaskListing(StatusCode.INVALID, detail=self._no_mirror_of(query.induct)))
             return
 
-        evidence = Evidence(held)
+        evidence = ReadEvidence(held)
 
         def poll(now: float) -> TaskListing | None:
             if not (self._readiness.serving if held is self._own else held.ledger.recovered):

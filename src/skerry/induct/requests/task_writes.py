@@ -17,7 +17,7 @@ from skerry.induct.requests.request_stamps import is_final
 from skerry.induct.requests.saving_order import SavingOrder
 from skerry.induct.roles.gone_tasks import refusal_to_save
 from skerry.induct.roles.ledger_roles import Primary
-from skerry.induct.roles.quorum_read import Evidence, meant, row_of, without_a_row
+from skerry.induct.roles.quorum_read import ReadEvidence, meant, row_of, without_a_row
 from skerry.induct.saving.amendments import Amendment, NewPriority, NewRoute
 from skerry.induct.saving.intake import STALE
 from skerry.induct.saving.late_redirect import LateRedirect
@@ -67,7 +67,7 @@ class TaskWrites(InheritedWrites):
         """
         barcode, ledger = task_request.barcode, self._own.ledger
         task = TaskId(barcode, task_request.attempt, self._context.me)
-        evidence, order = Evidence(self._own, task), batch or SavingOrder([barcode])
+        evidence, order = ReadEvidence(self._own, task), batch or SavingOrder([barcode])
         # Even a request with no stamp is new only as it arrives: its repeat may get a 429 while it waits.
         since = self.stamps.latest if stamp in (None, BARE) else stamp
         chutes = ", ".join(map(str, task_request.route.chutes))
@@ -266,7 +266,7 @@ class TaskWrites(InheritedWrites):
         if (wanted := meant(barcode, attempt, ledger.owner, uid)) is None:
             reply(NO_SUCH_ID)
             return
-        evidence, once_committed = Evidence(self._own, wanted), self.denials.for_this_client()
+        evidence, once_committed = ReadEvidence(self._own, wanted), self.denials.for_this_client()
 
         def deny(sought: TaskId) -> TaskResponse | None:
             answer = without_a_row(self._own, sought)

@@ -46,7 +46,7 @@ _NAME_LASTS_S = 86_400.0  # no belt can use up a ledger's tombstones in so short
 _PROMISE_NOTHING = (StatusCode.UNAVAILABLE, StatusCode.STALE)
 
 
-class Evidence:
+class ReadEvidence:
     """For one request about one ledger. `about` is the name or id of its task, if it has only one."""
 
     def __init__(self, held: HeldLedger, about: TaskId | None = None, *, with_earlier: bool = False) -> None:
