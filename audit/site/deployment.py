@@ -381,9 +381,12 @@ class Site:
         if line["level"] != "debug":
             self.log_lines[node, self._life(node), line["level"], int(t // 60)] += 1
         if ev in ("pick", "drop"):
-            self.carrying[node] = line["task"] if ev == "pick" else None
-            kind = "lift_logged" if self.has_parcels else "lift"
-            self.record.add(kind, t=t, robot=node, action=ev, uid=line["task"], at=line["at"])
+            # A robot that distrusts its deck's file names no parcel, and rejects whichever it has.
+            uid = line["task"] or self.carrying.get(node)
+            self.carrying[node] = uid if ev == "pick" else None
+            if uid or self.has_parcels:
+                kind = "lift_logged" if self.has_parcels else "lift"
+                self.record.add(kind, t=t, robot=node, action=ev, uid=uid or "", at=line["at"])
             if self.on_lift:
                 self.on_lift(node, ev, line["task"])
         elif ev == "view":

@@ -244,7 +244,7 @@ def _nobody_can_know(judge: Judge, task: Task) -> bool:
     """The robot stopped in a transfer of this parcel, and never told the result or came back with no record.
 
     So it is if it was revoked in that transfer, since its word then counts for nothing.
-    The vehicles of these sites have no load sensor, so their deck's file is their only record.
+    The vehicles of these sites read no labels, so their deck's file is their only record of a parcel.
     """
     t = task.ended_by
     transfers = [(one["t"], one["robot"], one["at"]) for one in task.lifts if one["at"] != "reject"]
