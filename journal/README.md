@@ -109,6 +109,8 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [2241](2241-excusing-silent-robots.md) Licences, which excuse silent robots from an owner's roll call.
 - [2242](2242-the-safe-speeds.md) The safe speeds of vehicles that have only a scanner.
 - [2500](2500-the-pilot.md) The pilot: orders that keep vehicles with scanners apart.
+- [2540](2540-an-owners-roll.md) An owner's roll, in place of licences.
+- [2541](2541-carrying-the-grants.md) How beacons, requests and grants travel.
 
 **The test world**
 - [20](20-links.md) Links that any shard can work out for itself.
@@ -145,6 +147,8 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [48](48-a-plan-adopted-in-place.md) A plan is adopted in place, with no restart.
 - [49](49-one-check-for-every-change.md) One check and one vote for every change of the plan.
 - [110](110-one-transfer-path.md) One transfer path for a site and the test bed, and what it costs.
+- [2640](2640-numbered-loadings.md) Numbered loadings, and one way back.
+- [2641](2641-one-table-for-transfers.md) One table for transfers, and the special cases that had to stay.
 - [111](111-a-finished-lift-is-final.md) A finished lift is never ordered again.
 - [270](270-zones.md) Zones, and what spreading a ledger costs.
 - [271](271-mirrors-without-belts.md) Mirrors without belts.

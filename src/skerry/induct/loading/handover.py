@@ -30,7 +30,7 @@ from skerry.induct.loading.pairing import Pairing
 from skerry.induct.loading.parcel import Parcel
 from skerry.induct.service.robot_drains import ASK_AGAIN_S, RobotDrains
 from skerry.ledger.replica import Replica
-from skerry.model.ledger_rows import OutcomeKind
+from skerry.model.ledger_rows import OutcomeKind, Row
 from skerry.model.node_names import NOBODY, NodeId, name_of
 from skerry.model.ports import FAULT_CHARS, TRANSFER_POLL_S, Belt, Label, NodeContext
 from skerry.model.strategy import Auctioneer
@@ -86,6 +86,7 @@ class HandoverControl:
         self.robots = berths.robots
         self.still_has, self.can_withdraw = belt.still_has, belt.can_withdraw
         self.may_be_picked_in_vain = belt.may_be_picked_in_vain
+        self.on_seen_by_a_person = belt.on_seen_by_a_person
         self.undecided = False  # a berth is free, with robots and parcels, but the auctioneer named no pair
         self.hears_of_a_stop = False  # from a robot that need not be at any dock
         self.on_the_wire = True  # some station has been heard lately
@@ -119,13 +120,16 @@ class HandoverControl:
         return (self._belt.fault() or next(self._hold_ups(), ""))[:FAULT_CHARS]
 
     def _hold_ups(self) -> Iterator[str]:
+        for task, stop in self.asked_of_a_person().items():
+            command = f"skerry stand {name_of(self._context.me)} --stop {stop} --head {barcode_of(task)}"
+            yield f"its sensors can't find a parcel: if you see it on the belt, run `{command}`"
         for task, one in self.doubts.items():
             if one.waited_s >= self._context.handling_s + _STUCK_S or (
                 one.is_put_off and one.put_off_s >= _LONG_S
             ):
                 yield f"its loading of {barcode_of(task)} is stuck, and waits for {name_of(one.robot)}"
         for task, parcel in (self.parcels | {task: one.parcel for task, one in self.doubts.items()}).items():
-            if max(parcel.seen_absent_s, parcel.overtaken_s) >= _LONG_S:
+            if max(parcel.seen_absent_s, parcel.missing_s or 0.0) >= _LONG_S:
                 yield f"its belt does not show {barcode_of(task)}, which is saved"
         if self._unseen:
             rivals = ", ".join(map(name_of, sorted(self._belt.rivals())))
@@ -140,6 +144,11 @@ class HandoverControl:
             else:
                 where = floor.place(floor.cell_of(self._context.me))
                 yield f"its berths are blocked: clear the floor at {where} for {name_of(robot)}"
+
+    def asked_of_a_person(self) -> dict[str, int]:
+        """The loadings that only a person can put back, each with a number that their word has to name."""
+        rows = filter(None, map(self._ledger.rows.get, filter(self._belt.needs_a_person, self.doubts)))
+        return {row.task: row.serial + row.loading for row in rows}
 
     def on_ended_unseen(self, task: str, now: float) -> None:
         self._unseen, self._unseen_at = task, now
@@ -213,7 +222,11 @@ class HandoverControl:
     def repeat_token(self, robot: NodeId, task: str) -> None:
         if (row := self._ledger.rows.get(task)) and row.carrier == robot and row.deliverable:
             self._recorder.count("token_repeated")
-            self._dock.send(robot, Grant(task, row.token(robot), len(row.chutes) > 1, row.chutes))
+            self._grant(row, robot)
+
+    def _grant(self, row: Row, robot: NodeId) -> None:
+        grant = Grant(row.task, row.token(robot), len(row.chutes) > 1, row.chutes, row.loading)
+        self._dock.send(robot, grant)
 
     def load(self, now: float, *, halted: bool = False) -> float:
         """Follows the loadings in doubt, starts another if one can start, and says when to look again."""
@@ -327,9 +340,9 @@ class HandoverControl:
 
     def _order(self, award: Award, now: float) -> float:
         task, robot = award.task, award.robot
-        offer = self.parcels[task].offer
+        offer, row = self.parcels[task].offer, self._ledger.rows[task]
         assert offer, "only a parcel on offer is handed over"
-        if not self._belt.hand_over(task, robot, self._ledger.rows[task].token(robot)):
+        if not self._belt.hand_over(task, robot, row.token(robot), row.loading):
             if not self._belt.awaits_answer(robot):
                 self._recorder.count("belt_refused")
             return now + _RETRY_S
@@ -353,8 +366,7 @@ class HandoverControl:
     def _record_pickup(self, loading: Loading) -> None:
         if (row := self._ledger.rows.get(loading.task)) is None:
             return
-        grant = Grant(row.task, row.token(loading.robot), len(row.chutes) > 1, row.chutes)
-        self._dock.send(loading.robot, grant)
+        self._grant(row, loading.robot)
         evidence = row.evidence | self._belt.evidence(row.task)
         row = replace(row, picked=True, carrier=loading.robot, speed_m_s=loading.speed_m_s, evidence=evidence)
         # A mirror may have told the outcome of a task that has ended, and its times have to stand.
