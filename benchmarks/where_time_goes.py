@@ -40,7 +40,8 @@ TICKS_A_SECOND = os.sysconf("SC_CLK_TCK")
 
 
 def read_processes(root: int) -> dict[int, tuple[str, np.ndarray]]:
-    """Each one's kind, its seconds as user, in the kernel and queued, and whether a thread is blocked."""
+    """Each one's kind, its seconds as user, in the kernel and queued, whether a thread is blocked, and when
+    that was read. Reading thousands of processes takes seconds."""
     found = {}
     for process in [psutil.Process(root), *psutil.Process(root).children(recursive=True)]:
         with suppress(OSError):
@@ -50,7 +51,7 @@ def read_processes(root: int) -> dict[int, tuple[str, np.ndarray]]:
             queued_s = sum(int((one / "schedstat").read_text().split()[1]) for one in threads) / 1e9
             is_blocked = any(") D " in (one / "stat").read_text() for one in threads)
             kind = re.sub(r"-?\d+$", "", name)
-            found[process.pid] = kind, np.array([user_s, kernel_s, queued_s, is_blocked])
+            found[process.pid] = kind, np.array([user_s, kernel_s, queued_s, is_blocked, time.monotonic()])
     return found
 
 
@@ -59,12 +60,13 @@ def watch(root: int, for_s: float) -> list[str]:
     last = first
     while time.monotonic() + SAMPLE_S < began + for_s:
         time.sleep(SAMPLE_S)
-        last, took_s = read_processes(root), time.monotonic() - began
+        last = read_processes(root)
         for kind, readings in last.values():
             blocked[kind].append(readings[3])
     shares = defaultdict(list)
     for pid in first.keys() & last.keys():
-        shares[last[pid][0]].append((last[pid][1] - first[pid][1])[:3] / took_s)
+        grown = last[pid][1] - first[pid][1]
+        shares[last[pid][0]].append(grown[:3] / grown[4])
     lines = ["kind: processes; cores; % user/kernel/queued/disk; % busy p50/p90/max"]
     for kind, rows in sorted(shares.items()):
         busy = np.array(rows)[:, :2].sum(axis=1)

@@ -65,7 +65,7 @@ A run's figures are for its last 10 to 30 s.
 | the same at half speed | 31 | 17.2; 4.4; 2.8 | the air, 0.63 | No promise broke. Allocation p99 was 0.84 s. |
 | six-halls, 256003; the same code | 61 | 10.9; 6.2; 2.1 | world server, 0.52 | No promise broke, and no task was refused. Allocation p99 was 1.45 s. |
 
-The cores are those of /proc, whose ticks missed about 15% of the nodes' time on a full machine. The reports gave 28.9, 29.2, 25.9 and 25.4 cores in all.
+Those cores are 5 to 23% too low, since the script then counted the time that it took to read /proc. The reports gave 28.9, 29.2, 25.9 and 25.4 cores in all.
 
 **At full speed three seasons fill the machine from second 0, and had not recovered after 90 s.** At half speed the first 20 s took about 33 cores, and the next 20 s about 26. So the start is the peak, but what follows does not fit either.
 A robot that is late does not get cheaper. With robots waiting for a core 63% of the time, the fleet still sent 45,000 frames a second.
