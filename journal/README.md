@@ -122,6 +122,7 @@ Most entries use names that have since changed, and [94](94-one-vocabulary.md) t
 - [27](27-shared-air.md) Shared air: one model for both drivers, checked against ns-3.
 - [28](28-a-cheaper-emulator.md) A cheaper link emulator, and what a wake-up costs.
 - [29](29-background-frames.md) Frames that wake nobody, and the gap between wake-ups.
+- [2560](2560-a-test-bed-for-three-seasons.md) A test bed for 3,300 solid robots on one machine.
 - [176](176-a-cheaper-simulator.md) A cheaper simulator, and why it is not ten times cheaper.
 
 **The checker**
