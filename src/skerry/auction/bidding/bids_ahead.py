@@ -33,6 +33,8 @@ _AGREEMENT_M_S = 400.0
 """A name must have crossed the site before the next sets out. News goes about twice this fast."""
 _LATE_S = 1.5
 """A robot says when it has arrived. One that is this late in saying so has probably stopped."""
+_ARRIVING_S = 2.0
+"""The order of robots that are farther off would change again, and each change costs two records."""
 _IN_THE_BAY = 1e6
 """A robot that has a place comes before any that only says how long it has waited."""
 
@@ -65,6 +67,7 @@ class BidsAhead:
         self._publisher = publisher
         self._config = config
         self._open: dict[NodeId, Bid] = {}
+        self._to_pass_on: list[Claim] = []
 
     def collect(self, inbound: Sequence[RobotIntent], logical_now_s: float) -> None:
         """Works out each robot's next bid, for the calls of `best` and `tie` in this step."""
@@ -99,7 +102,7 @@ class BidsAhead:
         arriving = [
             bid
             for intent in inbound
-            if intent.remaining_s(logical_now_s) <= self._config.approach_s
+            if intent.remaining_s(logical_now_s) <= _ARRIVING_S
             and not intent.halted
             and (bid := self._bid(intent, (), logical_now_s))
         ]
@@ -129,12 +132,17 @@ class BidsAhead:
         return sorted((c for c in self._parcels() if c.robot == robot), key=lambda c: c.bid_key)[-1:]
 
     def pass_on(self, claims: Sequence[Claim], inbound: Sequence[RobotIntent], logical_now_s: float) -> None:
-        """Ties these parcels anew, since their bids have gone to others. That saves their withdrawal."""
+        """Ties these parcels anew, since their bids have gone to others. That saves their withdrawal and a
+        direct bid. A claim that is still held down waits for a later call."""
+        claims, self._to_pass_on = list(dict.fromkeys((*self._to_pass_on, *claims))), []
         if claims:
             self.collect(inbound, logical_now_s)
         for claim in claims:
-            is_free = claim == self._table.parcel(claim.key) and not self._is_held_down(claim, logical_now_s)
-            if is_free and claim.round < LAST_COUNT:
+            if claim != self._table.parcel(claim.key) or claim.round == LAST_COUNT:
+                continue
+            if self._is_held_down(claim, logical_now_s):
+                self._to_pass_on.append(claim)
+            else:
                 self.tie(claim, logical_now_s)
 
     def has_stopped(self, robot: NodeId, logical_now_s: float) -> bool:
