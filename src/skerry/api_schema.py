@@ -84,6 +84,13 @@ class Task(_Record):
     overflow: Annotated[str | None, _doc("The chute for when none of those can take it.")] = None
     destination: Annotated[str | None, _doc("A label for people and reports.")] = None
     requires: Annotated[tuple[str, ...], _doc("The capabilities that its robot must have.")] = ()
+    # These two follow the clock, so they don't count when tasks are compared.
+    expected_at: Annotated[_Time, _doc("Its delivery. Null once it has ended, or if nobody can tell.")] = (
+        field(default=None, compare=False)
+    )
+    at_risk: Annotated[bool, _doc("It is open, and may miss its cutoff, or has.")] = field(
+        default=False, compare=False
+    )
 
     @property
     def ended(self) -> bool:
@@ -151,6 +158,13 @@ class StandStop(_Record):
     after: Annotated[tuple[str, ...], _doc("Up to eight ids whose tasks have ended. Take them off.")] = ()
 
 
+class AwaitedRobot(_Record):
+    """A silent robot that may hold a grant. Other vehicles creep where it may."""
+
+    robot: str
+    owners: Annotated[tuple[str, ...], _doc("The stations at whose crossings that is.")]
+
+
 class Station(_Record):
     """An induct station or a mirror. For one that is silent, the client makes up a record with no `time`, and
     the phase `down`, or `retired` if its replicas say so. So it does for one whose plan is unconfirmed."""
@@ -170,6 +184,7 @@ class Station(_Record):
     carried: Annotated[int | None, _doc("Likewise.")] = None
     overdue: Annotated[int, _doc("Also those of retired stations whose ledgers it has taken over.")] = 0
     held_up: Annotated[int, _doc("Other carried parcels, whose robots have long waited to unload.")] = 0
+    at_risk: Annotated[int, _doc("Open tasks that may miss their cutoffs, or have.")] = 0
     unfetched: Annotated[int, _doc("Waiting parcels whose line has not moved for `give_up_s`.")] = 0
     blocked: Annotated[int, _doc("Waiting parcels that none of their chutes can take now.")] = 0
     fault: Annotated[str, _doc("What is wrong with its belt's driver or its dock link, if anything.")] = ""
@@ -182,6 +197,11 @@ class Station(_Record):
     zone: Annotated[str | None, _doc("The computers that it may fail together with.")] = None
     needs_zones: Annotated[tuple[str, ...], _doc("Other zones whose loss would now stop its belt.")] = ()
     hears_rival_plan: Annotated[bool, _doc("A node that it has lately heard by radio holds one.")] = False
+    awaited: Annotated[tuple[AwaitedRobot, ...], _doc("Only the keepers of the owners' rolls know.")] = ()
+    crawl_waits_for: Annotated[
+        tuple[str, ...] | None,
+        _doc("Null unless the plan crawls, and this station calls its roll: who has yet to answer that."),
+    ] = None
     gets_undated: Annotated[bool, _doc("It has had a submission with no date in the last day.")] = False
     forgetting: Annotated[
         float, _doc("How much is gone, from 0 to 1, of the time until it refuses submissions with no date.")

@@ -6,7 +6,6 @@ from skerry.model.tasks import StatusCode, TaskRequest
 from skerry_testbed.history import events
 from skerry_testbed.sim.http import START_UNIX_S
 from skerry_testbed.world.scenario import FaultSpec
-from tests.known_issues import expect, known_issue
 from tests.sim.sim_site import EJECT, HOME, SimSite
 from tests.world.floors import fleet_setup_of, open_rows
 
@@ -21,10 +20,7 @@ def delivered(site, prefix):
     return sum(drop.task.startswith(prefix) and drop.at is not None for drop in drops)
 
 
-@pytest.mark.parametrize(
-    "priority",
-    [1, pytest.param(0, marks=known_issue(2051, "a cutoff counts as a minute of waiting at most"))],
-)
+@pytest.mark.parametrize("priority", [1, 0])
 def test_a_parcel_that_is_due_soon_passes_those_that_have_hours(priority):
     site = SimSite(fleet_setup_of(open_rows(12, 3), robots=[(3, 1)]))
     site.run(1)
@@ -41,7 +37,7 @@ def test_a_parcel_that_is_due_soon_passes_those_that_have_hours(priority):
     save("urgent", 100, priority)
     site.run(100)
     assert delivered(site, "") >= 6
-    expect(delivered(site, "urgent"), "it has missed its cutoff")
+    assert delivered(site, "urgent")
 
 
 @pytest.mark.parametrize("is_cut", [False, True])

@@ -7,6 +7,7 @@ fleet can be made ready first, and begin together at the run's second 0.
 import os
 import socket
 from bisect import bisect_left
+from collections.abc import Callable
 from contextlib import closing
 from functools import cached_property, partial
 from pathlib import Path
@@ -24,7 +25,7 @@ from skerry.runtime.logs import log_as
 from skerry.runtime.robot_process import run_robot
 from skerry.site_plan import LabelledDisk
 from skerry_testbed.history import NodeRecorder, events
-from skerry_testbed.link_emulator.node_radio import EmulatedRadio
+from skerry_testbed.link_emulator.dispatched_radio import radio_of
 from skerry_testbed.machine.run_context import RunContext, bind_tcp
 from skerry_testbed.machine.true_clock import DriftingClock
 from skerry_testbed.process import emulated_drivers as drivers
@@ -33,7 +34,7 @@ from skerry_testbed.process.fork_server import Spawn
 from skerry_testbed.process.memory_sampler import learn_classes, sample_memory_regularly
 from skerry_testbed.process.old_or_empty_disk import RollbackDisk
 from skerry_testbed.world.emulated_hardware import EmulatedChute, EmulatedConveyor, declare_hardware
-from skerry_testbed.world.hardware import sensors_with_stands
+from skerry_testbed.world.hardware import Answer, StationCall, sensors_with_stands
 from skerry_testbed.world.route_orders import chassis_of
 
 _UPTIME_S = 1000.0
@@ -70,9 +71,11 @@ class _Incarnation:
         self._writer = run_context.writer(name)
         if self._node < Kind.EJECT:
             self._writer.create_files()
-        folder = run_context.folder / "disks" / name
+        folder, undo_folder = run_context.folder / "disks" / name, run_context.undo_logs / name
         holds_tasks = Kind.INDUCT <= self._node < Kind.EJECT
-        self._disk = RollbackDisk(folder, self._writer.clock, spawn.disk, spawn.crashed_at, holds_tasks)
+        self._disk = RollbackDisk(
+            folder, self._writer.clock, spawn.disk, spawn.crashed_at, holds_tasks, undo_folder
+        )
         run_context.shared_memory.claiming[self._node_index] = False
         self._world_client = WorldClient(run_context, spawn.node, listens=True, ready=False)
 
@@ -80,7 +83,7 @@ class _Incarnation:
         self._clock = DriftingClock(Random().uniform(0, _UPTIME_S), rate).now
 
     def as_robot(self) -> NoReturn:
-        radio = EmulatedRadio(self._run_context, self._node)
+        radio = radio_of(self._run_context, self._node)
         recorder = drivers.RobotRecorder(self._writer, self._node, self._run_context.shared_memory.claiming)
         assembly = self._assemble(recorder, Random())
         world = self._world_client
@@ -100,7 +103,7 @@ class _Incarnation:
         run_context, node = self._run_context, self._node
         listener = bind_tcp((run_context.machines.listen, run_context.http[node][1]))
         listener.listen(_BACKLOG)
-        radio, world = EmulatedRadio(run_context, node), WorldClient(run_context, node, listens=False)
+        radio, world = radio_of(run_context, node), WorldClient(run_context, node, listens=False)
         dock = EmulatedDock(self._world_client, alone=True)
         unplugged, node_index = run_context.shared_memory.unplugged, self._node_index
 
@@ -114,20 +117,23 @@ class _Incarnation:
         file = self._transfer_file("belt")
         self._await_start()
         stand = sensors_with_stands(run_context.fleet_setup).get(node)
-        conveyor = EmulatedConveyor(world.ask, senses=not stand or stand.gate, diverts=not stand)
+        conveyor = EmulatedConveyor(self._sensors(world), senses=not stand or stand.gate, diverts=not stand)
         induct.run(server, radio=radio, conveyor=conveyor, belt_file=file, dock=dock, wire=wire)
 
     def as_eject(self) -> NoReturn:
         full, node_index = self._run_context.shared_memory.chute_full, self._node_index
-        gate = EmulatedChute(
-            WorldClient(self._run_context, self._node, listens=False).ask, lambda: full[node_index]
-        )
+        world = WorldClient(self._run_context, self._node, listens=False)
+        gate = EmulatedChute(self._sensors(world), lambda: full[node_index])
         dock = EmulatedDock(self._world_client, alone=True)
         assembly = self._assemble(NodeRecorder(self._writer, self._node), SystemRandom())
-        radio = EmulatedRadio(self._run_context, self._node) if assembly.has_a_radio else None
+        radio = radio_of(self._run_context, self._node) if assembly.has_a_radio else None
         self._await_start()
         eject = assembly.eject(dock, self._wire, gate, radio)
         run_eject(eject, dock=dock, wire=self._wire, radio=radio, clock=self._clock)
+
+    def _sensors(self, world: WorldClient) -> Callable[[StationCall], Answer]:
+        changes = self._run_context.shared_memory.parcel_changes
+        return drivers.SensorReadings(world.ask, changes[self._node_index : self._node_index + 1]).ask
 
     def _transfer_file(self, name: str) -> LabelledDisk:
         """It is always kept, whatever a fault does to the node's own disk."""
