@@ -108,18 +108,47 @@ def test_a_robot_that_hears_of_its_new_parcel_before_it_hears_of_losing_the_old_
     assert (passed_on.robot, records(rig)[1]) == (0, passed_on)
 
 
-def test_solid_robots_that_stand_in_a_line_are_named_in_its_order() -> None:
-    """Whenever they joined it, and however long it stands."""
+def test_a_loaded_robots_new_claim_is_passed_on_as_soon_as_it_is_no_longer_held_down() -> None:
+    rig = hall(20, 35, halted=False, far_choices=1, choices=1)
+    station = rig.members[INDUCT]
+    rig.offer("a")
+    rig.run(1.2)
+    assert listed_with(rig, "b") == {"a": 0, "b": 1}
+    station.participant.award([1], station.now)
+    rig.run(0.5)
+    assert rig.view(INDUCT)["b"] == 1
+    rig.run(1)
+    assert rig.view(INDUCT)["b"] == 0
+
+
+def solid_line() -> Rig:
+    """Robots 2, 0 and 1 stand in it, in that order."""
     setup = fleet_setup_of(HALL, f"fleet = {{ robots = 1 }}\n{TWO_BERTHS}")
     rig, dock = Rig(floor=setup.floor, choices=1, far_choices=1), setup.floor.cell_of(INDUCT)
     line = layout_of(setup.floor, setup.equipment).bays[INDUCT].line
     rig.station()
+    rig.members[INDUCT].context.equipment = setup.equipment
     for robot, cell in enumerate([line[1], line[2], line[0]]):
         bidder = rig.robot(robot, dock, halted=False)
         member = rig.members[robot]
         member.context.equipment = setup.equipment
         bidder.on_availability(Availability(dock, 1.0, dock, 0.0, False, True, exact_cell=cell), member.now)
         rig.run(2.2)
+    return rig
+
+
+def test_a_claim_in_a_line_is_not_made_again_while_the_line_takes_its_usual_time() -> None:
+    rig = solid_line()
+    rig.run(LEASE_S)  # a robot that has just started renews each claim by a record
+    listed_with(rig, "a")
+    tied = records(rig)
+    rig.run(14)
+    assert records(rig) == tied
+
+
+def test_solid_robots_that_stand_in_a_line_are_named_in_its_order() -> None:
+    """Whenever they joined it, and however long it stands."""
+    rig = solid_line()
     for task in "abc":
         rig.offer(task)
         rig.run(1.2)

@@ -14,7 +14,7 @@ together may leave in any order (`pickup_order`), so there a robot that overtake
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from skerry.auction.bidding.config import BiddingConfig
+from skerry.auction.bidding.config import HELD_UP_S, BiddingConfig
 from skerry.auction.bidding.damping import Damping
 from skerry.auction.consensus.claim import LAST_COUNT, TENTHS, Claim, bid_key_of
 from skerry.auction.consensus.claim_table import ClaimTable
@@ -33,8 +33,6 @@ _AGREEMENT_M_S = 400.0
 """A name must have crossed the site before the next sets out. News goes about twice this fast."""
 _LATE_S = 1.5
 """A robot says when it has arrived. One that is this late in saying so has probably stopped."""
-_ARRIVING_S = 2.0
-"""The order of robots that are farther off would change again, and each change costs two records."""
 _IN_THE_BAY = 1e6
 """A robot that has a place comes before any that only says how long it has waited."""
 
@@ -102,7 +100,7 @@ class BidsAhead:
         arriving = [
             bid
             for intent in inbound
-            if intent.remaining_s(logical_now_s) <= _ARRIVING_S
+            if intent.remaining_s(logical_now_s) <= self._config.approach_s
             and not intent.halted
             and (bid := self._bid(intent, (), logical_now_s))
         ]
@@ -173,7 +171,7 @@ class BidsAhead:
         if expiry * INTERVAL_S < logical_now_s + _LEAST_LEASE_S or _is_late(intent, logical_now_s):
             return None
         remaining_s = intent.remaining_s(logical_now_s)
-        cost_s = max(0.0, remaining_s)
+        cost_s = max(HELD_UP_S if context.equipment.is_solid and not halted else 0.0, remaining_s)
         for parcel in earlier:
             at_dock = Trips(context, context.floor.cell_of(context.me), cost_s, intent.speed_m_s)
             cost_s = at_dock.after(parcel).cost_s(context.me)

@@ -2,6 +2,10 @@
 
 from dataclasses import dataclass
 
+HELD_UP_S = 10.0
+"""A bid allows this long for a line, or for whatever has made its robot late. Each bid that falls overdue
+costs a record. It is under half of `outbid_margin_s`, or the robot would correct the bid."""
+
 
 @dataclass(frozen=True, slots=True)
 class BiddingConfig:
