@@ -8,8 +8,9 @@ from skerry.model.node_names import Kind, NodeId, kind_of
 from skerry.model.orders import Order
 from skerry.model.ports import Label, NodeContext, Route
 from skerry.model.real_hardware import Real
-from skerry.transfer.hardware import Aim, Monitor, OrderTaker, Pose
+from skerry.transfer.hardware import Aim, Monitor, Pose, Profile
 from skerry_testbed.world import hardware
+from skerry_testbed.world.fleet_setup import FleetSetup
 from skerry_testbed.world.hardware import Answer, Pursue, Report, StationCall
 from skerry_testbed.world.scenario import Scenario
 
@@ -55,7 +56,7 @@ class EmulatedChassis:
         return replace(pose, done=False, to_go_m=None, to_go_s=None)
 
 
-class OrderedChassis(EmulatedChassis, OrderTaker):
+class OrderedChassis(EmulatedChassis):
     """Of a vehicle that has only a scanner. `pursue` takes a lift on the cell where it stands, or None."""
 
     def __init__(self, speed_m_s: float, tell: Callable[[Pursue], None]) -> None:
@@ -79,6 +80,12 @@ class OrderedChassis(EmulatedChassis, OrderTaker):
         return self.latest.pose if self.is_at_rest else replace(self.latest.pose, done=False)
 
 
+def chassis_of(fleet_setup: FleetSetup, robot: NodeId, tell: Callable[[Pursue], None]) -> EmulatedChassis:
+    """The kind that the scenario asks for."""
+    kind = OrderedChassis if fleet_setup.scenario.scanner else EmulatedChassis
+    return kind(fleet_setup.speeds_m_s[robot], tell)
+
+
 class EmulatedConveyor(Monitor):
     """An induct station's conveyor."""
 
@@ -91,9 +98,7 @@ class EmulatedConveyor(Monitor):
         diverts: bool = True,
     ) -> None:
         self._ask = ask
-        self._tracks = tracks
-        self._senses = senses
-        self._diverts = diverts
+        self.profile = Profile(senses or tracks, withdraws=tracks, takes_back=tracks, diverts=diverts)
 
     def is_clear(self) -> bool:
         return bool(self._ask(hardware.IsClear()).yes)
@@ -104,20 +109,8 @@ class EmulatedConveyor(Monitor):
     def has_passed(self, task: str) -> bool | None:
         return self._ask(hardware.HasPassed(task)).yes
 
-    def has_a_sensor(self) -> bool:
-        return self._senses or self._tracks
-
     def is_waiting(self, task: str) -> bool | None:
         return self._ask(hardware.IsWaiting(task)).yes
-
-    def takes_back(self) -> bool:
-        return self._tracks
-
-    def diverts(self) -> bool:
-        return self._diverts
-
-    def withdraws(self) -> bool:
-        return self._tracks
 
     def withdraw(self, task: str) -> None:
         self.close(task)

@@ -6,6 +6,14 @@ from dataclasses import dataclass
 @dataclass(frozen=True, slots=True)
 class GossipConfig:
     beacon_s: float = 0.25
+    wave_s: float = 0.2
+    """The time between two waves."""
+    busy_share: float = 0.7
+    """News travels in waves once this share of such periods has had some, over the last few seconds."""
+    wave_beacon_s: float = 0.33
+    """The time between a node's beacons while there are waves."""
+    wave_copies: int = 2
+    """A node beside a weak link sends a wave's frame this many times at once, in the place of repeats."""
     shared_relays: int = 2
     """A link is weak unless its ends have this many relays in common."""
     spare_relays: int = 3

@@ -1,0 +1,189 @@
+"""The part of a vehicle's way that has been released, and the orders that release it.
+
+The *way* begins with the last cell whose middle the vehicle has reached, and runs on along the route.
+"""
+
+from cmath import phase, rect
+from math import ceil, inf, pi, remainder, sqrt, tau
+
+from skerry.floors.floor import Cell
+from skerry.grants.holder import Holder
+from skerry.model.orders import ON_A_POINT_M, SLIGHT_BEND_RAD, Order, Point, Progress
+from skerry.robot.pilot.limits import LEAST_M, Limits, Profile, rolls
+
+_STEP_S = 0.05  # by which its robot may be late
+_LEAST_BEND_RAD = 0.02
+_BEND_M = 0.02  # the part of a step that has the limit of the bend before it
+
+
+class Base:
+    def __init__(self, limits: Limits, holder: Holder, turn_s: float) -> None:
+        self.limits, self.turn_s = limits, turn_s
+        self.way: list[Cell] = []
+        self.order = Order(holder.order_id)
+        self.last_point = 0
+        """The number of the last that has been released."""
+        self.is_over = False
+        """The vehicle has carried out the whole order, so the next points begin a new one."""
+        self._holder = holder
+        self._middles: list[int] = []  # for each released step, the number of its last point
+        self._new_points: list[Point] = []
+        self._end = 0j  # where the base ends
+        self._heading = 0.0  # there
+        self._may_be_met = True  # head on, as it comes to the end of its base
+        self._creep_end = Point(0.0, 0.0, 0)
+        self._creep_ends = 0  # the number of that point, if a creep of the last step ends there
+
+    @property
+    def steps(self) -> int:
+        return len(self._middles)
+
+    @property
+    def end_cell(self) -> Cell:
+        return self.way[len(self._middles)]
+
+    def on_progress(self, progress: Progress) -> bool:
+        """True if the vehicle has reached another cell's middle."""
+        middles, before = self._middles, len(self._middles)
+        if progress.order == self.order.id:
+            while middles and middles[0] <= progress.passed:
+                del middles[0], self.way[0]
+            self.is_over = progress.passed == self.last_point and not progress.driving
+        if self.is_over:
+            self._end, self._heading = complex(progress.x_m, progress.y_m), progress.heading_rad
+        return len(middles) < before
+
+    def cancel(self) -> None:
+        self.order, self.last_point, self.is_over = Order(self._holder.new_order()), 0, False
+        self._middles.clear()
+        self._may_be_met, self._creep_ends = True, 0
+
+    def begin(self, cell: Cell) -> None:
+        """Call it before adding points. `cell` is the one that the vehicle reports."""
+        if self.is_over:
+            start = Point(self._end.real, self._end.imag, cell)
+            self.order, self.is_over = Order(self._holder.new_order(), (start,)), False
+            self.last_point = self._creep_ends = 0
+
+    def add_step(self, profile: Profile, *, is_crossed: bool) -> None:
+        """Releases the way's next cell. The vehicle may stand part of the way there, or a little aside."""
+        origin, goal = self.end_cell, self.way[self.steps + 1]
+        if self.has_to_turn and self.limits.backs_within_m == inf:
+            self.add_turn()
+        bend_rad = abs(self._turn_rad()) if is_crossed else 0.0
+        if _LEAST_BEND_RAD < bend_rad <= SLIGHT_BEND_RAD and profile[0][0] > 2 * _BEND_M:
+            profile = (_BEND_M, min(profile[0][1], self.limits.speeds.into_a_bend_m_s(bend_rad))), *profile
+        middle, length_m = self.limits.middle(goal), profile[-1][0]
+        left_m, self._creep_ends = abs(run := middle - self._end), 0
+        for part, (ends_m, limit_m_s) in enumerate(profile[:-1]):
+            if (before_m := length_m - ends_m) < left_m - LEAST_M:
+                place = middle - run * before_m / left_m
+                self._add(
+                    Point(place.real, place.imag, origin if 2 * before_m > length_m else goal, limit_m_s)
+                )
+                if limit_m_s < profile[part + 1][1]:
+                    self._creep_ends, self._creep_end = self.last_point, self._new_points[-1]
+        self._add(Point(middle.real, middle.imag, goal, profile[-1][1]))
+        self._middles.append(self.last_point)
+        self._may_be_met = profile[-1][1] < self.limits.speeds.top_m_s
+        self._end, self._heading = middle, phase(run) if left_m >= LEAST_M else self._heading
+
+    def add_turn(self) -> None:
+        """Has the vehicle turn towards the way's next cell at the end of its base, as far as is safe.
+
+        It checks its circle as it begins each part of a turn. So the parts are small where another may back
+        into the circle, and only one is released where another may drive through it."""
+        turn_rad, is_careful = self._turn_rad(), self._lacks_room
+        is_whole = not is_careful and self.limits.backs_within_m < inf
+        parts = 1 if is_whole else ceil(abs(turn_rad) / self.limits.speeds.turn_step_rad)
+        for _ in range(1 if is_careful else parts):
+            self._heading += turn_rad / parts
+            self._add(Point(self._end.real, self._end.imag, self.end_cell, facing_rad=self._heading))
+
+    def can_back_up(self, cell: Cell, progress: Progress) -> bool:
+        return (
+            abs(complex(progress.x_m, progress.y_m) - self.limits.middle(cell)) < self.limits.backs_within_m
+        )
+
+    def add_reverse(self) -> None:
+        """Backs the vehicle onto the first cell of its way. It backs straight, if that ends near enough."""
+        middle, facing = self.limits.middle(self.way[0]), rect(1, self._heading)
+        aside_m = ((self._end - middle) / facing).imag
+        self._end = end = middle + 1j * aside_m * facing if abs(aside_m) <= ON_A_POINT_M else middle
+        self._add(Point(end.real, end.imag, self.way[0], self.limits.speeds.reverse_m_s, in_reverse=True))
+        self._may_be_met = True
+
+    def send(self, goal: Cell | None) -> None:
+        """Makes `order` of the points that have been added. `goal` is where the route ends."""
+        order, goal = self.order, None if goal == self.end_cell else goal
+        if self._new_points:
+            first = self.last_point - len(self._new_points)
+            self.order = Order(order.id, (order.points[-1], *self._new_points), first, goal)
+            self._new_points.clear()
+        elif goal != order.goal and (goal is None or order.goal is None):
+            self.order = Order(order.id, order.points[-1:], self.last_point, goal)
+
+    @property
+    def has_to_turn(self) -> bool:
+        """On the spot at the end of its base, for the next step."""
+        turn_rad = abs(self._turn_rad())
+        return turn_rad > SLIGHT_BEND_RAD or (
+            turn_rad > self.limits.speeds.turn_step_rad and self._lacks_room
+        )
+
+    @property
+    def pauses_to_turn(self) -> bool:
+        """A vehicle checks its circle only as it begins a turn. So it first has to stand until any other has
+        stopped, if that may be coming head on, or may pass through the circle without seeing its body."""
+        return self._may_be_met or self._lacks_room
+
+    def spare_s(self, progress: Progress) -> float:
+        """For how long after this report the next cell can be held back, without slowing the vehicle."""
+        if self.is_over:
+            return 0.0
+        is_taken, speeds = progress.order == self.order.id, self.limits.speeds
+        left_m, place = 0.0, complex(progress.x_m, progress.y_m)
+        if (points := self._creep_ends - (progress.passed if is_taken else 0)) > 0:
+            end = self._creep_end
+            return inf if points > 1 else abs(complex(end.x_m, end.y_m) - place) / end.limit_m_s
+        for cell in self.way[1 : self.steps + 1]:
+            left_m += abs((middle := self.limits.middle(cell)) - place)
+            place = middle
+        lag_s, accel = speeds.scanner.order_s[1] + _STEP_S, speeds.accel_m_s2
+        heading = self._heading if self.steps else progress.heading_rad
+        if not rolls(heading, next_heading := self._next_heading()):
+            turn_s = self.turn_s * abs(remainder(next_heading - heading, tau)) / (pi / 2)
+            return max(left_m / speeds.top_m_s, sqrt(2 * left_m / accel)) + turn_s - lag_s
+        speed = progress.speed_m_s
+        peak = min(speeds.top_m_s, sqrt(speed * speed / 2 + accel * left_m))  # at which it begins to brake
+        level_m = left_m - (2 * peak * peak - speed * speed) / (2 * accel)
+        return (peak - speed) / accel + level_m / peak - lag_s if peak else 0.0
+
+    def ends_of_its_step(self, cell: Cell, progress: Progress) -> tuple[Cell, Cell]:
+        """The cells behind and ahead of a vehicle that is nearest to this one. They are the same if it
+        stands on the middle."""
+        middle = self.limits.middle(cell)
+        off = complex(progress.x_m, progress.y_m) - middle
+        if abs(off) <= ON_A_POINT_M:
+            return cell, cell
+        runs = {other: self.limits.middle(other) - middle for other in self.limits.neighbours(cell)}
+        other = min(runs, key=lambda one: abs(phase(runs[one] / off)) if runs[one] else inf)
+        faces_it = (runs[other] * rect(1, -progress.heading_rad)).real > 0
+        return (cell, other) if faces_it else (other, cell)
+
+    @property
+    def _lacks_room(self) -> bool:
+        cell = self.end_cell
+        room_m = self.limits.room_to_turn_m(cell)
+        return room_m < ON_A_POINT_M and room_m < abs(self._end - self.limits.middle(cell))
+
+    def _turn_rad(self) -> float:
+        return remainder(self._next_heading() - self._heading, tau)
+
+    def _next_heading(self) -> float:
+        run = self.limits.middle(self.way[self.steps + 1]) - self._end
+        return phase(run) if abs(run) > 2 * ON_A_POINT_M else self._heading
+
+    def _add(self, point: Point) -> None:
+        self._new_points.append(point)
+        self.last_point += 1
