@@ -121,6 +121,20 @@ def test_a_loaded_robots_new_claim_is_passed_on_as_soon_as_it_is_no_longer_held_
     assert rig.view(INDUCT)["b"] == 0
 
 
+@pytest.mark.parametrize("is_closed", [True, False])
+def test_a_loaded_robot_withdraws_its_claim_only_if_the_station_does_not_end_it(is_closed: bool) -> None:
+    rig = hall(0, 30, halted=False, far_choices=1, choices=1)
+    rig.offer("a")
+    rig.run(2)
+    rig.place(0, 100, halted=False, free_in_s=106)
+    rig.run(1.5)
+    assert rig.agreed() == {"a": 0}
+    if is_closed:
+        rig.members[INDUCT].participant.close("a", rig.members[INDUCT].now)
+    rig.run(4)
+    assert rig.agreed() == ({} if is_closed else {"a": 1})
+
+
 def solid_line() -> Rig:
     """Robots 2, 0 and 1 stand in it, in that order."""
     setup = fleet_setup_of(HALL, f"fleet = {{ robots = 1 }}\n{TWO_BERTHS}")

@@ -104,7 +104,7 @@ def test_under_a_new_key_each_node_holds_only_what_was_said_under_it() -> None:
 
 @pytest.mark.parametrize("halted", [False, True])
 def test_a_new_key_changes_no_honest_claim(halted: bool) -> None:
-    rig = hall(10, 50, halted=halted)
+    rig = hall(20, 50, halted=halted)
     rig.offer("a", "b", "c")
     rig.run(20)
     claims, changes = rig.agreed(), rig.view_changes

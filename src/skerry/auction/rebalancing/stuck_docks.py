@@ -20,7 +20,7 @@ _AVOIDED_S = 300.0
 """After the last that was stuck, so that a robot can't go round several for ever."""
 _OTHERS_TURN_S = 15.0
 """A blocked belt asks for only one robot, and the fault may be that robot's. So it leaves for this long even
-if it has no other work, and another robot can claim the parcel."""
+if it has no other work, provided that it hears of another robot, which can then claim the parcel."""
 _LONGEST_GAP_S = 5.0
 """Between two reviews. The rest of a longer one was a pause, or a jump of the clock."""
 
@@ -70,7 +70,9 @@ class StuckDocks:
         unheard = adverts.unheard_since(self._observed_s - UNHEARD_PERIODS * adverts.site_wide_s)
         if any(induct not in self._stuck for induct in (*stations_with_parcels(), *calling, *unheard)):
             return self._stuck
-        return self._blocked if self._observed_s < self._stuck_s + _OTHERS_TURN_S else []
+        bidders = (robot for robot in self._context.robots if adverts.leases.renewed_s(robot))
+        is_over = self._observed_s >= self._stuck_s + _OTHERS_TURN_S
+        return [] if is_over or all(robot == self._context.me for robot in bidders) else self._blocked
 
     def _forget_cleared(self) -> None:
         """A station that was blocked and says so no longer has loaded a robot."""
