@@ -22,6 +22,18 @@ Seed 1 of cutoffs.toml, in `sim`:
 The order on the belt is the whole gain here, since a robot comes to each belt every 10 to 20 s anyway. I had expected the worth to matter, and to cost deliveries by drawing robots for a whole belt. One seed shows neither. It is kept because it lists an urgent parcel first from the start, so fewer claims change, and because a quiet belt has no other way to draw a robot sooner.
 The scenario has one chute for each parcel, so the choice of chute is tested and not measured.
 
+## Fresh seeds
+Seeds 101 to 105 in `sim`, at 18401a9d, which also has the round's other changes up to then:
+
+| | tight parcels late | others late | deliveries an hour | longest belt wait of a saved parcel | promise 10 broken |
+| --- | --- | --- | --- | --- | --- |
+| before | 38 of 343 | 0 | 4,080, 4,050, 3,888, 4,110, 4,032 | 291, 333, 279, 381, 342 s | 502 times |
+| after | 0 of 349 | 0 | 4,068, 4,038, 3,948, 4,128, 4,092 | 324, 332, 341, 496, 294 s | never |
+
+The least slack at delivery was 25 s. Claims kept fell from 96% to 94%. `central` had none of 91 late on seed 101.
+
+With all of the fuzzer's cutoffs between 0 and 600 s, one seed of 84 seemed to break promise 10. A priority that had never been acknowledged had taken effect, and the history had only those that were granted. It now has each request too.
+
 ## Options that were not built
 - **A larger cap on the lead** breaks the promise whenever idle parcels have waited for longer than the cap, as after an emergency stop.
 - **A bound on waiting by time** has the same flaw: after a stop of 15 minutes, every idle parcel would go before an urgent one. The bound is 64 overtakings, which is four full belts.
@@ -29,4 +41,5 @@ The scenario has one chute for each parcel, so the choice of chute is tested and
 
 ## The warning
 A forecast is made when somebody asks, and is shared by the answers of one second until a row changes. A routine turn does nothing for it, and a pickup updates one mean. `Task.expected_at` and `at_risk` don't count when two tasks are compared, so a client that looks for changes sees none from the clock alone.
+In that run of `central`, the time given at a parcel's saving was off by 16 s at p50 and 96 s at p95, with belt waits of up to 234 s. The time given at its pickup was off by 1 s at p95, with robots that pass through each other. Three of 128 tight parcels read `at_risk` when they were saved, and all three made it.
 The console raises a destination with one stamped command for each parcel. A single command that named only the destination could act minutes late, on parcels that came after it.
