@@ -36,6 +36,7 @@ from skerry_testbed.fuzz.evacuation_operator import EVACUATION_SEEDS, draw_evacu
 from skerry_testbed.fuzz.lif_cases import LIF_SEEDS, on_a_lif_layout
 from skerry_testbed.fuzz.one_way_floors import FIRST_ONE_WAY_SEED
 from skerry_testbed.fuzz.random_scenario import SHORT_RETENTION_S, Case, draw_case, draw_floor
+from skerry_testbed.fuzz.scanner_cases import SCANNER_SEEDS, with_scanners
 from skerry_testbed.fuzz.solid_cases import REPLANNED_SOLID_SEEDS, SOLID_SEEDS, with_solid_robots
 from skerry_testbed.fuzz.stand_cases import STAND_SEEDS, draw_stand_case
 from skerry_testbed.fuzz.transfer_nemesis import FIRST_SEED
@@ -90,6 +91,8 @@ def draw_any_case(seed: int) -> Case:
         return for_the_upkeep(case, rng)
     if seed in BELT_SEEDS:
         return for_the_belts(case, rng)
+    if seed in SCANNER_SEEDS:
+        return with_scanners(case, rng)
     if seed in LIF_SEEDS:
         return on_a_lif_layout(case, rng)
     if seed in SOLID_SEEDS or seed in REPLANNED_SOLID_SEEDS:

@@ -9,6 +9,7 @@ import cmath
 import dataclasses
 import math
 from contextlib import suppress
+from functools import partial
 from itertools import pairwise, product
 from random import Random
 
@@ -24,19 +25,18 @@ _Pairs = list[tuple[str, str]]
 
 
 def on_a_lif_layout(case: Case, rng: Random) -> Case:
-    def draw_floor(rng: Random, like: Floor) -> Floor:
-        actions = (
-            ["pick"] * len(like.inducts)
-            + ["drop"] * len(like.ejects)
-            + ["startCharging"] * len(like.chargers)
-        )
-        while True:
-            with suppress(BadInput):
-                return draw_sketch(rng, actions).floor(speed_m_s=case.scenario.fleet.speed_m_s[1])
-
+    draw_floor = partial(draw_layout, top_m_s=case.scenario.fleet.speed_m_s[1])
     if rng.random() < 2 / 3:
         return with_solid_robots(case, rng, draw_floor)
     return dataclasses.replace(case, floor=draw_floor(rng, case.floor))
+
+
+def draw_layout(rng: Random, like: Floor, top_m_s: float) -> Floor:
+    """With as many stations and chargers."""
+    actions = ["pick"] * len(like.inducts) + ["drop"] * len(like.ejects)
+    while True:
+        with suppress(BadInput):
+            return draw_sketch(rng, actions + ["startCharging"] * len(like.chargers)).floor(speed_m_s=top_m_s)
 
 
 def draw_sketch(rng: Random, actions: list[str]) -> Sketch:

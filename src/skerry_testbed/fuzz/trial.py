@@ -33,6 +33,7 @@ from skerry_testbed.fuzz.plan_confirmer import PlanConfirmer
 from skerry_testbed.fuzz.random_scenario import Case
 from skerry_testbed.fuzz.recovery import Recovery
 from skerry_testbed.fuzz.rerouter import Rerouter
+from skerry_testbed.fuzz.scanner_cases import is_replanned_with_scanners, may_stand_for_long
 from skerry_testbed.fuzz.site_operator import SiteOperator, changes_the_site
 from skerry_testbed.fuzz.solid_cases import REPLANNED_SOLID_SEEDS
 from skerry_testbed.fuzz.stand_cases import StandNemesis
@@ -103,7 +104,7 @@ def run_trial(
     case = draw_any_case(seed)
     run_on |= not case.has_deadline
     site_changes &= not (case.cross_examined or case.keeps_its_plan)
-    is_replanned = site_changes and seed in REPLANNED_SOLID_SEEDS
+    is_replanned = site_changes and (seed in REPLANNED_SOLID_SEEDS or is_replanned_with_scanners(seed, case))
     site_changes &= not case.scenario.traffic
     if restoring := site_changes and restores_backups(case):
         case = with_time_to_rebuild(case)
@@ -175,6 +176,8 @@ def run_trial(
         if site_operator:
             violations = list(_through_changes(judgement.violations, history, site_operator))
             reached += site_operator.counts
+        if may_stand_for_long(case.scenario):  # a deadlock still shows, as a task that never ends
+            violations = [one for one in violations if one.clause != "long stand"]
         failures = [Failure(one.clause, str(one)) for one in violations if not full.excuse(one, history)]
         failures += [Failure("needless wait", story) for story in confirmer.needless_waits(evidence)]
         for onlooker in (site_operator, nemesis.witness, nemesis.drains):
