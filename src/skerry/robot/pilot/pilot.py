@@ -30,6 +30,7 @@ _BACKS_AFTER_S, _GIVES_WAY_AFTER_S = 2.5, 0.6  # barred between two cells
 _YIELDS_S = 2.0  # after it has backed up
 _BACKS_FOR_S = 10.0  # barred in reverse, until it tries forwards again
 _REMEMBERED_S = 5.0  # a cell before which it was barred
+_KEPT_WAITING_S = 2.5  # by vehicles that move, until the navigator is told
 _SIGHT_STEPS = 3  # along the route, beyond the base
 
 
@@ -286,7 +287,8 @@ class Pilot:
             self._barred_before = barred
         around = base.limits.floor.ground.around(self.stop_cell)
         near = {*around, *base.way[1 : base.steps + 1 + _SIGHT_STEPS]} - {cell}
-        seen = {*self._neighbours.standing_on((one for one in near if one >= 0), now), *barred}
+        waits_for = base.way[1:2] if not base.steps and now > self._needs_since + _KEPT_WAITING_S else ()
+        seen = {*waits_for, *self._neighbours.standing_on((one for one in near if one >= 0), now), *barred}
         self.sight = tuple(sorted(seen))
 
     def _intent(self, cell: Cell, spare_s: float) -> Intent:
