@@ -22,7 +22,6 @@ class Visit:
     token: str
     number: int
     heard_at: float
-    unproven_in: int  # the robot's incarnation, if no permit from before that one counts; otherwise 0
     is_blocked: bool  # the chute is, so the request asks only where to send the robot
     avoid: tuple[NodeId, ...] = ()  # chutes that the robot has found silent
     bound_for: NodeId = NOBODY  # its own chute, if it has come only to ask the way
@@ -36,6 +35,7 @@ class Visit:
     rests_until: float = -inf  # no permit is asked for before this, unless the gate comes clear
     evidence: Evidence = Evidence.NONE  # the vehicle's
     other_name: str = ""  # the vehicle's name for its load, if that is not the label's barcode
+    loading: int = 0  # the number of the one from which the robot comes
     withdrawn: bool = False  # the request is repeated only to learn when the ledger can commit
     recalled: tuple[int, ...] = ()  # its latest requests that were; a refusal of one still stands
     battery_low: bool = False

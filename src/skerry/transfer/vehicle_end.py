@@ -25,11 +25,11 @@ from skerry.floors import guard
 from skerry.floors.floor import Cell
 from skerry.model.evidence import Evidence
 from skerry.model.node_names import Kind, NodeId, id_of, kind_of, name_of
-from skerry.model.ports import Datagram, Docking, Label, Link, NodeContext
+from skerry.model.ports import LIFT_PATIENCE_S, Datagram, Docking, Link, NodeContext
 from skerry.model.real_hardware import Real
 from skerry.transfer.deck import Deck, DeckFile
 from skerry.transfer.deck_checks import is_missing, sensor_agrees
-from skerry.transfer.hardware import Lift, Pose
+from skerry.transfer.hardware import SENSOR_LAG_S, Lift, Pose
 from skerry.transfer.interlock import (
     HOLD_S,
     NONCE_BYTES,
@@ -88,7 +88,6 @@ class VehicleEnd:
         unused_holds: set[bytes],
         speed_m_s: Callable[[], float],
         *,
-        bench: bool,
         is_trusted: bool,
     ) -> None:
         """`unused_holds` are those that this process has given, and not used. They outlast its restart for a
@@ -97,29 +96,24 @@ class VehicleEnd:
         self.has_goal = False
         self.jammed = False  # a lift has been given up, so a person has to look, and restart the robot
         self.missed_pick = ""  # the id of one that has finished with nothing aboard
+        self.is_belt_unread = False  # by its last word of the pick under way
         self.stays_away = False  # its robot is drained
         self.hold: Hold | None = None  # while it is in force
         self.recheck: Recheck | None = None  # while an interrupted pick may not go on
-        deck = file.deck
-        # This may have left the deck since the file was written. A drop that has begun there always ends.
-        drops = deck.lift is not None and deck.lift.action == "drop"
-        self.unproven: Label | None = deck.label if bench and not drops else None
         self._context = context
         self._file = file
         self._dock = dock
         self._defer_stop = defer_stop
         self._speed_m_s = speed_m_s
-        self._bench = bench
         self._bare_word = Evidence.NONE if is_trusted else Evidence.UNVOUCHED
         self._now = 0.0
         self._stands: tuple[Cell | None, float] = None, inf  # where, and since when
         self._is_read_here = False  # the load sensor's reading is no older than that
         # An old disk may list as unused a hold that an earlier incarnation did use.
-        self._inherited = set(dict(deck.holds)) - unused_holds
+        self._inherited = set(dict(file.deck.holds)) - unused_holds
         self._unused_holds = unused_holds
         self._ticket, self._ticket_until = b"", -inf
         self._confirmed = b""  # the hold for whose `Confirm` the disk has been tried
-        self._first_nonce = b""  # of the first `Ask` for an unproven parcel
         self._is_hold_new = False  # it was written since the time was last set
         self._cleared_at = -inf  # when its station last ordered the lift under way
         self._follower: _Follower | None = None
@@ -161,8 +155,12 @@ class VehicleEnd:
         return self.recheck is not None and self.recheck.is_put_off
 
     @property
-    def has_a_rival(self) -> bool:
-        return self._follower is not None and self._follower.go.has_a_rival
+    def unshown_pick_waits_s(self) -> float:
+        """For how long a finished pick waits in the berth for a sensor to show it. A belt that can't be read
+        may have kept the parcel, and can load it anew only until this vehicle has got a permit."""
+        if self.is_belt_unread and self._file.deck.may_be_withdrawn:
+            return LIFT_PATIENCE_S
+        return SENSOR_LAG_S if self._follower and self._follower.go.has_a_rival else 0.0
 
     def note_whether_it_stands(self, pose: Pose) -> None:
         """Called with each new pose, since the age of its reading is true only at that time.
@@ -208,7 +206,7 @@ class VehicleEnd:
 
         answer = self.answer(station, signal)
         if isinstance(answer, Begun) and isinstance(signal, Go):
-            self._follower = _Follower(signal, tell)
+            self._follower, self.is_belt_unread = _Follower(signal, tell), signal.is_unread
         if answer:
             tell(answer)
         if isinstance(signal, Go) and self._will_never_drop(signal, station):
@@ -233,6 +231,7 @@ class VehicleEnd:
             case Confirm() if self._confirms(signal.hold):
                 return Confirmed(signal.nonce)
             case Resume() if self.recheck and self.recheck.nonce == signal.nonce:
+                self.is_belt_unread = signal.must_wait
                 if not signal.is_ordered:
                     self.recheck.is_denied, self.recheck.has_left = True, False
                 elif signal.has_left:
@@ -302,11 +301,6 @@ class VehicleEnd:
             return Held(ask.nonce, hold.id)
         if not self._redeem(ask.ticket):
             return Ticket(ask.nonce, self._ticket)
-        if self.unproven and self.unproven.task == ask.task:
-            # A station that was paused in mid-step may hold an old permit. It checks that before it retries.
-            self._first_nonce = self._first_nonce or ask.nonce
-            if ask.nonce == self._first_nonce:
-                return Held(ask.nonce, None)
         if ask.loading and not self._is_a_safe_pair(ask):
             return Held(ask.nonce, None)
         fits = self.can_lift and self._fits(ask.station, ask.task, loading=ask.loading)
@@ -319,6 +313,8 @@ class VehicleEnd:
             return Held(ask.nonce, None)
         if hold and (hold.station, hold.task) != (ask.station, ask.task):  # its `Go` may be on the way
             return Held(ask.nonce, None)
+        if hold and ask.hold not in (b"", hold.id):  # that one is of a loading that has been withdrawn
+            hold = None
         hold_id = hold.id if hold else ask.hold or self.random_name()
         if hold_id in deck.used_holds:  # the station has forgotten this pick, and a refusal would block it
             return Held(ask.nonce, self.random_name())  # no `Go` starts that, so it ends `unconfirmed`
@@ -379,11 +375,12 @@ class VehicleEnd:
             label = go.deck if loading else deck.label
             lift = Lift(hold.id.hex(), "pick" if loading else "drop", cell, name_of(hold.station), hold.task)
             holds = tuple((one, begun or one == hold.id) for one, begun in deck.holds)
-            lifting = Deck(label, lift, cell, None, holds, deck.load_id, doubt=deck.doubt)
-            lifting = replace(
-                lifting, goes_by_order=go.goes_by_order, others=go.others if loading else deck.others
-            )
-            self.begin(replace(lifting, was_loaded=bool(pose.loaded), may_be_withdrawn=go.may_withdraw))
+            lifting = Deck(label, lift, cell, None, holds, deck.load_id, goes_by_order=go.goes_by_order)
+            lifting = replace(lifting, was_loaded=bool(pose.loaded), may_be_withdrawn=go.may_withdraw)
+            known = go if loading else deck
+            is_new_try = loading and deck.doubt[0] == hold.task
+            doubt = lifting.doubt if is_new_try else deck.doubt
+            self.begin(replace(lifting, others=known.others, loading=known.loading, doubt=doubt))
 
     def _account_for(self, go: Go, sender: NodeId) -> Begun | Ended | None:
         """What became of a hold. It starts no lift, so it may be asked wherever the vehicle is."""
@@ -402,7 +399,7 @@ class VehicleEnd:
             has_missed = self.missed_pick == go.hold.hex()
             lifting = Begun(go.nonce, needs_a_berth, self.is_halted_with_a_load, has_missed)
             return lifting if is_lifting else self._moved(go)
-        may_be_used = (go.deck or self._bench) and go.hold in self._inherited
+        may_be_used = go.deck and go.hold in self._inherited
         if pose.loaded is None and (go.begun or may_be_used) and not go.is_waiting:
             return None  # its disk may be old, and no sensor shows that the lift is still to be done
         if go.deck and self.stays_away:
