@@ -21,6 +21,11 @@ class Scanner(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     position_error_m: Annotated[float, Meta(ge=0, le=1)] = 0.02  # from where it believes that it is
 
     @property
+    def clear_m(self) -> float:
+        """A vehicle that stands so far from another's line, at any angle, is outside its field."""
+        return self.body_m + self.sweep_m + self.side_m + 2 * self.position_error_m
+
+    @property
     def sweep_m(self) -> float:
         """By so much its corners reach beyond its sides, as it turns on the spot."""
         return self.body_m * (sqrt(2) - 1) / 2

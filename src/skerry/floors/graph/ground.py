@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from skerry.floors.graph.network import network_of
 from skerry.floors.graph.search import FAR, FORBIDDEN_COST, search
-from skerry.floors.graph.touching import find_touching
+from skerry.floors.graph.touching import BODY, find_touching
 from skerry.floors.graph.tracks import Node, Tracks
 from skerry.floors.ground import ANY_HEADING, UNREACHABLE, At, Cell, Field, Ground, Move, Steps, Value
 from skerry.model.errors import BadInput
@@ -67,7 +67,11 @@ class Graph(Ground):
 
     @cached_property
     def touching(self) -> Mapping[Cell, tuple[Cell, ...]]:
-        points = self._points[0] + 1j * self._points[1]
+        return self.touching_within(BODY)
+
+    def touching_within(self, apart: float) -> Mapping[Cell, tuple[Cell, ...]]:
+        """For vehicles whose middles have to stay so many cells apart."""
+        points = (self._points[0] + 1j * self._points[1]) * (BODY / apart)
         onward = np.where((self.open | self.backwards(self.open)).T, self._steps.onward, -1)
         return find_touching(
             points, np.where(self._free, self._levels, -1), onward, self.ways_out, self.place

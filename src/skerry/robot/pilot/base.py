@@ -100,6 +100,15 @@ class Base:
             self._heading += turn_rad / parts
             self._add(Point(self._end.real, self._end.imag, self.end_cell, facing_rad=self._heading))
 
+    def cell_behind(self, cell: Cell, progress: Progress) -> Cell | None:
+        """To which a vehicle on this cell's middle can back without turning, if it may."""
+        limits, facing = self.limits, rect(1, progress.heading_rad)
+        for other in limits.neighbours(cell) if limits.backs_within_m == inf else ():
+            run = (limits.middle(cell) - limits.middle(other)) / facing
+            if run.real > ON_A_POINT_M and abs(run.imag) < ON_A_POINT_M / 2:
+                return other
+        return None
+
     def can_back_up(self, cell: Cell, progress: Progress) -> bool:
         return (
             abs(complex(progress.x_m, progress.y_m) - self.limits.middle(cell)) < self.limits.backs_within_m

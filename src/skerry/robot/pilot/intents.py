@@ -3,7 +3,7 @@
 Times in a beacon count from when it is said, so no clock has to agree. Any beacon may be lost or late.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence, Set
 from functools import cache
 from struct import Struct
 from typing import NamedTuple
@@ -16,7 +16,7 @@ MOST_BASE, MOST_NEXT = 5, 3
 _STANDS, _NEXT_SHIFT, _BASE_MASK = 0x80, 4, 0x0F
 _TICKS_A_S = 100
 _MOST_TICKS = 0x7FFF
-_DRIVING_KEPT_S, _STANDING_KEPT_S = 1.2, 2.5
+_DRIVING_KEPT_S, _STANDING_KEPT_S = 1.6, 2.5
 _DUE_KEPT_S = 0.8
 _NO_TURN = 2
 
@@ -98,6 +98,17 @@ class Neighbours:
             is_behind = stands and at > 1 and base[at - 1] == origin
             if not (is_ahead or is_behind):
                 return True
+        return False
+
+    def crowd(self, cells: Iterable[Cell], own: Set[Cell], way: Sequence[Cell], now: float) -> bool:
+        """Whether another's base has one of these cells, which touch the one that a vehicle wants to enter.
+        One that is on its `own` cells already doesn't count, since to wait for it could be to wait for ever.
+        One that drives on along its `way` doesn't count either."""
+        for cell in cells:
+            for _, _, intent in self._naming(cell, self.heard, now):
+                drives_on = cell in way and cell not in intent.stops_on
+                if cell in intent.base and own.isdisjoint(intent.base) and not drives_on:
+                    return True
         return False
 
     def come_sooner(self, cell: Cell, origin: Cell, due: float, now: float) -> bool:

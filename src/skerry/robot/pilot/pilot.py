@@ -28,6 +28,7 @@ _RETRY_S = 1.0  # for an order that the vehicle has lost
 _BARRED_S = 0.8  # on a middle, until the navigator is told
 _BACKS_AFTER_S, _GIVES_WAY_AFTER_S = 2.5, 0.6  # barred between two cells
 _YIELDS_S = 2.0  # after it has backed up
+_MAKES_ROOM_AFTER_S = (2.0, 10.0)
 _BACKS_FOR_S = 10.0  # barred in reverse, until it tries forwards again
 _REMEMBERED_S = 5.0  # a cell before which it was barred
 _KEPT_WAITING_S = 2.5  # by vehicles that move, until the navigator is told
@@ -48,7 +49,7 @@ class Pilot:
         self._route: Route = ()
         self._progress: Progress | None = None
         self._now = self._reported_at = self._moved_at = self._cancelled_at = self._rests_since = -inf
-        self._barred_since = inf
+        self._barred_since = self._makes_room_at = inf
         self._patience = 1.0  # drawn for each bar, so that two vehicles don't mirror each other for ever
         self._restarts_at = -inf  # after a protective stop
         self._is_held_up = False  # it has been barred on a middle for a while
@@ -123,12 +124,16 @@ class Pilot:
             self._barred_since = max(self._barred_since, now)
         elif now >= self._barred_since:
             self._on_barred(cell, progress)
+        if base.limits.touching and (self._is_held_up or self._needs_since < inf):
+            self._make_room(cell, progress)
         spare_s = inf
         if len(base.way) > base.steps + 1 and (base.is_over or base.order.points) and not self._backs:
             spare_s = self._release(cell, progress)
         asks = spare_s < _ASKS_S and not self._barred_before
         self._passages.ask_for(base, base.way[base.steps :][: 1 + _ASKS_AHEAD] if asks else (), now)
         base.send(base.way[-1])
+        if not base.is_over:
+            self._is_past(now + 2 * _LOOK_S)
         self._look(cell)
         self._beacons.send(packed(self._intent(cell, spare_s), now), self._holder.take_report(), now)
 
@@ -163,7 +168,7 @@ class Pilot:
         if base.on_progress(progress):
             self._barred_before.clear()
         if progress.speed_m_s or (before and before.speed_m_s):
-            self._moved_at, self._is_held_up = now, False
+            self._moved_at, self._is_held_up, self._makes_room_at = now, False, inf
         if before and before.field_violated and not progress.field_violated:
             self._restarts_at = now + base.limits.speeds.scanner.restart_s
         if not progress.is_barred or progress.order != base.order.id:
@@ -173,13 +178,16 @@ class Pilot:
 
     def _cancel(self) -> None:
         self._base.cancel()
-        self._cancelled_at, self._barred_since = self._now, inf
+        self._cancelled_at, self._barred_since, self._makes_room_at = self._now, inf, inf
+        self._needs_since = self._free_since = inf
         self._is_held_up = self._backs = False
 
     def _find_the_way(self, cell: Cell, progress: Progress) -> None:
         """For a vehicle that has no order left. It may be anywhere after a cancel, a restart or a tow."""
         base = self._base
         behind, ahead = base.ends_of_its_step(cell, progress)
+        if behind == ahead and self._backs and base.way[1:2] == [cell]:
+            behind = base.way[0]
         if behind == ahead:
             if self._backs:
                 self._backs, self._yields_until = False, self._now + _YIELDS_S * self._patience
@@ -229,6 +237,24 @@ class Pilot:
                 self._backs, self._barred_before = True, {ahead: self._now}
                 recorder.count("robot_backed_up")
 
+    def _make_room(self, cell: Cell, progress: Progress) -> None:
+        """On tracks, a vehicle that waits on a middle may itself bar the one that it waits for."""
+        base, now = self._base, self._now
+        touching = base.limits.touching.get(cell, ())
+        if self._is_held_up:
+            is_tangled = bool(touching) or progress.field_violated
+        else:
+            is_tangled = base.is_over and bool(self._neighbours.standing_on((one for one in touching if one != base.cell_behind(cell, progress)), now))
+        if not is_tangled:
+            self._makes_room_at = inf
+        elif self._makes_room_at == inf:
+            self._makes_room_at = now + self._context.random.uniform(*_MAKES_ROOM_AFTER_S)
+        elif self._is_past(self._makes_room_at) and (behind := base.cell_behind(cell, progress)) is not None:
+            self._cancel()
+            self._backs, self._barred_before = True, {cell: now}
+            base.way = [behind, *base.way]
+            self._context.recorder.count("robot_made_room")
+
     def _release(self, cell: Cell, progress: Progress) -> float:
         """Releases the cells that are due and free. Gives the time until the next is due."""
         base, now = self._base, self._now
@@ -266,14 +292,20 @@ class Pilot:
         now, neighbours, passages = self._now, self._neighbours, self._passages
         if cell in self._barred_before and not self._is_past(self._yields_until):
             return False
-        if neighbours.hold(cell, origin, now, self._base.limits.turns, stands=not self._base.steps):
+        base, near = self._base, list[Cell]()
+        is_held = neighbours.hold(cell, origin, now, base.limits.turns, stands=not base.steps)
+        if not is_held and (touching := base.limits.touching) and cell in touching:
+            own = {one for mine in base.way[: base.steps + 1] for one in (mine, *touching.get(mine, ()))}
+            near = [one for one in touching[cell] if one not in own]
+            is_held = neighbours.crowd(near, own, base.way[: base.steps + 1 + _SIGHT_STEPS], now)
+        if is_held:
             self._free_since = inf
             return False
         self._free_since = min(self._free_since, now)
         if passages.is_granted(origin, cell):
             return True
-        if now < self._free_since + _DEFERS_S and neighbours.come_sooner(
-            cell, origin, self._needs_since, now
+        if now < self._free_since + _DEFERS_S and any(
+            neighbours.come_sooner(one, origin, self._needs_since, now) for one in (cell, *near)
         ):
             return False
         if not self._barred_before:
