@@ -103,11 +103,16 @@ class SafeSpeeds:
             )
 
     @property
+    def swing_m(self) -> float:
+        """By so much a turning corner may near a path at once, and still be seen before it is in it."""
+        return _USED * self.scanner.side_m
+
+    @property
     def turn_step_rad(self) -> float:
         """A turn by so much moves no corner through the margin of another's field, in front or behind."""
         scanner = self.scanner
-        margin_m, radius_m = min(scanner.side_m, self._front_left_m(self.top_m_s)), scanner.body_m / sqrt(2)
-        return min(_USED * margin_m / radius_m, acos(1 - REAR_M / radius_m) / 2)
+        margin_m = min(self.swing_m, _USED * self._front_left_m(self.top_m_s))
+        return min(2 * margin_m / scanner.body_m, acos(1 - REAR_M * sqrt(2) / scanner.body_m) / 2)
 
     @property
     def sight_m(self) -> float:

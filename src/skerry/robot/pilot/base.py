@@ -5,11 +5,12 @@ The *way* begins with the last cell whose middle the vehicle has reached, and ru
 
 from cmath import phase, rect
 from math import ceil, inf, pi, remainder, sqrt, tau
+from operator import sub
 
 from skerry.floors.floor import Cell
 from skerry.grants.holder import Holder
 from skerry.model.orders import ON_A_POINT_M, SLIGHT_BEND_RAD, Order, Point, Progress
-from skerry.robot.pilot.limits import LEAST_M, Limits, Profile, rolls
+from skerry.robot.pilot.limits import LEAST_M, Limits, Profile, breadth, rolls
 
 _STEP_S = 0.05  # by which its robot may be late
 _LEAST_BEND_RAD = 0.02
@@ -91,14 +92,19 @@ class Base:
     def add_turn(self) -> None:
         """Has the vehicle turn towards the way's next cell at the end of its base, as far as is safe.
 
-        It checks its circle as it begins each part of a turn. So the parts are small where another may back
-        into the circle, and only one is released where another may drive through it."""
-        turn_rad, is_careful = self._turn_rad(), self._lacks_room
-        is_whole = not is_careful and self.limits.backs_within_m < inf
-        parts = 1 if is_whole else ceil(abs(turn_rad) / self.limits.speeds.turn_step_rad)
-        for _ in range(1 if is_careful else parts):
-            self._heading += turn_rad / parts
-            self._add(Point(self._end.real, self._end.imag, self.end_cell, facing_rad=self._heading))
+        It checks its circle as it begins each part of a turn, so the parts are small where another may back
+        into the circle. Where another may drive through it, the turn ends once a corner has swung out."""
+        turn_rad, paths, speeds = self._turn_rad(), self._passing_by, self.limits.speeds
+        is_whole = not paths and self.limits.backs_within_m < inf
+        parts = 1 if is_whole else ceil(abs(turn_rad) / speeds.turn_step_rad)
+        least = [breadth(self._heading - path) for path in paths]
+        for part in range(parts):
+            heading = self._heading + turn_rad / parts
+            breadths = [breadth(heading - path) for path in paths]
+            if part and max(map(sub, breadths, least), default=0) * speeds.scanner.body_m / 2 > speeds.swing_m:
+                return
+            self._heading, least = heading, list(map(min, least, breadths))
+            self._add(Point(self._end.real, self._end.imag, self.end_cell, facing_rad=heading))
 
     def cell_behind(self, cell: Cell, progress: Progress) -> Cell | None:
         """To which a vehicle on this cell's middle can back without turning, if it may."""
@@ -137,14 +143,14 @@ class Base:
         """On the spot at the end of its base, for the next step."""
         turn_rad = abs(self._turn_rad())
         return turn_rad > SLIGHT_BEND_RAD or (
-            turn_rad > self.limits.speeds.turn_step_rad and self._lacks_room
+            turn_rad > self.limits.speeds.turn_step_rad and bool(self._passing_by)
         )
 
     @property
     def pauses_to_turn(self) -> bool:
         """A vehicle checks its circle only as it begins a turn. So it first has to stand until any other has
         stopped, if that may be coming head on, or may pass through the circle without seeing its body."""
-        return self._may_be_met or self._lacks_room
+        return self._may_be_met or bool(self._passing_by)
 
     def spare_s(self, progress: Progress) -> float:
         """For how long after this report the next cell can be held back, without slowing the vehicle."""
@@ -181,10 +187,9 @@ class Base:
         return (cell, other) if faces_it else (other, cell)
 
     @property
-    def _lacks_room(self) -> bool:
+    def _passing_by(self) -> list[float]:
         cell = self.end_cell
-        room_m = self.limits.room_to_turn_m(cell)
-        return room_m < ON_A_POINT_M and room_m < abs(self._end - self.limits.middle(cell))
+        return self.limits.passing_by(cell, abs(self._end - self.limits.middle(cell)))
 
     def _turn_rad(self) -> float:
         return remainder(self._next_heading() - self._heading, tau)

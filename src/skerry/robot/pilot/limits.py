@@ -81,7 +81,7 @@ class Limits:
         if isinstance(floor.ground, Graph):
             self.touching = floor.ground.touching_within(speeds.scanner.clear_m / floor.cell_m)
         self._middles: dict[Cell, complex] = {}
-        self._rooms_m: dict[Cell, float] = {}
+        self._unseen: dict[Cell, tuple[tuple[float, float], ...]] = {}
         self._steps: dict[int, Step] = {}
         self._kinds: dict[Step, Step] = {}
 
@@ -106,14 +106,12 @@ class Limits:
         middle = self.middle(cell)
         return not rolls(phase(middle - self.middle(before)), phase(self.middle(after) - middle))
 
-    def room_to_turn_m(self, cell: Cell) -> float:
-        """Between the circle that a vehicle sweeps on this cell, and the nearest path of one that may not see
-        its body. It is negative if they overlap."""
-        if (room_m := self._rooms_m.get(cell)) is None:
-            apart_m = self._nearest_unseen_m(cell) if self.floor.tracks else self.floor.cell_m
-            room_m = apart_m - self._body_m - self.speeds.scanner.sweep_m - self._error_m
-            self._rooms_m[cell] = room_m
-        return room_m
+    def passing_by(self, cell: Cell, off_m: float) -> list[float]:
+        """The headings of the paths that lead through the circle of a vehicle which turns so far off this
+        cell's middle, and from which its body may not be seen."""
+        if (paths := self._unseen.get(cell)) is None:
+            paths = self._unseen[cell] = self._unseen_paths(cell)
+        return [heading for room_m, heading in paths if room_m < off_m]
 
     def gives_way(self, origin: Cell, goal: Cell) -> bool:
         """Whether a vehicle on this step creeps across a main axis, or drives against a lane."""
@@ -198,17 +196,19 @@ class Limits:
         near = (one for one in (cell, *self._ground.within(cell, radius)) if floor.free.flat[one])
         return [(one, other) for one in near for other in self.neighbours(one)]
 
-    def _nearest_unseen_m(self, cell: Cell) -> float:
-        """To the steps from which a body on this cell may lie outside the field."""
-        middle, nearest_m = self.middle(cell), inf
-        seen_m = self._body_m + self.speeds.scanner.side_m - self._error_m - ON_A_POINT_M
-        for one, other in self._steps_near(cell, 2 * self._body_m + _LONGEST_STEP * self.floor.cell_m):
+    def _unseen_paths(self, cell: Cell) -> tuple[tuple[float, float], ...]:
+        """Each with the room between it and the circle, if that is little, and with its heading."""
+        scanner, middle = self.speeds.scanner, self.middle(cell)
+        seen_m = self._body_m + scanner.side_m - self._error_m - ON_A_POINT_M
+        lines = [] if self.floor.tracks else [(self.floor.cell_m, 0.0)]
+        reach_m = 2 * self._body_m + _LONGEST_STEP * self.floor.cell_m
+        for one, other in self._steps_near(cell, reach_m) if self.floor.tracks else ():
             if (length_m := abs(run := self.middle(other) - self.middle(one))) >= LEAST_M:
                 place = (middle - self.middle(one)) * length_m / run
-                beyond_m = max(-place.real, place.real - length_m, self._body_m / 2) - self._body_m / 2
-                if abs(place.imag) > seen_m and beyond_m < self._body_m:
-                    nearest_m = min(nearest_m, abs(place.imag))
-        return nearest_m
+                if abs(place.imag) > seen_m and max(-place.real, place.real - length_m) < 1.5 * self._body_m:
+                    lines.append((abs(place.imag), phase(run)))
+        needed_m = self._body_m + scanner.sweep_m + self._error_m
+        return tuple((far_m - needed_m, heading) for far_m, heading in lines if far_m < needed_m + ON_A_POINT_M)
 
     def _rolls_on(self, origin: Cell, goal: Cell) -> Iterator[tuple[Cell, Cell, float]]:
         """The steps within sight that a vehicle can take next without a stop, and how far each begins."""
@@ -242,7 +242,7 @@ class Limits:
 
     def _facing(self, first: complex, last: complex, limit_m_s: float, *, is_in_line: bool) -> list[_Zone]:
         """The part from which a vehicle on the rival could be in sight."""
-        width_m = inf if is_in_line else self._body_m * _breadth(phase(first - last)) + self._error_m
+        width_m = inf if is_in_line else self._body_m * breadth(phase(first - last)) + self._error_m
         if min(abs(first.imag), abs(last.imag)) >= width_m and first.imag * last.imag > 0:
             return []
         return [_Zone(last.real - self.speeds.sight_m, first.real, limit_m_s)]
@@ -267,7 +267,7 @@ def rolls(heading_rad: float, next_rad: float) -> bool:
     return cos(next_rad - heading_rad) >= cos(SLIGHT_BEND_RAD)
 
 
-def _breadth(angle_rad: float) -> float:
+def breadth(angle_rad: float) -> float:
     """Of a square that is turned so far, in sides."""
     return abs(sin(angle_rad)) + abs(cos(angle_rad))
 

@@ -5,6 +5,7 @@ earlier to another. A vehicle can change its route only on a cell's middle. So o
 cells backs up, which also takes its nose out of a lane that it was crossing.
 """
 
+from collections import deque
 from collections.abc import Sequence
 from math import inf
 
@@ -29,7 +30,9 @@ _BARRED_S = 0.8  # on a middle, until the navigator is told
 _BACKS_AFTER_S, _GIVES_WAY_AFTER_S = 2.5, 0.6  # barred between two cells
 _YIELDS_S = 2.0  # after it has backed up
 _MAKES_ROOM_AFTER_S = (2.0, 10.0)
-_BACKS_FOR_S = 10.0  # barred in reverse, until it tries forwards again
+_STAYS_BACK_S = 30.0
+_TRAIL = 8
+_BACKS_FOR_S = 6.0  # barred in reverse, until it tries forwards again
 _REMEMBERED_S = 5.0  # a cell before which it was barred
 _KEPT_WAITING_S = 2.5  # by vehicles that move, until the navigator is told
 _SIGHT_STEPS = 3  # along the route, beyond the base
@@ -55,6 +58,8 @@ class Pilot:
         self._is_held_up = False  # it has been barred on a middle for a while
         self._backs = False  # it is backing up, or will once the vehicle has cancelled its order
         self._yields_until = -inf
+        self._made_room_at = -inf
+        self._trail: deque[Cell] = deque(maxlen=_TRAIL)  # the cells that it has last left
         self._barred_before: dict[Cell, float] = {}  # and when last
         self._needs_since = self._free_since = inf  # the next cell
 
@@ -165,7 +170,9 @@ class Pilot:
         self._holder.on_progress(progress.order, progress.passed)
         if not base.is_over:
             self._rests_since = now
+        cell = base.way[0]
         if base.on_progress(progress):
+            self._trail.append(cell)
             self._barred_before.clear()
         if progress.speed_m_s or (before and before.speed_m_s):
             self._moved_at, self._is_held_up, self._makes_room_at = now, False, inf
@@ -244,7 +251,7 @@ class Pilot:
         if self._is_held_up:
             is_tangled = bool(touching) or progress.field_violated
         else:
-            is_tangled = base.is_over and bool(self._neighbours.standing_on((one for one in touching if one != base.cell_behind(cell, progress)), now))
+            is_tangled = base.is_over and bool(self._neighbours.standing_on((one for one in touching if one not in self._trail and one not in base.way[:_TRAIL]), now))
         if not is_tangled:
             self._makes_room_at = inf
         elif self._makes_room_at == inf:
@@ -252,7 +259,7 @@ class Pilot:
         elif self._is_past(self._makes_room_at) and (behind := base.cell_behind(cell, progress)) is not None:
             self._cancel()
             self._backs, self._barred_before = True, {cell: now}
-            base.way = [behind, *base.way]
+            base.way, self._made_room_at = [behind, *base.way], now
             self._context.recorder.count("robot_made_room")
 
     def _release(self, cell: Cell, progress: Progress) -> float:
@@ -296,6 +303,8 @@ class Pilot:
         is_held = neighbours.hold(cell, origin, now, base.limits.turns, stands=not base.steps)
         if not is_held and (touching := base.limits.touching) and cell in touching:
             own = {one for mine in base.way[: base.steps + 1] for one in (mine, *touching.get(mine, ()))}
+            if now < self._made_room_at + _STAYS_BACK_S:  # only for its followers it doesn't wait
+                own = {*base.way[: base.steps + 1], *self._trail}
             near = [one for one in touching[cell] if one not in own]
             is_held = neighbours.crowd(near, own, base.way[: base.steps + 1 + _SIGHT_STEPS], now)
         if is_held:
